@@ -15,6 +15,8 @@ const PREFIX_WEIGHT: f64 = 2.0;
 /// For viewers with no other path it comes to five sixths, since one office may be the whole audience.
 /// It grows by half as much for each other prefix that has such viewers, up to [`PREFIX_WEIGHT`].
 const NO_PATH_WEIGHT: f64 = 0.2;
+/// A lease that cannot be raised still carries the stream if it has this much of the rate asked for.
+const NEARLY_WHOLE: f64 = 0.75;
 
 /// A viewer's address, and the number that it has drawn.
 pub(super) type Holder = (SocketAddr, u32);
@@ -49,6 +51,8 @@ pub(super) struct Application {
     /// It has been told to step down.
     pub is_recalled: bool,
     pub max_duration: TimeDelta,
+    /// A renewal may use this multiple of the budget that a newcomer must fit in.
+    pub renewal_slack: f64,
 }
 
 struct Lease {
@@ -193,9 +197,16 @@ impl Leases {
         self.count_drawn(now, asked.holder, asked.drawn);
         let budget = budget.scaled(self.params.overhead.recip());
         let old = self.leases.get(&asked.holder).map(|lease| lease.allowance);
+        // Or a small lease would be a way round all that a newcomer must meet.
+        let is_renewal = match asked.purpose {
+            Purpose::NoPath => self.is_promised(&asked),
+            Purpose::Repair | Purpose::Start => old.is_some(),
+        };
+        let renewals = budget.scaled(asked.renewal_slack);
+        let budget = if is_renewal { renewals } else { budget };
         let share = match asked.purpose {
             Purpose::Repair => 1.0_f64,
-            _ if old.is_some() => 1.0,
+            _ if is_renewal => 1.0,
             _ if now < self.short_until => 0.0,
             Purpose::NoPath => self.params.no_path_share,
             Purpose::Start if self.softens => self.params.softened_start_share,
@@ -208,14 +219,22 @@ impl Leases {
         let terms = terms.or_else(|| {
             // A swarm feeds those who ask for repairs, so their prefix must give back what is beyond its share.
             let old = old.filter(|_| is_fair || asked.purpose == Purpose::NoPath)?;
-            if is_fair && asked.purpose == Purpose::NoPath {
+            if is_fair && is_renewal && asked.purpose == Purpose::NoPath {
                 self.short_until = now + WINDOW;
             }
             let (rate, burst) = (asked.rate.min(old.rate), asked.burst.min(old.burst));
-            self.try_grant(now, Application { rate, burst, ..asked }, Some(old), budget)
+            let is_whole = is_renewal || rate >= asked.rate.scaled(NEARLY_WHOLE);
+            let kept = if is_whole { asked.kept } else { Rate::ZERO };
+            self.try_grant(now, Application { rate, burst, kept, ..asked }, Some(old), renewals)
         });
         self.stats.refused[asked.purpose as usize] += u64::from(terms.is_none());
         terms
+    }
+
+    /// Whether the holder has been promised the whole of the rendition that it asks for.
+    fn is_promised(&self, asked: &Application) -> bool {
+        let lease = self.leases.get(&asked.holder);
+        lease.is_some_and(|it| it.rendition == asked.rendition && it.kept > Rate::ZERO)
     }
 
     /// Whether the rest of the holder's prefix leaves enough of `limit` free for others.
@@ -224,12 +243,7 @@ impl Leases {
         let held = lease.map_or(Rate::ZERO, |lease| lease.allowance.peak_rate());
         let weight = match asked.purpose {
             // A stream that has been promised may follow its rendition's rate a little further.
-            Purpose::NoPath
-                if lease
-                    .is_some_and(|it| it.rendition == asked.rendition && it.kept > Rate::ZERO) =>
-            {
-                NO_PATH_WEIGHT / 2.0
-            }
+            Purpose::NoPath if self.is_promised(asked) => NO_PATH_WEIGHT / 2.0,
             Purpose::NoPath => (NO_PATH_WEIGHT * (1 + self.no_path_prefixes).max(2) as f64 / 2.0)
                 .min(PREFIX_WEIGHT),
             Purpose::Repair | Purpose::Start => PREFIX_WEIGHT,
@@ -253,6 +267,7 @@ impl Leases {
             kept,
             is_recalled,
             max_duration,
+            ..
         }: Application,
         old: Option<Allowance>,
         limit: Rate,

@@ -21,6 +21,8 @@ const RETRY_AFTER: TimeDelta = TimeDelta::secs(1);
 /// On the origin's own port a lease is renewed within this multiple of the budget, since the ledger
 /// has already put it ahead of everything else.
 const RENEWAL_SLACK: f64 = 2.0;
+/// In bytes. Any lease must let its holder fetch two whole objects at once.
+const LEAST_BURST: u64 = 2 * MAX_OBJECT_LEN as u64;
 /// A viewer climbs only while this much of [`EdgeParams::rendition_share`] would be in use.
 const CLIMB_SHARE: f64 = 0.85;
 
@@ -114,9 +116,9 @@ impl EdgeServer {
         self.leases[server as usize].stats(budget)
     }
 
-    /// What leases on the origin's own port come to.
+    /// What leases on the origin's own port come to. Their gain is for catching up, which does not last.
     pub fn own_leased(&self) -> Rate {
-        self.leases[Server::Origin as usize].sustained()
+        self.leases[Server::Origin as usize].sustained().scaled(self.params.stream_gain.recip())
     }
 
     pub fn own_leases(&self) -> impl Iterator<Item = (SocketAddr, Rate)> {
@@ -203,22 +205,20 @@ impl EdgeServer {
         self.params.stream_gain + self.params.stream_burst.as_secs_f64() / WINDOW.as_secs_f64()
     }
 
-    /// Which server a viewer that would rather use `wish` gets, and the budget that its lease must fit in.
-    fn budget_for(&self, holder: &Holder, wish: Server, feed: &Feed) -> (Server, Rate) {
-        let is_held = |server: Server| self.leases[server as usize].standing(holder).is_some();
+    /// Which server a viewer that would rather use `wish` gets, the budget that a new lease must fit
+    /// in, and the [`Application::renewal_slack`].
+    fn budget_for(&self, wish: Server, feed: &Feed) -> (Server, Rate, f64) {
         match self.budget.filter(|_| wish == Server::Edge) {
-            Some(budget) if is_held(Server::Edge) => (Server::Edge, budget),
             Some(budget) => {
-                let unsure = self.params.young_reserve * (1.0 - feed.mean_rate.maturity());
-                (Server::Edge, budget.scaled(1.0 - unsure))
+                let sure = 1.0 - self.params.young_reserve * (1.0 - feed.mean_rate.maturity());
+                (Server::Edge, budget.scaled(sure), sure.recip())
             }
             // The cap is enforced as bytes leave, so on the origin's own port a burst only takes longer.
             None => {
-                let budget = self.own_budget.scaled(self.peak_factor() / self.params.stream_gain);
-                (
-                    Server::Origin,
-                    budget.scaled(if is_held(Server::Origin) { RENEWAL_SLACK } else { 1.0 }),
-                )
+                let mean = feed.mean_rate.get().max(Rate::kbps(1));
+                let burst = mean.bytes_in(self.params.stream_burst).max(LEAST_BURST);
+                let peak = mean.scaled(self.params.stream_gain) + Rate::of(burst, WINDOW);
+                (Server::Origin, self.own_budget.scaled(peak.ratio(mean)), RENEWAL_SLACK)
             }
         }
     }
@@ -270,10 +270,11 @@ impl EdgeServer {
         let (Some(oldest), Some(newest)) = (feed.manifests.front(), feed.manifests.back()) else {
             return (EdgeDecision::NoStream, None);
         };
-        let (server, budget) = self.budget_for(&holder, request.server, feed);
+        let (server, budget, renewal_slack) = self.budget_for(request.server, feed);
         let standing = self.leases[server as usize].standing(&holder);
         let has_no_path = purpose == Purpose::NoPath;
-        let best = has_no_path.then(|| self.best_rendition(now, &holder, server, budget)).flatten();
+        let room = budget.scaled(if standing.is_some() { renewal_slack } else { 1.0 });
+        let best = has_no_path.then(|| self.best_rendition(now, &holder, server, room)).flatten();
         let mean = feed.mean_rate.get();
         let allowed = best.map_or(mean, |id| self.feeds[usize::from(id)].mean_rate.get().min(mean));
         // One who is told to step down has a while to do it in.
@@ -307,7 +308,7 @@ impl EdgeServer {
             purpose,
             drawn: request.drawn,
             rate: bitrate.scaled(gain),
-            burst: burst.max(2 * MAX_OBJECT_LEN as u64),
+            burst: burst.max(LEAST_BURST),
             rendition,
             kept: if has_no_path && request.whole_stream {
                 allowed.scaled(self.peak_factor())
@@ -315,6 +316,7 @@ impl EdgeServer {
                 Rate::ZERO
             },
             is_recalled: allowed < mean,
+            renewal_slack,
             max_duration: if may_be_recalled {
                 self.params.min_lease
             } else {

@@ -81,8 +81,9 @@ fn application(viewer: u16, purpose: Purpose) -> Application {
         rate: BITRATE,
         burst,
         rendition: 0,
-        kept: Rate::ZERO,
+        kept: if purpose == Purpose::NoPath { BITRATE } else { Rate::ZERO },
         is_recalled: false,
+        renewal_slack: 1.0,
         max_duration: EdgeParams::DEFAULT.max_lease,
     }
 }
@@ -213,6 +214,25 @@ fn a_prefix_that_is_refused_more_than_its_share_does_not_close_the_edge_to_other
         leases.grant(now, Application { purpose: Purpose::NoPath, ..asked }, BUDGET);
     };
     assert!(newcomers_beside(1, cheat) > 30);
+}
+
+#[test]
+fn small_leases_that_are_raised_do_not_take_the_room_that_is_kept_for_renewals() {
+    let mut leases = leases();
+    let whole = |token| Application {
+        holder: (address(0), token),
+        renewal_slack: 2.0,
+        ..application(0, Purpose::NoPath)
+    };
+    for token in 0..500 {
+        let (purpose, rate, burst, kept) = (Purpose::Repair, BITRATE.scaled(0.1), 0, Rate::ZERO);
+        leases.grant(at(0), Application { purpose, rate, burst, kept, ..whole(token) }, BUDGET);
+    }
+    for token in (0..500).cycle().take(1_500) {
+        leases.grant(at(0), whole(token), BUDGET);
+    }
+    assert!(leases.sustained() > BUDGET.scaled(0.5) && leases.sustained() < BUDGET);
+    assert!(granted(&mut leases, at(0), 1..100, Purpose::NoPath) >= 2);
 }
 
 #[test]
