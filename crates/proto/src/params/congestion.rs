@@ -85,8 +85,8 @@ params! {
         dissent: f64 = 0.33,
         /// The delivery rate is the one that this share of the paths have seen.
         rate_rank: f64 = 0.33,
-        /// Our own queue is congestion once it is this long.
-        queue_target: TimeDelta = TimeDelta::millis(12),
+        /// Our own queue is congestion once it is this long. CUBIC must not be able to hold a shallow one below it (journal 189).
+        queue_target: TimeDelta = TimeDelta::millis(8),
         /// So is this much loss beyond the usual, which is how a short queue shows.
         loss_threshold: f64 = 0.15,
         /// Loss is reckoned as if this many more packets had all arrived, so that a few count for little.
