@@ -12,11 +12,11 @@ params! {
         /// A swarm with upload to spare is seeded with this many copies, and more for a large audience.
         seed_copies: f64 = 3.5,
         /// One more copy is seeded for every so many viewers, which keeps a large swarm shallow.
-        viewers_per_copy: f64 = 100.0,
+        viewers_per_copy: f64 = 200.0,
         /// The origin takes on whatever would load viewers' uplinks beyond this share.
-        comfortable_load: f64 = 0.7,
+        comfortable_load: f64 = 0.8,
         /// It also takes on this share of a stream for each viewer who is still connecting.
-        arrival_share: f64 = 1.0,
+        arrival_share: f64 = 0.5,
         /// When less seeding is needed, the excess halves in this time. Viewers need a while to take it over.
         handover_half_life: TimeDelta = TimeDelta::secs(4),
         /// Those who live on the origin's lanes alone come before joins, up to this share of the cap.

@@ -315,7 +315,7 @@ impl Viewer {
         let carried =
             self.helping.pop_if(|it| it.rendition() == rendition && !it.flow.playout.has_ended());
         self.end_others(now, net);
-        let since = self.splicer.last_play().map_or(self.asked, |(at, delay)| at - delay);
+        let since = self.splicer.wanted_since().unwrap_or(self.asked);
         let mut subscription = match carried {
             Some(carried) => {
                 let config = ViewerConfig { seed: self.rng.random(), ..self.config.clone() };
@@ -475,7 +475,8 @@ impl Viewer {
                 let is_behind = situation
                     .backlog
                     .is_some_and(|it| it > self.config.params.renditions.backlog_margin);
-                let since = last_play.filter(|_| is_behind).map_or(now, |(at, delay)| at - delay);
+                let since =
+                    last_play.and(self.splicer.wanted_since()).filter(|_| is_behind).unwrap_or(now);
                 let mut subscription = self.fork(now, rendition, since, self.config.http);
                 subscription.is_on_trial = true;
                 let mut switch = Switch::new(subscription, now);

@@ -12,6 +12,9 @@ use crate::{Epoch, GenerationId, Instant, Manifest, TimeDelta};
 /// The dates of one keyframe in two renditions differ by less than this.
 pub(crate) const SKEW: TimeDelta = TimeDelta::millis(150);
 
+/// A date this long after a keyframe is not taken for it, whatever the skew and the clock's error.
+const CLEAR: TimeDelta = TimeDelta::millis(450);
+
 /// A point in the broadcast that is the same in every rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Position(Epoch, TimeDelta);
@@ -56,6 +59,14 @@ impl Splicer {
     /// When something was last played, and how far behind the origin.
     pub fn last_play(&self) -> Option<(Instant, TimeDelta)> {
         self.last.map(|last| (last.at, last.delay))
+    }
+
+    /// From when on another rendition's keyframes are wanted. One that has just been played is not,
+    /// though its date there may seem a little later.
+    pub fn wanted_since(&self) -> Option<Instant> {
+        let last = self.last?;
+        let since_keyframe = self.keyframe.map_or(CLEAR, |keyframe| last.position.1 - keyframe.1);
+        Some(last.at - last.delay + CLEAR - since_keyframe.clamp(TimeDelta::ZERO, CLEAR))
     }
 
     /// How far it has played.
