@@ -153,6 +153,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 ## For viewers and embedders
 
+- [184. Watching with no peers](184-no-peers.md)
 - [51. A viewer at home](51-at-home.md)
 - [120. A viewer as a library](120-a-library.md)
 - [121. Kotlin and Swift get an address, not bytes](121-kotlin-and-swift.md)

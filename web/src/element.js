@@ -25,7 +25,7 @@ function save(player) {
 
 // A server has no elements.
 export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
-  static observedAttributes = [...ATTRIBUTES, ...FALLBACK_ATTRIBUTES, "diagnostics"];
+  static observedAttributes = [...ATTRIBUTES, ...FALLBACK_ATTRIBUTES, "diagnostics", "peers"];
 
   #view = new View(this.attachShadow({ mode: "open" }));
   #player;
@@ -50,6 +50,12 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
     return this.#player?.stats;
   }
 
+  /** A value that is misspelt must not be taken for consent. */
+  get #peers() {
+    const value = this.getAttribute("peers") ?? "share";
+    return value === "share" || value === "take" ? value : "none";
+  }
+
   connectedCallback() {
     this.disconnectedCallback();
     const [view, { signal }] = [this.#view, (this.#viewing = new AbortController())];
@@ -58,6 +64,7 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
     );
     const player = (this.#player = new Swarmcast({
       ticket,
+      peers: this.#peers,
       stun: stun ? stun.split(/[\s,]+/) : undefined,
       keySystem,
       licenseUrl,
@@ -94,6 +101,7 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
   attributeChangedCallback(name, before, after) {
     if (!this.#player || before === after) return;
     if (name === "diagnostics") this.#applyDiagnostics();
+    else if (name === "peers") this.#player.peers = this.#peers;
     else this.connectedCallback();
   }
 
@@ -115,8 +123,8 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
 
   #connectMenus(player, signal) {
     const show = () => {
-      const { children, uploadRate, canUpload } = player.stats ?? {};
-      this.#view.showSharing(canUpload ? describeSharing(sharing, children, uploadRate) : "");
+      const { stats } = player;
+      this.#view.showSharing(stats?.canUpload ? describeSharing(sharing, stats) : "");
       quality.show(player.levels, player.currentLevel);
     };
     const apply = () => {

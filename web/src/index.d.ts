@@ -106,7 +106,7 @@ export interface Stats {
   forwarded: number;
   /** How fast it has been forwarding for the last two seconds, in bit/s. */
   uploadRate: number;
-  /** False in a browser with no WebRTC, and once it has left the swarm. */
+  /** False unless `peers` is "share", in a browser with no WebRTC, and once it has left the swarm. */
   canUpload: boolean;
   /** How many neighbours it receives from. */
   parents: number;
@@ -172,7 +172,16 @@ export interface Events {
   diagnostic: Diagnostic;
 }
 
+/**
+ * - "share": take video from other viewers, and pass it on.
+ * - "take": only take it from them. Those who send it see this viewer's IP address.
+ * - "none": get it only from the broadcaster's servers. No other viewer sees the address.
+ */
+export type Peers = "share" | "take" | "none";
+
 export interface Config {
+  /** The first value of {@link Swarmcast.peers}. */
+  peers?: Peers;
   /** This viewer's ticket for a paid broadcast, unless it is in the link. */
   ticket?: string;
   /** The first value of {@link Swarmcast.maxUpload}. */
@@ -202,7 +211,7 @@ export class Swarmcast {
   /** Whether this browser has Media Source Extensions and WebAssembly. False on a server. */
   static isSupported(): boolean;
 
-  /** @throws RangeError if `maxUpload` is not a rate, or `diagnostics` is not a level. */
+  /** @throws RangeError if `peers` is not a mode, `maxUpload` is not a rate, or `diagnostics` is not a level. */
   constructor(config?: Config);
 
   /** It joins the swarm once it has both an element and a link, in either order. */
@@ -239,6 +248,8 @@ export class Swarmcast {
   readonly textTracks: CaptionTrack[];
   /** The id of the one to show, or `undefined` for none. It may be set before that track has appeared. */
   textTrack: string | undefined;
+  /** What the viewer consents to. By default "share". It can change while the video plays. */
+  peers: Peers;
   /** In bit/s. With 0 it forwards nothing; by default `Infinity`, whatever the line can spare. */
   maxUpload: number;
   /** What to record from now on. By default "off". Changing it does not disturb the stream. */

@@ -17,12 +17,18 @@ function checkedRate(rate) {
   throw new RangeError(`maxUpload is in bit/s, from 0 to Infinity, and cannot be ${rate}`);
 }
 
+function checkedPeers(mode) {
+  if (["share", "take", "none"].includes(mode)) return mode;
+  throw new RangeError(`peers is "share", "take" or "none", and cannot be ${mode}`);
+}
+
 export class Swarmcast {
   static isSupported() {
     return canPlay() && canLoadCore();
   }
 
   #config;
+  #peers;
   #maxUpload;
   #pinnedLevel;
   #audioTrack;
@@ -40,6 +46,7 @@ export class Swarmcast {
   #isDestroyed = false;
 
   constructor({
+    peers = "share",
     maxUpload = Infinity,
     pinnedLevel,
     audioTrack,
@@ -48,6 +55,7 @@ export class Swarmcast {
     ...config
   } = {}) {
     [this.#config, this.#maxUpload] = [config, checkedRate(maxUpload)];
+    this.#peers = checkedPeers(peers);
     [this.#pinnedLevel, this.#audioTrack, this.#textTrack] = [pinnedLevel, audioTrack, textTrack];
     this.#diagnostics = new Diagnostics(diagnostics);
   }
@@ -143,6 +151,15 @@ export class Swarmcast {
     if (this.#session) this.#session.textTracks.chosen = this.#textTrack;
   }
 
+  get peers() {
+    return this.#peers;
+  }
+
+  set peers(mode) {
+    this.#peers = checkedPeers(mode);
+    this.#configure();
+  }
+
   get maxUpload() {
     return this.#maxUpload;
   }
@@ -216,7 +233,8 @@ export class Swarmcast {
   #configure() {
     const savesData = isMetered() && !this.#config.uploadOnMetered;
     this.#session?.configure({
-      maxUpload: savesData ? 0 : this.#maxUpload,
+      peers: this.#peers,
+      maxUpload: savesData || this.#peers !== "share" ? 0 : this.#maxUpload,
       pinned: this.#pinnedLevel,
       audioTrack: this.audioTrack,
       diagnostics: this.#diagnostics.level,

@@ -42,6 +42,7 @@ export class Session {
   #player;
   #keys;
   #settings = {};
+  #peers;
   #began = performance.now();
   /** What the core last said, and when. */
   #standing = { state: "connecting", since: this.#began };
@@ -100,7 +101,7 @@ export class Session {
       ...(this.#swarm?.stats ?? { ...this.#lastStats, parents: 0, children: 0 }),
       ...this.#generations,
       uploadRate: uploadRate > 0 ? uploadRate : 0,
-      canUpload: hasWebRtc() && !this.#isFinished,
+      canUpload: this.#peers === "share" && hasWebRtc() && !this.#isFinished,
       delay: this.#player.delay,
       buffered: this.#player.bufferLevel,
     };
@@ -110,10 +111,10 @@ export class Session {
     return this.#swarm?.renditions ?? [];
   }
 
-  /** `settings` has `maxUpload`, `pinned`, `audioTrack` and `diagnostics`. */
-  configure(settings) {
-    this.#settings = settings;
-    if (this.#swarm) Object.assign(this.#swarm, settings);
+  /** `settings` has `peers`, `maxUpload`, `pinned`, `audioTrack` and `diagnostics`. */
+  configure({ peers, ...settings }) {
+    [this.#peers, this.#settings] = [peers, settings];
+    if (this.#swarm) Object.assign(this.#swarm, settings).followConsent();
   }
 
   play() {
@@ -162,10 +163,18 @@ export class Session {
     };
     const { signal } = this.#membership;
     try {
-      const details = { ...options, ...this.#settings, asked: this.#began, listener, signal };
+      const usesPeers = () => this.#peers !== "none";
+      const details = {
+        ...options,
+        ...this.#settings,
+        asked: this.#began,
+        listener,
+        signal,
+        usesPeers,
+      };
       this.#swarm = await Swarm.join(details, loadTransmuxer());
       this.#reportPicture(Picture.Still);
-      this.configure(this.#settings);
+      this.configure({ peers: this.#peers, ...this.#settings });
     } catch (error) {
       if (error instanceof BadLink) this.#finish("bad-link", error.message);
       else if (!signal.aborted) {
@@ -260,6 +269,6 @@ export class Session {
     if (!reached.tracker)
       return now - this.#began > PATIENCE_MS.tracker ? "unreachable" : "connecting";
     if (now - this.#standing.since < PATIENCE_MS.peer) return "connecting";
-    return reached.peer ? "waiting" : "blocked";
+    return reached.peer || this.#peers === "none" ? "waiting" : "blocked";
   }
 }

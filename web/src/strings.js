@@ -115,11 +115,13 @@ export function describeState(state, detail) {
   return { mood, badge, heading, explanation: detail ? particular : explanation };
 }
 
-export function describeSharing({ limit, spared }, viewers, bitsPerSecond) {
+export function describeSharing({ limit, spared }, { parents, children: viewers, uploadRate }) {
   if (spared) return "Not uploading, to save your data";
   if (limit === 0) return "Not uploading";
+  // With no link to anyone, as on a network that blocks UDP, it may never upload.
+  if (parents + viewers === 0) return "Not uploading at the moment";
   if (viewers === 0) return "You’ll pass the video on to other viewers";
-  const rate = (bitsPerSecond / 1e6).toFixed(1);
+  const rate = (uploadRate / 1e6).toFixed(1);
   return `Uploading ${rate} Mbit/s to ${viewers} ${viewers === 1 ? "viewer" : "viewers"}`;
 }
 

@@ -41,6 +41,8 @@ export class Swarm {
   #sockets = [];
   #headStart;
   #snapshot;
+  /** Whether the viewer consents to peer connections. It is asked each time, since that can change. */
+  #usesPeers;
 
   /** It begins once the listener is `ready`, which is a promise. */
   static async join(options, ready) {
@@ -49,8 +51,8 @@ export class Swarm {
     return swarm;
   }
 
-  constructor({ link, workerUrl, listener, signal }) {
-    [this.#listener, this.#signal] = [listener, signal];
+  constructor({ link, workerUrl, listener, signal, usesPeers = () => true }) {
+    [this.#listener, this.#signal, this.#usesPeers] = [listener, signal, usesPeers];
     this.#headStart = HeadStart.for(link);
     signal.addEventListener("abort", () => this.#leave());
     this.#worker = startWorker(workerUrl, signal);
@@ -68,7 +70,7 @@ export class Swarm {
         this.#connections.get(id).close();
         this.#connections.delete(id);
       },
-      addSpare: () => this.#spares.add(),
+      addSpare: () => this.#usesPeers() && this.#spares.add(),
       dropSpare: () => this.#spares.take()?.close(),
       openSocket: (tracker, authority) => this.#openSocket(tracker, authority),
       sendToTracker: (tracker, bytes) => this.#sockets[tracker].send(bytes),
@@ -78,7 +80,8 @@ export class Swarm {
       snapshot: (stats, renditions) => (this.#snapshot = { stats, renditions }),
       setState: (state, detail) => {
         // With no parent to dial, we would never find out that we have IPv6.
-        if (state === "no-path") this.#ice.findAddresses(this.#configuration).catch(() => {});
+        if (state === "no-path" && this.#usesPeers())
+          this.#ice.findAddresses(this.#configuration).catch(() => {});
         if (!signal.aborted) listener.setState(state, detail);
       },
     };
@@ -98,6 +101,7 @@ export class Swarm {
       maxUploadKbps: toKbps(maxUpload),
       diagnostics,
       hasWebRtc: hasWebRtc(),
+      usesPeers: this.#usesPeers(),
       rtpSupport: rtpSupport(),
       base: location.href,
       pageMethods: Object.keys({ ...this.#listener, ...this.#methods }),
@@ -132,6 +136,12 @@ export class Swarm {
   /** In bit/s; `Infinity` for whatever the line can spare. */
   set maxUpload(rate) {
     this.#port.call("setMaxUpload", toKbps(rate));
+  }
+
+  /** Joins or leaves the swarm, if what `usesPeers` says has changed. */
+  followConsent() {
+    if (!this.#usesPeers()) this.#spares.close();
+    this.#port.call("setUsesPeers", this.#usesPeers());
   }
 
   /** A rendition's id; `undefined` to choose by the line and the swarm. */
@@ -181,7 +191,11 @@ export class Swarm {
   #connect(id, offer, gathers, streams) {
     const configuration = { ...this.#configuration, ...(gathers ? {} : { iceServers: [] }) };
     // A browser ignores checks from a connection's own STUN server, so the origin gets no spare.
-    const create = () => (gathers && this.#spares.take()) || new RTCPeerConnection(configuration);
+    const create = () => {
+      // The worker may have asked for this before it heard that consent was withdrawn.
+      if (!this.#usesPeers()) throw new Error("no peers are allowed");
+      return (gathers && this.#spares.take()) || new RTCPeerConnection(configuration);
+    };
     const call = { offer, gathers, streams };
     this.#connections.set(id, new Connection(id, this.#port, create, call, this.#ice));
   }

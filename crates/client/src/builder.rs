@@ -87,6 +87,15 @@ impl Builder {
         self
     }
 
+    /// Whether other viewers may learn this machine's address. The default is that they may.
+    ///
+    /// If not, it sends no UDP, is never named to anyone, and gets video only over HTTP, from an edge
+    /// or the origin. To take from peers and give nothing, use [`Upload::Off`] instead.
+    pub fn peers(mut self, allowed: bool) -> Self {
+        self.settings.uses_peers = allowed;
+        self
+    }
+
     /// Serves the stream to players on this machine, on any free port. See [`Client::hls_url`].
     pub fn serve_locally(self) -> Self {
         self.serve((Ipv4Addr::LOCALHOST, 0).into())

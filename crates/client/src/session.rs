@@ -29,6 +29,7 @@ pub(crate) struct Settings {
     pub listen: Option<SocketAddr>,
     pub maps_port: bool,
     pub uses_udp: bool,
+    pub uses_peers: bool,
 }
 
 impl Default for Settings {
@@ -41,6 +42,7 @@ impl Default for Settings {
             listen: None,
             maps_port: true,
             uses_udp: true,
+            uses_peers: true,
         }
     }
 }
@@ -53,7 +55,9 @@ impl Settings {
 
     /// What the viewer may forward through `socket`.
     fn forwarding(&self, socket: &Throttled<Udp>) -> Option<Rate> {
-        let is_off = self.upload == Upload::Off || (self.is_metered && !self.uploads_when_metered);
+        let is_off = self.upload == Upload::Off
+            || !self.uses_peers
+            || (self.is_metered && !self.uploads_when_metered);
         if is_off { Some(Rate::ZERO) } else { socket.rate() }
     }
 }
@@ -86,16 +90,18 @@ impl Session {
         let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
         let thread = HttpThread::default();
         let socket = Tunnelled::new(socket, (link, &config), thread.clone(), waker.clone())?;
-        let socket = if settings.uses_udp { socket } else { socket.without_udp() };
+        let uses_udp = settings.uses_udp && settings.uses_peers;
+        let socket = if uses_udp { socket } else { socket.without_udp() };
         let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
         let fetcher = Fetcher::new(link, thread, waker.clone());
         config.http = fetcher.sources();
         let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
+        driver.role_mut().set_uses_peers(settings.uses_peers);
         ipv6.apply(&mut driver, local.port());
         // Only IPv4 from a private network to a public one passes through a NAT that might oblige.
         let is_behind_nat = local.is_ipv4() && is_private(local.ip()) && !is_private(origin.ip());
-        let port_map = (settings.maps_port && settings.uses_udp && is_behind_nat)
-            .then(|| PortMap::start(local));
+        let port_map =
+            (settings.maps_port && uses_udp && is_behind_nat).then(|| PortMap::start(local));
         let addresses = origin.is_ipv6().then(|| bootstrap::resolve(name, settings.listen));
         let awaited_ipv4 = addresses
             .into_iter()

@@ -94,6 +94,12 @@ impl Channels {
         }
     }
 
+    pub fn hang_up_all(&mut self, host: &Host) {
+        while let Some(&peer) = self.links.keys().next() {
+            self.hang_up(peer, host);
+        }
+    }
+
     /// Returns how many bytes it costs beyond the datagram's own.
     pub fn send(&mut self, now: Instant, peer: SocketAddr, datagram: &[u8], host: &Host) -> usize {
         let Some(link) = self.links.get_mut(&peer) else { return 0 };

@@ -60,6 +60,8 @@ pub struct Tab {
     diagnostics: DiagnosticLevel,
     pinned: Option<u8>,
     has_channels: bool,
+    /// Without this consent, the page is never told to make a peer connection.
+    uses_peers: bool,
     rtp_support: RtpSupport,
     /// No peer is called before then. It is set when a tracker first answers.
     awaits_policy_until: Option<Instant>,
@@ -166,6 +168,7 @@ impl Tab {
             diagnostics: DiagnosticLevel::Off,
             pinned: None,
             has_channels: true,
+            uses_peers: true,
             rtp_support: RtpSupport::Missing,
             awaits_policy_until: None,
             received_by_rtp: 0,
@@ -297,6 +300,24 @@ impl Tab {
         self.node.role_mut().on_path_event(PathEvent::Failed.into());
     }
 
+    /// Joins the swarm, or leaves it and closes every peer connection. To keep out from the start,
+    /// call it before the first timer.
+    #[wasm_bindgen(js_name = setUsesPeers)]
+    pub fn set_uses_peers(&mut self, now: f64, uses_peers: bool) {
+        if std::mem::replace(&mut self.uses_peers, uses_peers) == uses_peers {
+            return;
+        }
+        self.node.role_mut().set_uses_peers(uses_peers);
+        if uses_peers {
+            self.signalling = Signalling::in_tab(MAX_CHANNELS, instant(now));
+        } else {
+            // This says goodbye while the channels are still open.
+            self.on_timer(now);
+            self.channels.hang_up_all(&self.host);
+            self.signalling = Signalling::new(0);
+        }
+    }
+
     /// The page `asked` for a lease then. Call it before the first timer.
     #[wasm_bindgen(js_name = takeOverLease)]
     pub fn take_over_lease(&mut self, asked: f64) {
@@ -351,6 +372,7 @@ impl Tab {
         self.leave(now);
         self.node = new_node(&mut self.config, instant(now), instant(now));
         self.pin_rendition(self.pinned);
+        self.node.role_mut().set_uses_peers(self.uses_peers);
         self.node.role_mut().prefer_carrier(carrier(self.channels.may_use_rtp));
         self.channels.forget_reports();
         self.head_start = None;
@@ -445,7 +467,7 @@ impl Tab {
         outbox.drain_diagnostics().for_each(|event| self.diagnostics.report(&event, &self.host));
         outbox.clear();
         self.outbox = outbox;
-        let may_call = self.awaits_policy_until.is_none_or(|until| now >= until);
+        let may_call = self.uses_peers && self.awaits_policy_until.is_none_or(|until| now >= until);
         while may_call && let Some(step) = self.signalling.poll() {
             self.take_step(now, step);
         }

@@ -60,6 +60,7 @@ export class Member {
     this.#sendSnapshot();
     port.call("joined", this.#tab.authorities());
     setInterval(() => signal.aborted || this.#sendSnapshot(), SNAPSHOT_MS);
+    this.#call("setUsesPeers", browser.usesPeers);
     this.#call("onTimer");
   }
 

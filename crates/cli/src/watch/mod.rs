@@ -46,6 +46,9 @@ pub struct Args {
     /// [default: what the line can spare]
     #[arg(long, value_name = "RATE", value_parser = parse_upload_limit)]
     max_upload: Option<Rate>,
+    /// How to deal with other viewers
+    #[arg(long, value_name = "MODE", default_value = "share")]
+    peers: Peers,
     /// Forward nothing. When the swarm is short of upload, such viewers wait longest
     #[arg(long, conflicts_with = "max_upload")]
     no_upload: bool,
@@ -55,6 +58,16 @@ pub struct Args {
     /// Do not ask the home router to forward that port (by PCP, NAT-PMP or UPnP)
     #[arg(long)]
     no_port_mapping: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Peers {
+    /// Take video from them, and pass it on
+    Share,
+    /// Only take video from them, as with --no-upload. Those that send it see your IP address
+    Take,
+    /// Get video only from the broadcaster's servers. No other viewer sees your IP address
+    None,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -95,13 +108,14 @@ pub fn run(args: &Args) -> Result<()> {
 
 fn builder(args: &Args) -> Builder {
     let upload = match args.max_upload {
-        _ if args.no_upload => Upload::Off,
+        _ if args.no_upload || args.peers == Peers::Take => Upload::Off,
         Some(limit) => Upload::AtMost(limit),
         None => Upload::Auto,
     };
     let builder = Client::builder(args.link.to_string())
         .quality(args.quality)
         .upload(upload)
+        .peers(args.peers != Peers::None)
         .port_mapping(!args.no_port_mapping);
     match args.listen {
         Some(address) => builder.listen(address),

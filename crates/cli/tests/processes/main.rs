@@ -7,6 +7,7 @@ mod broadcast;
 mod certificates;
 #[cfg(target_os = "linux")]
 mod check;
+mod consent;
 mod containers;
 mod deployment;
 #[cfg(target_os = "linux")]

@@ -98,7 +98,7 @@ garble_fields! {
     RequestHeader {
         rendition, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional,
         fed_by_origin, lagging, sample, private_address, screen;
-        except versions, ipv6_address
+        except versions, ipv6_address, no_peers
     }
     ScreenReport { nat, is_browser, session, first_picture, frozen, picture_age; except viewing, path, rendition }
     EdgeRequest { holder, drawn, whole_stream, is_behind, waited; except server, purpose }

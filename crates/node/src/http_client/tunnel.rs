@@ -82,9 +82,9 @@ impl<S> Tunnelled<S> {
         })
     }
 
-    /// Sends nothing by UDP, as if a firewall dropped it all.
+    /// Sends nothing by UDP, and so uses TCP from the start.
     pub fn without_udp(self) -> Self {
-        Self { uses_udp: false, ..self }
+        Self { uses_udp: false, falls_back: clock::now(), ..self }
     }
 
     /// The viewer now knows the origin that was at `old` by a `new` address.

@@ -250,8 +250,12 @@ impl RequestHandler {
     pub fn on_announce(&mut self, request: &Request, announcement: Announcement) -> PeerResponse {
         let Request { now, from, ref header, .. } = *request;
         self.note(request);
-        if !header.admitted && header.sample.missed > 0 {
-            // It has left the swarm, and only says what it is missing.
+        if header.no_peers {
+            self.table.remove(from);
+            self.panel.remove(from);
+        }
+        if header.no_peers || (!header.admitted && header.sample.missed > 0) {
+            // It is out of the swarm, and only says what it plays and misses.
             return request
                 .answer(AdmissionDecision::AnnounceAck, self.announce_interval(request.load));
         }

@@ -208,6 +208,13 @@ impl Viewer {
         self.for_each(|it, host| it.flow.upload.fit(&host.uplink));
     }
 
+    /// Says whether it may be in a swarm, as it is by default. If not, it calls only the origin and
+    /// lives on leases, so no peer learns its address. This holds from the next call with a network.
+    pub fn set_uses_peers(&mut self, uses_peers: bool) {
+        self.host.uses_peers = uses_peers;
+        self.all_mut().for_each(Subscription::tick_soon);
+    }
+
     /// Whom it can connect to, as far as it can tell. `None` until a server has seen it.
     pub fn reach(&self) -> Option<Reach> {
         self.host.nat.has_public_address().then(|| self.host.reach())

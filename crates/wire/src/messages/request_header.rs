@@ -48,5 +48,7 @@ wire_struct! {
         pub rendition: u8 = 16,
         /// For the dashboard. Only the active origin is told.
         pub screen: Option<ScreenReport> = 24,
+        /// Its owner allows no peers, so it is not to be listed or named to anyone.
+        pub no_peers: bool = 25,
     }
 }

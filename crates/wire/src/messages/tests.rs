@@ -117,7 +117,7 @@ prop_compose! {
         let ipv6_address = ipv6.map(|address| ProvenAddress { address, cookie: !cookie });
         let (viewing, path) = (Viewing::ALL[usize::from(delay) % 11], DeliveryPath::ALL[usize::from(delay) % 4]);
         let screen = admitted.then_some(ScreenReport { viewing, path, nat: reach.nat, rendition: delay % 8, is_browser: lagging, session: age_s, first_picture: upload_lanes, frozen: missed, picture_age: distance });
-        RequestHeader { screen, versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
+        RequestHeader { screen, no_peers: lagging && !admitted, versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
     }
 }
 

@@ -80,6 +80,14 @@ impl Join {
         }
     }
 
+    /// Gives up any place in the swarm or its queue.
+    pub fn start_again(&mut self, now: Instant) {
+        if !self.is_barred() {
+            (self.state, self.since) = (JoinState::Requesting, now);
+            (self.is_established, self.has_changed) = (false, true);
+        }
+    }
+
     pub fn on_downlink_recovered(&mut self) {
         (self.is_too_slow, self.has_changed) = (false, true);
     }

@@ -32,6 +32,8 @@ const REPLY_SLACK: TimeDelta = TimeDelta::millis(80);
 const RELIABLE_REPLY_TIME: TimeDelta = TimeDelta::secs(1);
 /// How long a viewer whose ticket was turned down waits to try again.
 const DENIED_PAUSE: TimeDelta = TimeDelta::secs(5);
+/// How often a viewer that allows no peers reports to the origin, once it plays.
+const REPORT_INTERVAL: TimeDelta = TimeDelta::secs(10);
 
 /// A tracker would heed no more reports than this.
 const MAX_DEFAULTERS: usize = 3;
@@ -146,6 +148,13 @@ impl Registration {
     pub fn call_origin_soon(&mut self, trackers: &TrackerClient) {
         let entry = self.entry(trackers, trackers.active());
         entry.next_announce = entry.next_announce.min(entry.announced + ANNOUNCE_PAUSE);
+    }
+
+    /// The origin has heard from a viewer that allows no peers. One that has yet to play asks again
+    /// sooner, since it may have come before the renditions did.
+    pub fn on_report_answered(&mut self, now: Instant, trackers: &TrackerClient, has_played: bool) {
+        let pause = if has_played { REPORT_INTERVAL } else { REPORT_INTERVAL / 4 };
+        self.entry(trackers, trackers.active()).next_announce = now + pause;
     }
 
     /// Cuts short the wait that it was given, unless a request is under way.

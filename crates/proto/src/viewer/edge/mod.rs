@@ -202,6 +202,7 @@ impl EdgeClient {
         self.fetches.finish(now, (&mut self.lease, &mut self.schedule), flow, mesh, host, net);
         self.schedule.follow_parents(now, flow, &mesh.parents);
         self.has_no_path &= !self.schedule.is_fed();
+        self.has_no_path |= !host.uses_peers;
         self.wants_quick_start &= !self.has_no_path && !flow.playout.has_played();
         let (need, is_short) = match self.is_of_use(now, flow, mesh) {
             true => self.fetch_overdue(now, flow, mesh, net),
@@ -230,7 +231,7 @@ impl EdgeClient {
             EdgeUse::None
         } else if now - self.fetches.brought < flow.max_delay / 2 {
             EdgeUse::Feeding
-        } else if is_needed && self.has_edge && self.lease.is_refused {
+        } else if is_needed && (self.has_edge || !host.uses_peers) && self.lease.is_refused {
             EdgeUse::Refused
         } else {
             EdgeUse::None

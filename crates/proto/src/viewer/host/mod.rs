@@ -25,6 +25,8 @@ use crate::{Carrier, Instant, IpPrefix, Links, Net, PeerAddress, Profile, Rate};
 
 pub(super) struct Host {
     pub profile: Profile,
+    /// Whether its owner lets it be in a swarm.
+    pub uses_peers: bool,
     pub links: Links,
     pub uplink: Uplink,
     pub home: HomePrefixes,
@@ -41,6 +43,7 @@ impl Host {
         let links = Links::new(config.profile);
         Self {
             profile: config.profile,
+            uses_peers: true,
             uplink: Uplink::new(&config.params.congestion, links.own(), config.max_upload, now),
             links,
             home: HomePrefixes::default(),
@@ -95,7 +98,8 @@ impl Host {
 
     /// Whether a stranger may have us send to `address`.
     pub fn may_contact(&self, address: SocketAddr) -> bool {
-        may_contact(address, self.trackers.origin())
-            || self.nat.private_address().is_some_and(|ours| is_on_link(address, ours))
+        self.uses_peers
+            && (may_contact(address, self.trackers.origin())
+                || self.nat.private_address().is_some_and(|ours| is_on_link(address, ours)))
     }
 }

@@ -208,6 +208,7 @@ impl Subscription {
     /// Comes first in every call. After a long freeze, whatever is waiting in the socket is stale.
     #[inline]
     fn wake(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
+        self.follow_consent(now, host, net);
         host.uplink.note(now, net);
         if self.mesh.is_lost(now) {
             self.disconnect_all(now, net);

@@ -3,6 +3,7 @@
 //! The [`Mesh`] finds parents and keeps them, and the stream passes from them through the [`Flow`]
 //! to the player and to children. This file leads a join, and `dispatch.rs` hands each what is meant for it.
 
+mod consent;
 mod dispatch;
 
 use std::net::SocketAddr;
@@ -32,6 +33,8 @@ pub(super) struct Subscription {
     edge: Option<Box<EdgeClient>>,
     /// The viewer's uplink still serves another rendition, so it takes no children.
     pub is_on_trial: bool,
+    /// [`Host::uses_peers`], when it was last acted on.
+    uses_peers: bool,
     next_tick: Instant,
 }
 
@@ -48,6 +51,7 @@ impl Subscription {
             flow: Flow::new(config, rendition, rng, now),
             edge: EdgeClient::new(config, rendition.id, now).map(Box::new),
             is_on_trial: false,
+            uses_peers: host.uses_peers,
             next_tick: now,
         };
         subscription.use_credential(host);
@@ -92,6 +96,10 @@ impl Subscription {
     pub fn wind_down(&mut self, handover: Option<Position>) {
         let is_handover = |it: &_| handover.is_some_and(|from| Position::of(it).plus(SKEW) >= from);
         self.flow.wind_down(is_handover, &mut self.mesh);
+    }
+
+    pub fn tick_soon(&mut self) {
+        self.next_tick = Instant::LONG_AGO;
     }
 
     pub fn forgo_quick_start(&mut self) {
@@ -216,6 +224,10 @@ impl Subscription {
         host: &mut Host,
         net: &mut impl Net,
     ) {
+        if !host.uses_peers {
+            let has_played = self.flow.playout.has_played();
+            return self.mesh.registration.on_report_answered(now, &host.trackers, has_played);
+        }
         // A tracker goes by strangers' claims, so a shortage must be visible from here too.
         if answer.decision == AdmissionDecision::Shed
             && (self.mesh.sees_plenty(now)
@@ -285,6 +297,9 @@ impl Subscription {
     }
 
     fn discover(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
+        if !host.uses_peers {
+            return self.report_to_origin(now, host, net);
+        }
         // A slow start pays only if a slim uplink has a lighter stream to go on to. See journal 116.
         self.mesh.parents.is_unhurried = !self.mesh.is_only_rendition
             && self.flow.upload.may_choke(&host.uplink)

@@ -127,6 +127,7 @@ export const panels = [
     lines: [
       { name: "Watching", colour: "blue", read: (it) => it.viewers },
       { name: "In the queue", colour: "amber", read: (it) => it.queued_viewers },
+      { name: "Using HTTP", colour: "violet", read: (it) => it.http_viewers ?? it.edge_viewers ?? 0 },
     ],
   },
   {

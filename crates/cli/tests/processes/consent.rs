@@ -1,0 +1,22 @@
+//! A viewer that allows no peers. `web/test/consent.test.js` has the packet capture.
+
+use crate::rig::*;
+
+#[test]
+fn with_no_peers_a_ticket_and_a_choice_of_quality_work_and_the_tracker_lists_nobody() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin(
+        "--listen 127.0.0.1:0 --cap 12Mbit --ladder 90p:400kbit,90p:200kbit --require-tickets \
+         --log-format json",
+    );
+    let _encoder = Encoder::start(&mut origin);
+    let link = String::from_utf8(rig.output_of("ticket --data data")).unwrap();
+    let viewer = [Viewer::recording(link.trim(), "--peers none --quality lowest")];
+    let is_lowest = || viewer[0].played().last().is_some_and(|it| it.generation.ends_with("-r1"));
+    wait_until("it plays the lowest rendition", is_lowest);
+    watch_on(&viewer, 40);
+
+    let said = origin.said();
+    let counts: Vec<_> = said.split("\"viewers\":").skip(1).map(|rest| &rest[..1]).collect();
+    assert!(counts.len() > 1 && counts.iter().all(|&count| count == "0"), "{counts:?}");
+}
