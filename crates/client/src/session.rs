@@ -145,6 +145,10 @@ impl Session {
             }
         })?;
         self.fetcher.deliver(self.driver.role_mut());
+        if self.local.is_ipv4() && is_private(self.local.ip()) {
+            let policy = self.driver.role().lan_policy();
+            self.driver.socket_mut().set_lan(self.local, policy);
+        }
         if let Some(forward) = self.port_map.as_ref().and_then(PortMap::poll) {
             self.driver.role_mut().set_local(forward.map_or(self.local, |it| it.public));
             match forward {

@@ -37,10 +37,20 @@ impl HomePrefixes {
         self.0[usize::from(address.is_ipv6())] = IpPrefix::of(address);
     }
 
+    /// Whether no server has seen us at a public address.
+    pub fn is_empty(&self) -> bool {
+        self.0 == [None; 2]
+    }
+
+    /// Whether `address` is in one of them.
+    pub fn contains(&self, address: SocketAddr) -> bool {
+        IpPrefix::of(address).is_some_and(|prefix| self.0.contains(&Some(prefix)))
+    }
+
     /// The prefix that `address` is rationed by, which is `None` if it is one of ours. A prefix may
     /// feed itself freely, since a liar there can then hurt only those who share it.
     pub fn foreign(&self, address: SocketAddr) -> Option<IpPrefix> {
-        IpPrefix::of(address).filter(|&prefix| !self.0.contains(&Some(prefix)))
+        IpPrefix::of(address).filter(|_| !self.contains(address))
     }
 }
 

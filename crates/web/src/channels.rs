@@ -8,7 +8,6 @@ use swarmcast_proto::{Carrier, Instant, LinkProfile};
 
 use crate::Host;
 use crate::sdp::{self, Kind};
-use crate::tab::UNRESOLVED_PORT;
 
 struct Link {
     number: u32,
@@ -34,12 +33,8 @@ pub fn carrier(is_by_rtp: bool) -> Carrier {
     if is_by_rtp { Carrier::Rtp } else { Carrier::DataChannel }
 }
 
-fn sdp_of(peer: SocketAddr, mut description: Description, is_offer: bool) -> String {
-    let is_native = !is_tab(peer);
-    if is_native && peer.port() != UNRESOLVED_PORT {
-        description.candidates.push(peer.into());
-    }
-    sdp::write(&description, Kind { is_offer, is_native })
+fn sdp_of(peer: SocketAddr, description: &Description, is_offer: bool) -> String {
+    sdp::write(description, Kind { is_offer, is_native: !is_tab(peer) })
 }
 
 impl Channels {
@@ -75,7 +70,7 @@ impl Channels {
             Link { number: self.last, rtp: has_rtp.then(Fallback::default), reported: None },
         );
         self.peers.insert(self.last, peer);
-        let offer = offer.map(|offer| sdp_of(peer, offer, true));
+        let offer = offer.map(|offer| sdp_of(peer, &offer, true));
         host.connect(self.last, offer, gathers, has_rtp.then(|| streams.unwrap_or_default()));
     }
 
@@ -83,7 +78,7 @@ impl Channels {
         if let Some(link) = self.links.get_mut(&peer) {
             let streams = link.rtp.as_ref().map_or_else(Vec::new, |_| answer.rtp_streams());
             link.rtp.take_if(|_| streams.is_empty());
-            host.accept(link.number, &sdp_of(peer, answer, false), streams);
+            host.accept(link.number, &sdp_of(peer, &answer, false), streams);
         }
     }
 

@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox, Transmit, unconnected_payload};
 use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Response, Server};
 use swarmcast_proto::webrtc::{
-    PLAYER_BUFFER, RtpPolicy, Signalling, SocketAction, Step, TrackerSocket, is_signal, is_tab,
-    may_go_by_http,
+    Description, PLAYER_BUFFER, RtpPolicy, Signalling, SocketAction, Step, TrackerSocket,
+    is_signal, is_tab, may_go_by_http,
 };
 use swarmcast_proto::wire::{SignedExtensions, TrackerMessage};
 use swarmcast_proto::{
@@ -35,7 +35,7 @@ const TIMER_GRANULARITY: TimeDelta = TimeDelta::millis(4);
 /// of parents. A newcomer waits this long for it before it calls them.
 const POLICY_PATIENCE: TimeDelta = TimeDelta::millis(50);
 /// The port in the address that stands for a named tracker.
-pub(crate) const UNRESOLVED_PORT: u16 = 1;
+const UNRESOLVED_PORT: u16 = 1;
 
 struct Tracker {
     authority: String,
@@ -497,14 +497,30 @@ impl Tab {
         self.host.fetch(fetch.id, &url, fetch.range_header(), Fetch::MAX_BODY_LEN, timeout_ms);
     }
 
+    /// A peer's description, with just the addresses at which the browser is to look for it.
+    fn vet(&self, peer: SocketAddr, mut theirs: Description) -> Description {
+        if !is_tab(peer) && peer.port() != UNRESOLVED_PORT {
+            theirs.candidates.push(peer.into());
+        }
+        let (policy, via) = (self.node.role().lan_policy(), self.signalling.via(peer));
+        theirs.candidates.retain(|candidate| {
+            !candidate.is_address() || via.is_some_and(|via| policy.may_check(candidate, peer, via))
+        });
+        theirs
+    }
+
     fn take_step(&mut self, now: Instant, step: Step) {
         match step {
             Step::Connect(peer, offer) => {
+                let offer = offer.map(|offer| self.vet(peer, offer));
                 self.channels.connect(peer, offer, !self.is_origin(peer), &self.host);
             }
             Step::AddSpare => self.host.add_spare(),
             Step::DropSpare => self.host.drop_spare(),
-            Step::Answered(peer, answer) => self.channels.accept(peer, answer, &self.host),
+            Step::Answered(peer, answer) => {
+                let answer = self.vet(peer, answer);
+                self.channels.accept(peer, answer, &self.host);
+            }
             Step::HangUp(peer) => self.channels.hang_up(peer, &self.host),
             Step::Relay(to, _) if !self.signalling.is_open(to) => {}
             Step::Send(to, datagram) | Step::Relay(to, datagram) => {

@@ -20,7 +20,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
-use swarmcast_proto::webrtc::{Signalling, Step, is_signal, is_tab, may_go_by_http};
+use swarmcast_proto::webrtc::{
+    Description, LanPolicy, Signalling, Step, is_signal, is_tab, may_go_by_http,
+};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use self::channels::Channels;
@@ -64,6 +66,8 @@ pub struct WebRtc<S = Udp> {
     recent_peers: RecentPeers,
     /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
+    /// A viewer's private address, and who may be told it.
+    lan: Option<(SocketAddr, LanPolicy)>,
     /// IP bytes that the node knows of.
     counted: u64,
     next_tick: Instant,
@@ -80,6 +84,7 @@ impl<S: Socket> WebRtc<S> {
             gateway: None,
             recent_peers: RecentPeers::default(),
             introductions: Vec::new(),
+            lan: None,
             counted: 0,
             next_tick: Instant::ZERO,
         })
@@ -99,6 +104,20 @@ impl<S: Socket> WebRtc<S> {
     /// Offers tabs these addresses, besides the one that they know this node by.
     pub fn set_candidates(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
         self.channels.identity.candidates = addresses.into_iter().map(Into::into).collect();
+    }
+
+    /// Also offers this `private` address, to those tabs that the `policy` takes for neighbours.
+    /// Many NATs do not hairpin, so a tab on the same LAN may have no other way here.
+    pub fn set_lan(&mut self, private: SocketAddr, policy: LanPolicy) {
+        self.lan = Some((private, policy));
+    }
+
+    fn add_private_candidate(&self, tab: SocketAddr, ours: &mut Description) {
+        if let Some(((private, policy), via)) = self.lan.as_ref().zip(self.signalling.via(tab))
+            && policy.is_neighbour(tab, via)
+        {
+            ours.candidates.insert(0, (*private).into());
+        }
     }
 
     /// Whether any browser is connected, or connecting.
@@ -158,7 +177,8 @@ impl<S: Socket> WebRtc<S> {
         while let Some(step) = self.signalling.poll() {
             match step {
                 Step::Connect(tab, offer) => match self.channels.add(tab) {
-                    Ok(ours) => {
+                    Ok(mut ours) => {
+                        self.add_private_candidate(tab, &mut ours);
                         offer.inspect(|theirs| Channels::punch(now, theirs, &mut self.queue));
                         self.signalling.on_described(now, tab, ours);
                     }

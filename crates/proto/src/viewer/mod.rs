@@ -220,6 +220,12 @@ impl Viewer {
         self.host.nat.has_public_address().then(|| self.host.reach())
     }
 
+    /// Which peers its driver may exchange private addresses with, when it sets up WebRTC.
+    pub fn lan_policy(&self) -> crate::webrtc::LanPolicy {
+        let trackers = self.host.trackers.servers.iter().map(|server| server.address).collect();
+        crate::webrtc::LanPolicy { home: self.host.home, trackers }
+    }
+
     /// How far behind the origin a generation may be handed to the player.
     pub fn max_delay(&self) -> TimeDelta {
         self.current.max_delay()

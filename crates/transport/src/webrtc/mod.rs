@@ -5,6 +5,7 @@
 
 mod address;
 mod fallback;
+mod lan;
 mod rtp_policy;
 mod signal;
 mod signalling;
@@ -16,6 +17,7 @@ mod websocket;
 
 pub use address::{TabSecret, tab_address};
 pub use fallback::{Fallback, Route};
+pub use lan::LanPolicy;
 pub use rtp_policy::RtpPolicy;
 pub use signal::{Candidate, Description, is_signal};
 pub use signalling::Signalling;

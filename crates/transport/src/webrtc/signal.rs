@@ -19,6 +19,13 @@ pub struct Candidate {
     pub port: u16,
 }
 
+impl Candidate {
+    /// False for the one that carries [RTP streams](Description::with_rtp_streams).
+    pub fn is_address(&self) -> bool {
+        !self.host.starts_with(RTP_PREFIX)
+    }
+}
+
 impl From<SocketAddr> for Candidate {
     fn from(address: SocketAddr) -> Self {
         Self { host: address.ip().to_canonical().to_string(), port: address.port() }

@@ -135,6 +135,11 @@ impl Signalling {
         self.sessions.get(&peer).is_some_and(|session| session.stage == Stage::Open)
     }
 
+    /// Who passes on the signals of the call with `peer`, if there is one.
+    pub fn via(&self, peer: SocketAddr) -> Option<SocketAddr> {
+        self.sessions.get(&peer).map(|session| session.via)
+    }
+
     /// Whether `datagram` is to go over an open channel to `peer`. `cause` is as for [`Self::connect`].
     ///
     /// An origin that has restarted knows nothing of its old channels, and a browser takes half a

@@ -1,0 +1,96 @@
+//! When a private address may pass between a browser and a peer on its LAN. See journal 201.
+//!
+//! Whoever passes a signal on can read it, and can lie about whom it is from. So a private address
+//! goes only by way of a tracker, which has seen where both ends really are.
+
+use std::net::{IpAddr, SocketAddr};
+
+use super::{Candidate, is_tab};
+use crate::prefix::{HomePrefixes, IpPrefix};
+
+/// Lower ports are where a router's or a printer's services listen.
+const LOWEST_PORT: u16 = 1024;
+/// A browser hides its private address behind a UUID, which has this many characters.
+const UUID_LEN: usize = 36;
+
+/// What a viewer knows of where it is.
+#[derive(Clone, Debug, Default)]
+pub struct LanPolicy {
+    /// Where trackers have seen it.
+    pub home: HomePrefixes,
+    /// Its trackers, among them the origins.
+    pub trackers: Vec<SocketAddr>,
+}
+
+impl LanPolicy {
+    /// Whether `peer`, whose signals go `via` that node, is known to share our prefix.
+    pub fn is_neighbour(&self, peer: SocketAddr, via: SocketAddr) -> bool {
+        self.trackers.contains(&via) && self.home.contains(peer)
+    }
+
+    /// Whether a browser may send checks to a `candidate` of `peer`, which came `via` that node.
+    pub fn may_check(&self, candidate: &Candidate, peer: SocketAddr, via: SocketAddr) -> bool {
+        let Ok(ip) = candidate.host.parse::<IpAddr>() else {
+            let is_uuid = |name: &str| {
+                name.len() == UUID_LEN
+                    && name.bytes().all(|it| it.is_ascii_hexdigit() || it == b'-')
+            };
+            return candidate.host.strip_suffix(".local").is_some_and(is_uuid);
+        };
+        let address = SocketAddr::new(ip, candidate.port);
+        let is_on_a_lan = matches!(ip, IpAddr::V4(ip) if ip.is_private());
+        // If trackers see us at a private address, the whole broadcast is on a private network.
+        self.home.is_empty()
+            || self.trackers.contains(&address)
+            || (!is_tab(address) && IpPrefix::of(address).is_some())
+            || (is_on_a_lan && candidate.port >= LOWEST_PORT && self.is_neighbour(peer, via))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRACKER: &str = "64.0.1.1:7350";
+    const COLLEAGUE: &str = "64.0.2.1:5001";
+    const OUTSIDER: &str = "64.0.3.1:5000";
+
+    /// Whether a browser that is seen at `ours` would check `host` and `port`.
+    fn checks(ours: &str, (host, port): (&str, u16), peer: &str, via: &str) -> bool {
+        let mut policy =
+            LanPolicy { trackers: vec![TRACKER.parse().unwrap()], ..Default::default() };
+        policy.home.note(ours.parse().unwrap());
+        let candidate = Candidate { host: host.into(), port };
+        policy.may_check(&candidate, peer.parse().unwrap(), via.parse().unwrap())
+    }
+
+    fn checks_in_office(candidate: (&str, u16), peer: &str, via: &str) -> bool {
+        checks("64.0.2.1:5000", candidate, peer, via)
+    }
+
+    #[test]
+    fn an_outsider_cannot_aim_a_browser_at_its_lan_even_in_a_colleagues_name() {
+        let desk = ("192.168.1.7", 40_000);
+        assert!(checks_in_office(desk, COLLEAGUE, TRACKER));
+        assert!(!checks_in_office(desk, OUTSIDER, TRACKER));
+        assert!(!checks_in_office(desk, COLLEAGUE, OUTSIDER));
+        assert!(!checks_in_office(desk, COLLEAGUE, COLLEAGUE));
+        assert!(checks_in_office(("64.0.3.1", 5000), OUTSIDER, OUTSIDER));
+    }
+
+    #[test]
+    fn not_even_a_tracker_can_aim_a_browser_at_its_own_machine_a_service_or_a_group() {
+        let hosts = ["127.0.0.1", "::1", "::ffff:10.0.0.1", "169.254.169.254", "224.0.0.251"];
+        for host in hosts.into_iter().chain(["printer.local", "spy.example.org"]) {
+            assert!(!checks_in_office((host, 40_000), COLLEAGUE, TRACKER), "{host}");
+        }
+        assert!(!checks_in_office(("192.168.1.1", 53), COLLEAGUE, TRACKER));
+        let browser = ("1f4712db-ea17-4bcf-a596-105139dfd8bf.local", 40_000);
+        assert!(checks_in_office(browser, COLLEAGUE, COLLEAGUE));
+    }
+
+    #[test]
+    fn a_broadcast_on_a_private_network_uses_private_addresses() {
+        assert!(checks("10.0.0.9:5000", ("10.0.0.7", 40_000), "10.0.0.7:40000", "10.0.0.8:1"));
+    }
+}

@@ -1,0 +1,50 @@
+// What a browser will not do to its own private network for a stranger.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { DIST, Origin } from "./rig/broadcast.js";
+import { launch, newProfile, open } from "./rig/browser.js";
+import { loadClip } from "./rig/clip.js";
+import { KernelInternet } from "./rig/kernel-nat.js";
+import { Stage, expectMotion } from "./rig/stage.js";
+
+const [PRINTER, BAIT] = ["192.168.1.99", "11.99.0.2"];
+
+/** Runs in the attacker's page, and adds these hosts to the candidates that its player sends. */
+function plantCandidates(hosts) {
+  const { get } = Object.getOwnPropertyDescriptor(RTCPeerConnection.prototype, "localDescription");
+  const lines = hosts.map((host) => `a=candidate:9 1 udp 1 ${host} 9100 typ host\r\n`).join("");
+  Object.defineProperty(RTCPeerConnection.prototype, "localDescription", {
+    get() {
+      const ours = get.call(this);
+      return ours && { type: ours.type, sdp: ours.sdp + lines };
+    },
+  });
+}
+
+/** Runs in the victim's page, and keeps all that the browser is told of its peers. */
+function noteDescriptions() {
+  const { setRemoteDescription } = RTCPeerConnection.prototype;
+  window.told = "";
+  RTCPeerConnection.prototype.setRemoteDescription = function (description) {
+    window.told += description.sdp;
+    return setRemoteDescription.call(this, description);
+  };
+}
+
+test("a peer elsewhere cannot have a browser send checks into its LAN", async (t) => {
+  const internet = await KernelInternet.start(new Stage(t).network, 0);
+  const origin = await Origin.start(await internet.server(), loadClip(120), ["--page", DIST]);
+  const visit = async (script, argument) => {
+    const profile = await newProfile(await launch(await internet.home("cone")));
+    await profile.addInitScript(script, argument);
+    return open(profile, `http://${origin.host.ip}:7350/`);
+  };
+  const victim = await visit(noteDescriptions);
+  await expectMotion(victim);
+  await visit(plantCandidates, [PRINTER, BAIT]);
+
+  // The public address that came with it shows that the attacker's candidates arrived.
+  await victim.waitForFunction((bait) => window.told.includes(bait), BAIT);
+  assert(!(await victim.evaluate(() => window.told)).includes(PRINTER));
+});
