@@ -177,7 +177,7 @@ tab-cost: browser-rig
 # make audit [SEED=1] [BROADCASTS="name ..."] [ATTACKS="name ..."] [DRILLS="name ..."] [OTHER=commit]: the promises, checked from outside.
 # Its processes all end when it does.
 .PHONY: audit
-audit: $(if $(ATTACKS)$(DRILLS),,web)
+audit: $(if $(ATTACKS),,web)
 	@scripts/setup.sh chromium ffmpeg namespaces nginx routers strace
 	$(if $(ATTACKS)$(DRILLS),,scripts/other-release.sh $(OTHER))
 	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab

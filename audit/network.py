@@ -67,16 +67,21 @@ def add_distance(hosts, round_trips_ms, folder):
     return lines
 
 
+def new_namespace():
+    """The process that holds a new network namespace, and the command that runs another in it."""
+    holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep 600"], stdout=subprocess.PIPE)
+    holder.stdout.readline()
+    return holder.pid, ["nsenter", "--target", str(holder.pid), "--net"]
+
+
 class Host:
     def __init__(self, number, uplink_kbps=None, network="10.0"):
         self.number, self.port, self.address = number, f"port{number}", f"{network}.{number}.2"
         self.gateway = f"{network}.{number}.1"
-        holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep 600"], stdout=subprocess.PIPE)
-        holder.stdout.readline()
-        self.enter = ["nsenter", "--target", str(holder.pid), "--net"]
+        pid, self.enter = new_namespace()
         # One segment a packet, or loss and the tap would treat a batch of datagrams as one.
         run("ip", "-batch", "-", script=f"""
-            link add name {self.port} type veth peer name line gso_max_segs 1 netns {holder.pid}
+            link add name {self.port} type veth peer name line gso_max_segs 1 netns {pid}
             address add {self.gateway}/24 dev {self.port}
             link set {self.port} up""")
         run(*self.enter, "ip", "-batch", "-", script=f"""

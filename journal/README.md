@@ -66,6 +66,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [33. Fewer introductions](33-introductions.md)
 - [93. One load shedder at the tracker](93-one-load-shedder.md)
 - [95. The audience that really comes: what holds `world.toml` back](95-the-world.md)
+- [201. Apps and browsers on one LAN](201-apps-and-browsers-on-a-lan.md)
 
 ## Attackers
 

@@ -42,12 +42,14 @@ class Origin(Program):
 
 
 class Viewer(Program):
+    def events(self, kind):
+        path = self.path.with_suffix(".events")
+        lines = path.read_text().split("\n")[:-1] if path.exists() else []
+        return [it for it in map(json.loads, lines) if it["event"] == kind]
+
     def plays(self, since=0):
         """When it played each generation, and its length."""
-        events = self.path.with_suffix(".events")
-        lines = events.read_text().split("\n")[:-1] if events.exists() else []
-        played = (it for it in map(json.loads, lines) if it["event"] == "played")
-        return [(it["unix_ms"] / 1000, it["bytes"]) for it in played if it["unix_ms"] / 1000 > since]
+        return [(it["unix_ms"] / 1000, it["bytes"]) for it in self.events("played") if it["unix_ms"] / 1000 > since]
 
     def longest_freeze(self, since):
         times = [since, *(at for at, _ in self.plays(since)), time.time()]
@@ -81,11 +83,11 @@ class Site:
     def start(self, host, *command):
         return Program(host, self.path(Path(command[0]).name), *command)
 
-    def origin(self, host, *flags, stdin=None, source="rtmp://0.0.0.0:1935"):
+    def origin(self, host, *flags, stdin=None, source="rtmp://0.0.0.0:1935", cap="25Mbit"):
         """One with the drill's key. It takes RTMP, unless it is given a pipe or another source."""
         data, source = self.path("origin"), "-" if stdin else source
         command = "origin", "--data", data, "--key", self.folder / "key", "--listen", f"{host.address}:7350", "--input", source
-        origin = Origin(host, data, self.program, *command, "--cap", "25Mbit", *flags, stdin=stdin or subprocess.DEVNULL)
+        origin = Origin(host, data, self.program, *command, "--cap", cap, *flags, stdin=stdin or subprocess.DEVNULL)
         understood(within(15, lambda: "Watch with" in origin.said()) is not None, f"an origin did not start: {origin.said()}")
         return origin
 
@@ -96,7 +98,7 @@ class Site:
         feeds = (f"[f=flv:rw_timeout=3000000]rtmp://{it.host.address}/live/{it.read('input-key')}" for it in origins)
         return self.start(host, *self.playback(), "-f", "tee", "-use_fifo", "1", "-fifo_options", RETRY, "|".join(feeds))
 
-    def viewer(self, link):
+    def viewer(self, link, host=None):
         path = self.path("viewer")
         flags = "--no-port-mapping", "--output", "/dev/null", "--events", path.with_suffix(".events")
-        return Viewer(self.host(), path, self.program, "watch", link, *flags)
+        return Viewer(host or self.host(), path, self.program, "watch", link, *flags)
