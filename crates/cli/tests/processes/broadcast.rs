@@ -47,6 +47,27 @@ fn thirty_viewers_get_exactly_the_input_from_an_origin_that_could_serve_five() {
 }
 
 #[test]
+fn an_origin_that_could_serve_all_thirty_viewers_leaves_the_work_to_them() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 200Mbit");
+    let encoder = Encoder::start(&mut origin);
+    let mut viewers = rig.viewers(30);
+    // It feeds them all as they arrive, which is counted too.
+    watch_on(&viewers, 600);
+    encoder.finish();
+    origin.succeeds();
+
+    let mut watched_bytes = 0;
+    for viewer in &mut viewers {
+        viewer.process.succeeds();
+        watched_bytes += viewer.output().len();
+    }
+    let share = sent_by(&origin) / watched_bytes as f64;
+    println!("The origin sent {share:.3} of the {watched_bytes} bytes that were played.");
+    assert!(share < 0.25);
+}
+
+#[test]
 fn players_that_arrive_over_http_in_mid_stream_start_at_a_keyframe_and_see_the_end() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit");
