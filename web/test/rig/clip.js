@@ -42,11 +42,11 @@ export function encode(path, seconds, keyframeSeconds, kbps = 2000) {
   renameSync(`${path}.${process.pid}`, path);
 }
 
-export function clipPath(seconds, keyframeSeconds = 2) {
+export function clipPath(seconds, keyframeSeconds = 2, kbps = 2000) {
   const folder = here("../../../target/clips");
-  const path = `${folder}/${seconds}-${keyframeSeconds}.ts`;
+  const path = `${folder}/${seconds}-${keyframeSeconds}-${kbps}.ts`;
   mkdirSync(folder, { recursive: true });
-  if (!existsSync(path)) encode(path, seconds, keyframeSeconds);
+  if (!existsSync(path)) encode(path, seconds, keyframeSeconds, kbps);
   return path;
 }
 
