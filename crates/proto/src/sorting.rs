@@ -2,6 +2,7 @@
 //! adds about 2 kB to what every browser downloads.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 /// The indices below `len`, in the order of a stable sort.
 pub(crate) fn order(len: usize, compare: &dyn Fn(usize, usize) -> Ordering) -> Vec<usize> {
@@ -14,4 +15,11 @@ pub(crate) fn order(len: usize, compare: &dyn Fn(usize, usize) -> Ordering) -> V
 pub(crate) fn sorted_by<T: Clone>(items: &[T], compare: impl Fn(&T, &T) -> Ordering) -> Vec<T> {
     let order = order(items.len(), &|a, b| compare(&items[a], &items[b]));
     order.into_iter().map(|index| items[index].clone()).collect()
+}
+
+/// Like `collect`, which would sort the entries first.
+pub(crate) fn map_of<K: Ord, V>(entries: impl Iterator<Item = (K, V)>) -> BTreeMap<K, V> {
+    let mut map = BTreeMap::new();
+    map.extend(entries);
+    map
 }

@@ -180,7 +180,7 @@ impl DownlinkEstimator {
 
     /// Ends the interval. `paths` has each parent's delivery rate over its sending rate, and the
     /// weight of its vote.
-    pub fn sample(&mut self, now: Instant, paths: &mut [(f64, f64)]) -> DownlinkSample {
+    pub fn sample(&mut self, now: Instant, paths: &[(f64, f64)]) -> DownlinkSample {
         let end = Mark { at: now, ..self.arrivals[0] };
         let began = std::mem::replace(&mut self.interval_began, end);
         let (delivered, duration) = (end.rate_since(began), (now - began.at).min(MAX_INTERVAL));

@@ -133,7 +133,8 @@ impl UplinkEstimator {
                 .max(params.floor)
                 .min(self.ceiling);
             let drain = queue.as_secs_f64() / params.drain_time.as_secs_f64();
-            self.pace = self.estimate.scaled((1.0 - drain).clamp(0.5, params.drain_gain));
+            // `clamp` would bring the formatting of floats, for its panic, into every browser.
+            self.pace = self.estimate.scaled((1.0 - drain).max(0.5).min(params.drain_gain));
             self.compete(now, queue, is_lossy);
         }
     }
@@ -173,7 +174,7 @@ impl UplinkEstimator {
         let mut quantile = |rank, value: &dyn Fn(&PathSample) -> f64| {
             votes.clear();
             votes.extend(samples.iter().map(|it| (value(it), 1.0)));
-            weighted_quantile(&mut votes, rank).unwrap_or(0.0)
+            weighted_quantile(&votes, rank).unwrap_or(0.0)
         };
         let beyond_usual = |delivered: f64| (delivered / (1.0 - usual_loss)).min(1.0);
 

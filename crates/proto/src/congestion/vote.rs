@@ -21,8 +21,8 @@ impl Voter {
 }
 
 /// The value below which the share `rank` of the votes' weight lies. Votes are `(value, weight)`.
-pub(super) fn weighted_quantile(votes: &mut [(f64, f64)], rank: f64) -> Option<f64> {
-    votes.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+pub(super) fn weighted_quantile(votes: &[(f64, f64)], rank: f64) -> Option<f64> {
+    let votes = crate::sorting::sorted_by(votes, |a, b| a.0.total_cmp(&b.0));
     let mut left = rank * votes.iter().map(|(_, weight)| weight).sum::<f64>();
     let reached = votes.iter().find(|(_, weight)| {
         left -= weight;

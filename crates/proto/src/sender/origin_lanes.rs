@@ -146,8 +146,8 @@ impl Sender {
                 .weighing((self.seeding.prefixes * params.seed_weight).into()),
         ];
 
-        let mut claimants: Vec<_> = self.children.iter().filter(|it| it.claim(now) > 0).collect();
-        claimants.sort_by_key(|child| child.joined);
+        let claimants: Vec<_> = self.children.iter().filter(|it| it.claim(now) > 0).collect();
+        let claimants = crate::sorting::sorted_by(&claimants, |a, b| a.joined.cmp(&b.joined));
         let (mut left, mut watching) =
             (capacity.less(owed).scaled(params.senior_share), Rate::ZERO);
         for (child, alike) in claimants.iter().zip(crowding(claimants.iter().copied())) {
@@ -167,7 +167,7 @@ impl Sender {
         self.seeding.on_offer = divide(capacity, &demands).pop().map_or(0.0, lanes);
 
         let top_ups = granted[2..].chunks_exact(2).map(|it| lanes(it[0] + it[1]).round() as u8);
-        let top_ups: BTreeMap<_, _> = claimants.iter().map(|it| it.conn).zip(top_ups).collect();
+        let top_ups = crate::sorting::map_of(claimants.iter().map(|it| it.conn).zip(top_ups));
         for child in self.children.slots.iter_mut().flatten() {
             child.top_up = top_ups.get(&child.conn).copied().unwrap_or(0);
             if child.shortfall < params.isolated_shortfall {

@@ -100,7 +100,7 @@ impl Download {
         &mut self,
         now: Instant,
         bitrate: Rate,
-        paths: &mut [(f64, f64)],
+        paths: &[(f64, f64)],
         net: &mut impl Net,
     ) -> Option<BreakerState> {
         let fetched = self.fetched.take().filter(|_| !self.downlink.is_due(now));

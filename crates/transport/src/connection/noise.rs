@@ -141,7 +141,9 @@ impl CryptoResolver for SeededResolver {
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn types::Hash>> {
-        DefaultResolver.resolve_hash(choice)
+        // Naming the one hash that we use lets the linker leave out the others.
+        let is_ours = *choice == HashChoice::Blake2s;
+        is_ours.then(|| DefaultResolver.resolve_hash(&HashChoice::Blake2s))?
     }
 
     fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn types::Cipher>> {

@@ -2,6 +2,8 @@
 //!
 //! Bit fields fill a byte from its most significant bit. Whole bytes always start on a byte
 //! boundary, and the bits skipped to reach it are written as zeros and ignored when read.
+//!
+//! The longer functions are inlined except in WebAssembly, where each copy adds to the download.
 
 /// The bytes that IPv4 and UDP add to a datagram.
 pub const UDP_OVERHEAD: usize = 28;
@@ -35,7 +37,7 @@ impl<'a> Reader<'a> {
     }
 
     /// An unsigned integer of `count` bits, at most 56.
-    #[inline(always)]
+    #[cfg_attr(not(target_family = "wasm"), inline(always))]
     pub fn bits(&mut self, count: u32) -> Option<u64> {
         let missing_bytes = count.saturating_sub(self.unread_bits).div_ceil(8);
         for &byte in self.rest.split_off(..missing_bytes as usize)? {
@@ -134,7 +136,7 @@ impl std::ops::Deref for Message {
 
 impl Message {
     /// Appends `len` bytes, which the caller fills in.
-    #[inline]
+    #[cfg_attr(not(target_family = "wasm"), inline)]
     pub fn extend(&mut self, len: usize) -> &mut [u8] {
         let start = self.len;
         (self.len, self.free_bits) = (start + len, 0);
@@ -149,7 +151,7 @@ impl Message {
     }
 
     /// An unsigned integer of `count` bits, at most 56. A larger value is written as the largest.
-    #[inline(always)]
+    #[cfg_attr(not(target_family = "wasm"), inline(always))]
     pub fn bits(&mut self, value: u64, count: u32) -> &mut Self {
         let value = value.min((1 << count) - 1);
         let new_bytes = count.saturating_sub(self.free_bits).div_ceil(8);
@@ -164,7 +166,7 @@ impl Message {
     }
 
     /// Appends `bytes`.
-    #[inline]
+    #[cfg_attr(not(target_family = "wasm"), inline)]
     pub fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
         self.extend(bytes.len()).copy_from_slice(bytes);
         self

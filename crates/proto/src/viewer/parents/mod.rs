@@ -209,8 +209,8 @@ impl Parents {
 
     /// How old generations usually are when the median parent has verified them.
     pub fn usual_lag(&self) -> TimeDelta {
-        let mut lags: Vec<u8> = self.iter().filter_map(|(_, it)| Some(it.status()?.lag)).collect();
-        lags.sort_unstable();
+        let lags: Vec<u8> = self.iter().filter_map(|(_, it)| Some(it.status()?.lag)).collect();
+        let lags = crate::sorting::sorted_by(&lags, Ord::cmp);
         lags.get(lags.len() / 2)
             .map_or(TimeDelta::ZERO, |&lag| TimeDelta::millis(32) * i64::from(lag))
     }

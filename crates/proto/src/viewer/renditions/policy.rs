@@ -2,6 +2,7 @@
 //! See journal 113.
 
 use rand::Rng;
+use rand::distr::Bernoulli;
 
 use super::balance::{Balancer, Move};
 use super::ladder::{Ladder, Rung};
@@ -251,7 +252,9 @@ impl Policy {
             let steps_up = balancer.steps_up(self.ceiling()).filter(|_| is_free && !is_held);
             moves.extend(steps_up.map(|(up, p)| (up, if is_returning { p.ceil() } else { p })));
         }
-        let (chosen, _) = moves.into_iter().find(|&(_, chance)| rng.random_bool(chance))?;
+        // `random_bool` would bring the formatting of floats, for its panic, into every browser.
+        let mut happens = |chance| Bernoulli::new(chance).is_ok_and(|it| rng.sample(it));
+        let (chosen, _) = moves.into_iter().find(|&(_, chance)| happens(chance))?;
         Some(Decision::Make(chosen))
     }
 

@@ -355,7 +355,7 @@ impl Subscription {
         if !download.is_due(now) {
             return;
         }
-        let change = download.sample(now, bitrate, &mut parents.delivery_ratios(), net);
+        let change = download.sample(now, bitrate, &parents.delivery_ratios(), net);
         parents.set_downlink(download.budget(bitrate), bitrate);
         match change {
             Some(BreakerState::Open { .. }) if self.falls_back(now, true, host, net) => {}

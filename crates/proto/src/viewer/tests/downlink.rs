@@ -67,7 +67,7 @@ impl Line {
                 let change = self.download.sample(
                     self.now,
                     STREAM,
-                    &mut [(ratio, 1.0)],
+                    &[(ratio, 1.0)],
                     &mut Notepad::default(),
                 );
                 if let Some(BreakerState::Open { until }) = change {
