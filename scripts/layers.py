@@ -15,7 +15,7 @@ CRATES = Path(__file__).resolve().parent.parent / "crates"
 # Each crate's top-level modules, lowest first. Modules that share a layer may not import each other.
 LAYERS = {
     "wire": ["units fidelity", "format", "stream peer", "messages fixtures"],
-    "transport": ["join_state prefix profile token_bucket", "diagnostics", "role", "connection inbound", "webrtc", "link"],
+    "transport": ["join_state prefix profile token_bucket", "diagnostics link", "role", "connection inbound", "webrtc"],
     "proto": [
         "sorting",
         "params tuning slot_holder fair_share",

@@ -32,11 +32,11 @@ impl MeshTimers {
         }
     }
 
-    /// The pace of a child's routine reports on a data channel, where each costs twice as much.
-    /// Those to the origin keep the usual pace, since it must know at once when it has lost its children.
+    /// The timers for a child's routine reports, which go once in `spacing` keepalives. Those
+    /// `to_origin` are never spaced out, since it must know at once when it has lost its children.
     #[inline]
-    pub fn of_channel_reports(self) -> Self {
-        Self { keepalive: self.keepalive * 2, ..self }
+    pub fn of_reports(self, spacing: u8, to_origin: bool) -> Self {
+        Self { keepalive: self.keepalive * if to_origin { 1 } else { spacing.into() }, ..self }
     }
 
     /// After this much silence a neighbour has missed a keepalive, which a loss can explain.

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use crate::webrtc::is_tab;
+use crate::prefix::is_tab;
 use crate::{Profile, TimeDelta};
 
 /// A page keeps no more peer connections than this, so no more carriers need be remembered.
@@ -30,12 +30,27 @@ pub struct LinkProfile {
     pub framing: usize,
     /// The bytes that our end sends back for each datagram that it receives, on average.
     pub ack_bytes: usize,
-    /// A handshake that is going to succeed has usually done so in this time.
-    pub setup_time: TimeDelta,
-    /// ICE opens it, after an offer and an answer. ICE chooses the addresses and opens the NATs.
-    pub is_signalled: bool,
+    /// Coded packets must be of the shorter kind to fit in one of the carrier's packets.
+    pub needs_small_mtu: bool,
+    /// The most packets that a new link sends back to back, if the carrier limits that.
+    pub first_burst: Option<u8>,
     /// The carrier has a congestion window of its own, which halves at every loss.
     pub has_window: bool,
+    /// A child sends a routine report once in this many keepalive intervals.
+    pub report_spacing: u8,
+    /// A handshake that is going to succeed has usually done so in this time.
+    pub setup_time: TimeDelta,
+    /// A handshake is abandoned after this time.
+    pub setup_limit: TimeDelta,
+    /// The round trips that a handshake takes.
+    pub setup_round_trips: u8,
+    /// The bytes that a go-between passes on to set the link up.
+    pub signalling_bytes: usize,
+    /// A link is not replaced before it has been open this long, given what it cost to open.
+    pub least_life: TimeDelta,
+    /// The carrier chooses the addresses and opens the NATs. So nobody need be told to punch, and
+    /// our own handshake shows nothing of either NAT.
+    pub traverses_nats: bool,
 }
 
 impl LinkProfile {
@@ -43,23 +58,44 @@ impl LinkProfile {
     pub const UDP: Self = Self {
         framing: 0,
         ack_bytes: 0,
-        setup_time: TimeDelta::millis(600),
-        is_signalled: false,
+        needs_small_mtu: false,
+        first_burst: None,
         has_window: false,
+        report_spacing: 1,
+        setup_time: TimeDelta::millis(600),
+        setup_limit: TimeDelta::secs(2),
+        setup_round_trips: 1,
+        signalling_bytes: 0,
+        least_life: TimeDelta::ZERO,
+        traverses_nats: false,
     };
 
     /// An RTP header, a byte of our own and an SRTP tag. What goes back is ICE's consent checks and RTCP.
     pub const RTP: Self = Self {
         framing: 12 + 1 + 10,
         ack_bytes: 8,
-        setup_time: TimeDelta::millis(2_200),
-        is_signalled: true,
+        needs_small_mtu: true,
+        first_burst: Some(10),
         has_window: false,
+        report_spacing: 2,
+        setup_time: TimeDelta::millis(2_200),
+        // A download beside us can make each round trip take most of a second. See journal 95.
+        setup_limit: TimeDelta::secs(7),
+        setup_round_trips: 7,
+        signalling_bytes: 500,
+        least_life: TimeDelta::secs(3),
+        traverses_nats: true,
     };
 
     /// Between two browsers: a DTLS record and an SCTP chunk, acknowledged on a lossy path.
     pub const DATA_CHANNEL: Self =
         Self { framing: 37 + 28, ack_bytes: 75, has_window: true, ..Self::RTP };
+
+    /// The link between nodes at these addresses, as far as the addresses tell.
+    #[inline]
+    pub fn between(ends: &[SocketAddr]) -> &'static Self {
+        if ends.iter().copied().any(is_tab) { &Self::RTP } else { &Self::UDP }
+    }
 
     /// The profile of a link by `carrier`. Our end may be `in_browser`, and the other too.
     pub fn of(carrier: Carrier, in_browser: bool, to_browser: bool) -> Self {

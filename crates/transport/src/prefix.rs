@@ -111,6 +111,16 @@ pub fn is_tab(address: SocketAddr) -> bool {
     matches!(address.ip(), IpAddr::V6(ip) if ip.segments()[0] == TAB_PREFIX)
 }
 
+/// Whether packets to `address` go by IPv6. A stand-in only looks as if they did.
+pub fn is_ipv6(address: SocketAddr) -> bool {
+    address.is_ipv6() && !is_tab(address)
+}
+
+/// Whether `address` is that of a real host on the internet.
+pub fn is_public(address: SocketAddr) -> bool {
+    !is_tab(address) && scope(address.ip()) == Scope::Public
+}
+
 /// The prefix of the real address that a tab's stands for, unless that is on a private network.
 fn prefix_of_tab(address: SocketAddr) -> Option<IpPrefix> {
     let IpAddr::V6(ip) = address.ip() else { return None };

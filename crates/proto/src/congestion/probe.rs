@@ -3,7 +3,6 @@
 //! Ramping up on useful data would need new children at every doubling, which takes seconds; and
 //! in a join storm the wait is set by how soon newcomers upload.
 
-use super::sctp_model::FIRST_WINDOW;
 use crate::fidelity::carried_len;
 use crate::wire::{Probe, ProbeResult, Upstream};
 use crate::{ConnectionId, Instant, Net, Rate, TimeDelta};
@@ -19,14 +18,14 @@ const RESOLVED_GAP: TimeDelta = TimeDelta::millis(7);
 const LONG_TRAIN: (TimeDelta, u8, u8) = (TimeDelta::millis(100), 14, 36);
 /// Even that cannot resolve a shorter gap.
 const LEAST_GAP: TimeDelta = TimeDelta::micros(200);
-const LEAST_TAB_GAP: TimeDelta = TimeDelta::micros(500);
+const LEAST_BURST_GAP: TimeDelta = TimeDelta::micros(500);
 /// One parent does the timing, so it must not be able to rule out uploading for good.
 const MOST_GAP: TimeDelta = TimeDelta::millis(60);
-/// A tab must also tell the uplinks that can acknowledge a middle rendition from those that cannot.
-const MOST_TAB_GAP: TimeDelta = TimeDelta::millis(100);
-/// An uplink found to be this fast gives more than its tab takes, even if it is really faster.
+/// Links that acknowledge must also tell the uplinks that can take a middle rendition from the rest.
+const MOST_BURST_GAP: TimeDelta = TimeDelta::millis(100);
+/// An uplink found to be this fast gives more than its viewer takes, even if it is really faster.
 const AMPLE_GAP: TimeDelta = TimeDelta::millis(3);
-const TAB_RETRIES: u8 = 2;
+const BURST_RETRIES: u8 = 2;
 /// Below about 100 kbit/s, packets are too far apart to be taken for a train, and none is timed.
 const MOST_UNTIMED: u8 = 3;
 const TIMEOUT: TimeDelta = TimeDelta::millis(700);
@@ -47,15 +46,15 @@ pub(crate) struct Prober {
     sent: Instant,
     /// How often the whole measurement has been repeated.
     repeats: u8,
-    /// A browser sends only its first window back to back, so a tab's trains are of that length.
-    has_short_trains: bool,
-    /// The gap that a tab goes by, and how many more trains it may send.
-    tab_gap: Option<TimeDelta>,
+    /// The length of every train, if the link sends no more than that back to back.
+    burst: Option<u8>,
+    /// The gap that such trains have shown, and how many more may be sent.
+    burst_gap: Option<TimeDelta>,
     retries: u8,
 }
 
 impl Prober {
-    pub fn new(uploads: bool, has_short_trains: bool) -> Self {
+    pub fn new(uploads: bool, burst: Option<u8>) -> Self {
         Self {
             length: uploads.then_some(SHORT_TRAIN),
             train: 0,
@@ -64,9 +63,9 @@ impl Prober {
             was_vague: false,
             sent: Instant::LONG_AGO,
             repeats: 0,
-            has_short_trains,
-            tab_gap: None,
-            retries: TAB_RETRIES,
+            burst,
+            burst_gap: None,
+            retries: BURST_RETRIES,
         }
     }
 
@@ -76,13 +75,13 @@ impl Prober {
     }
 
     pub fn restart(&mut self, uploads: bool) {
-        (self.length, self.tab_gap) = (uploads.then_some(SHORT_TRAIN), None);
+        (self.length, self.burst_gap) = (uploads.then_some(SHORT_TRAIN), None);
     }
 
     /// An estimate that starts far too low draws too few children to be corrected by their feedback.
     pub fn repeat_if_vague(&mut self, now: Instant) {
         let is_due = now >= self.sent + REPEAT_AFTER * (1 << self.repeats.min(4));
-        if self.was_vague && self.is_done() && is_due && !self.has_short_trains {
+        if self.was_vague && self.is_done() && is_due && self.burst.is_none() {
             self.repeats = self.repeats.saturating_add(1);
             self.restart(true);
         }
@@ -101,7 +100,7 @@ impl Prober {
         !self.is_done() && self.pending.is_none_or(|(_, timeout)| now >= timeout)
     }
 
-    /// Stops if train after train has gone untimed, and returns the rate to go by: a tab's earlier
+    /// Stops if train after train has gone untimed, and returns the rate to go by: an earlier
     /// finding, or else the least that a probe can find.
     pub fn give_up(&mut self) -> Option<Rate> {
         (self.untimed >= MOST_UNTIMED).then(|| {
@@ -110,8 +109,8 @@ impl Prober {
             (self.untimed, self.retries, self.was_vague) = (0, 0, true);
             Rate::of(
                 PACKET,
-                *self.tab_gap.get_or_insert(if self.has_short_trains {
-                    MOST_TAB_GAP
+                *self.burst_gap.get_or_insert(if self.burst.is_some() {
+                    MOST_BURST_GAP
                 } else {
                     MOST_GAP
                 }),
@@ -124,7 +123,7 @@ impl Prober {
         self.untimed = self.untimed.saturating_add(1);
         (self.pending, self.sent) = (Some((conn, now + TIMEOUT)), now);
         let filler = carried_len(FILLER);
-        let length = if self.has_short_trains { FIRST_WINDOW } else { self.length.unwrap_or(0) };
+        let length = self.burst.or(self.length).unwrap_or(0);
         for left in (0..length).rev() {
             net.send_truncated(
                 conn,
@@ -140,8 +139,8 @@ impl Prober {
         self.untimed = 0;
         let (gap, error) =
             (TimeDelta::micros(timing.gap_us.into()), TimeDelta::micros(timing.error_us.into()));
-        if self.has_short_trains {
-            return self.on_tab_measured(gap.clamp(LEAST_TAB_GAP, MOST_TAB_GAP), error);
+        if self.burst.is_some() {
+            return self.on_burst_measured(gap.clamp(LEAST_BURST_GAP, MOST_BURST_GAP), error);
         }
         let vague = error * 5 > gap;
         self.was_vague = vague || gap >= MOST_GAP;
@@ -162,16 +161,16 @@ impl Prober {
 
     /// A narrow uplink spaces a train evenly. A busy page or a closed window leaves one long pause,
     /// which can only make the uplink seem slower, so an uneven train is tried again.
-    fn on_tab_measured(&mut self, gap: TimeDelta, error: TimeDelta) -> Option<Rate> {
-        let is_first = self.tab_gap.is_none();
+    fn on_burst_measured(&mut self, gap: TimeDelta, error: TimeDelta) -> Option<Rate> {
+        let is_first = self.burst_gap.is_none();
         let is_doubtful = error * 10 > gap && gap > AMPLE_GAP;
         // The quickest of several trains is kept, which under heavy jitter would flatter.
         let gap = gap + error / 2;
         // Admission hangs on it, so the second train goes at once. Later ones wait for new connections.
         self.length = self.length.filter(|_| is_first && is_doubtful);
         self.retries = if is_doubtful { self.retries } else { 0 };
-        self.tab_gap.is_none_or(|known| gap < known.scaled(0.7)).then(|| {
-            self.tab_gap = Some(gap);
+        self.burst_gap.is_none_or(|known| gap < known.scaled(0.7)).then(|| {
+            self.burst_gap = Some(gap);
             Rate::of(PACKET, gap)
         })
     }
@@ -179,7 +178,7 @@ impl Prober {
     /// Sends another train on a connection that is new, and so has its whole window, if the last left doubt.
     pub fn retry(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         if self.retries > 0
-            && self.tab_gap.is_some()
+            && self.burst_gap.is_some()
             && self.pending.is_none_or(|(_, timeout)| now >= timeout)
         {
             self.retries -= 1;
@@ -195,7 +194,7 @@ mod tests {
 
     /// What a tab makes of its uplink, in kbit/s, if its trains have these gaps and errors in µs.
     fn findings(trains: &[(u32, u32)]) -> Vec<u64> {
-        let (mut prober, mut net) = (Prober::new(true, true), Notepad::default());
+        let (mut prober, mut net) = (Prober::new(true, Some(10)), Notepad::default());
         prober.send(at(0), ConnectionId(0), &mut net);
         let measure = |&(gap_us, error_us)| {
             let rate = prober.on_measured(

@@ -18,7 +18,7 @@ const PULL_WINDOWS: f32 = 2.0;
 const LEAST_LOSS: f32 = 0.000_5;
 const MIN_RTT: TimeDelta = TimeDelta::millis(10);
 /// The packets that a connection may have unacknowledged: when it is new, and at least.
-pub(crate) const FIRST_WINDOW: u8 = 10;
+const FIRST_WINDOW: u8 = 10;
 const LEAST_WINDOW: f32 = 3.0;
 
 pub(crate) struct SctpModel {

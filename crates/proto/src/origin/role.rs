@@ -7,9 +7,8 @@ use super::Origin;
 use super::failover::Failover;
 use super::seeder::Seeder;
 use crate::diagnostics::ChildDrop;
-use crate::webrtc::is_tab;
 use crate::wire::{TrackerMessage, Upstream, Versions};
-use crate::{ConnectionId, Instant, Net, Role, inbound};
+use crate::{ConnectionId, Instant, LinkProfile, Net, Role, inbound};
 
 impl Origin {
     /// Gives a new child to the rendition whose slots expect it, if one of these does.
@@ -152,8 +151,9 @@ impl Role for Origin {
             },
             None => return,
         }
-        // Shorter blocks cost 1% more bytes, so they are used only once a browser has come to watch.
-        self.signer.small_mtu |= is_tab(from) && self.tracker.is_authorized(from);
+        // Shorter blocks cost 1% more bytes, so they are used only once a viewer needs them.
+        self.signer.small_mtu |=
+            LinkProfile::between(&[from]).needs_small_mtu && self.tracker.is_authorized(from);
     }
 
     fn on_overhead(&mut self, bytes: u64) {

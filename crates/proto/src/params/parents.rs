@@ -30,13 +30,11 @@ params! {
         fewest: usize = 3,
         /// The most parents, however little each gives.
         most: usize = 20,
-        /// The most that are kept for the reserve's sake, except in a tab. When upload is short
+        /// The most that are kept for the reserve's sake, unless links are narrow. When upload is short
         /// nobody has any to offer, and more connections only cost more of it.
         most_for_reserve: usize = 14,
         /// A new parent has this long to deliver, and half of it to speak.
         trial: TimeDelta = TimeDelta::millis(1_200),
-        /// The same over a data channel, which is slow to open and dear to replace.
-        channel_trial: TimeDelta = TimeDelta::secs(3),
         /// A parent that delivers less than this share of what it should is replaced.
         poor_delivery: f32 = 0.5,
         /// It must also be this far below the mean, or the fault is probably ours.

@@ -11,8 +11,9 @@ params! {
         viewer_load: f32 = 0.95,
         /// The share that may be leased to newcomers. The gap lets a viewer replace a lost parent.
         newcomer_load: f32 = 0.92,
-        /// The same among tabs, which take seconds to replace a parent (journal 43).
-        tab_newcomer_load: f32 = 0.84,
+        /// The share for newcomers where links take seconds to open, so that a lost parent is slow to
+        /// replace (journal 43).
+        slow_newcomer_load: f32 = 0.84,
         /// The share that may be leased to children beyond their IP prefix's fair share.
         extra_load: f32 = 0.84,
         /// The share that may be leased to children who could go elsewhere, while others cannot (journal 15).

@@ -11,11 +11,6 @@ params! {
         full_load: f64 = 1.0,
         /// With fewer than this many, a viewer would rest too much on its neighbours' word.
         fewest_parents: u8 = 4,
-        /// With no edge, a browser is named this many, since a second round of connections takes it a second (journal 96).
-        fewest_for_browser: u8 = 7,
-        /// Above this load, browsers queue: each goes on costing bytes after it has been answered.
-        /// It is above 1 because one that has been heard has cost most of its join already.
-        queue_load: f64 = 1.2,
         /// An overloaded tracker asks not to be asked again for this long.
         retry_after: TimeDelta = TimeDelta::millis(1_200),
         /// The load is at most this many times what proven requests cost, so a flood alone raises none.

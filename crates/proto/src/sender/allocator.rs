@@ -44,7 +44,8 @@ pub(super) struct LaneAllocator {
     pub is_passive: bool,
     /// The lanes that the origin leases us. What they bring is at first all that our part of the swarm has.
     pub seeded: u8,
-    pub is_signalled: bool,
+    /// The load up to which newcomers may lease.
+    pub newcomer_load: f32,
 }
 
 impl LaneAllocator {
@@ -61,7 +62,7 @@ impl LaneAllocator {
             of_origin: false,
             is_passive: false,
             seeded: 0,
-            is_signalled: false,
+            newcomer_load: params.newcomer_load,
         }
     }
 
@@ -88,8 +89,7 @@ impl LaneAllocator {
                 params.newcomer_load - weight * (params.newcomer_load - params.flexible_load)
             }
             PriorityClass::Extra => params.extra_load,
-            PriorityClass::Newcomer if self.is_signalled => params.tab_newcomer_load,
-            PriorityClass::Newcomer => params.newcomer_load,
+            PriorityClass::Newcomer => self.newcomer_load,
             PriorityClass::Viewer => params.viewer_load,
         }
     }

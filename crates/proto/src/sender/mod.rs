@@ -32,12 +32,11 @@ use crate::prefix::{HomePrefixes, Principal};
 use crate::slot_holder::SlotHolder;
 use crate::stream::generation::MAX_BLOCK_LEN;
 use crate::tuning::MAX_LANES;
-use crate::webrtc::is_tab;
 use crate::wire::{
     CloseReason, CredentialProof, Downstream, DownstreamBody, Feedback, ReceiverReport, Status,
     Upstream,
 };
-use crate::{ConnectionId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, Lanes, LinkProfile, Manifest, Net, Rate, TimeDelta};
 
 /// The origin keeps a child that it sends nothing for this long. It may be measuring its uplink, or
 /// about to say what it lacks.
@@ -55,6 +54,8 @@ pub(crate) struct Sender {
     pub home: HomePrefixes,
     /// The last message came from a child of this other rendition, which has been let go.
     misdirected: Option<u8>,
+    /// The least [`LinkProfile::report_spacing`] to allow any child.
+    report_spacing: u8,
     /// The uplink, in lanes.
     capacity: f32,
     /// Packets a second of one stream.
@@ -74,6 +75,7 @@ impl Sender {
             rendition: 0,
             home: HomePrefixes::default(),
             misdirected: None,
+            report_spacing: 1,
             capacity: 0.0,
             stream_pps: 0.0,
             authorizer: None,
@@ -142,9 +144,10 @@ impl Sender {
         self.children.allocator.seeded = lanes;
     }
 
-    /// Among tabs, more of the uplink is kept from newcomers.
-    pub fn set_signalled(&mut self, is_signalled: bool) {
-        self.children.allocator.is_signalled = is_signalled;
+    /// Sets the load up to which newcomers may lease, and how seldom any child may report.
+    pub fn set_terms(&mut self, newcomer_load: f32, report_spacing: u8) {
+        (self.children.allocator.newcomer_load, self.report_spacing) =
+            (newcomer_load, report_spacing);
     }
 
     /// The children that are neither relays nor quiet.
@@ -316,10 +319,9 @@ impl Sender {
         if let Upstream::Report(ReceiverReport { pass: Some(shown), .. }) = up {
             self.on_credential(now, conn, shown, net);
         }
-        let LaneAllocator { timers, is_signalled, of_origin, .. } = self.children.allocator;
-        // Every connection of a tab is a channel, and a tab is always among tabs.
-        let by_channel = !of_origin && (is_signalled || is_tab(net.address(conn)));
-        let quiet_at = now + if by_channel { timers.of_channel_reports() } else { timers }.quiet();
+        let LaneAllocator { timers, of_origin, .. } = self.children.allocator;
+        let spacing = LinkProfile::between(&[net.address(conn)]).report_spacing;
+        let quiet_at = now + timers.of_reports(spacing.max(self.report_spacing), of_origin).quiet();
         let Some(child) = self.children.get_mut(conn) else { return false };
         if child.standing == Standing::Excess {
             self.dismiss(now, conn, ChildDrop::PrefixLimit, net);

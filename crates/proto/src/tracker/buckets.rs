@@ -8,7 +8,6 @@ use rand::Rng;
 
 use super::reachability::Caller;
 use crate::Instant;
-use crate::webrtc::is_tab;
 use crate::wire::Reach;
 
 /// Viewers are grouped by their round trip to the origin, in this many bands...
@@ -72,15 +71,8 @@ fn band_of(distance: u8) -> u8 {
 
 /// How much a caller is to be matched with each viewer in a bucket.
 fn affinity(caller: &Caller, bucket: usize) -> f32 {
-    let in_tab = is_tab(caller.address);
-    let nearness = match usize::from(band_of(caller.distance)).abs_diff(bucket % BANDS) {
-        // What a connection between browsers can carry falls with its round trip.
-        0 if in_tab => 150.0,
-        1 if in_tab => 12.0,
-        0 => 6.0,
-        1 => 3.0,
-        _ => 1.0,
-    };
+    let apart = usize::from(band_of(caller.distance)).abs_diff(bucket % BANDS);
+    let nearness = caller.client.nearness.get(apart).unwrap_or(&1.0);
     caller.weights[bucket / BANDS] * nearness
 }
 
@@ -92,8 +84,8 @@ impl Buckets {
     pub fn bucket_weights(&self, caller: &Caller) -> Weights {
         let mut usual: [f32; BUCKETS] =
             std::array::from_fn(|bucket| self.0[bucket].len() as f32 * affinity(caller, bucket));
-        // Given the choice, a browser connects by IPv6, and learns nothing of its NAT.
-        let open_classes = if caller.paths.reach.ipv6 && is_tab(caller.address) { 1 } else { 2 };
+        let open_classes =
+            if caller.paths.reach.ipv6 && caller.client.prefers_ipv6 { 1 } else { 2 };
         let mut open_only = usual;
         open_only[open_classes * BANDS..].fill(0.0);
         let can_learn = open_only.iter().any(|&weight| weight != 0.0);

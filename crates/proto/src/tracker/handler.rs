@@ -16,14 +16,14 @@ use super::relays::Relays;
 use super::reputation::Reputation;
 use super::request::Request;
 use crate::params::LedgerParams;
-use crate::tuning::{LANES, PARENTS};
-use crate::webrtc::{SOCKET_IDLE_TIMEOUT, is_tab};
+use crate::prefix::is_ipv6;
+use crate::tuning::LANES;
 use crate::wire::{AdmissionDecision, Announcement, Nat, PeerResponse, Reach, RequestHeader};
 use crate::{Instant, Params, PeerAddress, PeerKey, Rate, TimeDelta};
 
 /// For this many seconds, an admitted viewer that has only failed to connect is named another cone.
 const RETEST_S: u16 = 10;
-/// In an audience smaller than this, a queued browser is named all its parents at once.
+/// In an audience smaller than this, a queued viewer is named its `early_parents`.
 const SMALL_AUDIENCE: usize = 32;
 const LEAST_ANNOUNCE_INTERVAL: TimeDelta = TimeDelta::secs(2);
 
@@ -269,10 +269,10 @@ impl RequestHandler {
             self.reputation.on_report(now, from, parent);
         }
         let is_new = self.table.first_seen(from).is_none_or(|it| now - it < self.newcomer_time);
-        let retry_after = match is_tab(from) {
-            true if is_new => LEAST_ANNOUNCE_INTERVAL,
-            true => self.announce_interval(request.load).min(SOCKET_IDLE_TIMEOUT / 2),
-            false => self.announce_interval(request.load),
+        let retry_after = match request.client().socket_timeout {
+            Some(_) if is_new => LEAST_ANNOUNCE_INTERVAL,
+            Some(timeout) => self.announce_interval(request.load).min(timeout / 2),
+            None => self.announce_interval(request.load),
         };
         if self.admission.sheds(request.prefix(), header, self.table.prefix_totals()) {
             self.table.remove(from);
@@ -283,10 +283,11 @@ impl RequestHandler {
         let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
         answer.origin = self.invite(request);
         // The origin's children announce over their channels.
-        let needs_socket = is_tab(from) && !header.fed_by_origin && answer.origin.is_none();
+        let needs_socket =
+            request.client().holds_socket() && !header.fed_by_origin && answer.origin.is_none();
         if needs_socket
             && !is_new
-            && !self.panel.keeps(now, (from, *header), self.table.totals().tabs, &mut self.rng)
+            && !self.panel.keeps(now, (from, *header), self.table.totals().sockets, &mut self.rng)
         {
             if request.surveyed.is_none() {
                 self.table.impute(now, from, header, announcement.room, retry_after);
@@ -318,10 +319,7 @@ impl RequestHandler {
             return self.refuse_path(request);
         }
         let is_known = request.is_relay() || self.table.contains(request.from, &request.header);
-        if is_tab(request.from)
-            && !is_known
-            && !request.header.admitted
-            && !request.load.takes_browsers()
+        if !is_known && !request.header.admitted && request.load.used >= request.client().queue_load
         {
             return (self.turn_away(request, AdmissionDecision::Queued(0)).0, Vec::new());
         }
@@ -330,7 +328,7 @@ impl RequestHandler {
             AdmissionDecision::Admitted => (self.let_in(request), count),
             _ => self.turn_away(request, decision),
         };
-        let count = count.min(request.load.max_parents(is_tab(request.from)));
+        let count = count.min(request.load.max_parents(request.client()));
         let parents = self.name_parents(request, count, &mut answer);
         // With no viewer to probe, a strong newcomer could never show that it is one.
         if count > 0 && parents.is_empty() && request.header.upload_lanes.is_none() {
@@ -355,11 +353,10 @@ impl RequestHandler {
         request: &Request,
         decision: AdmissionDecision,
     ) -> (PeerResponse, usize) {
-        // Channels are slow to open, so where it is cheap a tab opens them all while it is measured.
-        let to_probe = if is_tab(request.from) && self.is_audience_small() { PARENTS } else { 2 };
+        let client = request.client();
+        let to_probe = if self.is_audience_small() { client.early_parents } else { 2 };
         let patience = TimeDelta::millis(100) * i64::from(request.header.age_s.clamp(3, 50));
-        let least =
-            if is_tab(request.from) { patience.max(request.load.retry_after()) } else { patience };
+        let least = patience.max(request.load.retry_after() * client.holds_socket().into());
         let retry_after = request.load.routine_interval(self.queue.len(), least);
         if request.counts() {
             self.queue.on_turned_away(retry_after);
@@ -390,7 +387,7 @@ impl RequestHandler {
         // A viewer that thinks worse of its NAT than it deserves must be able to find that out.
         let is_new = header.nat_untested && header.age_s < RETEST_S;
         let may_be_wrong = is_new || answer.decision == AdmissionDecision::NoPath;
-        if may_be_wrong && header.reach.nat > Nat::Cone && (is_tab(from) || from.is_ipv4()) {
+        if may_be_wrong && header.reach.nat > Nat::Cone && !is_ipv6(from) {
             parents.truncate(PeerResponse::MAX_PARENTS - 1);
             parents.extend(self.table.draw(now, &caller.testing_nat(), 1, false, rng));
         }

@@ -2,6 +2,7 @@
 //!
 //! It degrades before it refuses: it names fewer parents, and neighbours name the rest.
 
+use super::client_profile::ClientProfile;
 use crate::params::ShedderParams;
 use crate::tuning::PARENTS;
 use crate::wire::PeerResponse;
@@ -30,20 +31,15 @@ impl Load {
         self.level > self.params.overload
     }
 
-    pub fn max_parents(self, for_browser: bool) -> usize {
+    pub fn max_parents(self, client: &ClientProfile) -> usize {
         if !self.is_overloaded() {
             return PeerResponse::MAX_PARENTS;
         }
-        let ShedderParams { overload, full_load, fewest_parents, fewest_for_browser, .. } =
-            *self.params;
+        let ShedderParams { overload, full_load, fewest_parents, .. } = *self.params;
         let ease = ((full_load - self.level) / (full_load - overload)).max(0.0);
-        let is_hurried = for_browser && !self.has_quick_starts;
-        let fewest = f64::from(if is_hurried { fewest_for_browser } else { fewest_parents });
+        let needed = if self.has_quick_starts { 0 } else { client.fewest_parents };
+        let fewest = f64::from(fewest_parents.max(needed));
         (fewest + (PARENTS as f64 - fewest) * ease).round() as usize
-    }
-
-    pub fn takes_browsers(self) -> bool {
-        self.used < self.params.queue_load
     }
 
     /// The least time until a viewer may ask for parents again.

@@ -6,12 +6,12 @@
 
 use std::net::SocketAddr;
 
+use super::client_profile::ClientProfile;
 use super::load::Load;
 use crate::params::ShedderParams;
 use crate::prefix::IpPrefix;
 use crate::token_bucket::TokenBucket;
 use crate::tuning::TICK;
-use crate::webrtc::is_tab;
 use crate::wire::Message;
 use crate::{Instant, Rate};
 
@@ -27,11 +27,6 @@ const ANSWER_BYTES: f32 = 300.0;
 const FADE: f32 = 0.875;
 /// Room to remember who was ignored: for about a second, in a flood of 50,000 a second.
 const IGNORED: usize = 1 << 17;
-
-/// What the driver sends to pass on the offer and the answer of a connection to a browser.
-pub(super) const CALL_BYTES: usize = 500;
-/// What it sends to open a browser's TLS connection.
-pub(super) const HANDSHAKE_BYTES: usize = 5_500;
 
 /// What a caller has shown, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -158,8 +153,9 @@ impl LoadShedder {
             return None;
         }
         let priority = if greedy { Priority::Stranger } else { claim };
-        // A browser that is ignored opens another connection, which costs far more than an answer.
-        if level < -step * f32::from(priority as u8) && (greedy || !is_tab(from)) {
+        // To ignore a caller saves nothing if its next handshake costs more than the answer.
+        let is_cheap_to_ignore = ClientProfile::of(from).handshake_bytes < ANSWER_BYTES as usize;
+        if level < -step * f32::from(priority as u8) && (greedy || is_cheap_to_ignore) {
             return None;
         }
         for cell in cells.filter(|_| !greedy).into_iter().flatten() {
@@ -184,7 +180,7 @@ impl LoadShedder {
 
     /// The tracker has sent a message.
     pub fn spend(&mut self, to: SocketAddr, bytes: usize) {
-        self.by_udp.bytes += if is_tab(to) { 0 } else { bytes as u64 };
+        self.by_udp.bytes += if ClientProfile::of(to).holds_socket() { 0 } else { bytes as u64 };
         self.tokens.take(bytes as f32);
         self.own.bytes += bytes as u64;
         self.total.bytes += bytes as u64;

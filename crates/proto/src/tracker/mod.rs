@@ -2,6 +2,7 @@
 
 mod admission;
 mod buckets;
+mod client_profile;
 mod cookies;
 mod handler;
 mod index;
@@ -30,6 +31,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::admission::Reliance;
+use self::client_profile::ClientProfile;
 use self::cookies::Cookies;
 use self::handler::RequestHandler;
 pub use self::handler::TrackerStats;
@@ -42,7 +44,6 @@ use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
 use crate::params::LedgerParams;
 use crate::prefix::Principal;
 use crate::slot_holder::SlotHolder;
-use crate::webrtc::is_tab;
 use crate::wire::{Message, SwarmLoad, TrackerMessage, Versions};
 use crate::{Instant, IssuerKey, Manifest, Net, Params, Rate, Rendition, StreamKey, UDP_OVERHEAD};
 
@@ -243,10 +244,10 @@ impl Tracker {
         self.handlers[usize::from(rendition)].slots.on_connected(Principal::of(address));
     }
 
-    /// Whether the budget allows a reply to a caller that may have no cookie. TCP has proved a
-    /// tab's address.
+    /// Whether the budget allows a reply to a caller that may have no cookie.
     pub(crate) fn can_reply(&mut self, now: Instant, to: SocketAddr, cookie: u64) -> bool {
-        let proven = is_tab(to) || (cookie != 0 && self.cookies.check(now, to, cookie).is_ok());
+        let proven = ClientProfile::of(to).is_proven
+            || (cookie != 0 && self.cookies.check(now, to, cookie).is_ok());
         self.shedder.admit(now, to, proven).is_some()
     }
 

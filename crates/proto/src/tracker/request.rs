@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use super::client_profile::ClientProfile;
 use super::load::Load;
 use super::load_shedder::Priority;
 use super::reachability::Paths;
@@ -23,6 +24,10 @@ pub(super) struct Request {
 impl Request {
     pub fn prefix(&self) -> Principal {
         Principal::of(self.from)
+    }
+
+    pub fn client(&self) -> &'static ClientProfile {
+        ClientProfile::of(self.from)
     }
 
     pub fn reach(&self) -> Reach {

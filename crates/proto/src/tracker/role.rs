@@ -6,15 +6,15 @@
 use std::net::SocketAddr;
 
 use super::Tracker;
-use super::load_shedder::{CALL_BYTES, HANDSHAKE_BYTES, Priority};
+use super::client_profile::ClientProfile;
+use super::load_shedder::Priority;
 use super::request::Request;
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::tuning::TICK;
-use crate::webrtc::is_tab;
 use crate::wire::{
     CredentialProof, PeerResponse, ProvenAddress, RequestHeader, TrackerMessage, Versions,
 };
-use crate::{ConnectionId, Instant, MAX_RENDITIONS, Net, Role, inbound};
+use crate::{ConnectionId, Instant, LinkProfile, MAX_RENDITIONS, Net, Role, inbound};
 
 impl Tracker {
     /// Whether `payload` is a request from a node that speaks none of our versions. If so, it gets
@@ -66,14 +66,15 @@ impl Tracker {
         let proof = self.cookies.check(now, from, header.cookie);
         let is_ours = |it: &ProvenAddress| self.cookies.check(now, it.address, it.cookie).is_ok();
         let header = RequestHeader { ipv6_address: header.ipv6_address.filter(is_ours), ..header };
-        // TCP has proved a tab's address, so it is answered along with its cookie. A pass is bound to that.
-        let is_proven = proof.is_ok() || (is_tab(from) && shown.is_none());
+        // A pass is bound to a cookie, so one who shows a pass needs that whatever its transport proves.
+        let client = ClientProfile::of(from);
+        let is_proven = proof.is_ok() || (client.is_proven && shown.is_none());
         let Some(priority) = self.shedder.admit(now, from, is_proven) else {
             return net.log(overloaded);
         };
         // The cookie goes first, since it tells the caller which of the parents share its prefix.
         if let Err(cookie) = proof {
-            self.shedder.attribute(from, priority, 0, HANDSHAKE_BYTES * usize::from(is_tab(from)));
+            self.shedder.attribute(from, priority, 0, client.handshake_bytes);
             self.send_unconnected(
                 from,
                 &TrackerMessage::Cookie { token: header.token, cookie, reflexive_address: from },
@@ -103,8 +104,8 @@ impl Tracker {
         net: &mut impl Net,
     ) -> bool {
         let (token, proof) = (header.token, self.cookies.check(now, from, header.cookie));
-        // TCP has proved a tab's address, but a pass is tied to a cookie.
-        let proof = if is_tab(from) && shown.is_none() { Ok(()) } else { proof.map(drop) };
+        let proof =
+            if ClientProfile::of(from).is_proven && shown.is_none() { Ok(()) } else { proof };
         if self.shedder.admit(now, from, proof.is_ok()).is_none() {
             return false;
         }
@@ -183,17 +184,17 @@ impl Tracker {
             _ => return None,
         };
         let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count);
-        let (mut punch_bytes, mut calls) = (0, 0);
+        let (mut punch_bytes, mut signalling_bytes) = (0, 0);
         for (parent, route) in parents {
-            if is_tab(request.from) || is_tab(parent.contact.address) {
-                calls += 1;
-            } else if route.needs_punch {
+            signalling_bytes +=
+                LinkProfile::between(&[request.from, parent.contact.address]).signalling_bytes;
+            if route.needs_punch {
                 let (token, viewers) = (parent.token, vec![route.child]);
                 let punch = TrackerMessage::PunchRequest { token, viewers };
                 punch_bytes += self.send_unconnected(parent.contact.address, &punch, net);
             }
         }
-        self.shedder.attribute(request.from, request.priority, punch_bytes, calls * CALL_BYTES);
+        self.shedder.attribute(request.from, request.priority, punch_bytes, signalling_bytes);
         Some(answer)
     }
 }

@@ -6,8 +6,8 @@ pub(super) struct SwarmTotals {
     pub viewers: usize,
     /// Viewers that were admitted and have yet to.
     pub expected: usize,
-    /// Those of either kind that are in browsers.
-    pub tabs: usize,
+    /// Those of either kind that call by a socket.
+    pub sockets: usize,
     /// The sum of their uplinks, in lanes.
     pub capacity: u64,
 }

@@ -42,7 +42,7 @@ const FRESH_MANIFEST_AGE: TimeDelta = TimeDelta::secs(1);
 const LONG_OUTAGE: f64 = 0.7;
 /// The first that a viewer hears of a new epoch may be this many generations into it.
 const EPOCH_LOOK_BACK: u32 = 8;
-/// A tab with an uplink of this many lanes is never a newcomer.
+/// A viewer with an uplink of this many lanes never gives way as a newcomer.
 const AMPLE_UPLOAD_LANES: u16 = 60;
 /// Sizes buffers until the origin has signed its delay bound. Nothing is played before that.
 const ASSUMED_MAX_DELAY: TimeDelta = TimeDelta::secs(8);
@@ -360,7 +360,7 @@ impl Flow {
             bitrate.as_bytes_per_sec(),
         );
         self.upload.sender.home = host.home;
-        self.upload.set_links(mesh.parents.overheads(), mesh.parents.are_signalled());
+        self.upload.set_links(mesh.parents.overheads(), *mesh.parents.policy());
         self.upload.tick(
             now,
             self.receiver.cache.contract(),
@@ -372,10 +372,10 @@ impl Flow {
         self.playout.invalidate();
     }
 
-    /// Whether we give way to those who are watching. A tab can take seconds to get from its first
-    /// generation to its first picture, but a strong one gives far more meanwhile than it takes.
+    /// Whether we give way to those who are watching. Over few or narrow links that lasts until the
+    /// first picture, unless our uplink gives far more meanwhile than we take.
     fn is_newcomer(&self, mesh: &Mesh) -> bool {
-        match mesh.parents.are_narrow() || mesh.must_prove_feed() {
+        match !mesh.parents.policy().can_catch_up || mesh.must_prove_feed() {
             true => {
                 !self.playout.has_played() && self.upload.upload_lanes() < Some(AMPLE_UPLOAD_LANES)
             }

@@ -185,7 +185,7 @@ impl Viewer {
 
     /// Brings up to date the report that goes with whatever is next sent to the origin.
     fn report_screen(&mut self, now: Instant) {
-        if now - self.screen_reported < TICK / 2 || self.config.profile == Profile::Relay {
+        if now - self.screen_reported < TICK / 2 || !self.config.profile.has_screen() {
             return;
         }
         self.screen_reported = now;
@@ -443,7 +443,7 @@ impl Viewer {
 
     /// Acts on what the [`Policy`] makes of the present.
     fn adapt(&mut self, now: Instant, net: &mut impl Net) {
-        if self.config.profile == Profile::Relay {
+        if !self.config.profile.has_screen() {
             return self.carry_every_rendition(now);
         }
         self.check_others(now, net);
@@ -462,8 +462,8 @@ impl Viewer {
         let situation = Situation {
             rendition: self.current.rendition(),
             state: (self.state.0, now - self.state.1),
-            // In a tab, a trial that fails freezes the picture for seconds.
-            may_retry: self.config.profile != Profile::Browser
+            // Such a player freezes for seconds if a trial fails.
+            may_retry: !self.config.profile.player_keeps_time()
                 && now - self.subscribed >= self.config.params.renditions.hold_time,
             has_played: last_play.is_some(),
             uplink: self.current.flow.upload.offered(),

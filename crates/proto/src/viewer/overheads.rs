@@ -8,8 +8,6 @@ const PAYLOAD: f64 = 1_100.0;
 const CONTROL_PER_SEC: f64 = 39.0;
 /// Beyond this much loss, windows stall so often that each further point costs more of an uplink.
 const HEAVY_LOSS: f32 = 0.07;
-/// The share of an uplink that is lost for each unit of loss beyond that.
-const DISCOUNT_PER_LOSS: f32 = 6.0;
 const MOST_DISCOUNT: f32 = 0.6;
 
 /// The bytes that links add for each datagram.
@@ -55,8 +53,8 @@ impl Overheads {
     }
 }
 
-/// What an uplink of `upload_lanes` lanes is worth over links with windows, at this rate of `loss`.
-pub(super) fn worth(upload_lanes: u16, loss: f32) -> u16 {
-    let discount = ((loss - HEAVY_LOSS) * DISCOUNT_PER_LOSS).clamp(0.0, MOST_DISCOUNT);
+/// What an uplink of `upload_lanes` lanes is worth at this rate of `loss`.
+pub(super) fn worth(upload_lanes: u16, loss: f32, discount: f32) -> u16 {
+    let discount = ((loss - HEAVY_LOSS) * discount).clamp(0.0, MOST_DISCOUNT);
     (f32::from(upload_lanes) * (1.0 - discount)) as u16
 }

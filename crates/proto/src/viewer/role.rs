@@ -26,7 +26,7 @@ impl Viewer {
         }
         self.policy.on_loads(now, &response.swarms);
         let is_newcomer = is_ours(&self.current)
-            && self.config.profile != Profile::Relay
+            && self.config.profile.has_screen()
             && !self.current.mesh.join.is_admitted()
             && !self.current.flow.receiver.is_following()
             && response.decision != AdmissionDecision::AnnounceAck;

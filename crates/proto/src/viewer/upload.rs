@@ -3,6 +3,7 @@
 use super::host::uplink::Uplink;
 use super::low_bandwidth;
 use super::overheads::Overheads;
+use super::parents::LinkPolicy;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;
 use crate::sender::Sender;
@@ -12,9 +13,6 @@ use crate::{Instant, Lanes, Net, Rate};
 /// A tab whose uplink is slower than the stream leaves this share of the stream's rate unused. Once
 /// its own requests and acknowledgements queue behind what it forwards, its supply stalls too.
 const WEAK_TAB_RESERVE: f64 = 0.14;
-/// However fast its uplink, a page runs out of peer connections at about this many lanes. To offer
-/// more would only draw calls that it cannot take.
-const MOST_SIGNALLED_LANES: f64 = 200.0;
 /// Beyond one child for every two lanes, this many may stand by.
 const SPARE_CHILDREN: usize = 6;
 
@@ -27,7 +25,7 @@ pub(super) struct Upload {
     is_known: bool,
     /// Our children's links are taken to be like those to our parents.
     overheads: Overheads,
-    is_signalled: bool,
+    policy: Option<LinkPolicy>,
 }
 
 impl Upload {
@@ -40,12 +38,13 @@ impl Upload {
             bitrate,
             is_known: false,
             overheads: Overheads::default(),
-            is_signalled: false,
+            policy: None,
         }
     }
 
-    pub fn set_links(&mut self, overheads: Overheads, is_signalled: bool) {
-        (self.overheads, self.is_signalled) = (overheads, is_signalled);
+    pub fn set_links(&mut self, overheads: Overheads, policy: LinkPolicy) {
+        (self.overheads, self.policy) = (overheads, Some(policy));
+        self.sender.set_terms(policy.newcomer_load, policy.report_spacing);
     }
 
     pub fn set_share(&mut self, share: f64, uplink: &Uplink) {
@@ -66,7 +65,7 @@ impl Upload {
 
     /// Whether the uplink is too slim for anything but watching, or may yet prove to be.
     pub fn needs_low_bandwidth(&self, uplink: &Uplink) -> bool {
-        self.is_signalled
+        self.policy.is_some_and(|it| it.asks_neighbours)
             && low_bandwidth::is_light(self.bitrate)
             && uplink.probed().is_none_or(low_bandwidth::is_slim)
     }
@@ -75,18 +74,18 @@ impl Upload {
     pub fn acknowledgeable(&self, uplink: &Uplink) -> Option<Rate> {
         uplink
             .probed()
-            .filter(|_| uplink.link.is_signalled)
+            .filter(|_| uplink.link.ack_bytes > 0)
             .map(|rate| self.overheads.acknowledgeable(rate))
     }
 
     /// Whether the uplink is known to have room to acknowledge this stream.
     pub fn can_acknowledge(&self, uplink: &Uplink) -> bool {
-        !uplink.link.is_signalled || self.acknowledgeable(uplink) >= Some(self.bitrate)
+        uplink.link.ack_bytes == 0 || self.acknowledgeable(uplink) >= Some(self.bitrate)
     }
 
     /// Whether a tab's acknowledgements could leave no room for handshakes, as far as it knows yet.
     pub fn may_choke(&self, uplink: &Uplink) -> bool {
-        uplink.link.is_signalled && self.acknowledgeable(uplink) < Some(self.bitrate.scaled(2.0))
+        uplink.link.ack_bytes > 0 && self.acknowledgeable(uplink) < Some(self.bitrate.scaled(2.0))
     }
 
     /// Its share of the uplink in lanes, once that has been measured.
@@ -130,11 +129,10 @@ impl Upload {
         let is_slim = self.needs_low_bandwidth(uplink) && uplink.probed().is_some();
         let capacity = if is_slim { Rate::ZERO } else { uplink.capacity(kept) };
         let mut capacity = self.overheads.leasable(capacity, self.bitrate);
-        if uplink.link.is_signalled {
-            capacity = capacity.min(Lanes::price(self.bitrate).scaled(MOST_SIGNALLED_LANES));
+        if let Some(policy) = self.policy {
+            capacity = capacity.min(Lanes::price(self.bitrate).scaled(policy.most_lanes));
         }
         self.is_known = uplink.is_known();
-        self.sender.set_signalled(self.is_signalled);
         let control = MeshTimers::of(self.bitrate).control_rate();
         self.sender.set_uplink(
             capacity.scaled(self.share).less(control),

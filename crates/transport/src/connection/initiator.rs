@@ -7,10 +7,8 @@ use super::egress::Egress;
 use super::packet::{Cookie, Handshake, INITS_PER_PUNCH, Init, Parameters, Token};
 use super::secrets::Secrets;
 use super::table::Connection;
-use crate::prefix::is_tab;
-use crate::profile::CHANNEL_SETUP_TIME;
 use crate::wire::Versions;
-use crate::{ConnectionId, Instant, PeerAddress, PeerKey, Profile, TimeDelta};
+use crate::{ConnectionId, Instant, LinkProfile, Links, PeerAddress, PeerKey, Profile, TimeDelta};
 
 /// How long after its start an attempt over UDP sends its Init again. See `journal/02-links.md`.
 const REPEATS: [TimeDelta; 4] = [
@@ -19,9 +17,8 @@ const REPEATS: [TimeDelta; 4] = [
     TimeDelta::millis(900),
     TimeDelta::millis(1_400),
 ];
-const GIVE_UP: TimeDelta = TimeDelta::secs(2);
-/// An attempt through a data channel waits for that to open, so it goes on for longer, at a steady pace.
-const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(250);
+/// While a carrier is still setting its link up, Inits are lost, so they are repeated at this steady pace.
+const STEADY_REPEAT: TimeDelta = TimeDelta::millis(250);
 /// The most addresses that one attempt tries: the one that it was given, and those that the latest
 /// punches came from.
 const MAX_ROUTES: usize = 4;
@@ -61,15 +58,15 @@ struct Attempt<C: Cipher> {
     init: SealedInit,
     started: Instant,
     due: Instant,
-    by_channel: bool,
+    link: LinkProfile,
     routes: Vec<Route>,
 }
 
 impl<C: Cipher> Attempt<C> {
     fn send_inits(&mut self, egress: &mut Egress) {
         self.routes.iter_mut().for_each(|route| route.send_init(&self.init, egress));
-        let next = match self.by_channel {
-            true => Some(egress.now + CHANNEL_REPEAT),
+        let next = match self.link.setup_round_trips > 1 {
+            true => Some(egress.now + STEADY_REPEAT),
             false => {
                 REPEATS.map(|after| self.started + after).into_iter().find(|&due| due > egress.now)
             }
@@ -78,7 +75,7 @@ impl<C: Cipher> Attempt<C> {
     }
 
     fn deadline(&self) -> Instant {
-        self.started + if self.by_channel { CHANNEL_SETUP_TIME } else { GIVE_UP }
+        self.started + self.link.setup_limit
     }
 
     /// Lets more Inits go to the address that a punch came `from`, adding a route if there is none.
@@ -109,7 +106,7 @@ pub(super) struct Completed<C: Cipher> {
 }
 
 pub(super) struct Initiator<C: Cipher> {
-    profile: Profile,
+    links: Links,
     pending: Vec<Attempt<C>>,
     /// Punches that matched no attempt, oldest first, each with its time of expiry.
     early_punches: Vec<(Instant, PeerAddress)>,
@@ -117,7 +114,7 @@ pub(super) struct Initiator<C: Cipher> {
 
 impl<C: Cipher> Initiator<C> {
     pub fn new(profile: Profile) -> Self {
-        Self { profile, pending: Vec::new(), early_punches: Vec::new() }
+        Self { links: Links::new(profile), pending: Vec::new(), early_punches: Vec::new() }
     }
 
     pub fn start(
@@ -130,9 +127,8 @@ impl<C: Cipher> Initiator<C> {
     ) {
         let now = egress.now;
         let routes = vec![Route::new(address, u8::MAX, secrets)];
-        let by_channel = self.profile.is_browser() || is_tab(address);
-        let mut attempt =
-            Attempt { conn, key, state, init, started: now, due: now, by_channel, routes };
+        let link = self.links.to(address);
+        let mut attempt = Attempt { conn, key, state, init, started: now, due: now, link, routes };
         for (lapses, punch) in self.early_punches.extract_if(.., |(_, punch)| punch.key == key) {
             if now < lapses {
                 attempt.allow_inits_to(punch.address, secrets);

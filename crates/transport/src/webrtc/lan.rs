@@ -5,8 +5,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use super::{Candidate, is_tab};
-use crate::prefix::{HomePrefixes, IpPrefix};
+use super::Candidate;
+use crate::prefix::{HomePrefixes, is_public};
 
 /// Lower ports are where a router's or a printer's services listen.
 const LOWEST_PORT: u16 = 1024;
@@ -42,7 +42,7 @@ impl LanPolicy {
         // If trackers see us at a private address, the whole broadcast is on a private network.
         self.home.is_empty()
             || self.trackers.contains(&address)
-            || (!is_tab(address) && IpPrefix::of(address).is_some())
+            || is_public(address)
             || (is_on_a_lan && candidate.port >= LOWEST_PORT && self.is_neighbour(peer, via))
     }
 }

@@ -27,8 +27,9 @@ pub use websocket::{
 };
 
 pub use crate::prefix::is_tab;
-pub use crate::profile::CHANNEL_SETUP_TIME;
 
+/// How long a peer connection may take to open.
+pub const CHANNEL_SETUP_TIME: crate::TimeDelta = crate::LinkProfile::DATA_CHANNEL.setup_limit;
 /// A tab plays this much sooner than it must, to leave time for the browser's own buffer.
 pub const PLAYER_BUFFER: crate::TimeDelta = crate::TimeDelta::secs(1);
 /// A data channel is kept this long after it was last used, for a peer that has been cut off to

@@ -10,9 +10,8 @@ use std::net::SocketAddr;
 use super::signal::{Description, Leg, Signal};
 use super::spares::Spares;
 use super::step::Step;
-use super::{CHANNEL_IDLE_TIME, is_tab, may_go_by_http};
+use super::{CHANNEL_IDLE_TIME, CHANNEL_SETUP_TIME, is_tab, may_go_by_http};
 use crate::connection::{is_handshake_init, unconnected_payload};
-use crate::profile::CHANNEL_SETUP_TIME;
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, TimeDelta};
 

@@ -37,7 +37,7 @@ fn a_dead_childs_lanes_are_freed() {
 #[test]
 fn among_tabs_a_current_viewer_takes_lanes_from_newcomers() {
     let mut rig = Rig::new(20, &[]);
-    rig.sender.set_signalled(true);
+    rig.sender.set_terms(0.84, 2);
     (0..4).for_each(|_| rig.join(4, true));
     rig.run(TICK * 2);
     (0..2).for_each(|_| rig.join(4, false));
@@ -63,9 +63,9 @@ fn lanes_kept(pause: TimeDelta, prepare: impl FnOnce(&mut Rig)) -> u32 {
 
 #[test]
 fn a_child_on_a_channel_reports_half_as_often_and_may_lose_as_many_reports_as_any_other() {
-    let pause = MeshTimers::of(BITRATE).of_channel_reports().keepalive;
+    let pause = MeshTimers::of(BITRATE).of_reports(2, false).keepalive;
     let tab = |rig: &mut Rig| rig.net.to_tabs = true;
-    let of_a_tab = |rig: &mut Rig| rig.sender.set_signalled(true);
+    let of_a_tab = |rig: &mut Rig| rig.sender.set_terms(0.84, 2);
     assert_eq!([lanes_kept(pause * 2, tab), lanes_kept(pause * 2, of_a_tab)], [4, 4]);
     let tab_at_origin =
         |rig: &mut Rig| (rig.net.to_tabs, rig.sender.children.allocator.of_origin) = (true, true);

@@ -5,6 +5,7 @@ mod sampling;
 use std::net::SocketAddr;
 
 use super::buckets::{Buckets, Candidate, bucket_of};
+use super::client_profile::ClientProfile;
 use super::index::{AddressHash, Index};
 use super::neighbours::Neighbours;
 use super::prefix_limit::PrefixLimit;
@@ -14,7 +15,6 @@ use super::reachability::{Caller, Paths, Route};
 use super::totals::SwarmTotals;
 use crate::params::AdmissionParams;
 use crate::prefix::{IpPrefix, LEAST_SHARE, Principal};
-use crate::webrtc::is_tab;
 use crate::wire::{Announcement, Reach, RequestHeader};
 use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
 
@@ -22,9 +22,6 @@ use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
 const MAX_VIEWERS: usize = 1 << 20;
 /// Each time that an announcement is handed out, it is taken to lose this many lanes.
 const DEBIT: u16 = 3;
-/// An admitted viewer that has not announced in this time is taken to have gone.
-const RESERVATION: TimeDelta = TimeDelta::secs(3);
-const TAB_RESERVATION: TimeDelta = TimeDelta::secs(6);
 /// A viewer that was admitted this many seconds ago should be playing.
 const SETTLED_S: u16 = 5;
 
@@ -191,7 +188,7 @@ impl PeerTable {
                 home: None,
                 stale: now,
                 first_seen: now,
-                expires: now + if is_tab(address) { TAB_RESERVATION } else { RESERVATION },
+                expires: now + ClientProfile::of(address).reservation,
             });
         }
     }
@@ -278,7 +275,7 @@ impl PeerTable {
         if entry.listed {
             self.totals.viewers += usize::from(entry.announced);
             self.totals.expected += usize::from(!entry.announced);
-            self.totals.tabs += usize::from(is_tab(entry.contact.address));
+            self.totals.sockets += usize::from(ClientProfile::of(address).holds_socket());
             self.totals.capacity += u64::from(entry.capacity);
         }
         self.supply.add(entry.paths.reach, 1, entry.upload());
@@ -296,7 +293,7 @@ impl PeerTable {
             self.limit.iter_mut().for_each(|limit| limit.give_back(address, entry.capacity));
             self.totals.viewers -= usize::from(entry.announced);
             self.totals.expected -= usize::from(!entry.announced);
-            self.totals.tabs -= usize::from(is_tab(address));
+            self.totals.sockets -= usize::from(ClientProfile::of(address).holds_socket());
             self.totals.capacity -= u64::from(entry.capacity);
         }
         self.supply.remove(entry.paths.reach, 1, entry.upload());

@@ -11,10 +11,6 @@ use crate::Instant;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::tracker::buckets::{Candidate, Choices};
 use crate::tracker::reachability::{Caller, Route};
-use crate::webrtc::is_tab;
-
-/// A table of at most this many is looked through for a tab, and not drawn from.
-const SMALL_TABLE: usize = 32;
 
 impl PeerTable {
     /// Up to `count` parents for a caller, each one's room debited if the caller is to `lease`.
@@ -64,7 +60,7 @@ impl PeerTable {
     ) -> Vec<(Entry, Route)> {
         if count == 0 {
             return Vec::new();
-        } else if is_tab(caller.address) && self.entries.len() <= SMALL_TABLE {
+        } else if self.entries.len() < caller.client.searches_below {
             return self.take_best(now, caller, count, lease, rng);
         }
         let mut drawn: Vec<(Entry, Route)> = Vec::with_capacity(count);

@@ -3,6 +3,7 @@
 use std::net::{Ipv6Addr, SocketAddr, SocketAddrV4};
 
 use super::supply::ClassWeights;
+use crate::tracker::client_profile::ClientProfile;
 use crate::webrtc::is_tab;
 use crate::wire::{Nat, Reach, RequestHeader};
 
@@ -20,6 +21,7 @@ pub(in crate::tracker) struct Paths {
 #[derive(Clone, Copy)]
 pub(in crate::tracker) struct Caller {
     pub address: SocketAddr,
+    pub client: &'static ClientProfile,
     pub paths: Paths,
     /// See [`RequestHeader::distance`].
     pub distance: u8,
@@ -67,6 +69,7 @@ impl Caller {
         Reach::all().for_each(|it| weights[it.index()] = paths.reach.can_reach(it).into());
         Self {
             address,
+            client: ClientProfile::of(address),
             paths,
             distance: header.distance,
             admitted: header.admitted,

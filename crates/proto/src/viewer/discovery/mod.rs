@@ -20,7 +20,6 @@ use self::pex_client::PexClient;
 use self::registration::Registration;
 use self::watchdog::Watchdog;
 use super::host::Host;
-use super::host::nat::PathEvent;
 use super::host::nat_filtering::FilterTest;
 use super::low_bandwidth;
 use super::parents::parent::Parent;
@@ -31,7 +30,6 @@ use crate::mesh_timers::MeshTimers;
 use crate::params::Params;
 use crate::prefix::IpPrefix;
 use crate::stream::cache::GenerationCache;
-use crate::webrtc::is_tab;
 use crate::wire::{AdmissionDecision, Nat, PeerResponse, Reach, Status, Upstream};
 use crate::{ConnectionId, Instant, JoinStep, Net, PeerAddress, Rate, TimeDelta};
 
@@ -77,7 +75,7 @@ impl Mesh {
     pub fn new(params: &'static Params, host: &Host, now: Instant, rng: &mut impl Rng) -> Self {
         Self {
             join: Join::new(now),
-            parents: Parents::new(&params.parents, host.links.own()),
+            parents: Parents::new(params, host.links.own()),
             reach: host.reach(),
             registration: Registration::new(&host.trackers, now, rng),
             heard: None,
@@ -174,9 +172,7 @@ impl Mesh {
         host: &mut Host,
         net: &mut impl Net,
     ) {
-        if self.parents.own_link.is_signalled
-            || host.nat.is_tested() && matches!(host.filter_test, FilterTest::Ready)
-        {
+        if host.nat.is_tested() && matches!(host.filter_test, FilterTest::Ready) {
             host.filter_test = FilterTest::Over;
         }
         let contacts = host.filter_test.hold_one(now, contacts);
@@ -272,31 +268,15 @@ impl Mesh {
         self.parents.on_connected(now, slot);
         self.join.handle(now, JoinEvent::Reached(JoinStep::Connected));
         if let Some(parent) = self.parents.get(slot) {
-            net.log(Diagnostic::ParentConnected { peer: parent.contact().address });
-        }
-        let detector = &mut host.nat;
-        let has_ipv6 = detector.reach().ipv6;
-        let peer = self.parents.get(slot).filter(|it| !it.is_origin());
-        detector.on_connected(peer.map(|it| it.contact().address));
-        // A tab repeats the address that it was given, whichever version of IP its channel uses.
-        let is_witness = |it: &Parent| !(it.is_origin() || (it.link().is_signalled && has_ipv6));
-        if !self.parents.own_link.is_signalled && self.parents.get(slot).is_some_and(is_witness) {
-            detector.on_seen_by_peer(reflexive_address);
+            let peer = parent.contact().address;
+            net.log(Diagnostic::ParentConnected { peer });
+            host.on_connected(
+                (!parent.is_origin()).then_some(peer),
+                parent.link(),
+                reflexive_address,
+            );
         }
         self.assign_lanes(now);
-    }
-
-    /// A handshake with `peer` has gone unanswered.
-    pub fn on_unreachable(&self, peer: SocketAddr, host: &mut Host) {
-        // One by IPv6 says nothing of our NAT.
-        if peer.is_ipv6() && !is_tab(peer) {
-            return;
-        }
-        // A tab's offer may just have been lost, so its driver says when ICE has failed.
-        let detector = &mut host.nat;
-        if !self.parents.own_link.is_signalled || !detector.has_public_address() {
-            detector.on_event(PathEvent::Failed);
-        }
     }
 
     /// Whether we can count on being fed. One who may depend on the origin, or on a few
@@ -453,7 +433,8 @@ impl Mesh {
     pub fn tick(&mut self, now: Instant, bitrate: Rate, host: &mut Host, net: &mut impl Net) {
         let (usual, is_low_bandwidth) = (MeshTimers::of(bitrate), self.parents.is_low_bandwidth);
         let timers = if is_low_bandwidth { low_bandwidth::timers(usual) } else { usual };
-        (self.parents.timers, self.parents.own_link) = (timers, host.links.own());
+        self.parents.timers = timers;
+        self.parents.set_own_link(host.links.own());
         self.parents.update_sctp_models(now, bitrate);
         if let Some(held) = host.filter_test.take_due(now).filter(|_| self.join.is_admitted()) {
             self.connect(now, &[held], 1, host, net);

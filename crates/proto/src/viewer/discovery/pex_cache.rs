@@ -9,9 +9,8 @@ use rand::Rng;
 
 use crate::params::SenderParams;
 use crate::viewer::parents::Parents;
-use crate::webrtc::is_tab;
 use crate::wire::{Nat, PexAnnounce, Reach, Upstream};
-use crate::{ConnectionId, Instant, Net, PeerAddress, TimeDelta};
+use crate::{ConnectionId, Instant, LinkProfile, Net, PeerAddress, TimeDelta};
 
 /// The most contacts in one response.
 pub(crate) const MAX_PEX_ENTRIES: u8 = 8;
@@ -109,16 +108,17 @@ impl PexCache {
                 is_child: false,
             })
         });
-        // Only a parent can be told to punch. Setting up a data channel does that by itself.
-        let by_channel = |it: &PexEntry| [address, it.contact.address].into_iter().any(is_tab);
+        // Only a parent can be told to punch. Some carriers need no telling.
+        let finds_path =
+            |it: &PexEntry| LinkProfile::between(&[address, it.contact.address]).traverses_nats;
         // Between native viewers, we can pass on only the addresses that they use with us.
         let connects = |it: &PexEntry| match (address, it.contact.address) {
-            _ if by_channel(it) => reach.can_reach(it.reach),
+            _ if finds_path(it) => reach.can_reach(it.reach),
             (SocketAddr::V4(_), SocketAddr::V4(_)) => reach.nat.can_reach(it.reach.nat),
             (ours, theirs) => ours.is_ipv6() && theirs.is_ipv6(),
         };
         let needs_punch = |it: &PexEntry| {
-            !by_channel(it) && (it.reach.nat != Nat::Open || it.contact.address.is_ipv6())
+            !finds_path(it) && (it.reach.nat != Nat::Open || it.contact.address.is_ipv6())
         };
         let announced = self
             .announced

@@ -11,7 +11,6 @@ use crate::tuning::OVERLOAD_TIME;
 use crate::viewer::host::Host;
 use crate::viewer::host::tracker_client::TrackerClient;
 use crate::viewer::parents::selection::Need;
-use crate::webrtc::is_tab;
 use crate::wire::{
     AdmissionDecision, Announcement, EdgeRequest, Nat, PeerResponse, ProvenAddress, QoeReport,
     RequestHeader, TrackerMessage,
@@ -202,9 +201,7 @@ impl Registration {
         if self.unanswered > 0 && !(trackers.is_reliable && trackers.credentials.is_none()) {
             (self.current, self.next_ask, self.unanswered) = (index, now, 0);
         }
-        if !is_tab(proof.address) {
-            nat.on_seen_by_tracker(proof.address);
-        }
+        nat.on_seen_by_tracker(proof.address);
     }
 
     /// Tells trackers that `parent` granted us lanes, and sent nothing on them.

@@ -10,8 +10,6 @@ use crate::{Instant, Net, PeerAddress};
 
 /// With fewer parents than this, there are too few to ask for more.
 const FEWEST_TO_ASK: usize = 2;
-/// Recoded, this many lanes are new to each of many children, so a viewer can start to give.
-const ENOUGH_TO_GIVE: u8 = 6;
 /// A viewer whose stream has gone stale looks for this many parents, even if it lacks none.
 const FRESH_PARENTS: usize = 3;
 
@@ -75,12 +73,7 @@ impl Mesh {
             return;
         }
         if self.heard.is_some() && header.upload_lanes.is_some() {
-            // A tab's parents come slowly, so the first one must do.
-            let enough = if self.parents.own_link.is_signalled {
-                ENOUGH_TO_GIVE / 2
-            } else {
-                ENOUGH_TO_GIVE
-            };
+            let enough = self.parents.policy().lanes_to_offer;
             let room = if self.parents.granted() >= enough { room.min(u16::MAX.into()) } else { 0 };
             self.registration.announce(now, &host.trackers, header, room as u16, net);
             if self.leans_on_neighbours(now) {
@@ -92,7 +85,7 @@ impl Mesh {
 
     /// Whether to ask neighbours first, to spare the trackers.
     fn leans_on_neighbours(&self, now: Instant) -> bool {
-        self.parents.are_signalled() || self.registration.is_tracker_overloaded(now)
+        self.parents.policy().asks_neighbours || self.registration.is_tracker_overloaded(now)
     }
 
     /// Asks parents for the others that we need, if trackers are to be spared or are no help.
@@ -111,7 +104,7 @@ impl Mesh {
         }
     }
 
-    /// A tab that no longer announces has closed its socket, and another would cost a TLS handshake.
+    /// A viewer that no longer announces has closed its socket, and another would cost a TLS handshake.
     fn spares_tracker(&self, now: Instant) -> bool {
         self.registration.is_tracker_overloaded(now) || self.registration.has_stopped_announcing()
     }

@@ -58,7 +58,7 @@ impl EdgeClient {
             params,
             header: RequestHeader { versions, rendition, ..RequestHeader::default() },
             has_edge,
-            wants_quick_start: has_edge && params.quick_start && config.profile.is_browser(),
+            wants_quick_start: has_edge && params.quick_start && config.profile.prefers_http(),
             has_no_path: false,
             may_seed: has_edge && f64::from(holder[31]) < 256.0 * params.seed_share,
             lease: Lease::new(

@@ -19,9 +19,9 @@ use self::nat_filtering::FilterTest;
 use self::tracker_client::TrackerClient;
 use self::uplink::Uplink;
 use super::config::ViewerConfig;
-use crate::prefix::{HomePrefixes, is_on_link, may_contact};
+use crate::prefix::{HomePrefixes, is_ipv6, is_on_link, may_contact};
 use crate::wire::{Credential, Reach};
-use crate::{Carrier, Instant, IpPrefix, Links, Net, PeerAddress, Profile, Rate};
+use crate::{Carrier, Instant, IpPrefix, LinkProfile, Links, Net, PeerAddress, Profile, Rate};
 
 pub(super) struct Host {
     pub profile: Profile,
@@ -41,6 +41,8 @@ pub(super) struct Host {
 impl Host {
     pub fn new(config: &ViewerConfig, now: Instant, rng: &mut impl Rng) -> Self {
         let links = Links::new(config.profile);
+        let filter_test =
+            if links.own().traverses_nats { FilterTest::Over } else { FilterTest::Ready };
         Self {
             profile: config.profile,
             uses_peers: true,
@@ -48,7 +50,7 @@ impl Host {
             links,
             home: HomePrefixes::default(),
             nat: NatDetector::new(config.local),
-            filter_test: FilterTest::default(),
+            filter_test,
             clock: ClockSync::default(),
             trackers: TrackerClient::new(config, rng),
             max_upload: config.max_upload,
@@ -57,6 +59,32 @@ impl Host {
 
     pub fn reach(&self) -> Reach {
         self.nat.reach()
+    }
+
+    /// A handshake over `link` has completed, with the origin or else with `peer`, which says that it
+    /// saw us at `seen_at`.
+    pub fn on_connected(
+        &mut self,
+        peer: Option<SocketAddr>,
+        link: LinkProfile,
+        seen_at: SocketAddr,
+    ) {
+        // Where the carrier chose the path, a peer repeats the address that it was given. That is the
+        // one in use only if we have no other.
+        let is_witness = !link.traverses_nats || !self.reach().ipv6;
+        self.nat.on_connected(peer);
+        if peer.is_some() && is_witness && !self.links.own().traverses_nats {
+            self.nat.on_seen_by_peer(seen_at);
+        }
+    }
+
+    /// A handshake with `peer` has gone unanswered.
+    pub fn on_unreachable(&mut self, peer: SocketAddr) {
+        // A failure by IPv6 says nothing of our NAT, and a carrier that tries paths reports its own.
+        let is_reported = self.links.own().traverses_nats && self.nat.has_public_address();
+        if !is_ipv6(peer) && !is_reported {
+            self.nat.on_event(PathEvent::Failed);
+        }
     }
 
     pub fn prefer_carrier(&mut self, carrier: Carrier) {
@@ -73,7 +101,7 @@ impl Host {
     pub fn take_credential(&mut self, now: Instant, pass: Credential) -> bool {
         let Some(credentials) = &mut self.trackers.credentials else { return false };
         let is_taken = credentials.take(now, pass);
-        let is_relay = is_taken && credentials.is_relay() && self.profile == Profile::Relay;
+        let is_relay = is_taken && credentials.is_relay() && !self.profile.has_screen();
         if let Some(uplink) = self.max_upload.filter(|_| is_relay) {
             self.uplink.assume(now, uplink);
         }

@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 
-use crate::prefix::Principal;
+use crate::prefix::{Principal, is_ipv6};
 use crate::wire::{Nat, Reach};
 
 /// Agreeing peers count up to this many, so that a liar or a stale address cannot outvote them.
@@ -113,9 +113,9 @@ impl NatDetector {
     }
 
     pub fn on_seen_by_tracker(&mut self, reflexive_address: SocketAddr) {
-        self.on_event(PathEvent::PublicAddress { ipv6: reflexive_address.is_ipv6() });
+        self.has_ipv6 |= is_ipv6(reflexive_address);
         if reflexive_address.is_ipv4() {
-            self.public = Some(reflexive_address);
+            (self.has_ipv4, self.public) = (true, Some(reflexive_address));
         }
     }
 

@@ -7,8 +7,8 @@ use std::net::SocketAddr;
 use rand::Rng;
 
 use crate::auth::Credentials;
+use crate::prefix::is_ipv6;
 use crate::viewer::config::ViewerConfig;
-use crate::webrtc::is_tab;
 use crate::wire::{ProvenAddress, RequestHeader, ScreenReport, TrackerMessage};
 use crate::{Instant, Net, TimeDelta};
 
@@ -50,9 +50,7 @@ impl Server {
 
     /// Returns whether `proof` is the answer to [`Self::probe_ipv6`].
     pub fn take_ipv6_cookie(&mut self, now: Instant, proof: ProvenAddress) -> bool {
-        // A cookie that comes by WebSocket names a stand-in address, which only looks like IPv6.
-        let is_ipv6 = proof.address.is_ipv6() && !is_tab(proof.address);
-        let Some(route) = self.ipv6.as_mut().filter(|_| is_ipv6) else {
+        let Some(route) = self.ipv6.as_mut().filter(|_| is_ipv6(proof.address)) else {
             return false;
         };
         (route.proof, route.next_probe, route.retry) =

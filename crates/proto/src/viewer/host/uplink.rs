@@ -45,7 +45,7 @@ impl Uplink {
             params,
             estimator: UplinkEstimator::new(&params.uplink, UNMEASURED, now),
             processor: ProcessorLimit::new(&params.processor, now),
-            prober: Prober::new(limit != Some(Rate::ZERO), link.is_signalled),
+            prober: Prober::new(limit != Some(Rate::ZERO), link.first_burst),
             probed: UNMEASURED,
             is_relay: false,
             limit: planned(limit),

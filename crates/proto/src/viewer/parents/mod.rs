@@ -1,6 +1,7 @@
 //! The neighbours that a viewer receives from.
 
 pub(super) mod leases;
+mod link_policy;
 pub(super) mod parent;
 mod rtt;
 pub(super) mod selection;
@@ -10,6 +11,7 @@ mod upstream_budget;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+pub(super) use self::link_policy::LinkPolicy;
 pub(super) use self::parent::PathReport;
 use self::parent::{Parent, Place};
 pub(super) use self::set::{MAX_PARENTS, ParentId, ParentSet, PerParent};
@@ -19,7 +21,7 @@ use super::overheads::Overheads;
 use crate::congestion::receive_stats::Jitter;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
-use crate::params::ParentParams;
+use crate::params::{Params, ParentParams};
 use crate::prefix::{HomePrefixes, IpPrefix, LEAST_SHARE};
 use crate::tuning::{MAX_LANES, REPAIR, TICK, URGENT_QUEUE};
 use crate::wire::{CloseReason, Feedback, Pull, Status, Upstream};
@@ -43,6 +45,7 @@ fn ideal_lanes(params: &ParentParams, loss: f32) -> f32 {
 
 pub(super) struct Parents {
     pub params: &'static ParentParams,
+    all_params: &'static Params,
     /// Which connection is in each slot, kept apart because it is searched for every packet.
     conns: [Option<ConnectionId>; MAX_PARENTS],
     slots: Vec<Option<Parent>>,
@@ -53,7 +56,8 @@ pub(super) struct Parents {
     pub jitter: Jitter,
     pub timers: MeshTimers,
     /// The profile of a link to a viewer of our own kind.
-    pub own_link: LinkProfile,
+    own_link: LinkProfile,
+    policy: LinkPolicy,
     /// Our uplink may be so slim that handshakes and reports alone could fill it.
     pub is_low_bandwidth: bool,
     /// Only in a tab whose uplink is weak.
@@ -74,14 +78,17 @@ pub(super) struct Parents {
 }
 
 impl Parents {
-    pub fn new(params: &'static ParentParams, own_link: LinkProfile) -> Self {
+    pub fn new(all_params: &'static Params, own_link: LinkProfile) -> Self {
+        let params = &all_params.parents;
         Self {
             params,
+            all_params,
             conns: [None; MAX_PARENTS],
             slots: Vec::new(),
             due: ParentSet::EMPTY,
             timers: MeshTimers::default(),
             own_link,
+            policy: LinkPolicy::new(all_params, own_link, [].into_iter(), 0),
             is_low_bandwidth: false,
             upstream: None,
             is_unhurried: false,
@@ -133,10 +140,22 @@ impl Parents {
         self.select(|it| it.is_live(if it.link().has_window { now } else { now + sooner }))
     }
 
-    /// Whether our links, or many of them, take an offer and an answer to open.
-    pub fn are_signalled(&self) -> bool {
-        self.own_link.is_signalled
-            || 3 * self.select(|it| it.link().is_signalled).len() > self.iter().count()
+    /// What follows from the links that we have.
+    #[inline]
+    pub fn policy(&self) -> &LinkPolicy {
+        &self.policy
+    }
+
+    fn review_links(&mut self) {
+        let (links, peers) =
+            (self.iter().map(|(_, it)| it.link()), self.select(|it| !it.is_origin()));
+        self.policy = LinkPolicy::new(self.all_params, self.own_link, links, peers.len());
+    }
+
+    pub fn set_own_link(&mut self, link: LinkProfile) {
+        if std::mem::replace(&mut self.own_link, link) != link {
+            self.review_links();
+        }
     }
 
     /// The mean cost of our links for each datagram.
@@ -147,13 +166,7 @@ impl Parents {
     pub fn set_link(&mut self, peer: SocketAddr, link: LinkProfile) {
         let to_peer = self.iter_mut().filter(|(_, it)| it.contact().address == peer);
         to_peer.for_each(|(_, it)| it.set_link(link));
-    }
-
-    /// Whether most of our links to other viewers have windows, and so carry only a few lanes each.
-    pub fn are_narrow(&self) -> bool {
-        let peers = self.select(|it| !it.is_origin());
-        let narrow = self.select(|it| it.link().has_window);
-        if peers.is_empty() { self.own_link.has_window } else { 2 * narrow.len() > peers.len() }
+        self.review_links();
     }
 
     /// A parent in our own prefix has said whether it came before us. Only a round trip shows a LAN.
@@ -203,7 +216,7 @@ impl Parents {
     /// most of those connections are full.
     pub fn is_link_limited(&self, now: Instant) -> bool {
         let peers = self.select(|it| it.is_connected() && !it.is_origin());
-        (self.are_narrow() && peers.len() <= self.params.fewest)
+        peers.len() <= self.policy.too_few_parents
             || 2 * self.select(|it| it.offered(now) >= it.max_lanes()).len() >= peers.len()
     }
 
@@ -217,9 +230,9 @@ impl Parents {
 
     /// Whether fetching from generation `seq` on will be quick: the tracker could name enough
     /// parents, and most of them hold it with upload to spare. Early in a storm they do not.
-    /// A tab must choose before most of its channels are open, and goes by their number.
+    /// A viewer that cannot wait to hear them goes by their number.
     pub fn have_plenty(&self, seq: u32) -> bool {
-        if self.own_link.is_signalled {
+        if self.policy.starts_unheard {
             return self.iter().count() * 2 >= self.timers.parents;
         }
         let enough = self.iter().count() * 6 >= self.timers.parents * 5;
@@ -278,9 +291,9 @@ impl Parents {
         self.due |= self.select(|it| {
             // A lease that has not been confirmed in a round trip was probably lost on the way.
             let confirmed = it.status().is_some_and(|status| status.granted == it.lanes().count());
-            let interval = if confirmed && it.link().is_signalled && !it.is_origin() {
-                timers.of_channel_reports().keepalive
-            } else if confirmed || (self.is_low_bandwidth && it.status().is_some()) {
+            let interval = if confirmed {
+                timers.of_reports(it.link().report_spacing, it.is_origin()).keepalive
+            } else if self.is_low_bandwidth && it.status().is_some() {
                 timers.keepalive
             } else {
                 (it.rtt() + TICK / 2).min(timers.keepalive)
@@ -292,7 +305,7 @@ impl Parents {
     /// Keeps what a tab sends its parents within its `uplink`, if that is known to be weak.
     pub fn set_uplink(&mut self, now: Instant, uplink: Option<Rate>, bitrate: Rate) {
         match uplink.filter(|&it| {
-            self.own_link.is_signalled && it < bitrate.scaled(self.params.weak_uplink)
+            self.own_link.ack_bytes > 0 && it < bitrate.scaled(self.params.weak_uplink)
         }) {
             Some(uplink) => {
                 let budget = self.upstream.get_or_insert_with(|| UpstreamBudget::new(now));
@@ -454,6 +467,7 @@ impl Parents {
         self.conns[slot.index()] = Some(conn);
         self.slots[slot.index()] =
             Some(Parent::new(conn, contact, is_origin, link, now, self.timers.quiet()));
+        self.review_links();
     }
 
     pub fn on_connected(&mut self, now: Instant, slot: ParentId) {
@@ -491,6 +505,7 @@ impl Parents {
         self.conns[slot.index()] = None;
         self.due.remove(slot);
         self.departed.insert(slot);
+        self.review_links();
         if self.denylist.len() == MAX_DENYLIST {
             let soonest = (0..MAX_DENYLIST).min_by_key(|&index| self.denylist[index].1);
             self.denylist.remove(soonest.unwrap_or(0));

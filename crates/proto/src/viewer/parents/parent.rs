@@ -298,7 +298,7 @@ impl Parent {
         if !self.stats.note(now, status, jitter) {
             return None;
         }
-        if self.status.is_none() && self.link.is_signalled {
+        if self.status.is_none() && self.link.setup_round_trips > 1 {
             // Connecting took many round trips, but this answers our first report.
             self.rtt = RttEstimator::new(self.rtt().min(now - self.since));
         }

@@ -47,13 +47,9 @@ fn surplus(parents: &Parents, now: Instant) -> f32 {
             false => others += f32::from(capacity(parents, parent, now)),
         }
     }
-    // In a small swarm it makes up what a tab's connections lack, which must not end the search.
-    let direct = if parents.are_narrow() { direct.min(2 * parents.timers.thin) } else { direct };
+    // In a small swarm it makes up what narrow links lack, which must not end the search.
+    let direct = direct.min(parents.policy().origin_leases.saturating_mul(parents.timers.thin));
     others - parents.params.reserve * f32::from(parents.demand().count().saturating_sub(direct))
-}
-
-fn most_for_reserve(parents: &Parents) -> usize {
-    if parents.are_narrow() { parents.params.most } else { parents.params.most_for_reserve }
 }
 
 pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
@@ -68,7 +64,7 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     let unleased = usize::from(parents.demand().count()).saturating_sub(leased);
     let for_lanes = counted + unleased.div_ceil(thin.into());
     let short = (-surplus(parents, now) / f32::from(thin)).round() as usize;
-    let for_reserve = (counted + short).min(most_for_reserve(parents));
+    let for_reserve = (counted + short).min(parents.policy().most_for_reserve);
     let most = if parents.is_low_bandwidth { low_bandwidth::MOST_PARENTS } else { params.most };
     let total = for_lanes.max(for_reserve).max(params.fewest).min(most);
     let at_once = if parents.is_unhurried { parents.spare_handshakes() } else { MAX_PARENTS };
@@ -113,11 +109,12 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
     };
     let is_spare = |it: &Parent| {
         let is_needed = count <= params.fewest
-            || (count <= most_for_reserve(parents) && surplus < capacity(parents, it, now).into());
+            || (count <= parents.policy().most_for_reserve
+                && surplus < capacity(parents, it, now).into());
         it.lanes() == Lanes::NONE && (!is_needed || it.status().is_some_and(|it| it.limit == 0))
     };
     let has_had_trial = |it: &Parent| {
-        let trial = if it.link().is_signalled { params.channel_trial } else { params.trial };
+        let trial = params.trial.max(it.link().least_life);
         it.is_connected() && !it.is_origin() && now - it.since() > trial
     };
     let candidates =

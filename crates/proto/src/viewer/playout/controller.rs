@@ -219,7 +219,7 @@ impl PlayoutController {
         self.playout.seeking_since().filter(|_| receiver.is_following())?;
         let timeline = self.timeline(now, &receiver.cache)?;
         self.playout.delay.expect(now, parents.usual_lag());
-        self.playout.is_narrow = parents.are_narrow();
+        self.playout.can_catch_up = parents.policy().can_catch_up;
         let impatient = self.manifest_requests >= MAX_MANIFEST_REQUESTS;
         self.playout.choose_start(now, timeline, impatient, |seq| parents.have_plenty(seq))
     }
@@ -234,14 +234,14 @@ impl PlayoutController {
     ) -> u32 {
         self.is_dirty = false;
         if !self.playout.is_playing() {
-            self.playout.is_narrow = parents.are_narrow();
+            self.playout.can_catch_up = parents.policy().can_catch_up;
             self.playout.underfed = parents.granted() < FED_LANES;
         }
         let timeline = self.timeline(now, &receiver.cache);
         self.playout.advance(now, timeline, |seq| receiver.is_corrupt(seq), events);
         // Until play begins, even generations before the start are finished, for the children's sake.
-        // A tab cannot spare the pulls.
-        let lets_go = self.playout.is_playing() || self.playout.is_narrow;
+        // Narrow links cannot spare the pulls.
+        let lets_go = self.playout.is_playing() || !self.playout.can_catch_up;
         self.playout.head().filter(|_| lets_go).unwrap_or(0).max(receiver.cache.seqs().start)
     }
 }

@@ -75,8 +75,8 @@ pub(super) struct Playout {
     pub delay: JitterBuffer,
     /// The player has a buffer and keeps time itself, so each generation is handed over when it is ready.
     pub is_buffered: bool,
-    /// Our links are too narrow to catch up over.
-    pub is_narrow: bool,
+    /// Our links can fetch a backlog beside the live stream.
+    pub can_catch_up: bool,
     /// Too few of its lanes have parents for it to keep up.
     pub underfed: bool,
     /// It is not to start yet, since nobody may be able to go on feeding it.
@@ -127,8 +127,8 @@ impl Playout {
             uncertainty: TimeDelta::ZERO,
             previous_epoch: VecDeque::new(),
             delay: JitterBuffer::new(params, limit - SKIP_LEAD * 2, now),
-            is_buffered: profile.is_browser(),
-            is_narrow: false,
+            is_buffered: profile.player_keeps_time(),
+            can_catch_up: true,
             underfed: false,
             is_held: false,
             skips_past: false,
@@ -273,7 +273,7 @@ impl Playout {
         }
     }
 
-    /// Whether a tab would gain nothing by waiting for `head`. After a skip its picture stands
+    /// Whether a buffered player would gain nothing by waiting for `head`. After a skip its picture stands
     /// still, and ages, until the next keyframe.
     fn is_useless(&self, head: u32, cache: &GenerationCache) -> bool {
         let is_restart = |seq| cache.generation(seq).is_some_and(|it| it.manifest().keyframe);

@@ -4,9 +4,9 @@ use super::{Phase, Playout, SKIP_LEAD, Timeline};
 use crate::viewer::low_bandwidth;
 use crate::{Instant, Manifest, TimeDelta};
 
-/// How many generations a tab must have ready before play starts.
-const TAB_PREROLL: u32 = 3;
-/// A tab that is short of parents would only stall on so few.
+/// How many generations must be ready before play starts, if the links are too narrow to catch up over.
+const NARROW_PREROLL: u32 = 3;
+/// The same if they are also too few.
 const LONG_PREROLL: u32 = 8;
 /// The origin dates its input up to this much early.
 const DATING_SLACK: TimeDelta = TimeDelta::millis(60);
@@ -21,12 +21,12 @@ const GIVE_UP_AGE: f64 = 0.95;
 const NEW_EPOCH_PATIENCE: TimeDelta = TimeDelta::millis(1_500);
 /// About how long it takes to fetch the first generations.
 const FETCH_TIME: TimeDelta = TimeDelta::millis(900);
-/// A tab short of parents that has not started this long after the next keyframe starts from that.
-const UNDERFED_TAB_PATIENCE: TimeDelta = TimeDelta::millis(500);
-/// Other tabs wait this long.
-const TAB_PATIENCE: TimeDelta = TimeDelta::secs(2);
-/// An older keyframe than this takes a tab longer to catch up from than the next takes to come.
-const TAB_PAST: TimeDelta = TimeDelta::millis(1_500);
+/// Over too few narrow links, a start that is not ready this long after the next keyframe moves to that.
+const UNDERFED_PATIENCE: TimeDelta = TimeDelta::millis(500);
+/// The same over enough narrow links.
+const NARROW_PATIENCE: TimeDelta = TimeDelta::secs(2);
+/// Over narrow links, it is quicker to wait for the next keyframe than to start at one older than this.
+const NARROW_PAST: TimeDelta = TimeDelta::millis(1_500);
 
 impl Timeline<'_> {
     /// Whether what seems to have been `ingested` then may really have come after the viewer `asked`.
@@ -100,7 +100,7 @@ impl Playout {
         let delay = self.delay.target();
         let start = wanted
             .or(earlier.filter(|it| match plenty(it.id.seq) {
-                true if self.is_narrow => age(it) <= TAB_PAST,
+                true if !self.can_catch_up => age(it) <= NARROW_PAST,
                 true => age(it) <= delay + self.params.head_start,
                 false => age(it) <= delay + self.params.head_start - self.params.scarcity,
             }))
@@ -118,12 +118,12 @@ impl Playout {
         let hurry =
             age > (self.delay.current() + TimeDelta::secs(1)).min(self.limit - TimeDelta::secs(1));
         let is_fetched = self.fetched_keyframe == Some(timeline.id(head));
-        let preroll = if self.is_narrow { TAB_PREROLL } else { self.params.preroll };
+        let preroll = if self.can_catch_up { self.params.preroll } else { NARROW_PREROLL };
         let needed = head..head
-            + match self.is_narrow {
+            + match self.can_catch_up {
                 _ if self.skips_past => 1,
-                true if self.underfed && !is_fetched => LONG_PREROLL,
-                false if hurry => 1,
+                false if self.underfed && !is_fetched => LONG_PREROLL,
+                true if hurry => 1,
                 _ => preroll,
             };
         let is_held = self.is_held && !is_fetched;
@@ -144,11 +144,11 @@ impl Playout {
                 false => self.limit.scaled(GIVE_UP_AGE),
             };
             let asked_for = timeline.may_follow(now - age, asked) && age < give_up;
-            let patience = if self.underfed { UNDERFED_TAB_PATIENCE } else { TAB_PATIENCE };
-            // A tab's connections are wide enough to catch up on what it has missed of a light stream.
+            let patience = if self.underfed { UNDERFED_PATIENCE } else { NARROW_PATIENCE };
+            // Even narrow links are wide enough to catch up on what it has missed of a light stream.
             let persists =
                 asked_for && self.has_played() && low_bandwidth::is_light(cache.bitrate());
-            if self.is_narrow && !persists && now - timeline.ingested(later) > patience {
+            if !self.can_catch_up && !persists && now - timeline.ingested(later) > patience {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for
                 && ready(later.id.seq..later.id.seq + preroll)

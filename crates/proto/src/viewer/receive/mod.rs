@@ -386,9 +386,9 @@ impl Receiver {
         let head = position.head.unwrap_or(u32::MAX);
         let last = window.seqs().filter(|&seq| seq >= head).take(params.next_up).last();
         let next_up = head..last.map_or(0, |seq| seq + 1);
-        // A browser's connections are so narrow that each generation must have all it lacks before the
-        // next. Others put the live stream, which their children wait for, ahead of their own backlog.
-        let strict = parents.are_narrow();
+        // The live stream, which our children wait for, goes ahead of our own backlog. But if the links
+        // cannot carry both, each generation must have all that it lacks before the next.
+        let strict = !parents.policy().can_catch_up;
         let is_backlog = |seq| !strict && seq < position.live_from && !next_up.contains(&seq);
         let mut repair =
             Repair { now, params, position, next_up: &next_up, alert, budget, parents, rng, net };

@@ -202,7 +202,7 @@ impl<R: Rng, N: Net> Repair<'_, R, N> {
         if retry_arrives + params.slack > deadline
             && deficit <= params.hedge
             && pending.seq >= self.position.live_from
-            && !self.parents.are_narrow()
+            && self.parents.policy().hedges
             && !self.alert.verifies_first(now)
         {
             let is_busy = |it: &Parent| it.status().is_none_or(|it| it.load >= params.hedge_load);

@@ -57,7 +57,7 @@ impl Subscription {
                 let connected =
                     self.mesh.parents.remove(slot, now).is_some_and(|it| it.is_connected());
                 if !connected {
-                    self.mesh.on_unreachable(peer, host);
+                    host.on_unreachable(peer);
                 }
                 let reason = if connected { ParentDrop::Closed } else { ParentDrop::Unreachable };
                 net.log(Diagnostic::ParentDropped { peer, reason });

@@ -305,10 +305,8 @@ impl Subscription {
             && self.flow.upload.may_choke(&host.uplink)
             && self.edge.as_ref().is_some_and(|it| it.covers_join(now));
         let parents = &self.mesh.parents;
-        let worth = |upload_lanes| match parents.are_narrow() {
-            true => overheads::worth(upload_lanes, parents.loss_event_rate()),
-            false => upload_lanes,
-        };
+        let (loss, discount) = (parents.loss_event_rate(), parents.policy().loss_discount);
+        let worth = |upload_lanes| overheads::worth(upload_lanes, loss, discount);
         // A slow line of our own is no sign of shortage in the swarm, and makes us a poor parent.
         let keeps_up = !self.flow.download.is_bottleneck(self.flow.receiver.cache.bitrate());
         let room = if keeps_up && !self.is_on_trial { self.flow.upload.sender.room() } else { 0 };
@@ -380,7 +378,7 @@ impl Subscription {
         // A slow edge must not be able to draw parents out of the swarm.
         let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
         let may_choke = self.flow.upload.may_choke(&host.uplink);
-        let edge = self.edge.as_mut().filter(|_| is_free && host.profile.is_browser());
+        let edge = self.edge.as_mut().filter(|_| is_free && host.profile.prefers_http());
         let Some(until) =
             edge.and_then(|it| it.falls_back(now, is_too_slow, may_choke, &self.mesh.join))
         else {

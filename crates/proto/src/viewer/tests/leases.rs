@@ -23,10 +23,8 @@ fn leased(limits: &[u8]) -> Parents {
 
 /// The same, before they have been asked for lanes or sent any data.
 fn connected(limits: &[u8]) -> Parents {
-    let (mut parents, mut net) = (
-        Parents::new(&crate::params::ParentParams::DEFAULT, crate::LinkProfile::UDP),
-        Notepad::default(),
-    );
+    let (mut parents, mut net) =
+        (Parents::new(&crate::Params::DEFAULT, crate::LinkProfile::UDP), Notepad::default());
     for (index, &limit) in limits.iter().enumerate() {
         let contact =
             PeerAddress { address: address(index as u16), key: PeerKey([index as u8; 32]) };

@@ -17,11 +17,8 @@ fn pex_cache(children: &[(u8, u8)]) -> PexCache {
 
 /// The places of those that are named to `child`, in each of `times` referrals of one.
 fn named(pex_cache: &mut PexCache, millis: i64, child: u16, times: usize) -> Vec<u8> {
-    let (parents, mut rng, mut net) = (
-        Parents::new(&crate::params::ParentParams::DEFAULT, crate::LinkProfile::UDP),
-        rng(),
-        Notepad::default(),
-    );
+    let (parents, mut rng, mut net) =
+        (Parents::new(&crate::Params::DEFAULT, crate::LinkProfile::UDP), rng(), Notepad::default());
     let request = (ConnectionId(child), Reach::default(), 1);
     let contacts =
         (0..times).flat_map(|_| pex_cache.refer(at(millis), request, &parents, &mut rng, &mut net));

@@ -35,8 +35,7 @@ impl Bench {
     /// The pusher has brought all but `missing` packets, and has said that `owed` more will follow.
     fn lacking(missing: u8, owed: u8) -> Self {
         let (now, mut net) = (at(0) + ROUND_TRIP, Notepad::default());
-        let mut parents =
-            Parents::new(&crate::params::ParentParams::DEFAULT, crate::LinkProfile::UDP);
+        let mut parents = Parents::new(&crate::Params::DEFAULT, crate::LinkProfile::UDP);
         for index in 0..=HOLDERS.len() {
             let slot = ParentId::new(index);
             let contact =

@@ -110,8 +110,7 @@ impl Home {
     fn busy(kbps: u64, loss: f64) -> Self {
         let mut home = Self::probed(kbps, loss);
         for conn in (0..CHILDREN).map(ConnectionId) {
-            let mut child =
-                Parents::new(&crate::params::ParentParams::DEFAULT, crate::LinkProfile::UDP);
+            let mut child = Parents::new(&crate::Params::DEFAULT, crate::LinkProfile::UDP);
             let contact = PeerAddress { address: address(0), key: PeerKey([0; 32]) };
             child.connect(
                 home.now,

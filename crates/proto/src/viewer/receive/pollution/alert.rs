@@ -20,7 +20,7 @@ pub(crate) struct PollutionAlert {
     /// How many more generations' worth of packets we can afford to lose to pollution.
     tolerance: TokenBucket,
     seen_corruption: bool,
-    /// Most of our parents are tabs.
+    /// The alert is never raised.
     exempt: bool,
 }
 
@@ -55,12 +55,12 @@ impl PollutionAlert {
 
     /// Follows what parents say, and who they are.
     pub fn tick(&mut self, now: Instant, parents: &Parents) {
-        self.set_exempt(now, parents.are_narrow());
+        self.set_exempt(now, !parents.policy().may_verify_first);
         self.follow(now, parents.iter().filter_map(|(_, it)| Some(it.status()?.verify_first)));
     }
 
-    /// Whole generations cross browsers' connections so slowly that verifying first would cost more than any
-    /// pollution, so a viewer that depends on tabs only mends.
+    /// Over narrow links verifying first would cost more than any pollution, so such a viewer is
+    /// `exempt`, and only repairs what is corrupt.
     pub fn set_exempt(&mut self, now: Instant, exempt: bool) {
         self.exempt = exempt;
         if exempt {
