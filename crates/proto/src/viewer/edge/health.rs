@@ -9,7 +9,7 @@ const FIRST_PAUSE: TimeDelta = TimeDelta::millis(125);
 /// ...this many times for a viewer that cannot wait, and this many for one that can.
 const DOUBLINGS: (u32, u32) = (1, 6);
 /// After this many failures in a row, the other server is asked for.
-const FAILOVER: u32 = 3;
+const FAILOVER: u32 = 2;
 /// One slow fetch may have waited for its object or for a lost packet, but not this many in a row.
 const SLOW_FETCHES: u32 = 3;
 
@@ -44,7 +44,7 @@ impl Health {
 
     /// Whether to try the other server. It says so once for each run of failures.
     pub fn wants_failover(&self) -> bool {
-        self.failures == FAILOVER
+        self.failures == FAILOVER && self.is_down()
     }
 
     pub fn on_failover_asked(&mut self) {

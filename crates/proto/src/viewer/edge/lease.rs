@@ -65,6 +65,11 @@ impl Lease {
         self.grant.filter(|_| now < self.ends)
     }
 
+    /// The server of the latest grant.
+    pub fn server(&self) -> Option<Server> {
+        self.grant.map(|grant| grant.server)
+    }
+
     /// The bytes that may be fetched now, those under way included.
     pub fn tokens(&mut self, now: Instant) -> usize {
         let Some(Grant { terms, .. }) = self.grant else { return 0 };

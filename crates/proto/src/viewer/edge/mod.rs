@@ -46,6 +46,8 @@ pub(super) struct EdgeClient {
     needed: (Instant, Instant),
     /// When the passive origin was last asked for a lease.
     asked_passive: Instant,
+    /// The edge has failed, so until this time the origin's own port is asked for.
+    avoids_edge_until: Instant,
 }
 
 impl EdgeClient {
@@ -70,6 +72,7 @@ impl EdgeClient {
             fallback: HttpFallback::new(params),
             needed: (now, now),
             asked_passive: Instant::LONG_AGO,
+            avoids_edge_until: Instant::LONG_AGO,
         })
     }
 
@@ -141,9 +144,16 @@ impl EdgeClient {
 
     pub fn on_response(&mut self, now: Instant, response: &EdgeResponse, flow: &mut Flow) {
         self.wants_quick_start = false;
+        let before = self.lease.server();
         if let Some(grant) =
             self.lease.on_response(now, response, flow.rng.random_range(0.75..1.25))
         {
+            if before != Some(grant.server) {
+                if grant.server == Server::Origin && self.is_down() {
+                    self.avoids_edge_until = now + self.params.max_lease;
+                }
+                self.fetches.abandon(now);
+            }
             self.schedule.on_grant(now, &grant, flow.playout.has_played());
         }
     }
@@ -340,7 +350,10 @@ impl EdgeClient {
         self.lease.waited =
             flow.playout.seeking_since().map_or(TimeDelta::ZERO, |since| now - since);
         let fails_over = self.wants_failover();
-        let leaves_edge = fails_over && grant.is_some_and(|it| it.server == Server::Edge);
+        let leaves_edge = match grant.map(|it| it.server) {
+            Some(Server::Edge) => fails_over,
+            _ => !fails_over && !is_fed && now < self.avoids_edge_until,
+        };
         let server = if self.has_edge && !leaves_edge { Server::Edge } else { Server::Origin };
         let whole_stream = !is_watching || !is_fed || is_heavy;
         if let Some(request) = self.lease.request(now, (purpose, whole_stream), server, is_short) {
