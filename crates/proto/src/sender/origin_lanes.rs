@@ -18,8 +18,6 @@ use crate::{Instant, Rate};
 
 /// Added to the uplink of a child that holds a slot, so that one with none still gets a thin share.
 const LEAST_WEIGHT: u16 = 8;
-/// A relay's share of the seeding is that of this many strong viewers.
-const RELAY_WEIGHT: f64 = 6.0 * 108.0;
 
 /// The lanes that children say their peers cannot carry.
 #[derive(Clone, Copy, Default)]
@@ -139,7 +137,9 @@ impl Sender {
         let capacity = rate((self.capacity * params.shortfall_load).max(most_seeded));
         let wanted = rate(self.seeding.wanted.min(most_seeded));
         let owed = rate(self.seeding.prefixes * params.owed_seeding).min(capacity.scaled(0.5));
-        let owed = owed.max(rate(params.least_seeding)).min(wanted);
+        let relays = self.children.iter().filter(|it| it.standing == Standing::Relay).count();
+        let least = params.least_seeding.max(relays as f32 * f32::from(MAX_LANES));
+        let owed = owed.max(rate(least)).min(wanted);
         let mut demands = vec![
             Demand::new(Owed, owed),
             Demand::new(Wanted, wanted.less(owed))
@@ -182,16 +182,17 @@ impl Sender {
         allocator.borrowable = (self.capacity - allocator.capacity).max(0.0);
     }
 
-    /// By uplink, though no prefix weighs more than a few children.
+    /// Relays first, since each may feed thousands. Then by uplink, though no prefix weighs more than
+    /// a few children.
     fn share_seeding(&mut self, now: Instant) {
         let weight = |child: &Child| match child.standing {
             _ if now >= child.quiet_at => 0.0,
-            Standing::Relay => RELAY_WEIGHT,
+            Standing::Relay => 1.0,
             _ => f64::from(child.seed_weight),
         };
         let seeds = self.children.iter().filter(|child| weight(child) > 0.0);
         let demand = |(child, alike): (&Child, f64)| {
-            Demand::new((), rate(MAX_LANES))
+            Demand::new(child.standing != Standing::Relay, rate(MAX_LANES))
                 .weighing(weight(child) * (LEAST_SHARE as f64 / alike).min(1.0))
         };
         let demands: Vec<_> = seeds.clone().zip(crowding(seeds)).map(demand).collect();
