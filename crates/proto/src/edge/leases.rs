@@ -139,10 +139,11 @@ impl Leases {
     }
 
     /// The peak rate that `budget` leaves for `holder`, once others with no path have what they keep.
-    /// Those who will arrive before a rendition could be recalled need the `lowest` rate each.
+    /// If renditions can be recalled, those who will arrive meanwhile need the `lowest` rate each.
     pub fn room_for(&self, holder: &Holder, budget: Rate, lowest: Rate) -> Rate {
         let own = self.leases.get(holder).map_or(Rate::ZERO, |lease| lease.kept);
-        let coming = lowest.scaled(self.arrivals.0 * self.params.arrival_margin);
+        let coming = if self.softens { self.arrivals.0 * self.params.arrival_margin } else { 0.0 };
+        let coming = lowest.scaled(coming);
         budget.scaled(self.params.overhead.recip()).less(self.kept.less(own) + coming)
     }
 

@@ -273,7 +273,8 @@ impl EdgeServer {
         let (server, budget, renewal_slack) = self.budget_for(request.server, feed);
         let standing = self.leases[server as usize].standing(&holder);
         let has_no_path = purpose == Purpose::NoPath;
-        let room = budget.scaled(if standing.is_some() { renewal_slack } else { 1.0 });
+        let is_whole = standing.is_some() || server == Server::Edge;
+        let room = budget.scaled(if is_whole { renewal_slack } else { 1.0 });
         let best = has_no_path.then(|| self.best_rendition(now, &holder, server, room)).flatten();
         let mean = feed.mean_rate.get();
         let allowed = best.map_or(mean, |id| self.feeds[usize::from(id)].mean_rate.get().min(mean));

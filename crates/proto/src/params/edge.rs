@@ -59,7 +59,7 @@ params! {
         young_reserve: f64 = 0.25,
         /// Renditions above the lowest are granted up to this share of the budget...
         rendition_share: f64 = 0.65,
-        /// ...less the lowest for this many times as many viewers as have lately arrived.
+        /// ...less, when softening, the lowest for this many times as many viewers as have lately arrived.
         arrival_margin: f64 = 4.0,
         /// Quick starts are granted up to this share of the budget.
         comfort_share: f64 = 0.8,
