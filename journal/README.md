@@ -136,6 +136,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [61. Relays are viewers who are believed](61-relays.md)
 - [62. A ticket is shown once, and exchanged for a pass](62-tickets.md)
 - [131. What people see](131-what-people-see.md)
+- [212. Counting every viewer once](212-counting-every-viewer-once.md)
 - [178. Where the declared rate comes from](178-where-the-declared-rate-comes-from.md)
 - [132. Changes on air](132-changes-on-air.md)
 - [133. Checking a broadcast from outside](133-check.md)

@@ -1,5 +1,6 @@
 """Many viewers in one building, behind one kernel NAT that does not hairpin."""
 
+import sys
 import time
 from pathlib import Path
 
@@ -39,6 +40,13 @@ def counted(host, family_and_table, counter):
     return int(words[words.index("bytes") + 1])
 
 
+def dashboard(host):
+    """The figures, without labels, of the origin on `host`."""
+    fetch = "from urllib.request import urlopen; print(urlopen('http://127.0.0.1:7390/metrics').read().decode())"
+    lines = (line.split() for line in network.run(*host.enter, sys.executable, "-c", fetch).splitlines())
+    return {words[0].removeprefix("swarmcast_"): float(words[1]) for words in lines if len(words) == 2 and words[0] != "#"}
+
+
 class Desk:
     """A computer on the office's LAN."""
 
@@ -60,6 +68,7 @@ class Desk:
 class Office:
     def __init__(self, site, cap, apps=APPS, has_mdns=True, is_isolated=False):
         self.router, server = site.host(), site.host()
+        self.server = server
         network.run(*self.router.enter, "sh", "-ec", """echo 1 > /proc/sys/net/ipv4/ip_forward
             ip link add lan up type bridge; ip address add 192.168.1.1/24 dev lan""")
         network.run(*self.router.enter, "nft", "-f", "-", script=NAT.replace("ORIGIN", server.address))
@@ -82,10 +91,11 @@ class Office:
         time.sleep(SETTLING_S)
 
     def judge(self):
-        """Requires that everyone plays. Returns how many copies of the stream came in, and a summary."""
+        """Requires that everyone plays, and that the dashboard knows it. Returns how many copies of the stream came in, and a summary."""
         began, before = time.time(), counted(self.router, "ip office", "came_in")
         time.sleep(JUDGED_S)
         ended, came_in = time.time(), counted(self.router, "ip office", "came_in") - before
+        figures = dashboard(self.server)
         stream_bytes = sum(map(len, self.tape.frames)) * FPS / len(self.tape.frames) * (ended - began)
         apps = shares_played(self.apps, began, ended)
         tabs = [share_moving(tab, began, ended) for tab in self.tabs]
@@ -96,6 +106,9 @@ class Office:
         summary = ", ".join([*worst, f"and {copies:.1f} copies came in"])
         short = sum(share < LEAST_PLAYED for share in apps + tabs)
         require(short == 0, f"{short} fell short: {summary}")
+        counts = [round(figures[name]) for name in ("viewers", "sampled_viewers", "queued_viewers")]
+        summary += "; the dashboard had {} watching, {} sampled and {} queued".format(*counts)
+        require(counts == [len(self.desks), len(self.desks), 0], summary)
         return copies, summary
 
     def require_few_copies(self):

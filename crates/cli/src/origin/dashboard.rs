@@ -139,7 +139,7 @@ impl Snapshot {
         };
         let queue_at = audience.supply.scaled(audience.queue_load);
         vec![
-            count("viewers", "Viewers admitted and still heard from", audience.watching as u64),
+            count("viewers", "Viewers in the swarm or on a lease", audience.watching as u64),
             Figure::new(
                 "queued_viewers",
                 "Viewers waiting to be admitted",
@@ -165,7 +165,7 @@ impl Snapshot {
 fn rendition_figures((rendition, swarm): &(Rendition, SwarmStats)) -> Vec<Figure> {
     vec![
         rate("input_bytes_per_second", "The rendition's mean rate", rendition.bitrate),
-        Figure::new("viewers", "Viewers in the rendition's swarm", swarm.watching as f64),
+        Figure::new("viewers", "Viewers who play the rendition", swarm.watching as f64),
         Figure::new("queued_viewers", "Viewers waiting for it", swarm.queued.round()),
         rate("supply_bytes_per_second", "What its swarm can send", swarm.supply),
         rate("demand_bytes_per_second", "What its viewers need", swarm.demand),

@@ -175,14 +175,8 @@ impl EdgeMeter {
         }
         let [repair, no_path, start] = self.rates.map(|rate| Rate::bytes_per_sec(rate as u64));
         let (drawn, egress) = (repair + no_path + start, self.sent.read(sent, elapsed));
-        // Those with no path are in no swarm, and are taken to play the best rendition.
-        let outside =
-            [edge, own].map(|it| it.leases[Purpose::NoPath as usize] as usize).iter().sum();
-        let viewers = std::iter::once(outside).chain(std::iter::repeat(0));
-        let played = origin.renditions().into_iter().zip(viewers);
-        let played: Rate = played
-            .map(|((it, swarm), more)| it.bitrate.scaled((swarm.watching + more) as f64))
-            .sum();
+        let played = origin.renditions().into_iter();
+        let played: Rate = played.map(|(it, swarm)| it.bitrate.scaled(swarm.watching as f64)).sum();
         let offload =
             (played > Rate::ZERO).then(|| (1.0 - (egress + drawn).ratio(played)).max(0.0));
         let count = |name, help, count: u64| Figure::new(name, help, count as f64);

@@ -53,6 +53,17 @@ fn a_storm_of_viewers_with_no_path_fills_the_budget_and_the_rest_queue_without_h
 }
 
 #[test]
+fn the_dashboard_counts_those_who_play_on_a_lease_as_watching_and_not_as_queued() {
+    for edge in ["", "edge.budget_kbps = 60_000"] {
+        let report = simulate(60_000, &[group("offices", 8, [3, 6], OFFICE)], edge);
+        assert_eq!(report.series.0[50].playing, 8);
+        let audience = &report.run.dashboard[50].1;
+        assert_eq!((audience.watching, audience.queued.round()), (8, 0.0), "{edge}");
+        assert!(audience.on_time > Some(0.99) && audience.delay_p50.is_some(), "{audience:?}");
+    }
+}
+
+#[test]
 fn tabs_start_from_the_edge_within_a_second_and_then_leave_it() {
     let groups = [
         group("apps", 20, [0, 5], "nat = 'cone'"),

@@ -51,6 +51,16 @@ fn strong_viewers_carry_the_lowest_rendition_for_thin_lines_that_cannot() {
 }
 
 #[test]
+fn the_dashboard_counts_once_a_viewer_who_switches_or_carries_a_second_rendition() {
+    let report = simulate(
+        "{ name = 'homes', count = 30, join_s = [0, 5], upload_kbps = [4000, 16_000] },
+         { name = 'thin', count = 20, join_s = [5, 10], upload_kbps = [150, 300], download_kbps = [700, 1000] }",
+    );
+    let counts = report.run.dashboard.iter().map(|(_, audience, _)| audience.watching);
+    assert_eq!(counts.max(), Some(50));
+}
+
+#[test]
 fn tabs_whose_uplinks_cannot_acknowledge_the_best_rendition_take_a_lower_one() {
     assert_at_most_two_miss(12, |seed| {
         let report = simulate_with(seed,

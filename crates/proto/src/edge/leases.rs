@@ -129,6 +129,12 @@ impl Leases {
         })
     }
 
+    /// The address and the rendition of each holder that has no other path.
+    pub fn dependants(&self) -> impl Iterator<Item = (SocketAddr, u8)> {
+        let no_path = self.leases.iter().filter(|(_, lease)| lease.purpose == Purpose::NoPath);
+        no_path.map(|(&(address, _), lease)| (address, lease.rendition))
+    }
+
     /// What the running leases may draw in the long run, with what HTTP adds.
     pub fn sustained(&self) -> Rate {
         self.leases

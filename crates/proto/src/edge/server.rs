@@ -1,6 +1,6 @@
 //! The origin's part: it makes the objects, and answers requests for leases.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use super::budget::WINDOW;
@@ -123,6 +123,12 @@ impl EdgeServer {
 
     pub fn own_leases(&self) -> impl Iterator<Item = (SocketAddr, Rate)> {
         self.leases[Server::Origin as usize].rates()
+    }
+
+    /// The rendition of each viewer that lives on leases. One that is switching holds two, and
+    /// appears once.
+    pub fn dependants(&self) -> BTreeMap<SocketAddr, u8> {
+        self.leases.iter().flat_map(Leases::dependants).collect()
     }
 
     /// About what the edge takes to fill its cache: one copy of each rendition that is leased there.

@@ -275,8 +275,11 @@ impl Origin {
 
     /// The renditions being broadcast, each with how its swarm is doing.
     pub fn renditions(&self) -> Vec<(Rendition, SwarmStats)> {
+        let mut leased = self.edge.dependants();
+        leased.retain(|&address, _| !self.tracker.counts_as_watching(address));
         let describe = |(seeder, id): (&Seeder, u8)| {
-            let stats = self.tracker.audience(id, Lanes::price(seeder.cache.contract()));
+            let mut stats = self.tracker.audience(id, Lanes::price(seeder.cache.contract()));
+            stats.watching += leased.values().filter(|&&rendition| rendition == id).count();
             (Rendition { id, bitrate: seeder.mean_rate.get() }, stats)
         };
         self.seeders.iter().zip(0..).map(describe).collect()

@@ -5,7 +5,7 @@ use crate::TimeDelta;
 params! {
     /// Measuring what people see.
     pub struct SurveyParams {
-        /// The most IP prefixes in the sample. A tab in it keeps its WebSocket to the origin.
+        /// The most viewers in the sample. A tab in it keeps its WebSocket to the origin.
         sample_size: usize = 512,
         /// A start with no picture by now has failed.
         start_timeout: TimeDelta = TimeDelta::secs(20),

@@ -136,7 +136,7 @@ impl RequestHandler {
         let all = self.table.prefix_totals().all();
         let price = |lanes: u64| lane.scaled(lanes as f64);
         SwarmStats {
-            watching: all.viewers as usize - self.table.totals().expected,
+            watching: self.table.watching(),
             supply: price(u64::from(all.capacity) + u64::from(self.own_upload().capacity)),
             demand: price(u64::from(all.viewers) * u64::from(LANES)),
             demand_each: price(LANES.into()),
@@ -187,8 +187,13 @@ impl RequestHandler {
 
     fn note(&mut self, request: &Request) {
         if request.priority == Priority::Proven {
-            self.qoe.note(&request.header, self.announce_interval(request.load));
+            self.note_sample(&request.header, request.load);
         }
+    }
+
+    /// Adds what a caller has played and missed to the dashboard's figures.
+    pub fn note_sample(&mut self, header: &RequestHeader, load: Load) {
+        self.qoe.note(header, self.announce_interval(load));
     }
 
     /// A relay is always welcome at the origin.

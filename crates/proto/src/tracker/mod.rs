@@ -184,6 +184,11 @@ impl Tracker {
         self.handlers.get(usize::from(rendition)).map(|it| it.audience(lane)).unwrap_or_default()
     }
 
+    /// Whether some rendition's [`SwarmStats::watching`] includes the viewer at `address`.
+    pub(crate) fn counts_as_watching(&self, address: SocketAddr) -> bool {
+        self.handlers.iter().any(|it| it.table.is_watching(address))
+    }
+
     /// How much a rendition's swarm needs the origin.
     pub(crate) fn reliance(&self, rendition: usize, params: &LedgerParams) -> Reliance {
         self.handlers.get(rendition).map(|it| it.reliance(params)).unwrap_or_default()

@@ -15,9 +15,9 @@ const LEAST_WEIGHT: f32 = 1.0;
 /// The origin's estimate of its swarm.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct SwarmStats {
-    /// Viewers that have been admitted and are still heard from.
+    /// Viewers in the swarm or on a lease, each counted in the rendition that it plays.
     pub watching: usize,
-    /// Viewers that are waiting to be admitted.
+    /// Viewers that are waiting to be admitted, and have no lease to play from meanwhile.
     pub queued: f64,
     /// The share of generations that were played, not skipped. `None` if nobody has said.
     pub on_time: Option<f64>,

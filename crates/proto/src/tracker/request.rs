@@ -18,7 +18,7 @@ pub(super) struct Request {
     pub priority: Priority,
     pub load: Load,
     /// The caller's key in the dashboard's sample, if it has one.
-    pub surveyed: Option<u64>,
+    pub surveyed: Option<super::survey::SeatId>,
 }
 
 impl Request {

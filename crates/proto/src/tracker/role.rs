@@ -106,17 +106,31 @@ impl Tracker {
         let (token, proof) = (header.token, self.cookies.check(now, from, header.cookie));
         let proof =
             if ClientProfile::of(from).is_proven && shown.is_none() { Ok(()) } else { proof };
-        if self.shedder.admit(now, from, proof.is_ok()).is_none() {
-            return false;
-        }
+        let Some(priority) = self.shedder.admit(now, from, proof.is_ok()) else { return false };
         let reply = match proof.map(|()| self.authorizer.admit(now, from, header.cookie, shown)) {
-            Ok(Some(Ok(_))) => return true,
+            Ok(Some(Ok(_))) => {
+                let (load, rendition) = (self.shedder.load(), usize::from(header.rendition));
+                let handler = self.handlers.get_mut(rendition);
+                if let Some(handler) = handler.filter(|_| priority == Priority::Proven) {
+                    handler.note_sample(header, load);
+                }
+                self.note_rendition(from, header);
+                return true;
+            }
             Ok(None) => return false,
             Ok(Some(Err(why))) => TrackerMessage::Denied(token, why),
             Err(cookie) => TrackerMessage::Cookie { token, cookie, reflexive_address: from },
         };
         self.send_unconnected(from, &reply, net);
         false
+    }
+
+    /// A viewer may be in several renditions' swarms, and counts as watching the one on its screen.
+    fn note_rendition(&mut self, from: SocketAddr, header: &RequestHeader) {
+        let Some(screen) = header.screen.filter(|_| self.handlers.len() > 1) else { return };
+        for (handler, rendition) in self.handlers.iter_mut().zip(0..) {
+            handler.table.set_plays(from, rendition == screen.rendition);
+        }
     }
 
     /// For a caller that has proved its address.
@@ -142,6 +156,7 @@ impl Tracker {
                     let priority = if relay { Priority::Relay } else { priority };
                     let request = Request { priority, ..request };
                     let answer = self.answer(&request, &payload, net);
+                    self.note_rendition(from, &header);
                     answer.map(|it| {
                         TrackerMessage::PeerResponse(PeerResponse {
                             swarms: self.swarm_loads(),

@@ -1,8 +1,9 @@
-//! A sample of what people see, in which each IP prefix has one vote. See journal 131.
+//! A sample of what people see, in which each IP prefix has one vote. See journals 131 and 212.
 //!
-//! A keyed hash picks the prefixes, and one viewer in each, so that nobody can choose to be in it and
-//! no outcome is favoured. When the sample outgrows its size, the share that is picked halves, as in
-//! Wegman's adaptive sampling. Only hashes are kept, and no address.
+//! A keyed hash picks the prefixes, and the viewers in each, so that nobody can choose to be in it and
+//! no outcome is favoured. When the prefixes outgrow the sample's size, the share that is picked halves,
+//! as in Wegman's adaptive sampling. Until then each has an equal number of seats, and the viewers in
+//! them share its vote. Only hashes are kept, and no address.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -27,19 +28,31 @@ pub enum Start {
     Failed(Viewing),
 }
 
-/// What one prefix's viewer has said.
+/// What one viewer has said.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Respondent {
+    /// The same for all who share its prefix.
+    pub prefix: u64,
     /// Its latest report.
     pub report: ScreenReport,
     /// It has not left.
     pub is_present: bool,
     /// The share of the time since the last poll that counts as frozen.
     pub frozen: f64,
-    /// The latest start in this prefix.
+    /// The latest start in its seat.
     pub start: Option<Start>,
     /// That start is to be added to running totals now.
     pub is_new_start: bool,
+}
+
+impl Respondent {
+    /// Those of `all` that a figure is `about`, each with its share of its prefix's one vote.
+    /// Respondents must be in the order of a [`Sample`].
+    pub fn votes(all: &[Self], about: impl Fn(&Self) -> bool) -> Vec<(&Self, f64)> {
+        let voters: Vec<_> = all.iter().filter(|it| about(it)).collect();
+        let prefixes = voters.chunk_by(|a, b| a.prefix == b.prefix);
+        prefixes.flat_map(|them| them.iter().map(|&it| (it, 1.0 / them.len() as f64))).collect()
+    }
 }
 
 /// The sample at one moment.
@@ -49,13 +62,20 @@ pub struct Sample {
     pub ratio: f64,
     /// The time since the last poll.
     pub interval: TimeDelta,
-    /// One for each prefix that has been heard lately.
+    /// Those heard lately. The viewers of one prefix are next to each other.
     pub respondents: Vec<Respondent>,
 }
 
-struct Entry {
-    /// Of the viewer's address. The lowest in the prefix is followed.
-    hash: u64,
+/// Where a viewer is in the sample: the hashes of its prefix and of its address.
+#[derive(Clone, Copy)]
+pub(crate) struct SeatId {
+    prefix: u64,
+    viewer: u64,
+}
+
+struct Seat {
+    /// The hash of the viewer's address. The lowest in the prefix are followed.
+    viewer: u64,
     report: ScreenReport,
     leaves: Instant,
     /// Frozen time that has been reported and not yet counted.
@@ -63,19 +83,53 @@ struct Entry {
     /// The viewer asked while the stream was on, and its start has yet to end.
     is_starting: bool,
     start: Option<Start>,
-    /// When a start was last added to the totals, and whether one is waiting to be.
-    counted: Instant,
+    /// That start has ended since the last poll.
     is_new_start: bool,
 }
 
-impl Entry {
-    fn end_start(&mut self, now: Instant, start: Start, params: &SurveyParams) {
-        if std::mem::take(&mut self.is_starting) {
-            self.start = Some(start);
-            if now - self.counted >= params.memory {
-                (self.counted, self.is_new_start) = (now, true);
-            }
+impl Seat {
+    fn vacant(viewer: u64) -> Self {
+        Self {
+            viewer,
+            report: ScreenReport::default(),
+            leaves: Instant::LONG_AGO,
+            frozen: TimeDelta::ZERO,
+            is_starting: false,
+            start: None,
+            is_new_start: false,
         }
+    }
+
+    /// Seats are given up in falling order of this: first those whose viewers have left.
+    fn rank(&self, now: Instant) -> (bool, u64) {
+        (now >= self.leaves, self.viewer)
+    }
+
+    fn end_start(&mut self, start: Start) {
+        if std::mem::take(&mut self.is_starting) {
+            (self.start, self.is_new_start) = (Some(start), true);
+        }
+    }
+}
+
+struct Prefix {
+    seats: Vec<Seat>,
+    /// When one of its starts was last added to the totals.
+    counted: Instant,
+}
+
+impl Prefix {
+    /// The seat that `viewer` has or may take, where there are to be `most` of them.
+    fn seat_for(&mut self, now: Instant, viewer: u64, most: usize) -> Option<&mut Seat> {
+        if let Some(own) = self.seats.iter().position(|it| it.viewer == viewer) {
+            return Some(&mut self.seats[own]);
+        }
+        if self.seats.len() < most {
+            self.seats.push(Seat::vacant(!viewer));
+            return self.seats.last_mut();
+        }
+        let weakest = self.seats.iter_mut().max_by_key(|it| it.rank(now))?;
+        (weakest.rank(now) > (false, viewer)).then_some(weakest)
     }
 }
 
@@ -84,7 +138,7 @@ pub(crate) struct Survey {
     key: [u8; 32],
     /// A prefix is picked if its hash is no higher.
     threshold: u64,
-    entries: BTreeMap<u64, Entry>,
+    prefixes: BTreeMap<u64, Prefix>,
     /// Since when there has been a stream without a break. A wait for the stream is no slow start.
     on_air: Instant,
     polled: Instant,
@@ -92,8 +146,8 @@ pub(crate) struct Survey {
 
 impl Survey {
     pub fn new(params: &'static SurveyParams, key: [u8; 32], now: Instant) -> Self {
-        let (entries, on_air) = (BTreeMap::new(), Instant::NEVER);
-        Self { params, key, threshold: u64::MAX, entries, on_air, polled: now }
+        let (prefixes, on_air) = (BTreeMap::new(), Instant::NEVER);
+        Self { params, key, threshold: u64::MAX, prefixes, on_air, polled: now }
     }
 
     pub fn set_on_air(&mut self, now: Instant, is_on_air: bool) {
@@ -105,84 +159,101 @@ impl Survey {
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
-    /// Takes a report from a proven address. Returns its key in the sample, if it has one.
-    pub fn note(&mut self, now: Instant, from: SocketAddr, report: ScreenReport) -> Option<u64> {
-        let of_address = || self.hash(Message::default().field(&from));
-        let key = IpPrefix::of(from).map_or_else(of_address, |prefix| self.hash(&prefix.0));
-        let hash = (key <= self.threshold).then(of_address)?;
-        let entry = self.entries.entry(key).or_insert(Entry {
-            hash: !hash,
-            report,
-            leaves: Instant::LONG_AGO,
-            frozen: TimeDelta::ZERO,
-            is_starting: false,
-            start: None,
-            counted: Instant::LONG_AGO,
-            is_new_start: false,
-        });
-        if hash > entry.hash && now < entry.leaves {
-            return None;
-        }
-        let time = |units: u16| ScreenReport::UNIT * i64::from(units);
-        // A tab that starts afresh keeps its address. Reports a little out of order do not look so.
-        let has_restarted = time(report.session) + ABSENCE < time(entry.report.session);
-        if hash != entry.hash || has_restarted {
-            (entry.hash, entry.leaves) = (hash, now);
-            entry.is_starting = now - time(report.session) >= self.on_air;
-        } else if report.session < entry.report.session {
-            return Some(key);
-        } else {
-            let more = time(report.frozen.wrapping_sub(entry.report.frozen));
-            entry.frozen = (entry.frozen + more).min(MAX_FROZEN);
-        }
-        (entry.report, entry.leaves) = (report, entry.leaves.max(now + ABSENCE));
-        if let Some(wait) = report.first_picture.map(time) {
-            entry.end_start(now, Start::Shown(wait), self.params);
-        } else if time(report.session) > self.params.start_timeout {
-            entry.end_start(now, Start::Failed(report.viewing), self.params);
-        }
-        while self.entries.len() > self.params.sample_size {
-            self.threshold /= 2;
-            self.entries.retain(|&key, _| key <= self.threshold);
-        }
-        (key <= self.threshold).then_some(key)
+    fn seats_each(&self) -> usize {
+        (self.params.sample_size / self.prefixes.len().max(1)).max(1)
     }
 
-    /// Learns from our `reply` to the viewer at `key` when it will call again.
-    pub fn on_reply(&mut self, now: Instant, key: u64, reply: &TrackerMessage) {
-        let Some(entry) = self.entries.get_mut(&key) else { return };
+    /// Takes a report from a proven address. Returns its seat in the sample, if it has one.
+    pub fn note(&mut self, now: Instant, from: SocketAddr, report: ScreenReport) -> Option<SeatId> {
+        let of_address = || self.hash(Message::default().field(&from));
+        let prefix = IpPrefix::of(from).map_or_else(of_address, |prefix| self.hash(&prefix.0));
+        let id = SeatId { prefix, viewer: (prefix <= self.threshold).then(of_address)? };
+        let (most, empty) =
+            (self.seats_each(), Prefix { seats: Vec::new(), counted: Instant::LONG_AGO });
+        let seat = self.prefixes.entry(prefix).or_insert(empty).seat_for(now, id.viewer, most)?;
+        let time = |units: u16| ScreenReport::UNIT * i64::from(units);
+        // A tab that starts afresh keeps its address. Reports a little out of order do not look so.
+        let has_restarted = time(report.session) + ABSENCE < time(seat.report.session);
+        if id.viewer != seat.viewer || has_restarted {
+            (seat.viewer, seat.leaves) = (id.viewer, now);
+            seat.is_starting = now - time(report.session) >= self.on_air;
+        } else if report.session < seat.report.session {
+            return Some(id);
+        } else {
+            let more = time(report.frozen.wrapping_sub(seat.report.frozen));
+            seat.frozen = (seat.frozen + more).min(MAX_FROZEN);
+        }
+        (seat.report, seat.leaves) = (report, seat.leaves.max(now + ABSENCE));
+        if let Some(wait) = report.first_picture.map(time) {
+            seat.end_start(Start::Shown(wait));
+        } else if time(report.session) > self.params.start_timeout {
+            seat.end_start(Start::Failed(report.viewing));
+        }
+        while self.prefixes.len() > self.params.sample_size {
+            self.threshold /= 2;
+            self.prefixes.retain(|&prefix, _| prefix <= self.threshold);
+        }
+        (prefix <= self.threshold).then_some(id)
+    }
+
+    /// Learns from our `reply` to the viewer in a seat when it will call again.
+    pub fn on_reply(&mut self, now: Instant, id: SeatId, reply: &TrackerMessage) {
+        let mut seats = self.prefixes.get_mut(&id.prefix).into_iter().flat_map(|it| &mut it.seats);
+        let Some(seat) = seats.find(|it| it.viewer == id.viewer) else { return };
         if let Some(wait) = reply.next_request_after() {
-            entry.leaves = entry.leaves.max(now + wait * 3 + ABSENCE);
+            seat.leaves = seat.leaves.max(now + wait * 3 + ABSENCE);
         } else if matches!(reply, TrackerMessage::Denied(..)) {
             // It will not stay to report that.
-            entry.report.viewing = Viewing::Ticket;
+            seat.report.viewing = Viewing::Ticket;
+        }
+    }
+
+    /// Forgets those who left long ago, and takes back the seats that new prefixes need.
+    fn tidy(&mut self, now: Instant) {
+        self.prefixes.retain(|_, prefix| {
+            prefix.seats.retain(|seat| now - seat.leaves < self.params.memory);
+            !prefix.seats.is_empty()
+        });
+        let most = self.seats_each();
+        for prefix in self.prefixes.values_mut() {
+            prefix.seats.sort_by_key(|seat| seat.rank(now));
+            prefix.seats.truncate(most);
         }
     }
 
     /// Frozen time is counted no faster than time passes, so saving it up gives a prefix no more weight.
     pub fn poll(&mut self, now: Instant) -> Sample {
         let interval = now - std::mem::replace(&mut self.polled, now);
-        self.entries.retain(|_, entry| now - entry.leaves < self.params.memory);
+        self.tidy(now);
         let ratio = self.threshold as f64 / u64::MAX as f64;
-        if self.entries.len() < self.params.sample_size / 8 {
+        if self.prefixes.len() < self.params.sample_size / 8 {
             self.threshold = self.threshold.saturating_mul(2) | 1;
         }
-        let respondent = |entry: &mut Entry| {
-            let is_present = now < entry.leaves;
-            entry.is_starting &= self.on_air != Instant::NEVER;
-            if !is_present {
-                entry.end_start(now, Start::Failed(entry.report.viewing), self.params);
+        let mut respondents = Vec::new();
+        for (&prefix, Prefix { seats, counted }) in &mut self.prefixes {
+            for seat in seats {
+                let is_present = now < seat.leaves;
+                seat.is_starting &= self.on_air != Instant::NEVER;
+                if !is_present {
+                    seat.end_start(Start::Failed(seat.report.viewing));
+                }
+                let is_new_start =
+                    std::mem::take(&mut seat.is_new_start) && now - *counted >= self.params.memory;
+                if is_new_start {
+                    *counted = now;
+                }
+                let frozen = seat.frozen.min(interval);
+                seat.frozen = seat.frozen - frozen;
+                respondents.push(Respondent {
+                    prefix,
+                    report: seat.report,
+                    is_present,
+                    frozen: frozen.as_micros() as f64 / interval.as_micros().max(1) as f64,
+                    start: seat.start,
+                    is_new_start,
+                });
             }
-            let frozen = entry.frozen.min(interval);
-            entry.frozen = entry.frozen - frozen;
-            Respondent {
-                report: entry.report,
-                is_present,
-                frozen: frozen.as_micros() as f64 / interval.as_micros().max(1) as f64,
-                start: entry.start,
-                is_new_start: std::mem::take(&mut entry.is_new_start),
-            }
-        };
-        Sample { ratio, interval, respondents: self.entries.values_mut().map(respondent).collect() }
+        }
+        Sample { ratio, interval, respondents }
     }
 }

@@ -73,24 +73,35 @@ impl ScreenTotals {
     pub fn add(&self, sample: &Sample) -> Screens {
         let seconds = sample.interval.as_secs_f64();
         let (mut groups, mut states) = (BTreeMap::<Label, Vec<_>>::new(), BTreeMap::new());
-        for it in &sample.respondents {
+        let all = &sample.respondents[..];
+        let with = |it: &Respondent, state: Viewing| {
+            [&labels(&it.report)[..], &[("state", state.into())]].concat()
+        };
+        let (present, mut shares) = (Respondent::votes(all, |it| it.is_present), BTreeMap::new());
+        let prefixes: f64 = present.iter().map(|(_, vote)| vote).sum();
+        for (it, vote) in present {
+            *shares.entry(it.report.viewing.into()).or_default() += vote / prefixes;
+            self.viewing.get_or_create(&with(it, it.report.viewing)).inc_by(seconds * vote);
+            *states.entry(it.report.viewing.into()).or_default() += 1;
+        }
+        let mut observed = None;
+        for (it, vote) in Respondent::votes(all, |it| picture_age(it).is_some()) {
             let labels = labels(&it.report);
-            let with = |name, state: Viewing| [&labels[..], &[(name, state.into())]].concat();
-            if it.is_present {
-                self.viewing.get_or_create(&with("state", it.report.viewing)).inc_by(seconds);
-                *states.entry(it.report.viewing.into()).or_default() += 1;
+            self.watched.get_or_create(&labels).inc_by(seconds * vote);
+            self.frozen.get_or_create(&labels).inc_by(seconds * vote * it.frozen);
+            // A histogram takes no weights, so one viewer speaks for its prefix.
+            if observed.replace(it.prefix) != Some(it.prefix) {
+                self.picture_age.get_or_create(&labels).observe(picture_age(it).unwrap_or(0.0));
             }
-            if let Some(age) = picture_age(it) {
-                self.watched.get_or_create(&labels).inc_by(seconds);
-                self.frozen.get_or_create(&labels).inc_by(seconds * it.frozen);
-                self.picture_age.get_or_create(&labels).observe(age);
-            }
+        }
+        for it in all {
+            let labels = labels(&it.report);
             match it.start.filter(|_| it.is_new_start) {
                 Some(Start::Shown(wait)) => {
                     self.first_picture.get_or_create(&labels).observe(wait.as_secs_f64());
                 }
                 Some(Start::Failed(why)) => {
-                    self.failed_starts.get_or_create(&with("state", why)).inc();
+                    _ = self.failed_starts.get_or_create(&with(it, why)).inc()
                 }
                 None => {}
             }
@@ -101,7 +112,12 @@ impl ScreenTotals {
             value,
             figures: ScreenFigures::of(&members).list(),
         };
-        Screens { groups: groups.into_iter().map(group).collect(), states, totals: self.clone() }
+        Screens {
+            groups: groups.into_iter().map(group).collect(),
+            states,
+            shares,
+            totals: self.clone(),
+        }
     }
 
     pub(super) fn register(self, registry: &mut Registry) {
@@ -123,6 +139,8 @@ pub struct Screens {
     groups: Vec<Group>,
     /// How many are in each state.
     states: BTreeMap<&'static str, usize>,
+    /// Their share of the votes.
+    shares: BTreeMap<&'static str, f64>,
     #[serde(skip)]
     pub(super) totals: ScreenTotals,
 }
@@ -136,7 +154,7 @@ struct Group {
     figures: Vec<Figure>,
 }
 
-/// How some respondents are doing. Each has one vote in each figure.
+/// How some respondents are doing. Each prefix has one vote in each figure.
 pub struct ScreenFigures {
     /// How many are present.
     pub sampled: usize,
@@ -145,56 +163,70 @@ pub struct ScreenFigures {
     /// The share of watching that is frozen.
     pub frozen: Option<f64>,
     playing: Option<f64>,
-    /// In seconds, sorted.
-    first_pictures: Vec<f64>,
-    ages: Vec<f64>,
+    first_pictures: Distribution,
+    ages: Distribution,
 }
 
 impl ScreenFigures {
     /// Sums up `respondents`.
     pub fn of(respondents: &[Respondent]) -> Self {
-        let all = || respondents.iter();
-        let share = |part: f64, whole: usize| (whole > 0).then(|| part / whole as f64);
-        let sorted = |read: fn(&Respondent) -> Option<f64>| {
-            let mut values: Vec<_> = all().filter_map(read).collect();
-            values.sort_by(f64::total_cmp);
-            values
+        let mean = |about: fn(&Respondent) -> bool, read: fn(&Respondent) -> f64| {
+            let votes = Respondent::votes(respondents, about);
+            let total: f64 = votes.iter().map(|(_, vote)| vote).sum();
+            let sum: f64 = votes.iter().map(|(it, vote)| read(it) * vote).sum();
+            (total > 0.0).then(|| sum / total)
         };
-        let first_pictures = sorted(|it| match it.start? {
-            Start::Shown(wait) => Some(wait.as_secs_f64()),
-            Start::Failed(_) => None,
-        });
-        let (ages, starts) = (sorted(picture_age), all().filter_map(|it| it.start).count());
-        let present = || all().filter(|it| it.is_present);
-        let playing = present().filter(|it| it.report.viewing == Viewing::Playing).count();
+        let has_failed = |it: &Respondent| matches!(it.start, Some(Start::Failed(_))).into();
+        let starts = respondents.iter().filter(|it| it.start.is_some()).count();
         Self {
-            sampled: present().count(),
-            starts: (starts, share((starts - first_pictures.len()) as f64, starts)),
-            frozen: share(all().map(|it| it.frozen).sum(), ages.len()).map(|it| it.min(1.0)),
-            playing: share(playing as f64, present().count()),
-            first_pictures,
-            ages,
+            sampled: respondents.iter().filter(|it| it.is_present).count(),
+            starts: (starts, mean(|it| it.start.is_some(), has_failed)),
+            frozen: mean(|it| picture_age(it).is_some(), |it| it.frozen),
+            playing: mean(|it| it.is_present, |it| (it.report.viewing == Viewing::Playing).into()),
+            first_pictures: Distribution::of(respondents, |it| match it.start? {
+                Start::Shown(wait) => Some(wait.as_secs_f64()),
+                Start::Failed(_) => None,
+            }),
+            ages: Distribution::of(respondents, picture_age),
         }
     }
 
     /// As the dashboard and the metrics name them.
     pub fn list(&self) -> Vec<Figure> {
-        let quantile = |values: &[f64], share: f64| {
-            values.get((values.len() as f64 * share).ceil().max(1.0) as usize - 1).copied()
-        };
         let (waits, ages) = (&self.first_pictures, &self.ages);
         [
-            ("sampled_viewers", "Viewers in the sample, one a prefix", Some(self.sampled as f64)),
-            ("sampled_starts", "Starts in the sample, one a prefix", Some(self.starts.0 as f64)),
+            ("sampled_viewers", "Viewers in the sample", Some(self.sampled as f64)),
+            ("sampled_starts", "Starts in the sample", Some(self.starts.0 as f64)),
             ("playing_ratio", "Those with a moving picture, of all who want one", self.playing),
             ("frozen_ratio", "Time with a frozen picture, of time spent watching", self.frozen),
             ("failed_start_ratio", "Starts that gave no picture", self.starts.1),
-            ("first_picture_median_seconds", "The median wait for one", quantile(waits, 0.5)),
-            ("first_picture_p95_seconds", "The wait of the slowest 5%", quantile(waits, 0.95)),
-            ("picture_age_median_seconds", "The age of the median picture", quantile(ages, 0.5)),
-            ("picture_age_p95_seconds", "The age of the oldest 5%", quantile(ages, 0.95)),
+            ("first_picture_median_seconds", "The median wait for one", waits.quantile(0.5)),
+            ("first_picture_p95_seconds", "The wait of the slowest 5%", waits.quantile(0.95)),
+            ("picture_age_median_seconds", "The age of the median picture", ages.quantile(0.5)),
+            ("picture_age_p95_seconds", "The age of the oldest 5%", ages.quantile(0.95)),
         ]
         .map(|(name, help, value)| Figure { name, help, value })
         .into()
+    }
+}
+
+/// Times in seconds, sorted, each with its vote.
+struct Distribution(Vec<(f64, f64)>);
+
+impl Distribution {
+    fn of(respondents: &[Respondent], read: fn(&Respondent) -> Option<f64>) -> Self {
+        let votes = Respondent::votes(respondents, |it| read(it).is_some()).into_iter();
+        let mut values: Vec<_> = votes.filter_map(|(it, vote)| Some((read(it)?, vote))).collect();
+        values.sort_by(|a, b| a.0.total_cmp(&b.0));
+        Self(values)
+    }
+
+    fn quantile(&self, share: f64) -> Option<f64> {
+        let mut left = share * self.0.iter().map(|(_, vote)| vote).sum::<f64>();
+        let reached = self.0.iter().find(|(_, vote)| {
+            left -= vote;
+            left <= 0.0
+        });
+        reached.map(|&(value, _)| value)
     }
 }

@@ -33,6 +33,8 @@ pub(super) struct Entry {
     address_hash: AddressHash,
     pub bucket: u8,
     announced: bool,
+    /// This rendition is the one on its screen, and not one that it is leaving, trying or carrying.
+    plays: bool,
     /// It is within its prefix's limit, so it is in the totals.
     listed: bool,
     lagging: bool,
@@ -63,6 +65,10 @@ impl Entry {
     /// Whether `caller` can connect to it, and is meant to.
     fn suits(&self, caller: &Caller) -> bool {
         caller.weights[self.paths.reach.index()] > 0.0 && self.route_from(caller).is_some()
+    }
+
+    fn is_watching(&self) -> bool {
+        self.announced && self.plays
     }
 
     /// The lanes that others can be sent to it for.
@@ -100,6 +106,8 @@ pub(super) struct PeerTable {
     /// Limits on those in the totals, and on those in the buckets. Relays need neither.
     limit: Option<PrefixLimit>,
     offer_limit: Option<PrefixLimit>,
+    /// How many have announced, and play this rendition.
+    watching: usize,
     swept: usize,
 }
 
@@ -116,6 +124,7 @@ impl PeerTable {
             supply: Supply::default(),
             limit: Some(PrefixLimit::default()),
             offer_limit: Some(PrefixLimit::on_offers()),
+            watching: 0,
             swept: 0,
         }
     }
@@ -130,6 +139,24 @@ impl PeerTable {
 
     pub fn totals(&self) -> SwarmTotals {
         self.totals
+    }
+
+    pub fn watching(&self) -> usize {
+        self.watching
+    }
+
+    /// Whether the viewer at `address` is among those [`watching`](Self::watching).
+    pub fn is_watching(&self, address: SocketAddr) -> bool {
+        self.find(address).is_some_and(|id| self.entries[id as usize].is_watching())
+    }
+
+    /// Notes whether the viewer at `address` `plays` this rendition. Only the dashboard is affected.
+    pub fn set_plays(&mut self, address: SocketAddr, plays: bool) {
+        let Some(id) = self.find(address) else { return };
+        let entry = &mut self.entries[id as usize];
+        self.watching -= usize::from(entry.is_watching());
+        entry.plays = plays;
+        self.watching += usize::from(entry.is_watching());
     }
 
     pub fn supply(&self) -> Supply {
@@ -177,6 +204,7 @@ impl PeerTable {
                 address_hash: self.index.address_hash(address),
                 bucket: bucket_of(paths.reach, header.distance),
                 announced: false,
+                plays: true,
                 listed: false,
                 lagging: false,
                 starved: false,
@@ -201,7 +229,8 @@ impl PeerTable {
         announcement: Announcement,
         interval: TimeDelta,
     ) {
-        let first_seen = self.first_seen(address).unwrap_or(now);
+        let before = self.find(address).map(|id| &self.entries[id as usize]);
+        let (first_seen, plays) = before.map_or((now, true), |it| (it.first_seen, it.plays));
         self.remove(address);
         let paths = Paths::new(address, header);
         let believed = if self.trusting { u16::MAX } else { MAX_CLAIM };
@@ -214,6 +243,7 @@ impl PeerTable {
             address_hash: self.index.address_hash(address),
             bucket: bucket_of(paths.reach, header.distance),
             announced: true,
+            plays,
             listed: false,
             lagging: header.lagging,
             starved: header.age_s >= SETTLED_S && header.sample.played <= header.sample.missed,
@@ -278,6 +308,7 @@ impl PeerTable {
             self.totals.sockets += usize::from(ClientProfile::of(address).holds_socket());
             self.totals.capacity += u64::from(entry.capacity);
         }
+        self.watching += usize::from(entry.is_watching());
         self.supply.add(entry.paths.reach, 1, entry.upload());
         self.index.insert(entry.address_hash, id);
         self.entries.push(entry);
@@ -296,6 +327,7 @@ impl PeerTable {
             self.totals.sockets -= usize::from(ClientProfile::of(address).holds_socket());
             self.totals.capacity -= u64::from(entry.capacity);
         }
+        self.watching -= usize::from(entry.is_watching());
         self.supply.remove(entry.paths.reach, 1, entry.upload());
         if let Some(moved) = self.entries.get(id as usize) {
             self.index.relocate(moved.address_hash, self.entries.len() as u32, id);

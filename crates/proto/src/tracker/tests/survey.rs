@@ -32,7 +32,9 @@ fn second(second: u16) -> crate::Instant {
 }
 
 fn share(respondents: &[Respondent], read: fn(&Respondent) -> f64) -> f64 {
-    respondents.iter().map(read).sum::<f64>() / respondents.len() as f64
+    let votes = Respondent::votes(respondents, |_| true);
+    let total: f64 = votes.iter().map(|(_, vote)| vote).sum();
+    votes.iter().map(|(it, vote)| read(it) * vote).sum::<f64>() / total
 }
 
 #[test]
@@ -68,6 +70,30 @@ fn a_large_audience_is_sampled_without_favouring_those_who_call_first_or_most() 
     assert!((size as f64 / sample.ratio - 20_000.0).abs() < 3_000.0);
     let queued = share(&sample.respondents, |it| f64::from(it.report.viewing == Viewing::Queued));
     assert!((queued - 0.2).abs() < 0.06, "{queued}");
+}
+
+#[test]
+fn viewers_who_share_a_prefix_are_all_covered_and_share_its_vote() {
+    let mut survey = survey();
+    let is_queued = |it: &Respondent| f64::from(it.report.viewing == Viewing::Queued);
+    (0..24).for_each(|port| _ = survey.note(second(2), address(0, port), playing(2)));
+    (24..32).for_each(|port| _ = survey.note(second(2), address(0, port), waiting(2)));
+    let office = survey.poll(second(3)).respondents;
+    assert_eq!((office.len(), share(&office, is_queued)), (32, 0.25));
+
+    survey.note(second(3), address(1, 1), playing(3));
+    assert_eq!(share(&survey.poll(second(4)).respondents, is_queued), 0.125);
+}
+
+#[test]
+fn a_crowded_prefix_gives_up_seats_to_others_and_the_sample_keeps_its_size() {
+    let mut survey = survey();
+    (0..5_000).for_each(|port| _ = survey.note(second(2), address(0, port), waiting(2)));
+    assert_eq!(survey.poll(second(2)).respondents.len(), 512);
+    (1..128).for_each(|it| _ = survey.note(second(3), address(it, 1), playing(3)));
+    let all = survey.poll(second(3)).respondents;
+    let queued = all.iter().filter(|it| it.report.viewing == Viewing::Queued).count();
+    assert_eq!((all.len(), queued), (131, 4));
 }
 
 #[test]

@@ -62,6 +62,10 @@ impl Mesh {
             age_s: (self.join.age(now).as_millis() / 1_000).min(u16::MAX.into()) as u16,
             ..header
         };
+        if self.join.is_fed_by_edge() {
+            // It would like a place in the swarm, but nobody is waiting for a picture.
+            self.registration.qoe.end_wait(now);
+        }
         self.request_peers(now, host, rng, net);
         if !header.admitted || header.provisional || self.may_ask_tracker(now) {
             self.registration.ask(now, &host.trackers, need, header, net);

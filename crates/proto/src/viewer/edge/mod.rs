@@ -334,7 +334,7 @@ impl EdgeClient {
         now: Instant,
         is_short: bool,
         flow: &Flow,
-        mesh: &Mesh,
+        mesh: &mut Mesh,
         host: &Host,
         net: &mut impl Net,
     ) {
@@ -357,11 +357,16 @@ impl EdgeClient {
         let server = if self.has_edge && !leaves_edge { Server::Edge } else { Server::Origin };
         let whole_stream = !is_watching || !is_fed || is_heavy;
         if let Some(request) = self.lease.request(now, (purpose, whole_stream), server, is_short) {
+            // A member of the swarm tells what it has played when it announces.
+            let mut header = self.header;
+            if !mesh.join.is_admitted() {
+                header.sample = mesh.registration.qoe.take_playback();
+            }
             mesh.registration.request_lease(
                 &host.trackers,
                 host.trackers.active(),
                 request,
-                self.header,
+                header,
                 net,
             );
             if fails_over {

@@ -65,11 +65,11 @@ function drawTable(id, columns, items = []) {
   table.replaceChildren(row("th", Object.keys(columns)), ...rows);
 }
 
-function reasons({ screens, sampled_viewers }) {
+function reasons({ screens }) {
   return Object.entries(screens?.states ?? {})
     .filter(([state]) => state !== "playing")
-    .map(([state, count]) => ({ state, count, share: count / sampled_viewers }))
-    .sort((a, b) => b.count - a.count);
+    .map(([state, count]) => ({ state, count, share: screens.shares[state] }))
+    .sort((a, b) => b.share - a.share);
 }
 
 function draw() {
