@@ -34,8 +34,8 @@ export function compileCore() {
 
 /** The worker's source is inside this script, so that it needs no file on the page's own site. */
 export function startWorker(workerUrl, signal) {
-  if (workerUrl) return new Worker(workerUrl);
+  if (workerUrl) return new Worker(trusted("ScriptURL", workerUrl));
   const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" }));
   signal.addEventListener("abort", () => URL.revokeObjectURL(url));
-  return new Worker(url);
+  return new Worker(trusted("ScriptURL", url));
 }
