@@ -42,6 +42,8 @@ const LAN_DELAY: TimeDelta = TimeDelta::millis(1);
 const LAN_RATE: Rate = Rate::kbps(100_000);
 /// The round trip between the edge and the origin.
 const EDGE_TO_ORIGIN: TimeDelta = TimeDelta::millis(20);
+/// The round trip from any viewer's network to the broadcaster's web site, which a CDN serves.
+pub const SITE_RTT: TimeDelta = TimeDelta::millis(20);
 /// What a hiccup held is released in order, this many times faster than it came.
 const RELEASE_SPEEDUP: i64 = 1000;
 

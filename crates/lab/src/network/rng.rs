@@ -40,6 +40,8 @@ pub enum RngStream {
     TcpDown,
     /// Where in its trace an uplink starts.
     TraceStart,
+    /// Loss while a browser downloads the page.
+    Page,
 }
 
 /// One stream of randomness.

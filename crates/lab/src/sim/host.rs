@@ -360,6 +360,9 @@ impl<'w> SimHost<'w> {
 
     fn wrap(&mut self, now: Instant, cause: Option<SocketAddr>, context: &mut Context<'_, 'w>) {
         let Some(webrtc) = &mut self.webrtc else { return };
+        if self.program.as_mut().is_some_and(|program| program.poll_head_start(now)) {
+            webrtc.open_socket(now, context.world.server_address(HostId::ORIGIN));
+        }
         let (port, outbox) = context.port(now, &mut self.link, self.class);
         let (sent_bytes, due) = webrtc.send(outbox, cause, port);
         self.timer = self.timer.min(due);

@@ -10,6 +10,7 @@ mod host;
 mod https;
 mod lockstep;
 mod objects;
+mod page_load;
 mod port;
 mod program;
 mod progress;
@@ -47,7 +48,7 @@ const STAND_IN: Fidelity = Fidelity { signatures: Some(&StandInSignatures), bloc
 /// With fewer hosts than this, a thread spends longer waiting for the others than working.
 const LEAST_HOSTS_PER_THREAD: usize = 50;
 
-/// How to simulate. Only `full_payloads` and `overrides` can change the figures.
+/// How to simulate. Only `full_payloads`, `page_bytes` and `overrides` can change the figures.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {
     /// Threads to use [default: every core that the scenario is big enough to keep busy]
@@ -56,6 +57,9 @@ pub struct Options {
     /// Code, carry, hash and encrypt every byte, as real nodes do
     #[arg(long)]
     pub full_payloads: bool,
+    /// Have each browser download a page of this size, on its first visit, before its core starts
+    #[arg(long, value_name = "N")]
+    pub page_bytes: Option<usize>,
     /// Write a line for each viewer in each simulated second: its true uplink and its own figures
     #[arg(long, value_name = "FILE")]
     pub trace: Option<PathBuf>,

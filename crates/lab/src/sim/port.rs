@@ -128,6 +128,11 @@ impl WebRtc {
         self.tunnel.poll_datagram(now)
     }
 
+    /// See [`Tunnel::open_socket`].
+    pub fn open_socket(&mut self, now: Instant, tracker: SocketAddr) {
+        self.tunnel.open_socket(now, tracker);
+    }
+
     /// See [`Program::stranger_budget`](super::program::Program::stranger_budget).
     pub fn set_stranger_budget(&mut self, rate: Rate) {
         self.tunnel.set_stranger_budget(rate);

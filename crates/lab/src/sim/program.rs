@@ -41,6 +41,11 @@ pub trait Program: Send {
     /// Something was done to its host. This is for the record: the node must not find out.
     fn on_change(&mut self, _now: Instant, _change: Change, _outputs: &mut Outputs<'_>) {}
 
+    /// Whether a page that is still loading now opens its WebSocket to the origin.
+    fn poll_head_start(&mut self, _now: Instant) -> bool {
+        false
+    }
+
     /// A tab's WebSocket to `tracker` has opened.
     fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
 

@@ -146,3 +146,24 @@ fn a_coded_packet_fits_in_one_packet_of_a_data_channel() {
     // Probes and batches of manifests may be longer.
     assert!(split * 100 < packets, "{split} of {packets}");
 }
+
+#[test]
+fn the_download_of_a_page_delays_browsers_alone_and_counts_in_their_wait() {
+    let scenario = "
+        duration_s = 25
+        stream = { bitrate_kbps = 250 }
+        origin = { cap_kbps = 20_000, region = 'here' }
+        network = { loss = 0, regions = ['here'], rtt_ms = [[40]] }
+        viewers = [
+            { name = 'apps', count = 3, join_s = [3, 5], upload_kbps = [900, 900], download_kbps = [2000, 2000] },
+            { name = 'tabs', count = 3, join_s = [3, 5], upload_kbps = [900, 900], download_kbps = [2000, 2000], transport = 'webrtc' },
+        ]";
+    let waits = |page_bytes| {
+        let report = simulate(scenario, sim::Options { page_bytes, ..Default::default() });
+        let figures = serde_json::to_value(report).unwrap();
+        ["apps", "tabs"].map(|name| figures["groups"][name]["join_s"]["p50"].as_f64().unwrap())
+    };
+    // A megabyte takes these links 4 s.
+    let ([_, cached], [apps, loading]) = (waits(None), waits(Some(1_000_000)));
+    assert!(apps < 2.0 && (3.0..6.0).contains(&(loading - cached)), "{apps} {cached} {loading}");
+}

@@ -26,6 +26,7 @@ use swarmcast_proto::{Instant, Origin, Role, Sample, SwarmStats, Tracker, Viewer
 use viewer::ViewerProgram;
 use why::Why;
 
+use super::page_load::PageLoad;
 use super::program::{Launch, NoProgram, NodeFactory, Program};
 use crate::attackers::{Actor, Conspiracy};
 use crate::configs::Configs;
@@ -54,6 +55,7 @@ pub struct Shipped<'w, C> {
     drops: Arc<Mutex<DropCounters>>,
     /// The hosts whose diagnostics are printed.
     story: Vec<usize>,
+    page_bytes: Option<usize>,
     why: Option<Why<'w>>,
     cipher: PhantomData<fn() -> C>,
 }
@@ -70,6 +72,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             conspiracy: Arc::default(),
             drops: Arc::default(),
             story: options.story.clone(),
+            page_bytes: options.page_bytes,
             why: Why::new(world, options),
             cipher: PhantomData,
         }
@@ -132,6 +135,12 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             (None, Some(_)) => HttpSources::Edge,
             (None, None) => HttpSources::Origin,
         };
+        // A browser that comes back has the page in its cache.
+        let asked = launch.now;
+        let is_first_visit = world.is_tab(host) && asked == world.host(host).starts;
+        let page_bytes = self.page_bytes.filter(|_| is_first_visit);
+        let loading = page_bytes.map(|bytes| PageLoad::new(world, host, asked, bytes));
+        launch.now = loading.map_or(asked, |page| page.core);
         let mut viewer = self.node(&mut launch, |seed, now| {
             Actor::conspiring(
                 behaviour,
@@ -153,7 +162,9 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             host,
             why: self.why.as_ref(),
             viewer,
-            session: ViewerSession::new(launch.now, group, launch.ledger),
+            starts: launch.now,
+            head_start: loading.map(|page| page.html),
+            session: ViewerSession::new(asked, group, launch.ledger),
             fetches: Default::default(),
             bans: &self.bans,
             joins: &self.joins,

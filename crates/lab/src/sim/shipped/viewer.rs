@@ -21,6 +21,10 @@ use crate::sim::program::{Outputs, Program, SentBytes};
 pub struct ViewerProgram<'w, C: Cipher> {
     pub host: HostId,
     pub viewer: Clocked<Actor, C>,
+    /// Until then its browser is downloading the page.
+    pub starts: Instant,
+    /// When its page is to open a WebSocket ahead of the core.
+    pub head_start: Option<Instant>,
     pub session: ViewerSession,
     pub bans: &'w BanStats<'w>,
     pub joins: &'w JoinStats,
@@ -52,12 +56,17 @@ where
         datagram: &mut [u8],
         outputs: &mut Outputs<'_>,
     ) -> Instant {
-        self.viewer.receive(now, from, datagram, outputs.outbox);
+        if now >= self.starts {
+            self.viewer.receive(now, from, datagram, outputs.outbox);
+        }
         self.on_timer(now, outputs)
     }
 
     #[inline]
     fn on_timer(&mut self, now: Instant, outputs: &mut Outputs<'_>) -> Instant {
+        if now < self.starts {
+            return self.head_start.filter(|&at| at > now).unwrap_or(self.starts);
+        }
         let own_now = self.viewer.clock.read(now);
         let mut skips = Vec::new();
         let due = self.viewer.settle(now, outputs.outbox, |viewer| {
@@ -114,8 +123,14 @@ where
         self.viewer.node.role_mut().on_fetched(id, response);
     }
 
+    fn poll_head_start(&mut self, now: Instant) -> bool {
+        self.head_start.take_if(|at| *at <= now).is_some()
+    }
+
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
-        self.viewer.node.role_mut().on_tracker_connected(self.viewer.clock.read(now), tracker);
+        if now >= self.starts {
+            self.viewer.node.role_mut().on_tracker_connected(self.viewer.clock.read(now), tracker);
+        }
     }
 
     fn on_sent_bytes(&mut self, _: Instant, sent_bytes: SentBytes) {

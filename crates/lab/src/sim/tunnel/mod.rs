@@ -378,6 +378,11 @@ impl Tunnel {
         }
     }
 
+    /// Opens a tab's WebSocket before there is anything to send.
+    pub fn open_socket(&mut self, now: Instant, tracker: SocketAddr) {
+        self.tracker_links.open(now, tracker);
+    }
+
     pub fn set_stranger_budget(&mut self, rate: Rate) {
         self.stranger_budget.iter_mut().for_each(|budget| budget.set_rate(rate));
     }

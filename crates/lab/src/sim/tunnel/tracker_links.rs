@@ -115,11 +115,15 @@ impl TrackerLinks {
             Some((SocketAction::Wait, _)) => {}
             closed => {
                 closed.iter().for_each(|(_, link)| self.https.close(link.socket));
-                let (socket, state) = (self.https.connect(now, to), TrackerSocket::opening(now));
-                self.https.send(now, socket, UPGRADE, REQUEST_HEADER_BYTES);
-                self.links.insert(to, Link { socket, heard: Instant::NEVER, state });
+                self.open(now, to);
             }
         }
+    }
+
+    pub fn open(&mut self, now: Instant, tracker: SocketAddr) {
+        let (socket, state) = (self.https.connect(now, tracker), TrackerSocket::opening(now));
+        self.https.send(now, socket, UPGRADE, REQUEST_HEADER_BYTES);
+        self.links.insert(tracker, Link { socket, heard: Instant::NEVER, state });
     }
 
     pub fn tick(&mut self, now: Instant) {
