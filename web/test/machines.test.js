@@ -7,6 +7,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { FrameReader, indexFrames } from "./machines/app.js";
 import { judgeHost, summarise } from "./machines/judge.js";
+import { countBytes } from "./machines/report.js";
 import { framesUpTo } from "./machines/tab.js";
 import { scratchFolder } from "./rig/broadcast.js";
 import { loadClip } from "./rig/clip.js";
@@ -43,6 +44,26 @@ test("one who never gets a picture waits for ever, unless stopped within ten sec
     [undefined, Infinity],
   );
   assert.equal(summarise(viewers).served, 0);
+});
+
+test("a stall is time without frames after the first, while the viewer is connected", () => {
+  const host = timeline([0, "start"], [22_000, "cut"], [31_000, "restore"]);
+  const viewers = judgeHost(host, [played(0, 15), played(38, 58)], PLAN);
+  assert.equal(summarise(viewers).stalled, 5 / 40);
+});
+
+test("the servers' bytes are set against what every page of every viewer was given", () => {
+  const counters = [
+    { machine: 0, site_bytes: 1, origin_bytes: 1 },
+    { machine: 0, site_bytes: 10, origin_bytes: 20 },
+    { machine: 1, site_bytes: 30, origin_bytes: 0 },
+  ];
+  const page = (...counts) => [
+    { kind: "loaded" },
+    ...counts.map((loadedBytes) => ({ kind: "stats", loadedBytes })),
+  ];
+  const viewers = [[...page(50, 100), ...page(), ...page(200)], page(300), []];
+  assert.equal(countBytes(counters, viewers).servers_share, 0.1);
 });
 
 test("frames between two that were seen count only if the picture ran through them", () => {

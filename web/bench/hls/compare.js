@@ -2,15 +2,14 @@
 // HLS service, browsers and links. The argument is `segments` or `parts`.
 
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
 import { loadavg } from "node:os";
-import { build } from "esbuild";
 import { SERVER, gather, homeLink, summarise, watch } from "../../test/rig/audience.js";
 import { Origin, scratchFolder, start, startSite } from "../../test/rig/broadcast.js";
 import { loadClip } from "../../test/rig/clip.js";
 import { ffmpeg, lowLatency } from "../../test/rig/hls/packagers.js";
 import { HlsService } from "../../test/rig/hls/service.js";
 import { Network, here } from "../../test/rig/network.js";
+import { buildPage } from "./page.js";
 
 const VIEWERS = Number(process.env.VIEWERS ?? 16);
 const ROUNDS = Number(process.env.ROUNDS ?? 3);
@@ -42,30 +41,13 @@ const SYSTEMS = {
   },
 };
 
-/** Bundles a system's page as a broadcaster would, and returns its folder. */
-async function buildPage(network, name) {
-  const folder = scratchFolder(network);
-  const core = "node_modules/p2p-media-loader-core/dist/p2p-media-loader-core.es.js";
-  await build({
-    entryPoints: { page: here(`../../bench/hls/${name}.js`) },
-    outdir: folder,
-    alias: { "p2p-media-loader-core": here(`../../bench/${core}`) },
-    format: "esm",
-    bundle: true,
-    splitting: true,
-    minify: true,
-  });
-  const html = `<!doctype html><link rel="icon" href="data:,">
-    <body><script type="module" src="page.js"></script>`;
-  writeFileSync(`${folder}/index.html`, html);
-  return folder;
-}
-
 const frames = loadClip(60 * Math.ceil((LEAD_S + SECONDS + 10) / 60));
 
 async function run(name, network) {
   const [web, cdn, own] = await Promise.all([1, 2, 3].map(() => network.addHost(SERVER)));
-  const site = await startSite(web, await buildPage(network, name));
+  const folder = scratchFolder(network);
+  await buildPage(name, folder);
+  const site = await startSite(web, folder);
   const links = Array.from({ length: VIEWERS }, (_, index) => homeLink(index, VIEWERS));
   const flags = [`--unsafely-treat-insecure-origin-as-secure=${site.url}`];
   const seats = await gather(network, links, flags);

@@ -8,6 +8,8 @@ export const LAB = process.env.SWARMCAST_LAB ?? here("../../../target/debug/swar
 /** The tunnel knows this address: each machine has a copy of the site. */
 export const SITE = { role: "site", ipv4: "11.0.0.1" };
 export const PORT = 7350;
+/** Beside an HLS service, each copy of the site is a CDN's edge too, with HTTPS on this port. */
+export const CDN_PORT = 8443;
 
 export const nameOf = (role) => `${role}.test`;
 
@@ -26,6 +28,13 @@ export class Folder {
 
   get plan() {
     return (this.parsed ??= JSON.parse(this.text("plan.json")));
+  }
+
+  /** What a browser is sent to. */
+  get pageUrl() {
+    const [site, link] = [`https://${nameOf("site")}`, this.text("link")];
+    const settings = { url: `${site}:${CDN_PORT}/live/master.m3u8`, link };
+    return `${site}/#${this.plan.hls ? encodeURI(JSON.stringify(settings)) : link}`;
   }
 
   /** How the lab is told of the run. */

@@ -12,6 +12,7 @@ const FAIR_CHANCE_MS = 10_000;
 const frameFrom = (ms) => Math.max(0, Math.ceil((ms * FRAMES_PER_S) / 1000));
 const overlap = (run, from, until) =>
   Math.max(0, Math.min(run.until, until) - Math.max(run.from, from));
+const lengthOf = (run) => timeOf(run.until - run.from);
 export const sum = (items, of) => items.reduce((total, it) => total + of(it), 0);
 
 /** A host's viewers in turn, each as the intervals in which it was connected. */
@@ -74,6 +75,7 @@ export function judgeHost(host, lines, plan) {
           ? Infinity
           : undefined
         : (at - start) / 1000;
+    const watchedIn = ({ end }, nth) => end - (played[nth][0]?.at ?? end);
     const beforeFirstPlay = (_, nth) => played.slice(0, nth).flat().length === 0;
     const beforePlay = sum(judged.filter(beforeFirstPlay), (it) => it.waited);
     return {
@@ -87,6 +89,8 @@ export function judgeHost(host, lines, plan) {
       loaded: host.role === "tab" ? waitUntil(within("loaded", intervals[0])[0]?.at) : undefined,
       firstPicture: waitUntil(firstStreak(played[0], 1)),
       join: waitUntil(firstStreak(played[0], STEADY_FRAMES)),
+      watched: sum(intervals.map(watchedIn), (ms) => ms),
+      stalled: sum(intervals.map(watchedIn), (ms) => ms) - sum(played.flat(), lengthOf),
       ages: played.flat().map(({ age }) => age / 1000),
     };
   });
@@ -118,6 +122,7 @@ export function summarise(viewers) {
       viewers.filter((it) => it.isReturning),
     ),
     page_load_s: waits("loaded"),
+    stalled: sum(viewers, (it) => it.stalled) / sum(viewers, (it) => it.watched),
     delay_s: percentiles(viewers.flatMap((it) => it.ages)),
   };
 }

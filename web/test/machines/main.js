@@ -3,7 +3,7 @@
 import { parseArgs } from "node:util";
 
 const USAGE = `node web/test/machines/main.js
-  prepare FOLDER --scenario FILE --machines FILE
+  prepare FOLDER --scenario FILE --machines FILE [--site FOLDER | --hls swarmcast|alone]
   run     FOLDER --machine INDEX --start UNIX_SECONDS --records FOLDER [--real-network]
   report  FOLDER --records FOLDER [--json FILE]`;
 
@@ -12,6 +12,7 @@ const { positionals, values } = parseArgs({
   allowPositionals: true,
   options: {
     ...{ scenario: text, machines: text, machine: text, start: text, records: text, json: text },
+    ...{ site: text, hls: text },
     "real-network": { type: "boolean" },
   },
 });

@@ -1,19 +1,23 @@
-// Makes all that the machines must agree on: the plan, the clip, the keys and the link.
+// Makes all that the machines must agree on: the plan, the site, the clip, the keys and the link.
 
 import { execFileSync } from "node:child_process";
-import { copyFileSync, mkdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
-import { SWARMCAST, scratchFolder } from "../rig/broadcast.js";
+import { copyFileSync, cpSync, mkdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
+import { buildPage } from "../../bench/hls/page.js";
+import { DIST, SWARMCAST, scratchFolder } from "../rig/broadcast.js";
 import { encode, splitFrames } from "../rig/clip.js";
 import { Processes } from "../rig/network.js";
 import { Folder, LAB, SITE, nameOf } from "./folder.js";
 
-export default async function prepare(path, { scenario, machines }) {
+export default async function prepare(path, { scenario, machines, site = DIST, hls }) {
   const folder = new Folder(path);
   mkdirSync(folder.root, { recursive: true });
   copyFileSync(scenario, folder.path("scenario.toml"));
   copyFileSync(machines, folder.path("machines.txt"));
   const options = { maxBuffer: Infinity, stdio: ["ignore", "pipe", "inherit"] };
-  writeFileSync(folder.path("plan.json"), execFileSync(LAB, ["plan", ...folder.setup], options));
+  const plan = JSON.parse(execFileSync(LAB, ["plan", ...folder.setup], options));
+  writeFileSync(folder.path("plan.json"), JSON.stringify({ ...plan, hls }));
+  if (hls) await buildPage(hls, folder.path("site"));
+  else cpSync(site, folder.path("site"), { recursive: true });
 
   const servers = [SITE, ...folder.plan.hosts.filter(({ group }) => !group)];
   writeNames(folder, servers);

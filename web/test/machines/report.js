@@ -2,24 +2,30 @@
 
 import { spawnSync } from "node:child_process";
 import { existsSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { gzipSync } from "node:zlib";
 import { Folder, LAB } from "./folder.js";
 import { judgeHost, percentiles, sum, summarise } from "./judge.js";
 
 const FIGURES = `served unserved.before_first_play unserved.after_return unserved.mid_stream
   join_s.p50 join_s.p99 first_picture_s.p50 first_picture_s.p99 first_picture_returning_s.p50
   page_load_s.p50 delay_s.p50 delay_s.max origin_peak`.split(/\s+/);
+const HLS_FIGURES = `bytes.servers_share bytes.players_mb bytes.site_and_cdn_mb bytes.origin_mb
+  first_picture_s.p50 first_picture_s.p99 stalled delay_s.p50 origin_peak`.split(/\s+/);
+/** What a first visit downloads before the core runs. */
+const PAGE_FILES = ["index.html", "swarmcast.js", "swarmcast.wasm"];
 const GROUP_FIGURES = ["served", "join_s.p50", "join_s.p99", "first_picture_s.p50"];
 
 export default function report(path, { records, json }) {
   const folder = new Folder(path);
   const real = judge(folder.plan, readRecords(records));
-  const forecast = simulate(folder);
+  // The simulator has no HLS player.
+  const forecast = folder.plan.hls ? undefined : simulate(folder);
   const groups = Object.keys(real.groups).filter((_, __, all) => all.length > 1);
   const keys = groups.flatMap((name) => GROUP_FIGURES.map((key) => `groups.${name}.${key}`));
   const cell = (value) => (value === undefined ? "" : (value ?? Infinity).toFixed(4)).padStart(10);
   const figure = (report, key) => key.split(".").reduce((it, part) => it?.[part], report);
   console.log(`${"".padEnd(44)}      real  forecast`);
-  for (const key of [...FIGURES, ...keys]) {
+  for (const key of folder.plan.hls ? HLS_FIGURES : [...FIGURES, ...keys]) {
     console.log(key.padEnd(44) + cell(figure(real, key)) + cell(figure(forecast, key)));
   }
   console.log({ violations: real.violations, run: real.run });
@@ -49,6 +55,12 @@ export function judge(plan, lines) {
   return {
     ...summarise(viewers),
     origin_peak: peak,
+    bytes:
+      plan.hls &&
+      countBytes(
+        byKind.machine,
+        hosts.map(({ id }) => byHost[id] ?? []),
+      ),
     groups: Object.fromEntries(groups.map(([name, some]) => [name, summarise(some)])),
     violations: {
       too_late: byKind.late?.length ?? 0,
@@ -56,6 +68,28 @@ export function judge(plan, lines) {
       over_cap: Number(peak > 1),
     },
     run: describeRun(plan, byKind),
+  };
+}
+
+/** The IP bytes that the servers sent, beside the bytes of video that the players were given. */
+export function countBytes(counters, linesByHost) {
+  const last = Object.values(groupBy(counters, (it) => it.machine)).map((it) => it.at(-1));
+  const [site, origin] = ["site_bytes", "origin_bytes"].map((key) => sum(last, (it) => it[key]));
+  const loadedBy = (lines) => {
+    // Each page counts from zero.
+    const visits = [];
+    for (const { kind, loadedBytes } of lines) {
+      if (kind === "loaded") visits.push(0);
+      else if (kind === "stats") visits[visits.length - 1] = loadedBytes;
+    }
+    return sum(visits, (bytes) => bytes);
+  };
+  const players = sum(linesByHost, loadedBy);
+  return {
+    servers_share: (site + origin) / players,
+    players_mb: players / 1e6,
+    site_and_cdn_mb: site / 1e6,
+    origin_mb: origin / 1e6,
   };
 }
 
@@ -84,7 +118,12 @@ function describeRun(plan, { machine, ready = [], finished = [], change = [], er
 
 function simulate(folder) {
   const path = folder.path("forecast.json");
-  if (!existsSync(path)) spawnSync(LAB, ["sim", folder.path("scenario.toml"), "--report", path]);
+  const pageBytes = sum(
+    PAGE_FILES,
+    (it) => gzipSync(readFileSync(folder.path(`site/${it}`))).length,
+  );
+  const flags = ["--page-bytes", pageBytes, "--report", path];
+  if (!existsSync(path)) spawnSync(LAB, ["sim", folder.path("scenario.toml"), ...flags]);
   const { diagnosis, ...figures } = JSON.parse(folder.text("forecast.json"));
   return { ...figures, unserved: diagnosis };
 }

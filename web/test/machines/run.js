@@ -8,7 +8,7 @@ import { App, indexFrames } from "./app.js";
 import { Backbone } from "./backbone.js";
 import { Folder, SITE } from "./folder.js";
 import { Plays, Record } from "./record.js";
-import { Edge, Origin, startSite } from "./servers.js";
+import { Edge, Origin, startCdn, startSite } from "./servers.js";
 import { Tab } from "./tab.js";
 
 const PROGRAMS = { origin: Origin, standby: Origin, edge: Edge, tab: Tab, app: App };
@@ -29,7 +29,9 @@ export default async function run(path, flags) {
     const backbone = await Backbone.start(processes, folder, tunnelFlags, (counters) =>
       record.write("machine", { machine: index, ...counters, ...processorTimes() }),
     );
-    await startSite(await backbone.addServer(SITE), folder);
+    const site = await backbone.addServer(SITE);
+    await startSite(site, folder);
+    if (folder.plan.hls) startCdn(site, machine);
     const waiting = folder.plan.hosts.filter((host) => host.machine === index);
     const ready = [];
     const setUpSome = async () => {
@@ -58,7 +60,9 @@ export default async function run(path, flags) {
 
 async function setUp(host, backbone, machine) {
   const computer = await (host.group ? backbone.addHome(host) : backbone.addServer(host));
-  const plays = new Plays(machine.record, host.id, machine.folder.plan.maxDelay);
+  const { hls, maxDelay } = machine.folder.plan;
+  // An HLS player chooses its own delay.
+  const plays = new Plays(machine.record, host.id, hls ? Infinity : maxDelay);
   const program = await PROGRAMS[host.role].create(computer, host, machine, plays);
   return { host, computer, plays, program };
 }

@@ -4,7 +4,6 @@ import { X509Certificate, createHash } from "node:crypto";
 import { processesOf } from "../rig/audience.js";
 import { launch } from "../rig/browser.js";
 import { BARCODE_BITS, FRAMES_PER_S } from "../rig/clip.js";
-import { nameOf } from "./folder.js";
 
 /** Frames between two that were seen were played, unless there are more of them than this. */
 const MOST_UNSEEN = FRAMES_PER_S;
@@ -34,8 +33,8 @@ function reportScreen({ bits, freeloads }) {
     tell({ at, frame, run });
   };
   const finder = setInterval(() => {
-    const player = document.querySelector("swarmcast-player");
-    const video = player?.shadowRoot?.querySelector("video");
+    const element = document.querySelector("swarmcast-player");
+    const video = (element?.shadowRoot ?? document).querySelector("video");
     if (!video) return;
     clearInterval(finder);
     tell({ kind: "loaded" });
@@ -43,7 +42,9 @@ function reportScreen({ bits, freeloads }) {
     video.requestVideoFrameCallback(() => look(video));
     setInterval(() => {
       const { droppedVideoFrames: dropped, totalVideoFrames } = video.getVideoPlaybackQuality();
-      tell({ kind: "stats", state: player.state, ...player.stats, dropped, totalVideoFrames });
+      const { state, stats } = element ?? window.player ?? {};
+      const { loadedBytes } = window;
+      tell({ kind: "stats", state, ...stats, dropped, totalVideoFrames, loadedBytes });
     }, 2000);
   }, 10);
 }
@@ -73,7 +74,7 @@ export class Tab {
     tab.#profile = await browser.newContext({ viewport: { width: 480, height: 400 } });
     await tab.#profile.addInitScript(reportScreen, { ...host, bits: BARCODE_BITS });
     [tab.#computer, tab.#plays] = [computer, plays];
-    tab.#url = `https://${nameOf("site")}/#${folder.text("link")}`;
+    tab.#url = folder.pageUrl;
     tab.#page = await tab.#profile.newPage();
     return tab;
   }

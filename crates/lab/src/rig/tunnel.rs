@@ -22,11 +22,10 @@ use swarmcast_proto::{Instant, TimeDelta};
 use tappers::{Interface, Tun};
 
 use super::{Setup, actions};
-use crate::network::{AccessLink, Change, HostId, Rng, RngStream, World};
+use crate::network::{AccessLink, Change, HostId, Rng, RngStream, SITE_RTT, World};
 
 /// The broadcaster's web site. Every machine has a copy, as near to its viewers as a CDN would be.
 const SITE: IpAddr = IpAddr::V4(Ipv4Addr::new(11, 0, 0, 1));
-const SITE_RTT: TimeDelta = TimeDelta::millis(20);
 /// A packet that leaves this long after it should have counts as late.
 const LATE: TimeDelta = TimeDelta::millis(10);
 const SECOND: TimeDelta = TimeDelta::secs(1);
@@ -61,6 +60,9 @@ struct Counters {
     from_machines: u64,
     /// The most IP bytes that an origin here has sent in any sliding second.
     origin_peak: usize,
+    /// The IP bytes that origins here, and this copy of the site, have sent in all.
+    origin_bytes: usize,
+    site_bytes: usize,
 }
 
 /// A packet, with when it is to go on and to which machine. They sort by time.
@@ -133,6 +135,7 @@ fn forward(
         }
         if report_at <= now() {
             (counters.from_machines, counters.origin_peak) = (received.load(Relaxed), paths.peak);
+            (counters.origin_bytes, counters.site_bytes) = (paths.origin_bytes, paths.site_bytes);
             println!("{}", serde_json::to_string(&counters).expect("counters are plain numbers"));
             report_at += SECOND;
         }
@@ -158,6 +161,8 @@ struct Paths<'w> {
     /// What the origin and the standby have each sent in the last second, and the most so far.
     origin_egress: [(VecDeque<(Instant, usize)>, usize); 2],
     peak: usize,
+    origin_bytes: usize,
+    site_bytes: usize,
 }
 
 impl<'w> Paths<'w> {
@@ -183,6 +188,8 @@ impl<'w> Paths<'w> {
             site_loss: world.rng(RngStream::Path, HostId(u32::MAX)),
             origin_egress: Default::default(),
             peak: 0,
+            origin_bytes: 0,
+            site_bytes: 0,
         }
     }
 
@@ -192,7 +199,13 @@ impl<'w> Paths<'w> {
         let (source, destination) = addresses(packet)?;
         let [from, to] = [source, destination].map(|ip| world.host_at((ip, u16::MAX).into()));
         if let Some(nth) = world.origins().position(|origin| from == Some(origin)) {
-            self.count_origin_egress(nth, now, packet.len());
+            self.origin_bytes += packet.len();
+            // What an origin sends to the HLS service that it follows is outside its cap.
+            if destination != SITE {
+                self.count_origin_egress(nth, now, packet.len());
+            }
+        } else if source == SITE {
+            self.site_bytes += packet.len();
         }
         let is_cut = |host: &HostId| self.outages[host.index()].iter().any(|it| it.contains(&now));
         if from.iter().chain(&to).any(is_cut) {

@@ -13,7 +13,8 @@ export class HlsService {
    */
   static async start(host, frames, packager, options) {
     const root = options.root ?? scratchFolder(host.network);
-    const service = Object.assign(new HlsService(), { host, root, began: Date.now() });
+    const began = options.began ?? Date.now();
+    const service = Object.assign(new HlsService(), { host, root, began });
     mkdirSync(`${root}/live`, { recursive: true });
     playClip(frames, packager(host, `${root}/live`, options).stdin, service.began);
     const held = "location = /live/parts.m3u8 { proxy_pass http://127.0.0.1:8081; }";
