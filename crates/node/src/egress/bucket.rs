@@ -25,6 +25,12 @@ impl TokenBucket {
         self.level - bytes as f64 >= (self.depth - bytes as f64).max(0.0) * floor
     }
 
+    /// The debt, as a share of the depth.
+    pub fn debt(&mut self, now: Instant) -> f64 {
+        self.refill(now);
+        (-self.level / self.depth).max(0.0)
+    }
+
     pub fn take(&mut self, now: Instant, bytes: usize) {
         self.refill(now);
         self.level -= bytes as f64;

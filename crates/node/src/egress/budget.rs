@@ -14,6 +14,8 @@ use super::bucket::TokenBucket;
 const BURST_S: f64 = 0.04;
 /// Three full packets.
 const MIN_BURST_BYTES: f64 = 4_500.0;
+/// A share of the burst. Acknowledgements are paid for late, so honest callers leave small debts too.
+const TOLERATED_DEBT: f64 = 0.5;
 /// Prefixes are hashed into this many counters. Those that collide share one.
 const COUNTERS: usize = 4_096;
 const METERS_PER_PREFIX: usize = 3;
@@ -171,6 +173,10 @@ impl Budget {
     /// Whether an account with this [load](Self::load) may draw `bytes`.
     pub fn allows(&mut self, now: Instant, load: f64, bytes: usize) -> bool {
         load < 1.0 && self.bucket.has(now, bytes, load * 0.75)
+    }
+
+    pub fn is_in_debt(&mut self, now: Instant) -> bool {
+        self.bucket.debt(now) > TOLERATED_DEBT
     }
 
     pub fn spend(&mut self, now: Instant, account: Account, bytes: usize) {

@@ -271,6 +271,14 @@ impl Egress {
         self.with_limits(is_overdrawn).unwrap_or(false)
     }
 
+    /// Whether the account has no allowance, and the kernel has sent strangers well over their budget.
+    pub(crate) fn is_in_debt(&self, now: Instant, account: Account) -> bool {
+        let is_in_debt = |Limits { strangers, allowances, .. }: &mut Limits| {
+            strangers.is_in_debt(now) && allowances.covering(now, account, 0).is_none()
+        };
+        self.with_limits(is_in_debt).unwrap_or(false)
+    }
+
     /// Changes how many bytes of each second are kept free for what the kernel may send unasked.
     pub(crate) fn reserve(&self, now: Instant, from: usize, to: usize) {
         self.with_limits(|it| it.reserve(now, to as f64 - from as f64));

@@ -7,6 +7,7 @@ use socket2::{SockRef, Socket};
 use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 
 use super::flood::{FloodControl, Sampling};
+use super::half_open::HalfOpenMeter;
 use super::os::{self, HostCounters};
 use super::{HEADER_BYTES, Shared, TICK};
 use crate::egress::{Account, Class};
@@ -28,7 +29,35 @@ struct Filtered {
     socket: Socket,
     /// An address from each prefix that is over its share, and may open no connections for now.
     blocked: Vec<IpAddr>,
-    attached: (Sampling, Vec<IpAddr>),
+    half_open: HalfOpenMeter,
+    /// The kernel's count, when it was last read.
+    drops: u32,
+    attached: ListenerRules,
+}
+
+/// What a listener's socket filter does.
+#[derive(Clone, PartialEq)]
+pub(super) struct ListenerRules {
+    pub sampling: Sampling,
+    /// SYNs from these addresses' prefixes are dropped.
+    pub blocked: Vec<IpAddr>,
+    /// Data is stripped from every segment, and FINs are dropped.
+    pub only_handshakes: bool,
+}
+
+impl Default for ListenerRules {
+    fn default() -> Self {
+        Self { sampling: FloodControl::new().sampling, blocked: Vec::new(), only_handshakes: false }
+    }
+}
+
+impl Filtered {
+    /// At most how many segments the kernel has sent to half-open connections since the last call.
+    fn take_half_open_replies(&mut self, now: Instant) -> usize {
+        let Some(total) = os::dropped_segments((&self.socket).into()) else { return 0 };
+        let drops = total.wrapping_sub(std::mem::replace(&mut self.drops, total));
+        self.half_open.on_drops(now, drops as usize)
+    }
 }
 
 impl ListenerFilters {
@@ -38,10 +67,15 @@ impl ListenerFilters {
     }
 
     /// Returns the listener's index.
-    pub(super) fn add(&mut self, listener: SockRef) -> io::Result<usize> {
+    pub(super) fn add(&mut self, listener: SockRef, backlog: usize) -> io::Result<usize> {
         self.counters = self.counters.take().or_else(HostCounters::open);
-        let attached = (FloodControl::new().sampling, Vec::new());
-        self.listeners.push(Filtered { socket: listener.try_clone()?, blocked: vec![], attached });
+        self.listeners.push(Filtered {
+            socket: listener.try_clone()?,
+            blocked: Vec::new(),
+            half_open: HalfOpenMeter::new(backlog),
+            drops: 0,
+            attached: ListenerRules::default(),
+        });
         Ok(self.listeners.len() - 1)
     }
 
@@ -66,10 +100,15 @@ impl ListenerFilters {
             self.next_tick = now + TimeDelta::micros(TICK.as_micros() as i64);
             self.pay_for_replies(now, shared);
         }
-        for Filtered { socket, blocked, attached } in &mut self.listeners {
-            if (self.flood.sampling, &*blocked) != (attached.0, &attached.1) {
-                os::set_filter((&*socket).into(), self.flood.sampling, blocked);
-                *attached = (self.flood.sampling, blocked.clone());
+        for Filtered { socket, blocked, half_open, attached, .. } in &mut self.listeners {
+            let rules = ListenerRules {
+                sampling: self.flood.sampling,
+                blocked: blocked.clone(),
+                only_handshakes: half_open.takes_only_handshakes(),
+            };
+            if rules != *attached {
+                os::set_filter((&*socket).into(), &rules);
+                *attached = rules;
             }
         }
     }
@@ -82,5 +121,9 @@ impl ListenerFilters {
         let account = Account::anonymous(Class::Unconnected);
         egress.charge(now, account, replies * HEADER_BYTES);
         self.flood.tick(replies, egress.is_overdrawn(now, account));
+
+        // This is only an upper bound, so it is kept out of the account that steers the sampling.
+        let most: usize = self.listeners.iter_mut().map(|it| it.take_half_open_replies(now)).sum();
+        egress.charge(now, Account::anonymous(Class::Signalling), most * HEADER_BYTES);
     }
 }

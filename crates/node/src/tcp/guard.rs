@@ -8,6 +8,7 @@ use socket2::SockRef;
 use swarmcast_proto::IpPrefix;
 use tokio::sync::Semaphore;
 
+use super::mute::Mute;
 use super::{HEADER_BYTES, Shared, os, set_backlog};
 use crate::egress::{Account, Class};
 use crate::{Egress, clock};
@@ -20,6 +21,7 @@ pub struct SentMeter {
     egress: Egress,
     peer: SocketAddr,
     paid: usize,
+    mute: Mute,
 }
 
 impl SentMeter {
@@ -31,12 +33,15 @@ impl SentMeter {
 
     /// Pays for all that a stranger has been sent. Returns the total so far.
     pub fn settle_for_stranger(&mut self, stream: &TcpStream) -> usize {
-        self.prepay(self.unpaid(stream));
+        let (unpaid, account) = (self.unpaid(stream), Account::new(Class::Signalling, self.peer));
+        self.prepay(unpaid);
+        self.mute.update(clock::now(), stream.into(), (&self.egress, account), unpaid > 0);
         self.paid
     }
 
-    /// Pays for all that an encoder has been sent, outside the strangers' budget.
+    /// Pays for all that an encoder has been sent, outside the strangers' budget. It is never muted.
     pub fn settle_for_encoder(&mut self, stream: &TcpStream) {
+        self.mute.set_muted(stream.into(), false);
         let unpaid = self.unpaid(stream);
         self.paid += unpaid;
         self.egress.charge_encoder(clock::now(), unpaid);
@@ -57,10 +62,10 @@ pub struct ListenerGuard {
 impl ListenerGuard {
     /// Starts to guard `listener`, on the account of `egress`.
     pub fn new(listener: &TcpListener, egress: Egress) -> io::Result<Self> {
-        set_backlog(&listener.into(), &egress)?;
+        let backlog = set_backlog(&listener.into(), &egress)?;
         // A connection that is closed in the usual way lives on in the kernel, and goes on acknowledging.
         SockRef::from(listener).set_linger(Some(Duration::ZERO))?;
-        let filter_index = egress.filters().add(listener.into())?;
+        let filter_index = egress.filters().add(listener.into(), backlog)?;
         let shared = Shared::new(egress, Semaphore::MAX_PERMITS);
         Ok(Self { shared, filter_index })
     }
@@ -68,7 +73,8 @@ impl ListenerGuard {
     /// Pays for a new connection. A prefix that is over its share is filtered out at the next tick.
     pub fn on_accept(&self, stream: &TcpStream, peer: SocketAddr) -> SentMeter {
         os::clear_filter(stream.into());
-        let mut meter = SentMeter { egress: self.shared.egress.clone(), peer, paid: 0 };
+        let mut meter =
+            SentMeter { egress: self.shared.egress.clone(), peer, paid: 0, mute: Mute::default() };
         meter.prepay(SEGMENTS_PER_CONNECTION * HEADER_BYTES);
         // The kernel does not count the SYN-ACK for the connection, and the last segment comes after we look.
         meter.paid = HEADER_BYTES;
@@ -78,7 +84,7 @@ impl ListenerGuard {
         meter
     }
 
-    /// Call it after accepting, and several times a second.
+    /// Call it after accepting, and every 10 ms.
     pub fn tick(&self) {
         self.shared.egress.filters().tick(clock::now(), self.filter_index, &self.shared);
     }

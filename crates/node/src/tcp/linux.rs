@@ -15,7 +15,7 @@ use nix::libc::{
 use socket2::{SockFilter, SockRef};
 use swarmcast_proto::TimeDelta;
 
-use super::flood::Sampling;
+use super::filter::ListenerRules;
 use super::stream::TcpInfo;
 
 /// A connection ends once its peer has acknowledged nothing, or had no room, for this long.
@@ -28,20 +28,28 @@ pub fn tune(listener: SockRef) -> io::Result<()> {
     listener.set_tcp_user_timeout(Some(STALL_TIMEOUT))
 }
 
-/// `struct tcp_info`, as far as `tcpi_bytes_sent`. `None` before Linux 4.19, which added that.
-pub fn tcp_info(socket: SockRef) -> Option<TcpInfo> {
-    let mut raw = [0_u8; 208];
-    let mut len = raw.len() as libc::socklen_t;
-    // No safe wrapper in `rustix`, `nix` or `socket2` offers this option.
+/// The first `N` bytes of a socket option, if it has so many.
+fn read_option<const N: usize>(socket: SockRef, level: i32, name: i32) -> Option<[u8; N]> {
+    let (mut raw, mut len) = ([0_u8; N], N as libc::socklen_t);
+    // No safe wrapper in `rustix`, `nix` or `socket2` offers the options that we read.
     #[allow(unsafe_code)]
     // SAFETY: the kernel writes at most `len` bytes to `raw`, and any bytes are valid there.
     let status = unsafe {
-        let (fd, buffer) = (socket.as_raw_fd(), raw.as_mut_ptr().cast());
-        libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, buffer, &mut len)
+        libc::getsockopt(socket.as_raw_fd(), level, name, raw.as_mut_ptr().cast(), &mut len)
     };
-    if status != 0 || len as usize != raw.len() {
-        return None;
-    }
+    (status == 0 && len as usize == N).then_some(raw)
+}
+
+/// How many segments have come to a listener and led to nothing. It wraps around.
+pub fn dropped_segments(listener: SockRef) -> Option<u32> {
+    // `SK_MEMINFO_DROPS` is the ninth counter.
+    let counters: [u8; 9 * 4] = read_option(listener, libc::SOL_SOCKET, libc::SO_MEMINFO)?;
+    counters.last_chunk().copied().map(u32::from_ne_bytes)
+}
+
+/// `struct tcp_info`, as far as `tcpi_bytes_sent`. `None` before Linux 4.19, which added that.
+pub fn tcp_info(socket: SockRef) -> Option<TcpInfo> {
+    let raw: [u8; 208] = read_option(socket, libc::IPPROTO_TCP, libc::TCP_INFO)?;
     let u32_at = |at: usize| Some(u32::from_ne_bytes(*raw[at..].first_chunk()?) as usize);
     let u64_at = |at: usize| Some(u64::from_ne_bytes(*raw[at..].first_chunk()?) as usize);
     const CLOSE: u8 = 7;
@@ -55,20 +63,69 @@ pub fn tcp_info(socket: SockRef) -> Option<TcpInfo> {
     })
 }
 
-/// Has the kernel ignore SYNs from the prefixes of the `blocked` addresses, and whatever
-/// `sampling` says of all that comes to the listener.
-pub fn set_filter(listener: SockRef, sampling: Sampling, blocked: &[IpAddr]) {
-    const SYN: u32 = 2;
-    let op = |code: u32, k: u32| SockFilter::new(code as u16, 0, 0, k);
-    let load = |size, offset: i32| op(BPF_LD | size | BPF_ABS, offset as u32);
-    let skip_unless = |test: u32, k, skip| SockFilter::new((BPF_JMP | test) as u16, 0, skip, k);
-    let skip_if = |test: u32, k, skip| SockFilter::new((BPF_JMP | test) as u16, skip, 0, k);
-    let (drop, accept) = (|| op(BPF_RET, 0), || op(BPF_RET, u32::MAX));
+/// The offset of the flags in a TCP header, and two of them.
+const FLAGS: i32 = 13;
+const FIN: u32 = 1;
+const SYN: u32 = 2;
+
+// The instructions of a socket filter, in classic BPF.
+
+fn op(code: u32, k: u32) -> SockFilter {
+    SockFilter::new(code as u16, 0, 0, k)
+}
+
+fn load(size: u32, offset: i32) -> SockFilter {
+    op(BPF_LD | size | BPF_ABS, offset as u32)
+}
+
+fn skip_unless(test: u32, k: u32, skip: u8) -> SockFilter {
+    SockFilter::new((BPF_JMP | test) as u16, 0, skip, k)
+}
+
+fn skip_if(test: u32, k: u32, skip: u8) -> SockFilter {
+    SockFilter::new((BPF_JMP | test) as u16, skip, 0, k)
+}
+
+fn discard() -> SockFilter {
+    op(BPF_RET, 0)
+}
+
+fn keep_whole() -> SockFilter {
+    op(BPF_RET, u32::MAX)
+}
+
+/// A filter returns how many bytes to keep, and TCP never keeps less than its header.
+fn keep_header() -> SockFilter {
+    op(BPF_RET, 1)
+}
+
+fn discard_if_fin() -> [SockFilter; 3] {
+    [load(BPF_B, FLAGS), skip_unless(BPF_JSET, FIN, 1), discard()]
+}
+
+/// A sandbox may forbid filters. Connections over their limits are then reset instead.
+fn attach(socket: SockRef, program: &[SockFilter]) {
+    let _ = socket.attach_filter(program);
+}
+
+pub fn drop_everything(socket: SockRef) {
+    attach(socket, &[discard()]);
+}
+
+pub fn drop_fins(socket: SockRef) {
+    attach(socket, &Vec::from_iter(discard_if_fin().into_iter().chain([keep_whole()])));
+}
+
+/// A connection inherits this filter, and has it until it is accepted and [cleared](clear_filter).
+pub fn set_filter(listener: SockRef, rules: &ListenerRules) {
+    let ListenerRules { sampling, blocked, only_handshakes } = rules;
+    let accept = if *only_handshakes { keep_header } else { keep_whole };
 
     // Offsets count from the TCP header, and with `SKF_NET_OFF` from the IP header.
     let load_ip_version = || [load(BPF_B, SKF_NET_OFF), op(BPF_ALU | BPF_RSH, 4)];
 
-    let mut program = Vec::from(load_ip_version());
+    let mut program = if *only_handshakes { Vec::from(discard_if_fin()) } else { Vec::new() };
+    program.extend(load_ip_version());
     program.extend([
         // The source's /24 or /32.
         skip_unless(BPF_JEQ, 4, 3),
@@ -87,9 +144,9 @@ pub fn set_filter(listener: SockRef, sampling: Sampling, blocked: &[IpAddr]) {
         skip_unless(BPF_JSET, sampling.sampled, 2),
         load(BPF_W, SKF_AD_OFF + SKF_AD_RANDOM),
         skip_unless(BPF_JGT, (sampling.pass_share * f64::from(u32::MAX)) as u32, 1),
-        drop(),
+        discard(),
         // Handshakes that have begun may finish.
-        load(BPF_B, 13),
+        load(BPF_B, FLAGS),
         skip_if(BPF_JSET, SYN, 1),
         accept(),
     ]);
@@ -110,11 +167,10 @@ pub fn set_filter(listener: SockRef, sampling: Sampling, blocked: &[IpAddr]) {
                 skip_unless(BPF_JEQ, ip.segments()[2].into(), 1),
             ]),
         }
-        program.push(drop());
+        program.push(discard());
     }
     program.push(accept());
-    // A sandbox may forbid filters. Connections over their limits are then reset instead.
-    let _ = listener.attach_filter(&program);
+    attach(listener, &program);
 }
 
 pub fn clear_filter(socket: SockRef) {

@@ -1,14 +1,16 @@
 //! A TCP listener that keeps all that leaves its port within a node's cap. See journal 71.
 //!
 //! What we write is paid for first. What the kernel sends by itself is measured every tick and paid
-//! for then; room is reserved for the bytes that it may resend, and a socket filter limits how many
-//! SYNs it gets to answer.
+//! for then; room is reserved for the bytes that it may resend, and socket filters limit how many
+//! SYNs and stray segments it gets to answer.
 
 mod connection_table;
 mod descriptors;
 mod filter;
 mod flood;
 mod guard;
+mod half_open;
+mod mute;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod os;
@@ -152,7 +154,8 @@ pub fn serve<F: Future + Send + 'static>(
     max_connections: usize,
     handle: impl Fn(Arc<Connection>) -> F + Send + Sync + 'static,
 ) -> io::Result<()> {
-    configure((&listener).into(), &egress)?;
+    let backlog = set_backlog(&(&listener).into(), &egress)?;
+    configure((&listener).into())?;
     let threads = egress.cap().map_or(1.0, |cap| cap.ratio(CAP_PER_THREAD)) as usize;
     let threads =
         threads.min(thread::available_parallelism().map_or(1, |cores| cores.get() * 3 / 4));
@@ -167,21 +170,22 @@ pub fn serve<F: Future + Send + 'static>(
         open: Mutex::default(),
     });
     if listener.shared.egress.cap().is_some() {
-        let index = listener.shared.egress.filters().add((&listener.socket).into())?;
+        let index = listener.shared.egress.filters().add((&listener.socket).into(), backlog)?;
         runtime.spawn(listener.clone().keep_to_cap(index));
     }
     let accept = move || runtime.block_on(listener.accept(handle));
     thread::Builder::new().name(name.into()).spawn(accept).map(drop)
 }
 
-fn set_backlog(listener: &SockRef, egress: &Egress) -> io::Result<()> {
+/// Returns the backlog that it has chosen.
+fn set_backlog(listener: &SockRef, egress: &Egress) -> io::Result<usize> {
     let bytes = egress.cap().map_or(u64::MAX, |it| it.scaled(BACKLOG_SHARE).as_bytes_per_sec());
-    listener.listen((bytes as usize / HEADER_BYTES).clamp(BACKLOG.0, BACKLOG.1) as i32)
+    let backlog = (bytes as usize / HEADER_BYTES).clamp(BACKLOG.0, BACKLOG.1);
+    listener.listen(backlog as i32).map(|()| backlog)
 }
 
 /// Connections inherit these options.
-fn configure(listener: SockRef, egress: &Egress) -> io::Result<()> {
-    set_backlog(&listener, egress)?;
+fn configure(listener: SockRef) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     listener.set_tcp_nodelay(true)?;
     listener.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;

@@ -1,11 +1,10 @@
 //! Other kernels do not say what they send, so there only what we write is counted.
 
 use std::io;
-use std::net::IpAddr;
 
 use socket2::SockRef;
 
-use super::flood::Sampling;
+use super::filter::ListenerRules;
 use super::stream::TcpInfo;
 
 pub fn tune(_: SockRef) -> io::Result<()> {
@@ -16,7 +15,15 @@ pub fn tcp_info(_: SockRef) -> Option<TcpInfo> {
     None
 }
 
-pub fn set_filter(_: SockRef, _: Sampling, _blocked: &[IpAddr]) {}
+pub fn dropped_segments(_: SockRef) -> Option<u32> {
+    None
+}
+
+pub fn set_filter(_: SockRef, _: &ListenerRules) {}
+
+pub fn drop_everything(_: SockRef) {}
+
+pub fn drop_fins(_: SockRef) {}
 
 pub fn clear_filter(_: SockRef) {}
 

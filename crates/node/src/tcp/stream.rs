@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Sleep, sleep};
 
+use super::mute::Mute;
 use super::{HEADER_BYTES, Shared, os};
 use crate::clock;
 use crate::egress::{Account, Class, Payee};
@@ -32,7 +33,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(2);
 /// however many are waiting, asking costs about the same processor time.
 const RETRY_PER_CONNECTION: Duration = Duration::from_micros(125);
 const LONGEST_RETRY: (Duration, Duration) = (Duration::from_millis(128), Duration::from_secs(1));
-/// Once all is acknowledged, the peer has this long to read it and close, before it is reset.
+/// Once all is acknowledged, the peer has this long to read it, before it is reset.
 const LINGER: Duration = Duration::from_millis(250);
 /// Borrowed room in the window that others want is taken back, by a reset, once it has been held this long.
 const LOAN_TIME: TimeDelta = TimeDelta::secs(1);
@@ -77,6 +78,7 @@ struct Counts {
     unasked: usize,
     /// What the kernel holds, and may send or resend at any moment.
     unacked: usize,
+    mute: Mute,
 }
 
 impl Counts {
@@ -107,6 +109,7 @@ impl Connection {
             prepaid: 0,
             unasked: 0,
             unacked: 0,
+            mute: Mute::default(),
         });
         let (displaced, is_long_lived) = Default::default();
         Self { stream, peer, serial, displaced, shared, counts, is_long_lived }
@@ -191,10 +194,13 @@ impl Connection {
         let mut unacked = 0;
         if let Some(info) = info {
             let sent = info.bytes_sent + info.segments_sent * HEADER_BYTES;
-            if let owed @ 1.. = sent.saturating_sub(counts.prepaid + counts.unasked) {
-                self.shared.egress.charge(now, counts.account(), owed);
+            let (egress, account) = (&self.shared.egress, counts.account());
+            let owed = sent.saturating_sub(counts.prepaid + counts.unasked);
+            if owed > 0 {
+                egress.charge(now, account, owed);
                 counts.unasked += owed;
             }
+            counts.mute.update(now, (&self.stream).into(), (egress, account), owed > 0);
             if !info.is_closed {
                 unacked = counts.ip_bytes(counts.written.saturating_sub(info.bytes_acked));
             }
@@ -217,6 +223,7 @@ impl Connection {
 
     /// Keeps the socket until the peer has everything. Once we let go, we could not count resends.
     pub(super) async fn close(&self) {
+        self.counts.lock().mute.ignore_fin((&self.stream).into());
         let _ = SockRef::from(&self.stream).shutdown(Shutdown::Write);
         loop {
             self.settle(clock::now());

@@ -53,7 +53,9 @@ fn the_filter_keeps_out_a_blocked_prefix_and_no_other() {
         let Ok(listener) = std::net::TcpListener::bind((ip, 0)) else { continue };
         let gets_through = |(suspects, sampled), blocked: &str, patience_ms| {
             let sampling = flood::Sampling { suspects, sampled, pass_share: 1.0 };
-            os::set_filter((&listener).into(), sampling, &[blocked.parse().unwrap(); 24]);
+            let blocked = vec![blocked.parse().unwrap(); 24];
+            let rules = filter::ListenerRules { sampling, blocked, only_handshakes: true };
+            os::set_filter((&listener).into(), &rules);
             let patience = Duration::from_millis(patience_ms);
             TcpStream::connect_timeout(&listener.local_addr().unwrap(), patience).is_ok()
         };
@@ -93,4 +95,42 @@ fn one_prefix_may_fill_a_listener_and_then_loses_its_newest_connection_to_anothe
     let displaced = crowd.pop().unwrap().read(&mut [0]);
     assert_eq!(displaced.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     assert!(crowd.iter().all(|stream| stream.peer_addr().is_ok()));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_listener_that_takes_only_handshakes_gets_an_early_request_when_it_is_sent_again() {
+    use std::io::Write;
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let rules = filter::ListenerRules { only_handshakes: true, ..Default::default() };
+    os::set_filter((&listener).into(), &rules);
+    let mut client = connect(listener.local_addr().unwrap(), |_| Ok(()));
+    client.write_all(&[7]).unwrap();
+    let (mut accepted, _) = listener.accept().unwrap();
+    accepted.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+    assert!(accepted.read(&mut [0]).is_err());
+
+    os::clear_filter((&accepted).into());
+    accepted.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    assert_eq!(accepted.read(&mut [0]).unwrap(), 1);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_connection_that_we_close_first_is_not_left_in_time_wait() {
+    const TIME_WAIT: &str = "06";
+    let address = file_server(&Egress::new(Some(Rate::kbps(20_000))));
+    connect(address, |_| Ok(())).read_to_end(&mut vec![]).unwrap();
+    let our_end = format!(":{:04X}", address.port());
+    let states = || -> Vec<String> {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let rows = table.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
+        rows.filter(|row| row[1].ends_with(&our_end)).map(|row| row[3].to_owned()).collect()
+    };
+    // The listener's own row stays.
+    while let open @ [_, _, ..] = &states()[..] {
+        assert!(!open.iter().any(|state| state == TIME_WAIT));
+        thread::sleep(TICK);
+    }
 }

@@ -33,7 +33,7 @@ const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long one that has shown another key has to read our refusal, before it is reset.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(250);
-/// How often we look at what the kernel has sent to strangers, while any are connected.
+/// How often we look at what the kernel has sent to strangers.
 const METER_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Listener {
@@ -105,6 +105,7 @@ impl Listener {
                 match outcome {
                     Ok(()) if !connection.session.is_publishing() => {}
                     Ok(()) => {
+                        connection.meter.settle_for_encoder(&connection.stream);
                         self.last_publisher = Some(Source::of(connection.peer));
                         return self.pending.remove(index);
                     }
@@ -138,8 +139,7 @@ impl Listener {
             })
             .chain([PollFd::new(&self.socket, PollFlags::IN)])
             .collect();
-        let interval = if self.pending.is_empty() { HANDSHAKE_INTERVAL } else { METER_INTERVAL };
-        let timeout = Timespec::try_from(interval).ok();
+        let timeout = Timespec::try_from(METER_INTERVAL).ok();
         // After a signal, nothing is marked as ready.
         let _ = poll(&mut fds, timeout.as_ref());
         (0..self.pending.len()).filter(|&index| !fds[index].revents().is_empty()).collect()

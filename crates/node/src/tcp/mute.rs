@@ -1,0 +1,60 @@
+//! Keeping the kernel from answering on a connection that is open. See journal 173.
+//!
+//! It acknowledges whatever arrives, and we can pay only afterwards. So a connection that draws such
+//! replies while strangers are in debt is muted: a filter drops all that comes to it, until its
+//! prefix can pay for a reply in advance. To an honest peer that is a moment's loss.
+
+use socket2::SockRef;
+use swarmcast_proto::Instant;
+
+use super::{HEADER_BYTES, os};
+use crate::Egress;
+use crate::egress::Account;
+
+/// What one connection's socket filter drops.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Mute {
+    is_muted: bool,
+    ignores_fin: bool,
+}
+
+impl Mute {
+    /// Call it after paying for what the kernel has sent, saying whether any of that was unasked.
+    pub fn update(
+        &mut self,
+        now: Instant,
+        socket: SockRef,
+        (egress, account): (&Egress, Account),
+        has_drawn_replies: bool,
+    ) {
+        let is_muted = if self.is_muted {
+            !egress.admit(now, account, HEADER_BYTES)
+        } else {
+            has_drawn_replies && egress.is_in_debt(now, account)
+        };
+        self.set_muted(socket, is_muted);
+    }
+
+    pub fn set_muted(&mut self, socket: SockRef, is_muted: bool) {
+        if std::mem::replace(&mut self.is_muted, is_muted) != is_muted {
+            self.attach(socket);
+        }
+    }
+
+    /// Call it before sending our own FIN. The peer's would then leave the connection in TIME-WAIT,
+    /// where it goes on acknowledging, and no filter or counter reaches it. A reset ends it instead.
+    pub fn ignore_fin(&mut self, socket: SockRef) {
+        self.ignores_fin = true;
+        self.attach(socket);
+    }
+
+    fn attach(self, socket: SockRef) {
+        if self.is_muted {
+            os::drop_everything(socket)
+        } else if self.ignores_fin {
+            os::drop_fins(socket)
+        } else {
+            os::clear_filter(socket)
+        }
+    }
+}
