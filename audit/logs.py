@@ -6,8 +6,8 @@ MOST_FILES = 6
 
 
 def describe(folder):
-    """Every process writes to a file whose name ends in `said`. The servers' are nearest the top, so they come first."""
-    files = sorted(folder.rglob("*said"), key=lambda file: (len(file.parts), file))
+    """Every process writes to a file whose name ends in `said` or `.log`. The servers' are nearest the top, so they come first."""
+    files = sorted([*folder.rglob("*said"), *folder.rglob("*.log")], key=lambda file: (len(file.parts), file))
     lines = []
     for file in files[:MOST_FILES]:
         tail = file.read_text(errors="replace").splitlines()[-TAIL_LINES:]

@@ -27,7 +27,7 @@ since viewers have a buffer of their own. The rule is now in a type. `Keys` can 
 without `Keys`, and a payload cannot exist except by decryption.
 
 SRT's handshake has no challenge, so a recorded one stays valid. We remember the salt of each that was accepted, and refuse it a second time. That does not
-outlast a restart, or reach the standby. [The threat model](../docs/security.md) says so.
+outlast a restart, or reach the standby. [Entry 174](174-replayed-handshakes.md) fixes both.
 
 ## Measured
 
@@ -72,3 +72,4 @@ On the RTMP port, a stranger who repeats an old segment draws an acknowledgement
 The first guess was wrong because a closed connection lives on in the kernel, and goes on acknowledging. The 129% was one connection in 42 whose handshake had been left unfinished.
 Linux answers every stray data segment on such a connection, and has no counter for that: on the gateway's port, 20,000 segments drew 20,000 replies. **That hole is still open, on
 every TCP port of ours.** It gives an attacker 52 bytes for 41. A socket filter could drop those segments only by also dropping honest clients' first requests.
+[Entry 173](173-stray-segments.md) later closed it.

@@ -78,6 +78,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [152. More things that must be shared by prefix](152-a-share-for-each-prefix.md)
 - [153. Fuzzing past the cookie](153-fuzzing-past-the-cookie.md)
 - [158. False shortfalls](158-false-shortfalls.md)
+- [173. The kernel's answers to stray segments](173-stray-segments.md)
 - [181. A lease is a promise, and a proxy is not a neighbour](181-leases-and-proxies.md)
 - [182. Tickets follow corrections of the clock](182-the-date-for-tickets.md)
 - [183. Limits that bind only when others want the same thing](183-sharing-an-address.md)
@@ -119,6 +120,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [170. An input needs proof of its key](170-srt.md)
 - [171. Dates, crashes and lost tracks, through ffmpeg](171-through-ffmpeg.md)
 - [172. Captions, languages and cues](172-captions-languages-and-cues.md)
+- [174. A recorded SRT handshake](174-replayed-handshakes.md)
 - [74. The encoder's port and the player's](74-the-media-ports.md)
 - [75. Players that catch up](75-players-that-catch-up.md)
 - [110. Carrying CMAF](110-cmaf.md)

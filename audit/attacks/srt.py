@@ -26,9 +26,9 @@ def handshake(version, flags, kind, own_id, cookie=0, extensions=b""):
 
 
 class Caller:
-    def __init__(self, target):
+    def __init__(self, target, port=SRT_PORT):
         self.udp, self.id = socket.socket(type=socket.SOCK_DGRAM), int.from_bytes(os.urandom(3), "big") + 1
-        self.udp.connect((target.origin[0], SRT_PORT))
+        self.udp.connect((target.origin[0], port))
         self.udp.settimeout(0.25)
         reply = self.ask(handshake(4, 2, INDUCTION, self.id))
         understood(reply and reply[0] == INDUCTION, "an induction was not answered")

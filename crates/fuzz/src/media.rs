@@ -27,7 +27,8 @@ pub fn rtmp(input: &[u8]) {
 /// nothing, and is sent no more than it sent.
 pub fn srt(input: &[u8]) {
     const COOKIE: std::ops::Range<usize> = 44..48;
-    let mut listener = SrtListener::new(STREAM_KEY.into(), [1; 32], Egress::new(None));
+    let mut listener =
+        SrtListener::new(STREAM_KEY.into(), Default::default(), [1; 32], Egress::new(None));
     let (now, caller) = (clock::now() + TimeDelta::secs(1), ([192, 0, 2, 1], 5_000).into());
     let mut induction = [0; 64];
     (induction[0], induction[39]) = (0x80, 1);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
 use swarmcast_proto::{MAX_RENDITIONS, Rate};
-use swarmcast_server::{Ingest, IngestTimestamper, Protocol, Renditions, Rung};
+use swarmcast_server::{Ingest, IngestTimestamper, Protocol, Renditions, Rung, UsedHandshakes};
 use url::Url;
 
 use crate::quantity::parse_rate;
@@ -20,7 +20,11 @@ use crate::status::Status;
 use crate::{MAX_DELAY, address};
 
 const KEY_FILE: &str = "input-key";
-/// What SRT allows of a passphrase.
+const HANDSHAKES_FILE: &str = "srt-handshakes";
+/// Ends a standby's SRT passphrase. If the two origins had the same, a handshake that was recorded on
+/// its way to one would be good at the other.
+const STANDBY_SUFFIX: &str = "-standby";
+/// What SRT allows of a passphrase, with room for that suffix.
 const KEY_LENGTHS: std::ops::RangeInclusive<usize> = 10..=64;
 const HEIGHTS: std::ops::RangeInclusive<u16> = 90..=2160;
 
@@ -48,7 +52,8 @@ pub struct Args {
     /// one for each rendition, in order [default: what the encoder says, or else what is measured]
     #[arg(long, value_name = "RATES", value_parser = parse_rate, value_delimiter = ',')]
     pub bitrate: Vec<Rate>,
-    /// The SRT passphrase or RTMP stream key [default: a random one, kept in DIR/input-key]
+    /// The SRT passphrase or RTMP stream key. A standby's SRT passphrase is this followed by
+    /// "-standby" [default: a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,
     /// Take udp://, which has no key, only from this address; repeat it for more [default: from anyone]
@@ -126,6 +131,7 @@ pub fn watch_stdin() -> IngestTimestamper {
 pub fn start(
     args: &Args,
     data: &Path,
+    is_standby: bool,
     advertised: Option<&str>,
     stdin: IngestTimestamper,
     socket: &mut WebRtc,
@@ -140,6 +146,7 @@ pub fn start(
         })?;
     }
     let mut stdin = Some(stdin);
+    let mut keys = Keys { args, data, is_standby, used_handshakes: None };
     let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
     // Opening a named pipe waits for its writer, which may open several in any order.
     let pipes: Vec<_> =
@@ -153,9 +160,9 @@ pub fn start(
             (Source::Path(path), None) => ingest.play(path)?,
             (Source::Hls(url), _) => ingest.follow(url.clone(), end_after),
             (&Source::Encoder(scheme, address), _) => {
-                let protocol = protocol(scheme, args, data, socket.egress())?;
+                let protocol = keys.protocol(scheme, socket.egress())?;
                 let bound = ingest.listen(protocol, address, end_after)?;
-                status.note(directions(scheme, bound, advertised, args, data));
+                status.note(keys.directions(scheme, bound, advertised));
             }
         }
     }
@@ -195,39 +202,68 @@ fn renditions(args: &Args) -> Result<Renditions> {
     })
 }
 
-fn protocol(scheme: Scheme, args: &Args, data: &Path, egress: &Egress) -> Result<Protocol> {
-    Ok(match scheme {
-        Scheme::Srt => Protocol::Srt(obtain_key(args, data)?, egress.clone()),
-        Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, egress.clone()),
-        Scheme::Udp => {
-            ensure!(args.input_key.is_none(), "UDP cannot check --input-key; use srt:// instead");
-            Protocol::Udp(args.input_from.iter().map(IpAddr::to_canonical).collect())
-        }
-    })
+/// What an encoder must show at each of the inputs.
+struct Keys<'a> {
+    args: &'a Args,
+    data: &'a Path,
+    is_standby: bool,
+    /// Opened for the first SRT input.
+    used_handshakes: Option<UsedHandshakes>,
 }
 
-fn directions(
-    scheme: Scheme,
-    bound: SocketAddr,
-    advertised: Option<&str>,
-    args: &Args,
-    data: &Path,
-) -> String {
-    let to = match advertised.filter(|_| bound.ip().is_unspecified()) {
-        Some(host) => format!("{host}:{}", bound.port()),
-        None => address::reachable(bound).to_string(),
-    };
-    let key = match args.input_key {
-        Some(_) => "KEY is your --input-key".into(),
-        None => format!("KEY is in {}", data.join(KEY_FILE).display()),
-    };
-    match scheme {
-        Scheme::Srt => format!("Publish to srt://{to}?passphrase=KEY where {key}"),
-        Scheme::Rtmp => format!("Publish to rtmp://{to}/live/KEY where {key}"),
-        Scheme::Udp if !args.input_from.is_empty() => {
-            format!("Publish to udp://{to}?pkt_size=1316 from an --input-from address")
+impl Keys<'_> {
+    fn protocol(&mut self, scheme: Scheme, egress: &Egress) -> Result<Protocol> {
+        let Self { args, data, .. } = *self;
+        Ok(match scheme {
+            Scheme::Srt => {
+                let passphrase = obtain_key(args, data)? + self.srt_suffix();
+                Protocol::Srt(passphrase, self.used_handshakes()?, egress.clone())
+            }
+            Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, egress.clone()),
+            Scheme::Udp => {
+                ensure!(
+                    args.input_key.is_none(),
+                    "UDP cannot check --input-key; use srt:// instead"
+                );
+                Protocol::Udp(args.input_from.iter().map(IpAddr::to_canonical).collect())
+            }
+        })
+    }
+
+    fn srt_suffix(&self) -> &'static str {
+        if self.is_standby { STANDBY_SUFFIX } else { "" }
+    }
+
+    fn used_handshakes(&mut self) -> Result<UsedHandshakes> {
+        let path = self.data.join(HANDSHAKES_FILE);
+        let used = self.used_handshakes.take().map_or_else(|| UsedHandshakes::open(&path), Ok);
+        let used = used.map_err(|error| {
+            anyhow!("cannot use {}: {error}; check its permissions", path.display())
+        })?;
+        Ok(self.used_handshakes.insert(used).clone())
+    }
+
+    fn directions(&self, scheme: Scheme, bound: SocketAddr, advertised: Option<&str>) -> String {
+        let to = match advertised.filter(|_| bound.ip().is_unspecified()) {
+            Some(host) => format!("{host}:{}", bound.port()),
+            None => address::reachable(bound).to_string(),
+        };
+        let key = match self.args.input_key {
+            Some(_) => "KEY is your --input-key".into(),
+            None => format!("KEY is in {}", self.data.join(KEY_FILE).display()),
+        };
+        match scheme {
+            Scheme::Srt => {
+                format!("Publish to srt://{to}?passphrase=KEY{} where {key}", self.srt_suffix())
+            }
+            Scheme::Rtmp => format!("Publish to rtmp://{to}/live/KEY where {key}"),
+            Scheme::Udp if !self.args.input_from.is_empty() => {
+                format!("Publish to udp://{to}?pkt_size=1316 from an --input-from address")
+            }
+            Scheme::Udp => {
+                format!("Publish to udp://{to}?pkt_size=1316 as anyone who reaches it can")
+            }
         }
-        Scheme::Udp => format!("Publish to udp://{to}?pkt_size=1316 as anyone who reaches it can"),
     }
 }
 

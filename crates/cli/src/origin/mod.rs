@@ -130,7 +130,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let host = args.advertised().and(name.rsplit_once(':')).map(|(host, _port)| host);
     let cap = socket.prepare_for(args.cap)?;
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
-    let ingest = input::start(&args.input, &args.data, host, stdin, &mut socket, &status)?;
+    let is_standby = args.standby.is_standby();
+    let ingest =
+        input::start(&args.input, &args.data, is_standby, host, stdin, &mut socket, &status)?;
 
     let (objects, nginx) = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
     let stop = Stop::on_signals()?;

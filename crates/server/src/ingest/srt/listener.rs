@@ -12,6 +12,7 @@ use swarmcast_proto::{Instant, Rate, TimeDelta};
 use super::keys::Keys;
 use super::packet::{self, Control, Handshake, Kind, Packet, extension, take_words, words};
 use super::receiver::{Receiver, WINDOW};
+use super::used::UsedHandshakes;
 use crate::Egress;
 use crate::ingest::source::TimestampedBytes;
 
@@ -36,8 +37,6 @@ const COOKIE_PERIOD: TimeDelta = TimeDelta::secs(60);
 /// Checking a passphrase is costly. It is rationed as bytes are, fairly among prefixes, to about 50 a second.
 const CHECK_BUDGET: Rate = Rate::bytes_per_sec(200_000);
 const CHECK_COST: usize = 1_000;
-/// A recorded handshake is refused until this many genuine ones have followed it.
-const MAX_FINGERPRINTS: usize = 4_096;
 
 /// What the listener's driver must do.
 #[derive(Debug, PartialEq, Eq)]
@@ -92,7 +91,7 @@ pub struct Listener {
     secret: [u8; 32],
     egress: Egress,
     checks: Egress,
-    fingerprints: VecDeque<[u8; 8]>,
+    used: UsedHandshakes,
     publisher: Option<Publisher>,
     events: VecDeque<Event>,
 }
@@ -111,10 +110,9 @@ struct Publisher {
 
 impl Listener {
     /// `secret` must be random. All that it sends counts against `egress`.
-    pub fn new(passphrase: String, secret: [u8; 32], egress: Egress) -> Self {
-        let (checks, (fingerprints, events)) =
-            (Egress::new(Some(CHECK_BUDGET)), Default::default());
-        Self { passphrase, secret, egress, checks, fingerprints, publisher: None, events }
+    pub fn new(passphrase: String, used: UsedHandshakes, secret: [u8; 32], egress: Egress) -> Self {
+        let (checks, events) = (Egress::new(Some(CHECK_BUDGET)), VecDeque::new());
+        Self { passphrase, secret, egress, checks, used, publisher: None, events }
     }
 
     /// Takes a datagram that `came` no earlier than that.
@@ -182,7 +180,7 @@ impl Listener {
             options.filter(|_| request.version == HANDSHAKE_VERSION).ok_or(Refusal::OldVersion)?;
         let key_message = request.extension(packet::KMREQ).ok_or(Refusal::NoPassphrase)?;
         let keys = Keys::unwrap(key_message, &self.passphrase).ok_or(Refusal::WrongPassphrase)?;
-        if !self.note_fingerprint(&keys) {
+        if !self.used.insert(keys.fingerprint()) {
             return Err(Refusal::Replay);
         }
         let extras = [packet::CONGESTION, packet::FILTER, packet::GROUP];
@@ -223,16 +221,6 @@ impl Listener {
         Ok(())
     }
 
-    /// Returns whether it is new. SRT has no challenge, so a recorded handshake is valid for ever.
-    fn note_fingerprint(&mut self, keys: &Keys) -> bool {
-        let is_new = !self.fingerprints.contains(&keys.fingerprint());
-        if is_new {
-            self.fingerprints.truncate(MAX_FINGERPRINTS - 1);
-            self.fingerprints.push_front(keys.fingerprint());
-        }
-        is_new
-    }
-
     fn on_publisher_packet(&mut self, now: Instant, came: Instant, packet: &Packet) {
         let Some(publisher) = &mut self.publisher else { return };
         match packet.kind {
@@ -259,7 +247,7 @@ impl Listener {
     /// An encoder changes its key every 16 million packets or so.
     fn on_new_keys(&mut self, now: Instant, message: &[u8]) {
         let Some(keys) = Keys::unwrap(message, &self.passphrase) else { return };
-        self.note_fingerprint(&keys);
+        self.used.insert(keys.fingerprint());
         if let Some(publisher) = &mut self.publisher {
             publisher.keys.update(keys);
         }

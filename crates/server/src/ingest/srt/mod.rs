@@ -6,6 +6,7 @@ mod packet;
 mod receiver;
 #[cfg(test)]
 mod tests;
+mod used;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -13,6 +14,7 @@ use std::sync::mpsc::{self, SyncSender, TrySendError};
 use std::thread;
 
 pub use self::listener::{Event, Listener};
+pub use self::used::UsedHandshakes;
 use super::source::TimestampedBytes;
 use super::{IngestError, IngestTimestamper, SessionQueue, udp};
 use crate::{Egress, clock, fresh_seed};
@@ -24,6 +26,7 @@ const QUEUE: usize = 8_192;
 pub fn listen(
     address: SocketAddr,
     passphrase: String,
+    used: UsedHandshakes,
     egress: Egress,
     sessions: SessionQueue,
 ) -> Result<SocketAddr, IngestError> {
@@ -31,7 +34,7 @@ pub fn listen(
     let (bound, socket) =
         udp::bind(address).map_err(|error| IngestError::Listen(address, error))?;
     socket.set_nonblocking(true)?;
-    let listener = Listener::new(passphrase, fresh_seed()?, egress);
+    let listener = Listener::new(passphrase, used, fresh_seed()?, egress);
     let mut port = Port { socket, timestamper, listener, sessions, stream: None };
     thread::spawn(move || {
         let Err(error) = port.serve();

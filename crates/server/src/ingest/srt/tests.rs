@@ -80,7 +80,12 @@ impl Encoder {
 
 impl Rig {
     fn new() -> Self {
-        let listener = Listener::new(PASSPHRASE.into(), [1; 32], Egress::new(Some(CAP)));
+        let listener = Listener::new(
+            PASSPHRASE.into(),
+            UsedHandshakes::default(),
+            [1; 32],
+            Egress::new(Some(CAP)),
+        );
         Self { listener, now: clock::now() + TimeDelta::secs(1) }
     }
 
