@@ -50,6 +50,7 @@ class Target:
     ends: float
     addresses: list  # More addresses of the attacker's, each in a prefix of its own.
     edge: tuple  # Address and port. Something listens there only if the attack asks for an edge.
+    relay: tuple  # Likewise.
 
     @property
     def lab(self):
@@ -78,6 +79,7 @@ class Attack:
     outage_s: tuple = None  # The encoder is away between these times into the attack.
     clock_error_s: int = 0  # The origin's wall clock is this fast, until the attack calls `clock.set_error`.
     standby: bool = False  # There is one, and it must not take over.
+    relay_kbps: int = None  # The cap of a relay, if there is one.
     other_kbps: tuple = ()  # Further renditions.
     cap_kbps: int = 12_000
     viewers: int = 24

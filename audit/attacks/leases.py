@@ -59,6 +59,18 @@ def shared_object_names(target):
     return load.finish("downloads")
 
 
+@attack(paid=False, prefixes=12, cap_kbps=25_000, uplinks_kbps=(1_500, 8_000))
+def raised_leases(target):
+    "Twelve prefixes take small leases on the origin's own port, and then have each raised to the whole stream. They fetch nothing."
+    callers, raise_at, most = [Caller(target, it) for it in target.addresses], time.time() + 3, 0
+    while target.time_left():
+        grants = [caller.lease(1, REPAIR, whole_stream=time.time() > raise_at) for caller in callers if target.time_left()]
+        most = max(most, sum(it.rate for it in grants if it))
+        time.sleep(min(0.7, target.time_left()))
+    understood(most > 2 * STREAM_RATE, "no lease was raised")
+    return f"their leases came to {most * 8 // 1000} kbit/s"
+
+
 class Newcomer:
     """Asks for the whole stream as an honest viewer does: it waits as long as it is told to, and renews in time."""
 

@@ -11,10 +11,10 @@ from pathlib import Path
 
 from . import attack, require, understood
 from .browser import BINARY_FRAME, frames, open_websocket
+from .tracker import ADMITTED, CONE, PEER_RESPONSE, Caller
 
 # Every version of a tracker request has its token here, and every reply its kind here.
 TOKEN, KIND = slice(4, 12), 1
-PEER_RESPONSE = 5
 
 
 def start_liar(target, behaviour, address, origin=None):
@@ -47,6 +47,31 @@ def squatters(target):
 def false_shortfalls(target):
     "Four prefixes in a small audience say that only the origin can feed them, so that it keeps a stream for each."
     return draw_from_the_origin(target, "lie_shortfall", target.addresses)
+
+
+def count_newcomers(target, addresses, upload_kbps):
+    """Has a real viewer join from each of `addresses`. Returns how many have played by the end."""
+    outputs, viewers = [Path(target.data).with_name(f"newcomer-{it}.ts") for it in addresses], []
+    for address, output in zip(addresses, outputs):
+        flags = ["--listen", f"{address}:0", "--no-port-mapping", "--max-upload", f"{upload_kbps}kbit", "--output", output]
+        watch = [target.program, "watch", target.link, *flags]
+        viewers.append(subprocess.Popen(watch, stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+    time.sleep(target.time_left())
+    for viewer in viewers:
+        viewer.terminate()
+    return sum(it.exists() and it.stat().st_size > 0 for it in outputs)
+
+
+@attack(paid=False, prefixes=13, relay_kbps=100_000, viewers=12, uplinks_kbps=(400, 1_200))
+def slandered_relay(target):
+    "Three prefixes report that the relay, which has most of the swarm's upload, sent them nothing. Then ten weak viewers ask to join."
+    for caller in [Caller(target, it) for it in target.addresses[:3]]:
+        report = caller.announcement(defaulter=target.relay, flags=CONE | ADMITTED)
+        understood(any(caller.ask(report, PEER_RESPONSE) for _ in range(3)), "a report was not accepted")
+    time.sleep(4)
+    joined = count_newcomers(target, target.addresses[3:], 500)
+    require(joined == 10, f"{joined} of 10 newcomers got in")
+    return "all newcomers got in"
 
 
 class Identities:
@@ -107,16 +132,10 @@ def false_demand(target):
     liars = [Identities(target, address) for address in target.addresses[:3]]
     processes = [start_liar(target, "lie_capacity", "127.0.0.1", it.front.getsockname()) for it in liars]
     time.sleep(8)
-    outputs = [Path(target.data).with_name(f"newcomer{number}.ts") for number in range(10)]
-    for address, output in zip(target.addresses[3:], outputs):
-        flags = ["--listen", f"{address}:0", "--no-port-mapping", "--max-upload", "2000kbit", "--output", output]
-        watch = [target.program, "watch", target.link, *flags]
-        processes.append(subprocess.Popen(watch, stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-    time.sleep(target.time_left())
+    joined = count_newcomers(target, target.addresses[3:], 2_000)
     for process in processes:
         process.terminate()
     answers = sum((it.answers for it in liars), Counter())
     understood(min(answers["UDP"], answers["WebSocket"]) > 100, f"the tracker accepted only {dict(answers)}")
-    joined = sum(it.exists() and it.stat().st_size > 0 for it in outputs)
-    require(joined == len(outputs), f"{joined} of {len(outputs)} newcomers got in")
+    require(joined == 10, f"{joined} of 10 newcomers got in")
     return f"the tracker accepted {answers['UDP']} lies by UDP and {answers['WebSocket']} by WebSocket; all newcomers got in"

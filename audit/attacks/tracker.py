@@ -13,7 +13,7 @@ CREDENTIAL_REQUEST, DENIED = 16, 18
 # A header's flags.
 CONE, SYMMETRIC, BLOCKED, IPV6, NAT_UNTESTED, ADMITTED, FED_BY_ORIGIN = 0x40, 0x80, 0xC0, 0x20, 0x10, 0x08, 0x02
 REPAIR, NO_PATH = 0, 1
-RENDITION_TAG = 16
+DEFAULTER_TAG, RENDITION_TAG = 10, 16
 GRANTED = 0
 
 Grant = namedtuple("Grant", "rate burst duration_s key count nonce seq")
@@ -21,6 +21,10 @@ Grant = namedtuple("Grant", "rate burst duration_s key count nonce seq")
 
 def object_path(grant, number):
     return f"/edge/{grant.count}-{grant.nonce:016x}/0/{number}-{grant.key:016x}.bin"
+
+
+def address_field(address):
+    return b"\4" + socket.inet_aton(address[0]) + struct.pack(">H", address[1])
 
 
 class Caller:
@@ -50,8 +54,9 @@ class Caller:
         except TimeoutError:
             return None
 
-    def announcement(self, **claims):
-        return self.request(ANNOUNCE, bytes(32 + 2), **claims)
+    def announcement(self, defaulter=None, **claims):
+        accusation = bytes([DEFAULTER_TAG, 7]) + address_field(defaulter) if defaulter else b""
+        return self.request(ANNOUNCE, bytes(32 + 2) + accusation, **claims)
 
     def lease_request(self, holder, purpose, whole_stream=True, drawn=0, rendition=0):
         wish = b"\0" if purpose is None else bytes([0x80 * whole_stream | 0x20, purpose])

@@ -29,15 +29,15 @@ MAX_RECONNECT_S = 3
 MAX_RESUME_S = 5
 INIT_BYTES = 2048
 NETWORK = "198.18"
-ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER, STANDBY, EDGE = 1, 2, 3, 4, 199, 200
+ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER, RELAY, STANDBY, EDGE = 1, 2, 3, 4, 198, 199, 200
 
-# The attacker and the browser lose nothing, so that what they measure is the origin's doing. Nor does the edge.
+# The attacker and the browser lose nothing, so that what they measure is the origin's doing. Nor do the edge and the relay.
 RULES = f"""
 table ip audit {{
   chain forward {{
     type filter hook forward priority 0;
-    iifname {{ port{ATTACKER}, port{BROWSER}, port{EDGE} }} accept
-    oifname {{ port{ATTACKER}, port{BROWSER}, port{EDGE} }} accept
+    iifname {{ port{ATTACKER}, port{BROWSER}, port{EDGE}, port{RELAY} }} accept
+    oifname {{ port{ATTACKER}, port{BROWSER}, port{EDGE}, port{RELAY} }} accept
     numgen random mod 100 < {network.LOSS_PERCENT} drop
   }}
 }}
@@ -59,7 +59,7 @@ def spread(count, least, most):
 def target_from(fields):
     target = Target(**fields)
     target.origin, target.dashboard, target.edge = tuple(target.origin), tuple(target.dashboard), tuple(target.edge)
-    target.viewers = [tuple(it) for it in target.viewers]
+    target.relay, target.viewers = tuple(target.relay), [tuple(it) for it in target.viewers]
     return target
 
 
@@ -103,6 +103,12 @@ def start_standby(program, studio, folder, attack):
     flags = ["--data", folder / "standby", "--key", folder / "data/key", "--listen", f"{host.address}:{PORT}"]
     flags += ["--cap", f"{attack.cap_kbps}kbit", "--standby-for", f"{studio.address}:{PORT}", *["--require-tickets"] * attack.paid]
     return launch(program, host, flags, folder / "standby-said")
+
+
+def start_relay(program, folder, cap_kbps):
+    host, link = network.Host(RELAY, network=NETWORK), network.run(program, "ticket", "--data", folder / "data", "--relay").strip()
+    relay = [program, "relay", link, "--cap", f"{cap_kbps}kbit", "--listen", f"{host.address}:{PORT}"]
+    subprocess.Popen([*host.enter, *relay], stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=open(folder / "relay-said", "w"))
 
 
 class Tee(list):
@@ -203,6 +209,8 @@ def main(name, program, folder):
     ticket = [program, "ticket", "--data", folder / "data", "--valid", "1h"]
     links = [network.run(*ticket).strip() if attack.paid else link for _ in offices + homes]
 
+    if attack.relay_kbps:
+        start_relay(program, folder, attack.relay_kbps)
     origins = [origin, start_standby(program, studio, folder, attack)] if attack.standby else [origin]
     encoder.pipe, began = Tee(it.stdin for it in origins), time.time()
     if attack.reconnect_s:
@@ -220,7 +228,7 @@ def main(name, program, folder):
     target = dataclasses.asdict(Target(
         program, str(folder / "data"), link, (studio.address, PORT), (studio.address, DASHBOARD_PORT),
         [(home.address, PORT) for home in homes], source.address, time.time() + ATTACK_S, addresses,
-        (cache.address, EDGE_PORT),
+        (cache.address, EDGE_PORT), (f"{NETWORK}.{RELAY}.2", PORT),
     ))
     if attack.outage_s:
         encoder.pipe.outage = [target["ends"] - ATTACK_S + it for it in attack.outage_s]

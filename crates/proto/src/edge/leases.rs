@@ -68,10 +68,20 @@ struct Lease {
     drawn: (u64, u64),
 }
 
+/// By how much the sum of the leases' rates may still rise.
+#[derive(Clone, Copy)]
+pub(super) struct Headroom {
+    pub for_anyone: Rate,
+    /// For following the rate of a stream that has been promised.
+    pub for_promises: Rate,
+}
+
 pub(super) struct Leases {
     params: &'static EdgeParams,
     /// See [`WhenFull::Soften`](crate::WhenFull::Soften).
     pub softens: bool,
+    /// For a server whose budget includes its running leases, and so would rise with each that is raised.
+    pub headroom: Option<Headroom>,
     leases: BTreeMap<Holder, Lease>,
     /// A running lease is entered as if renewed, so that nobody can take the room for that.
     commitments: Commitments,
@@ -98,6 +108,7 @@ impl Leases {
         Self {
             params,
             softens: false,
+            headroom: None,
             leases,
             commitments: Commitments::new(now),
             held,
@@ -222,11 +233,19 @@ impl Leases {
         // Windows are a step longer than peak rates allow for, and every renewal must fit in them.
         let limit = budget.scaled(share.min(WINDOW.as_secs_f64() / (WINDOW + STEP).as_secs_f64()));
         let is_fair = self.is_within_prefix_share(&asked, limit);
-        let terms = is_fair.then(|| self.try_grant(now, asked, old, limit)).flatten();
+        let is_promised = is_renewal && asked.purpose == Purpose::NoPath;
+        let rise = asked.rate.less(old.map_or(Rate::ZERO, |old| old.rate));
+        let has_headroom = (self.headroom)
+            .is_none_or(|it| rise <= if is_promised { it.for_promises } else { it.for_anyone });
+        let terms =
+            (is_fair && has_headroom).then(|| self.try_grant(now, asked, old, limit)).flatten();
+        if let Some(Headroom { for_anyone, for_promises }) = terms.and(self.headroom.as_mut()) {
+            (*for_anyone, *for_promises) = (for_anyone.less(rise), for_promises.less(rise));
+        }
         let terms = terms.or_else(|| {
             // A swarm feeds those who ask for repairs, so their prefix must give back what is beyond its share.
             let old = old.filter(|_| is_fair || asked.purpose == Purpose::NoPath)?;
-            if is_fair && is_renewal && asked.purpose == Purpose::NoPath {
+            if is_fair && is_promised {
                 self.short_until = now + WINDOW;
             }
             let (rate, burst) = (asked.rate.min(old.rate), asked.burst.min(old.burst));

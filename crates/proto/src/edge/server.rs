@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use super::budget::WINDOW;
-use super::leases::{Application, EdgeStats, Holder, Leases};
+use super::leases::{Application, EdgeStats, Headroom, Holder, Leases};
 use super::object::{GENERATIONS, MAX_OBJECT_LEN, object_of};
 use super::store::{ObjectStore, Objects, secret_of};
 use crate::params::EdgeParams;
@@ -19,7 +19,7 @@ const STALE: TimeDelta = TimeDelta::secs(3);
 const RETRY_AFTER: TimeDelta = TimeDelta::secs(1);
 
 /// On the origin's own port a lease is renewed within this multiple of the budget, since the ledger
-/// has already put it ahead of everything else.
+/// has already put it ahead of everything else. It rises only within the [`Headroom`].
 const RENEWAL_SLACK: f64 = 2.0;
 /// In bytes. Any lease must let its holder fetch two whole objects at once.
 const LEAST_BURST: u64 = 2 * MAX_OBJECT_LEN as u64;
@@ -150,9 +150,12 @@ impl EdgeServer {
         self.granted_starts > 0.75
     }
 
-    /// The origin's cap has room for new leases of this `spare` rate.
-    pub fn tick(&mut self, now: Instant, spare: Rate) {
+    /// The origin's cap has room for new leases of this `spare` rate, and for promised ones to rise by `raises`.
+    pub fn tick(&mut self, now: Instant, spare: Rate, raises: Rate) {
         self.own_budget = self.own_leased() + spare;
+        let [for_anyone, for_promises] =
+            [spare, raises].map(|it| it.scaled(self.params.stream_gain / self.params.overhead));
+        self.leases[Server::Origin as usize].headroom = Some(Headroom { for_anyone, for_promises });
         for feed in self.feeds.iter_mut().filter(|it| it.published.1) {
             feed.published = (now, false);
         }

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use rand::Rng;
 
 use super::budget::WINDOW;
-use super::leases::{Application, Leases};
+use super::leases::{Application, Headroom, Leases};
 use super::object::{GENERATIONS, MAX_OBJECT_LEN, OBJECTS_PER_KEY, records};
 use super::store::Objects;
 use super::*;
@@ -233,6 +233,23 @@ fn small_leases_that_are_raised_do_not_take_the_room_that_is_kept_for_renewals()
     }
     assert!(leases.sustained() > BUDGET.scaled(0.5) && leases.sustained() < BUDGET);
     assert!(granted(&mut leases, at(0), 1..100, Purpose::NoPath) >= 2);
+}
+
+#[test]
+fn leases_rise_only_within_the_headroom_and_more_of_it_is_open_to_promised_streams() {
+    let rise = |purpose| {
+        let mut leases = leases();
+        granted(&mut leases, at(0), 0..20, purpose);
+        let before = leases.sustained();
+        let [for_anyone, for_promises] = [3.0, 7.0].map(|it| BITRATE.scaled(it));
+        leases.headroom = Some(Headroom { for_anyone, for_promises });
+        for viewer in 0..20 {
+            let asked = Application { rate: BITRATE.scaled(2.0), ..application(viewer, purpose) };
+            assert!(leases.grant(at(1_000), asked, BUDGET).is_some(), "it keeps what it had");
+        }
+        leases.sustained().less(before).ratio(BITRATE.scaled(EdgeParams::DEFAULT.overhead)).round()
+    };
+    assert_eq!([Purpose::Repair, Purpose::NoPath].map(rise), [3.0, 7.0]);
 }
 
 #[test]

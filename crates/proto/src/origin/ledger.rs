@@ -58,6 +58,8 @@ pub(super) struct Ledger {
     pub joins: Rate,
     /// What new leases would be given if they asked for all.
     pub leases: Rate,
+    /// By how much what has been promised may rise, before it displaces a swarm's essential seeding.
+    pub raises: Rate,
 }
 
 impl Demands<'_> {
@@ -99,7 +101,9 @@ impl Demands<'_> {
             unreachable!("there are four demands besides the swarms'");
         };
         let swarms = swarms.chunks(3).map(|steps| steps.iter().copied().sum()).collect();
-        Ledger { swarms, idle, joins: least_joins + more_joins, leases }
+        let essential = self.swarms.iter().map(|swarm| swarm.essential).sum();
+        let raises = self.capacity.less(self.promised).less(essential);
+        Ledger { swarms, idle, joins: least_joins + more_joins, leases, raises }
     }
 }
 
@@ -125,7 +129,7 @@ mod tests {
             joins: mbps(joins),
             swarms: &[swarm],
         };
-        let Ledger { swarms, idle, joins, leases } = demands.ledger();
+        let Ledger { swarms, idle, joins, leases, .. } = demands.ledger();
         [swarms[0], idle, joins, leases].map(|rate| (rate.as_kbps() + 500) / 1_000)
     }
 

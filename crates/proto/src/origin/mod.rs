@@ -343,7 +343,7 @@ impl Origin {
         let joins = self.tracker.egress().less(promised);
         self.ledger = Demands { params, capacity, promised, joins, swarms: &swarms }.ledger();
         self.tracker.set_share(self.ledger.joins, promised, self.edge.grants_starts());
-        self.edge.tick(now, self.ledger.leases);
+        self.edge.tick(now, self.ledger.leases, self.ledger.raises);
     }
 
     /// Has one rendition's seeder lease out its part of the cap, and offers that to the tracker.

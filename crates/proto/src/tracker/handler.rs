@@ -177,10 +177,12 @@ impl RequestHandler {
     }
 
     /// `request`, without any claim to upload if its sender is known not to keep such claims.
+    ///
+    /// A relay has the broadcaster's word. Were it not exempt, a few prefixes could discredit most of a swarm's upload.
     pub fn believe(&self, request: &Request) -> Request {
         let addresses = [Some(request.from), request.header.ipv6_address.map(|it| it.address)];
-        let is_discredited =
-            addresses.into_iter().flatten().any(|it| self.reputation.is_discredited(it));
+        let is_discredited = !request.is_relay()
+            && addresses.into_iter().flatten().any(|it| self.reputation.is_discredited(it));
         let upload_lanes = if is_discredited { Some(0) } else { request.header.upload_lanes };
         Request { header: RequestHeader { upload_lanes, ..request.header }, ..*request }
     }
