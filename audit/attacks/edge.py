@@ -49,8 +49,8 @@ def unacknowledging_edge(target):
     return f"{evidence}, {dropped()} segments ignored"
 
 
-def flood_edge(target, requests, sources, clients):
-    """Has so many `clients` at each of the `sources` send each of `requests` over and over."""
+def flood_edge(target, requests, sources, clients, forbidden=()):
+    """Has so many `clients` at each of the `sources` send each of `requests` over and over. No reply may have a `forbidden` status."""
     load = Load(target)
 
     async def client(source, request):
@@ -68,11 +68,12 @@ def flood_edge(target, requests, sources, clients):
             load.over_and_over(clients, lambda source=source, request=request: client(source, request))
     evidence = load.finish()
     understood(load.seen.total() > 200, f"nginx answered only {evidence}")
+    require(not any(load.seen[f"replies with status {it}"] for it in forbidden), evidence)
     return evidence
 
 
-def get(path, body=b""):
-    return f"GET {path} HTTP/1.1\r\nHost: x\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
+def get(path, body=b"", method="GET"):
+    return f"{method} {path} HTTP/1.1\r\nHost: x\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
 
 
 @attack(edge_kbps=BUDGET_KBPS, prefixes=60)
@@ -86,6 +87,17 @@ def heavy_requests_by_the_edge(target):
     "One address with no ticket has the edge pass long requests on, so that the origin takes the edge for a flood."
     paths = lambda: f"/hls/{os.urandom(3_000).hex()}", lambda: f"/edge/{os.urandom(8).hex()}"
     return flood_edge(target, [lambda path=path: get(path(), bytes(100_000)) for path in paths], [target.source], 400)
+
+
+@attack(paid=False, edge_kbps=BUDGET_KBPS, is_refused_by_edge=True)
+def odd_requests_by_the_edge(target):
+    "An address that is over its share of the edge sends a POST, which must not reach the origin, and bodies that would spoil the next request."
+    grant = Caller(target).lease(1, REPAIR, whole_stream=False)
+    understood(grant, "it got no lease, so it knows no object's name")
+    # The origin says 410 to a GET for this object, and 404 to anything else.
+    path = object_path(grant._replace(nonce=0), 0)
+    requests = [lambda: get(path, b"x"), lambda: get(f"{path}?{'x' * 7_000}", method="POST")]
+    return flood_edge(target, requests, [target.source], 15, forbidden=(404, 500, 502))
 
 
 @attack(paid=False, edge_kbps=BUDGET_KBPS, origin_flags=("--hls",), spares_joins=False)
