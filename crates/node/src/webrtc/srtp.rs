@@ -18,7 +18,7 @@ pub(super) struct Srtp {
     theirs: Context,
     ssrc: u32,
     sent: u32,
-    /// The library keeps state for each stream that it is shown, so their number is bounded here.
+    /// The library keeps state for each genuine stream, so their number is bounded here.
     their_ssrcs: Vec<[u8; 4]>,
 }
 
@@ -61,13 +61,14 @@ impl Srtp {
         if [header[0], header[1] & !MARKER] != HEADER_START {
             return None;
         }
-        if !self.their_ssrcs.contains(&ssrc) {
-            if self.their_ssrcs.len() == Description::MAX_RTP_STREAMS {
-                return None;
-            }
-            self.their_ssrcs.push(ssrc);
+        let is_new = !self.their_ssrcs.contains(&ssrc);
+        if is_new && self.their_ssrcs.len() == Description::MAX_RTP_STREAMS {
+            return None;
         }
-        Some(self.theirs.decrypt_rtp(packet).ok()?.get(HEADER_LEN..)?.to_vec())
+        let opened = self.theirs.decrypt_rtp(packet).ok()?;
+        // Only now, or forged packets could take every stream's place.
+        self.their_ssrcs.extend(is_new.then_some(ssrc));
+        Some(opened.get(HEADER_LEN..)?.to_vec())
     }
 }
 
@@ -98,6 +99,15 @@ mod tests {
             assert!(client.open(&forged).is_none() && client.open(&genuine[..at]).is_none());
         }
         assert!(client.open(&genuine).is_some());
+    }
+
+    #[test]
+    fn forged_packets_of_other_streams_do_not_keep_a_genuine_one_out() {
+        let (mut server, mut client) = ends();
+        for ssrc in 100..200 {
+            assert!(server.open(&[&HEADER_START[..], &[ssrc; 40]].concat()).is_none());
+        }
+        assert!(server.open(client.seal(b"video").unwrap().as_ref()).is_some());
     }
 
     #[test]
