@@ -14,7 +14,7 @@ const FEW: usize = 4;
 const MOST_PER_PREFIX: usize = 8_192;
 
 /// `T` is whatever closes a connection. Serial numbers rise with each that is accepted.
-pub(super) struct ConnectionTable<T> {
+pub(crate) struct ConnectionTable<T> {
     /// Those with no prefix are not rationed, and so are not listed.
     by_prefix: HashMap<IpPrefix, BTreeMap<u64, T>>,
     by_count: BTreeSet<(usize, IpPrefix)>,

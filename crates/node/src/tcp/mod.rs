@@ -37,7 +37,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
-use self::connection_table::ConnectionTable;
+pub(crate) use self::connection_table::ConnectionTable;
 pub use self::descriptors::affordable_connections;
 pub(crate) use self::filter::ListenerFilters;
 pub use self::guard::{ListenerGuard, SentMeter};

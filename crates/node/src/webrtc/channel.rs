@@ -68,6 +68,8 @@ pub(super) fn self_signed_certificate() -> io::Result<DtlsCertificate> {
 
 pub(super) struct Channel {
     pub ours: Description,
+    /// When it last carried a message of one of our connections, unless it counts as unused.
+    pub used: Option<Instant>,
     /// Where the tab's checks have come from. These could be forged.
     pub checked: Vec<SocketAddr>,
     /// Where its first DTLS record came from. The handshake proves this address, so it never moves.
@@ -109,6 +111,7 @@ impl Channel {
             [16, 20].map(|at| u32::from_be_bytes(std::array::from_fn(|index| seed[at + index])));
         Ok(Self {
             ours: ours.with_rtp_streams(&[ssrc]),
+            used: None,
             checked: Vec::new(),
             path: None,
             dtls: None,

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use swarmcast_proto::webrtc::{Description, Signalling};
+use swarmcast_proto::connection::is_message;
+use swarmcast_proto::webrtc::{CHANNEL_UNUSED_TIME, Description, Signalling};
 use swarmcast_proto::{Instant, IpPrefix};
 
 use super::channel::{Channel, Identity};
 use super::sctp::Phase;
 use super::send_queue::SendQueue;
 use super::stun::Binding;
+use super::unused::UnusedChannels;
 
 /// A tab checks from each of its networks.
 const MAX_PATHS: usize = 4;
@@ -21,6 +23,7 @@ pub(super) struct Channels {
     all: BTreeMap<SocketAddr, Channel>,
     by_ufrag: HashMap<String, SocketAddr>,
     by_path: HashMap<SocketAddr, SocketAddr>,
+    unused: UnusedChannels,
 }
 
 /// Tells `signalling` if a channel has opened or closed since it was `before`.
@@ -32,30 +35,43 @@ fn report(now: Instant, tab: SocketAddr, before: Phase, after: Phase, signalling
     }
 }
 
+fn note_unused(tab: SocketAddr, unused: &mut UnusedChannels, signalling: &mut Signalling) {
+    if let Some(displaced) = signalling.via(tab).and_then(|via| unused.insert(tab, via)) {
+        signalling.hang_up(displaced);
+    }
+}
+
 impl Channels {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(max_channels: usize) -> io::Result<Self> {
         let (all, by_ufrag, by_path) = Default::default();
-        Ok(Self { identity: Identity::new()?, all, by_ufrag, by_path })
+        let unused = UnusedChannels::new(max_channels);
+        Ok(Self { identity: Identity::new()?, all, by_ufrag, by_path, unused })
     }
 
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
     }
 
-    pub fn get_mut(&mut self, tab: SocketAddr) -> Option<&mut Channel> {
-        self.all.get_mut(&tab)
+    pub fn send(&mut self, now: Instant, tab: SocketAddr, datagram: &[u8], queue: &mut SendQueue) {
+        let Some(channel) = self.all.get_mut(&tab) else { return };
+        if is_message(datagram) && channel.used.replace(now).is_none() {
+            self.unused.remove(tab);
+        }
+        channel.send(now, datagram, queue);
     }
 
-    pub fn add(&mut self, tab: SocketAddr) -> io::Result<Description> {
+    pub fn add(&mut self, tab: SocketAddr, signalling: &mut Signalling) -> io::Result<Description> {
         let channel = Channel::new(&self.identity)?;
         let ours = channel.ours.clone();
         self.by_ufrag.insert(ours.ufrag.clone(), tab);
         self.all.insert(tab, channel);
+        note_unused(tab, &mut self.unused, signalling);
         Ok(ours)
     }
 
     pub fn remove(&mut self, now: Instant, tab: SocketAddr, queue: &mut SendQueue) {
         let Some(channel) = self.all.remove(&tab) else { return };
+        self.unused.remove(tab);
         self.by_ufrag.remove(&channel.ours.ufrag);
         channel.checked.iter().for_each(|path| _ = self.by_path.remove(path));
         channel.close(now, queue);
@@ -118,6 +134,9 @@ impl Channels {
         for (&tab, channel) in &mut self.all {
             let before = channel.phase();
             channel.tick(now, queue);
+            if channel.used.take_if(|used| now - *used > CHANNEL_UNUSED_TIME).is_some() {
+                note_unused(tab, &mut self.unused, signalling);
+            }
             report(now, tab, before, channel.phase(), signalling);
         }
     }

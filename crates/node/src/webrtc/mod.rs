@@ -13,6 +13,7 @@ mod stun;
 mod stun_server;
 #[cfg(test)]
 mod tests;
+mod unused;
 
 use std::io;
 use std::net::SocketAddr;
@@ -79,7 +80,7 @@ impl<S: Socket> WebRtc<S> {
         Ok(Self {
             socket,
             queue: SendQueue::new(Egress::new(cap)),
-            channels: Channels::new()?,
+            channels: Channels::new(max_channels)?,
             signalling: Signalling::new(max_channels),
             gateway: None,
             recent_peers: RecentPeers::default(),
@@ -157,8 +158,8 @@ impl<S: Socket> WebRtc<S> {
         if sockets.is_some_and(|(sockets, _)| sockets.send(to, datagram)) {
             return;
         }
-        if let Some(channel) = self.channels.get_mut(to).filter(|_| is_open) {
-            channel.send(now, datagram, &mut self.queue);
+        if is_open {
+            self.channels.send(now, to, datagram, &mut self.queue);
         } else {
             let cause = self.introductions.iter().find(|(tab, _)| *tab == to).map(|it| it.1);
             self.signalling.connect(now, to, datagram, cause);
@@ -176,7 +177,7 @@ impl<S: Socket> WebRtc<S> {
     fn take_steps(&mut self, now: Instant, stranger: Option<SocketAddr>) {
         while let Some(step) = self.signalling.poll() {
             match step {
-                Step::Connect(tab, offer) => match self.channels.add(tab) {
+                Step::Connect(tab, offer) => match self.channels.add(tab, &mut self.signalling) {
                     Ok(mut ours) => {
                         self.add_private_candidate(tab, &mut ours);
                         offer.inspect(|theirs| Channels::punch(now, theirs, &mut self.queue));

@@ -28,7 +28,7 @@ pub use endpoint::NodeConfig;
 pub use node::Node;
 pub use noise::Noise;
 pub use outbox::{Outbox, Transmit, ip_len};
-pub use packet::{is_handshake_init, unconnected_datagram, unconnected_payload};
+pub use packet::{is_handshake_init, is_message, unconnected_datagram, unconnected_payload};
 
 /// [`NodeConfig::max_connections`] for a viewer.
 pub const VIEWER_CONNECTIONS: usize = 512;

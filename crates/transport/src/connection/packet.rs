@@ -137,6 +137,11 @@ pub fn is_handshake_init(datagram: &[u8]) -> bool {
     datagram.first() == Some(&INIT)
 }
 
+/// Whether a datagram is a message on a connection.
+pub fn is_message(datagram: &[u8]) -> bool {
+    datagram.first() == Some(&MESSAGE)
+}
+
 /// The tracker message in a datagram, if it is one.
 pub fn unconnected_payload(datagram: &[u8]) -> Option<&[u8]> {
     datagram.strip_prefix(&[UNCONNECTED])

@@ -35,5 +35,7 @@ pub const PLAYER_BUFFER: crate::TimeDelta = crate::TimeDelta::secs(1);
 /// A data channel is kept this long after it was last used, for a peer that has been cut off to
 /// come back by. Browsers give up on a silent peer after 30 s.
 pub const CHANNEL_IDLE_TIME: crate::TimeDelta = crate::TimeDelta::secs(20);
+/// Connections speak several times a second, so a channel that is silent this long carries none.
+pub const CHANNEL_UNUSED_TIME: crate::TimeDelta = crate::TimeDelta::secs(2);
 /// The most of its cap that a tracker spends on telling tabs their public addresses again.
 pub const STUN_KEEPALIVE_SHARE: f64 = 0.005;

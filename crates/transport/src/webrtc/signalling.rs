@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use super::signal::{Description, Leg, Signal};
 use super::spares::Spares;
 use super::step::Step;
-use super::{CHANNEL_IDLE_TIME, CHANNEL_SETUP_TIME, is_tab, may_go_by_http};
+use super::{CHANNEL_IDLE_TIME, CHANNEL_SETUP_TIME, CHANNEL_UNUSED_TIME, is_tab, may_go_by_http};
 use crate::connection::{is_handshake_init, unconnected_payload};
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, TimeDelta};
@@ -24,8 +24,6 @@ const HTTP_REPEAT: TimeDelta = TimeDelta::millis(1_200);
 const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(300);
 /// A node that is dialling repeats its hello four times a second, so after this long it has stopped.
 const DIAL_SILENCE: TimeDelta = TimeDelta::millis(450);
-/// Connections speak several times a second, so a channel that is silent this long carries none.
-const UNUSED_TIME: TimeDelta = TimeDelta::secs(2);
 /// Each connection asks the origin for STUN, so without a limit a shortage there would feed itself.
 const OFFERS_PER_SEC: f32 = 1.0;
 const OFFER_BURST: f32 = 30.0;
@@ -119,7 +117,9 @@ impl Signalling {
         if self.sessions.len() >= self.max_sessions {
             let open = self.sessions.iter().filter(|(_, it)| it.stage == Stage::Open);
             let idlest = open.map(|(&peer, it)| (it.heard, peer)).min();
-            idlest.filter(|it| now - it.0 > UNUSED_TIME).inspect(|&(_, peer)| self.hang_up(peer));
+            idlest
+                .filter(|it| now - it.0 > CHANNEL_UNUSED_TIME)
+                .inspect(|&(_, peer)| self.hang_up(peer));
         }
         self.sessions.len() < self.max_sessions
     }
