@@ -21,7 +21,10 @@ async function photograph(page, name) {
 /** The video element stops for good, while the tab goes on receiving and forwarding. */
 const freeze = (page) =>
   page.evaluate(() => {
-    const video = document.querySelector("swarmcast-player").shadowRoot.querySelector("video");
+    const { shadowRoot } = document.querySelector("swarmcast-player");
+    const video = shadowRoot.querySelector("video");
+    // The player must not hear of it, or it would take this for its viewer's own pause.
+    shadowRoot.addEventListener("pause", (event) => event.stopPropagation(), { capture: true });
     video.play = async () => {};
     video.pause();
   });
