@@ -35,13 +35,26 @@ demo-hls: web
 	@exec scripts/demo-hls.sh
 
 # Installs first, since two package managers cannot run at once. Then it builds side by side.
-# The tests come last, with the machine to themselves: many of them play live video.
+# The tests come last, and the browsers have the machine to themselves.
 test:
 	@scripts/setup.sh chromium ffmpeg firefox kotlin linters namespaces nginx players prometheus \
 		pebble recent-ffmpeg routers shaka-packager web
 	$(MAKE) --jobs --output-sync lint web-lint licences bindings test-programs
-	$(CARGO) test --workspace --locked --no-fail-fast
-	$(MAKE) --assume-old=bindings --assume-old=browser-rig kotlin-test browser-test
+	$(MAKE) --jobs --output-sync --keep-going --assume-old=bindings live-test simulated-test
+	$(MAKE) --assume-old=browser-rig browser-test
+
+# Together these are `cargo test` and the Kotlin tests. Simulations run on virtual time, so they
+# take only the processor time that live video leaves.
+.PHONY: live-test simulated-test
+TESTS := $(notdir $(basename $(wildcard crates/*/tests/*.rs)) $(patsubst %/main.rs,%,$(wildcard crates/*/tests/*/main.rs)))
+SIMULATED := corpus hostile measuring simulated thin_tabs
+live-test: bindings
+	$(CARGO) test --workspace --locked --no-fail-fast --lib --bins $(addprefix --test=,$(filter-out $(SIMULATED),$(TESTS)))
+	$(CARGO) test --workspace --locked --doc
+	$(MAKE) --assume-old=bindings kotlin-test
+
+simulated-test:
+	. scripts/rust-path.sh && nice -n 19 cargo test --workspace --locked --no-fail-fast $(addprefix --test=,$(SIMULATED))
 
 # Clippy has a folder of its own, so that it does not queue for the other builds' lock.
 .PHONY: lint web-lint test-programs

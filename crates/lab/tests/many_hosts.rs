@@ -133,9 +133,15 @@ fn a_tight_swarm_has_its_picture_back_from_the_first_keyframe_after_the_origin_r
         let report = tight_swarm_after(kind, 1);
         assert!(report["served"].as_f64() > Some(0.98), "{kind}: {report:#}");
         // Slow joins lower `served` on some seeds, with or without the fault.
-        for seed in 2..=12 {
-            let on_time = tight_swarm_after(kind, seed)["on_time"].as_f64();
-            assert!(on_time > Some(0.99), "{kind}, seed {seed}: {on_time:?}");
-        }
+        std::thread::scope(|scope| {
+            for seeds in [2..=4, 5..=8, 9..=12] {
+                scope.spawn(move || {
+                    for seed in seeds {
+                        let on_time = tight_swarm_after(kind, seed)["on_time"].as_f64();
+                        assert!(on_time > Some(0.99), "{kind}, seed {seed}: {on_time:?}");
+                    }
+                });
+            }
+        });
     }
 }
