@@ -28,9 +28,16 @@ export class IceObserver {
   /** For each version of IP in which we have had a public address, whether it is IPv6. */
   #versions = new Set();
   #inspected = 0;
+  /** Whether any answered connection has begun its checks. It is undefined until one has had time to. */
+  #hasChecked;
 
   constructor(report) {
     this.#report = report;
+  }
+
+  /** The browser has not so much as tried a path, as when an extension or a policy disables WebRTC. */
+  get isDisabled() {
+    return this.#hasChecked === false;
   }
 
   /** Finds our public addresses with a connection to nobody, if no other has shown any yet. */
@@ -60,12 +67,14 @@ export class IceObserver {
         answered = performance.now();
       },
       opened: () => {
-        answered = Infinity;
+        [answered, this.#hasChecked] = [Infinity, true];
         if (isInspected()) this.#inspect(peer, unsolicited).catch(() => {});
       },
       closing: () => {
         const isChecking = ["new", "checking", "failed"].includes(peer.iceConnectionState);
-        if (isChecking && performance.now() - answered > CHECK_MS) this.#report("failed");
+        if (!isChecking || performance.now() - answered <= CHECK_MS) return;
+        this.#hasChecked ||= peer.iceConnectionState !== "new";
+        this.#report("failed");
       },
     };
   }

@@ -249,7 +249,9 @@ export class Session {
     if (this.#isFinished) return;
     const { state, detail } = this.#standing;
     const isAdmitted = state === "connecting" || state === "live";
-    const shown = isAdmitted ? this.#diagnose() : state;
+    // The core cannot tell a strict NAT from a browser that tries no path.
+    const isBlocked = state === "no-path" && this.#swarm?.isWebRtcDisabled;
+    const shown = isAdmitted ? this.#diagnose() : isBlocked ? "blocked" : state;
     if (shown === "unreachable") this.#blameSite(this.#violations.ofTrackers(this.#link));
     if (this.#isFinished) return;
     const isCutOut = shown === "no-path" || shown === "blocked";

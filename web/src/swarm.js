@@ -87,6 +87,10 @@ export class Swarm {
     };
   }
 
+  get isWebRtcDisabled() {
+    return this.#ice.isDisabled;
+  }
+
   async #join({ link, asked, stun, maxUpload, diagnostics }, ready) {
     const [certificate] = await Promise.all([
       hasWebRtc() && RTCPeerConnection.generateCertificate(CERTIFICATE),

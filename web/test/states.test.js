@@ -28,10 +28,11 @@ test("the page says what is wrong with a link, a browser or a network", async (t
     "Finding other viewers",
   );
   await expectState(await visit(nowhere), "unreachable", "Still trying");
-  const deaf = "RTCPeerConnection.prototype.setRemoteDescription = async () => {}";
-  await expectState(await visit((await stage.origin()).link, deaf), "blocked", "blocking WebRTC");
   // So small an origin has no room to serve anyone over HTTP.
-  const { link } = await stage.origin("--cap", "4Mbit");
+  const small = async () => (await stage.origin("--cap", "4Mbit")).link;
+  const deaf = "RTCPeerConnection.prototype.setRemoteDescription = async () => {}";
+  await expectState(await visit(await small(), deaf), "blocked", "blocking WebRTC");
+  const link = await small();
   await expectState(await visit(link, "delete RTCPeerConnection"), "no-webrtc", "has no WebRTC");
 });
 
