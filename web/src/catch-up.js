@@ -18,7 +18,8 @@ export const isStale = (delay) => delay > DELAY.stale;
 
 /** How far to `jump` and at what `rate` to go on, given the `bufferLevel` and its recent `least`. */
 export function steer(delay, bufferLevel, least) {
-  const isBehind = delay > DELAY.jump || bufferLevel > 2 * BUFFER_LEVEL.most;
+  // A jump loses video, so only the limit on delay calls for one. What is in hand is part of the delay.
+  const isBehind = Math.max(delay, bufferLevel) > DELAY.jump;
   const jump = isBehind ? Math.max(bufferLevel / 2, bufferLevel - BUFFER_LEVEL.most) : 0;
   const slowed = SLOWING.find(([below], nth) => (nth === 0 ? bufferLevel : least) < below)?.[1];
   const rate = least > BUFFER_LEVEL.most ? HURRYING : delay < DELAY.slow ? (slowed ?? 1) : 1;

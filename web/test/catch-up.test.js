@@ -29,5 +29,10 @@ test("video in hand is never gained at the cost of a picture 8 s old", () => {
 });
 
 test("the backlog after a long stall is jumped over", () => {
-  assert(play({ delay: 6.5, bufferLevel: 6 }, 1).delay < 3.5);
+  assert(play({ delay: 7.1, bufferLevel: 6.6 }, 1).delay < 3.5);
+});
+
+test("a backlog that is within the limit is all played, a little fast, until it has gone", () => {
+  assert.deepEqual(steer(6.5, 6, 6), { jump: 0, rate: 1.05 });
+  assert(play({ delay: 6.5, bufferLevel: 6 }, 75).delay < 3.5);
 });
