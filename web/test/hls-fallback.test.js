@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { SWARMCAST } from "./rig/broadcast.js";
 import { loadClip } from "./rig/clip.js";
 import { ffmpeg } from "./rig/hls/packagers.js";
@@ -39,6 +40,24 @@ describe("a swarm that fails", { concurrency: true }, () => {
     await Promise.all(viewers.map((viewer) => viewer.expectSaving(0.9)));
     await origin.crash();
     await Promise.all(viewers.map(expectUnharmed));
+  });
+
+  test("a viewer who is cut off stays in the swarm, though it is back before the CDN", async (t) => {
+    const { service, watch } = await broadcast(t);
+    const viewer = await watch("Chromium");
+    await viewer.expectSaving(0.9);
+    // The cut comes just after the player has asked for a segment, so that a download hangs.
+    viewer.order(`hls.once("hlsFragLoading", () => tell({ frame: 0, hasAsked: true }))`);
+    await viewer.until(({ hasAsked }) => hasAsked);
+    const before = viewer.looks.length;
+    await Promise.all([viewer.host.setCut(true), viewer.host.partFrom(service.host)]);
+    await sleep(4000);
+    await viewer.host.setCut(false);
+    const { received } = viewer.now;
+    await viewer.until((look) => look.state === "idle" || look.received > received + 1e6);
+    await viewer.host.partFrom();
+    await viewer.expectPlay(2);
+    assert(viewer.looks.slice(before).every(({ state }) => state !== "idle"));
   });
 
   test("every peer lies", async (t) => {

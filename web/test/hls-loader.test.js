@@ -10,7 +10,7 @@ import { Store } from "../src/hls/store.js";
 const SEGMENT = randomBytes(100_000);
 
 /** The swarm has brought `start` to `end` of a segment that is needed in `ahead` seconds. */
-function request({ start, end, ahead = 0, cdn = SEGMENT, hasRanges = true }) {
+function request({ start, end, ahead = 0, cdn = SEGMENT, hasRanges = true, joinedAt }) {
   const [store, asked] = [new Store(), []];
   const bring = (offset, until) => {
     const piece = { name: "1.ts", digest: "", total: SEGMENT.length, offset };
@@ -33,7 +33,8 @@ function request({ start, end, ahead = 0, cdn = SEGMENT, hasRanges = true }) {
     describe: (_, context) => scheduler.describe(context, performance.now()),
     onMismatch: () => asked.push("mismatch"),
   };
-  bring(start, end);
+  if (end) bring(start, end);
+  if (joinedAt) scheduler.joinedAt = joinedAt;
   const loader = new (loaderClass(Cdn, shared))({});
   const frag = { type: "main", level: 0, start: ahead, duration: 4 };
   const outcome = new Promise((resolve) => {
@@ -49,6 +50,15 @@ test("with time in hand it waits for the swarm, and reports the CDN's speed", as
   bring(10_000, 100_000);
   assert.deepEqual([await outcome, asked], [SEGMENT, []]);
   assert.equal(Math.round(loader.stats.loading.end - loader.stats.loading.first), 100);
+});
+
+test("a swarm that has brought nothing is waited for only while it is being joined, and there is time", async () => {
+  const joinedAt = performance.now();
+  const joining = request({ ahead: 8, joinedAt });
+  joining.bring(0, 100_000);
+  assert.deepEqual([await joining.outcome, joining.asked], [SEGMENT, []]);
+  assert.deepEqual(request({ ahead: 8, joinedAt: joinedAt - 5000 }).asked, ["whole"]);
+  assert.deepEqual(request({ ahead: 1, joinedAt }).asked, ["whole"]);
 });
 
 test("with no time left, only the missing end or beginning is fetched", async () => {

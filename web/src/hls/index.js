@@ -6,6 +6,7 @@ import { isMetered } from "../metered.js";
 import { loaderClass } from "./loader.js";
 import { Membership } from "./membership.js";
 import { rootOf } from "./names.js";
+import { OutageDetector } from "./outage.js";
 import { Scheduler } from "./scheduler.js";
 import { Store } from "./store.js";
 
@@ -36,6 +37,7 @@ class HlsSwarm {
   /** The downloads of video from the CDN that are under way, by loader. */
   #downloads = new Map();
   #membership;
+  #outages;
   /** What earlier memberships received and uploaded. */
   #past = { received: 0, uploaded: 0 };
   /** When the present trial began, and the totals then. */
@@ -150,8 +152,12 @@ class HlsSwarm {
     if (!this.#membership && this.#shouldJoin(now)) {
       this.#membership = new Membership(this.#options, this.#store);
       this.#trial = { began: now, ...this.#totals };
+      this.#outages = new OutageDetector();
+      this.#scheduler.joinedAt = now;
     }
     if (!this.#membership) return;
+    // A download that an outage has held up is no evidence that the swarm is in its way.
+    if (this.#outages.isOut(now, this.#membership.stats.received)) this.#downloads.clear();
     const { levels } = this.#hls;
     const guess = [...new Set(levels.map(bandwidthOf))].sort((a, b) => b - a);
     this.#membership.follow(bandwidthOf(levels[this.#level]), guess);
@@ -194,6 +200,7 @@ class HlsSwarm {
     this.#past = { received, uploaded };
     this.#membership?.leave();
     this.#membership = undefined;
+    this.#scheduler.joinedAt = -Infinity;
     this.#store.clear();
   }
 

@@ -12,6 +12,8 @@ const CDN_SAFETY = 2;
 const SILENCE_MS = 2000;
 /** If an object has not begun to come this long after the player asked, the swarm does not carry it. */
 const START_PATIENCE_MS = 4000;
+/** For this long after we begin to join it, the swarm is expected to carry everything. */
+const JOIN_PATIENCE_MS = 4000;
 /** The swarm carries a track if it has brought any of this much of what the player last loaded. */
 const RECENT_S = 6;
 const REMEMBERED_LOADS = 256;
@@ -24,6 +26,8 @@ export class Scheduler {
   meter = new CdnMeter();
   /** The path that names are relative to. */
   root = "/";
+  /** When we began to join the swarm, while we are in it. */
+  joinedAt = -Infinity;
   #hls;
   #store;
   /** The requests that have been answered, newest first. */
@@ -75,8 +79,10 @@ export class Scheduler {
 
   /** False for ads, other languages and the past, since the swarm did not bring what came before. */
   #isExpected({ track, askedAt, mustUseCdn }, now) {
-    const isAlive = now - this.#store.heardAt < SILENCE_MS;
-    if (mustUseCdn || !isAlive || now - askedAt > START_PATIENCE_MS) return false;
+    if (mustUseCdn || now - askedAt > START_PATIENCE_MS) return false;
+    // A swarm that we are only now joining has had no chance to.
+    if (askedAt - this.joinedAt < JOIN_PATIENCE_MS) return true;
+    if (now - this.#store.heardAt >= SILENCE_MS) return false;
     let seconds = 0;
     for (const earlier of this.#loaded.filter((it) => it.track === track)) {
       if (this.#store.find(earlier.names)) return true;
