@@ -30,6 +30,8 @@ pub const KEEPALIVE: TimeDelta = TimeDelta::millis(300);
 pub const ORIGIN_PATIENCE: TimeDelta = TimeDelta::secs(6);
 /// Below this bitrate connections are fewer and quieter, or their control traffic would rival the stream.
 pub const SLOW_STREAM: Rate = Rate::kbps(1_500);
+/// A stream slower than this can be watched over a slim uplink, and caught up on over narrow links.
+pub const LIGHT_STREAM: Rate = Rate::kbps(1_000);
 
 // Leases (journal/13-neighbours.md)
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use crate::prefix::is_tab;
-use crate::{Profile, TimeDelta};
+use crate::{Profile, Rate, TimeDelta};
 
 /// A page keeps no more peer connections than this, so no more carriers need be remembered.
 const MAX_REPORTED: usize = 192;
@@ -44,6 +44,8 @@ pub struct LinkProfile {
     pub setup_limit: TimeDelta,
     /// The round trips that a handshake takes.
     pub setup_round_trips: u8,
+    /// What a handshake takes of the uplink while it lasts, if that is worth counting.
+    pub setup_rate: Rate,
     /// The bytes that a go-between passes on to set the link up.
     pub signalling_bytes: usize,
     /// A link is not replaced before it has been open this long, given what it cost to open.
@@ -65,6 +67,7 @@ impl LinkProfile {
         setup_time: TimeDelta::millis(600),
         setup_limit: TimeDelta::secs(2),
         setup_round_trips: 1,
+        setup_rate: Rate::ZERO,
         signalling_bytes: 0,
         least_life: TimeDelta::ZERO,
         traverses_nats: false,
@@ -82,6 +85,7 @@ impl LinkProfile {
         // A download beside us can make each round trip take most of a second. See journal 95.
         setup_limit: TimeDelta::secs(7),
         setup_round_trips: 7,
+        setup_rate: Rate::kbps(14),
         signalling_bytes: 500,
         least_life: TimeDelta::secs(3),
         traverses_nats: true,

@@ -54,11 +54,8 @@ params! {
         /// A lease that is no longer thin counts as this many more, since its last packets must wait
         /// for the parent's rank.
         thick_cost: f32 = 2.0,
-        /// A tab keeps to a budget upstream if its uplink is under this share of the stream's rate.
-        /// One that is far behind was measured to send 0.29 of it.
-        weak_uplink: f64 = 0.35,
-        /// The share of its uplink that acknowledgements and reports may take. The rest is for
-        /// handshakes and other traffic.
+        /// The share of an uplink that acknowledgements, reports and handshakes may take. The rest
+        /// is for other traffic.
         upstream_share: f64 = 0.6,
         /// The budget may be saved up, or overdrawn, for this long.
         upstream_burst: TimeDelta = TimeDelta::millis(200),

@@ -19,7 +19,7 @@ use super::download::Download;
 use super::event::Event;
 use super::host::Host;
 use super::host::clock_sync::ClockSync;
-use super::parents::{ParentId, PathReport};
+use super::parents::{ParentId, Parents, PathReport};
 use super::playout::controller::PlayoutController;
 use super::receive::PlayoutPosition;
 use super::receive::{Outcome, Receiver};
@@ -27,6 +27,7 @@ use super::upload::Upload;
 use crate::Rendition;
 use crate::auth::proves_relay;
 use crate::diagnostics::{Diagnostic, ParentDrop};
+use crate::sender::Sender;
 use crate::wire::{
     CredentialProof, Downstream, DownstreamBody, ReceiverReport, SignedTime, TrackerMessage,
     Upstream, Versions,
@@ -67,15 +68,17 @@ impl Flow {
     pub fn new(
         config: &ViewerConfig,
         rendition: Rendition,
+        parents: &Parents,
         mut rng: ChaCha8Rng,
         now: Instant,
     ) -> Self {
         let ViewerConfig { stream, player_buffer, .. } = *config;
         let max_delay = ASSUMED_MAX_DELAY - player_buffer;
+        let sender = Sender::new(&config.params.sender, rng.random(), now);
         let mut flow = Self {
             receiver: Receiver::new(&config.params.repair, max_delay, now),
             playout: PlayoutController::new(&config.params.playout, config.profile, max_delay, now),
-            upload: Upload::new(&config.params.sender, rendition.bitrate, rng.random(), now),
+            upload: Upload::new(sender, rendition.bitrate, parents),
             download: Download::new(&config.params.congestion.downlink, now),
             events: VecDeque::new(),
             rng,
@@ -360,14 +363,7 @@ impl Flow {
             bitrate.as_bytes_per_sec(),
         );
         self.upload.sender.home = host.home;
-        self.upload.set_links(mesh.parents.overheads(), *mesh.parents.policy());
-        self.upload.tick(
-            now,
-            self.receiver.cache.contract(),
-            mesh.parents.loss(),
-            &mut host.uplink,
-            net,
-        );
+        self.upload.tick(now, mesh.parents.loss(), &mut host.uplink, net);
         self.ask_time(now, host, net);
         self.playout.invalidate();
     }
@@ -401,7 +397,10 @@ impl Flow {
             return;
         }
         // A viewer whose uplink cannot acknowledge this rendition is about to take a lower one.
-        let is_too_slim = || !mesh.is_only_rendition && !self.upload.can_acknowledge(&host.uplink);
+        let is_too_slim = || {
+            !mesh.is_only_rendition
+                && mesh.parents.upstream().acknowledgeable() < self.receiver.cache.contract()
+        };
         let is_fed = || mesh.join.is_fed_by_edge() || (mesh.has_path(now, host) && !is_too_slim());
         self.playout.hold_start(|| !is_fed());
         if let Some(start) = self.playout.choose_start(now, &self.receiver, &mesh.parents) {

@@ -21,8 +21,6 @@ mod edge;
 mod event;
 mod flow;
 mod host;
-mod low_bandwidth;
-mod overheads;
 mod parents;
 mod playout;
 mod receive;
@@ -469,7 +467,11 @@ impl Viewer {
             uplink: self.current.flow.upload.offered(),
             downlink: (sustained.or(download.capacity()), download.peak()),
             is_saturated: sustained.is_some(),
-            acknowledgeable: self.current.flow.upload.acknowledgeable(&self.host.uplink),
+            acknowledgeable: self
+                .host
+                .uplink
+                .probed()
+                .map(|_| self.current.mesh.parents.upstream().acknowledgeable()),
             stalled: now - last_play.map_or(self.subscribed, |(at, _)| at),
             delay: last_play.map_or(TimeDelta::ZERO, |(_, delay)| delay),
             has_fallen_back: self.current.has_fallen_back(),

@@ -21,12 +21,10 @@ use self::registration::Registration;
 use self::watchdog::Watchdog;
 use super::host::Host;
 use super::host::nat_filtering::FilterTest;
-use super::low_bandwidth;
 use super::parents::parent::Parent;
 use super::parents::{ParentId, Parents};
 use super::parents::{leases, selection};
 use crate::diagnostics::{Diagnostic, ParentDrop};
-use crate::mesh_timers::MeshTimers;
 use crate::params::Params;
 use crate::prefix::IpPrefix;
 use crate::stream::cache::GenerationCache;
@@ -214,7 +212,7 @@ impl Mesh {
         }
         if host.trackers.is_origin(from) {
             self.is_only_rendition = answer.swarms.len() < 2;
-            self.parents.is_unhurried &= !self.is_only_rendition;
+            self.parents.can_wait &= !self.is_only_rendition;
         }
         if let Some(key) = answer.origin.filter(|_| host.trackers.is_any_origin(from)) {
             // An origin that invites us has forgotten the connection on which it has long been silent.
@@ -431,9 +429,7 @@ impl Mesh {
     }
 
     pub fn tick(&mut self, now: Instant, bitrate: Rate, host: &mut Host, net: &mut impl Net) {
-        let (usual, is_low_bandwidth) = (MeshTimers::of(bitrate), self.parents.is_low_bandwidth);
-        let timers = if is_low_bandwidth { low_bandwidth::timers(usual) } else { usual };
-        self.parents.timers = timers;
+        let timers = self.parents.timers;
         self.parents.set_own_link(host.links.own());
         self.parents.update_sctp_models(now, bitrate);
         if let Some(held) = host.filter_test.take_due(now).filter(|_| self.join.is_admitted()) {

@@ -110,9 +110,12 @@ impl Uplink {
         self.prober.is_done() || self.prober.is_repeat()
     }
 
-    /// The whole line, once it has been measured. A viewer that may not upload never probes it.
+    /// The whole line, once it has been measured. A viewer that may not upload never probes it, and
+    /// takes it to be ample.
     pub fn measured(&self) -> Option<Rate> {
-        self.probed().filter(|_| self.may_upload()).map(|probed| probed.max(self.line_rate()))
+        let line =
+            if self.may_upload() { self.probed.max(self.line_rate()) } else { planned(None) };
+        self.is_known().then_some(line)
     }
 
     /// Call before anything is sent.
@@ -171,8 +174,8 @@ impl Uplink {
     }
 
     /// Any subscription may call it, and it acts once in a tick. The `loss` on the way in stands for
-    /// the usual on the way out. A line that `is_slim` is not probed again.
-    pub fn tick(&mut self, now: Instant, loss: f32, is_slim: bool, net: &mut impl Net) {
+    /// the usual on the way out.
+    pub fn tick(&mut self, now: Instant, loss: f32, net: &mut impl Net) {
         if now < self.next_tick {
             return;
         }
@@ -182,7 +185,7 @@ impl Uplink {
         if let Some(limit) = self.processor.tick(now, net.sent(), self.line_rate()) {
             net.log(Diagnostic::ProcessorOverloaded { limit });
         }
-        if self.line_rate() < self.limit && !is_slim {
+        if self.line_rate() < self.limit {
             self.prober.repeat_if_vague(now);
         }
     }

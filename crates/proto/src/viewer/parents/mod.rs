@@ -11,19 +11,17 @@ mod upstream_budget;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-pub(super) use self::link_policy::LinkPolicy;
+use self::link_policy::LinkPolicy;
 pub(super) use self::parent::PathReport;
 use self::parent::{Parent, Place};
 pub(super) use self::set::{MAX_PARENTS, ParentId, ParentSet, PerParent};
-use self::upstream_budget::UpstreamBudget;
-use super::low_bandwidth;
-use super::overheads::Overheads;
+pub(super) use self::upstream_budget::UpstreamBudget;
 use crate::congestion::receive_stats::Jitter;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::params::{Params, ParentParams};
 use crate::prefix::{HomePrefixes, IpPrefix, LEAST_SHARE};
-use crate::tuning::{MAX_LANES, REPAIR, TICK, URGENT_QUEUE};
+use crate::tuning::{ASSUMED_BITRATE, MAX_LANES, REPAIR, TICK, URGENT_QUEUE};
 use crate::wire::{CloseReason, Feedback, Pull, Status, Upstream};
 use crate::{
     ConnectionId, Instant, Lanes, LinkProfile, Net, PeerAddress, PeerKey, Rate, TimeDelta,
@@ -38,6 +36,9 @@ const LEASED_SHARE: f64 = 0.95;
 const LOSS_MEMORY: f32 = 3_000.0;
 /// The loss that is assumed until it has been measured.
 const ASSUMED_LOSS: f32 = 0.05;
+/// Beyond this much loss, a carrier's window stalls so often that less of an uplink can be used.
+const HEAVY_LOSS: f32 = 0.07;
+const MOST_DISCOUNT: f32 = 0.6;
 
 fn ideal_lanes(params: &ParentParams, loss: f32) -> f32 {
     32.0 / (1.0 - loss) + params.spare_lanes
@@ -58,12 +59,9 @@ pub(super) struct Parents {
     /// The profile of a link to a viewer of our own kind.
     own_link: LinkProfile,
     policy: LinkPolicy,
-    /// Our uplink may be so slim that handshakes and reports alone could fill it.
-    pub is_low_bandwidth: bool,
-    /// Only in a tab whose uplink is weak.
-    upstream: Option<UpstreamBudget>,
-    /// An edge feeds us meanwhile, and our uplink has yet to show that it can take many handshakes.
-    pub is_unhurried: bool,
+    upstream: UpstreamBudget,
+    /// An edge feeds us meanwhile, so no picture waits for our first parents.
+    pub can_wait: bool,
     /// Only what has already been sent is still wanted, so no lanes are.
     pub is_winding_down: bool,
     /// Recent packets sent to us, those of them that were lost, and the runs in which they were.
@@ -89,9 +87,8 @@ impl Parents {
             timers: MeshTimers::default(),
             own_link,
             policy: LinkPolicy::new(all_params, own_link, [].into_iter(), 0),
-            is_low_bandwidth: false,
-            upstream: None,
-            is_unhurried: false,
+            upstream: UpstreamBudget::new(params, own_link, ASSUMED_BITRATE),
+            can_wait: false,
             is_winding_down: false,
             sent: 100.0,
             lost: 100.0 * ASSUMED_LOSS,
@@ -158,9 +155,9 @@ impl Parents {
         }
     }
 
-    /// The mean cost of our links for each datagram.
-    pub fn overheads(&self) -> Overheads {
-        Overheads::mean(self.iter().map(|(_, it)| it.link())).unwrap_or(self.own_link.into())
+    #[inline]
+    pub fn upstream(&self) -> &UpstreamBudget {
+        &self.upstream
     }
 
     pub fn set_link(&mut self, peer: SocketAddr, link: LinkProfile) {
@@ -293,8 +290,6 @@ impl Parents {
             let confirmed = it.status().is_some_and(|status| status.granted == it.lanes().count());
             let interval = if confirmed {
                 timers.of_reports(it.link().report_spacing, it.is_origin()).keepalive
-            } else if self.is_low_bandwidth && it.status().is_some() {
-                timers.keepalive
             } else {
                 (it.rtt() + TICK / 2).min(timers.keepalive)
             };
@@ -302,24 +297,25 @@ impl Parents {
         });
     }
 
-    /// Keeps what a tab sends its parents within its `uplink`, if that is known to be weak.
+    /// Fits what we send our parents to our `uplink`, if that is known.
     pub fn set_uplink(&mut self, now: Instant, uplink: Option<Rate>, bitrate: Rate) {
-        match uplink.filter(|&it| {
-            self.own_link.ack_bytes > 0 && it < bitrate.scaled(self.params.weak_uplink)
-        }) {
-            Some(uplink) => {
-                let budget = self.upstream.get_or_insert_with(|| UpstreamBudget::new(now));
-                budget.set_uplink(now, uplink, self.params)
-            }
-            None => self.upstream = None,
-        }
+        let mut links: Vec<_> = self.iter().map(|(_, it)| it.link()).collect();
+        links.extend(links.is_empty().then_some(self.own_link));
+        self.upstream.plan(now, uplink, bitrate, &links);
+        let usual = MeshTimers::of(bitrate);
+        // The same lanes over fewer links cost fewer reports.
+        self.timers = if self.upstream.is_slim() {
+            MeshTimers { parents: 4, thin: 12, ..usual }
+        } else {
+            usual
+        };
     }
 
     /// Whether our uplink has room for a report to `parent`, and so for a pull. One that has yet to
     /// speak is not kept waiting, nor is the origin, which may be all that we have.
     #[inline]
     pub fn may_report(&self, now: Instant, parent: &Parent) -> bool {
-        !self.upstream.as_ref().is_some_and(UpstreamBudget::is_spent)
+        !self.upstream.is_spent()
             || now - parent.reported() >= self.params.spent_interval
             || parent.has_queued_pulls()
             || parent.is_origin()
@@ -341,7 +337,7 @@ impl Parents {
         if parent.is_origin() {
             report.shortfall = self.shortfall(now);
         }
-        self.upstream.iter_mut().for_each(|budget| budget.on_report(now, link));
+        self.upstream.on_report(now, &link);
         self.note_loss(received.into(), lost.min(received).into(), loss_events.into());
         Some((self.get_mut(id)?, report))
     }
@@ -373,6 +369,12 @@ impl Parents {
     /// out most of what a page drops while its channel is stalled.
     pub fn loss_event_rate(&self) -> f32 {
         self.loss_events / self.sent
+    }
+
+    /// What an uplink of `upload_lanes` lanes can be counted on for, given the loss on our links.
+    pub fn discounted(&self, upload_lanes: u16) -> u16 {
+        let discount = (self.loss_event_rate() - HEAVY_LOSS) * self.policy.loss_discount;
+        (f32::from(upload_lanes) * (1.0 - discount.clamp(0.0, MOST_DISCOUNT))) as u16
     }
 
     /// The lanes to lease: a generation's worth, after loss.
@@ -428,14 +430,10 @@ impl Parents {
         self.select(|it| IpPrefix::of(it.contact().address) == Some(prefix)).len() >= LEAST_SHARE
     }
 
-    /// How many more handshakes a slim uplink could take now.
+    /// How many more handshakes our uplink could take now.
     fn spare_handshakes(&self) -> usize {
         let connecting = self.select(|it| !it.is_connected()).len();
-        (low_bandwidth::MAX_CONNECTING as usize).saturating_sub(connecting)
-    }
-
-    fn is_at_connect_limit(&self) -> bool {
-        (self.is_low_bandwidth || self.is_unhurried) && self.spare_handshakes() == 0
+        self.upstream.handshakes(self.can_wait).saturating_sub(connecting)
     }
 
     /// Connects to a parent, unless it is one already or is best avoided.
@@ -450,7 +448,7 @@ impl Parents {
         if contact.key == net.key()
             || self.iter().any(|(_, it)| it.contact().key == contact.key)
             || self.denylist.iter().any(|&(key, until)| key == contact.key && now < until)
-            || (!is_origin && self.is_at_connect_limit())
+            || (!is_origin && self.spare_handshakes() == 0)
         {
             return;
         }
@@ -487,7 +485,7 @@ impl Parents {
         status: &Status,
     ) -> Option<Option<Status>> {
         let parent = self.slots.get_mut(slot.index())?.as_mut()?;
-        self.upstream.iter_mut().for_each(|budget| budget.on_received(now, parent.link()));
+        self.upstream.on_received(now, &parent.link());
         let previous = parent.on_status(now, status, self.timers.quiet(), &mut self.jitter)?;
         // A queue at the parent should not wait for the next routine report.
         if parent.queuing_delay(self.jitter) > URGENT_QUEUE

@@ -5,7 +5,6 @@
 
 use super::parent::{Parent, Place};
 use super::{MAX_PARENTS, ParentId, Parents};
-use crate::viewer::low_bandwidth;
 use crate::{Instant, Lanes};
 
 /// One parent that delivers this share shows that the fault with another is not ours.
@@ -52,6 +51,14 @@ fn surplus(parents: &Parents, now: Instant) -> f32 {
     others - parents.params.reserve * f32::from(parents.demand().count().saturating_sub(direct))
 }
 
+fn most_for_reserve(parents: &Parents) -> usize {
+    if parents.upstream().is_slim() {
+        parents.timers.parents
+    } else {
+        parents.policy().most_for_reserve
+    }
+}
+
 pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     let (params, thin) = (parents.params, parents.timers.thin);
     let (mut counted, mut leased) = (0, 0);
@@ -64,10 +71,9 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     let unleased = usize::from(parents.demand().count()).saturating_sub(leased);
     let for_lanes = counted + unleased.div_ceil(thin.into());
     let short = (-surplus(parents, now) / f32::from(thin)).round() as usize;
-    let for_reserve = (counted + short).min(parents.policy().most_for_reserve);
-    let most = if parents.is_low_bandwidth { low_bandwidth::MOST_PARENTS } else { params.most };
-    let total = for_lanes.max(for_reserve).max(params.fewest).min(most);
-    let at_once = if parents.is_unhurried { parents.spare_handshakes() } else { MAX_PARENTS };
+    let for_reserve = (counted + short).min(most_for_reserve(parents));
+    let total = for_lanes.max(for_reserve).max(params.fewest).min(params.most);
+    let at_once = parents.spare_handshakes();
     Need {
         parents: total
             .saturating_sub(counted)
@@ -109,8 +115,7 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
     };
     let is_spare = |it: &Parent| {
         let is_needed = count <= params.fewest
-            || (count <= parents.policy().most_for_reserve
-                && surplus < capacity(parents, it, now).into());
+            || (count <= most_for_reserve(parents) && surplus < capacity(parents, it, now).into());
         it.lanes() == Lanes::NONE && (!is_needed || it.status().is_some_and(|it| it.limit == 0))
     };
     let has_had_trial = |it: &Parent| {

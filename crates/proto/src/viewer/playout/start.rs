@@ -1,7 +1,7 @@
 //! Choosing the keyframe to start at, and the moment when enough has come to start.
 
 use super::{Phase, Playout, SKIP_LEAD, Timeline};
-use crate::viewer::low_bandwidth;
+use crate::tuning::LIGHT_STREAM;
 use crate::{Instant, Manifest, TimeDelta};
 
 /// How many generations must be ready before play starts, if the links are too narrow to catch up over.
@@ -145,9 +145,7 @@ impl Playout {
             };
             let asked_for = timeline.may_follow(now - age, asked) && age < give_up;
             let patience = if self.underfed { UNDERFED_PATIENCE } else { NARROW_PATIENCE };
-            // Even narrow links are wide enough to catch up on what it has missed of a light stream.
-            let persists =
-                asked_for && self.has_played() && low_bandwidth::is_light(cache.bitrate());
+            let persists = asked_for && self.has_played() && cache.bitrate() < LIGHT_STREAM;
             if !self.can_catch_up && !persists && now - timeline.ingested(later) > patience {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for

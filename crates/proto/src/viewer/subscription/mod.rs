@@ -18,7 +18,7 @@ use super::host::Host;
 use super::parents::ParentId;
 use super::parents::parent::Parent;
 use super::renditions::{Position, SKEW};
-use super::{Event, ViewerConfig, ViewerStats, overheads};
+use super::{Event, ViewerConfig, ViewerStats};
 use crate::congestion::circuit_breaker::BreakerState;
 use crate::edge::Response;
 use crate::tuning::TICK;
@@ -46,9 +46,10 @@ impl Subscription {
         mut rng: ChaCha8Rng,
         now: Instant,
     ) -> Self {
+        let mesh = Mesh::new(config.params, host, now, &mut rng);
         let mut subscription = Self {
-            mesh: Mesh::new(config.params, host, now, &mut rng),
-            flow: Flow::new(config, rendition, rng, now),
+            flow: Flow::new(config, rendition, &mesh.parents, rng, now),
+            mesh,
             edge: EdgeClient::new(config, rendition.id, now).map(Box::new),
             is_on_trial: false,
             uses_peers: host.uses_peers,
@@ -68,7 +69,7 @@ impl Subscription {
         if let Some(edge) = &mut self.edge {
             edge.has_no_path = first.leased_rendition().is_some();
         }
-        self.flow.upload.fit(&host.uplink);
+        self.plan_uplink(self.next_tick, host);
         self
     }
 
@@ -286,7 +287,7 @@ impl Subscription {
         if !host.uplink.on_measured(now, conn, timing, net) {
             return;
         }
-        self.flow.upload.set_bitrate(self.flow.receiver.cache.contract(), &host.uplink);
+        self.plan_uplink(now, host);
         if host.uplink.probed().is_some() {
             // That may move us up the queue.
             if !self.mesh.join.is_admitted() {
@@ -296,17 +297,20 @@ impl Subscription {
         }
     }
 
+    /// Divides the uplink between what watching takes of it and what children may lease.
+    fn plan_uplink(&mut self, now: Instant, host: &Host) {
+        let bitrate = self.flow.receiver.cache.contract();
+        self.mesh.parents.set_uplink(now, host.uplink.measured(), bitrate);
+        self.flow.upload.follow(bitrate, &self.mesh.parents, &host.uplink);
+    }
+
     fn discover(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
         if !host.uses_peers {
             return self.report_to_origin(now, host, net);
         }
         // A slow start pays only if a slim uplink has a lighter stream to go on to. See journal 116.
-        self.mesh.parents.is_unhurried = !self.mesh.is_only_rendition
-            && self.flow.upload.may_choke(&host.uplink)
+        self.mesh.parents.can_wait = !self.mesh.is_only_rendition
             && self.edge.as_ref().is_some_and(|it| it.covers_join(now));
-        let parents = &self.mesh.parents;
-        let (loss, discount) = (parents.loss_event_rate(), parents.policy().loss_discount);
-        let worth = |upload_lanes| overheads::worth(upload_lanes, loss, discount);
         // A slow line of our own is no sign of shortage in the swarm, and makes us a poor parent.
         let keeps_up = !self.flow.download.is_bottleneck(self.flow.receiver.cache.bitrate());
         let room = if keeps_up && !self.is_on_trial { self.flow.upload.sender.room() } else { 0 };
@@ -314,7 +318,11 @@ impl Subscription {
             versions: self.flow.versions,
             rendition: self.rendition(),
             distance: host.clock.rtt().as_4ms(),
-            upload_lanes: self.flow.upload.upload_lanes().map(worth),
+            upload_lanes: self
+                .flow
+                .upload
+                .upload_lanes()
+                .map(|it| self.mesh.parents.discounted(it)),
             lagging: keeps_up && self.flow.playout.is_falling_behind(),
             provisional: !self.flow.playout.has_played(),
             ..RequestHeader::default()
@@ -377,7 +385,7 @@ impl Subscription {
     ) -> bool {
         // A slow edge must not be able to draw parents out of the swarm.
         let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
-        let may_choke = self.flow.upload.may_choke(&host.uplink);
+        let may_choke = self.mesh.parents.upstream().may_be_slim();
         let edge = self.edge.as_mut().filter(|_| is_free && host.profile.prefers_http());
         let Some(until) =
             edge.and_then(|it| it.falls_back(now, is_too_slow, may_choke, &self.mesh.join))
@@ -416,9 +424,7 @@ impl Subscription {
             host.clock.refresh_soon();
         }
         self.check_downlink(now, host, net);
-        self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth(&host.uplink);
-        let bitrate = self.flow.receiver.cache.bitrate();
-        self.mesh.parents.set_uplink(now, host.uplink.measured(), bitrate);
+        self.plan_uplink(now, host);
         self.mesh.tick(now, self.flow.receiver.cache.contract(), host, net);
         self.leave_if_underfed(now, net);
         self.mesh.request_manifests_if_stale(now, &self.flow.receiver.cache, net);

@@ -81,7 +81,11 @@ impl Home {
     fn probed(kbps: u64, loss: f64) -> Self {
         let mut home = Self {
             now: at(0),
-            upload: Upload::new(&crate::Params::DEFAULT.sender, BITRATE, [1; 32], at(0)),
+            upload: Upload::new(
+                Sender::new(&crate::Params::DEFAULT.sender, [1; 32], at(0)),
+                BITRATE,
+                &Parents::new(&crate::Params::DEFAULT, crate::LinkProfile::UDP),
+            ),
             known: Uplink::new(
                 &crate::Params::DEFAULT.congestion,
                 crate::LinkProfile::UDP,
@@ -188,7 +192,7 @@ impl Home {
             if known.wants_to_probe(now) {
                 known.probe(now, PARENT, net);
             }
-            upload.tick(now, BITRATE, self.loss as f32, known, net);
+            upload.tick(now, self.loss as f32, known, net);
         }
         upload.sender.pump(now, cache, net);
         for (conn, message) in std::mem::take(&mut net.messages) {
