@@ -32,7 +32,9 @@ impl From<State> for ViewerState {
             State::Queued { estimate } => {
                 Self::Waiting { seconds: estimate.map(|wait| wait.as_secs_f64().ceil() as u32) }
             }
-            State::Refused(Refusal::DownlinkTooSlow) => Self::ConnectionTooSlow,
+            State::Refused(Refusal::DownlinkTooSlow | Refusal::NoRoomForPeers) => {
+                Self::ConnectionTooSlow
+            }
             State::Refused(_) => state
                 .remedy()
                 .map_or(Self::Waiting { seconds: None }, |remedy| Self::Failed { remedy }),

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use strum::IntoStaticStr;
 
-use crate::wire::{AdmissionDecision, Purpose, Reach, TrackerMessage};
+use crate::wire::{AdmissionDecision, CloseReason, Purpose, Reach, TrackerMessage};
 use crate::{Rate, TimeDelta};
 
 /// A decision of the core.
@@ -43,8 +43,8 @@ pub enum Diagnostic {
     DownlinkSaturated { capacity: Rate },
     /// The processor cannot keep up, so upload was limited.
     ProcessorOverloaded { limit: Rate },
-    /// The downlink cannot carry the stream, so the viewer has left the swarm for a while.
-    CircuitBreakerOpened { retry_after: TimeDelta },
+    /// The viewer has left a swarm, and will not ask to come back sooner than this.
+    SwarmLeft { reason: crate::Departure, retry_after: TimeDelta },
     /// A tracker turned a viewer away, or left its request unanswered.
     ViewerRefused { viewer: SocketAddr, reason: ViewerRefusal },
     /// The origin was asked for a lease on fetching over HTTP or, with no purpose, given one back.
@@ -85,6 +85,8 @@ pub enum ParentDrop {
     Unreachable,
     /// It closed the connection.
     Closed,
+    /// It sent us away, for this reason.
+    Dismissed(CloseReason),
     /// It fell silent.
     TimedOut,
     /// It delivered too little, or was not needed.
@@ -108,14 +110,8 @@ pub enum ChildDrop {
     Closed,
     /// It fell silent.
     TimedOut,
-    /// Its IP prefix already has its share of our children.
-    PrefixLimit,
-    /// It showed no valid credential, or its credential expired.
-    Unauthorized,
-    /// The origin has more children than slots.
-    NoSlot,
-    /// We left the mesh, or stopped uploading.
-    Leaving,
+    /// We sent it away, and told it this reason.
+    Dismissed(CloseReason),
 }
 
 /// Why a tracker did not let a viewer watch.
@@ -193,11 +189,17 @@ impl Diagnostic {
         match self {
             Self::PacketDropped { reason, .. } => Some(("packet", reason.into())),
             Self::FieldsSkipped { .. } => Some(("field", "unknown_tag")),
+            Self::ParentDropped { reason: ParentDrop::Dismissed(why), .. } => {
+                Some(("parent", why.into()))
+            }
+            Self::ChildDropped { reason: ChildDrop::Dismissed(why), .. } => {
+                Some(("child", why.into()))
+            }
             Self::ParentDropped { reason, .. } => Some(("parent", reason.into())),
             Self::ChildDropped { reason, .. } => Some(("child", reason.into())),
             Self::FetchFailed { reason, .. } => Some(("fetch", reason.into())),
             Self::ViewerRefused { reason, .. } => Some(("viewer", reason.into())),
-            Self::CircuitBreakerOpened { .. } => Some(("viewer", "downlink_too_slow")),
+            Self::SwarmLeft { reason, .. } => Some(("swarm", reason.name())),
             _ => None,
         }
     }

@@ -1,4 +1,4 @@
-//! How far a viewer has got in joining, and why it was turned away. The viewer decides these, and
+//! How far a viewer has got in joining, and why it was turned away or left. The viewer decides these, and
 //! diagnostics report them.
 
 use strum::IntoStaticStr;
@@ -42,12 +42,15 @@ pub enum JoinState {
 }
 
 /// Why a viewer was turned away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Refusal {
     /// The swarm has no upload to spare, and none is in sight.
     Full,
     /// Upload ran short, and this viewer was among the newest.
     Shed,
+    /// Its parents and the origin together granted it less than a whole stream, so it gave up its place.
+    Underfed,
     /// Its network lets it reach too few other viewers, and the origin cannot feed it alone.
     NoPath,
     /// Something is wrong with its ticket. Waiting is unlikely to help.
@@ -56,4 +59,28 @@ pub enum Refusal {
     Version(VersionMismatch),
     /// Its own line cannot carry the stream, so it has left the swarm. It tries again by itself.
     DownlinkTooSlow,
+    /// Its line has room for the stream but not for peers as well, so it keeps to HTTP for a while.
+    NoRoomForPeers,
+}
+
+/// Why a viewer left a swarm, or its queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// It was turned away, or could not go on.
+    Refused(Refusal),
+    /// Its owner allows no peers.
+    NoConsent,
+    /// It no longer wants this rendition.
+    Unsubscribed,
+}
+
+impl Departure {
+    /// Its name in a log, such as `shed`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Refused(why) => why.into(),
+            Self::NoConsent => "no_consent",
+            Self::Unsubscribed => "unsubscribed",
+        }
+    }
 }

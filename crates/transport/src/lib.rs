@@ -17,7 +17,7 @@ mod role;
 pub mod token_bucket;
 pub mod webrtc;
 
-pub use join_state::{JoinState, JoinStep, Refusal};
+pub use join_state::{Departure, JoinState, JoinStep, Refusal};
 pub use link::{Carrier, LinkProfile, Links};
 pub use profile::Profile;
 pub use role::{ConnectionId, Net, Role};

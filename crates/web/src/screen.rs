@@ -107,10 +107,10 @@ fn name(state: State) -> &'static str {
     match state {
         State::Connecting => "connecting",
         State::Queued { .. } => "queued",
-        State::Refused(Refusal::DownlinkTooSlow) => "too-slow",
+        State::Refused(Refusal::DownlinkTooSlow | Refusal::NoRoomForPeers) => "too-slow",
         State::Live => "live",
         State::Ended => "ended",
-        State::Refused(Refusal::Full) => "full",
+        State::Refused(Refusal::Full | Refusal::Underfed) => "full",
         State::Refused(Refusal::NoPath) => "no-path",
         State::Refused(Refusal::Shed) => "shed",
         State::Refused(Refusal::Version(VersionMismatch::TooOld)) => "version-too-old",

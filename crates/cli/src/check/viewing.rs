@@ -67,7 +67,7 @@ fn describe_play(wait: Duration, stats: &Stats) -> Finding {
 
 fn explain_silence(state: State) -> Finding {
     match state {
-        State::Queued { .. } | State::Refused(Refusal::Full | Refusal::Shed) => STREAM.fail(
+        State::Queued { .. } | State::Refused(Refusal::Full | Refusal::Shed | Refusal::Underfed) => STREAM.fail(
             "in the queue, since the swarm is short of upload",
             "Wait. The broadcaster can add a relay, or raise the cap or the edge's budget.",
         ),
@@ -75,7 +75,7 @@ fn explain_silence(state: State) -> Finding {
             "this network reaches too few other viewers",
             "Try another network, or forward a UDP port. The broadcaster can add an edge or a relay.",
         ),
-        State::Refused(Refusal::DownlinkTooSlow) => STREAM.fail(
+        State::Refused(Refusal::DownlinkTooSlow | Refusal::NoRoomForPeers) => STREAM.fail(
             "this line is too slow for the stream",
             "Stop other downloads. The broadcaster can add a lower rendition.",
         ),

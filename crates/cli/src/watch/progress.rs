@@ -61,6 +61,12 @@ impl Progress {
             (State::Queued { estimate: None }, _) => "queued".into(),
             (State::Refused(Refusal::Full), _) => "the swarm is full; asking again".into(),
             (State::Refused(Refusal::Shed), _) => "the swarm ran short; asking again".into(),
+            (State::Refused(Refusal::Underfed), _) => {
+                "other viewers could not supply the whole stream; asking again".into()
+            }
+            (State::Refused(Refusal::NoRoomForPeers), _) => {
+                "your connection has no room for other viewers; trying HTTP alone".into()
+            }
             (State::Refused(Refusal::NoPath), _) => {
                 "too few viewers can be reached from this network (IPv6, UPnP or a forwarded port \
                  would help); asking again"

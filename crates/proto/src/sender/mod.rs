@@ -19,7 +19,7 @@ use crate::diagnostics::{ChildDrop, Diagnostic};
 use swarmcast_codec::Digest;
 
 use self::allocator::{LaneAllocator, PriorityClass};
-use self::child::{Child, Standing};
+use self::child::Standing;
 use self::children::Children;
 pub(crate) use self::recode::{GenerationSource, PartialGeneration};
 use self::scheduler::SendScheduler;
@@ -210,7 +210,7 @@ impl Sender {
             .as_mut()
             .is_some_and(|authorizer| !authorizer.check(now, conn, shown, net))
         {
-            return self.dismiss(now, conn, ChildDrop::Unauthorized, net);
+            return self.dismiss(now, conn, CloseReason::Unauthorized, net);
         }
         if self.children.get_mut(conn).is_none() {
             self.admit(now, conn, net);
@@ -232,21 +232,22 @@ impl Sender {
         self.trains.forget(conn);
     }
 
-    pub fn dismiss(
+    /// Sends a child away, and tells it why.
+    fn dismiss(
         &mut self,
         now: Instant,
         conn: ConnectionId,
-        reason: ChildDrop,
+        reason: CloseReason,
         net: &mut impl Net,
     ) {
-        self.say(now, conn, DownstreamBody::Close(CloseReason::NotNeeded), net);
-        self.remove(conn, reason, net);
+        self.say(now, conn, DownstreamBody::Close(reason), net);
+        self.remove(conn, ChildDrop::Dismissed(reason), net);
         net.close(conn);
     }
 
     pub fn dismiss_all(&mut self, now: Instant, net: &mut impl Net) {
         for conn in self.children.select(|_| true) {
-            self.dismiss(now, conn, ChildDrop::Leaving, net);
+            self.dismiss(now, conn, CloseReason::ParentLeaving, net);
         }
     }
 
@@ -309,7 +310,7 @@ impl Sender {
         {
             // Moving to and fro would earn a child a fresh quota each time.
             if self.children.get_mut(conn).is_some_and(|child| child.has_reported) {
-                self.dismiss(now, conn, ChildDrop::Closed, net);
+                self.dismiss(now, conn, CloseReason::WrongRendition, net);
             } else {
                 self.misdirected = Some(rendition);
                 self.forget(conn);
@@ -324,7 +325,7 @@ impl Sender {
         let quiet_at = now + timers.of_reports(spacing.max(self.report_spacing), of_origin).quiet();
         let Some(child) = self.children.get_mut(conn) else { return false };
         if child.standing == Standing::Excess {
-            self.dismiss(now, conn, ChildDrop::PrefixLimit, net);
+            self.dismiss(now, conn, CloseReason::PrefixLimit, net);
             return false;
         }
         child.quiet_at = quiet_at;
@@ -383,22 +384,17 @@ impl Sender {
         self.scheduler.tick(now, self.capacity(), pushed, self.stream_pps);
 
         let grace = timers.grace(self.children.allocator.of_origin);
-        let silent = |child: &Child| now > child.quiet_at + grace;
-        for conn in
-            self.children.select(|child| child.standing == Standing::Excess || silent(child))
-        {
-            let is_silent = self.children.get_mut(conn).is_some_and(|child| silent(child));
-            self.remove(
-                conn,
-                if is_silent { ChildDrop::TimedOut } else { ChildDrop::PrefixLimit },
-                net,
-            );
+        for conn in self.children.select(|child| now > child.quiet_at + grace) {
+            self.remove(conn, ChildDrop::TimedOut, net);
             net.close(conn);
+        }
+        for conn in self.children.select(|child| child.standing == Standing::Excess) {
+            self.dismiss(now, conn, CloseReason::PrefixLimit, net);
         }
         for conn in
             self.authorizer.as_ref().map(|authorizer| authorizer.to_close(now)).unwrap_or_default()
         {
-            self.dismiss(now, conn, ChildDrop::Unauthorized, net);
+            self.dismiss(now, conn, CloseReason::Unauthorized, net);
         }
         if self.children.allocator.of_origin {
             self.divide_lanes(now);
@@ -406,7 +402,7 @@ impl Sender {
                 .children
                 .select(|child| now < child.quiet_at && now - child.last_needed > UNNEEDED)
             {
-                self.dismiss(now, conn, ChildDrop::NoSlot, net);
+                self.dismiss(now, conn, CloseReason::NoSlot, net);
             }
         }
         for conn in self.children.trim(now) {

@@ -109,9 +109,6 @@ impl Download {
         if let Some(capacity) = sample.capacity.filter(|_| sample.is_saturated) {
             net.log(Diagnostic::DownlinkSaturated { capacity });
         }
-        if let Some(BreakerState::Open { until }) = change {
-            net.log(Diagnostic::CircuitBreakerOpened { retry_after: until - now });
-        }
         change
     }
 }

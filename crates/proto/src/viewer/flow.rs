@@ -33,8 +33,7 @@ use crate::wire::{
     Upstream, Versions,
 };
 use crate::{
-    Generation, GenerationId, Instant, JoinStep, Lanes, Manifest, Net, Refusal, StreamKey,
-    TimeDelta,
+    Generation, GenerationId, Instant, JoinStep, Lanes, Manifest, Net, StreamKey, TimeDelta,
 };
 
 /// A manifest from before we joined is not passed on once it is this much older than the newest.
@@ -152,13 +151,10 @@ impl Flow {
     }
 
     /// Takes the terms of a signed time that the `clock` has accepted.
-    pub fn on_time(&mut self, now: Instant, time: &SignedTime, mesh: &mut Mesh, clock: &ClockSync) {
+    pub fn on_time(&mut self, time: &SignedTime, clock: &ClockSync) {
         self.playout.set_time(clock, self.receiver.cache.epoch());
         self.set_max_delay(time.max_delay - self.player_buffer);
-        match self.versions.negotiate(time.versions) {
-            Ok(_) => self.playout.invalidate(),
-            Err(why) => mesh.join.handle(now, JoinEvent::Refused(Refusal::Version(why))),
-        }
+        self.playout.invalidate();
     }
 
     fn ban(&mut self, slot: ParentId, mesh: &mut Mesh, net: &mut impl Net) {

@@ -365,7 +365,12 @@ impl Viewer {
                 Event::State(state) => {
                     self.state = (state, now);
                     // The user need not hear of a refusal that a lower rendition gets round.
-                    if matches!(state, State::Refused(Refusal::Shed | Refusal::DownlinkTooSlow)) {
+                    if matches!(
+                        state,
+                        State::Refused(
+                            Refusal::Shed | Refusal::Underfed | Refusal::DownlinkTooSlow
+                        )
+                    ) {
                         self.adapt(now, net);
                     }
                     self.tell_state();

@@ -90,11 +90,15 @@ impl ScreenMeter {
             (Some(Picture::NeedsTap), _) => Viewing::NeedsTap,
             (Some(Picture::Undecodable), _) => Viewing::Undecodable,
             _ if is_moving => Viewing::Playing,
-            (_, State::Queued { .. } | State::Refused(Refusal::Full | Refusal::Shed)) => {
-                Viewing::Queued
-            }
+            (
+                _,
+                State::Queued { .. }
+                | State::Refused(Refusal::Full | Refusal::Shed | Refusal::Underfed),
+            ) => Viewing::Queued,
             (_, State::Refused(Refusal::NoPath)) => Viewing::NoPath,
-            (_, State::Refused(Refusal::DownlinkTooSlow)) => Viewing::SlowLine,
+            (_, State::Refused(Refusal::DownlinkTooSlow | Refusal::NoRoomForPeers)) => {
+                Viewing::SlowLine
+            }
             (_, State::Refused(Refusal::Ticket(_))) => Viewing::Ticket,
             (_, State::Refused(Refusal::Version(_)) | State::Ended) => Viewing::Other,
             _ if is_fed => Viewing::PlayerStalled,

@@ -118,11 +118,22 @@ wire_newtype! {
 
 wire_code! {
     /// Why a connection is being closed.
-    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+    #[strum(serialize_all = "snake_case")]
     pub enum CloseReason: u8, else NotNeeded {
-        /// It is no longer needed, or its slot is wanted for another peer.
+        /// It is no longer needed.
         NotNeeded = 0,
         /// The other end was proved to have sent corrupt data.
         Banned = 1,
+        /// The origin has no slot for the child, and no lanes to top it up with.
+        NoSlot = 2,
+        /// The child's IP prefix already has its share of the parent's children.
+        PrefixLimit = 3,
+        /// The child showed no valid credential, or its credential has expired.
+        Unauthorized = 4,
+        /// The parent is leaving the swarm, or has stopped uploading.
+        ParentLeaving = 5,
+        /// The child has asked for a second rendition on one connection.
+        WrongRendition = 6,
     }
 }

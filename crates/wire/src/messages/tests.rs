@@ -35,7 +35,7 @@ fn reach() -> impl Strategy<Value = Reach> {
 }
 
 fn close_reason() -> impl Strategy<Value = CloseReason> {
-    select(&[CloseReason::NotNeeded, CloseReason::Banned][..])
+    select(&[CloseReason::NotNeeded, CloseReason::Banned, CloseReason::NoSlot][..])
 }
 
 fn epoch() -> impl Strategy<Value = Epoch> {

@@ -4,7 +4,7 @@
 //! Requesting ─▶ Admitted ─▶ Connected ─▶ Subscribed ─▶ Receiving ─▶ Playing
 //!     │          ▲    ▲                                                │
 //!     ▼          │    └──────────────── every parent lost ─────────────┤
-//! Queued, Refused ◀──────────────────── shed, or denied ───────────────┘
+//! Queued, Refused ◀────────────────────── it leaves ───────────────────┘
 //! ```
 
 use crate::viewer::event::State;
@@ -17,8 +17,8 @@ pub(crate) enum JoinEvent {
     Refused(Refusal),
     /// We were frozen or cut off until every neighbour gave up on us.
     Lost,
-    /// We have yet to play, our parents cannot carry the stream, and there are no others.
-    Underfed,
+    /// We have given up any place in the swarm or its queue, though nobody turned us away.
+    Withdrew,
 }
 
 /// What the edge is doing for a viewer, whether or not it is in the swarm.
@@ -69,7 +69,7 @@ impl Join {
         let was_admitted = self.is_admitted();
         (self.state, self.has_changed) = (next, true);
         self.is_too_slow |= next == JoinState::Refused(Refusal::DownlinkTooSlow);
-        if self.is_admitted() != was_admitted {
+        if self.is_admitted() != was_admitted || next == JoinState::Requesting {
             (self.since, self.is_established) = (now, false);
         }
         if let JoinState::Member(step) = next {
@@ -77,14 +77,6 @@ impl Join {
             for time in &mut self.times[..=step as usize] {
                 time.get_or_insert(now - self.began);
             }
-        }
-    }
-
-    /// Gives up any place in the swarm or its queue.
-    pub fn start_again(&mut self, now: Instant) {
-        if !self.is_barred() {
-            (self.state, self.since) = (JoinState::Requesting, now);
-            (self.is_established, self.has_changed) = (false, true);
         }
     }
 
@@ -184,7 +176,8 @@ fn transition(state: JoinState, event: JoinEvent) -> JoinState {
             Member(JoinStep::Admitted)
         }
         (_, JoinEvent::Reached(_) | JoinEvent::Lost) => state,
-        (_, JoinEvent::Underfed) => Queued(None),
+        (Refused(Refusal::Ticket(_)), JoinEvent::Withdrew) => state,
+        (_, JoinEvent::Withdrew) => JoinState::Requesting,
         // One tracker's queue does not undo another's admission, nor change why we were sent away.
         (
             Member(_) | Refused(Refusal::Shed),

@@ -5,7 +5,7 @@ pub(super) mod join;
 pub(super) mod pex_cache;
 pub(super) mod pex_client;
 pub(super) mod qoe;
-mod registration;
+pub(super) mod registration;
 mod search;
 mod watchdog;
 
@@ -29,7 +29,7 @@ use crate::params::Params;
 use crate::prefix::IpPrefix;
 use crate::stream::cache::GenerationCache;
 use crate::wire::{AdmissionDecision, Nat, PeerResponse, Reach, Status, Upstream};
-use crate::{ConnectionId, Instant, JoinStep, Net, PeerAddress, Rate, TimeDelta};
+use crate::{ConnectionId, Departure, Instant, JoinStep, Net, PeerAddress, Rate, TimeDelta};
 
 /// How long a parent that was let go is left alone.
 const COOLING_OFF: TimeDelta = TimeDelta::secs(4);
@@ -337,10 +337,15 @@ impl Mesh {
             > if is_watching { params.underfed_patience } else { params.underfed_timeout }
     }
 
-    /// Gives up our place, and asks for another later.
-    pub fn step_back(&mut self, now: Instant) {
-        self.registration.leave(now + self.parents.params.underfed_pause);
+    /// Gives up our place, and does not ask for another before `until`.
+    pub fn leave(&mut self, now: Instant, why: Departure, until: Instant) {
+        self.registration.start_afresh(until);
         self.fed = now;
+        let event = match why {
+            Departure::Refused(why) => JoinEvent::Refused(why),
+            Departure::NoConsent | Departure::Unsubscribed => JoinEvent::Withdrew,
+        };
+        self.join.handle(now, event);
     }
 
     /// Acts on a change in our reach: handshakes that can no longer succeed make way for others.

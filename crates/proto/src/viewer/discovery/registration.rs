@@ -29,13 +29,16 @@ const FIRST_REPLY_TIME: TimeDelta = TimeDelta::millis(300);
 const REPLY_SLACK: TimeDelta = TimeDelta::millis(80);
 /// TCP has usually repaired a loss in this time.
 const RELIABLE_REPLY_TIME: TimeDelta = TimeDelta::secs(1);
-/// How long a viewer whose ticket was turned down waits to try again.
-const DENIED_PAUSE: TimeDelta = TimeDelta::secs(5);
 /// How often a viewer that allows no peers reports to the origin, once it plays.
 const REPORT_INTERVAL: TimeDelta = TimeDelta::secs(10);
 
 /// A tracker would heed no more reports than this.
 const MAX_DEFAULTERS: usize = 3;
+
+/// How long a tracker's `answer` has us wait, within reason.
+pub(in crate::viewer) fn retry_after(answer: &PeerResponse) -> TimeDelta {
+    answer.retry_after.clamp(TimeDelta::millis(200), TimeDelta::secs(60))
+}
 
 /// Our entry in one tracker's table.
 struct Entry {
@@ -217,14 +220,8 @@ impl Registration {
         (self.next_ask, self.unanswered, self.repeats) = (now, 0, 0);
     }
 
-    /// An origin has turned our ticket down.
-    pub fn on_denied(&mut self, now: Instant) {
-        (self.unanswered, self.next_ask) = (0, now + DENIED_PAUSE);
-        self.qoe.end_wait(now);
-    }
-
     /// Lets our entry lapse at every tracker, and does not ask to be admitted again before `until`.
-    pub fn leave(&mut self, until: Instant) {
+    pub fn start_afresh(&mut self, until: Instant) {
         (self.next_ask, self.unanswered) = (until, 0);
         // Answers still on their way, and entries still held, belong to the old tokens.
         self.entries.iter_mut().for_each(|entry| entry.token = entry.token.wrapping_add(1));
@@ -291,7 +288,7 @@ impl Registration {
     ) -> Option<JoinEvent> {
         use AdmissionDecision::*;
         let index = trackers.index_of(from)?;
-        let retry_after = answer.retry_after.clamp(TimeDelta::millis(200), TimeDelta::secs(60));
+        let retry_after = retry_after(answer);
         if join.is_admitted() {
             self.qoe.end_wait(now);
         } else if trackers.is_origin(from) {
@@ -326,15 +323,11 @@ impl Registration {
         if is_turned_away && !join.is_admitted() {
             self.next_ask = now + retry_after;
         }
-        if join.is_admitted() && matches!(answer.decision, Shed | NoPath) {
-            self.leave(now + retry_after);
-        }
         match answer.decision {
             Admitted if !join.is_admitted() => {
                 self.repeats = 0;
                 Some(JoinEvent::Reached(JoinStep::Admitted))
             }
-            Shed if join.is_admitted() => Some(JoinEvent::Refused(Refusal::Shed)),
             NoPath => Some(JoinEvent::Refused(Refusal::NoPath)),
             Queued(wait_s) => {
                 Some(JoinEvent::Queued((wait_s > 0).then(|| TimeDelta::secs(wait_s.into()))))

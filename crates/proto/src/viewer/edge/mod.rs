@@ -220,7 +220,7 @@ impl EdgeClient {
         };
 
         if self.fallback.has_failed(now, self.fetches.brought) && !flow.download.is_stopped(now) {
-            mesh.registration.leave(now);
+            mesh.registration.start_afresh(now);
         }
 
         let is_needed = need != Need::Nothing || self.fetches.count() > 0;

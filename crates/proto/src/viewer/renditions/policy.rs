@@ -283,7 +283,7 @@ impl Policy {
         let slim = seen.acknowledgeable.filter(|&it| is_stalled && it < own.bitrate);
         self.uplink = slim.map(|it| (it, now)).or(self.uplink);
         let is_turned_away = match seen.state {
-            (State::Refused(Refusal::Shed), _) => true,
+            (State::Refused(Refusal::Shed | Refusal::Underfed), _) => true,
             // One that the edge has been feeding says this when it is merely cut off.
             (State::Refused(Refusal::NoPath), waited) if now - self.informed > waited + FRESH => {
                 false

@@ -1,10 +1,11 @@
 //! Keeping out of the swarm, for a viewer whose owner allows no peers. See journal 184.
 
 use super::Subscription;
+use crate::viewer::discovery::join::JoinEvent;
 use crate::viewer::host::Host;
 use crate::viewer::parents::selection::Need;
 use crate::wire::RequestHeader;
-use crate::{Instant, Net};
+use crate::{Departure, Instant, Net};
 
 impl Subscription {
     /// Leaves the swarm, or begins to join it, if the owner's choice has changed. Any lease goes on.
@@ -12,11 +13,11 @@ impl Subscription {
         if std::mem::replace(&mut self.uses_peers, host.uses_peers) == host.uses_peers {
             return;
         }
-        if !host.uses_peers {
-            self.mesh.registration.leave(now);
-            self.disconnect_all(now, net);
+        if host.uses_peers {
+            self.mesh.join.handle(now, JoinEvent::Withdrew);
+        } else {
+            self.leave(now, Departure::NoConsent, now, net);
         }
-        self.mesh.join.start_again(now);
         self.mesh.registration.qoe.end_wait(now);
         self.mesh.registration.call_origin_soon(&host.trackers);
     }

@@ -10,7 +10,7 @@ use crate::viewer::parents::ParentId;
 use crate::wire::{
     Downstream, DownstreamBody, EdgeDecision, EdgeResponse, ProvenAddress, TrackerMessage, Upstream,
 };
-use crate::{ConnectionId, Instant, Net, inbound};
+use crate::{ConnectionId, Departure, Instant, Net, Refusal, inbound};
 
 impl Subscription {
     pub fn should_accept(&self) -> bool {
@@ -109,7 +109,10 @@ impl Subscription {
                     let authorizer = self.flow.upload.sender.authorizer.as_deref_mut();
                     credentials.set_wall_clock(now, unix_s, authorizer);
                 }
-                self.flow.on_time(now, time, &mut self.mesh, &host.clock)
+                self.flow.on_time(time, &host.clock);
+                if let Err(why) = self.flow.versions.negotiate(time.versions) {
+                    self.leave(now, Departure::Refused(Refusal::Version(why)), now, net);
+                }
             }
             (TrackerMessage::Credential(..), _) => {
                 self.use_credential(host);
@@ -238,7 +241,9 @@ impl Subscription {
             Some(DownstreamBody::PexResponse(peers)) => {
                 self.mesh.on_pex_response(now, slot, &peers, host, net)
             }
-            Some(DownstreamBody::Close(_)) => self.mesh.release(now, slot, ParentDrop::Closed, net),
+            Some(DownstreamBody::Close(why)) => {
+                self.mesh.release(now, slot, ParentDrop::Dismissed(why), net)
+            }
             _ => {}
         }
     }

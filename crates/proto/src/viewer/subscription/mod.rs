@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use rand_chacha::ChaCha8Rng;
 
 use super::discovery::Mesh;
-use super::discovery::join::JoinEvent;
+use super::discovery::registration::retry_after;
 use super::edge::EdgeClient;
 use super::flow::Flow;
 use super::host::Host;
@@ -20,12 +20,16 @@ use super::parents::parent::Parent;
 use super::renditions::{Position, SKEW};
 use super::{Event, ViewerConfig, ViewerStats};
 use crate::congestion::circuit_breaker::BreakerState;
+use crate::diagnostics::Diagnostic;
 use crate::edge::Response;
 use crate::tuning::TICK;
 use crate::wire::{
     AdmissionDecision, DeliveryPath, Denial, PeerResponse, ProbeResult, RequestHeader,
 };
-use crate::{ConnectionId, Instant, Net, Refusal, Rendition, TimeDelta};
+use crate::{ConnectionId, Departure, Instant, Net, Refusal, Rendition, TimeDelta};
+
+/// How long a viewer whose ticket was turned down waits to try again.
+const DENIED_PAUSE: TimeDelta = TimeDelta::secs(5);
 
 pub(super) struct Subscription {
     pub mesh: Mesh,
@@ -109,7 +113,7 @@ impl Subscription {
 
     /// Says goodbye to every neighbour, and gives back any lease. Only its events are of use afterwards.
     pub fn end(&mut self, now: Instant, host: &Host, net: &mut impl Net) {
-        self.disconnect_all(now, net);
+        self.leave(now, Departure::Unsubscribed, now, net);
         self.flow.stop_following();
         self.edge.iter_mut().for_each(|edge| edge.release(now, &self.mesh, host, net));
     }
@@ -202,6 +206,15 @@ impl Subscription {
         }
     }
 
+    /// The one way out of the swarm. It does not ask to come back before `until`. Any lease goes on.
+    fn leave(&mut self, now: Instant, reason: Departure, until: Instant, net: &mut impl Net) {
+        if self.mesh.join.is_admitted() {
+            net.log(Diagnostic::SwarmLeft { reason, retry_after: until - now });
+        }
+        self.mesh.leave(now, reason, until);
+        self.disconnect_all(now, net);
+    }
+
     /// Lets go of every neighbour, and of all that is half received.
     fn disconnect_all(&mut self, now: Instant, net: &mut impl Net) {
         self.mesh.disconnect_all(now, net);
@@ -242,25 +255,22 @@ impl Subscription {
         if has_no_path && is_fed {
             return;
         }
-        if let Some(event) =
-            self.mesh.registration.on_answer(now, &host.trackers, from, answer, &self.mesh.join)
-        {
-            self.mesh.join.handle(now, event);
+        let Mesh { registration, join, .. } = &mut self.mesh;
+        let event = registration.on_answer(now, &host.trackers, from, answer, join);
+        if was_admitted && (has_no_path || answer.decision == AdmissionDecision::Shed) {
+            let why = if has_no_path { Refusal::NoPath } else { Refusal::Shed };
+            self.leave(now, Departure::Refused(why), now + retry_after(answer), net);
+        } else if let Some(event) = event {
+            join.handle(now, event);
         }
-        let only_waiting =
-            !self.mesh.join.is_admitted() && self.flow.upload.upload_lanes().is_some();
-        if has_no_path {
-            if was_admitted {
-                self.disconnect_all(now, net);
-            } else if self.flow.upload.upload_lanes().is_some() {
-                self.mesh.release_connected(now, net);
-            }
-            self.mesh.follow(now, from, answer, host, net);
-        } else if answer.decision == AdmissionDecision::Shed || only_waiting {
-            self.disconnect_all(now, net);
-        } else {
-            self.mesh.follow(now, from, answer, host, net);
+        // One who waits keeps parents only to measure its uplink, and handshakes only to test its NAT.
+        let only_waits = !self.mesh.join.is_admitted() && self.flow.upload.upload_lanes().is_some();
+        if only_waits && has_no_path {
+            self.mesh.release_connected(now, net);
+        } else if only_waits || answer.decision == AdmissionDecision::Shed {
+            return self.disconnect_all(now, net);
         }
+        self.mesh.follow(now, from, answer, host, net);
     }
 
     fn use_credential(&mut self, host: &Host) {
@@ -270,9 +280,8 @@ impl Subscription {
     }
 
     fn on_denied(&mut self, now: Instant, why: Denial, net: &mut impl Net) {
-        self.mesh.registration.on_denied(now);
-        self.disconnect_all(now, net);
-        self.mesh.join.handle(now, JoinEvent::Refused(Refusal::Ticket(why)));
+        self.mesh.registration.qoe.end_wait(now);
+        self.leave(now, Departure::Refused(Refusal::Ticket(why)), now + DENIED_PAUSE, net);
     }
 
     fn on_measured(
@@ -366,9 +375,7 @@ impl Subscription {
         match change {
             Some(BreakerState::Open { .. }) if self.falls_back(now, true, host, net) => {}
             Some(BreakerState::Open { until }) => {
-                self.mesh.registration.leave(until);
-                self.disconnect_all(now, net);
-                self.mesh.join.handle(now, JoinEvent::Refused(Refusal::DownlinkTooSlow));
+                self.leave(now, Departure::Refused(Refusal::DownlinkTooSlow), until, net)
             }
             Some(BreakerState::Closed) => self.mesh.join.on_downlink_recovered(),
             Some(BreakerState::HalfOpen) | None => {}
@@ -393,9 +400,7 @@ impl Subscription {
             return false;
         };
         self.flow.download.restart(now);
-        self.mesh.registration.leave(until);
-        self.disconnect_all(now, net);
-        self.mesh.join.handle(now, JoinEvent::Refused(Refusal::NoPath));
+        self.leave(now, Departure::Refused(Refusal::NoRoomForPeers), until, net);
         self.mesh.join.on_downlink_recovered();
         true
     }
@@ -406,11 +411,8 @@ impl Subscription {
         if self.mesh.is_underfed(now, is_watching)
             && (!is_watching || self.flow.playout.is_falling_behind())
         {
-            self.mesh.step_back(now);
-            self.disconnect_all(now, net);
-            let event =
-                if is_watching { JoinEvent::Refused(Refusal::Shed) } else { JoinEvent::Underfed };
-            self.mesh.join.handle(now, event);
+            let until = now + self.mesh.parents.params.underfed_pause;
+            self.leave(now, Departure::Refused(Refusal::Underfed), until, net);
         }
     }
 
