@@ -82,7 +82,7 @@ impl Mesh {
             short: now,
             probation: params.parents.probation,
             is_only_rendition: false,
-            pex_cache: PexCache::new(&params.sender),
+            pex_cache: PexCache::default(),
             pex: PexClient::new(now),
             watchdog: Watchdog::new(now),
             former: FormerParents::default(),

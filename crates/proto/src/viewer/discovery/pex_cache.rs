@@ -7,7 +7,6 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
-use crate::params::SenderParams;
 use crate::viewer::parents::Parents;
 use crate::wire::{Nat, PexAnnounce, Reach, Upstream};
 use crate::{ConnectionId, Instant, LinkProfile, Net, PeerAddress, TimeDelta};
@@ -47,18 +46,13 @@ impl PexEntry {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct PexCache {
     /// The announcements that children have sent, oldest first, each with when it lapses.
     announced: Vec<(Instant, PexEntry)>,
-    /// The load up to which a parent leases to newcomers.
-    newcomer_load: f32,
 }
 
 impl PexCache {
-    pub fn new(params: &SenderParams) -> Self {
-        Self { announced: Vec::new(), newcomer_load: params.newcomer_load }
-    }
-
     pub fn insert(
         &mut self,
         now: Instant,
@@ -102,7 +96,7 @@ impl PexCache {
                 conn: it.conn(),
                 contact: it.contact(),
                 reach: Reach::ipv4(status.nat),
-                room: (self.newcomer_load - f32::from(status.load) / 100.0).max(0.01)
+                room: (parents.policy().newcomer_load - f32::from(status.load) / 100.0).max(0.01)
                     * USUAL_UPLINK,
                 rtt: it.min_rtt(),
                 is_child: false,

@@ -6,7 +6,7 @@ use crate::{ConnectionId, PeerKey};
 
 /// Each child's room and distance. Its connection and its key are its place among them.
 fn pex_cache(children: &[(u8, u8)]) -> PexCache {
-    let mut pex_cache = PexCache::new(&crate::Params::DEFAULT.sender);
+    let mut pex_cache = PexCache::default();
     for (place, &(room, distance)) in (0..).zip(children) {
         let announcement =
             PexAnnounce { key: PeerKey([place; 32]), reach: Reach::default(), room, distance };
