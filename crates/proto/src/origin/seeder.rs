@@ -55,7 +55,7 @@ impl Seeder {
         let params = config.params;
         let mut sender = Sender::new(&params.sender, rng.random(), now).of_origin();
         sender.set_rendition(rendition);
-        sender.authorizer = Some(Box::new(PeerAuthorizer::new(verifier, config.tickets.required)));
+        sender.set_authorizer(Some(PeerAuthorizer::new(verifier, config.tickets.required)));
         Self {
             queue: PublishQueue::new(
                 &params.seeding,

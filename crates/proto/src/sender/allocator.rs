@@ -42,8 +42,6 @@ pub(super) struct LaneAllocator {
     pub of_origin: bool,
     /// That origin has nothing to send, since its partner is broadcasting.
     pub is_passive: bool,
-    /// The lanes that the origin leases us. What they bring is at first all that our part of the swarm has.
-    pub seeded: u8,
     /// The load up to which newcomers may lease.
     pub newcomer_load: f32,
 }
@@ -61,7 +59,6 @@ impl LaneAllocator {
             timers: MeshTimers::default(),
             of_origin: false,
             is_passive: false,
-            seeded: 0,
             newcomer_load: params.newcomer_load,
         }
     }

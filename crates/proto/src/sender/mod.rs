@@ -33,8 +33,8 @@ use crate::slot_holder::SlotHolder;
 use crate::stream::generation::MAX_BLOCK_LEN;
 use crate::tuning::MAX_LANES;
 use crate::wire::{
-    CloseReason, CredentialProof, Downstream, DownstreamBody, Feedback, ReceiverReport, Status,
-    Upstream,
+    CloseReason, CredentialProof, Downstream, DownstreamBody, Feedback, Nat, ReceiverReport,
+    Status, Upstream,
 };
 use crate::{ConnectionId, Instant, Lanes, LinkProfile, Manifest, Net, Rate, TimeDelta};
 
@@ -45,13 +45,15 @@ const UNNEEDED: TimeDelta = TimeDelta::secs(2);
 pub(crate) struct Sender {
     children: Children,
     pub scheduler: SendScheduler,
-    pub mixing: mixing::Mixing,
+    /// The lanes that the origin leases us. What they bring is at first all that our part of the swarm has.
+    seeded: u8,
+    mixing: mixing::Mixing,
     /// Only the origin's is used.
     seeding: allocator::Seeding,
     trains: Trains,
     rendition: u8,
     /// Children in these prefixes are not rationed.
-    pub home: HomePrefixes,
+    home: HomePrefixes,
     /// The last message came from a child of this other rendition, which has been let go.
     misdirected: Option<u8>,
     /// The least [`LinkProfile::report_spacing`] to allow any child.
@@ -70,6 +72,7 @@ impl Sender {
             children: Children::new(params),
             scheduler: SendScheduler::new(params, seed, now),
             mixing: mixing::Mixing::new(&params.mixing),
+            seeded: 0,
             seeding: Default::default(),
             trains: Trains::default(),
             rendition: 0,
@@ -140,8 +143,27 @@ impl Sender {
         self.children.allocator.room(PriorityClass::Newcomer)
     }
 
-    pub fn set_lanes_from_origin(&mut self, lanes: u8) {
-        self.children.allocator.seeded = lanes;
+    /// Sets what children are told of a viewer, and the prefixes in which they are not rationed.
+    pub fn describe(&mut self, nat: Nat, home: HomePrefixes, lag: TimeDelta, verify_first: u8) {
+        self.home = home;
+        self.scheduler.describe(nat, lag, verify_first);
+    }
+
+    /// A viewer has `received` so many bytes, of which so many were `dependent`, and has `seeded` lanes
+    /// from the origin. These say how long its pushes should wait for more rank.
+    pub fn on_intake(&mut self, received: u64, dependent: u64, bitrate: Rate, seeded: u8) {
+        self.mixing.update(received, dependent, bitrate.as_bytes_per_sec());
+        self.seeded = seeded;
+    }
+
+    /// A generation's rank has changed.
+    #[inline]
+    pub fn on_progress(&mut self, now: Instant, seq: u32, source: &impl GenerationSource) {
+        self.scheduler.on_progress(now, seq, source);
+    }
+
+    pub fn set_authorizer(&mut self, authorizer: Option<PeerAuthorizer>) {
+        self.authorizer = authorizer.map(Box::new);
     }
 
     /// Sets the load up to which newcomers may lease, and how seldom any child may report.
@@ -269,8 +291,8 @@ impl Sender {
 
     /// Starts to push a generation, of which something has just arrived.
     pub fn start_push(&mut self, now: Instant, seq: u32, blocks: usize) {
-        let LaneAllocator { timers, seeded, .. } = self.children.allocator;
-        let schedule = self.mixing.release(now, timers.slowness, seeded);
+        let schedule =
+            self.mixing.release(now, self.children.allocator.timers.slowness, self.seeded);
         self.scheduler.start_push(schedule, seq, blocks);
     }
 

@@ -91,7 +91,7 @@ impl Sender {
                 let can_wait = self.scheduler.status().verify_first == 0
                     && !child.verify_first
                     && !allocator.of_origin
-                    && allocator.seeded == 0;
+                    && self.seeded == 0;
                 let overdue_age = allocator.timers.overdue_age;
                 let urgency = if pull.backlog {
                     Urgency::Backlog

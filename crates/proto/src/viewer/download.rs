@@ -4,7 +4,7 @@ use crate::congestion::circuit_breaker::{BreakerState, CircuitBreaker};
 use crate::congestion::downlink::{DownlinkEstimator, DownlinkSample};
 use crate::diagnostics::Diagnostic;
 use crate::params::DownlinkParams;
-use crate::{Instant, Net, Rate, TimeDelta};
+use crate::{Instant, Net, Rate};
 
 pub(super) struct Download {
     params: &'static DownlinkParams,
@@ -83,11 +83,10 @@ impl Download {
         self.downlink.on_packet(now, received);
     }
 
-    /// A fetch over HTTP has ended, and with those before it may have shown the line's `capacity`.
-    pub fn on_fetch(&mut self, duration: TimeDelta, delivered: Rate, capacity: Option<Rate>) {
-        self.downlink.on_transfer(delivered, capacity);
-        let is_saturated = capacity.is_some();
-        self.fetched = Some(DownlinkSample { duration, delivered, is_saturated, capacity });
+    /// A fetch over HTTP has ended, and with those before it may have shown the line's capacity.
+    pub fn on_fetch(&mut self, sample: DownlinkSample) {
+        self.downlink.on_transfer(sample.delivered, sample.capacity);
+        self.fetched = Some(sample);
     }
 
     /// Whether it is time to [sample](Self::sample).

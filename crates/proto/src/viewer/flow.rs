@@ -1,7 +1,7 @@
 //! The stream's way through a viewer: in, then out, and not back.
 //!
 //! **In.** [`Flow::on_message`] hands a parent's message to the [`Receiver`], and tells the
-//! [`PlayoutController`] and the [`Upload`] what came of it. Only state changes.
+//! [`Playout`] and the [`Upload`] what came of it. Only state changes.
 //!
 //! **Out.** [`Flow::flush`] ends every call. Once each, and in this order, it plays, pulls, reports
 //! and forwards whatever has become due. Each stage says for itself when that is, and
@@ -20,7 +20,7 @@ use super::event::Event;
 use super::host::Host;
 use super::host::clock_sync::ClockSync;
 use super::parents::{ParentId, Parents, PathReport};
-use super::playout::controller::PlayoutController;
+use super::playout::Playout;
 use super::receive::PlayoutPosition;
 use super::receive::{Outcome, Receiver};
 use super::upload::Upload;
@@ -49,7 +49,7 @@ const ASSUMED_MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 
 pub(super) struct Flow {
     pub receiver: Receiver,
-    pub playout: PlayoutController,
+    pub playout: Playout,
     pub upload: Upload,
     pub download: Download,
     pub events: VecDeque<Event>,
@@ -57,8 +57,6 @@ pub(super) struct Flow {
     stream: StreamKey,
     pub versions: Versions,
     player_buffer: TimeDelta,
-    /// The signed delay bound, less the player's buffer.
-    pub max_delay: TimeDelta,
     /// The keyframe at which another rendition is to take over.
     last_wanted: Option<u32>,
 }
@@ -76,7 +74,7 @@ impl Flow {
         let sender = Sender::new(&config.params.sender, rng.random(), now);
         let mut flow = Self {
             receiver: Receiver::new(&config.params.repair, max_delay, now),
-            playout: PlayoutController::new(&config.params.playout, config.profile, max_delay, now),
+            playout: Playout::new(&config.params.playout, config.profile, max_delay, now),
             upload: Upload::new(sender, rendition.bitrate, parents),
             download: Download::new(&config.params.congestion.downlink, now),
             events: VecDeque::new(),
@@ -84,7 +82,6 @@ impl Flow {
             stream,
             versions: config.params.versions,
             player_buffer,
-            max_delay,
             last_wanted: None,
         };
         flow.upload.sender.set_rendition(rendition.id);
@@ -94,7 +91,6 @@ impl Flow {
 
     /// Takes the origin's signed delay bound, less the player's buffer.
     pub fn set_max_delay(&mut self, max_delay: TimeDelta) {
-        self.max_delay = max_delay;
         self.playout.set_max_delay(max_delay);
         self.receiver.cache.set_keep(max_delay);
     }
@@ -125,13 +121,12 @@ impl Flow {
     }
 
     /// Asks for nothing beyond the first keyframe that `is_handover`, so that a swarm which is short
-    /// spends itself only on what will be played.
-    pub fn wind_down(&mut self, is_handover: impl Fn(&Manifest) -> bool, mesh: &mut Mesh) {
+    /// spends itself only on what will be played. Returns whether the live stream has passed that keyframe.
+    pub fn wind_down(&mut self, is_handover: impl Fn(&Manifest) -> bool) -> bool {
         let (cache, head) = (&self.receiver.cache, self.playout.head().unwrap_or(u32::MAX));
         let mut keyframes = cache.manifests().filter(|it| it.keyframe && it.id.seq >= head);
         self.last_wanted = keyframes.find(|it| is_handover(it)).map(|it| it.id.seq);
-        mesh.parents.is_winding_down =
-            self.last_wanted.is_some_and(|last| last + 2 < cache.seqs().end);
+        self.last_wanted.is_some_and(|last| last + 2 < cache.seqs().end)
     }
 
     /// Lets go of all that is half received.
@@ -292,7 +287,7 @@ impl Flow {
         let restarted = epoch > cache.epoch() && self.receiver.is_following();
         // Fetching all that a cut-off origin made meanwhile would starve what it makes now.
         let is_after_outage = |newest: &Manifest| {
-            manifest.time - newest.time > self.max_delay.scaled(LONG_OUTAGE)
+            manifest.time - newest.time > self.playout.max_delay().scaled(LONG_OUTAGE)
                 && seq > newest.id.seq + 1
         };
         let resumed = epoch == cache.epoch()
@@ -300,7 +295,7 @@ impl Flow {
             && cache.newest().is_some_and(is_after_outage);
         if epoch > cache.epoch() {
             mesh.registration.use_origin(&mut host.trackers, epoch.is_standby());
-            self.playout.end_epoch(now, cache);
+            self.playout.end_epoch(now, self.playout.timeline(now, cache));
             self.receiver.stop_following(&mut self.events);
             self.upload.sender.begin_epoch(now, &manifest, net);
         } else if seq >= self.playout.live_from() && self.receiver.is_following()
@@ -339,26 +334,18 @@ impl Flow {
             }
             mesh.join.handle(now, JoinEvent::Reached(JoinStep::Receiving));
         } else {
-            sender.scheduler.on_progress(now, seq, &self.receiver);
+            sender.on_progress(now, seq, &self.receiver);
         }
         outcome.convicted.iter().for_each(|slot| self.ban(slot, mesh, net));
     }
 
     pub fn tick(&mut self, now: Instant, mesh: &Mesh, host: &mut Host, net: &mut impl Net) {
         self.receiver.pollution.tick(now, &mesh.parents);
-        self.upload.sender.scheduler.describe(
-            host.reach().nat,
-            self.playout.lag(),
-            self.receiver.pollution.level(now),
-        );
-        self.upload.sender.set_lanes_from_origin(mesh.parents.granted_by_origin());
-        let (counters, bitrate) = (&self.receiver.counters, self.receiver.cache.bitrate());
-        self.upload.sender.mixing.update(
-            counters.received,
-            counters.dependent,
-            bitrate.as_bytes_per_sec(),
-        );
-        self.upload.sender.home = host.home;
+        let (Receiver { counters, cache, pollution, .. }, sender) =
+            (&self.receiver, &mut self.upload.sender);
+        sender.describe(host.reach().nat, host.home, self.playout.lag(), pollution.level(now));
+        let seeded = mesh.parents.granted_by_origin();
+        sender.on_intake(counters.received, counters.dependent, cache.bitrate(), seeded);
         self.upload.tick(now, mesh.parents.loss(), &mut host.uplink, net);
         self.ask_time(now, host, net);
         self.playout.invalidate();
@@ -399,10 +386,10 @@ impl Flow {
         };
         let is_fed = || mesh.join.is_fed_by_edge() || (mesh.has_path(now, host) && !is_too_slim());
         self.playout.hold_start(|| !is_fed());
-        if let Some(start) = self.playout.choose_start(now, &self.receiver, &mesh.parents) {
+        if let Some(start) = self.playout.find_start(now, &self.receiver, &mesh.parents) {
             self.receiver.follow_from(now, start, &mesh.parents);
         }
-        let oldest = self.playout.advance(now, &self.receiver, &mesh.parents, &mut self.events);
+        let oldest = self.playout.play(now, &self.receiver, &mesh.parents, &mut self.events);
         self.receiver.abandon_before(oldest, &mut self.events);
     }
 

@@ -157,7 +157,7 @@ impl Viewer {
     /// The link to `peer` has opened with this carrier, or has changed to it.
     pub fn on_link(&mut self, peer: SocketAddr, carrier: Carrier) {
         self.host.links.report(peer, carrier);
-        self.for_each(|it, host| it.mesh.parents.set_link(peer, host.links.to(peer)));
+        self.for_each(|it, host| it.on_link(peer, host));
     }
 
     /// Takes in what a browser's ICE agent has found.
@@ -171,7 +171,7 @@ impl Viewer {
         if self.screen.on_picture(now, picture) && picture == Picture::Undecodable {
             // It is about to leave.
             self.screen_reported = Instant::LONG_AGO;
-            self.current.mesh.registration.call_origin_soon(&self.host.trackers);
+            self.current.call_origin_soon(&self.host);
         }
     }
 
@@ -203,7 +203,7 @@ impl Viewer {
     /// Changes [`ViewerConfig::max_upload`]. Children that no longer fit are let go.
     pub fn set_max_upload(&mut self, limit: Option<Rate>) {
         self.host.set_max_upload(limit);
-        self.for_each(|it, host| it.flow.upload.fit(&host.uplink));
+        self.for_each(|it, host| it.on_upload_limit(host));
     }
 
     /// Says whether it may be in a swarm, as it is by default. If not, it calls only the origin and
@@ -281,7 +281,7 @@ impl Viewer {
     }
 
     fn end(&mut self, now: Instant, mut subscription: Subscription, net: &mut impl Net) {
-        subscription.end(now, &self.host, net);
+        subscription.end(now, &mut self.host, net);
         let ended = std::iter::from_fn(|| subscription.poll_event());
         self.events.extend(
             ended.filter(|it| matches!(it, Event::Verified { .. } | Event::Abandoned { .. })),
@@ -296,7 +296,7 @@ impl Viewer {
             self.end(now, other, net);
         }
         self.current.set_upload_share(1.0, &self.host);
-        self.current.flow.playout.set_least_delay(TimeDelta::ZERO);
+        self.current.set_least_delay(TimeDelta::ZERO);
     }
 
     /// Plays from `subscription` from now on. The old one had been played up to the keyframe `at`.
@@ -312,9 +312,9 @@ impl Viewer {
             from: old.rendition(),
             to: self.current.rendition(),
         });
-        self.splicer.cut(at, old.flow.playout.frontier());
+        self.splicer.cut(at, old.flow().playout.frontier());
         self.end(now, old, net);
-        self.current.is_on_trial = false;
+        self.current.set_on_trial(false);
         (self.state, self.subscribed) = ((State::Connecting, now), now);
         if self.splicer.last_play().is_some() {
             self.policy.on_switched(now);
@@ -324,7 +324,7 @@ impl Viewer {
     fn replace(&mut self, now: Instant, rendition: u8, net: &mut impl Net) {
         // If we carry it already, others who are coming down depend on us.
         let carried =
-            self.helping.pop_if(|it| it.rendition() == rendition && !it.flow.playout.has_ended());
+            self.helping.pop_if(|it| it.rendition() == rendition && !it.flow().playout.has_ended());
         self.end_others(now, net);
         let since = self.splicer.wanted_since().unwrap_or(self.asked);
         let mut subscription = match carried {
@@ -334,13 +334,10 @@ impl Viewer {
             }
             None => self.fork(now, rendition, since, self.config.http),
         };
-        if self.current.flow.download.capacity().is_some() && self.splicer.last_play().is_some() {
+        if self.current.flow().download.capacity().is_some() && self.splicer.last_play().is_some() {
             let look_back = self.config.params.renditions.look_back;
-            subscription.flow.playout.start_no_earlier(since.max(now - look_back));
-            // The line has no room for the edge's past beside the swarm's present.
-            if self.current.mesh.parents.granted() > 0 {
-                subscription.forgo_quick_start();
-            }
+            let had_parents = self.current.mesh().parents.granted() > 0;
+            subscription.start_no_earlier(since.max(now - look_back), had_parents);
         }
         self.make_current(now, subscription, None, net);
     }
@@ -404,7 +401,7 @@ impl Viewer {
                     // The uplink moves as soon as there is something to forward. If it waited for the
                     // switch, a crowd that moved together would have nobody to feed it.
                     if state == State::Live {
-                        switch.subscription.is_on_trial = false;
+                        switch.subscription.set_on_trial(false);
                         self.current.set_upload_share(
                             self.config.params.renditions.leaving_share,
                             &self.host,
@@ -413,7 +410,7 @@ impl Viewer {
                 }
                 Event::Play { delay, .. } => {
                     // Easing into a longer delay beforehand spares the player a pause at the switch.
-                    self.current.flow.playout.set_least_delay(delay);
+                    self.current.set_least_delay(delay);
                     switch.hold(now, event);
                 }
                 Event::Skip { .. } => switch.hold(now, event),
@@ -424,7 +421,7 @@ impl Viewer {
         let is_coming = self
             .current
             .backlog(now)
-            .is_some_and(|it| it < self.current.flow.playout.age_limit() - SILENCE);
+            .is_some_and(|it| it < self.current.flow().playout.age_limit() - SILENCE);
         let is_silent =
             !is_coming && self.splicer.last_play().is_none_or(|(at, _)| now - at >= SILENCE);
         if switch.has_keyframe(now, &self.splicer) && is_silent {
@@ -456,9 +453,9 @@ impl Viewer {
         });
         self.current.wind_down(handover);
         if self.switch.is_none() && self.policy.ladder.live().nth(1).is_some() {
-            self.current.flow.playout.set_least_delay(self.config.params.renditions.least_delay);
+            self.current.set_least_delay(self.config.params.renditions.least_delay);
         }
-        let download = &self.current.flow.download;
+        let download = &self.current.flow().download;
         let last_play = self.splicer.last_play().filter(|&(at, _)| at >= self.subscribed);
         let sustained =
             download.sustained_capacity(last_play.is_some_and(|(at, _)| now - at >= SILENCE));
@@ -469,14 +466,14 @@ impl Viewer {
             may_retry: !self.config.profile.player_keeps_time()
                 && now - self.subscribed >= self.config.params.renditions.hold_time,
             has_played: last_play.is_some(),
-            uplink: self.current.flow.upload.offered(),
+            uplink: self.current.flow().upload.offered(),
             downlink: (sustained.or(download.capacity()), download.peak()),
             is_saturated: sustained.is_some(),
             acknowledgeable: self
                 .host
                 .uplink
                 .probed()
-                .map(|_| self.current.mesh.parents.upstream().acknowledgeable()),
+                .map(|_| self.current.mesh().parents.upstream().acknowledgeable()),
             stalled: now - last_play.map_or(self.subscribed, |(at, _)| at),
             delay: last_play.map_or(TimeDelta::ZERO, |(_, delay)| delay),
             has_fallen_back: self.current.has_fallen_back(),
@@ -498,7 +495,7 @@ impl Viewer {
                 let since =
                     last_play.and(self.splicer.wanted_since()).filter(|_| is_behind).unwrap_or(now);
                 let mut subscription = self.fork(now, rendition, since, self.config.http);
-                subscription.is_on_trial = true;
+                subscription.set_on_trial(true);
                 let mut switch = Switch::new(subscription, now);
                 let rate = |id| self.policy.ladder.get(id).map(|it| it.bitrate);
                 switch.is_urgent = rate(rendition) < rate(situation.rendition)
@@ -522,12 +519,12 @@ impl Viewer {
         let is_relief =
             self.switch.as_ref().is_some_and(|it| rate(&it.subscription) < rate(&self.current));
         let is_full =
-            !is_relief && self.all().skip(1).any(|it| it.flow.download.capacity().is_some());
+            !is_relief && self.all().skip(1).any(|it| it.flow().download.capacity().is_some());
         let timeout = self.config.params.renditions.switch_timeout;
         let has_failed = self.switch.as_ref().is_some_and(|it| now - it.began > timeout);
         if is_full || has_failed {
             let carried = |it: &Subscription| {
-                it.flow.download.capacity().unwrap_or(it.flow.receiver.cache.bitrate())
+                it.flow().download.capacity().unwrap_or(it.flow().receiver.cache.bitrate())
             };
             let downlink = self.all().map(carried).sum();
             self.policy.on_failed(now, is_full.then_some(downlink));

@@ -27,10 +27,10 @@ impl Viewer {
         self.policy.on_loads(now, &response.swarms);
         let is_newcomer = is_ours(&self.current)
             && self.config.profile.has_screen()
-            && !self.current.mesh.join.is_admitted()
-            && !self.current.flow.receiver.is_following()
+            && !self.current.mesh().join.is_admitted()
+            && !self.current.flow().receiver.is_following()
             && response.decision != AdmissionDecision::AnnounceAck;
-        let upload = &self.current.flow.upload;
+        let upload = &self.current.flow().upload;
         let is_full =
             matches!(response.decision, AdmissionDecision::Queued(_) | AdmissionDecision::Full);
         let refused_with = (is_full && upload.upload_lanes().is_some()).then(|| upload.offered());
@@ -79,7 +79,7 @@ impl Role for Viewer {
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         let (owner, host) = self.owner(conn);
         owner.on_message(now, conn, message, host, net);
-        if let Some(rendition) = owner.flow.upload.sender.take_misdirected() {
+        if let Some(rendition) = owner.take_misdirected() {
             let (mut all, host) = self.split();
             match all.find(|it| it.rendition() == rendition) {
                 Some(other) => {
@@ -140,7 +140,7 @@ impl Role for Viewer {
         let credentials = self.host.trackers.credentials.as_mut();
         if let Some(shown) = credentials.and_then(|it| it.show_children(now, net.key())) {
             let proof = DownstreamBody::Relay(shown);
-            self.all_mut().for_each(|it| it.flow.upload.sender.tell_all(now, &proof, net));
+            self.all_mut().for_each(|it| it.tell_children(now, &proof, net));
         }
         self.for_each(|it, host| it.on_timer(now, host, net));
         self.collect(now, net);

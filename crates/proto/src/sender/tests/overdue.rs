@@ -79,7 +79,7 @@ fn what_came_before_the_child_joined_is_never_late() {
 
 #[test]
 fn a_child_of_the_origin_lets_no_late_pull_hold_up_its_pushes() {
-    assert!(!overtakes(|rig| rig.sender.set_lanes_from_origin(8)));
+    assert!(!overtakes(|rig| rig.sender.on_intake(0, 0, crate::tuning::ASSUMED_BITRATE, 8)));
 }
 
 #[test]

@@ -55,7 +55,7 @@ pub(super) struct Mesh {
     /// When we were last granted less.
     short: Instant,
     /// How long a whole stream from few parents must last before it is counted on.
-    pub probation: TimeDelta,
+    probation: TimeDelta,
     /// The origin has said that there is no other rendition.
     pub is_only_rendition: bool,
     pub pex_cache: PexCache,
@@ -66,7 +66,7 @@ pub(super) struct Mesh {
     former: FormerParents,
     began: Instant,
     /// The viewer has been watching in another rendition.
-    pub is_successor: bool,
+    is_successor: bool,
 }
 
 impl Mesh {
@@ -89,6 +89,11 @@ impl Mesh {
             began: now,
             is_successor: false,
         }
+    }
+
+    /// Makes it a viewer's second, after `first`. A picture may be waiting, so there is no probation.
+    pub fn succeed(&mut self, first: &Self, has_played: bool) {
+        (self.probation, self.is_successor) = (TimeDelta::ZERO, first.is_successor || has_played);
     }
 
     /// A stream exists, so from now on its absence means something.
@@ -212,7 +217,9 @@ impl Mesh {
         }
         if host.trackers.is_origin(from) {
             self.is_only_rendition = answer.swarms.len() < 2;
-            self.parents.can_wait &= !self.is_only_rendition;
+            if self.is_only_rendition {
+                self.parents.set_can_wait(false);
+            }
         }
         if let Some(key) = answer.origin.filter(|_| host.trackers.is_any_origin(from)) {
             // An origin that invites us has forgotten the connection on which it has long been silent.
@@ -451,8 +458,8 @@ impl Mesh {
             address.into_iter().for_each(|address| self.registration.report_defaulter(address));
             self.release(now, slot, ParentDrop::Defaulted, net);
         }
-        if let Some(slot) = selection::dispensable(&self.parents, now)
-            .filter(|_| self.join.is_admitted() && !self.parents.is_winding_down)
+        if let Some(slot) =
+            selection::dispensable(&self.parents, now).filter(|_| self.join.is_admitted())
         {
             self.release(now, slot, ParentDrop::Replaced, net);
         }

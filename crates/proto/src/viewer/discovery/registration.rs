@@ -251,11 +251,8 @@ impl Registration {
     ) {
         let EdgeRequest { purpose, whole_stream, .. } = request;
         net.log(Diagnostic::LeaseRequested { purpose, whole_stream });
-        let header = RequestHeader {
-            fed_by_origin: false,
-            ipv6_address: None,
-            ..self.header_for(trackers, index, header)
-        };
+        let header = self.header_for(trackers, index, header);
+        let header = RequestHeader { fed_by_origin: false, ipv6_address: None, ..header };
         trackers.send(index, TrackerMessage::EdgeRequest(header, request), net);
     }
 

@@ -1,16 +1,17 @@
 //! The fetches that are under way, and what becomes of each.
 
+use std::collections::VecDeque;
+
 use super::health::{Health, PIPELINE};
 use super::lease::Lease;
 use super::part::Part;
 use super::schedule::Schedule;
+use super::seam::EdgeAction;
+use crate::congestion::downlink::DownlinkSample;
 use crate::diagnostics::{Diagnostic, FetchFailure};
 use crate::edge::object::{GENERATIONS, record_cost};
 use crate::edge::{Fetch, ObjectName, Response};
-use crate::viewer::discovery::Mesh;
-use crate::viewer::flow::Flow;
-use crate::viewer::host::Host;
-use crate::viewer::{Event, ViewerConfig};
+use crate::viewer::receive::Receiver;
 use crate::wire::Grant;
 use crate::{Generation, GenerationId, Instant, Net, Rate, StreamKey, TimeDelta};
 
@@ -32,22 +33,23 @@ struct InFlight {
 pub(super) struct Fetches {
     stream: StreamKey,
     in_flight: Vec<InFlight>,
-    pub responses: Vec<(u32, Response)>,
+    pub actions: VecDeque<EdgeAction>,
     next_id: u32,
     pub health: Health,
-    /// When one last brought something.
+    /// When a fetch last brought a generation.
     pub brought: Instant,
+    /// Fetches that began before this say nothing of the line.
     cleared: Instant,
     /// While the server is silent: the id of the first probe, and when the next is due.
     probing: Option<(u32, Instant)>,
 }
 
 impl Fetches {
-    pub fn new(config: &ViewerConfig, now: Instant) -> Self {
+    pub fn new(stream: StreamKey, now: Instant) -> Self {
         Self {
-            stream: config.stream,
+            stream,
             in_flight: Vec::new(),
-            responses: Vec::new(),
+            actions: VecDeque::new(),
             // The driver may still be busy with those of a subscription that has ended.
             next_id: now.as_micros() as u32 % (1 << 24),
             health: Health::new(now),
@@ -94,21 +96,14 @@ impl Fetches {
     }
 
     /// Returns `false` if the grant does not name the object.
-    pub fn begin(
-        &mut self,
-        now: Instant,
-        part: Part,
-        grant: &Grant,
-        flow: &mut Flow,
-        net: &mut impl Net,
-    ) -> bool {
+    pub fn begin(&mut self, now: Instant, part: Part, grant: &Grant, net: &mut impl Net) -> bool {
         let (epoch, number) = (part.epoch, part.seqs.start / GENERATIONS);
         let Some(key) = grant.keys.of(number).filter(|_| grant.newest.epoch == epoch) else {
             return false;
         };
         let (id, name) = (self.next_id, ObjectName { epoch, number, key });
         let range = self.probing.map_or(part.range.clone(), |_| Some(0..1));
-        flow.events.push_back(Event::Fetch(Fetch { id, server: grant.server, name, range }));
+        self.actions.push_back(EdgeAction::Fetch(Fetch { id, server: grant.server, name, range }));
         self.next_id += 1;
         if let Some((_, due)) = &mut self.probing {
             *due = now + PROBE_INTERVAL;
@@ -121,90 +116,77 @@ impl Fetches {
         true
     }
 
-    /// Pays for the responses that have come, and hands on what is genuine.
+    /// Pays for the response to fetch `id`, and delivers what is genuine in it.
     pub fn finish(
         &mut self,
         now: Instant,
+        (id, response): (u32, Response),
         (lease, schedule): (&mut Lease, &mut Schedule),
-        flow: &mut Flow,
-        mesh: &mut Mesh,
-        host: &mut Host,
+        receiver: &Receiver,
         net: &mut impl Net,
     ) {
-        for (id, response) in std::mem::take(&mut self.responses) {
-            let Some(index) = self.in_flight.iter().position(|it| it.id == id) else {
-                lease.pay(now, response.body.len());
-                // The cache may be empty, so it must not be asked for what comes before a fresh keyframe.
-                if self.is_revived(now, id, response.status) {
-                    schedule.wants_keyframe = true;
-                    lease.renew_now(now);
-                }
-                continue;
-            };
-            let InFlight { part, began, concurrency, .. } = self.in_flight.remove(index);
-            let first = GenerationId { epoch: part.epoch, seq: part.seqs.start };
-            let verify = |body| part.verify(body, &flow.receiver, &self.stream);
-            let (rate, capacity) = match part.body(&response).and_then(verify) {
-                Some(generations) => {
-                    let bytes = bytes_of(&part, &generations).max(response.body.len());
-                    lease.pay(now, bytes);
-                    schedule.uncompleted = Some(first).filter(|_| generations.is_empty());
-                    for generation in generations {
-                        let len =
-                            if part.is_blocks { bytes } else { generation.manifest().len.into() };
-                        flow.on_fetched(
-                            now,
-                            generation,
-                            (len, schedule.live(first)),
-                            mesh,
-                            host,
-                            net,
-                        );
-                        self.brought = now;
-                    }
-                    // What to fetch next depends on where that leaves playout.
-                    flow.play(now, mesh, host);
-                    let (took, bitrate) = (now - began, flow.receiver.cache.bitrate());
-                    let rate = Rate::of((bytes * concurrency) as u64, took);
-                    (rate, self.health.on_success(took, rate, bitrate))
-                }
-                None => {
-                    let reason = failure_of(response.status);
-                    net.log(Diagnostic::FetchFailed { seq: first.seq, reason });
-                    // Any part of a body may have been sent before a request timed out.
-                    lease.pay(
-                        now,
-                        if response.status == 0 { part.cost } else { response.body.len() },
-                    );
-                    match reason {
-                        FetchFailure::NotYet => {
-                            schedule.on_not_yet(now, flow);
-                            // Its rendition may have stopped, which only the origin's tracker tells.
-                            if !mesh.join.is_admitted() {
-                                mesh.registration.ask_origin_now(now, &host.trackers);
-                            }
-                        }
-                        FetchFailure::Gone => lease.invalidate(now),
-                        FetchFailure::Throttled => schedule.on_throttled(now),
-                        _ => {}
-                    }
-                    // A limit on requests has room again in a moment, and a refusal costs it nothing.
-                    let can_wait = schedule.is_fed() && reason != FetchFailure::Throttled;
-                    let capacity = self.health.on_failure(now, can_wait);
-                    if response.status == 0 && self.health.is_down() && !schedule.is_fed() {
-                        self.probing.get_or_insert((self.next_id, now));
-                    }
-                    (Rate::ZERO, capacity)
-                }
-            };
-            // Parents' packets say more of the line than a fetch does.
-            if began < self.cleared {
-                self.health = Health::new(now);
-            } else if !schedule.is_fed() {
-                flow.download.on_fetch(now - began, rate, capacity);
+        let Some(index) = self.in_flight.iter().position(|it| it.id == id) else {
+            lease.pay(now, response.body.len());
+            // The cache may be empty, so it must not be asked for what comes before a fresh keyframe.
+            if self.is_revived(now, id, response.status) {
+                schedule.wants_keyframe = true;
+                lease.renew_now(now);
             }
+            return;
+        };
+        let InFlight { part, began, concurrency, .. } = self.in_flight.remove(index);
+        let (first, duration) =
+            (GenerationId { epoch: part.epoch, seq: part.seqs.start }, now - began);
+        let verified = part.body(&response).and_then(|it| part.verify(it, receiver, &self.stream));
+        let (delivered, capacity) = if let Some(generations) = verified {
+            let bytes = bytes_of(&part, &generations).max(response.body.len());
+            lease.pay(now, bytes);
+            schedule.uncompleted = Some(first).filter(|_| generations.is_empty());
+            let mut bitrate = receiver.cache.bitrate();
+            if let Some(last) = generations.last() {
+                (self.brought, bitrate) = (now, last.manifest().bitrate);
+            }
+            let cost =
+                |it: &Generation| if part.is_blocks { bytes } else { it.manifest().len.into() };
+            let generations = generations.iter().map(|it| (it.clone(), cost(it))).collect();
+            self.actions.push_back(EdgeAction::Deliver { generations, live: schedule.live(first) });
+            let rate = Rate::of((bytes * concurrency) as u64, duration);
+            (rate, self.health.on_success(duration, rate, bitrate))
+        } else {
+            let reason = failure_of(response.status);
+            net.log(Diagnostic::FetchFailed { seq: first.seq, reason });
+            // Any part of a body may have been sent before a request timed out.
+            lease.pay(now, if response.status == 0 { part.cost } else { response.body.len() });
+            match reason {
+                FetchFailure::NotYet => {
+                    schedule.on_not_yet(now, receiver);
+                    self.actions.push_back(EdgeAction::CheckRendition);
+                }
+                FetchFailure::Gone => lease.invalidate(now),
+                FetchFailure::Throttled => schedule.on_throttled(now),
+                _ => {}
+            }
+            // A limit on requests has room again in a moment, and a refusal costs it nothing.
+            let can_wait = schedule.is_fed() && reason != FetchFailure::Throttled;
+            let capacity = self.health.on_failure(now, can_wait);
+            if response.status == 0 && self.health.is_down() && !schedule.is_fed() {
+                self.probing.get_or_insert((self.next_id, now));
+            }
+            (Rate::ZERO, capacity)
+        };
+        if began < self.cleared {
+            self.health = Health::new(now);
+        } else if !schedule.is_fed() {
+            // With parents, their packets say more of the line than a fetch does.
+            let sample =
+                DownlinkSample { duration, delivered, is_saturated: capacity.is_some(), capacity };
+            self.actions.push_back(EdgeAction::Measure(sample));
         }
-        self.probing = self.probing.filter(|_| self.health.is_down() && !schedule.is_fed());
+    }
+
+    /// Stops probing if the server has come back, or if the viewer `is_fed` by parents.
+    pub fn review_probing(&mut self, is_fed: bool) {
+        self.probing = self.probing.filter(|_| self.health.is_down() && !is_fed);
     }
 
     /// Takes the answer to a probe, and says whether it is the first to succeed.

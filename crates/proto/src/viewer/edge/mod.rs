@@ -1,8 +1,8 @@
 //! Fetching over HTTP what the swarm will not bring in time. See journal 102.
 //!
-//! There is one rule: a generation that is overdue is fetched, as far as the lease allows. With no
-//! parents every generation is overdue, so a quick start, a viewer with no path and a repair differ
-//! only in the lease that they ask for.
+//! A generation that is overdue is fetched, as far as the lease allows. With no parents every
+//! generation is overdue, so a quick start, a viewer with no path and a repair differ only in when
+//! they ask for a lease, and for which. `seam.rs` has all that the client is told, and all that it does.
 
 mod fallback;
 mod fetches;
@@ -10,6 +10,9 @@ mod health;
 mod lease;
 mod part;
 mod schedule;
+mod seam;
+
+use std::collections::VecDeque;
 
 use rand::Rng;
 
@@ -17,33 +20,33 @@ use self::fallback::HttpFallback;
 use self::fetches::Fetches;
 use self::lease::Lease;
 use self::schedule::{Need, Present, Schedule};
+pub(super) use self::seam::{EdgeAction, Outlook};
 use super::ViewerConfig;
-use super::discovery::Mesh;
 use super::discovery::join::{EdgeUse, Join};
-use super::flow::Flow;
-use super::host::Host;
+use super::receive::Receiver;
 use crate::edge::{FETCH_TIMEOUT, HttpSources, Purpose, Response, Server};
 use crate::params::EdgeParams;
-use crate::wire::{EdgeResponse, RequestHeader};
+use crate::wire::EdgeResponse;
 use crate::{Instant, Net, TimeDelta};
 
 pub(super) struct EdgeClient {
     params: &'static EdgeParams,
-    /// Says which versions and rendition a lease is for.
-    header: RequestHeader,
     has_edge: bool,
-    /// It has yet to hear whether it may have one.
+    /// It wants to start from the edge, and has yet to hear whether it may.
     pub wants_quick_start: bool,
     /// The viewer has been living on leases in another rendition, so it does not wait for this swarm.
     pub has_no_path: bool,
-    /// It has drawn the lot to be a seed, if it is strong enough.
+    /// It has drawn the lot to fetch early for its children, if its uplink is strong enough.
     may_seed: bool,
     lease: Lease,
     schedule: Schedule,
     fetches: Fetches,
+    /// Those that the driver has brought, by the id of their fetch.
+    responses: VecDeque<(u32, Response)>,
     fallback: HttpFallback,
-    /// Since when something has been needed without a break, and when it last was.
-    needed: (Instant, Instant),
+    /// Since when something has been needed without a break.
+    needed_since: Instant,
+    last_needed: Instant,
     /// When the passive origin was last asked for a lease.
     asked_passive: Instant,
     /// The edge has failed, so until this time the origin's own port is asked for.
@@ -52,13 +55,11 @@ pub(super) struct EdgeClient {
 
 impl EdgeClient {
     /// `None` for a viewer that cannot fetch.
-    pub fn new(config: &ViewerConfig, rendition: u8, now: Instant) -> Option<Self> {
+    pub fn new(config: &ViewerConfig, now: Instant) -> Option<Self> {
         let (params, has_edge) = (&config.params.edge, config.http == HttpSources::Edge);
-        let (versions, holder) =
-            (config.params.versions, blake3::derive_key("swarmcast lease holder", &config.seed));
+        let holder = blake3::derive_key("swarmcast lease holder", &config.seed);
         (config.http != HttpSources::None).then(|| Self {
             params,
-            header: RequestHeader { versions, rendition, ..RequestHeader::default() },
             has_edge,
             wants_quick_start: has_edge && params.quick_start && config.profile.prefers_http(),
             has_no_path: false,
@@ -68,9 +69,11 @@ impl EdgeClient {
                 now,
             ),
             schedule: Schedule::new(params),
-            fetches: Fetches::new(config, now),
+            fetches: Fetches::new(config.stream, now),
+            responses: VecDeque::new(),
             fallback: HttpFallback::new(params),
-            needed: (now, now),
+            needed_since: now,
+            last_needed: now,
             asked_passive: Instant::LONG_AGO,
             avoids_edge_until: Instant::LONG_AGO,
         })
@@ -133,28 +136,32 @@ impl EdgeClient {
         self.lease.drawn
     }
 
-    /// Keeps a response for the next [`Self::update`].
+    /// Keeps a response for [`Self::take_response`].
     pub fn on_fetched(&mut self, id: u32, response: Response) {
-        self.fetches.responses.push((id, response));
+        self.responses.push_back((id, response));
     }
 
     pub fn has_responses(&self) -> bool {
-        !self.fetches.responses.is_empty()
+        !self.responses.is_empty()
     }
 
-    pub fn on_response(&mut self, now: Instant, response: &EdgeResponse, flow: &mut Flow) {
+    pub fn on_response(
+        &mut self,
+        now: Instant,
+        response: &EdgeResponse,
+        has_played: bool,
+        rng: &mut impl Rng,
+    ) {
         self.wants_quick_start = false;
         let before = self.lease.server();
-        if let Some(grant) =
-            self.lease.on_response(now, response, flow.rng.random_range(0.75..1.25))
-        {
+        if let Some(grant) = self.lease.on_response(now, response, rng.random_range(0.75..1.25)) {
             if before != Some(grant.server) {
                 if grant.server == Server::Origin && self.is_down() {
                     self.avoids_edge_until = now + self.params.max_lease;
                 }
                 self.fetches.abandon(now);
             }
-            self.schedule.on_grant(now, &grant, flow.playout.has_played());
+            self.schedule.on_grant(now, &grant, has_played);
         }
     }
 
@@ -170,115 +177,102 @@ impl EdgeClient {
         self.lease.repeat_request(now);
     }
 
-    /// With no parents no manifest tells of a takeover, so silence is the cue to ask about one.
-    fn look_for_takeover(&mut self, now: Instant, mesh: &Mesh, host: &Host, net: &mut impl Net) {
-        let (patience, brought) = (self.params.origin_patience, self.fetches.brought);
-        if self.schedule.is_fed() || brought == Instant::LONG_AGO || now - brought < patience {
-            return;
-        }
+    /// A viewer with no parents cannot see a failover. So if fetches stop, it asks the passive origin.
+    fn look_for_takeover(&mut self, outlook: &Outlook) {
+        let (now, brought) = (outlook.now, self.fetches.brought);
+        let is_silent =
+            brought != Instant::LONG_AGO && now - brought >= self.params.origin_patience;
         // It slows down, since it may be the encoder or the edge that has stopped.
-        if now - self.asked_passive >= (now - brought) / 4 && host.trackers.may_call_origin() {
+        let is_time = is_silent && now - self.asked_passive >= (now - brought) / 4;
+        if is_time && !self.schedule.is_fed() && outlook.may_call_origin {
             self.asked_passive = now;
             let server = if self.has_edge { Server::Edge } else { Server::Origin };
             let request = self.lease.describe((Purpose::NoPath, true), server, false);
-            if let Some(passive) = host.trackers.passive() {
-                mesh.registration.request_lease(&host.trackers, passive, request, self.header, net);
-            }
+            self.fetches.actions.push_back(EdgeAction::RequestOfPassive(request));
         }
     }
 
     /// Gives the lease back.
-    pub fn release(&mut self, now: Instant, mesh: &Mesh, host: &Host, net: &mut impl Net) {
-        if let Some(request) = self.lease.release(now) {
-            mesh.registration.request_lease(
-                &host.trackers,
-                host.trackers.active(),
-                request,
-                self.header,
-                net,
-            );
-        }
+    pub fn release(&mut self, now: Instant) {
+        self.fetches.actions.extend(self.lease.release(now).map(EdgeAction::Request));
     }
 
-    /// Takes in what has been fetched, fetches what is overdue, and keeps the lease that this needs.
-    pub fn update(
-        &mut self,
-        now: Instant,
-        flow: &mut Flow,
-        mesh: &mut Mesh,
-        host: &mut Host,
-        net: &mut impl Net,
-    ) {
-        self.fetches.finish(now, (&mut self.lease, &mut self.schedule), flow, mesh, host, net);
-        self.schedule.follow_parents(now, flow, &mesh.parents);
-        self.has_no_path &= !self.schedule.is_fed();
-        self.has_no_path |= !host.uses_peers;
-        self.wants_quick_start &= !self.has_no_path && !flow.playout.has_played();
-        let (need, is_short) = match self.is_of_use(now, flow, mesh) {
-            true => self.fetch_overdue(now, flow, mesh, net),
+    /// Verifies the next response that has come, if there is one. Its actions must be carried out
+    /// before the next is taken, since that is verified against what the `receiver` holds.
+    pub fn take_response(&mut self, now: Instant, receiver: &Receiver, net: &mut impl Net) -> bool {
+        let Some(response) = self.responses.pop_front() else { return false };
+        self.fetches.finish(now, response, (&mut self.lease, &mut self.schedule), receiver, net);
+        true
+    }
+
+    /// The next thing to be done. Drain it after every call.
+    pub fn poll_action(&mut self) -> Option<EdgeAction> {
+        self.fetches.actions.pop_front()
+    }
+
+    /// Fetches what is overdue, and keeps the lease that this needs. Returns how the viewer fares by it.
+    pub fn update(&mut self, outlook: &Outlook, net: &mut impl Net) -> EdgeUse {
+        let Outlook { now, playout, is_stopped, uses_peers, .. } = *outlook;
+        self.fetches.review_probing(self.schedule.is_fed());
+        self.schedule.follow_parents(outlook);
+        self.has_no_path = !uses_peers || (self.has_no_path && !self.schedule.is_fed());
+        self.wants_quick_start &= !self.has_no_path && !playout.has_played();
+        let (need, is_short) = match self.is_of_use(outlook) {
+            true => self.fetch_overdue(outlook, net),
             false => (Need::Nothing, false),
         };
-
-        if self.fallback.has_failed(now, self.fetches.brought) && !flow.download.is_stopped(now) {
-            mesh.registration.start_afresh(now);
+        if self.fallback.has_failed(now, self.fetches.brought) && !is_stopped {
+            self.fetches.actions.push_back(EdgeAction::Rejoin);
         }
 
         let is_needed = need != Need::Nothing || self.fetches.count() > 0;
+        let was_idle = now - self.last_needed > self.params.idle_time;
         // After a pause, the swarm has as long as ever to do without us.
-        if !is_needed || now - self.needed.1 > self.params.idle_time {
-            self.needed.0 = now;
+        if !is_needed || was_idle {
+            self.needed_since = now;
         }
         if is_needed {
-            self.needed.1 = now;
-            self.look_for_takeover(now, mesh, host, net);
-            if self.should_ask(now, need, is_short, flow, mesh) && host.trackers.may_call_origin() {
-                self.ask(now, is_short, flow, mesh, host, net);
+            self.last_needed = now;
+            self.look_for_takeover(outlook);
+            if self.should_ask(need, is_short, outlook) && outlook.may_call_origin {
+                self.ask(is_short, outlook);
             }
-        } else if now - self.needed.1 > self.params.idle_time {
-            self.release(now, mesh, host, net);
+        } else if was_idle {
+            self.release(now);
         }
-        mesh.join.set_edge_use(if flow.download.is_stopped(now) {
+        if is_stopped {
             EdgeUse::None
-        } else if now - self.fetches.brought < flow.max_delay / 2 {
+        } else if now - self.fetches.brought < playout.max_delay() / 2 {
             EdgeUse::Feeding
-        } else if is_needed && (self.has_edge || !host.uses_peers) && self.lease.is_refused {
+        } else if is_needed && (self.has_edge || !uses_peers) && self.lease.is_refused {
             EdgeUse::Refused
         } else {
             EdgeUse::None
-        });
+        }
     }
 
-    fn is_of_use(&self, now: Instant, flow: &Flow, mesh: &Mesh) -> bool {
+    fn is_of_use(&self, outlook: &Outlook) -> bool {
+        // One that was last fed over HTTP still has no other path, though its lease may have gone.
+        let was_last_fed_by_http = self.fetches.brought > self.schedule.fed;
         // The origin's own port is only for those who have no other path. If the swarm has merely
         // stumbled, the origin's upload is better spent on seeding it.
-        let is_cut_out = || {
-            // One that was last fed over HTTP still has no other path, though its lease may have gone.
-            let was_last_fed_by_http = self.fetches.brought > self.schedule.fed;
-            !self.schedule.is_fed()
-                && (self.has_no_path
-                    || was_last_fed_by_http
-                    || mesh.join.is_unreachable()
-                    || self.carries_stream(now))
-        };
-        (self.has_edge || is_cut_out())
-            && !(flow.playout.has_ended() || mesh.join.is_barred() || flow.download.is_stopped(now))
+        let is_cut_out = !self.schedule.is_fed()
+            && (self.has_no_path
+                || was_last_fed_by_http
+                || outlook.is_unreachable
+                || self.carries_stream(outlook.now));
+        (self.has_edge || is_cut_out)
+            && !(outlook.playout.has_ended() || outlook.is_barred || outlook.is_stopped)
     }
 
     /// Returns what is still needed, and whether that is for want of tokens.
-    fn fetch_overdue(
-        &mut self,
-        now: Instant,
-        flow: &mut Flow,
-        mesh: &Mesh,
-        net: &mut impl Net,
-    ) -> (Need, bool) {
-        let is_seed = self.may_seed
-            && flow.upload.upload_lanes() >= Some(self.params.seed_lanes)
-            && flow.upload.sender.children() > 0;
-        self.schedule.follow_lag(flow, &mesh.parents, is_seed);
+    fn fetch_overdue(&mut self, outlook: &Outlook, net: &mut impl Net) -> (Need, bool) {
+        let now = outlook.now;
+        let is_seed = self.may_seed && outlook.forwarding_lanes >= Some(self.params.seed_lanes);
+        self.schedule.follow_lag(outlook, is_seed);
         loop {
             let (grant, is_coming) = (self.lease.current(now), &|id| self.fetches.will_bring(id));
-            let present = Present { now, flow, has_lease: grant.is_some(), is_coming };
+            let present = Present { outlook, has_lease: grant.is_some(), is_coming };
             let need = self.schedule.need(present, self.fetches.health.fetch_time());
             let (Need::Generation(id), Some(grant)) = (need, grant) else { return (need, false) };
             let part = self.schedule.part_for(id, present);
@@ -289,23 +283,17 @@ impl EdgeClient {
             if self.fetches.reserved() + part.cost > self.lease.tokens(now) {
                 return (need, true);
             }
-            if !self.fetches.begin(now, part, &grant, flow, net) {
+            if !self.fetches.begin(now, part, &grant, net) {
                 self.lease.invalidate(now);
             }
         }
     }
 
     /// Whether something that is needed calls for a lease, a better one or a longer one.
-    fn should_ask(
-        &self,
-        now: Instant,
-        need: Need,
-        is_short: bool,
-        flow: &Flow,
-        mesh: &Mesh,
-    ) -> bool {
-        let (has_lease, waited) = (self.lease.current(now).is_some(), now - self.needed.0);
-        let has_no_other = !self.schedule.is_fed() && now - self.fetches.brought < flow.max_delay;
+    fn should_ask(&self, need: Need, is_short: bool, outlook: &Outlook) -> bool {
+        let (now, max_delay) = (outlook.now, outlook.playout.max_delay());
+        let (has_lease, waited) = (self.lease.current(now).is_some(), now - self.needed_since);
+        let has_no_other = !self.schedule.is_fed() && now - self.fetches.brought < max_delay;
         match need {
             _ if self.wants_quick_start => true,
             _ if has_lease && self.lease.needs_renewal(now) => true,
@@ -313,11 +301,11 @@ impl EdgeClient {
             Need::Nothing => false,
             Need::Generation(_) if has_lease && !self.lease.is_whole_stream => is_short,
             Need::Generation(id) if has_lease => {
-                let is_far_behind = self.schedule.age(now, id, flow) > Some(flow.max_delay / 2);
-                is_short && is_far_behind && self.lease.age(now) > flow.max_delay / 2
+                let is_far_behind = self.schedule.age(id, outlook) > Some(max_delay / 2);
+                is_short && is_far_behind && self.lease.age(now) > max_delay / 2
             }
             _ if has_lease || has_no_other => true,
-            Need::Generation(_) if mesh.registration.has_stopped_announcing() => {
+            Need::Generation(_) if outlook.must_reconnect => {
                 waited >= self.params.reconnect_patience
             }
             Need::Generation(_) => waited >= self.params.repair_patience,
@@ -329,17 +317,10 @@ impl EdgeClient {
         self.fetches.health.wants_failover() && !self.schedule.is_fed()
     }
 
-    fn ask(
-        &mut self,
-        now: Instant,
-        is_short: bool,
-        flow: &Flow,
-        mesh: &mut Mesh,
-        host: &Host,
-        net: &mut impl Net,
-    ) {
+    fn ask(&mut self, is_short: bool, outlook: &Outlook) {
+        let Outlook { now, playout, .. } = *outlook;
         let (grant, is_fed) = (self.lease.current(now), self.schedule.is_fed());
-        let is_watching = flow.playout.has_played() && now - self.schedule.fed < flow.max_delay;
+        let is_watching = playout.has_played() && now - self.schedule.fed < playout.max_delay();
         let purpose = match is_watching {
             true => Purpose::Repair,
             false if is_fed || self.wants_quick_start => Purpose::Start,
@@ -347,8 +328,7 @@ impl EdgeClient {
         };
         let is_heavy = is_short
             || (self.carries_stream(now) && self.lease.has_drawn(now, self.params.repair_gain));
-        self.lease.waited =
-            flow.playout.seeking_since().map_or(TimeDelta::ZERO, |since| now - since);
+        self.lease.waited = playout.seeking_since().map_or(TimeDelta::ZERO, |since| now - since);
         let fails_over = self.wants_failover();
         let leaves_edge = match grant.map(|it| it.server) {
             Some(Server::Edge) => fails_over,
@@ -357,18 +337,7 @@ impl EdgeClient {
         let server = if self.has_edge && !leaves_edge { Server::Edge } else { Server::Origin };
         let whole_stream = !is_watching || !is_fed || is_heavy;
         if let Some(request) = self.lease.request(now, (purpose, whole_stream), server, is_short) {
-            // A member of the swarm tells what it has played when it announces.
-            let mut header = self.header;
-            if !mesh.join.is_admitted() {
-                header.sample = mesh.registration.qoe.take_playback();
-            }
-            mesh.registration.request_lease(
-                &host.trackers,
-                host.trackers.active(),
-                request,
-                header,
-                net,
-            );
+            self.fetches.actions.push_back(EdgeAction::Request(request));
             if fails_over {
                 self.fetches.health.on_failover_asked();
             }

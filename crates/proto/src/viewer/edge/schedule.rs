@@ -1,11 +1,11 @@
 //! Which generation is overdue, and what to fetch for it.
 
 use super::part::Part;
+use super::seam::Outlook;
 use crate::edge::object::object_of;
 use crate::params::EdgeParams;
 use crate::tuning::GENERATION_TIME;
-use crate::viewer::flow::Flow;
-use crate::viewer::parents::Parents;
+use crate::viewer::receive::Receiver;
 use crate::wire::Grant;
 use crate::{GenerationId, Instant, TimeDelta};
 
@@ -35,15 +35,15 @@ pub(super) struct Schedule {
     pub interval: TimeDelta,
     /// The last grant's keyframe, and when it came.
     start: Option<(GenerationId, Instant)>,
-    /// Those before this one have been given up.
+    /// Generations before this one have been given up.
     resumed: Option<GenerationId>,
-    /// That is a guess, and a grant would name a keyframe.
+    /// `resumed` may not be a keyframe. The next grant replaces it.
     pub wants_keyframe: bool,
     /// Parents push the generations from this one on. `None` while they give no lanes.
     fed_from: Option<GenerationId>,
-    /// When they last gave any.
+    /// When parents last gave any lanes.
     pub fed: Instant,
-    /// The age by which they should have brought a generation.
+    /// The age by which parents should have brought a generation.
     due_age: TimeDelta,
     /// Until then requests are scarcer than bytes.
     throttled_until: Instant,
@@ -51,11 +51,10 @@ pub(super) struct Schedule {
     pub uncompleted: Option<GenerationId>,
 }
 
-/// The rest of the viewer, at one moment.
+/// The viewer and its fetches, at one moment.
 #[derive(Clone, Copy)]
 pub(super) struct Present<'a> {
-    pub now: Instant,
-    pub flow: &'a Flow,
+    pub outlook: &'a Outlook<'a>,
     pub has_lease: bool,
     /// Whether a fetch that is under way will bring a generation.
     pub is_coming: &'a dyn Fn(GenerationId) -> bool,
@@ -82,20 +81,20 @@ impl Schedule {
         self.fed_from.is_some()
     }
 
-    pub fn follow_parents(&mut self, now: Instant, flow: &Flow, parents: &Parents) {
-        let cache = &flow.receiver.cache;
-        if parents.granted() == 0 {
+    pub fn follow_parents(&mut self, outlook: &Outlook) {
+        let cache = &outlook.receiver.cache;
+        if !outlook.has_lanes {
             self.fed_from = None;
             return;
         }
         self.fed_from.get_or_insert(GenerationId { epoch: cache.epoch(), seq: cache.seqs().end });
-        self.fed = now;
+        self.fed = outlook.now;
     }
 
-    pub fn follow_lag(&mut self, flow: &Flow, parents: &Parents, is_seed: bool) {
-        let usual = parents.usual_lag() + self.params.overdue_margin;
+    pub fn follow_lag(&mut self, outlook: &Outlook, is_seed: bool) {
+        let usual = outlook.parents_lag + self.params.overdue_margin;
         let age = if is_seed { self.params.seed_age } else { usual.max(self.params.overdue_age) };
-        self.due_age = age.min(flow.max_delay / 2);
+        self.due_age = age.min(outlook.playout.max_delay() / 2);
     }
 
     pub fn on_grant(&mut self, now: Instant, grant: &Grant, resumes: bool) {
@@ -111,8 +110,8 @@ impl Schedule {
 
     /// An object that was due has not been made. So the stream has stood still, and nothing after
     /// the newest generation that we know of has been missed.
-    pub fn on_not_yet(&mut self, now: Instant, flow: &Flow) {
-        if let Some(newest) = flow.receiver.cache.newest() {
+    pub fn on_not_yet(&mut self, now: Instant, receiver: &Receiver) {
+        if let Some(newest) = receiver.cache.newest() {
             self.anchor = Some((newest.id.next(), now));
         }
     }
@@ -127,9 +126,9 @@ impl Schedule {
     }
 
     /// How long ago a generation began: by its manifest, or else reckoned from the latest known.
-    pub fn age(&self, now: Instant, id: GenerationId, flow: &Flow) -> Option<TimeDelta> {
-        let cache = &flow.receiver.cache;
-        let began = flow.playout.began(id.epoch, now).filter(|_| cache.epoch() == id.epoch);
+    pub fn age(&self, id: GenerationId, outlook: &Outlook) -> Option<TimeDelta> {
+        let (now, cache) = (outlook.now, &outlook.receiver.cache);
+        let began = outlook.playout.began(id.epoch, now).filter(|_| cache.epoch() == id.epoch);
         let known = cache.manifest(id.seq).or(cache.newest()).zip(began);
         let known = known.map(|(manifest, began)| (manifest.id, began + manifest.time));
         let anchor = self.anchor.filter(|(anchor, _)| anchor.epoch == id.epoch);
@@ -140,29 +139,26 @@ impl Schedule {
         Some(now - at - self.interval * (i64::from(id.seq) - i64::from(from.seq)))
     }
 
-    /// Whether the swarm would have brought it by now.
-    fn is_late(&self, now: Instant, id: GenerationId, flow: &Flow) -> bool {
-        self.age(now, id, flow).is_some_and(|age| age >= self.due_age)
-    }
-
-    fn is_overdue(&self, id: GenerationId, Present { now, flow, has_lease, .. }: Present) -> bool {
+    /// Whether parents will not push it, or should have brought it by now.
+    fn is_overdue(&self, id: GenerationId, Present { outlook, has_lease, .. }: Present) -> bool {
         let is_pushed = self.fed_from.is_some_and(|from| id >= from);
-        (has_lease && !is_pushed) || self.is_late(now, id, flow)
+        (has_lease && !is_pushed) || self.age(id, outlook).is_some_and(|age| age >= self.due_age)
     }
 
     /// Where playout is, or else where it could begin.
-    fn position(&self, Present { now, flow, .. }: Present) -> Option<GenerationId> {
-        let (cache, is_following) = (&flow.receiver.cache, flow.receiver.is_following());
-        let start = self.start.filter(|&(_, came)| now - came < START_TIME).map(|(id, _)| id);
+    fn position(&self, Present { outlook, .. }: Present) -> Option<GenerationId> {
+        let (cache, is_following) = (&outlook.receiver.cache, outlook.receiver.is_following());
+        let start =
+            self.start.filter(|&(_, came)| outlook.now - came < START_TIME).map(|(id, _)| id);
         if !is_following || start.is_some_and(|start| start.epoch > cache.epoch()) {
             return start;
         }
-        let head = flow.playout.head().map(|seq| GenerationId { epoch: cache.epoch(), seq });
+        let head = outlook.playout.head().map(|seq| GenerationId { epoch: cache.epoch(), seq });
         // While playout looks for a keyframe, fetching goes on from where it has got to.
         let latest = cache.newest().map(|it| it.id);
         let latest = latest.filter(|it| !self.is_fed() && cache.generation(it.seq).is_some());
         let is_current = |&id: &GenerationId| {
-            self.age(now, id, flow).is_some_and(|age| age < flow.playout.age_limit())
+            self.age(id, outlook).is_some_and(|age| age < outlook.playout.age_limit())
         };
         let resumed = self.resumed.filter(|it| it.epoch == cache.epoch());
         let head = head.map(|head| resumed.map_or(head, |it| it.max(head)));
@@ -171,20 +167,22 @@ impl Schedule {
 
     /// Generations that could not be here within `fetch_time` are passed over.
     pub fn need(&mut self, present: Present, fetch_time: TimeDelta) -> Need {
-        let Present { now, flow, .. } = present;
+        let Present { outlook, .. } = present;
         let Some(from) = self.position(present) else { return Need::Position };
-        let last = flow.receiver.cache.newest().filter(|it| it.last && it.id.epoch == from.epoch);
+        let last =
+            outlook.receiver.cache.newest().filter(|it| it.last && it.id.epoch == from.epoch);
         let seqs = (from.seq..=last.map_or(u32::MAX, |it| it.id.seq)).take(MAX_SCAN);
         let missing =
             seqs.map(|seq| GenerationId { seq, ..from }).filter(|&id| is_missing(id, present));
         let mut missing =
-            missing.map(|id| (id, self.age(now, id, flow).unwrap_or_default())).peekable();
+            missing.map(|id| (id, self.age(id, outlook).unwrap_or_default())).peekable();
 
-        let limit = flow.playout.age_limit();
+        let limit = outlook.playout.age_limit();
         // Fetching just ahead of the deadline would lose a little of every keyframe interval.
         let jumps = !self.is_fed() && missing.peek().is_some_and(|it| it.1 >= limit - fetch_time);
-        let too_old = if jumps { flow.max_delay.scaled(self.params.resume_age) } else { limit }
-            .min(limit - fetch_time);
+        let too_old =
+            if jumps { outlook.playout.max_delay().scaled(self.params.resume_age) } else { limit }
+                .min(limit - fetch_time);
         let Some((id, _)) = missing.find(|&(_, age)| age < too_old) else {
             return if last.is_none() { Need::Position } else { Need::Nothing };
         };
@@ -198,25 +196,25 @@ impl Schedule {
     /// as will do, or if the server counts requests, all that is missing of the object.
     pub fn part_for(&self, id: GenerationId, present: Present) -> Option<Part> {
         let (object, at) = (object_of(id.seq), |seq| GenerationId { seq, ..id });
-        let Present { now, flow, .. } = present;
-        self.age(now, at(object.end), flow).filter(|&age| age >= TimeDelta::ZERO)?;
+        let Present { outlook, .. } = present;
+        self.age(at(object.end), outlook).filter(|&age| age >= TimeDelta::ZERO)?;
         let is_whole = |&seq: &u32| {
-            flow.receiver.lacking(seq).is_none()
+            outlook.receiver.lacking(seq).is_none()
                 && is_missing(at(seq), present)
                 && self.is_overdue(at(seq), present)
         };
         let mut rest = id.seq..object.end;
-        let last = match now < self.throttled_until {
+        let last = match outlook.now < self.throttled_until {
             true => rest.rfind(|&seq| is_missing(at(seq), present)),
             false => rest.take_while(is_whole).last(),
         };
         let (seqs, may_complete) =
             (id.seq..last.unwrap_or(id.seq) + 1, self.uncompleted != Some(id));
-        Some(Part::covering(id.epoch, seqs, may_complete, &flow.receiver))
+        Some(Part::covering(id.epoch, seqs, may_complete, outlook.receiver))
     }
 }
 
-fn is_missing(id: GenerationId, Present { flow, is_coming, .. }: Present) -> bool {
-    let cache = &flow.receiver.cache;
+fn is_missing(id: GenerationId, Present { outlook, is_coming, .. }: Present) -> bool {
+    let cache = &outlook.receiver.cache;
     (cache.epoch() != id.epoch || cache.generation(id.seq).is_none()) && !is_coming(id)
 }

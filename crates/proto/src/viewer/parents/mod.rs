@@ -60,10 +60,8 @@ pub(super) struct Parents {
     own_link: LinkProfile,
     policy: LinkPolicy,
     upstream: UpstreamBudget,
-    /// An edge feeds us meanwhile, so no picture waits for our first parents.
-    pub can_wait: bool,
-    /// Only what has already been sent is still wanted, so no lanes are.
-    pub is_winding_down: bool,
+    can_wait: bool,
+    is_winding_down: bool,
     /// Recent packets sent to us, those of them that were lost, and the runs in which they were.
     sent: f32,
     lost: f32,
@@ -141,6 +139,16 @@ impl Parents {
     #[inline]
     pub fn policy(&self) -> &LinkPolicy {
         &self.policy
+    }
+
+    /// Says whether an edge feeds us meanwhile, so that no picture waits for our first parents.
+    pub fn set_can_wait(&mut self, can_wait: bool) {
+        self.can_wait = can_wait;
+    }
+
+    /// Says whether only what has already been sent is still wanted.
+    pub fn set_winding_down(&mut self, is_winding_down: bool) {
+        self.is_winding_down = is_winding_down;
     }
 
     fn review_links(&mut self) {

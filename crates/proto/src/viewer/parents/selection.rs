@@ -125,5 +125,6 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
     let candidates =
         parents.iter().filter(|(_, it)| has_had_trial(it) && (is_poor(it) || is_spare(it)));
     let worth = |it: &Parent| it.delivery() + f32::from(it.place == Place::Senior);
-    candidates.min_by(|a, b| worth(a.1).total_cmp(&worth(b.1))).map(|(id, _)| id)
+    let worst = candidates.min_by(|a, b| worth(a.1).total_cmp(&worth(b.1)));
+    worst.map(|(id, _)| id).filter(|_| !parents.is_winding_down)
 }

@@ -11,7 +11,7 @@ const GROWTH: f64 = 0.25;
 pub(crate) struct JitterBuffer {
     params: &'static PlayoutParams,
     current: TimeDelta,
-    pub floor: TimeDelta,
+    floor: TimeDelta,
     ceiling: TimeDelta,
     adjusted: Instant,
     /// The usual age of a generation when it is verified, once one has been.
@@ -38,6 +38,10 @@ impl JitterBuffer {
 
     pub fn set_ceiling(&mut self, ceiling: TimeDelta) {
         (self.ceiling, self.current) = (ceiling, self.current.min(ceiling));
+    }
+
+    pub fn set_floor(&mut self, floor: TimeDelta) {
+        self.floor = floor;
     }
 
     pub fn current(&self) -> TimeDelta {

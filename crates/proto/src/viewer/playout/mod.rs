@@ -1,6 +1,6 @@
 //! Playing verified generations in order, from a keyframe, at a steady delay and never too late.
 
-pub(super) mod controller;
+mod inputs;
 pub(super) mod jitter_buffer;
 mod start;
 
@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use self::jitter_buffer::JitterBuffer;
 use super::event::{Event, SkipReason, State};
+use super::host::clock_sync::Reading;
 use crate::params::PlayoutParams;
 use crate::stream::cache::GenerationCache;
 use crate::tuning::{HANDOVER, WRITE_SLACK};
@@ -61,6 +62,14 @@ enum Phase {
 pub(super) struct Playout {
     params: &'static PlayoutParams,
     phase: Phase,
+    /// The host's latest reading of the clock that dates our epoch.
+    time: Option<Reading>,
+    max_delay: TimeDelta,
+    /// The generations from here on were followed from their first packet, so their ages show our true lag.
+    live_from: u32,
+    manifest_requests: u8,
+    /// Something has happened that may change what is to be played.
+    is_dirty: bool,
     /// The first generation neither played nor reported skipped, once any has been played.
     expected: Option<GenerationId>,
     /// The date of the last one played, or never.
@@ -72,15 +81,15 @@ pub(super) struct Playout {
     uncertainty: TimeDelta,
     /// The last epoch's verified generations that are still to be played, with their times.
     previous_epoch: VecDeque<(Generation, Instant)>,
-    pub delay: JitterBuffer,
+    delay: JitterBuffer,
     /// The player has a buffer and keeps time itself, so each generation is handed over when it is ready.
     pub is_buffered: bool,
     /// Our links can fetch a backlog beside the live stream.
-    pub can_catch_up: bool,
+    can_catch_up: bool,
     /// Too few of its lanes have parents for it to keep up.
-    pub underfed: bool,
+    underfed: bool,
     /// It is not to start yet, since nobody may be able to go on feeding it.
-    pub is_held: bool,
+    is_held: bool,
     /// It starts at no keyframe from before it asked, and as soon as that has come.
     skips_past: bool,
     /// A keyframe that was fetched to start at. What follows it is on its way too.
@@ -121,6 +130,11 @@ impl Playout {
         Self {
             params,
             phase: Phase::Seeking { asked: now },
+            time: None,
+            max_delay,
+            live_from: 0,
+            manifest_requests: 0,
+            is_dirty: false,
             expected: None,
             last_ingested: Instant::NEVER,
             frontier: Instant::LONG_AGO,
@@ -140,12 +154,65 @@ impl Playout {
     }
 
     pub fn set_max_delay(&mut self, max_delay: TimeDelta) {
-        self.limit = handover_limit(max_delay);
+        (self.max_delay, self.limit) = (max_delay, handover_limit(max_delay));
         self.delay.set_ceiling(self.limit - SKIP_LEAD * 2);
     }
 
-    pub fn next_timer(&self) -> Instant {
-        self.wake
+    /// The signed delay bound, less the player's buffer.
+    pub fn max_delay(&self) -> TimeDelta {
+        self.max_delay
+    }
+
+    pub fn set_least_delay(&mut self, delay: TimeDelta) {
+        self.delay.set_floor(delay);
+    }
+
+    /// Forgets what it has played, and starts again as if it had been wanted `since` then.
+    pub fn rewind(&mut self, since: Instant) {
+        (self.expected, self.frontier) = (None, Instant::LONG_AGO);
+        self.previous_epoch.clear();
+        self.seek(since);
+        self.invalidate();
+    }
+
+    /// The player is running dry on a full line, so play starts with the first keyframe after `since`.
+    pub fn start_no_earlier(&mut self, since: Instant) {
+        self.seek(since);
+        self.skips_past = true;
+    }
+
+    /// Keeps a viewer that has yet to play from starting, if it `must_wait`.
+    pub fn hold_start(&mut self, must_wait: impl FnOnce() -> bool) {
+        self.is_held = !self.has_played() && must_wait();
+    }
+
+    /// The greatest age at which a generation is still handed over.
+    pub fn age_limit(&self) -> TimeDelta {
+        self.limit
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.phase == Phase::Ended
+    }
+
+    /// When [`Self::advance`] next has something to do.
+    #[inline]
+    pub fn poll_timeout(&self) -> Instant {
+        if self.is_dirty { Instant::LONG_AGO } else { self.wake }
+    }
+
+    /// The manifests, the clock or the parents may have changed.
+    pub fn invalidate(&mut self) {
+        self.is_dirty = true;
+    }
+
+    /// How old a generation usually is when it has been verified.
+    pub fn lag(&self) -> TimeDelta {
+        self.delay.usual_age()
+    }
+
+    pub fn is_falling_behind(&self) -> bool {
+        self.lag() > self.max_delay / 2
     }
 
     /// The next generation to play, once a start has been chosen.

@@ -24,13 +24,8 @@ impl Subscription {
 
     /// Takes the place of discovery. The origin's answer says which renditions there are.
     pub(super) fn report_to_origin(&mut self, now: Instant, host: &Host, net: &mut impl Net) {
-        let header = RequestHeader {
-            versions: self.flow.versions,
-            rendition: self.rendition(),
-            distance: host.clock.rtt().as_4ms(),
-            no_peers: true,
-            ..RequestHeader::default()
-        };
+        let header =
+            RequestHeader { distance: host.clock.rtt().as_4ms(), no_peers: true, ..self.header() };
         let registration = &mut self.mesh.registration;
         if host.trackers.may_call_origin() {
             registration.announce(now, &host.trackers, header, 0, net);

@@ -7,9 +7,7 @@ use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
 use crate::viewer::discovery::Mesh;
 use crate::viewer::host::Host;
 use crate::viewer::parents::ParentId;
-use crate::wire::{
-    Downstream, DownstreamBody, EdgeDecision, EdgeResponse, ProvenAddress, TrackerMessage, Upstream,
-};
+use crate::wire::{Downstream, DownstreamBody, ProvenAddress, TrackerMessage, Upstream};
 use crate::{ConnectionId, Departure, Instant, Net, Refusal, inbound};
 
 impl Subscription {
@@ -149,31 +147,6 @@ impl Subscription {
             _ => {}
         }
         self.flush(now, host, net);
-    }
-
-    fn on_lease_response(
-        &mut self,
-        now: Instant,
-        from: SocketAddr,
-        response: &EdgeResponse,
-        host: &mut Host,
-        net: &mut impl Net,
-    ) {
-        let Some(edge) = &mut self.edge else { return };
-        if host.trackers.is_origin(from) {
-            let is_granted = matches!(response.decision, EdgeDecision::Granted(_));
-            net.log(Diagnostic::LeaseDecided { is_granted });
-            edge.on_response(now, response, &mut self.flow);
-        } else if let EdgeDecision::Granted(grant) = response.decision
-            && host.trackers.is_any_origin(from)
-            && grant.newest.epoch > self.flow.receiver.cache.epoch()
-        {
-            self.mesh.registration.use_origin(&mut host.trackers, grant.newest.epoch.is_standby());
-            edge.on_takeover(now);
-        } else {
-            return;
-        }
-        self.update_edge(now, host, net);
     }
 
     pub fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr, host: &Host) {

@@ -1,10 +1,12 @@
 //! A viewer's membership of one rendition's swarm.
 //!
 //! The [`Mesh`] finds parents and keeps them, and the stream passes from them through the [`Flow`]
-//! to the player and to children. This file leads a join, and `dispatch.rs` hands each what is meant for it.
+//! to the player and to children. This file leads a join and has the one way to leave. `dispatch.rs`
+//! hands each part its messages, and `http.rs` connects the edge's client to the rest.
 
 mod consent;
 mod dispatch;
+mod http;
 
 use std::net::SocketAddr;
 
@@ -24,7 +26,8 @@ use crate::diagnostics::Diagnostic;
 use crate::edge::Response;
 use crate::tuning::TICK;
 use crate::wire::{
-    AdmissionDecision, DeliveryPath, Denial, PeerResponse, ProbeResult, RequestHeader,
+    AdmissionDecision, DeliveryPath, Denial, DownstreamBody, PeerResponse, ProbeResult,
+    RequestHeader,
 };
 use crate::{ConnectionId, Departure, Instant, Net, Refusal, Rendition, TimeDelta};
 
@@ -32,11 +35,10 @@ use crate::{ConnectionId, Departure, Instant, Net, Refusal, Rendition, TimeDelta
 const DENIED_PAUSE: TimeDelta = TimeDelta::secs(5);
 
 pub(super) struct Subscription {
-    pub mesh: Mesh,
-    pub flow: Flow,
+    mesh: Mesh,
+    flow: Flow,
     edge: Option<Box<EdgeClient>>,
-    /// The viewer's uplink still serves another rendition, so it takes no children.
-    pub is_on_trial: bool,
+    is_on_trial: bool,
     /// [`Host::uses_peers`], when it was last acted on.
     uses_peers: bool,
     next_tick: Instant,
@@ -54,7 +56,7 @@ impl Subscription {
         let mut subscription = Self {
             flow: Flow::new(config, rendition, &mesh.parents, rng, now),
             mesh,
-            edge: EdgeClient::new(config, rendition.id, now).map(Box::new),
+            edge: EdgeClient::new(config, now).map(Box::new),
             is_on_trial: false,
             uses_peers: host.uses_peers,
             next_tick: now,
@@ -65,10 +67,8 @@ impl Subscription {
 
     /// Makes it a viewer's second. It has been wanted `since` then, and the origin's delay bound is known.
     pub fn after(mut self, first: &Self, since: Instant, host: &Host) -> Self {
-        // A picture may be waiting for it.
-        self.mesh.probation = TimeDelta::ZERO;
-        self.mesh.is_successor = first.mesh.is_successor || first.flow.playout.has_played();
-        self.flow.set_max_delay(first.flow.max_delay);
+        self.mesh.succeed(&first.mesh, first.flow.playout.has_played());
+        self.flow.set_max_delay(first.max_delay());
         self.flow.playout.seek(since);
         if let Some(edge) = &mut self.edge {
             edge.has_no_path = first.leased_rendition().is_some();
@@ -86,7 +86,7 @@ impl Subscription {
         host: &Host,
     ) -> Self {
         self.flow.playout.rewind(since);
-        self.edge = EdgeClient::new(config, self.rendition(), now).map(Box::new);
+        self.edge = EdgeClient::new(config, now).map(Box::new);
         self.set_upload_share(1.0, host);
         self.mesh.join.retell();
         self
@@ -100,22 +100,67 @@ impl Subscription {
     /// Another rendition is to take over at the first keyframe from `handover` on, if that is set.
     pub fn wind_down(&mut self, handover: Option<Position>) {
         let is_handover = |it: &_| handover.is_some_and(|from| Position::of(it).plus(SKEW) >= from);
-        self.flow.wind_down(is_handover, &mut self.mesh);
+        self.mesh.parents.set_winding_down(self.flow.wind_down(is_handover));
     }
 
     pub fn tick_soon(&mut self) {
         self.next_tick = Instant::LONG_AGO;
     }
 
-    pub fn forgo_quick_start(&mut self) {
-        self.edge.iter_mut().for_each(|edge| edge.wants_quick_start = false);
+    /// It replaces one that has filled the line, so it starts at no keyframe from before `since`. If
+    /// that one `had_parents`, the line has no room for the edge's past beside the swarm's present.
+    pub fn start_no_earlier(&mut self, since: Instant, had_parents: bool) {
+        self.flow.playout.start_no_earlier(since);
+        self.edge.iter_mut().for_each(|edge| edge.wants_quick_start &= !had_parents);
+    }
+
+    pub fn set_least_delay(&mut self, delay: TimeDelta) {
+        self.flow.playout.set_least_delay(delay);
+    }
+
+    /// While it is on trial the viewer's uplink still serves another rendition, so it takes no children.
+    pub fn set_on_trial(&mut self, is_on_trial: bool) {
+        self.is_on_trial = is_on_trial;
+    }
+
+    /// The link to `peer` has opened, or has changed its carrier.
+    pub fn on_link(&mut self, peer: SocketAddr, host: &Host) {
+        self.mesh.parents.set_link(peer, host.links.to(peer));
+    }
+
+    /// The owner's limit on upload has changed.
+    pub fn on_upload_limit(&mut self, host: &Host) {
+        self.flow.upload.fit(&host.uplink);
+    }
+
+    pub fn call_origin_soon(&mut self, host: &Host) {
+        self.mesh.registration.call_origin_soon(&host.trackers);
+    }
+
+    pub fn tell_children(&mut self, now: Instant, body: &DownstreamBody, net: &mut impl Net) {
+        self.flow.upload.sender.tell_all(now, body, net);
+    }
+
+    /// If the last message came from a child of another rendition, that one.
+    #[inline]
+    pub fn take_misdirected(&mut self) -> Option<u8> {
+        self.flow.upload.sender.take_misdirected()
+    }
+
+    pub fn mesh(&self) -> &Mesh {
+        &self.mesh
+    }
+
+    pub fn flow(&self) -> &Flow {
+        &self.flow
     }
 
     /// Says goodbye to every neighbour, and gives back any lease. Only its events are of use afterwards.
-    pub fn end(&mut self, now: Instant, host: &Host, net: &mut impl Net) {
+    pub fn end(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
         self.leave(now, Departure::Unsubscribed, now, net);
         self.flow.stop_following();
-        self.edge.iter_mut().for_each(|edge| edge.release(now, &self.mesh, host, net));
+        self.edge.iter_mut().for_each(|edge| edge.release(now));
+        self.act_for_edge(now, host, net);
     }
 
     /// The server that shares `token` with this subscription.
@@ -182,7 +227,7 @@ impl Subscription {
     }
 
     pub fn max_delay(&self) -> TimeDelta {
-        self.flow.max_delay
+        self.flow.playout.max_delay()
     }
 
     pub fn stats(&self, host: &Host) -> ViewerStats {
@@ -221,12 +266,6 @@ impl Subscription {
         self.flow.upload.sender.dismiss_all(now, net);
         if !self.edge.as_ref().is_some_and(|edge| edge.carries_stream(now)) {
             self.flow.stop_following();
-        }
-    }
-
-    fn update_edge(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
-        if let Some(edge) = &mut self.edge {
-            edge.update(now, &mut self.flow, &mut self.mesh, host, net);
         }
     }
 
@@ -275,7 +314,7 @@ impl Subscription {
 
     fn use_credential(&mut self, host: &Host) {
         if let Some(credentials) = &host.trackers.credentials {
-            self.flow.upload.sender.authorizer = credentials.authorizer().map(Box::new);
+            self.flow.upload.sender.set_authorizer(credentials.authorizer());
         }
     }
 
@@ -313,19 +352,23 @@ impl Subscription {
         self.flow.upload.follow(bitrate, &self.mesh.parents, &host.uplink);
     }
 
+    /// What begins each of its requests to a server.
+    fn header(&self) -> RequestHeader {
+        let (versions, rendition) = (self.flow.versions, self.rendition());
+        RequestHeader { versions, rendition, ..RequestHeader::default() }
+    }
+
     fn discover(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
         if !host.uses_peers {
             return self.report_to_origin(now, host, net);
         }
         // A slow start pays only if a slim uplink has a lighter stream to go on to. See journal 116.
-        self.mesh.parents.can_wait = !self.mesh.is_only_rendition
-            && self.edge.as_ref().is_some_and(|it| it.covers_join(now));
+        let is_covered = self.edge.as_ref().is_some_and(|it| it.covers_join(now));
+        self.mesh.parents.set_can_wait(is_covered && !self.mesh.is_only_rendition);
         // A slow line of our own is no sign of shortage in the swarm, and makes us a poor parent.
         let keeps_up = !self.flow.download.is_bottleneck(self.flow.receiver.cache.bitrate());
         let room = if keeps_up && !self.is_on_trial { self.flow.upload.sender.room() } else { 0 };
         let header = RequestHeader {
-            versions: self.flow.versions,
-            rendition: self.rendition(),
             distance: host.clock.rtt().as_4ms(),
             upload_lanes: self
                 .flow
@@ -334,7 +377,7 @@ impl Subscription {
                 .map(|it| self.mesh.parents.discounted(it)),
             lagging: keeps_up && self.flow.playout.is_falling_behind(),
             provisional: !self.flow.playout.has_played(),
-            ..RequestHeader::default()
+            ..self.header()
         };
         self.mesh.discover(now, header, room, host, &mut self.flow.rng, net);
     }
@@ -380,29 +423,6 @@ impl Subscription {
             Some(BreakerState::Closed) => self.mesh.join.on_downlink_recovered(),
             Some(BreakerState::HalfOpen) | None => {}
         }
-    }
-
-    /// Leaves the swarm for a while, if the edge alone may get through where both cannot.
-    fn falls_back(
-        &mut self,
-        now: Instant,
-        is_too_slow: bool,
-        host: &Host,
-        net: &mut impl Net,
-    ) -> bool {
-        // A slow edge must not be able to draw parents out of the swarm.
-        let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
-        let may_choke = self.mesh.parents.upstream().may_be_slim();
-        let edge = self.edge.as_mut().filter(|_| is_free && host.profile.prefers_http());
-        let Some(until) =
-            edge.and_then(|it| it.falls_back(now, is_too_slow, may_choke, &self.mesh.join))
-        else {
-            return false;
-        };
-        self.flow.download.restart(now);
-        self.leave(now, Departure::Refused(Refusal::NoRoomForPeers), until, net);
-        self.mesh.join.on_downlink_recovered();
-        true
     }
 
     /// Goes back to the queue, rather than take part of a stream that others could use.

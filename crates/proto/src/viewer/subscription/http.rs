@@ -1,0 +1,127 @@
+//! Telling the edge's client how the subscription fares, and doing what it asks.
+
+use std::net::SocketAddr;
+
+use super::Subscription;
+use crate::diagnostics::Diagnostic;
+use crate::viewer::Event;
+use crate::viewer::edge::{EdgeAction, Outlook};
+use crate::viewer::host::Host;
+use crate::wire::{EdgeDecision, EdgeResponse, RequestHeader};
+use crate::{Departure, Instant, Net, Refusal};
+
+impl Subscription {
+    pub(super) fn update_edge(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
+        while self.edge.as_mut().is_some_and(|it| it.take_response(now, &self.flow.receiver, net)) {
+            self.act_for_edge(now, host, net);
+        }
+        let Self { edge: Some(edge), flow, mesh, .. } = self else { return };
+        let outlook = Outlook {
+            now,
+            receiver: &flow.receiver,
+            playout: &flow.playout,
+            has_lanes: mesh.parents.granted() > 0,
+            parents_lag: mesh.parents.usual_lag(),
+            forwarding_lanes: flow
+                .upload
+                .upload_lanes()
+                .filter(|_| flow.upload.sender.children() > 0),
+            is_unreachable: mesh.join.is_unreachable(),
+            is_barred: mesh.join.is_barred(),
+            is_stopped: flow.download.is_stopped(now),
+            uses_peers: host.uses_peers,
+            may_call_origin: host.trackers.may_call_origin(),
+            must_reconnect: mesh.registration.has_stopped_announcing(),
+        };
+        mesh.join.set_edge_use(edge.update(&outlook, net));
+        self.act_for_edge(now, host, net);
+    }
+
+    pub(super) fn act_for_edge(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
+        while let Some(action) = self.edge.as_mut().and_then(|it| it.poll_action()) {
+            let (header, trackers) = (self.header(), &host.trackers);
+            let Self { flow, mesh, .. } = self;
+            match action {
+                EdgeAction::Fetch(fetch) => flow.events.push_back(Event::Fetch(fetch)),
+                EdgeAction::Deliver { generations, live } => {
+                    for (generation, bytes) in generations {
+                        flow.on_fetched(now, generation, (bytes, live), mesh, host, net);
+                    }
+                    // What to fetch next depends on where that leaves playout.
+                    flow.play(now, mesh, host);
+                }
+                EdgeAction::Measure(sample) => flow.download.on_fetch(sample),
+                EdgeAction::Request(request) => {
+                    // A member of the swarm tells what it has played when it announces.
+                    let tells = request.purpose.is_some() && !mesh.join.is_admitted();
+                    let sample = tells.then(|| mesh.registration.qoe.take_playback());
+                    let header = RequestHeader { sample: sample.unwrap_or_default(), ..header };
+                    mesh.registration.request_lease(
+                        trackers,
+                        trackers.active(),
+                        request,
+                        header,
+                        net,
+                    );
+                }
+                EdgeAction::RequestOfPassive(request) => {
+                    if let Some(passive) = trackers.passive() {
+                        mesh.registration.request_lease(trackers, passive, request, header, net);
+                    }
+                }
+                // A member hears of the renditions in the answers to its announcements.
+                EdgeAction::CheckRendition if mesh.join.is_admitted() => {}
+                EdgeAction::CheckRendition => mesh.registration.ask_origin_now(now, trackers),
+                EdgeAction::Rejoin => mesh.registration.start_afresh(now),
+            }
+        }
+    }
+
+    pub(super) fn on_lease_response(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        response: &EdgeResponse,
+        host: &mut Host,
+        net: &mut impl Net,
+    ) {
+        let Some(edge) = &mut self.edge else { return };
+        if host.trackers.is_origin(from) {
+            let is_granted = matches!(response.decision, EdgeDecision::Granted(_));
+            net.log(Diagnostic::LeaseDecided { is_granted });
+            edge.on_response(now, response, self.flow.playout.has_played(), &mut self.flow.rng);
+        } else if let EdgeDecision::Granted(grant) = response.decision
+            && host.trackers.is_any_origin(from)
+            && grant.newest.epoch > self.flow.receiver.cache.epoch()
+        {
+            self.mesh.registration.use_origin(&mut host.trackers, grant.newest.epoch.is_standby());
+            edge.on_takeover(now);
+        } else {
+            return;
+        }
+        self.update_edge(now, host, net);
+    }
+
+    /// Leaves the swarm for a while, if the edge alone may get through where both cannot.
+    pub(super) fn falls_back(
+        &mut self,
+        now: Instant,
+        is_too_slow: bool,
+        host: &Host,
+        net: &mut impl Net,
+    ) -> bool {
+        // A slow edge must not be able to draw parents out of the swarm.
+        let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
+        let may_choke = self.mesh.parents.upstream().may_be_slim();
+        let edge = self.edge.as_mut().filter(|_| is_free && host.profile.prefers_http());
+        let Some(until) =
+            edge.and_then(|it| it.falls_back(now, is_too_slow, may_choke, &self.mesh.join))
+        else {
+            return false;
+        };
+        self.flow.download.restart(now);
+        self.leave(now, Departure::Refused(Refusal::NoRoomForPeers), until, net);
+        self.mesh.join.on_downlink_recovered();
+        true
+    }
+}
