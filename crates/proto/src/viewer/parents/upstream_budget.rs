@@ -90,17 +90,16 @@ impl UpstreamBudget {
         self.spare() < self.handshake.scaled(SLIM_HANDSHAKES)
     }
 
-    /// Whether it has been measured to have so little.
+    /// Whether it has been measured to have so little, beside a light stream. A heavier one needs all
+    /// the links that it can get, whatever they cost.
     pub fn is_slim(&self) -> bool {
-        self.uplink.is_some() && self.may_be_slim()
+        self.uplink.is_some() && self.may_be_slim() && self.bitrate < LIGHT_STREAM
     }
 
-    /// How many handshakes may be under way at once. A first picture waits for the first ones, so
-    /// until the uplink has been measured they are limited only if we `can_wait`, or if the stream is
-    /// so light that slim uplinks are to be expected.
+    /// How many handshakes may be under way at once. A picture waits for them, so they are limited only
+    /// if we `can_wait`, or if the stream is light enough for a few links to carry.
     pub fn handshakes(&self, can_wait: bool) -> usize {
-        let is_limited = self.uplink.is_some() || can_wait || self.bitrate < LIGHT_STREAM;
-        if self.handshake == Rate::ZERO || !is_limited {
+        if self.handshake == Rate::ZERO || !(can_wait || self.bitrate < LIGHT_STREAM) {
             return usize::MAX;
         }
         FEWEST_HANDSHAKES.max(self.spare().ratio(self.handshake) as usize)
