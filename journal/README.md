@@ -194,3 +194,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [198. The simulator's stand-ins, behind one interface](198-stand-ins.md)
 - [199. Three crates, and a check for the rest](199-crates-and-layers.md)
 - [200. Diagnostics in a page](200-diagnostics-in-a-page.md)
+- [213. Link profiles](213-link-profiles.md)
+- [214. One host](214-one-host.md)
+- [227. One upstream budget](227-one-upstream-budget.md)
+- [228. One way out, and true reasons](228-true-reasons.md)
+- [229. The edge's client changes nothing but itself](229-the-edges-seam.md)
