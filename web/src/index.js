@@ -7,6 +7,7 @@ import { isMetered } from "./metered.js";
 import { awaitNextBroadcast } from "./next-broadcast.js";
 import { Session } from "./session.js";
 import { describeState } from "./strings.js";
+import { withTicket } from "./ticket.js";
 
 const REFRESH_MS = 500;
 /** The states that only another `loadSource` leads out of. */
@@ -209,9 +210,7 @@ export class Swarmcast {
       eventReached: later((event) => this.#emit("cue", event)),
       reset: () => this.#emit("reset", {}),
     };
-    const { ticket } = this.#config;
-    const suffix = ticket ? `${this.#link.includes("?") ? "&" : "?"}ticket=${ticket}` : "";
-    const options = { ...this.#config, link: this.#link + suffix };
+    const options = { ...this.#config, link: withTicket(this.#link, this.#config.ticket) };
     this.#session = new Session(this.#media, options, listener, signal);
     this.textTrack = this.#textTrack;
     this.#configure();

@@ -27,8 +27,8 @@ test("tabs with tickets watch and supply each other, and the rest are told why n
   writeFileSync(pem, shop.publicKey.export({ type: "spki", format: "pem" }));
   const seats = await gather(network, [LINK, LINK, LINK]);
   const site = await startSite(await network.addHost(LINK), DIST);
-  const flags = ["--cap", "6Mbit", "--require-tickets", "--ticket-issuer", pem];
-  const { link } = await Origin.start(await network.addHost(LINK), loadClip(120), flags);
+  const flags = ["--cap", "6Mbit", "--require-tickets", "--ticket-issuer", pem, "--page", DIST];
+  const { link, host } = await Origin.start(await network.addHost(LINK), loadClip(120), flags);
   const withTicket = ({ privateKey }, sub, validS) =>
     `${site.url}/#${link}&ticket=${mint(privateKey, link, sub, validS)}`;
 
@@ -42,6 +42,11 @@ test("tabs with tickets watch and supply each other, and the rest are told why n
     [`${site.url}/#${link}`, "ticket-missing"],
     [withTicket(forger, "forged", 3600), "ticket-invalid"],
     [withTicket(shop, "old", -1), "ticket-expired"],
+    // Whoever writes the page's address must not be able to add a server to the broadcaster's link.
+    [
+      `http://${host.ip}:7350/#ticket=${mint(shop.privateKey, link, "lure", 3600)}&edge=${site.url}`,
+      "bad-link",
+    ],
   ]) {
     const page = await open(seats[0].profile, url);
     const seen = await until(page, (it) => it.state === state);

@@ -3,6 +3,7 @@
 // This file decides when to be in the swarm: only while that costs the player nothing.
 
 import { isMetered } from "../metered.js";
+import { withTicket } from "../ticket.js";
 import { loaderClass } from "./loader.js";
 import { Membership } from "./membership.js";
 import { rootOf } from "./names.js";
@@ -54,8 +55,7 @@ class HlsSwarm {
 
   constructor(hls, { link, ticket, maxUpload = Infinity, ...options }) {
     if (typeof hls?.loadSource !== "function") throw new TypeError("attachSwarm needs an Hls");
-    const suffix = ticket ? `${String(link).includes("?") ? "&" : "?"}ticket=${ticket}` : "";
-    this.#options = { ...options, link: String(link).trim() + suffix, maxUpload };
+    this.#options = { ...options, link: withTicket(String(link).trim(), ticket), maxUpload };
     [this.#hls, this.#scheduler] = [hls, new Scheduler(hls, this.#store)];
     this.#onSource(hls.url);
     this.#listen("hlsManifestLoaded", ({ url }) => this.#onSource(url));

@@ -1,0 +1,8 @@
+/**
+ * The `link`, with `ticket` if there is one. A ticket often comes from the page's address, which anyone
+ * can write, so it is escaped: otherwise it could add an edge or a standby of its own to the link.
+ */
+export function withTicket(link, ticket) {
+  if (!ticket) return link;
+  return `${link}${link.includes("?") ? "&" : "?"}ticket=${encodeURIComponent(ticket.trim())}`;
+}
