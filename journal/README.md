@@ -82,6 +82,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [181. A lease is a promise, and a proxy is not a neighbour](181-leases-and-proxies.md)
 - [182. Tickets follow corrections of the clock](182-the-date-for-tickets.md)
 - [183. Limits that bind only when others want the same thing](183-sharing-an-address.md)
+- [233. A fresh attack on what 0.3 added: what broke, and what held](233-a-fresh-attack.md)
+- [234. Channels that carry nothing](234-unused-channels.md)
+- [235. A lease must not outgrow the ledger](235-leases-and-the-ledger.md)
 
 ## Browsers
 
