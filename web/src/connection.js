@@ -11,25 +11,37 @@ export class Connection {
   #tracks;
   /** The data channel, in a browser that cannot hand it to the worker. */
   #relayed;
+  #isClosed = false;
+  #onClose = () => {};
 
-  /**
-   * `id` is the core's number for it, and `port` leads to the worker. `call` has the details of the
-   * core's `Host.connect`: `offer`, `gathers` and `streams`.
-   */
-  constructor(id, port, create, call, observer) {
+  /** `id` is the core's number for it, and `port` leads to the worker. */
+  constructor(id, port) {
     [this.#id, this.#port] = [id, port];
-    this.#open(create, call, observer).catch(() => this.#tell("onClosed"));
   }
 
-  async #open(create, { offer, gathers, streams }, observer) {
+  /**
+   * Makes our offer or answer, and resolves when only the wait for our addresses is left. The second
+   * argument has the details of the core's `Host.connect`.
+   */
+  describe(create, call, observer) {
+    if (this.#isClosed) return undefined;
+    // A peer connection that is closed never settles what it had begun.
+    const closed = new Promise((resolve) => (this.#onClose = resolve));
+    const described = this.#describe(create, call, observer).catch(() => this.#tell("onClosed"));
+    return Promise.race([described, closed]);
+  }
+
+  async #describe(create, { offer, gathers, streams }, observer) {
     const peer = (this.#peer = create());
     this.#addChannel();
     this.#ice = observer.watch(peer);
     if (streams) await this.#addTracks(offer, streams);
     else if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
     await peer.setLocalDescription();
-    if (gathers) await this.#ice.gathered;
-    this.#port.call("onDescribed", this.#id, peer.localDescription.sdp);
+    const send = () => this.#port.call("onDescribed", this.#id, peer.localDescription.sdp);
+    Promise.resolve(gathers && this.#ice.gathered)
+      .then(send)
+      .catch(() => this.#tell("onClosed"));
   }
 
   #addChannel() {
@@ -79,6 +91,8 @@ export class Connection {
   }
 
   close() {
+    this.#isClosed = true;
+    this.#onClose();
     this.#ice?.closing();
     this.#tracks?.close();
     this.#peer?.close();

@@ -2,8 +2,10 @@
 
 /** If no STUN server has answered by now, we make do with local addresses. */
 const GATHERING_MS = 1000;
-/** After one public address, one in the other version of IP is given this long if it might come. */
+/** After the page's first public address, one in the other version of IP is given this long to come. */
 const OTHER_VERSION_MS = 100;
+/** A spare tells all the addresses that it has gathered within this time. */
+const TELLING_MS = 10;
 /** Checks that have gone unanswered for this long have failed. */
 const CHECK_MS = 2000;
 /** Statistics are dear to read, and this many connections are enough to tell. */
@@ -27,6 +29,10 @@ export class IceObserver {
   #report;
   /** For each version of IP in which we have had a public address, whether it is IPv6. */
   #versions = new Set();
+  /** If we have only one version by then, we take it that there is no other. */
+  #otherVersionDue;
+  /** The connection that `findAddresses` has made. */
+  #finder;
   #inspected = 0;
   /** Whether any answered connection has begun its checks. It is undefined until one has had time to. */
   #hasChecked;
@@ -43,12 +49,17 @@ export class IceObserver {
   /** Finds our public addresses with a connection to nobody, if no other has shown any yet. */
   async findAddresses(configuration) {
     if (this.#versions.size > 0) return;
-    const peer = new RTCPeerConnection(configuration);
+    this.close();
+    const peer = (this.#finder = new RTCPeerConnection(configuration));
     // It is left to report a second version of IP that comes late.
     setTimeout(() => peer.close(), 2 * GATHERING_MS);
     peer.createDataChannel("");
     this.#gather(peer, new Set());
     await peer.setLocalDescription();
+  }
+
+  close() {
+    this.#finder?.close();
   }
 
   /** Returns what a connection is to call as it goes through its steps. */
@@ -90,8 +101,10 @@ export class IceObserver {
         versions.add(isIpv6(candidate));
         this.#versions.add(isIpv6(candidate));
         this.#report(isIpv6(candidate) ? "public-ipv6" : "public-ipv4");
+        this.#otherVersionDue ??= performance.now() + OTHER_VERSION_MS;
+        const wait = Math.max(this.#otherVersionDue - performance.now(), TELLING_MS);
         if (versions.size === 2) resolve();
-        else if (this.#versions.size < 2) setTimeout(resolve, OTHER_VERSION_MS);
+        else if (this.#versions.size < 2) setTimeout(resolve, wait);
       };
     });
   }

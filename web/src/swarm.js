@@ -37,6 +37,8 @@ export class Swarm {
   #connections = new Map();
   #ice = new IceObserver((event) => this.#port.call("onPathEvent", event));
   #spares;
+  /** Connections are described in turn. Side by side, none of a newcomer's offers leaves until all are made. */
+  #turn = Promise.resolve();
   /** By tracker, with the origin's first. */
   #sockets = [];
   #headStart;
@@ -80,8 +82,7 @@ export class Swarm {
       snapshot: (stats, renditions) => (this.#snapshot = { stats, renditions }),
       setState: (state, detail) => {
         // With no parent to dial, we would never find out that we have IPv6.
-        if (state === "no-path" && this.#usesPeers())
-          this.#ice.findAddresses(this.#configuration).catch(() => {});
+        if (state === "no-path") this.#findAddresses();
         if (!signal.aborted) listener.setState(state, detail);
       },
     };
@@ -122,6 +123,8 @@ export class Swarm {
           bundlePolicy: "max-bundle",
         };
         this.#spares = new Spares(this.#configuration);
+        // Begun now, the wait for a second version of IP is over by the time that we have parents to call.
+        this.#findAddresses();
         resolve();
       };
     });
@@ -144,7 +147,7 @@ export class Swarm {
 
   /** Joins or leaves the swarm, if what `usesPeers` says has changed. */
   followConsent() {
-    if (!this.#usesPeers()) this.#spares.close();
+    if (!this.#usesPeers()) [this.#spares, this.#ice].forEach((it) => it.close());
     this.#port.call("setUsesPeers", this.#usesPeers());
   }
 
@@ -192,6 +195,10 @@ export class Swarm {
     }
   }
 
+  #findAddresses() {
+    if (this.#usesPeers()) this.#ice.findAddresses(this.#configuration).catch(() => {});
+  }
+
   #connect(id, offer, gathers, streams) {
     const configuration = { ...this.#configuration, ...(gathers ? {} : { iceServers: [] }) };
     // A browser ignores checks from a connection's own STUN server, so the origin gets no spare.
@@ -201,7 +208,9 @@ export class Swarm {
       return (gathers && this.#spares.take()) || new RTCPeerConnection(configuration);
     };
     const call = { offer, gathers, streams };
-    this.#connections.set(id, new Connection(id, this.#port, create, call, this.#ice));
+    const connection = new Connection(id, this.#port);
+    this.#connections.set(id, connection);
+    this.#turn = this.#turn.then(() => connection.describe(create, call, this.#ice));
   }
 
   #openSocket(tracker, authority) {
@@ -227,6 +236,7 @@ export class Swarm {
       this.#connections.forEach((connection) => connection.close());
       [this.#headStart, ...this.#sockets].forEach((socket) => socket?.close());
       this.#spares?.close();
+      this.#ice.close();
     }, GOODBYE_MS);
   }
 }
