@@ -1,4 +1,4 @@
-//! What each kind of link costs, and how it behaves. See `journal/213-link-profiles.md`.
+//! What each kind of link costs, and how it behaves.
 //!
 //! This is the only place that knows the kinds. The rest of the core reads a [`LinkProfile`], so a
 //! new carrier needs a profile here and a driver that speaks it.
@@ -119,7 +119,7 @@ impl LinkProfile {
 /// Chooses the profile of each of one node's links.
 pub struct Links {
     in_browser: bool,
-    /// What our driver tries first with another browser.
+    /// What our driver tries first, if it is a browser's. A native node speaks whichever it is offered.
     preferred: Carrier,
     /// The carriers that the driver has reported for open links, oldest first.
     reported: VecDeque<(SocketAddr, Carrier)>,
@@ -132,7 +132,7 @@ impl Links {
         Self { in_browser, preferred: Carrier::DataChannel, reported: VecDeque::new() }
     }
 
-    /// Our driver tries `carrier` first with another browser.
+    /// Our driver, in a browser, tries `carrier` first.
     pub fn prefer(&mut self, carrier: Carrier) {
         self.preferred = carrier;
     }
@@ -150,8 +150,9 @@ impl Links {
     pub fn to(&self, peer: SocketAddr) -> LinkProfile {
         let expected = match (self.in_browser, is_tab(peer)) {
             (false, false) => Carrier::Udp,
-            (true, true) => self.preferred,
-            _ => Carrier::DataChannel,
+            (true, _) => self.preferred,
+            // A native driver reports no carriers, so we plan for the dearer one.
+            (false, true) => Carrier::DataChannel,
         };
         let reported = self.reported.iter().find(|&&(known, _)| known == peer);
         LinkProfile::of(reported.map_or(expected, |&(_, it)| it), self.in_browser, is_tab(peer))
@@ -160,5 +161,19 @@ impl Links {
     /// The link to another node of our own kind.
     pub fn own(&self) -> LinkProfile {
         if self.in_browser { LinkProfile::of(self.preferred, true, true) } else { LinkProfile::UDP }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_browser_expects_its_own_carrier_from_a_native_node_until_the_link_says_otherwise() {
+        let (mut links, origin) = (Links::new(Profile::Browser), ([192, 0, 2, 1], 7350).into());
+        links.prefer(Carrier::Rtp);
+        assert_eq!(links.to(origin), LinkProfile::RTP);
+        links.report(origin, Carrier::DataChannel);
+        assert_eq!(links.to(origin).framing, LinkProfile::DATA_CHANNEL.framing);
     }
 }
