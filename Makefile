@@ -163,6 +163,12 @@ browser-lines: browser-rig
 	@scripts/setup.sh routers
 	$(SEALED) node --test web/test/lines.js
 
+# What real browsers' RTP links take to open and to run, in each pairing. The lab's link is fitted to it.
+.PHONY: link-cost
+link-cost: browser-rig
+	@scripts/setup.sh firefox
+	$(SEALED) node web/bench/link.js
+
 # make first-picture [ROUND_TRIP_MS=100] [LOSS=0] [VISITS=9]: the steps of a first visit.
 .PHONY: first-picture
 first-picture: browser-rig

@@ -33,6 +33,11 @@ export class Host {
     return this.network.ask({ verb: "read", ip: this.ip });
   }
 
+  /** The packets that it has sent since the last call: each one's second, address, ports, kind and length. */
+  record() {
+    return this.network.ask({ verb: "record", ip: this.ip });
+  }
+
   setCut(cut) {
     return this.network.ask({ verb: "cut", ip: this.ip, cut });
   }

@@ -52,6 +52,7 @@ class Host:
         self.sent = self.peak = self.in_last_second = 0
         self.kinds = collections.defaultdict(lambda: [0, 0])
         self.last_second = collections.deque()
+        self.recording = None
         self.tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
         name = f"host{pid}"
         fcntl.ioctl(self.tun, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN_NO_PI))
@@ -94,6 +95,9 @@ class Router:
             host.cut = details["cut"]
         if verb == "block":
             host.blocked_kinds = details["kinds"]
+        if verb == "record":
+            recorded, host.recording = host.recording, []
+            return recorded
         if verb == "part":
             host.parted_from = details["other"] and self.by_ip[socket.inet_aton(details["other"])]
         return {"sent": host.sent, "peak": host.peak, "kinds": host.kinds}
@@ -105,6 +109,9 @@ class Router:
         leaves = sender.send(time.monotonic(), len(packet))
         kind = sender.kinds[kind_of(packet)]
         kind[:] = kind[0] + 1, kind[1] + len(packet)
+        if sender.recording is not None:
+            to, ports = socket.inet_ntoa(packet[16:20]), struct.unpack("!HH", packet[20:24])
+            sender.recording.append((time.monotonic(), to, ports, kind_of(packet), len(packet)))
         if sender.sent_to is not None:
             sender.sent_to.add(packet[16:24])
         is_cut = sender.cut or sender.parted_from is receiver or receiver.parted_from is sender
