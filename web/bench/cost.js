@@ -1,6 +1,7 @@
 // `make tab-cost`: where a tab's processor time and upload go, once a small swarm has settled.
-// `node cost.js [SYSTEM...]`. With $PROFILE set, it saves one tab's JavaScript profile there.
+// `node cost.js [SYSTEM...]`. It saves one tab's JavaScript profiles in the folder $PROFILE, if that is set.
 
+import { once } from "node:events";
 import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { SERVER, homeLink, processesOf } from "../test/rig/audience.js";
@@ -12,7 +13,7 @@ import { Network } from "../test/rig/network.js";
 const VIEWERS = Number(process.env.VIEWERS ?? 16);
 const [SETTLING_S, SECONDS] = [30, Number(process.env.DURATION ?? 30)];
 const SYSTEMS = {
-  swarmcast: async () => ({ buildPage: () => DIST, startOrigin: Origin.start }),
+  swarmcast: async () => ({ buildPage: () => process.env.DIST ?? DIST, startOrigin: Origin.start }),
   "p2p-media-loader": () => import("./rival/index.js"),
 };
 
@@ -39,12 +40,31 @@ function threadSeconds(hosts) {
   return seconds;
 }
 
+/** A DevTools session with the worker of the page that `session` is with. */
+async function workerOf(session) {
+  const attached = once(session, "Target.attachedToTarget");
+  await session.send("Target.setAutoAttach", { autoAttach: true, waitForDebuggerOnStart: false });
+  const [{ sessionId }] = await attached;
+  const send = async (method) => {
+    const replied = once(session, "Target.receivedMessageFromTarget");
+    const message = JSON.stringify({ id: 1, method });
+    await session.send("Target.sendMessageToTarget", { sessionId, message });
+    return JSON.parse((await replied)[0].message).result;
+  };
+  return { send };
+}
+
 async function profile(page, during) {
   const session = await page.context().newCDPSession(page);
-  await session.send("Profiler.enable");
-  await session.send("Profiler.start");
-  await during;
-  writeFileSync(process.env.PROFILE, JSON.stringify((await session.send("Profiler.stop")).profile));
+  const record = async ([name, thread]) => {
+    await thread.send("Profiler.enable");
+    await thread.send("Profiler.start");
+    await during;
+    const { profile } = await thread.send("Profiler.stop");
+    writeFileSync(`${process.env.PROFILE}/${name}.cpuprofile`, JSON.stringify(profile));
+  };
+  const worker = page.workers().length > 0 && { worker: await workerOf(session) };
+  await Promise.all(Object.entries({ page: session, ...worker }).map(record));
 }
 
 async function measure({ buildPage, startOrigin }, network) {
