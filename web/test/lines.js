@@ -51,35 +51,48 @@ async function untilLineIsBusy(home) {
 
 const mbit = (bps) => `${(bps / 1e6).toFixed(2)} Mbit/s`;
 
+/** A broadcast in which one browser feeds others from behind `queue`. */
+async function forwardFrom(t, queue, beforehand = async () => {}) {
+  const processes = new Processes();
+  t.after(() => processes.close());
+  const internet = await KernelInternet.start(processes, 0);
+  const [home, server] = [await internet.home("cone"), await internet.server()];
+  home.shapeUplink(UPLINK_BPS, queue);
+  await beforehand(home, server);
+
+  const origin = await Origin.start(await internet.server(), loadClip(120), ["--cap", "8Mbit"]);
+  const url = `${(await startSite(server, DIST)).url}/#${origin.link}`;
+  const giver = await open(await newProfile(await launch(home)), url);
+  await expectMotion(giver);
+  for (let nth = 0; nth < TAKERS; nth++) {
+    const profile = await newProfile(await launch(await internet.home("cone")));
+    await profile.addInitScript(() => localStorage.setItem("swarmcast-upload", "0"));
+    await open(profile, url);
+  }
+  const expectItPlayed = async () => {
+    const { played, skipped, received, receivedByRtp } = await read(giver);
+    assert(played >= 99 * skipped, `it played ${played} generations and skipped ${skipped}`);
+    assert(receivedByRtp > 0.9 * received, "it uses RTP");
+  };
+  return { home, server, before: await untilLineIsBusy(home), expectItPlayed };
+}
+
+// Each has a broadcast of its own, since a browser that has yielded once is quicker to again.
 for (const queue of ["400ms", "20ms"]) {
-  test(`behind a queue of ${queue}, TCP keeps half its rate, and a slower line is not overfilled`, async (t) => {
-    const processes = new Processes();
-    t.after(() => processes.close());
-    const internet = await KernelInternet.start(processes, 0);
-    const [home, server] = [await internet.home("cone"), await internet.server()];
-    home.shapeUplink(UPLINK_BPS, queue);
-    const alone = {};
-    for (const control of CONTROLS) alone[control] = await transfer(home, server, control, 4);
-
-    const origin = await Origin.start(await internet.server(), loadClip(300), ["--cap", "8Mbit"]);
-    const url = `${(await startSite(server, DIST)).url}/#${origin.link}`;
-    const giver = await open(await newProfile(await launch(home)), url);
-    await expectMotion(giver);
-    const takers = [];
-    while (takers.length < TAKERS) {
-      const profile = await newProfile(await launch(await internet.home("cone")));
-      await profile.addInitScript(() => localStorage.setItem("swarmcast-upload", "0"));
-      takers.push(await open(profile, url));
-    }
-
-    for (const control of CONTROLS) {
-      const before = await untilLineIsBusy(home);
-      const share = (await transfer(home, server, control, 15)) / alone[control];
+  for (const control of CONTROLS) {
+    test(`behind a queue of ${queue}, ${control} keeps half its rate`, async (t) => {
+      let alone;
+      const timeAlone = async (...ends) => (alone = await transfer(...ends, control, 4));
+      const { home, server, before, expectItPlayed } = await forwardFrom(t, queue, timeAlone);
+      const share = (await transfer(home, server, control, 15)) / alone;
       t.diagnostic(`beside ${mbit(before)}, ${control} kept ${share.toFixed(2)} of its rate`);
       assert(share >= 0.5, `${control} kept ${share}`);
-    }
+      await expectItPlayed();
+    });
+  }
 
-    const before = await untilLineIsBusy(home);
+  test(`behind a queue of ${queue}, a browser backs off when its line slows`, async (t) => {
+    const { home, before, expectItPlayed } = await forwardFrom(t, queue);
     home.shapeUplink(SLOWED_BPS, queue);
     const [first, later] = [await measure(home, 4), await measure(home, 10)];
     const queuedMs = ({ queued }) => Math.round((8000 * queued) / SLOWED_BPS);
@@ -87,13 +100,6 @@ for (const queue of ["400ms", "20ms"]) {
       `${mbit(line.bps)} (${(100 * line.dropped).toFixed(1)}% dropped, ${queuedMs(line)} ms queued)`;
     t.diagnostic(`from ${mbit(before)} it slowed to ${told(first)}, and then ${told(later)}`);
     assert(later.dropped < 0.05 && queuedMs(later) < 100, told(later));
-
-    const [{ forwarded, played, skipped }, ...others] = await Promise.all(
-      [giver, ...takers].map(read),
-    );
-    const byRtp = others.reduce((sum, it) => sum + it.receivedByRtp, 0);
-    assert(byRtp > 0.9 * forwarded, `${byRtp} of ${forwarded} bytes went by RTP`);
-    t.diagnostic(`it played ${played} generations and skipped ${skipped}`);
-    assert(played >= 99 * skipped);
+    await expectItPlayed();
   });
 }
