@@ -10,6 +10,7 @@ Every figure is from real processes in the audit's namespaces, with a 2 Mbit/s s
 | [Raise small leases on the origin's port](235-leases-and-the-ledger.md) | 12 prefixes, and a link to a free stream | **Viewers played 34%**, in both of two runs | Not raised: 100% | 100% |
 | Report that a relay sent nothing | 3 prefixes, and one datagram from each | **0 of 10 newcomers got in**, in three runs | Another address reported: 10 of 10 | 10 of 10 |
 | [Open channels and keep them](234-unused-channels.md) | One prefix, and no ticket | The origin grew to 254 MB in 110 s | | 40 MB |
+| Name a server on the origin's own machine in the HLS playlist that it follows | A line in the playlist, as an advertiser has, or a place on a plain HTTP path | **The origin fetched that server's page, signed it and recorded it for broadcast** | Ordinary names: it did not | It is not asked |
 | Send the edge a POST, or a body of one byte | One lease, ever | 409 requests that were no GET reached the origin with the edge's key, and 266 requests got a 500 | | None of either |
 | Put `&edge=…` after `#ticket=` in the page's address | A viewer who follows it | The page took the added edge as part of its link | | The link is refused |
 | Forge RTP packets of five streams before a browser's first | Its address and port | Its own streams are dropped. Found by reading, and tested only in a unit test | | They are not |
@@ -18,11 +19,14 @@ Every figure is from real processes in the audit's namespaces, with a 2 Mbit/s s
 But liars choose their victims, and one relay can be most of a swarm's upload. We could have asked for more witnesses against a larger claim, but a relay already has the broadcaster's word,
 which is better evidence than any number of strangers. So it is exempt. The price is that a relay which is really broken is still named, as it was in 0.2.
 
+**The playlist.** Viewers already refuse to be sent to an address that is more private than the origin's. The origin now applies the same rule to its upstream, to each address as it is dialled,
+so a redirection or a name does no better. Allowing only the named host would have been simpler, but advertisements and second CDNs have hosts of their own.
+
 **The edge.** Its check of the method was written in each `location`, and the new one for borrowers lacked it. It is now made once, for the whole server.
 `proxy_pass_request_body off` drops a body but keeps its `Content-Length`, so the first byte of the next request on that connection was taken for the body.
 On connections to the origin we saw no harm from that. On those to the lender inside nginx, the next borrower got the 500.
 
-Four of the six have one cause. A bound was argued for the honest use of a new mechanism, and nothing enforced the premise: that leases rise a little, that victims are typical,
+Four of these have one cause. A bound was argued for the honest use of a new mechanism, and nothing enforced the premise: that leases rise a little, that victims are typical,
 that a channel which is heard is in use, and that every request passes through the first `location`.
 
 ## What held
@@ -43,7 +47,7 @@ Unless it says otherwise, viewers played 100% and the cap held.
 | Twenty loops load the page beside a swarm that needs 17 Mbit/s of a cap of 25 | |
 
 Reading found no way in through the heartbeats, the signed time, passes, `X-Forwarded-For`, the ACME challenge, the loader's reader of pieces, or forged DTLS records on an open channel.
-The HLS input and the transcoder were not attacked, since their sources are the broadcaster's own.
+The transcoder and the parsers of media were not attacked, and the loader for hls.js was only read.
 
 ## What is left
 

@@ -10,6 +10,7 @@
 mod cursor;
 mod plan;
 mod playlist;
+mod resolver;
 #[cfg(test)]
 mod tests;
 mod track;
@@ -27,6 +28,7 @@ pub use self::cursor::Cursor;
 pub use self::plan::Plan;
 pub use self::playlist::Playlist;
 use self::playlist::Variables;
+use self::resolver::ScopedResolver;
 use self::track::{Event, Problem, Track};
 use self::upstream::{FetchError, Upstream};
 use super::sender::IngestSender;
@@ -42,7 +44,9 @@ const QUEUE: usize = 16;
 
 /// Broadcasts the stream at `url`. Returns once it has brought nothing for `end_after`.
 pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSender) {
-    let mut planner = Planner { url: url.clone(), pending: None, asked: Instant::LONG_AGO };
+    let resolver = ScopedResolver::new(url);
+    let mut planner =
+        Planner { url: url.clone(), resolver, pending: None, asked: Instant::LONG_AGO };
     let (mut following, mut plan_error) = (None::<Following>, None);
     let mut last_sent = None;
     loop {
@@ -53,7 +57,7 @@ pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSend
                 for (rendition, &rate) in plan.mean_rates.iter().enumerate() {
                     sender.operator.declare_rate(rendition, rate);
                 }
-                following = Some(Following::start(plan));
+                following = Some(Following::start(plan, &planner.resolver));
             }
             Some(Err(error)) if following.is_none() && plan_error.as_ref() != Some(&error) => {
                 sender.operator.notify(format!("Waiting for {}: {error}.", shown(url)));
@@ -86,6 +90,7 @@ pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSend
 /// again may have renamed its media playlists, and tokens in their addresses may have expired.
 struct Planner {
     url: Url,
+    resolver: ScopedResolver,
     pending: Option<thread::JoinHandle<Result<Plan, FetchError>>>,
     asked: Instant,
 }
@@ -93,10 +98,11 @@ struct Planner {
 impl Planner {
     fn poll(&mut self, is_wanted: bool) -> Option<Result<Plan, FetchError>> {
         if is_wanted && self.pending.is_none() && seconds_since(self.asked) >= REPLAN_INTERVAL_S {
-            let url = self.url.clone();
+            let (url, resolver) = (self.url.clone(), self.resolver.clone());
             self.asked = clock::now();
             self.pending = Some(thread::spawn(move || {
-                let fetched = Upstream::new().playlist(&url, &Variables::new(), PLAYLIST_TIMEOUT);
+                let fetched =
+                    Upstream::new(resolver).playlist(&url, &Variables::new(), PLAYLIST_TIMEOUT);
                 fetched.map(|(playlist, source)| Plan::new(playlist, source))
             }));
         }
@@ -113,9 +119,11 @@ struct Following {
 }
 
 impl Following {
-    fn start(plan: Plan) -> Self {
+    fn start(plan: Plan, resolver: &ScopedResolver) -> Self {
         let (sender, events) = mpsc::sync_channel(QUEUE);
-        (0..plan.tracks.len()).for_each(|number| Track::start(&plan, number, sender.clone()));
+        for number in 0..plan.tracks.len() {
+            Track::start(&plan, number, Upstream::new(resolver.clone()), sender.clone());
+        }
         let pacer = Pacer::new(plan.variants.clone(), clock::now());
         Self { problems: vec![None; plan.tracks.len()], plan, pacer, events }
     }

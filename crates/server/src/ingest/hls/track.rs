@@ -69,12 +69,17 @@ pub struct Track {
 
 impl Track {
     /// Follows one of the plan's tracks until nobody takes its `events`.
-    pub fn start(plan: &Plan, number: usize, events: SyncSender<(usize, Event)>) {
+    pub fn start(
+        plan: &Plan,
+        number: usize,
+        upstream: Upstream,
+        events: SyncSender<(usize, Event)>,
+    ) {
         let mut track = Self {
             number,
             url: plan.tracks[number].clone(),
             variables: plan.variables.clone(),
-            upstream: Upstream::new(),
+            upstream,
             cursor: Cursor::new(&plan.source),
             events,
             last: None,
