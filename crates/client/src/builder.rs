@@ -91,6 +91,7 @@ impl Builder {
     ///
     /// If not, it sends no UDP, is never named to anyone, and gets video only over HTTP, from an edge
     /// or the origin. To take from peers and give nothing, use [`Upload::Off`] instead.
+    /// [`Client::set_peers`] changes it later.
     pub fn peers(mut self, allowed: bool) -> Self {
         self.settings.uses_peers = allowed;
         self

@@ -82,6 +82,13 @@ impl Client {
         Ok(())
     }
 
+    /// Changes [whether other viewers may learn this machine's address](Builder::peers).
+    ///
+    /// The video goes on while it joins them. Leaving them closes its socket, so the video may pause.
+    pub fn set_peers(&self, allowed: bool) {
+        self.send(Command::Peers(allowed));
+    }
+
     /// Says whether the connection is now paid for by the byte. If so it forwards nothing, unless it
     /// was [told to](Builder::upload_when_metered).
     pub fn set_metered(&self, is_metered: bool) {

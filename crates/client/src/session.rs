@@ -48,6 +48,17 @@ impl Default for Settings {
 }
 
 impl Settings {
+    fn sends_udp(&self) -> bool {
+        self.uses_udp && self.uses_peers
+    }
+
+    /// Asks the router to forward a port to `local`, if that is allowed and could help.
+    fn map_port(&self, local: SocketAddr, origin: SocketAddr) -> Option<PortMap> {
+        // Only IPv4 from a private network to a public one passes through a NAT that might oblige.
+        let is_behind_nat = local.is_ipv4() && is_private(local.ip()) && !is_private(origin.ip());
+        (self.maps_port && self.sends_udp() && is_behind_nat).then(|| PortMap::start(local))
+    }
+
     /// The limit on every byte that is sent.
     fn limit(&self) -> Option<Rate> {
         if let Upload::AtMost(limit) = self.upload { Some(limit) } else { None }
@@ -90,18 +101,14 @@ impl Session {
         let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
         let thread = HttpThread::default();
         let socket = Tunnelled::new(socket, (link, &config), thread.clone(), waker.clone())?;
-        let uses_udp = settings.uses_udp && settings.uses_peers;
-        let socket = if uses_udp { socket } else { socket.without_udp() };
+        let socket = if settings.sends_udp() { socket } else { socket.without_udp() };
         let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
         let fetcher = Fetcher::new(link, thread, waker.clone());
         config.http = fetcher.sources();
         let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
         driver.role_mut().set_uses_peers(settings.uses_peers);
         ipv6.apply(&mut driver, local.port());
-        // Only IPv4 from a private network to a public one passes through a NAT that might oblige.
-        let is_behind_nat = local.is_ipv4() && is_private(local.ip()) && !is_private(origin.ip());
-        let port_map =
-            (settings.maps_port && uses_udp && is_behind_nat).then(|| PortMap::start(local));
+        let port_map = settings.map_port(local, origin);
         let addresses = origin.is_ipv6().then(|| bootstrap::resolve(name, settings.listen));
         let awaited_ipv4 = addresses
             .into_iter()
@@ -176,8 +183,16 @@ impl Session {
         }
     }
 
-    /// Takes new limits on upload.
+    /// Takes new limits on upload, and leave to use peers. It cannot take that leave back, since
+    /// peers would go on sending to its socket.
     pub fn apply(&mut self, settings: Settings) {
+        if settings.uses_peers && !self.settings.uses_peers {
+            if settings.sends_udp() {
+                self.driver.socket_mut().beneath().allow_udp();
+            }
+            self.driver.role_mut().set_uses_peers(true);
+            self.port_map = settings.map_port(self.local, self.dns.first_found().1);
+        }
         let (old, socket) = (self.settings, self.driver.socket_mut().beneath().beneath());
         let was = old.forwarding(socket);
         if settings.limit() != old.limit() {

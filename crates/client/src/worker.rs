@@ -23,6 +23,7 @@ pub(crate) enum Command {
     Upload(Upload),
     Quality(Quality),
     Metered(bool),
+    Peers(bool),
     NetworkChanged,
     Suspend,
     Resume,
@@ -110,6 +111,13 @@ impl Worker {
                 }
                 Some(Command::Metered(is_metered)) => {
                     self.apply(Settings { is_metered, ..self.settings });
+                }
+                Some(Command::Peers(uses_peers)) => {
+                    if self.settings.uses_peers && !uses_peers {
+                        self.interrupt();
+                        self.next_network_check = clock::now();
+                    }
+                    self.apply(Settings { uses_peers, ..self.settings });
                 }
                 Some(Command::NetworkChanged) => self.next_network_check = clock::now(),
                 Some(Command::Suspend) => {

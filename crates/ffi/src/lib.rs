@@ -24,6 +24,10 @@ pub struct ViewerOptions {
     /// The most to send, in kbit/s: 0 to forward nothing, or at least 250. By default, what the line can spare.
     #[uniffi(default = None)]
     pub max_upload_kbps: Option<u32>,
+    /// Whether other viewers may learn this device's address. If not, all video comes from the
+    /// broadcaster's servers.
+    #[uniffi(default = true)]
+    pub peers: bool,
 }
 
 /// Why a viewer could not start. The message can be shown to the user.
@@ -78,6 +82,7 @@ impl Viewer {
     ) -> Result<Self, SwarmcastError> {
         let client = Client::builder(link)
             .upload(upload(options.max_upload_kbps))
+            .peers(options.peers)
             .metered(options.metered)
             .upload_when_metered(options.upload_when_metered)
             .serve_locally()
@@ -117,6 +122,11 @@ impl Viewer {
     /// Changes the option of the same name.
     pub fn set_max_upload_kbps(&self, kbps: Option<u32>) -> Result<(), SwarmcastError> {
         Ok(self.with(|client| client.set_upload(upload(kbps))).unwrap_or(Ok(()))?)
+    }
+
+    /// Changes the option of the same name. Call it when the user gives or withdraws consent.
+    pub fn set_peers(&self, allowed: bool) {
+        self.with(|client| client.set_peers(allowed));
     }
 
     /// Leaves the swarm, and uses neither network nor battery. Call it when playback goes to the background.

@@ -10,7 +10,8 @@ fun main(arguments: Array<String>) {
         override fun onState(state: ViewerState) = System.err.println(state::class.simpleName)
     }
     val viewer = try {
-        Viewer(arguments[0], ViewerOptions(metered = false), listener)
+        // No other viewer sees this one's address until the user agrees.
+        Viewer(arguments[0], ViewerOptions(metered = false, peers = false), listener)
     } catch (error: SwarmcastException) {
         System.err.println("error: ${error.message}")
         kotlin.system.exitProcess(1)
@@ -18,6 +19,8 @@ fun main(arguments: Array<String>) {
     viewer.use {
         System.err.println("Play ${viewer.hlsUrl()}")
         for (line in generateSequence(::readlnOrNull)) when (line) {
+            "agree" -> viewer.setPeers(true)
+            "decline" -> viewer.setPeers(false)
             "pause" -> viewer.pause()
             "resume" -> viewer.resume()
             "cellular" -> viewer.networkChanged(metered = true)

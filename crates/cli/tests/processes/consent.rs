@@ -1,5 +1,7 @@
 //! A viewer that allows no peers. `web/test/consent.test.js` has the packet capture.
 
+use swarmcast_client::Client;
+
 use crate::rig::*;
 
 #[test]
@@ -19,4 +21,30 @@ fn with_no_peers_a_ticket_and_a_choice_of_quality_work_and_the_tracker_lists_nob
     let said = origin.said();
     let counts: Vec<_> = said.split("\"viewers\":").skip(1).map(|rest| &rest[..1]).collect();
     assert!(counts.len() > 1 && counts.iter().all(|&count| count == "0"), "{counts:?}");
+}
+
+#[test]
+fn an_app_joins_its_peers_with_no_gap_when_the_user_agrees_and_leaves_them_again() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 30Mbit");
+    let _encoder = Encoder::start(&mut origin);
+    let others = rig.viewers(2);
+    watch_on(&others, 5);
+    let client = Client::builder(rig.link()).peers(false).start().unwrap();
+    let play_on = |generations| {
+        let enough = client.stats().played + generations;
+        wait_until("it plays on", || client.stats().played >= enough);
+        client.stats()
+    };
+    let alone = play_on(20);
+    assert_eq!((alone.parents, alone.children), (0, 0));
+
+    client.set_peers(true);
+    wait_until("it has parents", || client.stats().parents > 0);
+    assert_eq!(play_on(40).gaps, alone.gaps);
+
+    client.set_peers(false);
+    wait_until("it has left them", || client.stats().parents == 0);
+    let again = play_on(20);
+    assert_eq!((again.parents, again.children), (0, 0));
 }

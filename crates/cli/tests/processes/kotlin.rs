@@ -34,26 +34,32 @@ pub fn assert_the_example_plays(rig: &Rig, folder: &Path) {
     java("https://example.org").fails_with("swarmcast://");
 
     let _turn = take_turn();
-    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit");
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 30Mbit");
     let _encoder = Encoder::start(&mut origin);
     let others = rig.viewers(3);
     watch_on(&others, 5);
     let mut app = java(&rig.link());
     app.wait_to_say("stream.m3u8");
     let url = app.said().split_whitespace().find(|it| it.starts_with("http")).unwrap().to_owned();
-    let mut type_in = |line: &str| writeln!(app.child.stdin.as_mut().unwrap(), "{line}").unwrap();
+    let keyboard = app.child.stdin.take().unwrap();
+    let type_in = |line: &str| writeln!(&keyboard, "{line}").unwrap();
     let screen = Screen::playing(&url);
     wait_until("HLS has pictures", || screen.pictures().len() > 50);
+    type_in("stats");
+    app.wait_to_say("parents=0,");
+    type_in("agree");
+    wait_until("it has parents", || {
+        type_in("stats");
+        app.said().split("parents=").skip(1).any(|count| !count.starts_with('0'))
+    });
     type_in("pause");
     watch_on(&others, 20);
     type_in("resume");
     // More than the player can have had in hand.
     let enough = screen.pictures().len() + 200;
     wait_until("the same player goes on", || screen.pictures().len() > enough);
-    type_in("stats");
-    app.wait_to_say("receivedBytes=");
     assert!(app.said().matches("Live\n").count() >= 2, "the listener hears each state");
-    drop(app.child.stdin.take());
+    drop(keyboard);
     app.succeeds();
 }
 

@@ -87,6 +87,11 @@ impl<S> Tunnelled<S> {
         Self { uses_udp: false, falls_back: clock::now(), ..self }
     }
 
+    /// Undoes [`Self::without_udp`]. TCP is used too, until the origin answers by UDP.
+    pub fn allow_udp(&mut self) {
+        self.uses_udp = true;
+    }
+
     /// The viewer now knows the origin that was at `old` by a `new` address.
     pub fn rename(&mut self, old: SocketAddr, new: SocketAddr) {
         self.tunnels.iter_mut().filter(|it| it.address == old).for_each(|it| it.address = new);
