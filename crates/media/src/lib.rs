@@ -34,7 +34,7 @@ pub use captions::CaptionPair;
 pub use event::TimedEvent;
 pub use health::{InputHealth, InputWarning};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
-pub use mp4::{is_fragmented_mp4, picture_height};
+pub use mp4::{boxes::take_header as take_box_header, is_fragmented_mp4, picture_height};
 pub use remuxer::{Format, Output, Remuxer};
 pub use splitter::{MediaTime, Piece, Splitter};
 

@@ -132,6 +132,19 @@ fn a_track_that_is_left_out_is_named_in_a_warning() {
 }
 
 #[test]
+fn a_ladder_warns_that_it_loses_the_emsg_cues_of_a_file() {
+    let rig = Rig::new();
+    record(&rig, &format!("-t 60 {H264} -movflags frag_keyframe+empty_moov"), "match.mp4");
+    let mut file = fs::read(rig.path("match.mp4")).unwrap();
+    let last_fragment = file.windows(4).rposition(|it| it == b"moof").unwrap() - 4;
+    let cue = [b"\0\0\0\x20emsg\0\0\0\0a\0b\0".as_slice(), &[0, 0, 0, 1].repeat(4)].concat();
+    file.splice(last_fragment..last_fragment, cue);
+    fs::write(rig.path("match.mp4"), file).unwrap();
+    let origin = rig.spawn(&format!("{ORIGIN} --input match.mp4 --ladder 300kbit"));
+    origin.wait_to_say("does not reach viewers: a file's emsg cues");
+}
+
+#[test]
 fn every_language_of_a_file_reaches_a_native_player_with_or_without_a_ladder() {
     for ladder in ["", "--ladder 300kbit"] {
         let rig = Rig::new();

@@ -2,10 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Stdio;
 
-use swarmcast_media::{InputError, is_fragmented_mp4, ts};
+use swarmcast_media::{InputError, is_fragmented_mp4, take_box_header, ts};
 use swarmcast_proto::TimeDelta;
 
 use super::ffmpeg::Ffmpeg;
@@ -53,6 +54,28 @@ impl Recording {
         };
         let (url, position) = (format!("file:{name}"), format!("{}ms", from.as_millis()));
         let seek = ["-ss", &position].into_iter().filter(|_| from > TimeDelta::ZERO);
-        Ok(Ffmpeg::spawn(seek.chain(["-i", &url]), stdin, ladder, operator)?.1)
+        let has_events = match self {
+            Self::Named(name) => has_event_boxes(&File::open(name)?),
+            Self::Open(file) => has_event_boxes(file),
+        };
+        let (_, mut ffmpeg) = Ffmpeg::spawn(seek.chain(["-i", &url]), stdin, ladder, operator)?;
+        ffmpeg.unlisted_loss = has_events.then_some("a file's emsg cues, unless you pipe it in");
+        Ok(ffmpeg)
     }
+}
+
+/// Whether it is MP4 with an `emsg` box. It reads only the boxes' headers.
+fn has_event_boxes(file: &File) -> bool {
+    let (mut at, mut header) = (0, [0; 16]);
+    while file.read_exact_at(&mut header, at).is_ok() {
+        let mut rest = &header[..];
+        match take_box_header(&mut rest) {
+            Some((kind, _)) if &kind == b"emsg" => return true,
+            Some((kind, body_len)) if kind.iter().all(u8::is_ascii_alphanumeric) => {
+                at = body_len.saturating_add(at + (header.len() - rest.len()) as u64);
+            }
+            _ => break,
+        }
+    }
+    false
 }

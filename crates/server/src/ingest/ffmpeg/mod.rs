@@ -46,6 +46,8 @@ pub struct Ffmpeg {
     pub process: Process,
     /// The input's SCTE-35 reaches viewers by another way.
     pub are_cues_bypassed: bool,
+    /// What else of the input it loses, without listing that as a track.
+    pub unlisted_loss: Option<&'static str>,
     output: PipeReader<ChildStdout>,
     log: Log,
     is_copy: bool,
@@ -83,6 +85,7 @@ impl Ffmpeg {
             Self {
                 process,
                 are_cues_bypassed: false,
+                unlisted_loss: None,
                 output,
                 log,
                 is_copy,
@@ -107,7 +110,8 @@ impl Ffmpeg {
         if self.dropped.is_none() {
             self.dropped = Some(self.check_tracks()?);
         }
-        self.dropped.iter().flatten().for_each(|track| self.operator.warn_of_dropped(track));
+        let tracks = self.dropped.iter().flatten().map(String::as_str);
+        tracks.chain(self.unlisted_loss).for_each(|it| self.operator.warn_of_dropped(it));
         Ok(Some(bytes))
     }
 
