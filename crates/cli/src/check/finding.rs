@@ -13,7 +13,7 @@ pub enum Outcome {
     Failed,
 }
 
-#[derive(serde::Serialize)]
+#[derive(Clone, serde::Serialize)]
 pub struct Finding {
     /// `origin`, `standby`, `tracker`, `edge` or `viewer`.
     subject: &'static str,

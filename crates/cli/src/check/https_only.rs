@@ -9,7 +9,8 @@ use super::viewing::{self, Trial};
 const CHECK: Check = Check("viewer", "https-only");
 const WHO: &str = "a viewer who has only TCP port 443";
 
-pub fn check(link: &StreamUrl) -> Finding {
+/// `do_others_watch` is asked only after the trial. While nobody gets video, all are told to wait.
+pub fn check(link: &StreamUrl, do_others_watch: impl FnOnce() -> bool) -> Finding {
     let elsewhere = servers_on_other_ports(link);
     if !elsewhere.is_empty() {
         return CHECK.warn(
@@ -21,11 +22,15 @@ pub fn check(link: &StreamUrl) -> Finding {
         Ok(Trial { first_video: Some(wait), .. }) => {
             CHECK.ok(format!("{WHO} gets verified video after {:.1} s", wait.as_secs_f64()))
         }
-        Ok(trial) if matches!(trial.stats.state, State::Queued { .. } | State::Refused(_)) => CHECK
-            .warn(
+        Ok(trial)
+            if matches!(trial.stats.state, State::Queued { .. } | State::Refused(_))
+                && do_others_watch() =>
+        {
+            CHECK.warn(
                 format!("there is no room for {WHO}"),
                 "Raise the origin's --cap, or add an edge or raise its budget.",
-            ),
+            )
+        }
         _ => CHECK.warn(format!("{WHO} gets no video"), "Fix what is reported above first."),
     }
 }

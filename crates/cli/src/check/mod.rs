@@ -1,4 +1,4 @@
-//! `swarmcast check`: tries each thing that watching needs, and says how to mend what fails.
+//! `swarmcast check`: tries each thing that watching needs, and says how to fix what fails.
 
 mod finding;
 mod https_only;
@@ -8,6 +8,7 @@ mod viewing;
 mod web;
 
 use std::io::{self, Write};
+use std::sync::OnceLock;
 use std::thread;
 
 use anyhow::{Result, ensure};
@@ -56,14 +57,17 @@ fn examine(link: &StreamUrl) -> Vec<Finding> {
     let servers = (std::iter::once((Role::Origin, &link.origin)))
         .chain(link.standby.iter().map(|name| (Role::Standby, name)))
         .chain(link.trackers.iter().map(|name| (Role::Tracker, name)));
+    let viewed = OnceLock::new();
+    let viewing = || viewed.get_or_init(|| viewing::check(link));
     thread::scope(|scope| {
         let mut parts: Vec<_> = servers
             .map(|(role, name)| scope.spawn(move || servers::check(link, role, name)))
             .collect();
         parts.push(scope.spawn(|| web::check_edge(link)));
         parts.push(scope.spawn(|| web::check_hls(link).into_iter().collect()));
-        parts.push(scope.spawn(|| viewing::check(link)));
-        parts.push(scope.spawn(|| vec![https_only::check(link)]));
+        parts.push(scope.spawn(|| viewing().clone()));
+        let do_others_watch = || viewing().iter().all(|it| it.outcome != Outcome::Failed);
+        parts.push(scope.spawn(move || vec![https_only::check(link, do_others_watch)]));
         parts.into_iter().flat_map(|it| it.join().expect("a check does not panic")).collect()
     })
 }

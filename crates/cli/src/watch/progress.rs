@@ -52,7 +52,7 @@ impl Progress {
         let has_played = std::mem::replace(&mut self.played, stats.played) < stats.played;
         match (stats.state, stats.delay.filter(|_| has_played)) {
             (State::Connecting, _) if self.connecting > USUAL_CONNECT => {
-                "still connecting (is the origin up, and UDP let through?)".into()
+                "still connecting (`swarmcast check LINK` says why)".into()
             }
             (State::Connecting, _) => "connecting".into(),
             (State::Queued { estimate: Some(wait) }, _) => {
