@@ -45,10 +45,10 @@ export class Violations {
     if (this.#find(/^media-src blob/)) return "blob: in media-src";
   }
 
-  /** The same, if that is why no tracker of `link` answers. */
-  ofTrackers(link) {
+  /** The same, if that is why no server of `link` answers by `scheme`, which is "ws" or "http". */
+  ofServers(link, scheme) {
     for (const violation of this.#seen) {
-      const [, server, host] = /^connect-src (wss?:\/\/([^/]+))/.exec(violation) ?? [];
+      const [, server, host] = violation.match(`^connect-src (${scheme}s?://([^/]+))`) ?? [];
       if (host && link.includes(host)) return `${server} in connect-src`;
     }
   }

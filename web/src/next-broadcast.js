@@ -1,13 +1,15 @@
 // Before a broadcast has begun or after it has ended, finds out when its link is live.
 //
-// The answer is not signed, so it is only a reason to join again. The core verifies all that is played.
+// The answer is not signed, so it only says when to join again, or why there is nothing to play. The core verifies all that is played.
 
 /** A quick restart is noticed quickly, and a page that is left open all night asks seldom. */
 const PAUSE_MS = { least: 2000, most: 30_000 };
 const PAUSE_PER_MS_WAITED = 0.1;
 const TIMEOUT_MS = 5000;
 
-/** The state of the origin at `authority`, if it answers and is that of `key`. */
+const OTHER_STREAM = "other stream";
+
+/** The state of the origin at `authority`, if it answers. One that has another `key` has no state for us. */
 async function askOrigin(authority, key) {
   const scheme = location.protocol === "https:" ? "https" : "http";
   const request = new AbortController();
@@ -15,7 +17,7 @@ async function askOrigin(authority, key) {
   try {
     const response = await fetch(`${scheme}://${authority}/status`, { signal: request.signal });
     const { state, stream } = await response.json();
-    return key.toLowerCase().startsWith(stream) ? state : undefined;
+    return key.toLowerCase().startsWith(stream) ? state : OTHER_STREAM;
   } catch {
     return undefined;
   }
@@ -27,10 +29,12 @@ function askOrigins(link) {
   return Promise.all([origin, standby].filter(Boolean).map((it) => askOrigin(it, key)));
 }
 
-/** Whether an origin of `link` answers, and none that does has any input. */
-export async function lacksInput(link) {
-  const states = (await askOrigins(link)).filter(Boolean);
-  return states.length > 0 && states.every((it) => it === "waiting for input");
+/** Why `link` gives no video, if its origins can tell: "wrong key" or "no input". */
+export async function askWhyNoVideo(link) {
+  const answers = await askOrigins(link);
+  if (answers.every((it) => it === OTHER_STREAM)) return "wrong key";
+  const states = answers.filter((it) => it && it !== OTHER_STREAM);
+  if (states.length > 0 && states.every((it) => it === "waiting for input")) return "no input";
 }
 
 /** Calls `onLive` once the link's origin or its standby broadcasts again, unless `signal` aborts first. */

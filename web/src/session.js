@@ -6,10 +6,10 @@ import { Keys } from "./eme.js";
 import { isHlsStream } from "./hls/pieces.js";
 import { canPlay } from "./media-source.js";
 import { MsePlayer } from "./mse-player.js";
-import { awaitNextBroadcast, lacksInput } from "./next-broadcast.js";
+import { askWhyNoVideo, awaitNextBroadcast } from "./next-broadcast.js";
 import { Picture, PictureWatch } from "./picture.js";
 import { BadLink, Swarm, hasWebRtc } from "./swarm.js";
-import { describeAudioTracks } from "./strings.js";
+import { WRONG_KEY, describeAudioTracks } from "./strings.js";
 import { TextTracks } from "./text-tracks.js";
 import { TimedEvents } from "./timed-events.js";
 import { loadTransmuxer } from "./ts-source.js";
@@ -200,7 +200,10 @@ export class Session {
     const isDue = state === "connecting" && performance.now() - since > PATIENCE_MS.video;
     if (!isDue || !this.#swarm?.reached.tracker || this.#hasAskedForInput) return;
     this.#hasAskedForInput = true;
-    if (!(await lacksInput(this.#link)) || this.#isFinished) return;
+    const cause = await askWhyNoVideo(this.#link);
+    if (this.#lastStats.received > 0 || this.#isFinished) return;
+    if (cause === "wrong key") this.#finish("bad-link", WRONG_KEY);
+    if (cause !== "no input") return;
     const { signal } = (this.#awaitingInput = new AbortController());
     awaitNextBroadcast(this.#link, signal, () => this.#stopAwaitingInput());
   }
@@ -252,7 +255,10 @@ export class Session {
     // The core cannot tell a strict NAT from a browser that tries no path.
     const isBlocked = state === "no-path" && this.#swarm?.isWebRtcDisabled;
     const shown = isAdmitted ? this.#diagnose() : isBlocked ? "blocked" : state;
-    if (shown === "unreachable") this.#blameSite(this.#violations.ofTrackers(this.#link));
+    if (shown === "unreachable") this.#blameSite(this.#violations.ofServers(this.#link, "ws"));
+    const { fetched, received } = this.#lastStats;
+    if (shown !== "connecting" && fetched > 0 && received === 0)
+      this.#blameSite(this.#violations.ofServers(this.#link, "http"));
     if (this.#isFinished) return;
     const isCutOut = shown === "no-path" || shown === "blocked";
     this.#listener.state(isCutOut && !hasWebRtc() ? "no-webrtc" : shown, detail);

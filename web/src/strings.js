@@ -1,6 +1,7 @@
 // Everything that the player says. Each state has a mood, a badge, a heading and an explanation.
 
 const ASK = "Ask the broadcaster for a new link.";
+export const WRONG_KEY = "its server now has another broadcast. Ask the broadcaster for a new link";
 const ticket = (heading) => ["stopped", "No entry", heading, ASK];
 
 const STATES = {

@@ -46,14 +46,15 @@ test("the recommended policy is enough, and the player names any part that is mi
     assert.deepEqual(await page.evaluate(() => violations), []);
     await page.close();
   }
-  for (const [policy, words] of [
+  for (const [policy, words, attributes] of [
     [ownWorkers, "blob: in worker-src"],
     [edited("media-src blob:", "media-src 'self'"), "blob: in media-src"],
     [edited("'wasm-unsafe-eval'", ""), "'wasm-unsafe-eval' in script-src"],
     [edited("connect-src 'self'", "connect-src"), "own address in connect-src"],
     [edited(`ws://${server}`, ""), `ws://${server} in connect-src`],
+    [edited(`http://${server}`, ""), `http://${server} in connect-src`, 'peers="none"'],
   ]) {
-    const page = await visit(policy);
+    const page = await visit(policy, attributes);
     await expectState(page, "site-policy", words);
     await page.close();
   }

@@ -160,6 +160,10 @@ test("tracks", { concurrency: true }, (t) =>
       createWriteStream(pipe).end("00:00.000 --> 01:00.000\n¡Gol!\n\n");
       await page.waitForFunction(() => texts.at(-1).text === "¡Gol!");
       await expectState(page, "live", "Live");
+      // All four menus are showing, which is too many for one row of a middling player.
+      await page.setViewportSize({ width: 800, height: 700 });
+      const { x, width } = await page.getByLabel("Full screen").boundingBox();
+      assert(x + width <= 800, "the controls fit");
       assert(!origin.process.log.some((line) => /dropped_track/.test(line)));
     }),
 
