@@ -1,7 +1,10 @@
 """Faults on the way from the encoder to the origin's signature: its own ffmpeg, and input that it cannot carry."""
 
+import bisect
 import contextlib
+import itertools
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -16,10 +19,8 @@ from .site import within
 
 LADDER = "--ladder", "1Mbit,500kbit"
 BITS, FPS, MAX_DELAY_S, MAX_FREEZE_S = 12, 25, 8, 5
-# A second row shows the number times this. After a skip, pictures are garbled until a keyframe, and have no age.
+# A second row shows the number times this. That tells a garbled picture from a sound one.
 CHECK_FACTOR = 2731
-# Our own decoder holds the last frames before a gap, and shows them only when more video comes.
-HELD_FRAMES, GAP_S = 3, 0.5
 
 
 def signal_transcoders(origin, number):
@@ -57,15 +58,12 @@ class NumberedBroadcast:
         number = f"N*if(lt(Y,64),1,{CHECK_FACTOR})"
         bars = f"color=s={BITS * 32}x128:r={FPS},geq=lum='16+219*mod(floor({number}/pow(2,floor(X/32))),2)':cb=128:cr=128"
         encode = f"ffmpeg -v error -f lavfi -i {bars} -t {seconds} -c:v libx264 -preset veryfast -tune zerolatency -g {FPS} -f mpegts -"
-        self.tape, self.sent, self.shown = subprocess.run(encode.split(), stdout=subprocess.PIPE, check=True).stdout, [], []
+        self.tape, self.sent, self.reads = subprocess.run(encode.split(), stdout=subprocess.PIPE, check=True).stdout, [], []
         self.origin = site.origin(site.host(), *LADDER, source="udp://0.0.0.0:5000")
         watch = site.program, "watch", self.origin.read("link"), "--no-port-mapping", "--quality", "best", "--output", "-"
-        viewer = subprocess.Popen([*site.host().enter, *watch], stdout=subprocess.PIPE, stderr=site.path("viewer.log").open("w"))
-        decode = f"""ffmpeg -v quiet -analyzeduration 1 -probesize 2048 -threads 1 -f mpegts -i - -vsync passthrough
-            -vf scale={BITS}:2:flags=area -flush_packets 1 -threads 1 -pix_fmt gray -f rawvideo -"""
-        self.screen = subprocess.Popen(decode.split(), stdin=viewer.stdout, stdout=subprocess.PIPE).stdout
-        in_background(self.send), in_background(self.look)
-        understood(within(20, lambda: len(self.shown) > 4 * FPS), "nothing was shown before the fault")
+        self.viewer = subprocess.Popen([*site.host().enter, *watch], stdout=subprocess.PIPE, stderr=site.path("viewer.log").open("w"), bufsize=0)
+        in_background(self.send), in_background(self.read)
+        understood(within(20, lambda: self.reads and self.reads[-1][0] > self.reads[0][0] + 4), "nothing was shown before the fault")
 
     def send(self):
         starts = [at for at in range(0, len(self.tape), 188) if self.tape[at + 1 : at + 3] == b"\x41\0"]
@@ -76,21 +74,38 @@ class NumberedBroadcast:
             for at in range(begin, end, 1316):
                 udp.sendto(self.tape[at : min(end, at + 1316)], (self.origin.host.address, 5000))
 
-    def look(self):
-        last, since_gap = 0, 0
-        while rows := self.screen.read(2 * BITS):
-            frame, check = (sum((rows[row + bit] > 128) << bit for bit in range(BITS)) for row in (0, BITS))
-            now = time.time()
-            last, since_gap = now, 0 if now - last > GAP_S else since_gap + 1
-            if since_gap >= HELD_FRAMES and check == frame * CHECK_FACTOR % 2**BITS:
-                self.shown.append((now, now - self.sent[frame]))
+    def read(self):
+        while chunk := self.viewer.stdout.read(1 << 16):
+            self.reads.append((time.time(), chunk))
+
+    def shown(self):
+        """When the viewer put each frame out, and how old it was.
+
+        They are decoded afterwards, since a decoder holds the last frames before a gap. One that is
+        garbled, as after a skip, is numbered by its timestamp, from the nearest that can be read.
+        """
+        reads = list(self.reads)
+        decode = f"""ffmpeg -hide_banner -nostats -copyts -f mpegts -i - -vsync passthrough
+            -vf showinfo,scale={BITS}:2:flags=area -pix_fmt gray -f rawvideo -"""
+        decoded = subprocess.run(decode.split(), input=b"".join(chunk for _, chunk in reads), capture_output=True)
+        places = [(float(pts), int(at)) for pts, at in re.findall(rb"pts_time:(\S+) +pos: *(\d+)", decoded.stderr)]
+        understood(len(places) * 2 * BITS == len(decoded.stdout), "ffmpeg did not say where each frame was")
+        rows = [sum((level > 128) << bit for bit, level in enumerate(decoded.stdout[at : at + BITS])) for at in range(0, len(decoded.stdout), BITS)]
+        legible = {nth: frame for nth, (frame, check) in enumerate(zip(rows[::2], rows[1::2])) if check == frame * CHECK_FACTOR % 2**BITS}
+        ends, shown = list(itertools.accumulate(len(chunk) for _, chunk in reads)), []
+        for nth, (pts, place) in enumerate(places):
+            nearest = min(legible, key=lambda it: abs(it - nth))
+            frame, at = legible[nearest] + round((pts - places[nearest][0]) * FPS), reads[bisect.bisect(ends, place)][0]
+            shown.append((at, at - self.sent[frame]))
+        return shown
 
     def judge(self):
         """Call it as the fault ends."""
         ended = time.time()
         time.sleep(10)
-        ages = sorted(age for _, age in self.shown)
-        late, fresh = sum(age > MAX_DELAY_S for age in ages), sum(at > ended and age < MAX_DELAY_S for at, age in self.shown)
+        shown = self.shown()
+        ages = sorted(age for _, age in shown)
+        late, fresh = sum(age > MAX_DELAY_S for age in ages), sum(at > ended and age < MAX_DELAY_S for at, age in shown)
         require(late == 0, f"{late} frames were shown over {MAX_DELAY_S} s after they came, the oldest {ages[-1]:.1f} s")
         require(fresh > 4 * FPS, f"only {fresh} frames were shown in the 10 s after the fault")
         require("(backlog_dropped)" in self.origin.said(), "the operator was not told")
@@ -113,14 +128,14 @@ def ladder_paused(site):
 def ladder_starved(site):
     "For 20 s, any ffmpeg of the origin's may run for only 5 ms in each second."
     broadcast = NumberedBroadcast(site, 60)
-    before, stops = len(broadcast.shown), 0
+    began, stops = time.time(), 0
     for _ in range(20):
         for _ in range(50):
             stops += signal_transcoders(broadcast.origin, signal.SIGSTOP)
             time.sleep(0.02)
         signal_transcoders(broadcast.origin, signal.SIGCONT)
         time.sleep(0.005)
-    understood(stops and len(broadcast.shown) - before < 15 * FPS, "ffmpeg kept up")
+    understood(stops and sum(at > began for at, _ in broadcast.shown()) < 15 * FPS, "ffmpeg kept up")
     return broadcast.judge()
 
 

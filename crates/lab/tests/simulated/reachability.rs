@@ -56,6 +56,12 @@ fn a_tab_whose_network_blocks_udp_is_fed_by_an_origin_with_room_for_it() {
 }
 
 #[test]
+fn more_such_tabs_than_it_has_room_for_do_not_harm_those_that_it_feeds() {
+    let report = simulate(&[("offices", 3, &[TAB, "nat = 'no_udp'"])]);
+    at_least(&report, "viewers.peak_playing", 1.0).and(at_least(&report, "on_time", 1.0)).unwrap();
+}
+
+#[test]
 fn native_viewers_behind_symmetric_nats_reach_each_other_by_ipv6() {
     assert_served(&simulate(&[("phones", 30, &["nat = 'symmetric'", "ipv6 = 1"])]), "phones");
 }

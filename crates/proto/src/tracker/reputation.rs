@@ -121,5 +121,16 @@ mod tests {
         }
         let discredited = honest.filter(|&host| reputation.is_discredited(address(host)));
         assert_eq!(discredited.count(), liars.len());
+
+        let mut reputation = Reputation::new(PARAMS);
+        for victim in 100..200 {
+            liars
+                .clone()
+                .for_each(|liar| reputation.on_report(at(0), address(liar), address(victim)));
+        }
+        assert!(
+            (100..200).filter(|&host| reputation.is_discredited(address(host))).count()
+                <= liars.len()
+        );
     }
 }
