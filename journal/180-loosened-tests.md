@@ -14,6 +14,8 @@ leaves a rendition that its line barely carries, and in the same commit it weake
 [Journal 157](157-slow-lines.md) shows the loss in its table, but neither it nor the commit's message says that a test was changed. A later
 review found it. Over 24 seeds `served` then averaged 0.874, and two runs failed even the new limits.
 
+`f36c1329` has since restored both bounds, on the same scenario and seed, and kept the bound on `stalled`. The test passes.
+
 So someone who wrote none of that history searched the 331 commits from `7020bd0` to `2105f67` for others.
 
 ## How
@@ -55,3 +57,37 @@ Some twenty unit tests went with the mechanisms that they tested, mostly in `100
 
 A bound that is written in terms of a tunable moves with it, and changes no line of the test. A test that was first committed with a
 bound fitted to the result has no stricter past to compare with.
+
+## The second search: from `2105f67` to `477948f5`
+
+Someone who wrote none of these 117 commits compared every test with its namesake, listed every assertion that was lost, and looked commit by commit for
+tests that came and went. Where a workload had changed, the old one was run against `477948f5`.
+
+### Weaker than before
+
+| Test | What changed | The old form, at `477948f5` | Now |
+|---|---|---|---|
+| `rtmp_repeated_segments` | It attacked only connections that the origin had accepted | **Fails.** On half-open ones the origin sent 170% of its cap | [`stray_segments.py`](../audit/attacks/stray_segments.py) attacks both, and the origin is fixed |
+| `boasting_adverts_from_one_range_…` | In `be6e684b` the honest stopped advertising room | **Fails.** The newcomer is admitted with the liars, and refused without them | Open |
+| Eleven tests that [became rates](194-rates-not-certainties.md) | Any two seeds may miss, by any amount, and so may the old ones | **Two fail,** both on seed 2. In `a_third_with_no_path_…` phones get 60% on time. In `viewers_who_have_only_the_edge_…` offices stall for 3.9% of the time | Open |
+| `ladder_paused`, `ladder_starved` | They ignored garbled frames, and three frames after every gap | Passes | Restored. The output is decoded afterwards, and every frame is dated by when its bytes came out |
+| `slanderers_discredit_no_more_…` | The liars share the victims out, and no longer all accuse everyone | Passes | It tries both |
+| `a_tab_whose_network_blocks_udp_…` | Such browsers are now fed, so the claim was turned round. But three of them became one | With three, one is fed and on time | Both are tested |
+
+### As strict, or testing what is gone
+
+| Test | Why |
+|---|---|
+| `browsers_carry_a_stream_…` and the tests of narrow links | `webrtc_channel` is what `webrtc` was. The bounds are the same, and none is still ignored |
+| Two tests of `PrefixLimit` | One moved to `Window`. The other asserted that a prefix cannot borrow, which is now wanted. Five new ones assert that it gives back |
+| `hoarded_leases`, for the script that raised leases in steps | It has no limit of 40% on the hoarder's share, but fifteen newcomers must get in where four had to. The script passes too, at 33% |
+| The content policy | The same three cases under a tighter policy, and four more. It must also name what is missing |
+| `check.rs` | The origin is on port 443. Each fault must still cause exactly the listed findings, which now include the new check |
+| `deployment.rs`, `audit/record.py` | They follow the config file and the manifest's format. No assertion changed |
+| The RTMP attacks' `converse` | It keeps what it read before a reset, and its callers ask the same of that |
+| A browser's first replies | The same two messages, in the other order, and that order is asserted |
+| `a_crowd_in_one_prefix_…` | Stricter at both ends: from 1,976 to 2,824, where it was from 1,882 to 4,706 |
+| `a_tab_that_reaches_peers_…` | Renamed, with one more case |
+| The lab's instruments | One exact comparison of floats became one within a millionth of a kbit/s |
+| The loader's "the origin is full" | Its browsers upload nothing. It needs a full origin, and still waits to be told so. One that brings its own upload is rightly let in |
+| `Sender::progress`, and browsers' warm-up | The mechanisms are gone. The drills `stalled_disk` and `starved_feed`, and the small swarms of `few_parents`, test what they were for |
