@@ -197,7 +197,7 @@ tab-cost: browser-rig
 # Its processes all end when it does.
 .PHONY: audit
 audit: $(if $(ATTACKS),,web)
-	@scripts/setup.sh chromium ffmpeg namespaces nginx routers strace
+	@scripts/setup.sh chromium ffmpeg firefox namespaces nginx pebble routers strace
 	$(if $(ATTACKS)$(DRILLS),,scripts/other-release.sh $(OTHER))
 	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab
 	$(SEALED) --pid --kill-child --mount-proc \

@@ -17,9 +17,12 @@ import logs
 import match.checks
 import match.record
 from forgeries import FAR_FORGERIES, FORGERIES
-from match.forgeries import LADDER_FORGERIES, STANDBY_FORGERIES
+from match.forgeries import AILING_FORGERIES, BROWSERS_FORGERIES, LADDER_FORGERIES, STANDBY_FORGERIES
 
-CHECKS = {"near": FORGERIES, "far": FAR_FORGERIES, "standby": STANDBY_FORGERIES, "ladder": LADDER_FORGERIES}
+CHECKS = {
+    "near": FORGERIES, "far": FAR_FORGERIES, "standby": STANDBY_FORGERIES, "ladder": LADDER_FORGERIES,
+    "browsers": BROWSERS_FORGERIES, "ailing": AILING_FORGERIES,
+}
 CORES_PER_BROADCAST = 4
 
 
@@ -60,7 +63,7 @@ def broadcast(names, folder, seed, *programs):
     """Runs the broadcasts side by side if there are cores enough, each in a network of its own."""
     shutil.rmtree(folder, ignore_errors=True)
     print("Broadcasting. Each takes five minutes.", flush=True)
-    take = ["unshare", "--net", sys.executable, "-B", Path(__file__).with_name("take.py")]
+    take = ["unshare", "--net", "--mount", sys.executable, "-B", Path(__file__).with_name("take.py")]
     with ThreadPoolExecutor(max(2, os.cpu_count() // CORES_PER_BROADCAST)) as pool:
         failures = list(pool.map(lambda name: subprocess.call([*take, name, folder / name, str(seed), *programs]), names))
     if any(failures):

@@ -9,6 +9,8 @@ import time
 
 FPS, PACKET, VIDEO_PID = 25, 188, 0x100
 STALL_S = 3
+# How long each sync of a slow disk takes, and which of them. They begin about half a minute in.
+SLOW_SYNC_S, SLOW_SYNCS = 0.7, "200..230"
 
 
 def in_background(work):
@@ -66,6 +68,8 @@ class Origin(Node):
         strace = "strace -ff --seccomp-bpf -ttt -T -y -s 0 -e trace=write,writev,fsync,fdatasync".split()
         if disk == "stalling":
             strace += ["-e", f"inject=fdatasync:delay_enter={STALL_S}s:when=1+30"]
+        if disk == "slow":
+            strace += ["-e", f"inject=fdatasync:delay_enter={SLOW_SYNC_S}s:when={SLOW_SYNCS}"]
         noting_pid = ["sh", "-c", 'echo $$ > "$0"; exec "$@"', folder / "pid"]
         origin = [program, "origin", "--data", self.data, "--key", folder.parent / "key"]
         origin += ["--cap", f"{cap_kbps}kbit", "--listen", f"{host.address}:7350", *flags]
@@ -80,7 +84,8 @@ class Origin(Node):
 
     def kill(self):
         self.killed = time.time()
-        self.send_signal(signal.SIGKILL)
+        if self.process.poll() is None:
+            self.send_signal(signal.SIGKILL)
         self.keep_disk()
 
     def keep_disk(self):

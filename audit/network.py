@@ -25,6 +25,11 @@ table ip audit {{
 }}
 """
 
+NAT = """table ip home {
+  chain out { type nat hook postrouting priority 100; oifname line masquerade PORTS; }
+  chain to_router { type filter hook input priority 0; iifname line ct state new drop; }
+}"""
+
 
 def run(*command, script=None):
     return subprocess.run(command, input=script, text=True, check=True, stdout=subprocess.PIPE).stdout
@@ -39,6 +44,12 @@ def measured_loss():
     words = run("nft", "list", "chain", "ip", "audit", "forward").split()
     routed, dropped = (int(words[i + 1]) for i, word in enumerate(words) if word == "packets")
     return dropped / routed
+
+
+def counted(counter):
+    """In packets."""
+    words = run("nft", f"list counter ip audit {counter}").split()
+    return int(words[words.index("packets") + 1])
 
 
 def start_recorder(script, device, path, *arguments):
@@ -74,6 +85,12 @@ def new_namespace():
     return holder.pid, ["nsenter", "--target", str(holder.pid), "--net"]
 
 
+def shaping(device, kbps):
+    """The command that limits what a device sends, or lifts the limit."""
+    shape = f"tbf rate {kbps}kbit burst 3000 latency 200ms" if kbps else "pfifo"
+    return f"tc qdisc replace dev {device} root {shape}".split()
+
+
 class Host:
     def __init__(self, number, uplink_kbps=None, network="10.0"):
         self.number, self.port, self.address = number, f"port{number}", f"{network}.{number}.2"
@@ -90,12 +107,26 @@ class Host:
             link set line up
             route add default via {self.gateway}""")
         if uplink_kbps:
-            shape = f"qdisc add dev line root tbf rate {uplink_kbps}kbit burst 3000 latency 200ms"
-            run(*self.enter, "tc", *shape.split())
+            self.shape_uplink(uplink_kbps)
+
+    def shape_uplink(self, kbps):
+        run(*self.enter, *shaping("line", kbps))
 
     def shape_downlink(self, kbps):
-        shape = f"tbf rate {kbps}kbit burst 3000 latency 200ms" if kbps else "pfifo"
-        run("tc", *f"qdisc replace dev {self.port} root {shape}".split())
+        run(*shaping(self.port, kbps))
+
+    def hide_behind_nat(self, is_symmetric=False):
+        """This host becomes a home router, and its programs run on a computer behind it."""
+        router, (pid, self.enter) = self.enter, new_namespace()
+        run(*router, "sh", "-ec", f"""echo 1 > /proc/sys/net/ipv4/ip_forward
+            ip link add name lan up type veth peer name line gso_max_segs 1 netns {pid}
+            ip address add 192.168.1.1/24 dev lan""")
+        run(*router, "nft", "-f", "-", script=NAT.replace("PORTS", "fully-random" if is_symmetric else ""))
+        run(*self.enter, "ip", "-batch", "-", script=f"""
+            link set lo up
+            address add 192.168.1.{self.number}/24 dev line
+            link set line up
+            route add default via 192.168.1.1""")
 
     def add_address(self, address):
         run(*self.enter, "ip", "address", "add", f"{address}/32", "dev", "line")

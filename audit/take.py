@@ -10,9 +10,11 @@ import match.record
 import record
 from broadcast import Broadcast
 from far import FarBroadcast
+from match.internet import Ailing, Browsers
 from match.plans import Ladder, Standby
 
-PLAIN, MATCHES = {"near": Broadcast, "far": FarBroadcast}, {"standby": Standby, "ladder": Ladder}
+PLAIN = {"near": Broadcast, "far": FarBroadcast}
+MATCHES = {"standby": Standby, "ladder": Ladder, "browsers": Browsers, "ailing": Ailing}
 
 
 def main(name, folder, seed, program, other, page):

@@ -180,6 +180,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [104. A rig for real browsers on many machines](104-the-rig.md)
 - [106. What 150 real browsers found](106-real-crowds.md)
 - [155. Auditing match day by its pictures](155-auditing-match-day.md)
+- [237. An audit with NAT, Firefox and servers that ail](237-ailing-servers.md)
 - [193. What lay idle, and why a viewer waited](193-what-lay-idle.md)
 - [194. Rates, not certainties](194-rates-not-certainties.md)
 - [195. Everyday broadcasts](195-everyday-broadcasts.md)

@@ -18,6 +18,13 @@ EDGE_PORT, SITE_PORT = 8080, 8000
 CHROMIUM = """--headless --no-sandbox --disable-gpu --disable-quic --no-proxy-server --no-first-run --mute-audio
     --disable-background-networking --disable-component-update --window-size=320,240
     --remote-debugging-port=0 --enable-logging=stderr""".split()
+FIREFOX = {
+    "devtools.console.stdout.content": "true",
+    "network.proxy.type": 0,
+    "network.captive-portal-service.enabled": "false",
+    "network.connectivity-service.enabled": "false",
+    "network.manage-offline-status": "false",
+}
 # The name of the box that holds a picture, and another as long.
 TRUTH, LIE = "mdat", "mdaX"
 
@@ -68,33 +75,61 @@ class Edge:
         self.process.send_signal(signal.SIGHUP)
 
 
-def serve_page(bundle, folder, link):
-    """Serves a site with the player on it, at each host's gateway."""
+def serve_page(bundle, folder, link, certificate=None):
+    """Serves a site with the player on it, at each host's gateway. With a certificate, it speaks HTTPS."""
     shutil.copytree(bundle, folder)
     page = Path(__file__).with_name("page.html").read_text()
     (folder / "index.html").write_text(page.replace("BITS", str(BARCODE_BITS)).replace("LINK", link))
-    command = [sys.executable, "-m", "http.server", "--directory", folder, str(SITE_PORT)]
-    return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    command = [sys.executable, Path(__file__).with_name("site_server.py"), str(SITE_PORT), *filter(None, [certificate])]
+    return subprocess.Popen(command, cwd=folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+
+def chromium(home):
+    """The command, and the folder in which it looks for the certificates that it trusts."""
+    return [os.environ.get("CHROMIUM", "chromium"), *CHROMIUM, f"--user-data-dir={home}/chromium"], home / ".pki/nssdb"
+
+
+def firefox(home):
+    (home / "user.js").write_text("".join(f'user_pref("{name}", {value});\n' for name, value in FIREFOX.items()))
+    return ["firefox-esr", "--headless", "--profile", home], home
 
 
 class Tab(Node):
-    """Chromium, showing the page."""
+    """A browser, showing the page."""
 
-    def __init__(self, host, folder, role):
-        self.host, self.folder, self.role = host, folder, role
-        self.started, self.stopped, self.absences = time.time(), None, []
-        folder.mkdir()
-        command = [os.environ.get("CHROMIUM", "chromium"), *CHROMIUM, f"--user-data-dir={folder}/profile"]
+    def __init__(self, host, folder, role, browser=chromium, url=None, authority=None):
+        self.host, self.folder, self.role, self.browser = host, folder, role, browser.__name__
+        self.started, self.stopped, self.absences, self.faults = time.time(), None, [], []
+        home = folder / "profile"
+        home.mkdir(parents=True)
+        command, trusted = browser(home)
+        if authority:
+            shutil.copytree(authority, trusted, dirs_exist_ok=True)
         self.process = subprocess.Popen(
-            [*host.enter, *command, f"http://{host.gateway}:{SITE_PORT}/"],
-            stdout=subprocess.DEVNULL, stderr=open(folder / "said", "w"), start_new_session=True,
+            [*host.enter, *command, url or f"http://{host.gateway}:{SITE_PORT}/"], env=os.environ | {"HOME": str(home)},
+            stdout=open(folder / "said", "w"), stderr=subprocess.STDOUT, start_new_session=True,
         )
 
+    def leave(self, fault):
+        self.faults.append(fault)
+        super().leave(fault)
+
+    def send_signal(self, which):
+        os.killpg(self.process.pid, which)
+
     def close(self):
-        os.killpg(self.process.pid, signal.SIGKILL)
+        self.stopped = time.time()
+        self.send_signal(signal.SIGKILL)
         self.process.wait()
         shutil.rmtree(self.folder / "profile", ignore_errors=True)
 
+    def reports(self, pattern):
+        """When the page said what matches, and the pattern's groups."""
+        lines = re.findall(rf'"at (\d+) {pattern}"', (self.folder / "said").read_text(errors="replace"))
+        return [(int(at) / 1000, *rest) for at, *rest in lines]
+
     def sightings(self):
-        lines = re.findall(r'"at (\d+) frame (\d+) height (\d+)"', (self.folder / "said").read_text(errors="replace"))
-        return [(int(at) / 1000, int(frame), int(height)) for at, frame, height in lines]
+        return [(at, int(frame), int(height)) for at, frame, height in self.reports(r"frame (\d+) height (\d+)")]
+
+    def appended(self):
+        return [(at, digest) for at, digests in self.reports("appended ([0-9a-f ]+)") for digest in digests.split()]

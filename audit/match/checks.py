@@ -14,6 +14,8 @@ from .stage import CAP_KBPS
 IN_FLIGHT_S = 2
 # Our reading of "come back when the edge does" in docs/broadcaster/edge.md. It allows for one fetch that times out, and a new lease.
 EDGE_RESUME_S = 10
+# A browser that is stopped cannot take its picture off the screen. When it wakes it has one look of ours to do so.
+WAKING_S = 0.1
 
 
 def frames_of(watch, known):
@@ -28,6 +30,11 @@ def is_excused(record, viewer, moment):
         for it in record.faults
         if viewer.address not in it.spares and it.kind != "recovery"
     )
+
+
+def is_showing(screen, start, end):
+    """It was open by `start` and until `end`, and we had left it alone for long enough to recover."""
+    return screen.started <= start and end <= screen.stopped and all(b + RESUME_S <= start or end <= a for a, b in screen.absences)
 
 
 def tally(record, watches, start=0, end=math.inf, excusing=True):
@@ -85,14 +92,17 @@ def order_increases_and_no_picture_repeats(record):
 
 
 def screens_go_forward_and_are_never_late(record):
-    faults, ages = [], []
+    faults, ages, on_waking = [], [], []
     for screen in record.screens:
+        pauses = [when for fault, when in zip(screen.faults, screen.absences) if fault == "pause"]
         for (_, before, _), (at, frame, _) in itertools.pairwise([(0, 0, 0), *screen.sightings]):
-            ages.append(at - record.offered[frame])
-            if frame < before or not 0 < ages[-1] <= MAX_DELAY_S:
-                faults.append(f"{screen.name} showed frame {frame} after {before}, {ages[-1]:.2f} s old")
+            age, is_waking = at - record.offered[frame], any(start < at < end + WAKING_S for start, end in pauses)
+            (on_waking if is_waking else ages).append(age)
+            if frame < before or not (is_waking or 0 < age <= MAX_DELAY_S):
+                faults.append(f"{screen.name} showed frame {frame} after {before}, {age:.2f} s old, at {at - record.began:.1f} s")
         faults += [f"{screen.name} showed nothing"] * (not screen.sightings)
-    return none_of(faults, f"{len(ages)} sightings in {len(record.screens)} tabs, the oldest {max(ages):.2f} s")
+    excused = f"; {len(on_waking)} more as a paused browser woke, the oldest {max(on_waking):.2f} s" if on_waking else ""
+    return none_of(faults, f"{len(ages)} sightings in {len(record.screens)} tabs, the oldest {max(ages):.2f} s{excused}")
 
 
 def homes(record):
@@ -105,7 +115,7 @@ def no_viewer_gives_up_or_dies(record):
 
 
 def homes_decode_under_churn(record):
-    idle = [it.name for it in homes(record) if not it.plays and it.stopped - it.started > 15 and not it.absences]
+    idle = [it.name for it in homes(record) if it.role != "crowd" and not it.plays and it.stopped - it.started > 15 and not it.absences]
     held, evidence = enough(tally(record, homes(record)))
     return held and not idle, evidence + (f"; never began: {idle}" if idle else "")
 
@@ -128,7 +138,7 @@ def screens_move_between_faults(record):
     for screen in record.screens:
         times = screen.moves() + [screen.stopped]
         moments = [(a + step / 100, step) for a, b in itertools.pairwise(times) for step in range(round((b - a) * 100))]
-        judged = [step <= 50 for at, step in moments if not is_excused(record, screen, at)]
+        judged = [step <= 50 for at, step in moments if is_showing(screen, at, at) and not is_excused(record, screen, at)]
         shares[screen.name] = (sum(judged), len(judged))
     return enough(shares)
 

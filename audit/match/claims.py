@@ -6,9 +6,8 @@ from dataclasses import replace
 
 from checks import RESUME_S, SHARE, enough, none_of, present, within_limit
 
-from .checks import EDGE_RESUME_S, frames_of, homes, tally
+from .checks import EDGE_RESUME_S, frames_of, homes, is_showing, tally
 from .record import epoch_of
-from .stage import BUDGET_KBPS
 
 # In docs/broadcaster/operating.md.
 TAKEOVER_S, EDGE_TAKEOVER_S = 3, 5
@@ -29,7 +28,7 @@ def gaps(record, fault, has_udp, within):
     """For how long each screen stood still, and each player was given nothing, in the time after a fault."""
     start, end = fault.start, fault.end + within
     concerns = lambda it: it.has_udp == has_udp and it.address not in fault.spares
-    screens = [it.moves() for it in record.screens if concerns(it)]
+    screens = [it.moves() for it in record.screens if concerns(it) and is_showing(it, start, end + within)]
     players = [[play.last_byte for play in it.plays] for it in record.watches if concerns(it) and present(it, start, end + within)]
     return [max((longest_gap(it, start, end) for it in kind), default=0) for kind in (screens, players)]
 
@@ -88,7 +87,7 @@ def newcomers_get_in_while_the_first_origin_is_lost(record):
 
 
 def the_edge_keeps_its_budget(record):
-    return within_limit(record.wires["edge"], BUDGET_KBPS, seconds=10)
+    return within_limit(record.wires["edge"], record.budget_kbps, seconds=10)
 
 
 def offices_come_back_after_each_fault(record):

@@ -12,16 +12,20 @@ DATAGRAM = 7 * PACKET
 SOUND_KBPS = 32
 
 
-def film(seconds, kbps, height):
-    """Noise with a keyframe a second. Each picture's number is in binary along its bottom edge."""
+def film(seconds, kbps, height, swings=False):
+    """Noise with a keyframe a second. Each picture's number is in binary along its bottom edge.
+
+    If it `swings`, a third of each half minute has no noise and next to no bits. The rest has half as many again as `kbps`.
+    """
     boxes = ["drawbox=y=ih-16:c=black:t=fill"] + [
         f"drawbox=x=iw*{bit}/{BARCODE_BITS}:y=ih-16:w=iw/{BARCODE_BITS}:h=16:c=white:t=fill:enable='mod(floor(n/{2**bit}),2)'"
         for bit in range(BARCODE_BITS)
     ]
-    rate = kbps - 2 * SOUND_KBPS
-    command = f"""ffmpeg -v error -f lavfi -i testsrc2=s=256x{height}:r={FPS},noise=alls=40:allf=t -f lavfi -i sine
+    rate = (kbps * 3 // 2 if swings else kbps) - 2 * SOUND_KBPS
+    when, control = (":enable='gte(mod(t,30),10)'", "-crf 20") if swings else ("", f"-b:v {rate}k")
+    command = f"""ffmpeg -v error -f lavfi -i testsrc2=s=256x{height}:r={FPS},noise=alls=40:allf=t{when} -f lavfi -i sine
         -t {seconds} -vf {",".join(boxes)} -c:v libx264 -preset ultrafast -threads 2 -g {FPS} -pix_fmt yuv420p
-        -b:v {rate}k -maxrate {rate}k -bufsize {rate // 2}k -c:a aac -b:a {SOUND_KBPS}k -pes_payload_size 0 -f mpegts -"""
+        {control} -maxrate {rate}k -bufsize {rate // 2}k -c:a aac -b:a {SOUND_KBPS}k -pes_payload_size 0 -f mpegts -"""
     return Tape(subprocess.run(command.split(), check=True, stdout=subprocess.PIPE).stdout)
 
 

@@ -14,7 +14,8 @@ LAST_BOXES = (b"moov", b"mdat")
 class Chunk:
     content: str
     numbers: list[str]  # The generations that it lies in.
-    has_picture: bool = False
+    frames: list[int]  # The pictures that it holds.
+    samples: str  # The hash of its last box, as a page reports it.
 
 
 def chunks_in(stream):
@@ -25,6 +26,13 @@ def chunks_in(stream):
         if kind in LAST_BOXES and at <= len(stream):
             yield start, at
             start = at
+
+
+def samples_hash(chunk):
+    at = 0
+    while at + (size := max(8, int.from_bytes(chunk[at : at + 4], "big"))) < len(chunk):
+        at += size
+    return fingerprint(chunk[at:])[:16]
 
 
 def plays_of(viewer, known):
@@ -41,7 +49,7 @@ def plays_of(viewer, known):
             if nth < len(written) and written[nth][0] == chunk.content:
                 times.append(written[nth][2])
                 nth, explained = nth + 1, explained + written[nth][1]
-            elif chunk.has_picture and nth < len(written) and all(it in said for it in chunk.numbers):
+            elif chunk.frames and nth < len(written) and all(it in said for it in chunk.numbers):
                 content = "a picture is missing or altered"
         # A large picture is written with the last generation that it lies in.
         unwritten.append((number, content))

@@ -11,7 +11,7 @@ import record as plain
 from actors import FPS
 from record import fingerprint, records_in, syncs_of
 
-from .output import Chunk, chunks_in, plays_of
+from .output import Chunk, chunks_in, plays_of, samples_hash
 
 # How many frames an origin's first may be from the one that was offered as it was written.
 SEARCHED = 15 * FPS
@@ -23,6 +23,7 @@ class Generation:
     keyframe: bool
     signed_hash: str
     content: str
+    length: int
     durable: float
     frames: list[int] = field(default_factory=list)  # Those of which it holds any part.
     chunks: list[Chunk] = field(default_factory=list)  # Those that end in it.
@@ -39,6 +40,8 @@ class Life:
     generations: list[Generation]
     unexplained: list[str]  # Generations that hold no picture of the input.
     verifies: bool
+    exit_code: int
+    said: str
 
 
 @dataclass
@@ -56,6 +59,12 @@ class Screen:
     started: float
     stopped: float
     sightings: list[tuple[float, int, int]]  # When, which frame, and how high.
+    browser: str
+    role: str
+    absences: list
+    faults: list[str]  # What caused each absence.
+    opened: float  # When the page began to run.
+    appended: list[tuple[float, str]]  # When it handed which samples to its decoder.
 
     def moves(self):
         """When the picture changed."""
@@ -72,7 +81,9 @@ class Record:
     faults: list
     partitions: list[tuple[float, float]]
     wires: dict[str, dict]
+    budget_kbps: int
     lies_seen: int
+    stray_packets: int  # Between a viewer who wants no peers and any other.
     loss: float
     lags: list
     lines: list[dict]
@@ -102,12 +113,13 @@ def find_frames(run, tape, offered):
         at = stream.find(picture, cursor, cursor + len(picture) + 80_000)
         if at >= 0:
             cursor = at + len(picture)
-            pictures.append(at)
+            pictures.append((at, frame))
             for generation in holding(at, cursor):
                 generation.frames.append(frame)
     for start, end in chunks_in(stream):
-        has_picture = bisect.bisect(pictures, start) < bisect.bisect(pictures, end)
-        chunk = Chunk(fingerprint(stream[start:end]), [it.number for it in holding(start, end)], has_picture)
+        frames = [frame for _, frame in pictures[bisect.bisect(pictures, (start,)) : bisect.bisect(pictures, (end,))]]
+        data = stream[start:end]
+        chunk = Chunk(fingerprint(data), [it.number for it in holding(start, end)], frames, samples_hash(data))
         holding(start, end)[-1].chunks.append(chunk)
     for (before, _), (generation, _) in zip([run[0], *run], run):
         # One with only sound, or a picture's first bytes, is as old as the picture before it.
@@ -119,7 +131,7 @@ def life_of(origin, feed):
     for name, syncs in sorted(syncs_of(origin.folder).items()):
         for number, manifest, data, end in records_in(log / name):
             durable = next((at for length, at in syncs if length >= end), math.inf)
-            generation = Generation(number, *plain.signed_in(manifest), fingerprint(data), durable)
+            generation = Generation(number, *plain.signed_in(manifest), fingerprint(data), len(data), durable)
             epochs.setdefault(epoch_of(number), []).append((generation, data))
     unexplained = []
     for (_, rendition), run in epochs.items():
@@ -128,7 +140,10 @@ def life_of(origin, feed):
         unexplained += [it.number for it, data in run[:-2] if not it.frames and len(data) > 4_000]
     verifies = subprocess.run([origin.program, "verify", log.parent], capture_output=True).returncode == 0
     generations = [it for run in epochs.values() for it, _ in run]
-    return Life(origin.side, origin.disk, origin.started, origin.killed, origin.absences, generations, unexplained, verifies)
+    return Life(
+        origin.side, origin.disk, origin.started, origin.killed, origin.absences, generations, unexplained, verifies,
+        origin.process.returncode, (origin.folder / "said").read_text(),
+    )
 
 
 def watch_of(viewer, known, match):
@@ -139,18 +154,23 @@ def watch_of(viewer, known, match):
     )
 
 
+def screen_of(tab, match):
+    opened = min((at for at, _ in tab.reports("state (.*)")), default=math.inf)
+    return Screen(
+        tab.folder.name, tab.host.address, tab.host not in match.offices, tab.started, tab.stopped, tab.sightings(),
+        tab.browser, tab.role, tab.absences, tab.faults, opened, tab.appended(),
+    )
+
+
 def record_of(match):
     lags = list(match.lags)
     lives = [life_of(it, match.feed) for it in match.origins]
     known = {it.number: it for life in lives for it in life.generations}
     watches = [watch_of(it, known, match) for it in match.viewers]
-    screens = [
-        Screen(it.folder.name, it.host.address, it.host not in match.offices, it.started, it.stopped, it.sightings())
-        for it in match.tabs
-    ]
+    screens = [screen_of(it, match) for it in match.tabs]
     wires = {it.stem: json.loads(it.read_text()) for it in match.folder.glob("*.tap")}
     lines = [json.loads(it.read_text()) for it in match.folder.glob("*.line")]
     return Record(
         match.began, match.feed.offered, lives, watches, screens, match.faults, match.partitions, wires,
-        match.edge.lies_seen, match.loss, lags, lines,
+        match.budget_kbps, match.edge.lies_seen if match.edge else 0, match.stray_packets, match.loss, lags, lines,
     )

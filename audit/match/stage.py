@@ -15,16 +15,20 @@ from broadcast import ABSENCES, Broadcast
 from .cast import EDGE_PORT, Edge, Tab, serve_page
 from .footage import Feed, film
 
-CAP_KBPS, BUDGET_KBPS = 14_000, 24_000
+CAP_KBPS = 14_000
 HOMES_KBPS = [2_000, 3_000, 4_000, 5_000, 6_000, 8_000] * 3
-TABS_KBPS, OFFICES = [4_000, 8_000], 2
+OFFICES = 2
 # The edge is near the offices, as a CDN would be. The standby is in another region than the origin.
 ROUND_TRIPS_MS = [[10, 60, 120], [60, 10, 90], [120, 90, 10]]
 FIRST, STANDBY = 0, 1
+PARTNER_FLAGS = "--standby", "--standby-for"
 JOIN_AT, CHURN_BEGINS = 3, 12
 
 RULES = f"""
 table ip audit {{
+  counter stray {{}}
+  set private {{ type ipv4_addr; }}
+  set servers {{ type ipv4_addr; }}
   set cut {{ type ipv4_addr; }}
   set no_udp {{ type ipv4_addr; }}
   set parted {{ type ipv4_addr . ipv4_addr; }}
@@ -32,6 +36,8 @@ table ip audit {{
   chain forward {{
     type filter hook forward priority 0;
     meta l4proto icmp drop
+    ip saddr @private ip daddr != @servers ip daddr 198.18.0.0/16 counter name stray
+    ip daddr @private ip saddr != @servers counter name stray
     ip saddr @cut drop
     ip daddr @cut drop
     ip saddr . ip daddr @parted drop
@@ -67,15 +73,21 @@ class Match(Broadcast):
     length: int
     renditions: list[tuple[int, int]]  # Each one's kbit/s and height.
     visitors: int  # Hosts with no UDP, for those who come later.
+    homes_kbps, desks_kbps = HOMES_KBPS, [4_000, 8_000]  # The uplinks of apps and of browsers.
+    phones_kbps = []  # The same, of those who come later.
+    has_edge, swings, first_disk = True, False, "new"
+    budget_kbps = 24_000
+    churn = 0.3  # The share of the apps at home that is struck each minute.
 
     def __init__(self, programs, folder, seed):
         self.programs, self.folder, self.random = programs, folder, random.Random(seed)
-        tapes = [film(self.length, *it) for it in self.renditions]
+        tapes = [film(self.length, *it, self.swings) for it in self.renditions]
         network.start_routing(RULES)
         self.hosts = []
         self.studios, self.cache = [self.host(region=0), self.host(region=1)], self.host(region=0)
-        self.homes = [self.host(kbps, region=nth % 3) for nth, kbps in enumerate(sorted(HOMES_KBPS))]
-        self.desks = [self.host(kbps, region=nth + 1) for nth, kbps in enumerate(TABS_KBPS)]
+        self.homes = [self.host(kbps, region=nth % 3) for nth, kbps in enumerate(sorted(self.homes_kbps))]
+        self.desks = [self.host(kbps, region=(nth + 1) % 3) for nth, kbps in enumerate(self.desks_kbps)]
+        self.phones = [self.host(kbps, region=nth % 3) for nth, kbps in enumerate(self.phones_kbps)]
         self.late_home = self.host(4_000, region=2)
         self.offices = [self.host(region=0) for _ in range(OFFICES + 1 + self.visitors)]
         for office in self.offices:
@@ -95,15 +107,15 @@ class Match(Broadcast):
         tapped = zip(("first", "standby", "edge"), (*self.studios, self.cache))
         self.recorders += [host.tap(self.folder / f"{name}.tap") for name, host in tapped]
         for side in (FIRST, STANDBY):
-            self.start_origin(side, "new")
-            while not (self.pair[side].data / "edge-nginx.conf").exists():
+            self.start_origin(side, self.first_disk if side == FIRST else "new")
+            while not (self.pair[side].data / "link").exists():
                 assert self.pair[side].process.poll() is None, "an origin did not start"
                 time.sleep(0.02)
         time.sleep(1)
         data = self.pair[FIRST].data
         self.link = (data / "link").read_text().strip()
-        self.edge = Edge(self.cache, self.folder / "edge", (data / "edge-nginx.conf").read_text())
-        self.recorders.append(serve_page(self.programs.page, self.folder / "site", self.link))
+        self.edge = self.start_edge((data / "edge-nginx.conf").read_text()) if self.has_edge else None
+        self.recorders.append(self.start_site())
         self.began = time.time()
         in_background(lambda: self.feed.roll(self.began))
         in_background(self.feel_the_machine)
@@ -115,27 +127,45 @@ class Match(Broadcast):
             recorder.wait()
         self.loss = network.measured_loss()
 
+    def start_edge(self, configuration):
+        return Edge(self.cache, self.folder / "edge", configuration)
+
+    def start_site(self):
+        return serve_page(self.programs.page, self.folder / "site", self.link)
+
     def plan(self):
         for number, home in enumerate(self.homes):
             self.at(JOIN_AT + number / 10, self.watch, home, "regular")
-        for office in self.offices[:OFFICES]:
-            self.at(JOIN_AT, self.watch, office, "office")
-        for host, role in [*((it, "regular") for it in self.desks), (self.offices[OFFICES], "office")]:
-            self.at(JOIN_AT, self.open_tab, host, role)
-        every = 60 / (0.3 * len(self.homes))
+        for desk in self.desks:
+            self.at(JOIN_AT, self.open_tab, desk, "regular")
+        if self.has_edge:
+            for office in self.offices[:OFFICES]:
+                self.at(JOIN_AT, self.watch, office, "office")
+            self.at(JOIN_AT, self.open_tab, self.offices[OFFICES], "office")
+        every = 60 / (self.churn * len(self.homes))
         faults = zip(itertools.cycle(["crash", "pause", "cut"]), itertools.cycle(ABSENCES))
         for number in range(int((self.churn_ends - CHURN_BEGINS) / every)):
             second = CHURN_BEGINS + number * every
             self.at(second, self.strike, second, *next(faults))
 
+    def data_folder(self, side):
+        return self.folder / f"data{side}"
+
+    def addresses(self, side):
+        """The flags that tell an origin where the other servers are."""
+        edge = ["--edge", f"http://{self.cache.address}:{EDGE_PORT}"]
+        return [PARTNER_FLAGS[side], f"{self.studios[1 - side].address}:7350", *edge]
+
     def start_origin(self, side, disk):
-        data, other = self.folder / f"data{side}", self.studios[1 - side].address
+        data = self.data_folder(side)
         if disk in ("old", "empty"):
             shutil.rmtree(data)
         if disk == "old":
             (self.folder / "backup").rename(data)
-        flags = [("--standby", "--standby-for")[side], f"{other}:7350", "--no-page"]
-        flags += ["--edge", f"http://{self.cache.address}:{EDGE_PORT}", "--edge-budget", f"{BUDGET_KBPS}kbit"]
+        flags = [*self.addresses(side), "--no-page"] + ["--edge-budget", f"{self.budget_kbps}kbit"] * self.has_edge
+        # As the documents advise for an input that does not declare its rate.
+        means = (sum(map(len, tape.frames)) * 8 // (1000 * self.length) for tape in self.feed.tapes)
+        flags += ["--bitrate", ",".join(f"{kbps}kbit" for kbps in means)] * self.swings
         for rendition in range(len(self.renditions)):
             flags += ["--input", f"udp://0.0.0.0:{Feed.port(rendition)}"]
         program = (self.programs.ours, self.programs.other)[side]
@@ -199,11 +229,13 @@ class Match(Broadcast):
             if not viewer.stopped:
                 viewer.stop(signal.SIGTERM)
         for tab in self.tabs:
-            tab.stopped = time.time()
-            tab.close()
+            if not tab.stopped:
+                tab.close()
         for viewer in self.viewers:
             viewer.process.wait(30)
             viewer.player.join()
         for origin in self.pair.values():
             origin.kill()
-        self.edge.kill()
+        if self.edge:
+            self.edge.kill()
+        self.stray_packets = network.counted("stray")
