@@ -36,10 +36,29 @@ A flag that thirty files test is the old question renamed. So we wrote down what
 | `ClientProfile` | A tracker's caller | `handshake_bytes`, `reservation` |
 
 Reports were identical on fixed seeds, in six scenarios with native viewers, both carriers, a ladder, an edge and a standby.
-It cost about 150 lines, since every entry has a name and a value for each kind. Three tunables became entries, so `--set` no longer reaches them.
+It cost 125 lines of code, since every entry has a name and a value for each kind. Three tunables became entries, so `--set` no longer reaches them.
 
 Eight files still ask: the four tables; `prefix.rs`, which defines a browser's stand-in address; `signalling.rs`; the tracker's
 `route.rs`, since ICE and our own punching cross different NATs; and `viewer/mod.rs`, which tells the dashboard. Others read one capability
 that today only one kind has, such as `has_window`. A third carrier could set each apart.
 
 The tables showed one fault. Peer exchange reckoned a parent's room by the native limit for newcomers, 92%, though among browsers it is 84%.
+
+## What the fallback still needs
+
+With RTP the usual carrier, we hoped to delete the rules for narrow links. We switched eight off in groups, in simulated swarms with only data channels.
+The figure for twelve browsers is the share of 100 or 200 runs that missed promise 3.
+
+| Switched off | Twelve browsers | 30 browsers: `served` | 300 at 10% loss and short of upload: `on_time` |
+|---|---|---|---|
+| Nothing | 0.16 | 0.592 | 0.9995 |
+| All eight | 0.13 | 0.614 | |
+| All but the reserve of a weak uplink | 0.32 | 0.559 | 0.9931 |
+| That, but keeping the discount for heavy loss | | | 0.9974 |
+| The discount, that reserve, and three rules on parents and repairs | 0.26 | 0.629 | |
+| The discount, that reserve, and ignoring a few stalled channels | 0.10 | 0.635 | |
+| All five rules on parents and repairs | 0.19 | 0.586 | |
+
+The rules interact, and we did not find out how. The two groups that did no harm both lack the reserve and the discount. The reserve was found with real
+browsers, which the simulator cannot overrule, and the discount protects a swarm that is short of upload. The rules for choosing a first keyframe also earn their place:
+without them the median join of 300 browsers went from 4.0 to 5.5 s. So all of them stay.

@@ -29,7 +29,7 @@ Each was switched off in turn. The figure is `served` for the thin viewers, simu
 | ...without a limit on handshakes before the uplink is measured | 0.850 | 0.806 | 0.54 |
 | ...without any limit on handshakes, or thick leases | 0.841 | 0.781 | 0.25 |
 
-We had hoped to delete the gentle join of journal 116, since it made no difference among 300 other viewers. Among 50 it is worth 0.04 by RTP, and 0.09 by data channel.
+We had hoped to delete the gentle join of journal 116, since by RTP it made no difference among 300 other viewers. Among 50 it is worth 0.04 by RTP, and 0.09 by data channel.
 
 Over six seeds of the last scenario, two more of the old rules earned their place: few parents in reserve (0.590 against 0.563), and a gentle join for
 any light stream (0.590 against 0.521). Holding back hurried reports did not (0.590 against 0.597), and went. So the threshold of 1 Mbit/s survives.

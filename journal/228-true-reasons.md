@@ -1,7 +1,7 @@
 # 228. One way out, and true reasons
 
-**The problem.** A viewer could leave a swarm in seven places, each with its own sequence of calls. Two gave false reasons. Falling back to HTTP was
-reported as having no path, so the page told someone on a thin line that their network could reach nobody. Giving up for want of lanes was reported as
+**The problem.** A viewer could leave a swarm in eight places, each with its own sequence of calls. Two gave false reasons. Falling back to HTTP was
+reported as having no path, so the page could tell someone on a thin line that their network could reach nobody. Giving up for want of lanes was reported as
 being shed or queued, which no tracker had said. A parent that sent a child away always said "not needed".
 
 Writing the sequences side by side showed two that were incomplete. A viewer that was told to upgrade kept its connections, against the specification.

@@ -44,8 +44,6 @@ pub const PARENTS: usize = 12;
 /// The origin ranks viewers by uplink only up to this many lanes, so that a false claim wins nothing.
 pub const STRONG: u16 = 100;
 
-// Pushes (journal/10-scheduling.md)
-
 // Pulls (journal/10-scheduling.md)
 
 /// A pull of at most this many packets is a repair, and goes ahead of pushes.

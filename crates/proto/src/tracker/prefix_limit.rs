@@ -1,7 +1,7 @@
 //! How many of the viewers that a tracker names as parents may come from one IP prefix.
 //!
 //! Viewers beyond it, such as a crowd behind a carrier's NAT, still watch. They are named only
-//! to each other: see `overflow.rs`.
+//! to each other: see `neighbours.rs`.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;

@@ -157,7 +157,7 @@ impl Flow {
         mesh.parents.dismiss(slot, ParentDrop::Banned, Instant::NEVER, net);
     }
 
-    /// A parent says that it is a relay. It is not given a second chance to waste our time.
+    /// A parent says that it is a relay. If its proof is false it is banned, since checking is costly.
     #[cold]
     fn on_relay_proof(
         &mut self,

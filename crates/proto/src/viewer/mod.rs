@@ -513,7 +513,8 @@ impl Viewer {
         }
     }
 
-    /// A second stream is the first to go when the downlink is full, unless it is to relieve that, and a switch must not linger.
+    /// Ends other subscriptions if a switch has timed out, or if they have filled the downlink. A switch to
+    /// a lower rendition is spared the second, since it is the cure.
     fn check_others(&mut self, now: Instant, net: &mut impl Net) {
         let rate = |it: &Subscription| self.policy.ladder.get(it.rendition()).map(|it| it.bitrate);
         let is_relief =

@@ -83,3 +83,16 @@ fn others_give_way_to_children_who_can_reach_few_parents_only_as_far_as_those_ar
     rig.run(TICK * 3);
     assert!(rig.sender.leased() <= 60 && (0..12).all(|child| rig.status(child).granted == 4));
 }
+
+#[test]
+fn a_child_that_is_sent_away_is_told_why() {
+    use crate::wire::{CloseReason, DownstreamBody};
+    let mut rig = Rig::new(100, &[4, 4]);
+    rig.report(0, |it| it.rendition = 1);
+    rig.sender.dismiss_all(rig.now, &mut rig.net);
+    let reasons = rig.heard().filter_map(|(child, message)| match message.body {
+        DownstreamBody::Close(why) => Some((child, why)),
+        _ => None,
+    });
+    assert!(reasons.eq([(0, CloseReason::WrongRendition), (1, CloseReason::ParentLeaving)]));
+}

@@ -166,7 +166,7 @@ impl Mesh {
         self.registration.ask_soon(now);
     }
 
-    /// Connects to at `most` this many of `contacts`.
+    /// Connects to no more than `most` of `contacts`.
     fn connect(
         &mut self,
         now: Instant,
@@ -284,8 +284,8 @@ impl Mesh {
         self.assign_lanes(now);
     }
 
-    /// Whether we can count on being fed. One who may depend on the origin, or on a few
-    /// connections, must first have been granted a whole stream, and have seen how its handshakes end.
+    /// Whether it is safe to start playing. With many parents to choose from, admission is
+    /// enough. A viewer that depends on the origin or on a few links must first hold a whole stream.
     pub fn has_path(&self, now: Instant, host: &Host) -> bool {
         let reach = host.reach();
         let has_peer = || self.parents.iter().any(|(_, it)| it.is_connected() && !it.is_origin());

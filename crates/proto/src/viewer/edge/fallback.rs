@@ -13,38 +13,40 @@ const PATIENCE: TimeDelta = TimeDelta::millis(2_500);
 
 pub(super) struct HttpFallback {
     params: &'static EdgeParams,
-    /// When the last stay began, and when it ends or would have.
-    stay: (Instant, Instant),
+    /// When the last stay out of the swarm began.
+    began: Instant,
+    /// When it ends, or would have. Another cannot begin sooner.
+    ends: Instant,
     pub is_staying: bool,
-    /// How long the next will last.
+    /// How long the next stay will last. It doubles each time.
     length: TimeDelta,
 }
 
 impl HttpFallback {
     pub fn new(params: &'static EdgeParams) -> Self {
-        let stay = (Instant::LONG_AGO, Instant::LONG_AGO);
-        Self { params, stay, is_staying: false, length: params.min_fallback }
+        let (began, ends) = (Instant::LONG_AGO, Instant::LONG_AGO);
+        Self { params, began, ends, is_staying: false, length: params.min_fallback }
     }
 
     /// Begins a stay and returns its end, unless the last has not run its time.
     pub fn enter(&mut self, now: Instant) -> Option<Instant> {
-        if now < self.stay.1 || self.length == TimeDelta::ZERO {
+        if now < self.ends || self.length == TimeDelta::ZERO {
             return None;
         }
-        (self.stay, self.is_staying) = ((now, now + self.length), true);
+        (self.began, self.ends, self.is_staying) = (now, now + self.length, true);
         self.length = (self.length * 2).min(self.params.max_fallback);
-        Some(self.stay.1)
+        Some(self.ends)
     }
 
     /// Says, once, that a stay must end early, since the edge last `brought` anything too long ago.
     pub fn has_failed(&mut self, now: Instant, brought: Instant) -> bool {
-        let (has_worked, ends) = (brought > self.stay.0 + DRAIN_TIME, self.stay.1);
-        let deadline = if has_worked { brought } else { self.stay.0 + DRAIN_TIME } + PATIENCE;
-        let has_failed = self.is_staying && now < ends && now > deadline;
-        self.is_staying &= now < ends && !has_failed;
-        // It was the edge that failed and not the idea, so it may be tried again.
-        if has_failed && has_worked {
-            self.stay.1 = now;
+        let drained = self.began + DRAIN_TIME;
+        let has_failed =
+            self.is_staying && now < self.ends && now > brought.max(drained) + PATIENCE;
+        self.is_staying &= now < self.ends && !has_failed;
+        // If HTTP alone did work for a while, it was the edge that failed, so it may be tried again.
+        if has_failed && brought > drained {
+            self.ends = now;
         }
         has_failed
     }

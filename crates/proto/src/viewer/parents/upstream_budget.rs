@@ -143,3 +143,33 @@ impl UpstreamBudget {
         self.bytes.take(bytes.min(level + depth));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIGHT: u64 = 450;
+    const HEAVY: u64 = 2_000;
+
+    fn budget(link: LinkProfile, uplink_kbps: Option<u64>, stream_kbps: u64) -> UpstreamBudget {
+        let bitrate = Rate::kbps(stream_kbps);
+        let mut budget = UpstreamBudget::new(&ParentParams::DEFAULT, link, bitrate);
+        budget.plan(Instant::ZERO, uplink_kbps.map(Rate::kbps), bitrate, &[link]);
+        budget
+    }
+
+    #[test]
+    fn the_same_uplink_is_slim_only_over_links_that_cost_more() {
+        let forwards = |link| budget(link, Some(200), LIGHT).leasable(Rate::kbps(200)) > Rate::ZERO;
+        let links = [LinkProfile::UDP, LinkProfile::RTP, LinkProfile::DATA_CHANNEL];
+        assert_eq!(links.map(forwards), [true, true, false]);
+    }
+
+    #[test]
+    fn handshakes_grow_with_the_uplink_and_never_hold_up_a_heavy_streams_first_picture() {
+        let allowed =
+            |uplink, can_wait| budget(LinkProfile::RTP, uplink, HEAVY).handshakes(can_wait);
+        assert_eq!([None, Some(200), Some(400)].map(|it| allowed(it, true)), [2, 6, 15]);
+        assert_eq!(allowed(None, false), usize::MAX);
+    }
+}
