@@ -84,12 +84,15 @@ describe("segments", { concurrency: true }, () => {
   });
 });
 
-test("low-latency parts come from the swarm", async (t) => {
+test("low-latency parts come from the swarm, as their playlist slides", async (t) => {
   const stage = new Stage(t);
-  const service = await HlsService.start(await stage.host(), frames, lowLatency, { seconds: 1 });
+  const options = { seconds: 1, listed: 3 };
+  const service = await HlsService.start(await stage.host(), frames, lowLatency, options);
   const { watch } = await addSwarm(stage, service);
   await service.at(6);
   await inBothBrowsers(watch, { config: { liveSyncDuration: 5 } }, async (viewer) => {
+    // The first segment is dropped at 16 s.
+    await service.at(18);
     await viewer.expectSaving(2);
     assert.match(viewer.loads.at(-1).loaded, /\/\d+\.\d\.m4s/);
     viewer.expectNoHarm();

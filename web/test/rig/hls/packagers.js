@@ -49,8 +49,8 @@ export function shaka(host, folder, { seconds }) {
 }
 
 /** Low-latency parts, which ffmpeg cuts and `parts.js` lists. */
-export function lowLatency(host, folder, { seconds }) {
-  const args = [here("hls/parts.js"), folder, seconds];
+export function lowLatency(host, folder, { seconds, listed = 10 }) {
+  const args = [here("hls/parts.js"), folder, seconds, listed];
   return host.spawn(process.execPath, args, { stdio: ["pipe", "ignore", "inherit"] });
 }
 lowLatency.servesPlaylists = true;

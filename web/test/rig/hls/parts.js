@@ -1,4 +1,4 @@
-// A low-latency packager: `node parts.js FOLDER PART_SECONDS`, with the rig's clip on standard input.
+// A low-latency packager: `node parts.js FOLDER PART_SECONDS SEGMENTS`, with the rig's clip on standard input.
 // ffmpeg cuts the parts. This writes them to FOLDER, and serves their playlist on port 8081, holding
 // a request until the part that it asks for is there. Neither ffmpeg nor Shaka Packager lists parts.
 
@@ -11,8 +11,8 @@ const [FOLDER, PART_S] = [process.argv[2], Number(process.argv[3])];
 const SEGMENT_S = 4;
 const PARTS_PER_SEGMENT = Math.round(SEGMENT_S / PART_S);
 const PARTS_PER_KEYFRAME = Math.round(2 / PART_S);
-/** How many whole segments have their parts listed. None is ever dropped: see journal 207. */
-const WITH_PARTS = 3;
+/** How many whole segments are listed, and how many of those have their parts listed too. */
+const [LISTED, WITH_PARTS] = [Number(process.argv[4]), 3];
 
 const grown = new EventEmitter().setMaxListeners(0);
 let [partCount, segment] = [0, []];
@@ -29,13 +29,15 @@ function addPart(bytes) {
 
 function playlist() {
   const open = Math.floor(partCount / PARTS_PER_SEGMENT);
+  const first = Math.max(open - LISTED, 0);
   const lines = [
     "#EXTM3U\n#EXT-X-VERSION:6",
     `#EXT-X-TARGETDURATION:${SEGMENT_S}\n#EXT-X-PART-INF:PART-TARGET=${PART_S}`,
     `#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=${(3 * PART_S).toFixed(2)}`,
+    `#EXT-X-MEDIA-SEQUENCE:${first}`,
     '#EXT-X-MAP:URI="init.mp4"',
   ];
-  for (let nth = 0; nth < partCount; nth++) {
+  for (let nth = first * PARTS_PER_SEGMENT; nth < partCount; nth++) {
     const [sequence, part] = [Math.floor(nth / PARTS_PER_SEGMENT), nth % PARTS_PER_SEGMENT];
     const independent = nth % PARTS_PER_KEYFRAME === 0 ? ",INDEPENDENT=YES" : "";
     if (sequence >= open - WITH_PARTS) {
@@ -43,6 +45,8 @@ function playlist() {
     }
     if (part === PARTS_PER_SEGMENT - 1) lines.push(`#EXTINF:${SEGMENT_S},\n${sequence}.m4s`);
   }
+  // Without a line after a finished segment, hls.js takes it for the next one too. See journal 208.
+  lines.push(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="${open}.${partCount % PARTS_PER_SEGMENT}.m4s"`);
   return `${lines.join("\n")}\n`;
 }
 
