@@ -86,6 +86,8 @@ class Origin(Node):
         self.killed = time.time()
         if self.process.poll() is None:
             self.send_signal(signal.SIGKILL)
+        else:  # It had stopped by itself, on saying why.
+            self.killed = (self.folder / "said").stat().st_mtime
         self.keep_disk()
 
     def keep_disk(self):
