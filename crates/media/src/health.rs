@@ -96,8 +96,7 @@ impl InputHealth {
             warn("no_sound", "The input has no sound. Add an AAC track in the encoder.".into());
         }
         if let Some(seconds) = live().map(|(_, it)| it.burst_s()).find(|&it| it > MAX_BURST_S) {
-            let remedy =
-                "Use CBR with a buffer of 1 s and short fragments, and check the encoder's line.";
+            let remedy = "Use CBR with a buffer of 1 s and short fragments, and check the encoder's connection.";
             warn(
                 "bursty_input",
                 format!(

@@ -205,6 +205,9 @@ impl InputReader {
     /// The kinds of track that viewers are not getting, named for the broadcaster.
     pub fn dropped_tracks(&self) -> Vec<&'static str> {
         let mut dropped = self.packager.dropped.clone();
+        if self.packager.captions.has_only_cea708() {
+            dropped.push("in browsers, captions in CEA-708, unless the encoder adds CEA-608");
+        }
         match &self.state {
             State::Mp4(mp4) if mp4.framer.init.as_ref().is_some_and(|it| it.has_unplayed_tracks) => {
                 dropped.push("MP4 tracks of text, data or further video");

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use swarmcast_proto::MAX_RENDITIONS;
 
+use crate::captions::CaptionCensus;
 use crate::frame::{Elementary, Frame, Language, MAX_AUDIO_TRACKS, TICKS_PER_S, millis};
 use crate::mp4::{self, AudioTrack, TrackRun};
 use crate::{InputError, MediaTime, Part, aac, h264};
@@ -36,6 +37,8 @@ pub struct Packager {
     pub ready: Vec<Part>,
     /// The kinds of track that have been left out.
     pub dropped: Vec<&'static str>,
+    /// Of the first rendition.
+    pub captions: CaptionCensus,
 }
 
 #[derive(Default)]
@@ -135,6 +138,9 @@ impl Packager {
                 }
             }
             Elementary::Video(track, frame) => {
+                if let (0, Some(config)) = (track, &self.renditions[0].config) {
+                    self.captions.push(config, &frame.data);
+                }
                 self.share_cut(usize::from(track), &frame);
                 if let Some(rendition) = self.renditions.get_mut(usize::from(track)) {
                     self.ready.extend(rendition.push(track, frame, &self.sounds));

@@ -86,6 +86,20 @@ fn a_browser_is_given_one_language_and_changes_it_at_a_keyframe() {
 }
 
 #[test]
+fn captions_that_are_only_in_cea_708_are_noticed() {
+    let config = h264::Config::parse(AVC_RECORD).unwrap();
+    let has_only_cea708 = |cea608: [u8; 2]| {
+        let entries = [0x42, 0xff, 0xfc, cea608[0], cea608[1], 0xfe, b'H', b'i', 0xff, 0x80];
+        let sample = [b"\0\0\0\x15\x06\x04\x11", captions::SIGNATURE, &entries].concat();
+        let mut census = captions::CaptionCensus::default();
+        (0..50).for_each(|_| census.push(&config, &sample));
+        census.has_only_cea708()
+    };
+    let (padding, text) = ([0x80, 0x80], *b"Hi");
+    assert!(has_only_cea708(padding) && !has_only_cea708(text));
+}
+
+#[test]
 fn captions_come_in_the_order_in_which_they_are_shown() {
     let pairs = in_a_browser(&two_languages(), |_, _| {}).into_iter().flat_map(|it| match it {
         Segment::Captions { pairs, .. } => pairs,
