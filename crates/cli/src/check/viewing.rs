@@ -61,7 +61,8 @@ fn describe_play(wait: Duration, stats: &Stats) -> Finding {
     let detail = format!("verified video after {wait:.1} s, {delay:.1} s behind the origin");
     match stats.gaps {
         0 => STREAM.ok(detail),
-        _ => STREAM.warn(format!("{detail}, with gaps"), "Try a better line, or --quality lowest."),
+        _ => STREAM
+            .warn(format!("{detail}, with gaps"), "Try a better connection, or --quality lowest."),
     }
 }
 
@@ -76,7 +77,7 @@ fn explain_silence(state: State) -> Finding {
             "Try another network, or forward a UDP port. The broadcaster can add an edge or a relay.",
         ),
         State::Refused(Refusal::DownlinkTooSlow | Refusal::NoRoomForPeers) => STREAM.fail(
-            "this line is too slow for the stream",
+            "this connection is too slow for the stream",
             "Stop other downloads. The broadcaster can add a lower rendition.",
         ),
         State::Ended => STREAM.fail("the broadcast has ended", "Ask for the next one's link."),
