@@ -67,6 +67,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [93. One load shedder at the tracker](93-one-load-shedder.md)
 - [95. The audience that really comes: what holds `world.toml` back](95-the-world.md)
 - [201. Apps and browsers on one LAN](201-apps-and-browsers-on-a-lan.md)
+- [202. The ledger and shared addresses, with real programs](202-real-programs-and-the-ledger.md)
 
 ## Attackers
 
@@ -198,6 +199,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [198. The simulator's stand-ins, behind one interface](198-stand-ins.md)
 - [199. Three crates, and a check for the rest](199-crates-and-layers.md)
 - [200. Diagnostics in a page](200-diagnostics-in-a-page.md)
+- [220. Code that no browser runs](220-what-no-browser-runs.md)
 - [213. Link profiles](213-link-profiles.md)
 - [214. One host](214-one-host.md)
 - [227. One upstream budget](227-one-upstream-budget.md)
