@@ -44,4 +44,4 @@ Two more were run once by hand. With a standby and no edge, the picture froze fo
 
 The demo counted its own processes, and the dashboard counted whom the origin had admitted, so they disagreed as soon as a browser was opened. The demo now prints the origin's figures.
 
-They disagreed for a second reason, which remains: a viewer that changes rendition is counted in both until its old entry lapses. In the demo's first 15 s that makes 30 viewers into as many as 37.
+They disagreed for a second reason, [since fixed](212-counting-every-viewer-once.md): a viewer that changes rendition was counted in both until its old entry lapses. In the demo's first 15 s that makes 30 viewers into as many as 37.

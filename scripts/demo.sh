@@ -69,7 +69,7 @@ Broadcasting 2, 1 and 0.5 Mbit/s to $count viewers from an origin capped at $cap
   A player:   ffplay $url   (or mpv, or VLC)
   One more:   $swarmcast watch $(<"$work/data/link")
 
-Those who change quality are counted twice for a few seconds, as some are now. Ctrl-C stops it all.
+Ctrl-C stops it all.
 
 END
 
