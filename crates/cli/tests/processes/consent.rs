@@ -19,8 +19,14 @@ fn with_no_peers_a_ticket_and_a_choice_of_quality_work_and_the_tracker_lists_nob
     watch_on(&viewer, 40);
 
     let said = origin.said();
-    let counts: Vec<_> = said.split("\"viewers\":").skip(1).map(|rest| &rest[..1]).collect();
-    assert!(counts.len() > 1 && counts.iter().all(|&count| count == "0"), "{counts:?}");
+    let figures = |name: &str| {
+        let after = said.split(&format!("\"{name}\":")).skip(1).collect::<Vec<_>>();
+        after.into_iter().filter_map(|rest| rest.split([',', '}']).next()).collect::<Vec<_>>()
+    };
+    // The swarm's demand counts everyone in the tracker's table, even one who has yet to announce.
+    let demands = figures("demand_bytes_per_second");
+    assert!(demands.len() > 1 && demands.iter().all(|&demand| demand == "0"), "{demands:?}");
+    assert!(figures("viewers").contains(&"1"), "it is counted as watching all the same");
 }
 
 #[test]
