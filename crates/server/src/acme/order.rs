@@ -76,7 +76,13 @@ pub(super) async fn place(
         .await?;
     let names = [Identifier::Dns(config.domain.clone())];
     let mut order = account.new_order(&NewOrder::new(&names)).await?;
-    accept_challenge(&mut order, &config.domain, tls).await?;
+    match accept_challenge(&mut order, &config.domain, tls).await {
+        // A quick authority has tried the challenge, and failed it, by the time that it answers.
+        Err(Failure::Refused(problem)) => {
+            return Err(explain(&mut order, Some(problem.into())).await);
+        }
+        outcome => outcome?,
+    }
     match order.poll_ready(&POLLING).await {
         Ok(OrderStatus::Ready) => {}
         outcome => return Err(explain(&mut order, outcome.err()).await),
