@@ -200,6 +200,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [199. Three crates, and a check for the rest](199-crates-and-layers.md)
 - [200. Diagnostics in a page](200-diagnostics-in-a-page.md)
 - [220. Code that no browser runs](220-what-no-browser-runs.md)
+- [221. The time that the tests take](221-the-time-of-the-tests.md)
 - [213. Link profiles](213-link-profiles.md)
 - [214. One host](214-one-host.md)
 - [227. One upstream budget](227-one-upstream-budget.md)
