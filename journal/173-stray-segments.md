@@ -51,5 +51,6 @@ That is the same fair budget as for everything else, so light users come back fi
 ## What is left
 
 We can act only after the kernel has answered, so every open connection can draw one reply before it is muted. With the port full, at one connection for each 2.4 kbit/s of the cap,
-that is by arithmetic a burst of 17% of the cap. It is paid for in the next second. Connections that wait in the kernel's queue, because the port is full and no prefix holds more than four, are not measured until they are accepted.
-Neither has been measured. Only a limit in the operating system, which needs privilege, can be exact.
+that is by arithmetic a burst of 17% of the cap. It is paid for in the next second. In one run with 4,800 connections the fullest second held 94.6%, but the origin was not at its peak when the burst came.
+Connections that wait in the kernel's queue, because the port is full and no prefix holds more than four, are not measured until they are accepted.
+That has not been tried. Only a limit in the operating system, which needs privilege, can be exact.

@@ -134,3 +134,19 @@ def strays_on_many_connections(target):
 def rtmp_strays_on_many_connections(target):
     "The same on the encoder's port, with nearly as many connections as it holds."
     return on_open_connections(target, RTMP_PORT, 60, bytes)
+
+
+@attack()
+def strays_on_a_full_port(target):
+    "The same in one burst, on nearly as many connections as the port holds."
+    wire, held = Wire(target, target.origin[1]), []
+    while len(held) < 4_800 and target.time_left() > 6:
+        with contextlib.suppress(OSError):
+            tcp = socket.create_connection(target.origin, 0.02)
+            tcp.send(open_websocket())
+            held.append(tcp)
+        time.sleep(0.0015)
+        wire.read()
+    time.sleep(1.5)
+    understood(len(held) > 2_500, f"it opened only {len(held)} connections")
+    return wire.evidence(wire.spray(4))
