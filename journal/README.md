@@ -149,6 +149,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [134. Deployment that has been run](134-deployment.md)
 - [209. An origin that gets its own certificate](209-a-certificate-of-its-own.md)
 - [210. Viewers who have only TCP port 443](210-only-port-443.md)
+- [179. A newcomer follows the documents](179-a-newcomer-follows-the-documents.md)
 - [211. The new guide, followed from behind a firewall](211-the-guide-followed.md)
 
 ## Beside an HLS service
