@@ -141,7 +141,7 @@ impl LaneAllocator {
     #[inline]
     pub fn limit(&self, child: &Child) -> u8 {
         let room = self.room(self.class_of(child));
-        let most = (u32::from(child.lanes.count()) + room).max(child.top_up.into());
+        let most = (u32::from(child.lanes.count()) + room).max(child.guaranteed().into());
         most.min(self.fair_share(child).into()) as u8
     }
 

@@ -78,6 +78,11 @@ impl Child {
         if self.standing == Standing::Relay { RELAY_WEIGHT } else { 1 }
     }
 
+    /// The lanes that it keeps however full the origin is: its top-up, and a relay's seeding.
+    pub fn guaranteed(&self) -> u8 {
+        self.top_up + if self.standing == Standing::Relay { self.seed_share } else { 0 }
+    }
+
     /// It goes on asking when it has been told that it can have no more.
     pub fn is_over_quota(&self) -> bool {
         self.pull_tokens.level() < -3.0 * WHOLE

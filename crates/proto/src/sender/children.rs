@@ -175,7 +175,7 @@ impl Children {
             for level in (0..largest).rev() {
                 for child in &mut members {
                     if allocator.leased > allocator.lane_limit(class) {
-                        cut(allocator, child, level.max(child.top_up));
+                        cut(allocator, child, level.max(child.guaranteed()));
                     }
                 }
             }
