@@ -25,6 +25,8 @@ const FIRST_SHED_AGE_S: f64 = 5.0;
 pub(super) struct OwnUpload {
     pub capacity: u32,
     pub room: u32,
+    /// The share by which a busy scene may exceed the price of the lanes.
+    pub excess: f64,
 }
 
 /// How much one swarm needs the origin. Shortages are in lanes.
@@ -135,7 +137,9 @@ impl Admission {
             true => -self.params.rendition_reserve,
             false => priority * self.params.priority_share,
         };
-        let declared = self.declared_spare(totals) + extra_share * self.capacity(totals);
+        let for_busy_scenes = self.own.excess / (1.0 + self.own.excess);
+        let declared =
+            self.declared_spare(totals) + (extra_share - for_busy_scenes) * self.capacity(totals);
         let balance = totals.balance();
         let least = declared - balance.doubted_deficit as f64;
         let most = declared + balance.doubted_surplus as f64;

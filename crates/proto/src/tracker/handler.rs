@@ -157,6 +157,7 @@ impl RequestHandler {
         OwnUpload {
             capacity: origin.capacity.saturating_add(self.relays.capacity()),
             room: origin.room.saturating_add(self.relays.room()),
+            ..origin
         }
     }
 

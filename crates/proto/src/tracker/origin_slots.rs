@@ -38,6 +38,8 @@ pub(crate) struct OriginOffer {
     pub top_up: u32,
     /// How many viewers it can send to, relays aside.
     pub slots: usize,
+    /// The share by which a busy scene may exceed the price of the lanes.
+    pub excess: f64,
     /// It has been sending the stream since the last tick.
     pub is_sending: bool,
 }
@@ -111,8 +113,9 @@ impl OriginSlots {
     }
 
     pub fn upload(&self) -> OwnUpload {
-        let (capacity, room) = self.origin.map_or((0, 0), |offer| (offer.capacity, offer.room));
-        OwnUpload { capacity, room }
+        let upload =
+            |OriginOffer { capacity, room, excess, .. }| OwnUpload { capacity, room, excess };
+        self.origin.map(upload).unwrap_or_default()
     }
 
     /// See [`OriginOffer::top_up`].

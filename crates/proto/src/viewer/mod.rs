@@ -481,6 +481,7 @@ impl Viewer {
             leased: self.current.leased_rendition(),
             backlog: self.current.backlog(now),
             has_help: self.current.has_help(now),
+            is_starved: self.current.is_starved(now),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };

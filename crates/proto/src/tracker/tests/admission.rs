@@ -31,7 +31,7 @@ fn header(upload_lanes: u16, age_s: u16) -> RequestHeader {
 
 impl Swarm {
     fn empty() -> Self {
-        let own = OwnUpload { capacity: LANES.into(), room: 0 };
+        let own = OwnUpload { capacity: LANES.into(), ..OwnUpload::default() };
         Self {
             admission: Admission::new(PARAMS),
             totals: PrefixTotals::new(PARAMS),

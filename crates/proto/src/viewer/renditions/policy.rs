@@ -49,6 +49,8 @@ pub(crate) struct Situation {
     pub backlog: Option<TimeDelta>,
     /// Its parents have upload to spare, or an edge makes up what they lack.
     pub has_help: bool,
+    /// It has had time to find parents, and they do not bring it the stream.
+    pub is_starved: bool,
     pub is_switching: bool,
     pub helping: Option<u8>,
 }
@@ -295,7 +297,7 @@ impl Policy {
             (State::Queued { .. } | State::Refused(Refusal::Full | Refusal::NoPath), waited) => {
                 waited >= params.refusal_patience
             }
-            _ => false,
+            _ => seen.is_starved && !seen.has_played && seen.stalled >= params.starved,
         };
         if self.pinned_rung().is_some() || !(is_too_slow || is_turned_away || slim.is_some()) {
             return None;
@@ -342,6 +344,7 @@ mod tests {
             leased: None,
             backlog: None,
             has_help: false,
+            is_starved: false,
             is_switching: false,
             helping: None,
         }

@@ -218,6 +218,12 @@ impl Subscription {
         self.mesh.sees_plenty(now) || self.edge.as_ref().is_some_and(|it| it.can_repair())
     }
 
+    /// Whether it has had time to find parents, and they do not bring it the stream.
+    pub fn is_starved(&self, now: Instant) -> bool {
+        let is_late = !self.mesh.join.is_established() || self.flow.playout.is_falling_behind();
+        self.mesh.lacks_lanes(now) || (self.mesh.has_settled(now) && is_late)
+    }
+
     pub fn has_fallen_back(&self) -> bool {
         self.edge.as_ref().is_some_and(|it| it.has_fallen_back())
     }
