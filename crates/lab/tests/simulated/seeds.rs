@@ -19,7 +19,8 @@ const THREADS: usize = 4;
 /// What one seed fell short of, if anything.
 pub type Outcome = Result<(), String>;
 
-/// Tries every seed from 1 to `seeds`, of which at most two may miss.
+/// Tries every seed from 1 to `seeds`, of which at most two may miss. None of the first twelfth may:
+/// those are the seeds that each test had before it became a rate.
 #[track_caller]
 pub fn assert_at_most_two_miss(seeds: u64, try_seed: impl Fn(u64) -> Outcome + Sync) {
     let next = AtomicU64::new(1);
@@ -35,6 +36,7 @@ pub fn assert_at_most_two_miss(seeds: u64, try_seed: impl Fn(u64) -> Outcome + S
     misses.sort();
     println!("{} of {seeds} seeds missed: {misses:?}", misses.len());
     assert!(misses.len() <= ALLOWED_MISSES, "too many seeds missed");
+    assert!(misses.iter().all(|(seed, _)| *seed > seeds / 12), "one of the first seeds missed");
 }
 
 /// Simulates the text of a scenario with `seed`, and panics if a promise is broken.
