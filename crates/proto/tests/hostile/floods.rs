@@ -206,15 +206,25 @@ fn adverts_from_one_range_neither_swamp_the_pool_nor_close_the_gates_nor_shed_an
 
 #[test]
 fn boasting_adverts_from_one_range_do_not_open_a_full_swarm() {
+    assert_boasts_open_nothing(0);
+}
+
+#[test]
+fn nor_one_whose_viewers_have_no_children_yet() {
+    assert_boasts_open_nothing(u16::MAX);
+}
+
+fn assert_boasts_open_nothing(honest_room: u16) {
     let mut swarm = Swarm::default();
     let tracker = swarm.start_tracker(Rate::kbps(50_000));
     swarm.run(TimeDelta::secs(1));
     let honest = proven(&mut swarm, tracker, (0..300).map(|range| address(1_000 + range, 1, 1)));
     let liars = proven(&mut swarm, tracker, one_range(300));
     let (newcomer, header) = proven(&mut swarm, tracker, [address(77, 1, 1)].into_iter())[0];
-    // The honest bring only just what they take, and so have no room.
+    // The honest bring only just what they take.
     let lanes = u16::from(Lanes::ALL.count());
-    for (callers, upload_lanes, room) in [(honest, lanes, 0), (liars, u16::MAX, u16::MAX)] {
+    let groups = [(honest, lanes, honest_room), (liars, u16::MAX, u16::MAX)];
+    for (callers, upload_lanes, room) in groups {
         for (from, header) in callers {
             let header =
                 RequestHeader { upload_lanes: Some(upload_lanes), admitted: true, ..header };
