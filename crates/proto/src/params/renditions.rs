@@ -39,10 +39,8 @@ params! {
         stall_patience: TimeDelta = TimeDelta::millis(2_000),
         /// Or once it is this far behind the origin, since the odd generation still gets through (journal 116).
         slim_delay: TimeDelta = TimeDelta::millis(4_500),
-        /// A viewer whose downlink is full steps down if it has not begun to play by now.
+        /// A viewer that is short of downlink or of parents steps down if it has not begun to play by now.
         start_patience: TimeDelta = TimeDelta::secs(3),
-        /// x
-        starved: TimeDelta = TimeDelta::secs(3),
         /// It steps down once its downlink carries less than this share of the rendition's rate...
         downlink_shortfall: f64 = 0.85,
         /// ...or stays full at less than this multiple, and so cannot make up for a loss. See journal 157.

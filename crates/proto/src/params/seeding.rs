@@ -21,7 +21,7 @@ params! {
         /// Admission allows for a busy scene with this many times the headroom...
         peak_headroom: f64 = 2.0,
         /// ...and keeps back at most this share of the demand for it.
-        most_excess: f64 = 0.2,
+        most_excess: f64 = 0.11,
         /// This share of the mean is taken off again, since a constant rate shows as much variation.
         keyframe_ripple: f64 = 0.02,
         /// Lanes are never priced below this share of the rate of the last few seconds.

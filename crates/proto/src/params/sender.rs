@@ -38,6 +38,8 @@ params! {
         owed_seeding: f32 = 3.0,
         /// Beyond that, seeding weighs this much for each prefix, against one prefix's top-ups.
         seed_weight: f32 = 0.2,
+        /// A new child's claim to upload comes to count in full over this time, in which a false one is found out.
+        seed_ramp: TimeDelta = TimeDelta::secs(12),
         /// Those who have watched longest have first call on this share of the rest.
         senior_share: f64 = 0.6,
         /// A child that lacks this many lanes has hardly any neighbours...

@@ -185,10 +185,15 @@ impl Sender {
     /// Relays first, since each may feed thousands. Then by uplink, though no prefix weighs more than
     /// a few children.
     fn share_seeding(&mut self, now: Instant) {
+        let ramp = self.children.allocator.params.seed_ramp;
         let weight = |child: &Child| match child.standing {
             _ if now >= child.quiet_at => 0.0,
             Standing::Relay => 1.0,
-            _ => f64::from(child.seed_weight),
+            _ => {
+                let tried = ((now - child.joined).as_secs_f64() / ramp.as_secs_f64()).min(1.0);
+                let weight = f64::from(child.seed_weight);
+                weight.min(f64::from(LEAST_WEIGHT) + tried * weight)
+            }
         };
         let seeds = self.children.iter().filter(|child| weight(child) > 0.0);
         let demand = |(child, alike): (&Child, f64)| {

@@ -15,6 +15,7 @@ use super::reachability::{Caller, Paths, Route};
 use super::totals::SwarmTotals;
 use crate::params::AdmissionParams;
 use crate::prefix::{IpPrefix, LEAST_SHARE, Principal};
+use crate::tuning::LANES;
 use crate::wire::{Announcement, Reach, RequestHeader};
 use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
 
@@ -24,6 +25,10 @@ const MAX_VIEWERS: usize = 1 << 20;
 const DEBIT: u16 = 3;
 /// A viewer that was admitted this many seconds ago should be playing.
 const SETTLED_S: u16 = 5;
+/// It takes about this long for a viewer's children to fill its uplink, or to report that it sends nothing.
+const TRIAL: TimeDelta = TimeDelta::secs(6);
+/// Until then its claim is taken to have this many times the variance of a tried one.
+const UNTRIED_DOUBT: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
@@ -39,6 +44,8 @@ pub(super) struct Entry {
     listed: bool,
     lagging: bool,
     starved: bool,
+    /// It has been here for less than the [`TRIAL`].
+    is_untried: bool,
     capacity: u16,
     /// The part of that which anyone could take when it came.
     usable: u16,
@@ -77,11 +84,17 @@ impl Entry {
     }
 
     fn claims(&self) -> Claims {
+        let (doubt, room) = match self.is_untried {
+            true => {
+                (UNTRIED_DOUBT, self.announced_room.min(self.usable.saturating_sub(LANES.into())))
+            }
+            false => (1, self.announced_room),
+        };
         Claims {
             viewers: 1,
             capacity: self.usable.into(),
-            squares: u32::from(self.usable).pow(2),
-            room: self.announced_room.into(),
+            squares: u32::from(self.usable).pow(2).saturating_mul(doubt),
+            room: room.into(),
             lagging: self.lagging.into(),
             starved: self.starved.into(),
         }
@@ -208,6 +221,7 @@ impl PeerTable {
                 listed: false,
                 lagging: false,
                 starved: false,
+                is_untried: true,
                 capacity: header.upload_lanes.unwrap_or(0).min(MAX_CLAIM),
                 usable: 0,
                 announced_room: 0,
@@ -247,6 +261,7 @@ impl PeerTable {
             listed: false,
             lagging: header.lagging,
             starved: header.age_s >= SETTLED_S && header.sample.played <= header.sample.missed,
+            is_untried: !self.trusting && now - first_seen < TRIAL,
             capacity,
             usable: 0,
             announced_room: room,

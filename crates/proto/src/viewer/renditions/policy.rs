@@ -297,7 +297,7 @@ impl Policy {
             (State::Queued { .. } | State::Refused(Refusal::Full | Refusal::NoPath), waited) => {
                 waited >= params.refusal_patience
             }
-            _ => seen.is_starved && !seen.has_played && seen.stalled >= params.starved,
+            _ => seen.is_starved && !seen.has_played && seen.stalled >= params.start_patience,
         };
         if self.pinned_rung().is_some() || !(is_too_slow || is_turned_away || slim.is_some()) {
             return None;
