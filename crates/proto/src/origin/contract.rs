@@ -33,34 +33,35 @@ impl Contract {
     /// nothing, and a still picture before the match fools nobody. Otherwise the input's history must do,
     /// and a short history gets a wider margin.
     pub fn rate(&self, params: &SeedingParams) -> Rate {
-        let (base, headroom) = self.base_and_headroom(params);
+        let (base, mean) = (self.base(), self.input.get());
+        let headroom = self.headroom(base.less(mean) + mean.less(base), params);
         let most = self.believed().map_or(headroom, |it| it.scaled(params.most_headroom));
-        (base + headroom.min(most))
-            .max(self.input.get())
-            .max(self.recent.scaled(params.least_price))
+        (base + headroom.min(most)).max(mean).max(self.recent.scaled(params.least_price))
     }
 
     /// The share by which a long busy scene may exceed [`Self::rate`]. Admission keeps that much spare.
     /// To raise the price instead would shrink every uplink, and shed viewers who are being fed.
     pub fn excess(&self, params: &SeedingParams) -> f64 {
-        let (base, headroom) = self.base_and_headroom(params);
-        let peak = base + headroom.scaled(params.peak_headroom);
-        (peak.ratio(self.rate(params)) - 1.0).max(0.0).min(params.most_excess)
+        let headroom = self.headroom(self.input.get().less(self.base()), params);
+        let peak = self.base() + headroom.scaled(params.peak_headroom);
+        peak.less(self.rate(params)).ratio(self.rate(params)).min(params.most_excess)
     }
 
     fn believed(&self) -> Option<Rate> {
         self.declared.filter(|_| !self.is_outrun())
     }
 
-    fn base_and_headroom(&self, params: &SeedingParams) -> (Rate, Rate) {
-        let mean = self.input.get();
-        let base = self.believed().unwrap_or(mean);
+    fn base(&self) -> Rate {
+        self.believed().unwrap_or(self.input.get())
+    }
+
+    /// For an input whose mean is off by `bias`.
+    fn headroom(&self, bias: Rate, params: &SeedingParams) -> Rate {
         // Keyframes make even a constant rate seem to vary a little.
-        let ripple = mean.scaled(params.keyframe_ripple);
-        let strayed = (self.input.deviation() + base.less(mean) + mean.less(base)).less(ripple);
+        let ripple = self.input.get().scaled(params.keyframe_ripple);
         let deviations =
             params.rate_deviations + params.young_deviations * (1.0 - self.input.maturity());
-        (base, strayed.scaled(deviations))
+        (self.input.deviation() + bias).less(ripple).scaled(deviations)
     }
 
     /// Whether the input's mean rate has long been well above the declared one.

@@ -33,14 +33,14 @@ params! {
         seed_floor: f32 = 72.0,
         /// This many lanes of seeding come before any top-up...
         least_seeding: f32 = 32.0,
-        /// ...or this many for each prefix in the audience, up to half of all. So false claims can take
-        /// little of what a large audience lives on.
+        /// ...or this many for each prefix in the audience, so that false claims cannot take what a
+        /// large audience lives on.
         owed_seeding: f32 = 3.0,
         /// Beyond that, seeding weighs this much for each prefix, against one prefix's top-ups.
         seed_weight: f32 = 0.2,
         /// A new child's claim to upload comes to count in full over this time, in which a false one is found out.
         seed_ramp: TimeDelta = TimeDelta::secs(12),
-        /// Those who have watched longest have first call on this share of the rest.
+        /// Those who have watched longest have first call on this share of all, and that seeding on the rest.
         senior_share: f64 = 0.6,
         /// A child that lacks this many lanes has hardly any neighbours...
         isolated_shortfall: u8 = 30,

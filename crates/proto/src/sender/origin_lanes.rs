@@ -136,7 +136,8 @@ impl Sender {
         let most_seeded = self.leasable() * params.viewer_load;
         let capacity = rate((self.capacity * params.shortfall_load).max(most_seeded));
         let wanted = rate(self.seeding.wanted.min(most_seeded));
-        let owed = rate(self.seeding.prefixes * params.owed_seeding).min(capacity.scaled(0.5));
+        let for_seniors = capacity.scaled(params.senior_share);
+        let owed = rate(self.seeding.prefixes * params.owed_seeding).min(capacity.less(for_seniors));
         let relays = self.children.iter().filter(|it| it.standing == Standing::Relay).count();
         let least = params.least_seeding.max(relays as f32 * f32::from(MAX_LANES));
         let owed = owed.max(rate(least)).min(wanted);
@@ -148,8 +149,7 @@ impl Sender {
 
         let claimants: Vec<_> = self.children.iter().filter(|it| it.claim(now) > 0).collect();
         let claimants = crate::sorting::sorted_by(&claimants, |a, b| a.joined.cmp(&b.joined));
-        let (mut left, mut watching) =
-            (capacity.less(owed).scaled(params.senior_share), Rate::ZERO);
+        let (mut left, mut watching) = (for_seniors.min(capacity.less(owed)), Rate::ZERO);
         for (child, alike) in claimants.iter().zip(crowding(claimants.iter().copied())) {
             let claim = rate(child.claim(now));
             let (priority, kept) =
