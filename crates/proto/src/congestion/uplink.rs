@@ -29,6 +29,8 @@ pub(crate) struct UplinkEstimator {
     calm_since: Instant,
     /// When it was last clear, and the estimate then.
     clear: (Instant, Rate),
+    /// The longest queue since then.
+    longest_queue: TimeDelta,
     /// Its paths are a browser's data channels, each of which has a queue of its own.
     pub paths_have_windows: bool,
 }
@@ -54,6 +56,7 @@ impl UplinkEstimator {
             congested_for: TimeDelta::ZERO,
             calm_since: now,
             clear: (now, initial),
+            longest_queue: TimeDelta::ZERO,
             paths_have_windows: false,
         }
     }
@@ -126,7 +129,7 @@ impl UplinkEstimator {
             self.estimate = self.estimate.max(rate).max(self.recovered(now, elapsed));
             self.ceiling = self.ceiling.max(self.estimate);
             self.pace = self.estimate.scaled(params.pacing_gain);
-            self.clear = (now, self.estimate);
+            (self.clear, self.longest_queue) = ((now, self.estimate), TimeDelta::ZERO);
         } else if self.congested_for == params.patience && is_congested {
             self.estimate = rate
                 .max(self.estimate.scaled(params.least_cut))
@@ -142,10 +145,16 @@ impl UplinkEstimator {
     /// Goes on sending beside a flow that keeps the queue full, as in Copa's competitive mode.
     fn compete(&mut self, now: Instant, queue: TimeDelta, is_lossy: bool) {
         let (params, (cleared, before)) = (self.params, &mut self.clear);
+        self.longest_queue = self.longest_queue.max(queue);
+        // A transfer refills the room that we leave, so a queue that keeps falling is ours.
+        let is_draining = queue < self.longest_queue.scaled(params.drained_share);
         // TCP backs off long before such loss lasts, so it is the line that has slowed.
         if is_lossy {
             *before = before.scaled(params.least_cut);
-        } else if now - *cleared >= params.competing_after && queue < params.competing_queue {
+        } else if now - *cleared >= params.competing_after
+            && queue < params.competing_queue
+            && !is_draining
+        {
             let halvings =
                 (now - *cleared).as_secs_f64() / params.competing_half_life.as_secs_f64();
             let kept = before.scaled(params.competing_share * (-halvings).exp2());

@@ -105,6 +105,8 @@ params! {
         competing_half_life: TimeDelta = TimeDelta::secs(30),
         /// ...and only while the queue is under this, since later packets are of no use.
         competing_queue: TimeDelta = TimeDelta::millis(500),
+        /// A queue that has fallen to this share of its longest is ours, however long that took.
+        drained_share: f64 = 0.6,
         /// The pace is then set to empty the queue in this time...
         drain_time: TimeDelta = TimeDelta::millis(600),
         /// ...and to at most this share of the estimate.
