@@ -275,6 +275,7 @@ impl Viewer {
             (Rendition { id: rendition, bitrate }, ChaCha8Rng::from_seed(config.seed));
         Subscription::new(&config, rendition, &self.host, rng, now).after(
             &self.current,
+            now,
             since,
             &self.host,
         )

@@ -2,6 +2,7 @@
 //!
 //! NAT mappings and data channels outlast a short outage. So a viewer that has lost every parent
 //! calls the same ones again, and is back one round trip after its line is, with no tracker's help.
+//! One that changes rendition calls them too.
 
 use std::collections::VecDeque;
 
@@ -12,7 +13,7 @@ use crate::{Instant, PeerAddress};
 const MOST: usize = 16;
 
 /// Each with when it was last heard, latest first.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct FormerParents(VecDeque<(PeerAddress, Instant)>);
 
 impl FormerParents {

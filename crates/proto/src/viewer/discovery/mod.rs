@@ -64,6 +64,8 @@ pub(super) struct Mesh {
     /// Our reach, when we last acted on it.
     reach: Reach,
     former: FormerParents,
+    /// If they were another rendition's, when to call them again. They may have followed us meanwhile.
+    next_recall: Option<Instant>,
     began: Instant,
     /// The viewer has been watching in another rendition.
     is_successor: bool,
@@ -86,6 +88,7 @@ impl Mesh {
             pex: PexClient::new(now),
             watchdog: Watchdog::new(now),
             former: FormerParents::default(),
+            next_recall: None,
             began: now,
             is_successor: false,
         }
@@ -94,6 +97,27 @@ impl Mesh {
     /// Makes it a viewer's second, after `first`. A picture may be waiting, so there is no probation.
     pub fn succeed(&mut self, first: &Self, has_played: bool) {
         (self.probation, self.is_successor) = (TimeDelta::ZERO, first.is_successor || has_played);
+    }
+
+    /// Looks for parents among those that we had in the `first` rendition, and does not ask to be let in.
+    /// That is for a move that `is_down`, or for any move if we have been told to spare the tracker.
+    ///
+    /// A whole audience may move at once, and no tracker could introduce them all afresh. But links
+    /// to these are open, and some carry this rendition or soon will. See `journal/218-step-down.md`.
+    pub fn move_by_neighbours(&mut self, now: Instant, first: &Self, is_down: bool) {
+        let may_skip_tracker = is_down || first.registration.has_stopped_announcing();
+        if !(self.is_successor && may_skip_tracker && first.parents.policy().asks_neighbours) {
+            return;
+        }
+        self.former = first.former.clone();
+        let peers = first.parents.iter().filter(|(_, it)| it.is_live(now) && !it.is_origin());
+        peers.for_each(|(_, it)| self.former.add(it.contact(), now));
+        if self.former.reachable(now).next().is_some() {
+            self.next_recall = Some(now);
+            self.join.handle(now, JoinEvent::Reached(JoinStep::Admitted));
+            self.registration.inherit(&first.registration);
+            self.watchdog.on_lost(now);
+        }
     }
 
     /// A stream exists, so from now on its absence means something.

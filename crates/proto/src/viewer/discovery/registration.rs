@@ -113,6 +113,17 @@ impl Registration {
         }
     }
 
+    /// Spares the trackers as far as our registration in an`other` rendition was told to.
+    pub fn inherit(&mut self, other: &Self) {
+        (self.admitted_as, self.overload_ends) = (other.admitted_as, other.overload_ends);
+        self.has_stopped_announcing = other.has_stopped_announcing;
+        for (entry, other) in self.entries.iter_mut().zip(&other.entries) {
+            if other.next_announce == Instant::NEVER {
+                (entry.next_announce, entry.room) = (Instant::NEVER, u16::MAX);
+            }
+        }
+    }
+
     fn entry(&mut self, trackers: &TrackerClient, index: usize) -> &mut Entry {
         &mut self.entries[trackers.servers[index].id]
     }

@@ -6,12 +6,14 @@ use super::Mesh;
 use crate::viewer::host::Host;
 use crate::viewer::parents::{ParentId, selection};
 use crate::wire::RequestHeader;
-use crate::{Instant, Net, PeerAddress};
+use crate::{Instant, Net, PeerAddress, TimeDelta};
 
 /// With fewer parents than this, there are too few to ask for more.
 const FEWEST_TO_ASK: usize = 2;
 /// A viewer whose stream has gone stale looks for this many parents, even if it lacks none.
 const FRESH_PARENTS: usize = 3;
+/// A viewer that has changed rendition calls its former parents no more often than this.
+const RECALL_PAUSE: TimeDelta = TimeDelta::millis(600);
 
 impl Mesh {
     /// Asks trackers for what we lack, or neighbours if trackers are no help, and offers our `room`.
@@ -26,11 +28,8 @@ impl Mesh {
     ) {
         self.follow_reach(now, host, net);
         self.registration.probe_ipv6(now, &mut host.trackers, header, net);
+        self.call_former_parents(now, host, net);
         let mut need = selection::need(&self.parents, now);
-        if self.join.awaits_first_parent() {
-            let former: Vec<_> = self.former.reachable(now).collect();
-            former.into_iter().for_each(|peer| self.connect_to_peer(now, peer, host, net));
-        }
         if self.join.is_lost() {
             // It may be they who have gone.
             need = selection::Need { parents: need.parents.max(FRESH_PARENTS), urgent: true };
@@ -87,6 +86,18 @@ impl Mesh {
         }
     }
 
+    fn call_former_parents(&mut self, now: Instant, host: &Host, net: &mut impl Net) {
+        let is_due = match self.next_recall.filter(|_| !self.join.is_lost()) {
+            Some(time) => now >= time && selection::need(&self.parents, now).urgent,
+            None => self.join.awaits_first_parent(),
+        };
+        if is_due && self.join.is_admitted() {
+            self.next_recall = self.next_recall.map(|_| now + RECALL_PAUSE);
+            let former: Vec<_> = self.former.reachable(now).collect();
+            former.into_iter().for_each(|peer| self.connect_to_peer(now, peer, host, net));
+        }
+    }
+
     /// Whether to ask neighbours first, to spare the trackers.
     fn leans_on_neighbours(&self, now: Instant) -> bool {
         self.parents.policy().asks_neighbours || self.registration.is_tracker_overloaded(now)
@@ -119,7 +130,7 @@ impl Mesh {
             .select(|it| it.is_live(now) || selection::is_expected(&self.parents, it, now));
         !self.spares_tracker(now)
             || self.watchdog.has_expired(now)
-            || (neighbours.len() < FEWEST_TO_ASK && !self.join.is_lost())
+            || (neighbours.len() < FEWEST_TO_ASK && !self.join.is_lost() && self.next_recall.is_none())
     }
 
     pub fn on_pex_response(

@@ -165,8 +165,9 @@ impl EdgeClient {
         }
     }
 
-    /// A request that was waiting for a cookie, or for a connection to the origin, can go now.
+    /// A request that was waiting for a cookie, or for a connection to either origin, can go now.
     pub fn on_origin_connected(&mut self, now: Instant) {
+        self.asked_passive = Instant::LONG_AGO;
         self.lease.repeat_request(now);
     }
 

@@ -151,7 +151,7 @@ impl Subscription {
 
     pub fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr, host: &Host) {
         self.mesh.registration.on_connected(now, &host.trackers, tracker);
-        if host.trackers.is_origin(tracker) {
+        if host.trackers.is_any_origin(tracker) {
             self.edge.iter_mut().for_each(|edge| edge.on_origin_connected(now));
         }
         self.next_tick = now;

@@ -66,8 +66,10 @@ impl Subscription {
     }
 
     /// Makes it a viewer's second. It has been wanted `since` then, and the origin's delay bound is known.
-    pub fn after(mut self, first: &Self, since: Instant, host: &Host) -> Self {
+    pub fn after(mut self, first: &Self, now: Instant, since: Instant, host: &Host) -> Self {
         self.mesh.succeed(&first.mesh, first.flow.playout.has_played());
+        let is_down = self.flow.receiver.cache.bitrate() < first.flow.receiver.cache.bitrate();
+        self.mesh.move_by_neighbours(now, &first.mesh, is_down);
         self.flow.set_max_delay(first.max_delay());
         self.flow.playout.seek(since);
         if let Some(edge) = &mut self.edge {
