@@ -343,6 +343,7 @@ impl Origin {
         let joins = self.tracker.egress().less(promised);
         self.ledger = Demands { params, capacity, promised, joins, swarms: &swarms }.ledger();
         self.tracker.set_share(self.ledger.joins, promised, self.edge.grants_starts());
+        self.signer.loads = self.tracker.swarm_loads();
         self.edge.tick(now, self.ledger.leases, self.ledger.raises);
     }
 

@@ -10,7 +10,7 @@ use super::failover::FrameCounts;
 use super::segmenter::{Segment, Segmenter};
 use crate::params::SeedingParams;
 use crate::webrtc::RtpPolicy;
-use crate::wire::SignedExtensions;
+use crate::wire::{SignedExtensions, SwarmLoad};
 use crate::{Epoch, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
 /// A run steps past a later epoch only this often, so that two origins with one key cannot
@@ -31,6 +31,8 @@ struct Input {
 pub(super) struct Signer {
     pub extensions: SignedExtensions,
     pub rtp_policy: RtpPolicy,
+    /// Signed with each keyframe, for the viewers who no longer hear from a tracker.
+    pub loads: Vec<SwarmLoad>,
     key: SigningKey,
     params: &'static SeedingParams,
     catch_ups: u8,
@@ -60,6 +62,7 @@ impl Signer {
         Self {
             extensions: SignedExtensions::default(),
             rtp_policy: RtpPolicy::default(),
+            loads: Vec::new(),
             key: config.key.clone(),
             params: &config.params.seeding,
             catch_ups: 0,
@@ -189,6 +192,7 @@ impl Signer {
         input.contract.note(bitrate);
         let contract = cut.keyframe.then(|| input.contract.rate(self.params));
         let extensions = contract.and_then(|rate| Manifest::with_contract(&self.extensions, rate));
+        let extensions = extensions.map(|fields| SwarmLoad::add_all(&self.loads, fields));
         let manifest = Manifest {
             id,
             time: cut.began - self.clock_began,

@@ -137,7 +137,8 @@ impl Sender {
         let capacity = rate((self.capacity * params.shortfall_load).max(most_seeded));
         let wanted = rate(self.seeding.wanted.min(most_seeded));
         let for_seniors = capacity.scaled(params.senior_share);
-        let owed = rate(self.seeding.prefixes * params.owed_seeding).min(capacity.less(for_seniors));
+        let owed =
+            rate(self.seeding.prefixes * params.owed_seeding).min(capacity.less(for_seniors));
         let relays = self.children.iter().filter(|it| it.standing == Standing::Relay).count();
         let least = params.least_seeding.max(relays as f32 * f32::from(MAX_LANES));
         let owed = owed.max(rate(least)).min(wanted);

@@ -40,7 +40,6 @@ pub(super) struct RequestHandler {
     hash_key: [u8; 16],
     params: &'static Params,
     pub table: PeerTable,
-    panel: Panel,
     newcomer_time: TimeDelta,
     relays: Relays,
     pub reputation: Reputation,
@@ -59,7 +58,6 @@ impl RequestHandler {
             hash_key,
             params,
             table: PeerTable::of_viewers(hash_key, &params.admission),
-            panel: Panel::new(&params.discovery, hash_key),
             newcomer_time: params.discovery.newcomer_time,
             relays: Relays::new(&params.admission),
             reputation: Reputation::new(&params.admission),
@@ -164,7 +162,6 @@ impl RequestHandler {
     pub fn tick(&mut self, now: Instant, load: Load) {
         self.table.sweep(now);
         self.relays.table.sweep(now);
-        self.panel.tick(now);
         self.reputation.tick(now);
         self.qoe.tick();
         self.queue.tick();
@@ -255,12 +252,17 @@ impl RequestHandler {
         AdmissionDecision::Admitted
     }
 
-    pub fn on_announce(&mut self, request: &Request, announcement: Announcement) -> PeerResponse {
+    pub fn on_announce(
+        &mut self,
+        request: &Request,
+        announcement: Announcement,
+        panel: &mut Panel,
+    ) -> PeerResponse {
         let Request { now, from, ref header, .. } = *request;
         self.note(request);
         if header.no_peers {
             self.table.remove(from);
-            self.panel.remove(from);
+            panel.remove(from);
         }
         if header.no_peers || (!header.admitted && header.sample.missed > 0) {
             // It is out of the swarm, and only says what it plays and misses.
@@ -284,7 +286,7 @@ impl RequestHandler {
         };
         if self.admission.sheds(request.prefix(), header, self.table.prefix_totals()) {
             self.table.remove(from);
-            self.panel.remove(from);
+            panel.remove(from);
             return request.answer(AdmissionDecision::Shed, retry_after);
         }
         self.table.announce(now, from, header, announcement, retry_after);
@@ -295,20 +297,22 @@ impl RequestHandler {
             request.client().holds_socket() && !header.fed_by_origin && answer.origin.is_none();
         if needs_socket
             && !is_new
-            && !self.panel.keeps(now, (from, *header), self.table.totals().sockets, &mut self.rng)
+            && !panel.keeps(now, (from, *header), self.table.totals().sockets, &mut self.rng)
         {
             if request.surveyed.is_none() {
                 self.table.impute(now, from, header, announcement.room, retry_after);
                 return request.answer(AdmissionDecision::LastAnnounceAck, TimeDelta::ZERO);
             }
-            self.panel.remove(from);
+            panel.remove(from);
         }
-        for follower in self.panel.followers(from) {
-            let (RequestHeader { lagging, sample, .. }, upload_lanes) =
-                (*header, follower.header.upload_lanes);
+        for follower in panel.followers(from) {
+            // It is taken to be in whichever renditions its member is. Lanes differ between them.
+            let is_alike = follower.header.rendition == header.rendition;
+            let RequestHeader { lagging, sample, .. } = *header;
+            let upload_lanes = if is_alike { &follower.header } else { header }.upload_lanes;
             let room = u32::from(announcement.room) * u32::from(upload_lanes.unwrap_or(0))
                 / u32::from(header.upload_lanes.unwrap_or(0).max(1));
-            let header = RequestHeader { lagging, sample, ..follower.header };
+            let header = RequestHeader { lagging, sample, upload_lanes, ..follower.header };
             self.table.impute(now, follower.address, &header, room as u16, retry_after);
         }
         answer

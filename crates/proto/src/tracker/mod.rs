@@ -37,6 +37,7 @@ use self::handler::RequestHandler;
 pub use self::handler::TrackerStats;
 use self::load_shedder::LoadShedder;
 pub(crate) use self::origin_slots::OriginOffer;
+use self::panel::Panel;
 pub use self::qoe::SwarmStats;
 use self::survey::Survey;
 pub use self::survey::{Respondent, Sample, Start};
@@ -72,6 +73,7 @@ pub struct Tracker {
     /// Viewers report only to the origin, so it stays empty elsewhere.
     pub(crate) survey: Survey,
     authorizer: TrackerAuthorizer,
+    panel: Panel,
     /// One for each rendition that it has heard of.
     handlers: Vec<RequestHandler>,
     /// At the origin, each rendition's rate. It is zero for one that has stopped.
@@ -89,6 +91,7 @@ impl Tracker {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let secret: [u8; 32] = rng.random();
         let index_key = blake3::derive_key("swarmcast peer index", &secret);
+        let index_key = *index_key.first_chunk().expect("a key has 32 bytes");
         let stream = config.stream;
         let verifier = CredentialVerifier { stream, wall_clock: (config.wall_clock, now) };
         Self {
@@ -106,12 +109,8 @@ impl Tracker {
                 now,
             ),
             authorizer: TrackerAuthorizer::new(verifier, config.paid, now),
-            handlers: vec![RequestHandler::new(
-                *index_key.first_chunk().expect("a key has 32 bytes"),
-                config.params,
-                rng,
-                now,
-            )],
+            panel: Panel::new(&config.params.discovery, index_key),
+            handlers: vec![RequestHandler::new(index_key, config.params, rng, now)],
             bitrates: Vec::new(),
             is_passive: false,
             softens: false,

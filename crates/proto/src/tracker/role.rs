@@ -193,7 +193,8 @@ impl Tracker {
         let request = &self.handler(now, rendition).believe(request);
         let count = match *payload {
             TrackerMessage::Announce(_, announcement) => {
-                return Some(self.handler(now, rendition).on_announce(request, announcement));
+                let handler = &mut self.handlers[usize::from(rendition)];
+                return Some(handler.on_announce(request, announcement, &mut self.panel));
             }
             TrackerMessage::PeerRequest(_, count) => count.into(),
             _ => return None,
@@ -256,6 +257,7 @@ impl Role for Tracker {
         self.next_tick = now + TICK;
         self.shedder.tick();
         self.authorizer.tick(now);
+        self.panel.tick(now);
         let load = self.shedder.load();
         self.handlers.iter_mut().for_each(|it| it.tick(now, load));
     }

@@ -448,6 +448,9 @@ impl Viewer {
             return self.carry_every_rendition(now);
         }
         self.check_others(now, net);
+        if let Some(keyframe) = self.current.signed_loads() {
+            self.policy.on_keyframe(now, keyframe);
+        }
         let handover = self.switch.as_ref().and_then(|it| {
             it.first_held()
                 .or(self.splicer.position().filter(|_| it.is_urgent && it.state == State::Live))

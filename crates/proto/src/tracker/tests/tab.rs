@@ -41,6 +41,7 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
         tracker.handlers[0].on_announce(
             &request,
             Announcement { key: PeerKey([host as u8; 32]), room: 9, defaulter: None },
+            &mut tracker.panel,
         );
     }
     let tab = tab_address(&[0; 16], address(999).ip());
@@ -82,11 +83,13 @@ fn announce_all(tracker: &mut Tracker, tabs: &[u16], second: i64, lagging: bool)
         let answer = tracker.handlers[0].on_announce(
             &request,
             Announcement { key: PeerKey([1; 32]), room: 9, defaulter: None },
+            &mut tracker.panel,
         );
         answer.decision == AdmissionDecision::AnnounceAck
     };
     let going_on = tabs.iter().copied().filter(|it| goes_on(it)).collect();
     (0..20).for_each(|tenth| tracker.handlers[0].tick(now + TICK * tenth, load));
+    tracker.panel.tick(now);
     going_on
 }
 

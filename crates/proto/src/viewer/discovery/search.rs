@@ -130,7 +130,9 @@ impl Mesh {
             .select(|it| it.is_live(now) || selection::is_expected(&self.parents, it, now));
         !self.spares_tracker(now)
             || self.watchdog.has_expired(now)
-            || (neighbours.len() < FEWEST_TO_ASK && !self.join.is_lost() && self.next_recall.is_none())
+            || (neighbours.len() < FEWEST_TO_ASK
+                && !self.join.is_lost()
+                && self.next_recall.is_none())
     }
 
     pub fn on_pex_response(

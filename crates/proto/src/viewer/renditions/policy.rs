@@ -10,7 +10,7 @@ use crate::params::RenditionParams;
 use crate::tuning::TICK;
 use crate::viewer::event::State;
 use crate::wire::SwarmLoad;
-use crate::{Instant, Params, Rate, Refusal, TimeDelta};
+use crate::{GenerationId, Instant, Manifest, Params, Rate, Refusal, TimeDelta};
 
 const UNLIMITED: Rate = Rate::bytes_per_sec(u64::MAX);
 /// Moves between swarms are weighed only on loads that are this new.
@@ -70,6 +70,8 @@ pub(crate) struct Policy {
     pub ladder: Ladder,
     /// When the origin last sent it.
     informed: Instant,
+    /// The last keyframe whose manifest was read for it.
+    keyframe: Option<GenerationId>,
     pub pinned: Option<u8>,
     /// The rate that the downlink carried for a while before it fell, until it does so again.
     carried: Option<Rate>,
@@ -92,6 +94,7 @@ impl Policy {
             usable_share: params.admission.usable_share,
             ladder: Ladder::default(),
             informed: now,
+            keyframe: None,
             pinned: None,
             carried: None,
             downlink: None,
@@ -106,6 +109,16 @@ impl Policy {
     pub fn on_loads(&mut self, now: Instant, swarms: &[SwarmLoad]) {
         self.ladder.update(swarms, self.usable_share);
         self.informed = now;
+    }
+
+    /// Takes the loads that a `keyframe` states, unless it has already.
+    pub fn on_keyframe(&mut self, now: Instant, keyframe: &Manifest) {
+        if self.keyframe.replace(keyframe.id) != Some(keyframe.id) {
+            let loads = SwarmLoad::read_all(&keyframe.extensions);
+            if !loads.is_empty() {
+                self.on_loads(now, &loads);
+            }
+        }
     }
 
     /// The highest rate that the line is known to leave room for.

@@ -29,7 +29,7 @@ use crate::wire::{
     AdmissionDecision, DeliveryPath, Denial, DownstreamBody, PeerResponse, ProbeResult,
     RequestHeader,
 };
-use crate::{ConnectionId, Departure, Instant, Net, Refusal, Rendition, TimeDelta};
+use crate::{ConnectionId, Departure, Instant, Manifest, Net, Refusal, Rendition, TimeDelta};
 
 /// How long a viewer whose ticket was turned down waits to try again.
 const DENIED_PAUSE: TimeDelta = TimeDelta::secs(5);
@@ -218,6 +218,15 @@ impl Subscription {
     /// Whether its parents have upload to spare, or an edge is making up what they lack.
     pub fn has_help(&self, now: Instant) -> bool {
         self.mesh.sees_plenty(now) || self.edge.as_ref().is_some_and(|it| it.can_repair())
+    }
+
+    /// The newest keyframe's manifest, if we depend on those for the swarms' loads.
+    pub fn signed_loads(&self) -> Option<&Manifest> {
+        let mut manifests = self.flow.receiver.cache.manifests();
+        self.mesh
+            .registration
+            .has_stopped_announcing()
+            .then(|| manifests.rfind(|it| it.keyframe))?
     }
 
     /// Whether it has had time to find parents, and they do not bring it the stream.
