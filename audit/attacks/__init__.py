@@ -38,6 +38,11 @@ def require(condition, complaint):
         raise Broken(complaint)
 
 
+def set_cap(folder, kbps):
+    """Writes the configuration of the origin in this trial's `folder`, which it follows on air."""
+    (folder / "origin.toml").write_text(f'[origin]\ncap = "{kbps}kbit"\n')
+
+
 @dataclass
 class Target:
     program: str

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from actors import in_background
 
-from . import attack, require, understood
+from . import attack, require, set_cap, understood
 from .browser import PAGE_BYTES
 from .edge import BUDGET_KBPS, get
 from .gateway import Load
@@ -69,6 +69,23 @@ def raised_leases(target):
         time.sleep(min(0.7, target.time_left()))
     understood(most > 2 * STREAM_RATE, "no lease was raised")
     return f"their leases came to {most * 8 // 1000} kbit/s"
+
+
+@attack(paid=False, prefixes=12, cap_kbps=40_000, uplinks_kbps=(3_000, 10_000), spares_joins=False)
+def leases_outlast_the_cap(target):
+    "Twelve prefixes take and renew all the leases that the origin's own port can spare. Then its operator lowers the cap below them."
+    callers, lower_at, lower_kbps, held_kbps = [Caller(target, it) for it in target.addresses], time.time() + 5, 10_000, 0
+    while target.time_left():
+        grants = [caller.lease(1, NO_PATH) for caller in callers if target.time_left()]
+        if time.time() < lower_at:
+            held_kbps = sum(it.rate for it in grants if it) * 8 // 1000
+        elif lower_at:
+            set_cap(Path(target.data).parent, lower_kbps)
+            lower_at = 0
+        time.sleep(min(1, target.time_left()))
+    understood(held_kbps > lower_kbps, f"their leases came to only {held_kbps} kbit/s")
+    understood("The cap is now" in Path(target.data).with_name("said").read_text(), "the cap was not lowered")
+    return f"their leases came to {held_kbps} kbit/s, and the cap fell to {lower_kbps}"
 
 
 class Newcomer:

@@ -17,7 +17,7 @@ import network
 from actors import Encoder, Viewer, film, in_background
 from checks import SHARE, within_limit
 
-from . import Broken, Stale, Target, browser, clock, load, nginx, rtmp, srt, understood
+from . import Broken, Stale, Target, browser, clock, load, nginx, rtmp, set_cap, srt, understood
 
 JOINS_S, BEGINS_S, ATTACK_S, LENGTH_S = 4.8, 10, 25, 39
 PORT, DASHBOARD_PORT, EDGE_PORT = 7350, 7390, 8080
@@ -82,7 +82,8 @@ def run_browser(fields):
 
 def start_origin(program, host, cache, folder, attack):
     browser.write_page(folder / "page")
-    flags = ["--data", folder / "data", "--cap", f"{attack.cap_kbps}kbit"]
+    set_cap(folder, attack.cap_kbps)
+    flags = ["--data", folder / "data", "--config", folder / "origin.toml"]
     flags += ["--advertise", host.address] if attack.proxy else ["--listen", f"{host.address}:{PORT}"]
     flags += ["--page", folder / "page", "--dashboard", f"{host.address}:{DASHBOARD_PORT}"]
     flags += ["--dashboard-token", os.urandom(16).hex(), *["--require-tickets"] * attack.paid, *attack.origin_flags]

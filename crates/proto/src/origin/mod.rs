@@ -341,7 +341,12 @@ impl Origin {
         }
         let promised = self.edge.own_leased() + self.edge.fill_rate(now);
         let joins = self.tracker.egress().less(promised);
-        self.ledger = Demands { params, capacity, promised, joins, swarms: &swarms }.ledger();
+        // The capacity can fall below what has been promised. A swarm's source must outlast that.
+        let least = |(swarm, rate): (&SwarmNeeds, &Rate)| {
+            swarm.essential.min(rate.scaled(params.essential_copies))
+        };
+        let kept = promised.min(capacity.less(swarms.iter().zip(rates).map(least).sum()));
+        self.ledger = Demands { params, capacity, promised: kept, joins, swarms: &swarms }.ledger();
         self.tracker.set_share(self.ledger.joins, promised, self.edge.grants_starts());
         self.signer.loads = self.tracker.swarm_loads();
         self.edge.tick(now, self.ledger.leases, self.ledger.raises);
