@@ -226,6 +226,8 @@ impl Leases {
             Purpose::Repair => 1.0_f64,
             _ if is_renewal => 1.0,
             _ if now < self.short_until => 0.0,
+            // On the origin's own port, the ledger has already kept back what the swarm needs.
+            Purpose::NoPath if self.headroom.is_some() => 1.0,
             Purpose::NoPath => self.params.no_path_share,
             Purpose::Start if self.softens => self.params.softened_start_share,
             Purpose::Start => self.params.comfort_share,
