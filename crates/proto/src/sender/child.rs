@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::pulls::WHOLE;
 use crate::prefix::IpPrefix;
 use crate::token_bucket::TokenBucket;
+use crate::tuning::STRONG;
 use crate::wire::Wants;
 use crate::{ConnectionId, Instant, Lanes};
 
@@ -80,7 +81,12 @@ impl Child {
 
     /// The lanes that it keeps however full the origin is: its top-up, and a relay's seeding.
     pub fn guaranteed(&self) -> u8 {
-        self.top_up + if self.standing == Standing::Relay { self.seed_share } else { 0 }
+        self.top_up + if self.is_able_relay() { self.seed_share } else { 0 }
+    }
+
+    /// Whether it is a relay whose uplink has not failed it.
+    pub fn is_able_relay(&self) -> bool {
+        self.standing == Standing::Relay && self.upload_lanes >= STRONG
     }
 
     /// It goes on asking when it has been told that it can have no more.

@@ -139,7 +139,7 @@ impl Sender {
         let for_seniors = capacity.scaled(params.senior_share);
         let owed =
             rate(self.seeding.prefixes * params.owed_seeding).min(capacity.less(for_seniors));
-        let relays = self.children.iter().filter(|it| it.standing == Standing::Relay).count();
+        let relays = self.children.iter().filter(|it| it.is_able_relay()).count();
         let least = params.least_seeding.max(relays as f32 * f32::from(MAX_LANES));
         let owed = owed.max(rate(least)).min(wanted);
         let mut demands = vec![
@@ -189,7 +189,7 @@ impl Sender {
         let ramp = self.children.allocator.params.seed_ramp;
         let weight = |child: &Child| match child.standing {
             _ if now >= child.quiet_at => 0.0,
-            Standing::Relay => 1.0,
+            Standing::Relay => f64::from(child.upload_lanes + LEAST_WEIGHT),
             _ => {
                 let tried = ((now - child.joined).as_secs_f64() / ramp.as_secs_f64()).min(1.0);
                 let weight = f64::from(child.seed_weight);
@@ -198,7 +198,7 @@ impl Sender {
         };
         let seeds = self.children.iter().filter(|child| weight(child) > 0.0);
         let demand = |(child, alike): (&Child, f64)| {
-            Demand::new(child.standing != Standing::Relay, rate(MAX_LANES))
+            Demand::new(!child.is_able_relay(), rate(MAX_LANES))
                 .weighing(weight(child) * (LEAST_SHARE as f64 / alike).min(1.0))
         };
         let demands: Vec<_> = seeds.clone().zip(crowding(seeds)).map(demand).collect();
