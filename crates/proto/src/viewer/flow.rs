@@ -293,8 +293,11 @@ impl Flow {
         let resumed = epoch == cache.epoch()
             && self.receiver.is_following()
             && cache.newest().is_some_and(is_after_outage);
-        if epoch > cache.epoch() {
+        // Whoever signs what is new is active, whatever a late answer from the other has said.
+        if epoch > cache.epoch() || seq >= cache.seqs().end {
             mesh.registration.use_origin(&mut host.trackers, epoch.is_standby());
+        }
+        if epoch > cache.epoch() {
             self.playout.end_epoch(now, self.playout.timeline(now, cache));
             self.receiver.stop_following(&mut self.events);
             self.upload.sender.begin_epoch(now, &manifest, net);

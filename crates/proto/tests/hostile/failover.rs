@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use swarmcast_proto::wire::TrackerMessage;
-use swarmcast_proto::{Claims, Epoch, Ticket, TimeDelta};
+use swarmcast_proto::{Claims, Epoch, Rate, Ticket, TimeDelta};
 
 use crate::rig::*;
 
@@ -244,4 +244,35 @@ fn no_rendition_seems_to_have_stopped_while_a_standby_takes_over() {
             }
         }
     }
+}
+
+#[test]
+fn an_answer_that_the_replaced_origin_sent_too_late_does_not_keep_a_viewer_from_playing() {
+    let mut swarm = pair_with(8, |swarm| _ = swarm.start_tracker(Rate::kbps(5_000)));
+    let (answer, is_away) = (Rc::new(RefCell::new(None)), Rc::new(Cell::new(false)));
+    let (kept, flag, viewer) = (answer.clone(), is_away.clone(), swarm.join());
+    swarm.meddler = Some(Box::new(move |it| {
+        let is_answer = matches!(it.payload(), Some(TrackerMessage::PeerResponse(_)));
+        if is_answer && (it.from, it.to) == (ORIGIN, viewer) {
+            kept.borrow_mut().get_or_insert(it.bytes.clone());
+        }
+        if flag.get() && [it.from, it.to].contains(&viewer) { vec![] } else { vec![it] }
+    }));
+    swarm.run(TimeDelta::secs(10));
+    is_away.set(true);
+    swarm.run(TimeDelta::secs(5));
+    swarm.host(ORIGIN).paused = true;
+    swarm.run(TimeDelta::secs(3));
+    swarm.host(ORIGIN).paused = false;
+    // It is back, but the first answers to its requests for the time are lost.
+    let is_time = |it: &Datagram| matches!(it.payload(), Some(TrackerMessage::TimeResponse(_)));
+    swarm.meddler =
+        Some(Box::new(move |it| if it.to == viewer && is_time(&it) { vec![] } else { vec![it] }));
+    let bytes = answer.take().expect("the origin answered it");
+    swarm.run_with(TimeDelta::secs(3), |swarm| {
+        swarm.inject(Datagram { from: ORIGIN, to: viewer, bytes: bytes.clone() });
+    });
+    swarm.meddler = None;
+    swarm.run(TimeDelta::secs(5));
+    assert_all_follow(&swarm, STANDBY);
 }
