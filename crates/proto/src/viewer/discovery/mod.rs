@@ -52,6 +52,8 @@ pub(super) struct Mesh {
     last_progress: Instant,
     /// When we were last granted a whole stream, or could hope to be.
     fed: Instant,
+    /// When we last were, or had no parent to ask or no stream to ask for.
+    whole: Instant,
     /// When we were last granted less.
     short: Instant,
     /// How long a whole stream from few parents must last before it is counted on.
@@ -81,6 +83,7 @@ impl Mesh {
             heard: None,
             last_progress: Instant::NEVER,
             fed: now,
+            whole: now,
             short: now,
             probation: params.parents.probation,
             is_only_rendition: false,
@@ -360,18 +363,22 @@ impl Mesh {
             && self.parents.iter().any(|(_, it)| it.is_origin() && it.is_live(now) && is_active(it))
     }
 
-    /// Whether we have long been granted too little, with nobody left to ask.
+    /// Whether we have long been granted too little, with nobody left to ask or with no luck in asking.
     /// One who `is_watching` has more to lose by giving up.
     pub fn is_underfed(&self, now: Instant, is_watching: bool) -> bool {
         let params = self.parents.params;
-        now - self.fed
-            > if is_watching { params.underfed_patience } else { params.underfed_timeout }
+        match is_watching {
+            true => now - self.fed > params.underfed_patience,
+            false => {
+                now - self.fed > params.underfed_timeout || now - self.whole > params.underfed_patience
+            }
+        }
     }
 
     /// Gives up our place, and does not ask for another before `until`.
     pub fn leave(&mut self, now: Instant, why: Departure, until: Instant) {
         self.registration.start_afresh(until);
-        self.fed = now;
+        (self.fed, self.whole) = (now, now);
         let event = match why {
             Departure::Refused(why) => JoinEvent::Refused(why),
             Departure::NoConsent | Departure::Unsubscribed => JoinEvent::Withdrew,
@@ -493,6 +500,9 @@ impl Mesh {
         }
         if self.holds_whole_stream() || !self.is_out_of_parents(now, host) {
             self.fed = now;
+        }
+        if self.holds_whole_stream() || self.heard.is_none() || self.last_progress == Instant::NEVER {
+            self.whole = now;
         }
         self.parents.schedule_reports(now);
     }
