@@ -20,12 +20,11 @@ stays idle. The rules for small swarms became one: a child tells the origin how 
 
 ## Who is topped up first
 
-Anyone can claim a shortfall, and a small origin cannot meet every honest claim either. Three designs were built. The first two are in `f36c1329`.
+Anyone can claim a shortfall, and a small origin cannot meet every honest claim either. Two designs were built. The first is in `f36c1329`.
 
 | `few.toml` on data channels | Runs that keep promise 3 |
 |---|---|
-| Lanes that a child has come to live on are *promised* to it | The three variants of these gave 30 of 40 at best |
-| Seeding goes first to those who need it, or isolated children weigh more | |
+| Lanes that a child has come to live on are *promised* to it, and the rest are shared fairly, with or without more weight for the needy | 30 of 40 |
 | **Those who have watched longest come first** | 57 of 60 |
 
 Sharing a shortage fairly starves everyone a little, and then nobody decodes. Seniority is promise 4 said directly. It needs no state, where promises had to be made, trimmed and forgotten.

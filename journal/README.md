@@ -23,6 +23,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [107. A large swarm on a small origin](107-a-small-origin.md)
 - [108. When there are too few parents](108-few-parents.md)
 - [109. Admitting for the peak](109-admitting-for-the-peak.md)
+- [216. One ledger](216-one-ledger.md)
+- [217. A steady price, and a reserve for busy scenes](217-a-steady-price.md)
 - [164. A few viewers behind a narrow origin](164-a-few-viewers.md)
 - [165. Asking the tabs what they decided](165-asking-the-tabs.md)
 - [82. The origin's children are drawn by lot](82-origin-slots.md)
@@ -66,6 +68,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [33. Fewer introductions](33-introductions.md)
 - [93. One load shedder at the tracker](93-one-load-shedder.md)
 - [95. The audience that really comes: what holds `world.toml` back](95-the-world.md)
+- [215. Believe what is delivered](215-trust.md)
+- [219. A building draws a few copies](219-a-few-copies.md)
 - [201. Apps and browsers on one LAN](201-apps-and-browsers-on-a-lan.md)
 - [202. The ledger and shared addresses, with real programs](202-real-programs-and-the-ledger.md)
 
@@ -132,6 +136,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [112. Switching, as seen on the screen](112-switching-on-the-screen.md)
 - [113. Renditions: a swarm for each, and switches at keyframes](113-renditions.md)
 - [114. One audience's upload for several renditions](114-sharing-upload.md)
+- [218. A lower picture comes before a skip](218-step-down.md)
 - [115. A ladder, an edge and a small origin](115-where-the-origins-bytes-go.md)
 - [116. Thin lines, with an edge and a ladder](116-thin-lines-with-an-edge.md)
 - [157. Lines that slow down, recover, or only just suffice](157-slow-lines.md)

@@ -28,9 +28,7 @@ params! {
         /// Lanes that no peer can carry may fill the origin's uplink up to this share, reserve included.
         shortfall_load: f32 = 0.9,
         /// Newcomers at the origin leave room for watchers' shortfalls to grow by this share.
-        top_up_slack: f64 = 1.0,
-        /// They also leave this many lanes for seeding, which a swarm may come to need.
-        seed_floor: f32 = 72.0,
+        top_up_slack: f64 = 0.5,
         /// This many lanes of seeding come before any top-up...
         least_seeding: f32 = 32.0,
         /// ...or this many for each prefix in the audience, so that false claims cannot take what a

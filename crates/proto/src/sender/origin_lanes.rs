@@ -14,10 +14,12 @@ use crate::params::SenderParams;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::slot_holder::SlotHolder;
 use crate::tuning::{LANES, MAX_LANES};
-use crate::{Instant, Rate};
+use crate::{Instant, Rate, TimeDelta};
 
 /// Added to the uplink of a child that holds a slot, so that one with none still gets a thin share.
 const LEAST_WEIGHT: u16 = 8;
+/// A newcomer that has not started in this time loses its place in the line.
+const TURN: TimeDelta = TimeDelta::secs(8);
 
 /// The lanes that children say their peers cannot carry.
 #[derive(Clone, Copy, Default)]
@@ -39,7 +41,8 @@ enum Priority {
     Wanted,
     /// Room for both of those to grow.
     Slack,
-    Newcomers,
+    /// In order of arrival, since a part of a stream starts nobody.
+    Newcomer(Instant),
 }
 
 /// Lanes as a [`Rate`], to a thousandth of a lane, since that is what [`divide`] takes.
@@ -153,18 +156,21 @@ impl Sender {
         let (mut left, mut watching) = (for_seniors.min(capacity.less(owed)), Rate::ZERO);
         for (child, alike) in claimants.iter().zip(crowding(claimants.iter().copied())) {
             let claim = rate(child.claim(now));
-            let (priority, kept) =
-                if child.newcomer { (Newcomers, Rate::ZERO) } else { (Wanted, claim.min(left)) };
+            let (priority, kept) = match child.newcomer {
+                true if now - child.joined > TURN => (Newcomer(now), Rate::ZERO),
+                true => (Newcomer(child.joined), Rate::ZERO),
+                false => (Wanted, claim.min(left)),
+            };
             demands.push(Demand::new(Owed, kept));
             demands.push(Demand::new(priority, claim.less(kept)).weighing(alike.recip()));
             left = left.less(kept);
             watching = watching + if child.newcomer { Rate::ZERO } else { claim };
         }
-        let slack = watching.scaled(params.top_up_slack) + rate(params.seed_floor).less(wanted);
+        let slack = watching.scaled(params.top_up_slack);
         demands.push(Demand::new(Slack, slack));
         let granted = divide(capacity, &demands);
         self.seeding.granted = lanes(granted[0] + granted[1]);
-        demands.push(Demand::new(Newcomers, rate(LANES)));
+        demands.push(Demand::new(Newcomer(now), rate(LANES)));
         self.seeding.on_offer = divide(capacity, &demands).pop().map_or(0.0, lanes);
 
         let top_ups = granted[2..].chunks_exact(2).map(|it| lanes(it[0] + it[1]).round() as u8);

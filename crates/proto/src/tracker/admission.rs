@@ -16,7 +16,7 @@ use crate::wire::RequestHeader;
 use crate::{Instant, TimeDelta};
 
 /// A wait this long earns all the priority that there is.
-const FULL_PRIORITY_WAIT_S: f64 = 30.0;
+const FULL_PRIORITY_WAIT_S: f64 = 10.0;
 /// Shedding starts with viewers who have watched for this long, and reaches back twice as far each second.
 const FIRST_SHED_AGE_S: f64 = 5.0;
 
