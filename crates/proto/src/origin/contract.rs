@@ -4,12 +4,18 @@
 //! Every uplink is counted in lanes. If their price followed the picture, every capacity in the swarm
 //! would shrink in a busy scene. So the price holds still, and buffers absorb the peaks.
 
-use crate::Rate;
+use super::segmenter::Segment;
 use crate::params::SeedingParams;
 use crate::stream::mean_rate::MeanRate;
+use crate::tuning::TICK;
+use crate::{Instant, Rate};
 
 /// A declared rate is disbelieved once the mean is this many times as much.
 const OUTRUN: f64 = 1.25;
+/// The swing is averaged over this many keyframe intervals.
+const SWING_MEMORY: u32 = 60;
+/// A larger step than this is an outage or a cut, and counts as this.
+const LARGEST_STEP: f64 = 0.6;
 
 #[derive(Default)]
 pub(super) struct Contract {
@@ -18,11 +24,46 @@ pub(super) struct Contract {
     input: MeanRate,
     /// The input's rate over the last few seconds.
     recent: Rate,
+    swing: Swing,
+}
+
+/// How much the rate differs from one keyframe interval to the next. A few of those tell more than a
+/// minute of longer averages does, which may all be of one calm passage.
+#[derive(Default)]
+struct Swing {
+    /// When the present interval began, and its bytes so far.
+    interval: Option<(Instant, u64)>,
+    last_rate: Option<Rate>,
+    /// The mean difference as a share of the rate, and how many it is of.
+    step: f64,
+    steps: u32,
+}
+
+impl Swing {
+    fn note(&mut self, segment: &Segment) {
+        if segment.keyframe
+            && let Some((began, bytes)) = self.interval.replace((segment.began, 0))
+        {
+            let rate = Rate::of(bytes, (segment.began - began).max(TICK));
+            if let Some(last) = self.last_rate.replace(rate) {
+                let step = 2.0 * (rate.less(last) + last.less(rate)).ratio(rate + last);
+                self.steps = SWING_MEMORY.min(self.steps + 1);
+                self.step += (step.min(LARGEST_STEP) - self.step) / f64::from(self.steps);
+            }
+        }
+        self.interval.iter_mut().for_each(|(_, bytes)| *bytes += segment.bytes.len() as u64);
+    }
+
+    /// An upper estimate of the step, which is the higher the fewer there have been.
+    fn bound(&self) -> f64 {
+        self.step * (1.0 + f64::from(self.steps.max(1)).sqrt().recip())
+    }
 }
 
 impl Contract {
-    /// Takes in the input's `recent` rate, once for each generation.
-    pub fn note(&mut self, recent: Rate) {
+    /// Takes in each of the input's segments, and its `recent` rate.
+    pub fn note(&mut self, segment: &Segment, recent: Rate) {
+        self.swing.note(segment);
         self.input.add(recent);
         self.recent = recent;
     }
@@ -33,35 +74,26 @@ impl Contract {
     /// nothing, and a still picture before the match fools nobody. Otherwise the input's history must do,
     /// and a short history gets a wider margin.
     pub fn rate(&self, params: &SeedingParams) -> Rate {
-        let (base, mean) = (self.base(), self.input.get());
-        let headroom = self.headroom(base.less(mean) + mean.less(base), params);
-        let most = self.believed().map_or(headroom, |it| it.scaled(params.most_headroom));
-        (base + headroom.min(most)).max(mean).max(self.recent.scaled(params.least_price))
+        let (mean, deviation) = (self.input.get(), self.input.deviation());
+        // Keyframes make even a constant rate seem to vary a little.
+        let ripple = mean.scaled(params.keyframe_ripple);
+        let deviations =
+            params.rate_deviations + params.young_deviations * (1.0 - self.input.maturity());
+        let price = match self.declared.filter(|_| !self.is_outrun()) {
+            Some(declared) => {
+                let strayed = (deviation + declared.less(mean) + mean.less(declared)).less(ripple);
+                let most = declared.scaled(params.most_headroom);
+                declared + strayed.scaled(deviations).min(most)
+            }
+            None => mean + deviation.less(ripple).scaled(deviations),
+        };
+        price.max(mean).max(self.recent.scaled(params.least_price))
     }
 
     /// The share by which a long busy scene may exceed [`Self::rate`]. Admission keeps that much spare.
     /// To raise the price instead would shrink every uplink, and shed viewers who are being fed.
     pub fn excess(&self, params: &SeedingParams) -> f64 {
-        let headroom = self.headroom(self.input.get().less(self.base()), params);
-        let peak = self.base() + headroom.scaled(params.peak_headroom);
-        peak.less(self.rate(params)).ratio(self.rate(params)).min(params.most_excess)
-    }
-
-    fn believed(&self) -> Option<Rate> {
-        self.declared.filter(|_| !self.is_outrun())
-    }
-
-    fn base(&self) -> Rate {
-        self.believed().unwrap_or(self.input.get())
-    }
-
-    /// For an input whose mean is off by `bias`.
-    fn headroom(&self, bias: Rate, params: &SeedingParams) -> Rate {
-        // Keyframes make even a constant rate seem to vary a little.
-        let ripple = self.input.get().scaled(params.keyframe_ripple);
-        let deviations =
-            params.rate_deviations + params.young_deviations * (1.0 - self.input.maturity());
-        (self.input.deviation() + bias).less(ripple).scaled(deviations)
+        (2.0 * (self.swing.bound() - params.covered_swing)).max(0.0).min(params.most_excess)
     }
 
     /// Whether the input's mean rate has long been well above the declared one.

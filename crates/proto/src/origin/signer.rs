@@ -189,7 +189,7 @@ impl Signer {
     fn sign(&mut self, now: Instant, rendition: u8, cut: Segment) {
         let (id, input) = (self.next(rendition), &mut self.inputs[usize::from(rendition)]);
         let bitrate = input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE);
-        input.contract.note(bitrate);
+        input.contract.note(&cut, bitrate);
         let contract = cut.keyframe.then(|| input.contract.rate(self.params));
         let extensions = contract.and_then(|rate| Manifest::with_contract(&self.extensions, rate));
         let extensions = extensions.map(|fields| SwarmLoad::add_all(&self.loads, fields));

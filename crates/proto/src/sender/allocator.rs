@@ -160,12 +160,14 @@ pub(super) struct Seeding {
     pub prefixes: f32,
     /// The lanes that it got at the last tick.
     pub granted: f32,
+    /// The lanes for which it has no child that could pass them on.
+    pub unplaced: f32,
     /// The lanes that a further claim would have got.
     pub on_offer: f32,
 }
 
 impl Default for Seeding {
     fn default() -> Self {
-        Self { wanted: f32::MAX, prefixes: 1.0, granted: 0.0, on_offer: 0.0 }
+        Self { wanted: f32::MAX, prefixes: 1.0, granted: 0.0, unplaced: 0.0, on_offer: 0.0 }
     }
 }

@@ -70,6 +70,12 @@ impl Child {
         now - self.had_neighbours > params.isolated_after
     }
 
+    /// It is seeded with no more lanes than this. Any others that it needs are a top-up.
+    fn can_pass_on(&self, now: Instant) -> f32 {
+        let is_seed = now < self.quiet_at && self.seed_weight > 0;
+        if is_seed { self.upload_lanes.min(MAX_LANES.into()).into() } else { 0.0 }
+    }
+
     /// The lanes that it says no peer can carry, beyond its share of the seeding.
     fn claim(&self, now: Instant) -> u8 {
         let is_believed = now < self.quiet_at && !self.is_over_quota() && !self.is_discredited;
@@ -96,7 +102,7 @@ impl Sender {
 
     /// The lanes that go to seeding.
     pub fn seed_lanes(&self) -> f32 {
-        self.seeding.granted
+        self.seeding.granted + self.seeding.unplaced
     }
 
     /// The lanes that one more child could be topped up by.
@@ -138,7 +144,9 @@ impl Sender {
         let params = self.children.allocator.params;
         let most_seeded = self.leasable() * params.viewer_load;
         let capacity = rate((self.capacity * params.shortfall_load).max(most_seeded));
-        let wanted = rate(self.seeding.wanted.min(most_seeded));
+        let usable: f32 = self.children.iter().map(|it| it.can_pass_on(now)).sum();
+        let wanted = rate(self.seeding.wanted.min(most_seeded).min(usable));
+        self.seeding.unplaced = self.seeding.wanted.min(most_seeded) - lanes(wanted);
         let for_seniors = capacity.scaled(params.senior_share);
         let owed =
             rate(self.seeding.prefixes * params.owed_seeding).min(capacity.less(for_seniors));
@@ -204,7 +212,7 @@ impl Sender {
         };
         let seeds = self.children.iter().filter(|child| weight(child) > 0.0);
         let demand = |(child, alike): (&Child, f64)| {
-            Demand::new(!child.is_able_relay(), rate(MAX_LANES))
+            Demand::new(!child.is_able_relay(), rate(child.can_pass_on(now)))
                 .weighing(weight(child) * (LEAST_SHARE as f64 / alike).min(1.0))
         };
         let demands: Vec<_> = seeds.clone().zip(crowding(seeds)).map(demand).collect();

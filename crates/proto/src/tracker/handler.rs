@@ -133,9 +133,11 @@ impl RequestHandler {
     pub fn audience(&self, lane: Rate) -> SwarmStats {
         let all = self.table.prefix_totals().all();
         let price = |lanes: u64| lane.scaled(lanes as f64);
+        // Viewers round their uplinks down to whole lanes.
+        let viewers_upload = u64::from(all.capacity) + u64::from(all.viewers / 2);
         SwarmStats {
             watching: self.table.watching(),
-            supply: price(u64::from(all.capacity) + u64::from(self.own_upload().capacity)),
+            supply: price(viewers_upload + u64::from(self.own_upload().capacity)),
             demand: price(u64::from(all.viewers) * u64::from(LANES)),
             demand_each: price(LANES.into()),
             queue_load: self.params.admission.usable_share,

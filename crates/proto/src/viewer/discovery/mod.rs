@@ -370,7 +370,8 @@ impl Mesh {
         match is_watching {
             true => now - self.fed > params.underfed_patience,
             false => {
-                now - self.fed > params.underfed_timeout || now - self.whole > params.underfed_patience
+                now - self.fed > params.underfed_timeout
+                    || now - self.whole > params.underfed_patience
             }
         }
     }
@@ -501,7 +502,8 @@ impl Mesh {
         if self.holds_whole_stream() || !self.is_out_of_parents(now, host) {
             self.fed = now;
         }
-        if self.holds_whole_stream() || self.heard.is_none() || self.last_progress == Instant::NEVER {
+        if self.holds_whole_stream() || self.heard.is_none() || self.last_progress == Instant::NEVER
+        {
             self.whole = now;
         }
         self.parents.schedule_reports(now);
