@@ -142,7 +142,9 @@ impl Admission {
             self.declared_spare(totals) + (extra_share - for_busy_scenes) * self.capacity(totals);
         let balance = totals.balance();
         let least = declared - balance.doubted_deficit as f64;
-        let most = declared + balance.doubted_surplus as f64;
+        // Room on uplinks that have yet to be filled is no evidence that doubted upload exists.
+        let tried = 1.0 - f64::from(totals.all().untried) / f64::from(totals.all().viewers.max(1));
+        let most = declared + tried * balance.doubted_surplus as f64;
         let measured = self.measured_spare(prefix, totals);
         // Parents limit what they give to one prefix, so what is spare may not be there for a crowd.
         let ceiling = match totals.balance_of(prefix).crowds {

@@ -32,6 +32,8 @@ pub(super) struct Claims {
     pub squares: u32,
     /// What newcomers could still lease.
     pub room: u32,
+    /// Too new for their uplinks to have been filled.
+    pub untried: u32,
     pub lagging: u32,
     /// Playing no more than half of the stream.
     pub starved: u32,
@@ -44,6 +46,7 @@ impl Claims {
             capacity: operation(self.capacity, other.capacity),
             squares: operation(self.squares, other.squares),
             room: operation(self.room, other.room),
+            untried: operation(self.untried, other.untried),
             lagging: operation(self.lagging, other.lagging),
             starved: operation(self.starved, other.starved),
         }

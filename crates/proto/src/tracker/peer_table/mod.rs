@@ -15,7 +15,6 @@ use super::reachability::{Caller, Paths, Route};
 use super::totals::SwarmTotals;
 use crate::params::AdmissionParams;
 use crate::prefix::{IpPrefix, LEAST_SHARE, Principal};
-use crate::tuning::LANES;
 use crate::wire::{Announcement, Reach, RequestHeader};
 use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
 
@@ -28,7 +27,7 @@ const SETTLED_S: u16 = 5;
 /// It takes about this long for a viewer's children to fill its uplink, or to report that it sends nothing.
 const TRIAL: TimeDelta = TimeDelta::secs(6);
 /// Until then its claim is taken to have this many times the variance of a tried one.
-const UNTRIED_DOUBT: u32 = 4;
+const UNTRIED_DOUBT: u32 = 5;
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
@@ -84,17 +83,13 @@ impl Entry {
     }
 
     fn claims(&self) -> Claims {
-        let (doubt, room) = match self.is_untried {
-            true => {
-                (UNTRIED_DOUBT, self.announced_room.min(self.usable.saturating_sub(LANES.into())))
-            }
-            false => (1, self.announced_room),
-        };
+        let doubt = if self.is_untried { UNTRIED_DOUBT } else { 1 };
         Claims {
             viewers: 1,
             capacity: self.usable.into(),
             squares: u32::from(self.usable).pow(2).saturating_mul(doubt),
-            room: room.into(),
+            room: self.announced_room.into(),
+            untried: self.is_untried.into(),
             lagging: self.lagging.into(),
             starved: self.starved.into(),
         }

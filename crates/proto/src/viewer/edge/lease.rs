@@ -3,7 +3,7 @@
 use crate::edge::{FETCH_TIMEOUT, Purpose, Server};
 use crate::token_bucket::TokenBucket;
 use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant};
-use crate::{Instant, TimeDelta};
+use crate::{Epoch, Instant, TimeDelta};
 
 /// An unanswered request is repeated after this long, and then twice and four times as long.
 const RETRY: TimeDelta = TimeDelta::secs(1);
@@ -65,9 +65,9 @@ impl Lease {
         self.grant.filter(|_| now < self.ends)
     }
 
-    /// The server of the latest grant.
-    pub fn server(&self) -> Option<Server> {
-        self.grant.map(|grant| grant.server)
+    /// The server and the epoch of the latest grant.
+    pub fn source(&self) -> Option<(Server, Epoch)> {
+        self.grant.map(|grant| (grant.server, grant.newest.epoch))
     }
 
     /// The bytes that may be fetched now, those under way included.

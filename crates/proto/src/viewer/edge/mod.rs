@@ -153,9 +153,10 @@ impl EdgeClient {
         rng: &mut impl Rng,
     ) {
         self.wants_quick_start = false;
-        let before = self.lease.server();
+        let before = self.lease.source();
         if let Some(grant) = self.lease.on_response(now, response, rng.random_range(0.75..1.25)) {
-            if before != Some(grant.server) {
+            // What is under way was asked of another server, or of a run that has ended.
+            if before != Some((grant.server, grant.newest.epoch)) {
                 if grant.server == Server::Origin && self.is_down() {
                     self.avoids_edge_until = now + self.params.max_lease;
                 }
