@@ -14,7 +14,7 @@ params! {
         /// Where there is a lower rendition, this much is kept back instead, to help carry it (journal 114).
         rendition_reserve: f64 = 0.04,
         /// The safety margin is this many times the root of the sum of the squares of the uplinks.
-        safety_margin: f64 = 0.52,
+        safety_margin: f64 = 0.6,
         /// The share that is held back if every viewer is lagging, and in proportion if fewer are.
         lag_penalty: f64 = 0.4,
         /// A prefix is believed to bring at most this many times the upload of the 90th percentile...
