@@ -7,15 +7,14 @@
 use super::segmenter::Segment;
 use crate::params::SeedingParams;
 use crate::stream::mean_rate::MeanRate;
-use crate::tuning::TICK;
-use crate::{Instant, Rate};
+use crate::{Instant, Rate, TimeDelta};
 
 /// A declared rate is disbelieved once the mean is this many times as much.
 const OUTRUN: f64 = 1.25;
 /// The swing is averaged over this many keyframe intervals.
 const SWING_MEMORY: u32 = 60;
-/// A larger step than this is an outage or a cut, and counts as this.
-const LARGEST_STEP: f64 = 0.6;
+/// Two intervals are compared only if one is less than this many times as long as the other.
+const ALIKE: f64 = 1.25;
 
 #[derive(Default)]
 pub(super) struct Contract {
@@ -33,7 +32,8 @@ pub(super) struct Contract {
 struct Swing {
     /// When the present interval began, and its bytes so far.
     interval: Option<(Instant, u64)>,
-    last_rate: Option<Rate>,
+    /// The length and the bytes of the one before.
+    last: Option<(TimeDelta, u64)>,
     /// The mean difference as a share of the rate, and how many it is of.
     step: f64,
     steps: u32,
@@ -44,11 +44,15 @@ impl Swing {
         if segment.keyframe
             && let Some((began, bytes)) = self.interval.replace((segment.began, 0))
         {
-            let rate = Rate::of(bytes, (segment.began - began).max(TICK));
-            if let Some(last) = self.last_rate.replace(rate) {
-                let step = 2.0 * (rate.less(last) + last.less(rate)).ratio(rate + last);
+            let length = segment.began - began;
+            // Intervals of unlike lengths mean a cut or an outage, and say nothing of the picture.
+            if let Some((last, last_bytes)) = self.last.replace((length, bytes))
+                && length.max(last) < length.min(last).scaled(ALIKE)
+            {
+                let step =
+                    2.0 * bytes.abs_diff(last_bytes) as f64 / (bytes + last_bytes).max(1) as f64;
                 self.steps = SWING_MEMORY.min(self.steps + 1);
-                self.step += (step.min(LARGEST_STEP) - self.step) / f64::from(self.steps);
+                self.step += (step - self.step) / f64::from(self.steps);
             }
         }
         self.interval.iter_mut().for_each(|(_, bytes)| *bytes += segment.bytes.len() as u64);
@@ -93,7 +97,9 @@ impl Contract {
     /// The share by which a long busy scene may exceed [`Self::rate`]. Admission keeps that much spare.
     /// To raise the price instead would shrink every uplink, and shed viewers who are being fed.
     pub fn excess(&self, params: &SeedingParams) -> f64 {
-        (2.0 * (self.swing.bound() - params.covered_swing)).max(0.0).min(params.most_excess)
+        (params.excess_gain * (self.swing.bound() - params.covered_swing))
+            .max(0.0)
+            .min(params.most_excess)
     }
 
     /// Whether the input's mean rate has long been well above the declared one.

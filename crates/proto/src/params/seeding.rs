@@ -19,8 +19,10 @@ params! {
         /// A declared rate is raised by no more than this share.
         most_headroom: f64 = 0.17,
         /// That covers a stream whose rate differs by up to this share from one keyframe interval to the
-        /// next, as a football match's does. Admission keeps twice the rest spare...
-        covered_swing: f64 = 0.14,
+        /// next, as a football match's does. For any more...
+        covered_swing: f64 = 0.17,
+        /// ...admission keeps this many times as much spare...
+        excess_gain: f64 = 3.0,
         /// ...up to this share of the demand.
         most_excess: f64 = 0.3,
         /// This share of the mean is taken off again, since a constant rate shows as much variation.
