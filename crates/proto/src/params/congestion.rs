@@ -117,7 +117,7 @@ params! {
         /// geometric mean of itself and its highest value...
         recovery: f64 = 0.04,
         /// ...until it has this share of that. Beyond that, the rate must be seen to be delivered.
-        recovery_limit: f64 = 0.7,
+        recovery_limit: f64 = 0.85,
     }
 }
 
