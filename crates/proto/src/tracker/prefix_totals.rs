@@ -40,6 +40,10 @@ pub(super) struct Claims {
 }
 
 impl Claims {
+    pub fn untried_share(self) -> f64 {
+        ratio(self.untried, self.viewers.max(1))
+    }
+
     fn combine(self, other: Self, operation: fn(u32, u32) -> u32) -> Self {
         Self {
             viewers: operation(self.viewers, other.viewers),

@@ -26,8 +26,6 @@ const DEBIT: u16 = 3;
 const SETTLED_S: u16 = 5;
 /// It takes about this long for a viewer's children to fill its uplink, or to report that it sends nothing.
 const TRIAL: TimeDelta = TimeDelta::secs(6);
-/// Until then its claim is taken to have this many times the variance of a tried one.
-const UNTRIED_DOUBT: u32 = 5;
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
@@ -83,11 +81,10 @@ impl Entry {
     }
 
     fn claims(&self) -> Claims {
-        let doubt = if self.is_untried { UNTRIED_DOUBT } else { 1 };
         Claims {
             viewers: 1,
             capacity: self.usable.into(),
-            squares: u32::from(self.usable).pow(2).saturating_mul(doubt),
+            squares: u32::from(self.usable).pow(2),
             room: self.announced_room.into(),
             untried: self.is_untried.into(),
             lagging: self.lagging.into(),
