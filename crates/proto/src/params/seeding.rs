@@ -17,14 +17,14 @@ params! {
         /// This many more are added while the stream is new, and fade over its first minute.
         young_deviations: f64 = 2.0,
         /// A declared rate is raised by no more than this share.
-        most_headroom: f64 = 0.17,
-        /// That covers a stream whose rate differs by up to this share from one keyframe interval to the
-        /// next, as a football match's does. For any more...
-        covered_swing: f64 = 0.17,
+        most_headroom: f64 = 0.05,
+        /// That covers a stream whose size differs by up to this share from one keyframe interval to the
+        /// next. For any more...
+        covered_swing: f64 = 0.115,
         /// ...admission keeps this many times as much spare...
         excess_gain: f64 = 3.0,
         /// ...up to this share of the demand.
-        most_excess: f64 = 0.3,
+        most_excess: f64 = 0.5,
         /// This share of the mean is taken off again, since a constant rate shows as much variation.
         keyframe_ripple: f64 = 0.02,
         /// Lanes are never priced below this share of the rate of the last few seconds.
