@@ -9,7 +9,7 @@ params! {
         usable_share: f64 = 0.91,
         /// One prefix can meet this share of the audience's demand, since a viewer takes few parents from it.
         prefix_share: f64 = 0.1,
-        /// Up to this much more is open to viewers who have waited long.
+        /// Up to this much more is open to viewers who bring some upload, or have waited long.
         priority_share: f64 = 0.05,
         /// Where there is a lower rendition, this much is kept back instead, to help carry it (journal 114).
         rendition_reserve: f64 = 0.04,

@@ -132,17 +132,15 @@ impl Admission {
         if deficit <= 0.0 || is_first {
             return true;
         }
-        let priority = (f64::from(header.age_s) / FULL_PRIORITY_WAIT_S).min(1.0);
+        let streams = f64::from(header.upload_lanes.unwrap_or(0)) / f64::from(LANES);
+        let priority = (streams / 2.0 + f64::from(header.age_s) / FULL_PRIORITY_WAIT_S).min(1.0);
         let extra_share = match self.has_lower_rendition {
             true => -self.params.rendition_reserve,
             false => priority * self.params.priority_share,
         };
         let for_busy_scenes = self.own.excess / (1.0 + self.own.excess);
-        // The safety margin lets most viewers in if it goes to those who nearly pay their way.
-        let waived = (1.0 - deficit / f64::from(LANES)).powi(2) * self.margin(totals);
-        let declared = self.declared_spare(totals)
-            + waived
-            + (extra_share - for_busy_scenes) * self.capacity(totals);
+        let declared =
+            self.declared_spare(totals) + (extra_share - for_busy_scenes) * self.capacity(totals);
         let balance = totals.balance();
         let least = declared - balance.doubted_deficit as f64;
         // Room on uplinks that have yet to be filled is no evidence that doubted upload exists.
