@@ -220,7 +220,8 @@ impl Sender {
         let thin = self.children.allocator.timers.thin;
         for child in self.children.slots.iter_mut().flatten() {
             let share = (weight(child) > 0.0).then(|| shares.next()).flatten();
-            child.seed_share = share.map_or(0, |share| (lanes(share) as u8).max(thin));
+            let least = thin.min(child.can_pass_on(now) as u8);
+            child.seed_share = share.map_or(0, |share| (lanes(share) as u8).max(least));
             if child.seed_share + child.top_up > 0 {
                 child.last_needed = now;
             }

@@ -93,8 +93,10 @@ impl Admission {
     /// Uplinks vary independently, so the margin grows as the root of the sum of their squares. That
     /// is about one uplink in a small swarm, and a vanishing share of a large one.
     fn margin(&self, totals: &PrefixTotals) -> f64 {
-        let doubt = 1.0 + self.params.untried_doubt * totals.all().untried_share();
-        self.params.safety_margin * (doubt * totals.balance().squares as f64).sqrt()
+        let (balance, params) = (totals.balance(), self.params);
+        let doubt = 1.0 + params.untried_doubt * totals.untried_share();
+        let margin = params.safety_margin * (doubt * balance.squares as f64).sqrt();
+        margin.min(params.usable_share * balance.capacity as f64)
     }
 
     /// In lanes, after recent admissions. Every crowded prefix is taken to have had as many as
@@ -144,7 +146,7 @@ impl Admission {
         let balance = totals.balance();
         let least = declared - balance.doubted_deficit as f64;
         // Room on uplinks that have yet to be filled is no evidence that doubted upload exists.
-        let most = declared + (1.0 - totals.all().untried_share()) * balance.doubted_surplus as f64;
+        let most = declared + (1.0 - totals.untried_share()) * balance.doubted_surplus as f64;
         let measured = self.measured_spare(prefix, totals);
         // Parents limit what they give to one prefix, so what is spare may not be there for a crowd.
         let ceiling = match totals.balance_of(prefix).crowds {

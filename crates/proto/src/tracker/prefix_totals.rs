@@ -40,10 +40,6 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    pub fn untried_share(self) -> f64 {
-        ratio(self.untried, self.viewers.max(1))
-    }
-
     fn combine(self, other: Self, operation: fn(u32, u32) -> u32) -> Self {
         Self {
             viewers: operation(self.viewers, other.viewers),
@@ -71,6 +67,8 @@ pub(super) struct Balance {
     pub capacity: i64,
     /// The part of [`Claims::squares`] that goes with it.
     pub squares: i64,
+    /// The percentage of each prefix's viewers that is untried.
+    pub untried: i64,
 }
 
 impl Balance {
@@ -81,6 +79,7 @@ impl Balance {
         self.crowds += sign * other.crowds;
         self.capacity += sign * other.capacity;
         self.squares += sign * other.squares;
+        self.untried += sign * other.untried;
     }
 }
 
@@ -143,6 +142,11 @@ impl PrefixTotals {
         self.prefixes.get(&prefix).map_or_else(Balance::default, |it| it.1)
     }
 
+    /// The share of the audience that is untried. Every prefix has one vote.
+    pub fn untried_share(&self) -> f64 {
+        self.balance.untried as f64 / 100.0 / self.prefixes().max(1) as f64
+    }
+
     pub fn viewers_in(&self, prefix: Principal) -> u32 {
         self.prefixes.get(&prefix).map_or(0, |it| it.0.viewers)
     }
@@ -194,6 +198,7 @@ impl PrefixTotals {
             doubted_deficit: (believed - net).max(0),
             crowds: (net < believed || claims.viewers >= MAX_PREFIX_VIEWERS).into(),
             capacity,
+            untried: (100 * claims.untried / claims.viewers.max(1)).into(),
             squares: i64::from(claims.squares) * capacity / i64::from(claims.capacity.max(1)),
         }
     }

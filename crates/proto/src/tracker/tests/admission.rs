@@ -58,6 +58,7 @@ impl Swarm {
                     room,
                     lagging,
                     starved: 0,
+                    untried: 0,
                 },
             );
         }
@@ -93,7 +94,7 @@ impl Swarm {
 }
 
 const STARVING: Claims =
-    Claims { viewers: 1, capacity: 0, squares: 0, room: 0, lagging: 1, starved: 1 };
+    Claims { viewers: 1, capacity: 0, squares: 0, room: 0, lagging: 1, starved: 1, untried: 0 };
 const BOASTING: Claims = {
     let lanes = MAX_CLAIM as u32;
     Claims {
@@ -103,6 +104,7 @@ const BOASTING: Claims = {
         room: lanes,
         lagging: 0,
         starved: 0,
+        untried: 0,
     }
 };
 
