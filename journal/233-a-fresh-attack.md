@@ -8,6 +8,7 @@ Every figure is from real processes in the audit's namespaces, with a 2 Mbit/s s
 | Attack | It needs | Result | Control | After the fix |
 |---|---|---|---|---|
 | [Raise small leases on the origin's port](235-leases-and-the-ledger.md) | 12 prefixes, and a link to a free stream | **Viewers played 34%**, in both of two runs | Not raised: 100% | 100% |
+| Hold leases there while the capacity falls | The same, and an operator who lowers the cap | **Viewers played 38%** | No leases: 100% | 100% |
 | Report that a relay sent nothing | 3 prefixes, and one datagram from each | **0 of 10 newcomers got in**, in three runs | Another address reported: 10 of 10 | 10 of 10 |
 | [Open channels and keep them](234-unused-channels.md) | One prefix, and no ticket | The origin grew to 254 MB in 110 s | | 40 MB |
 | Name a server on the origin's own machine in the HLS playlist that it follows | A line in the playlist, as an advertiser has, or a place on a plain HTTP path | **The origin fetched that server's page, signed it and recorded it for broadcast** | Ordinary names: it did not | It is not asked |
@@ -42,7 +43,7 @@ Unless it says otherwise, viewers played 100% and the cap held.
 | Three prefixes report the three strongest of 24 viewers | |
 | 41,000 tracker and lease requests with extreme values, by UDP and WebSocket, at a build that checks for overflow | No panic. We did not count how many parsed |
 | One or twelve prefixes take all the leases on the origin's port before the audience comes | Tried only after the first fix |
-| Eight prefixes hold leases there, and also squat, hog, collude, garble, or lie about loss or shortfalls, beside 24 viewers | Six runs, after that fix |
+| Eight prefixes hold leases there, and also squat, hog, collude, garble, or lie about loss or shortfalls, beside 24 viewers | Six runs, after the first fix |
 | One prefix leases every rendition on the edge, so that the origin keeps room for cache fills | Four viewers with no UDP played 100% too. An earlier try was void, since its control had a queue |
 | Twenty loops load the page beside a swarm that needs 17 Mbit/s of a cap of 25 | |
 

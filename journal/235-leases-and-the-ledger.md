@@ -30,3 +30,17 @@ Only the last was built.
 
 Keeping a lease and raising it are now separate questions. The slack is only for keeping. A rise comes out of the ledger's part for new leases, whatever its reason.
 A viewer with no other path, who was promised a stream, may rise further: up to what the swarms' essential seeding leaves. Whoever is refused keeps what it had.
+
+## The same blackout from the other side
+
+Bounding the leases is not enough, because the capacity can fall: the operator lowers the cap, or the origin finds that its line is slower, or liars tell it so.
+Leases were still first, and a renewal that asks for no more is always granted. So the swarm was again left with nothing.
+
+Now each swarm keeps up to two copies of its essential seeding, whatever has been promised. One run each:
+
+| | Before | After | With no leases |
+|---|---|---|---|
+| 18 Mbit/s of idle leases, and the cap falls from 40 to 10 Mbit/s, beside 24 viewers | 38% | 100% | 100% |
+| Fourteen prefixes hold leases and lie about loss, beside six viewers | 33% | 71% | 71% |
+
+Holders who really fetch now bear such a shortfall, and we did not measure what they lose. Each of them is one viewer, where a copy of the seeding feeds a whole swarm.
