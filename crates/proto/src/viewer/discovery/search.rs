@@ -76,8 +76,7 @@ impl Mesh {
             return;
         }
         if self.heard.is_some() && header.upload_lanes.is_some() {
-            let enough = self.parents.policy().lanes_to_offer;
-            let room = if self.parents.granted() >= enough { room.min(u16::MAX.into()) } else { 0 };
+            let room = room.min(u16::MAX.into());
             self.registration.announce(now, &host.trackers, header, room as u16, net);
             if self.leans_on_neighbours(now) {
                 let offer = (host.reach(), room);

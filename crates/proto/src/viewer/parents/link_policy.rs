@@ -14,8 +14,6 @@ pub(crate) struct LinkPolicy {
     pub newcomer_load: f32,
     /// The least [`LinkProfile::report_spacing`] to expect of our children.
     pub report_spacing: u8,
-    /// We offer our room once we hold this many lanes. Recoded, a few are new to many children.
-    pub lanes_to_offer: u8,
     /// We offer no more lanes than this, since more would draw more calls than we can take.
     pub most_lanes: f64,
     /// A start must be chosen before most parents have said what they hold.
@@ -56,7 +54,6 @@ impl LinkPolicy {
             asks_neighbours: many_slow,
             newcomer_load: if many_slow { sender.slow_newcomer_load } else { sender.newcomer_load },
             report_spacing: if many_slow { LinkProfile::RTP.report_spacing } else { 1 },
-            lanes_to_offer: if all_slow { 3 } else { 6 },
             most_lanes: if all_slow { 200.0 } else { f64::INFINITY },
             starts_unheard: all_slow,
             can_catch_up: !narrow,
