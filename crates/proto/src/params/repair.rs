@@ -7,9 +7,6 @@ params! {
     pub struct RepairParams {
         /// How long a parent may take to begin a small pull: the `max_ack_delay` of RFC 9002.
         response_delay: TimeDelta = TimeDelta::millis(15),
-        /// No parent is waited for this much longer than the quickest. One that has stood still for
-        /// seconds would otherwise be allowed as long for every pull.
-        most_excess_rtt: TimeDelta = TimeDelta::millis(700),
         /// How long it may take over a larger one, which waits behind its pushes.
         bulk_delay: TimeDelta = TimeDelta::millis(300),
         /// Pushes count as lost once none has come for this long, if little is missing.

@@ -255,12 +255,7 @@ impl<R: Rng, N: Net> Repair<'_, R, N> {
 
     /// The longest that a request and its response should spend on the way.
     fn round_trip(&self, parent: &Parent) -> TimeDelta {
-        let mut rtt = parent.max_rtt();
-        if rtt > self.params.most_excess_rtt {
-            let others = self.parents.iter().map(|(_, it)| it.max_rtt());
-            rtt = others.fold(rtt, |least, it| least.min(it + self.params.most_excess_rtt));
-        }
-        rtt + self.parents.jitter.reorder_window()
+        parent.max_rtt() + self.parents.jitter.reorder_window()
     }
 
     /// Whom to send a `query` to now, if the last one asked has had its time. `holders` take turns.
