@@ -51,10 +51,6 @@ params! {
         /// A viewer displaces a child only once it has watched for this long, or for half as long as
         /// the origin has had children.
         least_age: TimeDelta = TimeDelta::secs(15),
-        /// A vacancy goes to a strong viewer that has watched for this long (journal 96)...
-        settled_age: TimeDelta = TimeDelta::secs(2),
-        /// ...unless none has called for this long.
-        vacancy_wait: TimeDelta = TimeDelta::millis(300),
         /// At most this share of the children is displaced in a second.
         turnover: f32 = 0.05,
         /// The lottery is drawn again once most prefixes have gone without the stream for this long.

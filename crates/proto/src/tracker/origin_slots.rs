@@ -82,8 +82,6 @@ pub(super) struct OriginSlots {
     /// The lottery was drawn again for want of the stream, so there is nothing to lose by changing children.
     is_starving: bool,
     displacements: TokenBucket,
-    /// When a strong and settled viewer that is not a child last called.
-    fit_seen: Instant,
     /// How long a viewer must have watched to displace a child. It starts at zero, as the children's ages do.
     least_age: TimeDelta,
 }
@@ -100,7 +98,6 @@ impl OriginSlots {
             held: BTreeMap::new(),
             invitations: Vec::new(),
             expected: BTreeMap::new(),
-            fit_seen: Instant::LONG_AGO,
             served_at: now,
             is_starving: false,
             least_age: TimeDelta::ZERO,
@@ -187,16 +184,7 @@ impl OriginSlots {
         upload_lanes: u16,
         age: TimeDelta,
     ) -> Option<PeerKey> {
-        let is_fit = upload_lanes >= self.strong_uplink && age >= self.params.settled_age;
-        if is_fit {
-            self.fit_seen = now;
-        }
-        // In a flash crowd most callers are newcomers, and half of those can forward little.
-        let is_welcome = match self.winners.len() < self.slots() {
-            true => is_fit || now - self.fit_seen > self.params.vacancy_wait,
-            false => self.displaces(prefix, upload_lanes, age),
-        };
-        if !is_welcome {
+        if self.winners.len() >= self.slots() && !self.displaces(prefix, upload_lanes, age) {
             return None;
         }
         self.enter(prefix, upload_lanes);

@@ -139,18 +139,3 @@ fn a_full_origin_accepts_only_those_that_it_invited() {
     lottery.slots.on_connected(prefix(500));
     assert!(!lottery.slots.is_expected(prefix(500)));
 }
-
-#[test]
-fn a_vacancy_goes_to_a_weak_viewer_only_if_no_strong_one_is_calling() {
-    let weak: Vec<_> = (0..SLOTS as u16).map(|host| (host, 5)).collect();
-    assert_eq!(Lottery::new().run(1, &weak).len(), SLOTS);
-
-    let mut lottery = Lottery::new();
-    lottery.tick();
-    let mut is_invited =
-        |host, lanes| lottery.slots.invite(lottery.now, prefix(host), lanes, lottery.age).is_some();
-    assert_eq!(
-        [(1, STRONG), (2, 5), (3, STRONG)].map(|it| is_invited(it.0, it.1)),
-        [true, false, true]
-    );
-}
