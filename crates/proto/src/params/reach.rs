@@ -16,8 +16,6 @@ params! {
         least_weight: f32 = 0.03,
         /// The weight is at its least once those others need this share of the parents' upload.
         reserved_load: f32 = 0.8,
-        /// For a viewer with IPv6 and an untested NAT, the weight of parents that only a cone can reach.
-        untested_weight: f32 = 0.3,
         /// A viewer with an untested NAT is named this many open parents, to find out.
         open_probes: usize = 1,
     }

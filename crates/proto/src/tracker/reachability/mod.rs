@@ -81,9 +81,6 @@ impl Reachability {
         caller.weights = self.weights[reach.index()];
         if header.nat_untested && reach.nat == Nat::Cone {
             caller.open_probes = self.params.open_probes;
-            if reach.ipv6 {
-                caller.weights[Reach::ipv4(Nat::Cone).index()] *= self.params.untested_weight;
-            }
         }
         caller
     }
