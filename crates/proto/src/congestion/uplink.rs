@@ -10,6 +10,7 @@ use super::path::{Path, PathSample};
 use super::send_history::SendHistory;
 use super::vote::{Voter, weighted_quantile};
 use crate::params::UplinkParams;
+use crate::tuning::{KEEPALIVE, TICK};
 use crate::wire::Feedback;
 use crate::{ConnectionId, Instant, MAX_MESSAGE, Rate, TimeDelta};
 
@@ -175,7 +176,8 @@ impl UplinkEstimator {
     fn consensus(&self, now: Instant, usual_loss: f64) -> Consensus {
         let params = self.params;
         let samples = self.paths.iter().filter_map(|(_, path)| path.sample);
-        let samples: Vec<_> = samples.filter(|it| now - it.taken < params.sample_life).collect();
+        // A sample votes for the time of two reports.
+        let samples: Vec<_> = samples.filter(|it| now - it.taken < KEEPALIVE * 2 + TICK).collect();
         if samples.len() < params.quorum {
             return Consensus { queue: TimeDelta::ZERO, delivered: 1.0, rate: Rate::ZERO };
         }
@@ -192,7 +194,7 @@ impl UplinkEstimator {
         let packets: f64 = samples.iter().map(|it| it.packets).sum();
         let lost: f64 = samples.iter().map(|it| it.packets * (1.0 - it.delivered.max(least))).sum();
         let delivered = beyond_usual(1.0 - lost / (packets + params.loss_prior));
-        let rate = -quantile(params.rate_rank, &|it| {
+        let rate = -quantile(params.dissent, &|it| {
             -(it.rate.as_bytes_per_sec() as f64) * beyond_usual(it.delivered)
         });
         let rate = Rate::bytes_per_sec(rate as u64);

@@ -16,7 +16,7 @@ use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
 use crate::stream::mean_rate::MeanRate;
 use crate::tracker::Reliance;
-use crate::tuning::{LANES, MAX_LANES, TICK};
+use crate::tuning::{LANES, MAX_LANES, THIN_LEASE, TICK};
 use crate::wire::DownstreamBody;
 use crate::{Epoch, GenerationId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
 
@@ -245,10 +245,10 @@ impl Seeder {
 
     /// How many children it should have.
     pub fn slots(&self) -> usize {
-        let SeedingParams { least_lease, most_lease, child_share, .. } = *self.params;
         let lanes =
             f64::from(self.sender.seed_lanes()) / MeshTimers::of(self.cache.contract()).slowness;
-        let wanted = self.audience.viewers * child_share;
-        (wanted.clamp(lanes / most_lease, lanes / least_lease) as usize).max(1)
+        let (most, wanted) =
+            (lanes / f64::from(THIN_LEASE), self.audience.viewers * self.params.child_share);
+        (wanted.clamp(most / 2.0, most) as usize).max(1)
     }
 }

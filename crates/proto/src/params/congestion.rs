@@ -73,18 +73,14 @@ params! {
         min_sample: TimeDelta = TimeDelta::millis(80),
         /// A burst is timed over one, two and three times this long.
         burst: TimeDelta = TimeDelta::millis(130),
-        /// A sample votes for this long, which spans two reports.
-        sample_life: TimeDelta = TimeDelta::millis(700),
         /// With fewer voters than this, the paths are taken to be clear.
         quorum: usize = 1,
         /// In a browser, a queue that fewer than this many see is their channels' own (journal 108)...
         channel_quorum: usize = 4,
         /// ...while less than this share of the uplink is in use.
         idle_share: f64 = 0.5,
-        /// A queue is our own unless this share of the paths do not see it.
+        /// A queue is our own unless this share of the paths do not see it. So is a limit on the rate.
         dissent: f64 = 0.33,
-        /// The delivery rate is the one that this share of the paths have seen.
-        rate_rank: f64 = 0.33,
         /// Our own queue is congestion once it is this long. CUBIC must not be able to hold a shallow one below it (journal 189).
         queue_target: TimeDelta = TimeDelta::millis(8),
         /// So is this much loss beyond the usual, which is how a short queue shows.
@@ -130,7 +126,6 @@ impl UplinkParams {
         dissent: 0.5,
         queue_target: TimeDelta::millis(40),
         loss_threshold: 0.1,
-        rate_rank: 0.5,
         patience: TimeDelta::secs(1),
         least_cut: 0.9,
         // What it had before may be only its owner's word.

@@ -5,17 +5,12 @@ use crate::TimeDelta;
 params! {
     /// When viewers fetch over HTTP, and what the origin lets them.
     pub struct EdgeParams {
-        /// A browser asks for a quick start. A native viewer starts from the swarm as fast.
-        quick_start: bool = true,
         /// A quick start begins at a keyframe with this much stream after it, for the player's buffer.
         start_buffer: TimeDelta = TimeDelta::millis(800),
         /// After a gap, a viewer goes on from a keyframe that is at most this share of the delay bound old.
         resume_age: f64 = 0.6,
         /// A viewer that the swarm has not started by now asks for the stream over HTTP.
         start_patience: TimeDelta = TimeDelta::millis(2_500),
-        /// One that has only the edge, and has fetched nothing for this long, asks whether the other
-        /// origin has taken over. It is two objects' time. See journal 156.
-        origin_patience: TimeDelta = TimeDelta::millis(1_200),
         /// A generation is overdue once it is this much older than parents' usually are...
         overdue_margin: TimeDelta = TimeDelta::millis(700),
         /// ...and at least this old, so that parents who fetch do not drive their children to.
@@ -36,8 +31,6 @@ params! {
         min_fallback: TimeDelta = TimeDelta::secs(40),
         /// ...and twice as long each time, up to this.
         max_fallback: TimeDelta = TimeDelta::secs(320),
-        /// It does so after this many slow fetches in a row.
-        slow_fetches: u32 = 3,
         /// Failures count as slow if the origin took this long to grant the lease.
         slow_answer: TimeDelta = TimeDelta::millis(800),
         /// One that has been in the swarm for this long has shown that its line can take it.

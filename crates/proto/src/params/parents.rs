@@ -24,8 +24,6 @@ params! {
         underfed_pause: TimeDelta = TimeDelta::secs(5),
         /// With no more parents than this, a newcomer starts only once they deliver a whole stream.
         few: usize = 6,
-        /// A parent that has yet to send anything is counted on for this many lanes.
-        untried_offer: u8 = 4,
         /// The fewest parents, however much the origin gives.
         fewest: usize = 3,
         /// The most parents, however little each gives.

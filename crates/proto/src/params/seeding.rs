@@ -5,12 +5,8 @@ use crate::TimeDelta;
 params! {
     /// How the origin gets each generation into the swarm.
     pub struct SeedingParams {
-        /// The origin leases each child at least this many lanes. The more children, the sooner their
-        /// packets mix (journal 107)...
-        least_lease: f64 = 4.0,
-        /// ...and up to this many...
-        most_lease: f64 = 8.0,
-        /// ...so that they are no more than this share of the audience, and can be its strongest.
+        /// The origin gives each child a thin lease, since the more children, the sooner their packets
+        /// mix (journal 107). It gives up to two, to keep them to this share of the audience, its strongest.
         child_share: f64 = 0.125,
         /// With no declared rate, lanes are priced this many standard deviations above the input's mean.
         rate_deviations: f64 = 1.0,

@@ -77,9 +77,7 @@ params! {
         target: f64 = 0.01,
         /// With every packet dependent, the hold would grow by a factor of e this many times a second.
         gain: f64 = 3.5,
-        /// How long a generation's first push waits for `first_rank`, to begin with...
-        initial_hold: TimeDelta = TimeDelta::millis(100),
-        /// ...at least...
+        /// How long a generation's first push waits for `first_rank`, at least...
         least_hold: TimeDelta = TimeDelta::millis(35),
         /// ...and at most.
         most_hold: TimeDelta = TimeDelta::millis(300),

@@ -7,9 +7,7 @@ params! {
     pub struct ShedderParams {
         /// Above this load it says that it is overloaded, and names ever fewer parents.
         overload: f64 = 0.5,
-        /// At this load it names the fewest.
-        full_load: f64 = 1.0,
-        /// With fewer than this many, a viewer would rest too much on its neighbours' word.
+        /// At a load of 1 it names this many. With fewer, a viewer would rest too much on its neighbours' word.
         fewest_parents: u8 = 4,
         /// An overloaded tracker asks not to be asked again for this long.
         retry_after: TimeDelta = TimeDelta::millis(1_200),

@@ -32,7 +32,9 @@ pub(super) struct Release {
 
 impl Mixing {
     pub fn new(params: &'static MixingParams) -> Self {
-        Self { params, hold: params.initial_hold, totals: (0, 0) }
+        // The controller multiplies, so it starts from the geometric mean of its bounds.
+        let span = params.most_hold.as_secs_f64() / params.least_hold.as_secs_f64();
+        Self { params, hold: params.least_hold.scaled(span.sqrt()), totals: (0, 0) }
     }
 
     /// Takes the running totals of stream bytes. About `per_sec` of them come each second.

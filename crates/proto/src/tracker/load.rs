@@ -35,8 +35,8 @@ impl Load {
         if !self.is_overloaded() {
             return PeerResponse::MAX_PARENTS;
         }
-        let ShedderParams { overload, full_load, fewest_parents, .. } = *self.params;
-        let ease = ((full_load - self.level) / (full_load - overload)).max(0.0);
+        let ShedderParams { overload, fewest_parents, .. } = *self.params;
+        let ease = ((1.0 - self.level) / (1.0 - overload)).max(0.0);
         let needed = if self.has_quick_starts { 0 } else { client.fewest_parents };
         let fewest = f64::from(fewest_parents.max(needed));
         (fewest + (PARENTS as f64 - fewest) * ease).round() as usize

@@ -37,9 +37,9 @@ impl Health {
         self.fetch_time * 2
     }
 
-    /// How many in a row have been slower than the stream.
-    pub fn slow_streak(&self, counts_failures: bool) -> u32 {
-        self.slow.0.max(if counts_failures { self.failures } else { 0 })
+    /// Whether too many in a row have been slower than the stream.
+    pub fn is_slow(&self, counts_failures: bool) -> bool {
+        self.slow.0.max(if counts_failures { self.failures } else { 0 }) >= SLOW_FETCHES
     }
 
     /// Whether to try the other server. It says so once for each run of failures.

@@ -61,7 +61,7 @@ impl EdgeClient {
         (config.http != HttpSources::None).then(|| Self {
             params,
             has_edge,
-            wants_quick_start: has_edge && params.quick_start && config.profile.prefers_http(),
+            wants_quick_start: has_edge && config.profile.prefers_http(),
             has_no_path: false,
             may_seed: has_edge && f64::from(holder[31]) < 256.0 * params.seed_share,
             lease: Lease::new(
@@ -115,7 +115,7 @@ impl EdgeClient {
     ) -> Option<Instant> {
         // Timeouts may be the edge's fault, but not if the origin is slow to answer too.
         let is_distant = self.lease.round_trip > self.params.slow_answer;
-        let is_choked = self.fetches.health.slow_streak(is_distant) >= self.params.slow_fetches;
+        let is_choked = self.fetches.health.is_slow(is_distant);
         // A choked line may have let its lease lapse.
         let has_lease =
             self.lease.current(now - FETCH_TIMEOUT).is_some_and(|it| it.server == Server::Edge);
@@ -182,8 +182,7 @@ impl EdgeClient {
     /// A viewer with no parents cannot see a failover. So if fetches stop, it asks the passive origin.
     fn look_for_takeover(&mut self, outlook: &Outlook) {
         let (now, brought) = (outlook.now, self.fetches.brought);
-        let is_silent =
-            brought != Instant::LONG_AGO && now - brought >= self.params.origin_patience;
+        let is_silent = brought != Instant::LONG_AGO && now - brought >= health::PIPELINE;
         // It slows down, since it may be the encoder or the edge that has stopped.
         let is_time = is_silent && now - self.asked_passive >= (now - brought) / 4;
         if is_time && !self.schedule.is_fed() && outlook.may_call_origin {

@@ -211,8 +211,7 @@ impl Parents {
     pub fn shortfall(&self, now: Instant) -> u8 {
         let peers = self.iter().filter(|(_, it)| !it.is_origin());
         // An offer is believed only as far as it can be tried, until something has come of it.
-        let believed =
-            |it: &Parent| if it.is_proven() { u8::MAX } else { self.params.untried_offer };
+        let believed = |it: &Parent| if it.is_proven() { u8::MAX } else { self.timers.thin };
         let carried = peers.map(|(_, it)| it.offered(now).min(it.max_lanes()).min(believed(it)));
         carried.fold(self.demand().count(), u8::saturating_sub)
     }
