@@ -63,7 +63,7 @@ pub(super) struct Mesh {
     pub pex_cache: PexCache,
     pex: PexClient,
     watchdog: Watchdog,
-    /// Our reach, when we last acted on it.
+    /// Our reach, when it was last logged.
     reach: Reach,
     former: FormerParents,
     /// If they were another rendition's, when to call them again. They may have followed us meanwhile.
@@ -387,16 +387,10 @@ impl Mesh {
         self.join.handle(now, event);
     }
 
-    /// Acts on a change in our reach: handshakes that can no longer succeed make way for others.
-    fn follow_reach(&mut self, now: Instant, host: &Host, net: &mut impl Net) {
+    fn log_reach(&mut self, host: &Host, net: &mut impl Net) {
         let reach = host.reach();
-        let before = std::mem::replace(&mut self.reach, reach);
-        if reach != before {
+        if std::mem::replace(&mut self.reach, reach) != reach {
             net.log(Diagnostic::ReachChanged { reach });
-        }
-        if reach.is_restricted() && !before.is_restricted() {
-            let is_doomed = |it: &Parent| !it.is_connected() && !it.is_origin();
-            self.release_all(now, is_doomed, ParentDrop::Unreachable, net);
         }
     }
 

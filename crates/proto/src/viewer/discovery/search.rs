@@ -26,7 +26,7 @@ impl Mesh {
         rng: &mut impl Rng,
         net: &mut impl Net,
     ) {
-        self.follow_reach(now, host, net);
+        self.log_reach(host, net);
         self.registration.probe_ipv6(now, &mut host.trackers, header, net);
         self.call_former_parents(now, host, net);
         let mut need = selection::need(&self.parents, now);
