@@ -212,3 +212,5 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [227. One upstream budget](227-one-upstream-budget.md)
 - [228. One way out, and true reasons](228-true-reasons.md)
 - [229. The edge's client changes nothing but itself](229-the-edges-seam.md)
+- [230. What does not pay: less than we hoped](230-what-does-not-pay.md)
+- [231. Each rule, switched off](231-each-rule-switched-off.md)
