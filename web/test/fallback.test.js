@@ -31,10 +31,18 @@ const showsFallback = (page) => page.locator("swarmcast-player").evaluate((it) =
 
 /** Waits until the fallback is uncovered, and has put two seconds of pictures on the screen. */
 async function expectFallback(page) {
-  await page.locator("video.fallback[data-shown]").evaluate(async (video) => {
-    for (let frames = 0; frames < 50; frames++) {
-      await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
+  // After an error the player tries again in a new element, so each look finds the current one.
+  await page.waitForFunction(() => {
+    const root = document.querySelector("swarmcast-player")?.shadowRoot;
+    const video = root?.querySelector("video.fallback[data-shown]");
+    if (video && video.frames === undefined) {
+      const count = (frames) => {
+        video.frames = frames;
+        video.requestVideoFrameCallback(() => count(frames + 1));
+      };
+      count(0);
     }
+    return video?.frames >= 50;
   });
   await page.getByRole("status").getByText("Playing").waitFor();
   assert(await showsFallback(page));
