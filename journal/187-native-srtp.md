@@ -26,4 +26,4 @@ That is why the header's top bit is set: it can be told from a bare datagram wit
 - **DTLS 1.3,** which browsers use between themselves. With our library choosing the version, the median join was 475 ms for 563, and the slowest 1,182 for 1,007. It would open a second handshake parser to strangers on
   the origin's port, which our fuzz targets do not reach, for one round trip on a minority of links.
 
-The simulator still gives these links a data channel's costs, so it errs on the dear side.
+The simulator gave these links a data channel's costs at first. [Entry 191](191-a-link-on-the-wire.md) fits them to a capture.

@@ -112,6 +112,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [186. A link that tests itself](186-falling-back.md)
 - [187. Native nodes speak SRTP too](187-native-srtp.md)
 - [188. Fetching the first video while the player loads](188-head-start.md)
+- [190. A browser on a shared line](190-a-browser-on-a-shared-line.md)
+- [191. A link on the wire, and the round trips of a first visit](191-a-link-on-the-wire.md)
+- [192. A browser's processor time on RTP](192-a-browsers-processor-on-rtp.md)
 - [177. The player's controls, its fallback, and a site's policy](177-the-players-controls.md)
 
 ## The edge

@@ -81,7 +81,7 @@ params! {
         idle_share: f64 = 0.5,
         /// A queue is our own unless this share of the paths do not see it. So is a limit on the rate.
         dissent: f64 = 0.33,
-        /// Our own queue is congestion once it is this long. CUBIC must not be able to hold a shallow one below it (journal 189).
+        /// Our own queue is congestion once it is this long. CUBIC must not be able to hold a shallow one below it (journal 190).
         queue_target: TimeDelta = TimeDelta::millis(8),
         /// So is this much loss beyond the usual, which is how a short queue shows.
         loss_threshold: f64 = 0.15,
