@@ -27,6 +27,8 @@ export class MsePlayer {
   #ingestTimes = new IngestTimes();
   /** When the frame on screen left the origin. In seconds. */
   #shown;
+  /** The last frame to be painted was too old. After a freeze, the video's clock runs ahead of its frames. */
+  #isFrameStale = false;
   /** The viewer has paused it, or has yet to start it. */
   isPaused;
 
@@ -41,8 +43,10 @@ export class MsePlayer {
     video.addEventListener("error", () => this.#onError(false), { signal });
     const stepper = setInterval(() => this.#step(), STEP_MS);
     // A page that wakes from a freeze may be painted before its timers run.
-    const onFrame = () => {
-      if (isStale(this.delay)) listener.stale(true);
+    const onFrame = (_, { mediaTime }) => {
+      const left = this.#ingestTimes.shown(mediaTime, this.#bufferEnd, true);
+      this.#isFrameStale = isStale(seconds() - left);
+      if (this.#isFrameStale || isStale(this.delay)) listener.stale(true);
       frameRequest = video.requestVideoFrameCallback?.(onFrame);
     };
     let frameRequest = video.requestVideoFrameCallback?.(onFrame);
@@ -156,7 +160,7 @@ export class MsePlayer {
       }
       if (video.playbackRate !== rate) video.playbackRate = rate;
     }
-    this.#listener.stale(isStale(this.delay));
+    this.#listener.stale(this.#isFrameStale || isStale(this.delay));
   }
 
   /** Plays with sound if the browser allows, or else without. */
