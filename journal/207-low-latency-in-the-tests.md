@@ -9,6 +9,6 @@ In the first trials every viewer stalled 45 s into the broadcast, for 12% and 17
 The trace showed that these viewers were not waiting at all, and hls.js alone then stalled in the same place, for 15% of its time. Adding `EXT-X-PROGRAM-DATE-TIME` made it 64%.
 
 It began when the playlist first dropped a segment. From then on hls.js 1.7.5 dated the parts of the unfinished segment 4 s too early, and skipped one. We did not establish whether the fault is in hls.js or in what our playlist leaves out, such as preload hints.
-The rig's playlist now drops nothing, and hls.js alone no longer stalls. So **a sliding low-latency playlist has not been tested in a browser.**
+The rig's playlist now drops nothing, and hls.js alone no longer stalls. So **a sliding low-latency playlist has not been tested in a browser.** ([Entry 208](208-a-sliding-playlist.md) has since found the cause, and tested one.)
 
 The loader had taken its deadline from that date. It now also looks at the buffer, and believes whichever gives it longer.

@@ -115,6 +115,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [190. A browser on a shared line](190-a-browser-on-a-shared-line.md)
 - [191. A link on the wire, and the round trips of a first visit](191-a-link-on-the-wire.md)
 - [192. A browser's processor time on RTP](192-a-browsers-processor-on-rtp.md)
+- [189. A forecast that includes the page](189-a-forecast-with-the-page.md)
+- [223. What a crowd of real browsers found in the new join](223-real-browsers-on-rtp.md)
 - [177. The player's controls, its fallback, and a site's policy](177-the-players-controls.md)
 
 ## The edge
@@ -167,6 +169,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [205. What a hit tells the player about its line](205-what-a-hit-tells-the-player.md)
 - [206. Comparing loaders](206-comparing-loaders.md)
 - [207. Low-latency HLS in the tests](207-low-latency-in-the-tests.md)
+- [208. The stall that was our packager's](208-a-sliding-playlist.md)
+- [224. What the CDN still sends](224-what-the-cdn-still-sends.md)
 
 ## For viewers and embedders
 
