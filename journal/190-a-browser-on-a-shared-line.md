@@ -8,12 +8,12 @@ a TCP upload starts, or the line drops to 1.5 Mbit/s. The paths have no delay of
 
 ## Beside TCP
 
-The share of its lone rate that a transfer of 15 s kept. The first of each six runs is from before the fix below.
+The share of its lone rate that a transfer of 15 s kept. The first of each seven runs is from before the fix below.
 
 | Queue | CUBIC | BBR |
 |---|---|---|
-| 400 ms | 0.76, 0.69, 0.68, 0.69, 0.67, 0.77 | 0.68, 0.76, 0.76, 0.86, 0.83, 0.78 |
-| 20 ms | 0.76, 0.62, 0.66, 0.62, 0.68, 0.65 | 0.82, 0.83, 0.82, 0.83, 0.83, 0.82 |
+| 400 ms | 0.76, 0.69, 0.68, 0.69, 0.67, 0.77, 0.70 | 0.68, 0.76, 0.76, 0.86, 0.83, 0.78, 0.85 |
+| 20 ms | 0.76, 0.62, 0.66, 0.62, 0.68, 0.65, 0.80 | 0.82, 0.83, 0.82, 0.83, 0.83, 0.82, 0.88 |
 
 That needed a lower queue target. Behind 20 ms, CUBIC held the queue near our target of 12 ms plus a packet, so the browser saw congestion only now and then,
 and left the transfer 0.30 to 0.52. The target is now 8 ms.
@@ -42,14 +42,14 @@ The mean queue from 4 to 14 s after the drop, and what it dropped:
 
 | Queue | Before | After |
 |---|---|---|
-| 400 ms | 411 ms, 9% | 5, 6, 33, **173** and 31 ms, with no drops |
+| 400 ms | 411 ms, 9% | 5, 6, 33, **173**, 31 and 13 ms, with no drops |
 | 20 ms | 23 ms, 2% | 3 to 26 ms, and 0.1 to 3.4% |
 
 On three seeds of `lines.toml`, the homes' `served` stayed above 0.9999, and TCP's share of the uplink went from 0.81 to 0.82.
 
 ## Left
 
-- **One slowed run in five failed** the test's limit of 100 ms. It fell to 0.44 Mbit/s, and overshot on the way back. We have not traced it.
-- **Beside BBR in the deep queue, the browser skipped 3 or 4 generations** of about 280 in two runs of six, which fails the test's 99%. We have not traced that either. Its reports and pulls wait in the same full queue.
+- **One slowed run in six failed** the test's limit of 100 ms. It fell to 0.44 Mbit/s, and overshot on the way back. We have not traced it.
+- **Beside BBR in the deep queue, the browser skipped 3 or 4 generations** of about 280 in two runs of seven, which fails the test's 99%. We have not traced that either. Its reports and pulls wait in the same full queue.
 
-The last two runs of each set also had the timer that [entry 192](192-a-browsers-processor-on-rtp.md) tried and dropped.
+The two runs before the last also had the timer that [entry 192](192-a-browsers-processor-on-rtp.md) tried and dropped.

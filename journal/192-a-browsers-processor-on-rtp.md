@@ -17,7 +17,7 @@ On RTP it is about 1.35 and 1.45. **The goal is missed.** The first ratio is the
 | All, in each run | 0.475, 0.477, 0.462 | 0.325, 0.331, 0.301 |
 
 The profile is flat. Our script and WebAssembly are under a third of the worker, and their largest part, the decoder, is 1% of the whole. The rest is the browser handing each packet on:
-for about 290 packets a second each way, the worker wakes 340 times, WebRTC's thread 570 and the messaging thread 470. The rival takes two thirds of its video over TCP from a server with no cap, and forwards a third as much.
+for about 290 packets a second each way, the worker wakes 340 times, WebRTC's thread 570 and the messaging thread 470. The rival takes two thirds of its video over TCP from a server with no cap, and forwards two fifths as much.
 
 ## What we tried
 
