@@ -188,9 +188,14 @@ impl Parent {
         self.promised
     }
 
+    /// Whether it has had enough chances to deliver to be judged by them.
+    pub(super) fn is_tried(&self) -> bool {
+        self.record.1 >= LEAST_TRIALS
+    }
+
     /// Whether it has sent next to nothing of what it should, however often it was tried.
     pub(super) fn has_only_pretended(&self) -> bool {
-        self.record.1 >= LEAST_TRIALS && self.record.0 < PRETENCE * self.record.1
+        self.is_tried() && self.record.0 < PRETENCE * self.record.1
     }
 
     /// Whether it has sent something, and more than a pretence.

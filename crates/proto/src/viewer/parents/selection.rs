@@ -83,18 +83,21 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     }
 }
 
-/// A parent that has promised data for a whole trial and sent none, or next to none, while another
-/// has sent some.
+/// A parent that has promised data for a whole trial and sent none while another has sent some, or
+/// next to none while most deliver.
 pub(crate) fn defaulter(parents: &Parents, now: Instant) -> Option<ParentId> {
     let patience = parents.params.trial.scaled(parents.timers.slowness);
-    let has_good_parent =
-        || parents.iter().any(|(_, it)| it.is_proven() && it.delivery() > GOOD_DELIVERY);
+    // Where most parents fail, the stream is short upstream, and none of them is to blame.
+    let most_deliver = || {
+        let good = parents.select(|it| it.is_tried() && it.delivery() > GOOD_DELIVERY);
+        2 * good.len() >= parents.select(Parent::is_tried).len()
+    };
     let has_pretended = |it: &Parent| {
         it.has_sent_data()
             && it.has_only_pretended()
             && !it.is_origin()
             && now - it.since() > patience
-            && has_good_parent()
+            && most_deliver()
     };
     let has_defaulted =
         |it: &Parent| it.is_live(now) && (now - it.promised() > patience || has_pretended(it));
