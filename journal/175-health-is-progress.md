@@ -18,6 +18,7 @@ The rule does not ask why, so it covers the disk, the encoder's path, the transc
 
 It compares increases, so the two counts need no common start, and a feed that is only delayed is never behind. An origin that publishes a share *r* of the feed
 is replaced after 2 / (1 − *r*) seconds: 2 s for nothing, 2.7 s for a quarter, 4 s for half, 20 s for nine tenths.
+The 2 s has since become 1.75 s: with four frames in five lost, viewers had the standby's picture after 5.0 s, which left no slack. The tables below are for 2 s.
 
 | Unit of progress (argued, not built) | Why not |
 |---|---|
