@@ -20,7 +20,7 @@ params! {
         /// ...admission keeps this many times as much spare...
         excess_gain: f64 = 3.0,
         /// ...up to this share of the demand.
-        most_excess: f64 = 0.5,
+        most_excess: f64 = 0.3,
         /// This share of the mean is taken off again, since a constant rate shows as much variation.
         keyframe_ripple: f64 = 0.02,
         /// Lanes are never priced below this share of the rate of the last few seconds.
