@@ -161,7 +161,7 @@ impl Sender {
 
         let claimants: Vec<_> = self.children.iter().filter(|it| it.claim(now) > 0).collect();
         let claimants = crate::sorting::sorted_by(&claimants, |a, b| a.joined.cmp(&b.joined));
-        let (mut left, mut watching) = (for_seniors.min(capacity.less(owed)), Rate::ZERO);
+        let (mut left, mut slack) = (for_seniors.min(capacity.less(owed)), Rate::ZERO);
         for (child, alike) in claimants.iter().zip(crowding(claimants.iter().copied())) {
             let claim = rate(child.claim(now));
             let (priority, kept) = match child.newcomer {
@@ -172,9 +172,11 @@ impl Sender {
             demands.push(Demand::new(Owed, kept));
             demands.push(Demand::new(priority, claim.less(kept)).weighing(alike.recip()));
             left = left.less(kept);
-            watching = watching + if child.newcomer { Rate::ZERO } else { claim };
+            if !child.newcomer {
+                let from_peers = rate(MAX_LANES.saturating_sub(child.shortfall));
+                slack = slack + claim.scaled(params.top_up_slack).min(from_peers);
+            }
         }
-        let slack = watching.scaled(params.top_up_slack);
         demands.push(Demand::new(Slack, slack));
         let granted = divide(capacity, &demands);
         self.seeding.granted = lanes(granted[0] + granted[1]);
