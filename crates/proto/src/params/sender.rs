@@ -26,8 +26,9 @@ params! {
         /// has completed, and a keyframe must not queue there for long.
         origin_reserve: f32 = 0.25,
         /// Lanes that no peer can carry may fill the origin's uplink up to this share, reserve included.
-        /// The rest is for repairs, and for the framing of browsers' links, which a lane's price leaves out.
-        shortfall_load: f32 = 0.87,
+        shortfall_load: f32 = 0.9,
+        /// That share is this much less where links add framing, which a lane's price leaves out.
+        framing_load: f32 = 0.03,
         /// Newcomers at the origin leave room for watchers' shortfalls to grow by this share, up to a stream.
         top_up_slack: f64 = 0.5,
         /// This many lanes of seeding come before any top-up...

@@ -41,6 +41,8 @@ pub(super) struct Child {
     pub newcomer: bool,
     /// It can reach few other parents.
     pub restricted: bool,
+    /// Its link adds bytes to each packet.
+    pub has_framing: bool,
     pub upload_lanes: u16,
     /// When the origin last had a reason to send it anything.
     pub last_needed: Instant,

@@ -67,6 +67,7 @@ impl Children {
             verify_first: false,
             newcomer: true,
             restricted: false,
+            has_framing: false,
             upload_lanes: STRONG,
             last_needed: now,
             shortfall: 0,

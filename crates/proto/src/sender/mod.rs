@@ -343,9 +343,11 @@ impl Sender {
             self.on_credential(now, conn, shown, net);
         }
         let LaneAllocator { timers, of_origin, .. } = self.children.allocator;
-        let spacing = LinkProfile::between(&[net.address(conn)]).report_spacing;
-        let quiet_at = now + timers.of_reports(spacing.max(self.report_spacing), of_origin).quiet();
+        let link = LinkProfile::between(&[net.address(conn)]);
+        let spacing = link.report_spacing.max(self.report_spacing);
+        let quiet_at = now + timers.of_reports(spacing, of_origin).quiet();
         let Some(child) = self.children.get_mut(conn) else { return false };
+        child.has_framing = link.framing > 0;
         if child.standing == Standing::Excess {
             self.dismiss(now, conn, CloseReason::PrefixLimit, net);
             return false;

@@ -143,7 +143,10 @@ impl Sender {
         use Priority::*;
         let params = self.children.allocator.params;
         let most_seeded = self.leasable() * params.viewer_load;
-        let capacity = rate((self.capacity * params.shortfall_load).max(most_seeded));
+        let framed = self.children.iter().filter(|it| it.has_framing).count() as f32;
+        let framed_share = framed / self.children.iter().count().max(1) as f32;
+        let load = params.shortfall_load - framed_share * params.framing_load;
+        let capacity = rate((self.capacity * load).max(most_seeded));
         let usable: f32 = self.children.iter().map(|it| it.can_pass_on(now)).sum();
         let wanted = rate(self.seeding.wanted.min(most_seeded).min(usable));
         self.seeding.unplaced = self.seeding.wanted.min(most_seeded) - lanes(wanted);
