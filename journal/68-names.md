@@ -19,6 +19,7 @@ at the time. So entries up to 62 keep the old words, and this table translates t
 | Connections and messages | Now |
 |---|---|
 | link; link key; watch link | connection; `PeerKey`; `StreamUrl` |
+| lease, of lanes | booking. A lease is now only for fetching over HTTP. |
 | dial, dialler; Hello, Answer | connect, initiator; Init, Response |
 | seen-as; contact; range | reflexive address; `PeerAddress`; `IpPrefix` |
 | postcard; caller | `TrackerMessage`; `RequestHeader` |

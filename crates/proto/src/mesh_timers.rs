@@ -1,7 +1,7 @@
 //! How many connections a viewer keeps and how often they speak, scaled to the stream.
 
 use crate::tuning::{
-    ASSUMED_BITRATE, KEEPALIVE, ORIGIN_PATIENCE, OVERDUE_AGE, PARENTS, SLOW_STREAM, THIN_LEASE,
+    ASSUMED_BITRATE, KEEPALIVE, ORIGIN_PATIENCE, OVERDUE_AGE, PARENTS, SLOW_STREAM, THIN_BOOKING,
 };
 use crate::{Rate, TimeDelta};
 
@@ -10,7 +10,7 @@ use crate::{Rate, TimeDelta};
 pub(crate) struct MeshTimers {
     /// How many parents to keep.
     pub parents: usize,
-    /// The most lanes that it is good to lease from one viewer.
+    /// The most lanes that it is good to book from one viewer.
     pub thin: u8,
     /// Each end says something this often.
     pub keepalive: TimeDelta,
@@ -25,7 +25,7 @@ impl MeshTimers {
         let slowness = SLOW_STREAM.ratio(bitrate).sqrt().clamp(1.0, 2.0);
         Self {
             parents: (PARENTS as f64 / slowness.sqrt()).round() as usize,
-            thin: (f64::from(THIN_LEASE) * slowness.sqrt()).round() as u8,
+            thin: (f64::from(THIN_BOOKING) * slowness.sqrt()).round() as u8,
             keepalive: KEEPALIVE.scaled(slowness),
             slowness,
             overdue_age: OVERDUE_AGE.scaled(slowness),

@@ -20,7 +20,7 @@ pub const UNSIGNED_LEAD: u32 = 16;
 
 // Connections (journal/13-neighbours.md)
 
-/// How often connections, leases and trackers are looked after.
+/// How often connections, bookings and trackers are looked after.
 pub const TICK: TimeDelta = TimeDelta::millis(100);
 /// Each end of a connection says something this often. After three such silences a neighbour is no
 /// longer counted on, or pushed to.
@@ -33,12 +33,12 @@ pub const SLOW_STREAM: Rate = Rate::kbps(1_500);
 /// A stream slower than this can be watched over a slim uplink, and caught up on over narrow links.
 pub const LIGHT_STREAM: Rate = Rate::kbps(1_000);
 
-// Leases (journal/13-neighbours.md)
+// Bookings (journal/13-neighbours.md)
 
 /// The lanes that a viewer is taken to need: a generation's 32, and two for pushes and pulls against loss.
 pub const LANES: u8 = 34;
 /// A parent can push this many packets soon after it has as many; more must wait for its rank.
-pub const THIN_LEASE: u8 = 4;
+pub const THIN_BOOKING: u8 = 4;
 /// How many parents a viewer keeps.
 pub const PARENTS: usize = 12;
 /// The origin ranks viewers by uplink only up to this many lanes, so that a false claim wins nothing.

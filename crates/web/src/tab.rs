@@ -87,7 +87,7 @@ pub struct Stats {
     pub children: u32,
     /// What it believes its uplink can carry, in kbit/s.
     pub uplink: u32,
-    /// Lanes leased from its parents.
+    /// Lanes booked from its parents.
     pub lanes: u8,
     /// How many seconds old a generation usually is when it has been verified.
     pub lag: f64,

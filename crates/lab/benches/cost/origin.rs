@@ -1,6 +1,6 @@
 //! How much of a 1 Gbit/s cap the origin fills, and on how many cores.
 //!
-//! Its children lease and pull as viewers do, over real links, but decode nothing. What it sends is
+//! Its children book and pull as viewers do, over real links, but decode nothing. What it sends is
 //! counted as they read it, so a machine too busy to read in time can overstate the peak.
 
 use std::io::Write;

@@ -126,7 +126,7 @@ impl DownlinkEstimator {
         self.trains[1]
     }
 
-    /// The most payload to ask of all parents together, by lease and by pull.
+    /// The most payload to ask of all parents together, by booking and by pull.
     pub fn budget(&self) -> Option<Rate> {
         let (params, Limit { capacity, age, excess }) = (self.params, self.limit?);
         // Probing upwards is slow at first and then exponential, as in BBRv2.

@@ -9,8 +9,8 @@ use crate::stream::generation::max_block_len;
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, Rate, TimeDelta};
 
-/// The share of a connection that leases may take, and that they and pulls may together.
-const LEASED_SHARE: f32 = 0.78;
+/// The share of a connection that bookings may take, and that they and pulls may together.
+const BOOKED_SHARE: f32 = 0.78;
 const USED_SHARE: f32 = 0.93;
 /// Pulls may be saved up for this many windows.
 const PULL_WINDOWS: f32 = 2.0;
@@ -24,7 +24,7 @@ const LEAST_WINDOW: f32 = 3.0;
 pub(crate) struct SctpModel {
     /// The least that has been seen.
     pub rtt: TimeDelta,
-    /// The most lanes to lease.
+    /// The most lanes to book.
     pub lanes: u8,
     /// Packets that may be pulled now.
     pulls: TokenBucket,
@@ -51,16 +51,16 @@ impl SctpModel {
         count
     }
 
-    /// Works the limits out again, for a connection of which `leased` lanes are taken.
-    pub fn review(&mut self, now: Instant, rtt: TimeDelta, loss: f32, leased: u8, bitrate: Rate) {
+    /// Works the limits out again, for a connection of which `booked` lanes are taken.
+    pub fn review(&mut self, now: Instant, rtt: TimeDelta, loss: f32, booked: u8, bitrate: Rate) {
         self.rtt = self.rtt.min(rtt.max(MIN_RTT));
         // Reno's mean window, which is what Chromium was measured to keep.
         let window = loss.max(LEAST_LOSS).sqrt().recip().max(LEAST_WINDOW);
         let per_sec = window / self.rtt.as_secs_f64() as f32;
         let lane_per_sec =
             bitrate.as_bytes_per_sec() as f32 / (MAX_BLOCKS * max_block_len(true)) as f32;
-        self.lanes = ((per_sec * LEASED_SHARE / lane_per_sec).round() as u8).max(1);
-        let spare = per_sec * USED_SHARE - f32::from(leased) * lane_per_sec;
+        self.lanes = ((per_sec * BOOKED_SHARE / lane_per_sec).round() as u8).max(1);
+        let spare = per_sec * USED_SHARE - f32::from(booked) * lane_per_sec;
         self.pulls.fill(now, spare.max(lane_per_sec / 2.0), window * PULL_WINDOWS);
         self.is_refilling &= self.pulls.level() < window.min(FIRST_WINDOW.into());
     }
@@ -70,12 +70,12 @@ impl SctpModel {
 mod tests {
     use super::*;
 
-    /// The kbit/s that would be asked of a connection, by lease and by pull, of a 2 Mbit/s stream.
+    /// The kbit/s that would be asked of a connection, by booking and by pull, of a 2 Mbit/s stream.
     fn most_asked(round_trip_ms: i64, loss: f32) -> u64 {
         let (mut sctp, mut pulled) = (SctpModel::new(Instant::ZERO), 0);
         for tenth in 1..=1_000 {
-            let (now, leased) = (Instant::ZERO + TimeDelta::millis(100 * tenth), sctp.lanes);
-            sctp.review(now, TimeDelta::millis(round_trip_ms), loss, leased, Rate::kbps(2_000));
+            let (now, booked) = (Instant::ZERO + TimeDelta::millis(100 * tenth), sctp.lanes);
+            sctp.review(now, TimeDelta::millis(round_trip_ms), loss, booked, Rate::kbps(2_000));
             pulled += u64::from(sctp.allow(u8::MAX));
         }
         let pulls = Rate::of(pulled * max_block_len(true) as u64, TimeDelta::secs(100));
@@ -94,8 +94,8 @@ mod tests {
     fn a_viewer_that_is_far_behind_asks_for_a_window_at_a_time() {
         let (mut sctp, mut requests) = (SctpModel::new(Instant::ZERO), Vec::new());
         for tenth in 1..=100 {
-            let (now, leased) = (Instant::ZERO + TimeDelta::millis(100 * tenth), sctp.lanes);
-            sctp.review(now, TimeDelta::millis(110), 0.05, leased, Rate::kbps(2_000));
+            let (now, booked) = (Instant::ZERO + TimeDelta::millis(100 * tenth), sctp.lanes);
+            sctp.review(now, TimeDelta::millis(110), 0.05, booked, Rate::kbps(2_000));
             requests.extend(sctp.has_room().then(|| sctp.allow(u8::MAX)));
         }
         assert!(requests.len() > 5 && requests.iter().all(|&it| it >= 4), "{requests:?}");

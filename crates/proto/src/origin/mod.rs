@@ -352,7 +352,7 @@ impl Origin {
         self.edge.tick(now, self.ledger.leases, self.ledger.raises);
     }
 
-    /// Has one rendition's seeder lease out its part of the cap, and offers that to the tracker.
+    /// Has one rendition's seeder take bookings for its part of the cap, and offers that to the tracker.
     fn seed(&mut self, now: Instant, index: usize, rate: Rate, pace: Rate, net: &mut impl Net) {
         let (Ledger { swarms, idle, .. }, seeder) = (&self.ledger, &mut self.seeders[index]);
         let (capacity, all) = (swarms[index] + *idle, swarms.iter().copied().sum::<Rate>() + *idle);
@@ -365,7 +365,7 @@ impl Origin {
         let offer = OriginOffer {
             key: net.key(),
             capacity: seeder.sender.capacity() as u32,
-            room: seeder.sender.unleased(),
+            room: seeder.sender.unbooked(),
             top_up: seeder.sender.top_up_on_offer(),
             slots: seeder.slots().saturating_sub(relays),
             excess: self.signer.contract(index as u8).excess(&self.config.params.seeding),

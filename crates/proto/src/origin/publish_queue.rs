@@ -54,7 +54,7 @@ impl PublishQueue {
         self.waiting.clear();
     }
 
-    /// Holds the next keyframe until children have leased lanes, as after a restart.
+    /// Holds the next keyframe until children have booked lanes, as after a restart.
     pub fn expect_children(&mut self) {
         self.reconnected = Some(Instant::NEVER);
     }

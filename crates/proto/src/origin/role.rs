@@ -167,7 +167,7 @@ impl Role for Origin {
         if now >= self.next_tick {
             self.tick(now, net);
         }
-        let has_children = self.seeders.iter().any(|it| it.sender.leased() > 0);
+        let has_children = self.seeders.iter().any(|it| it.sender.booked() > 0);
         self.seeders.iter_mut().for_each(|it| it.on_timer(now, has_children, net));
         self.tracker.on_timer(now, net);
         self.tell_time(now, net);

@@ -16,7 +16,7 @@ use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
 use crate::stream::mean_rate::MeanRate;
 use crate::tracker::Reliance;
-use crate::tuning::{LANES, MAX_LANES, THIN_LEASE, TICK};
+use crate::tuning::{LANES, MAX_LANES, THIN_BOOKING, TICK};
 use crate::wire::DownstreamBody;
 use crate::{Epoch, GenerationId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
 
@@ -95,9 +95,9 @@ impl Seeder {
         self.audience = audience;
         self.sender.set_seeding(self.wanted as f32, prefixes as f32);
 
-        // Leases leave part of what they are given for repairs.
+        // Bookings leave part of what they are given for repairs.
         let (price, gross) =
-            (Lanes::price(self.cache.contract()), self.sender.leasable_share().recip());
+            (Lanes::price(self.cache.contract()), self.sender.bookable_share().recip());
         let claims = self.sender.shortfalls(now);
         // An edge is a source too: its copy gets into the swarm, and it makes up what viewers lack.
         let (copies, owed) = if has_edge {
@@ -115,7 +115,7 @@ impl Seeder {
         }
     }
 
-    /// It may lease out `capacity`, and send at `pace` less whatever else the origin sends.
+    /// It may take bookings for `capacity`, and send at `pace` less whatever else the origin sends.
     pub fn tick(
         &mut self,
         now: Instant,
@@ -176,7 +176,7 @@ impl Seeder {
         if let Some(first) = self
             .queue
             .upcoming()
-            .filter(|it| it.id.epoch != self.cache.epoch() && self.sender.leased() > 0)
+            .filter(|it| it.id.epoch != self.cache.epoch() && self.sender.booked() > 0)
         {
             self.sender.begin_epoch(now, first, net);
             self.cache.add_manifest(first.clone());
@@ -202,7 +202,7 @@ impl Seeder {
         let sent = || cache.manifests().filter(|it| is_open(it.id));
         let in_time = sent().filter(|it| !self.queue.is_stale(now, began + it.time));
         self.unseeded = in_time.map(|it| it.id.seq).find(|&seq| !self.sender.is_seeded(now, seq));
-        let Some(lost) = self.unseeded.take_if(|_| self.sender.leased() > 0) else { return };
+        let Some(lost) = self.unseeded.take_if(|_| self.sender.booked() > 0) else { return };
         // A gap that can no longer be made up whole is left. Viewers start again at a new keyframe,
         // and the rest of it would only hold that up.
         if sent().any(|it| it.id.seq < lost && !self.sender.is_seeded(now, it.id.seq)) {
@@ -248,7 +248,7 @@ impl Seeder {
         let lanes =
             f64::from(self.sender.seed_lanes()) / MeshTimers::of(self.cache.contract()).slowness;
         let (most, wanted) =
-            (lanes / f64::from(THIN_LEASE), self.audience.viewers * self.params.child_share);
+            (lanes / f64::from(THIN_BOOKING), self.audience.viewers * self.params.child_share);
         (wanted.clamp(most / 2.0, most) as usize).max(1)
     }
 }

@@ -8,7 +8,7 @@ params! {
         /// Added to the lanes that bring one generation after loss, before they are rounded: 34
         /// lanes at 5% loss. With 33, every hop of a deep swarm waits for more pulls (journal 107).
         spare_lanes: f32 = 0.2,
-        /// A viewer keeps parents that could carry this many times its lanes in thin leases, so
+        /// A viewer keeps parents that could carry this many times its lanes in thin bookings, so
         /// that a lost parent's lanes can move at once.
         reserve: f32 = 1.4,
         /// This many lanes carry a stream, with what can be pulled besides.
@@ -39,7 +39,7 @@ params! {
         poor_margin: f32 = 0.2,
         /// So is one that ignores this many pulls in a row.
         max_timeouts: u8 = 6,
-        /// A full uplink counts against a parent as much as this many lanes already leased from it.
+        /// A full uplink counts against a parent as much as this many lanes already booked from it.
         load_cost: f32 = 3.0,
         /// Delivering nothing counts as much as this many.
         loss_cost: f32 = 6.0,
@@ -49,7 +49,7 @@ params! {
         lan_cost: f32 = 8.0,
         /// A lane moves only for a gain of more than this many.
         hysteresis: f32 = 0.9,
-        /// A lease that is no longer thin counts as this many more, since its last packets must wait
+        /// A booking that is no longer thin counts as this many more, since its last packets must wait
         /// for the parent's rank.
         thick_cost: f32 = 2.0,
         /// The share of an uplink that acknowledgements, reports and handshakes may take. The rest

@@ -25,9 +25,9 @@ params! {
         slack: TimeDelta = TimeDelta::millis(300),
         /// Only pulls of up to this many packets are hedged.
         hedge: u8 = 2,
-        /// A hedge goes only to a parent that has leased less than this percentage of its uplink.
+        /// A hedge goes only to a parent that has booked less than this percentage of its uplink.
         hedge_load: u8 = 88,
-        /// What a fully leased uplink is taken to add to a pull's time.
+        /// What a fully booked uplink is taken to add to a pull's time.
         load_delay: TimeDelta = TimeDelta::millis(60),
         /// How often to try again when no parent could be asked, and how long one that has
         /// rejected a pull is left alone.

@@ -5,7 +5,7 @@ use crate::TimeDelta;
 params! {
     /// How the origin gets each generation into the swarm.
     pub struct SeedingParams {
-        /// The origin gives each child a thin lease, since the more children, the sooner their packets
+        /// The origin gives each child a thin booking, since the more children, the sooner their packets
         /// mix (journal 107). It gives up to two, to keep them to this share of the audience, its strongest.
         child_share: f64 = 0.125,
         /// With no declared rate, lanes are priced this many standard deviations above the input's mean.

@@ -7,22 +7,22 @@ params! {
     pub struct SenderParams {
         /// How long pushes wait for more rank.
         mixing: MixingParams = MixingParams::DEFAULT,
-        /// The share of an uplink that may be leased to viewers who are watching. The rest is for repairs.
+        /// The share of an uplink that may be booked to viewers who are watching. The rest is for repairs.
         viewer_load: f32 = 0.95,
-        /// The share that may be leased to newcomers. The gap lets a viewer replace a lost parent.
+        /// The share that may be booked to newcomers. The gap lets a viewer replace a lost parent.
         newcomer_load: f32 = 0.92,
         /// The share for newcomers where links take seconds to open, so that a lost parent is slow to
         /// replace (journal 43).
         slow_newcomer_load: f32 = 0.84,
-        /// The share that may be leased to children beyond their IP prefix's fair share.
+        /// The share that may be booked to children beyond their IP prefix's fair share.
         extra_load: f32 = 0.84,
-        /// The share that may be leased to children who could go elsewhere, while others cannot (journal 15).
+        /// The share that may be booked to children who could go elsewhere, while others cannot (journal 15).
         flexible_load: f32 = 0.55,
         /// That holds once this share of the children can reach few others, and in proportion below it (journal 80).
         restricted_quorum: f32 = 0.6,
         /// A class gives lanes back once the load is this far above its limit.
         hysteresis: f32 = 0.05,
-        /// The origin keeps this share out of leases. It alone can repair a generation that nobody
+        /// The origin keeps this share out of bookings. It alone can repair a generation that nobody
         /// has completed, and a keyframe must not queue there for long.
         origin_reserve: f32 = 0.25,
         /// Lanes that no peer can carry may fill the origin's uplink up to this share, reserve included.
@@ -63,9 +63,9 @@ params! {
         excess_horizon: TimeDelta = TimeDelta::millis(60),
         /// The most packets that a child may pull in a burst.
         pull_burst: f32 = 96.0,
-        /// In the long run a child may pull this many lanes' worth, and a share of its lease.
+        /// In the long run a child may pull this many lanes' worth, and a share of its booking.
         pull_lanes: f32 = 1.5,
-        /// That share, where the lease is pushed on.
+        /// That share, where the booking is pushed on.
         pull_share: f32 = 0.5,
         /// That share, where nothing is pushed or the parent is the origin.
         pull_only_share: f32 = 4.0,

@@ -1,7 +1,7 @@
-//! How many lanes each child may lease: weighted fair shares within priority classes.
+//! How many lanes each child may book: weighted fair shares within priority classes.
 //!
-//! Each class may lease until the uplink's load reaches that class's limit, which is trunk
-//! reservation. When the load is pushed above it, the class gives lanes back, largest lease first.
+//! Each class may book until the uplink's load reaches that class's limit, which is trunk
+//! reservation. When the load is pushed above it, the class gives lanes back, largest booking first.
 
 use super::child::{Child, Standing};
 use crate::Lanes;
@@ -31,7 +31,7 @@ pub(super) struct LaneAllocator {
     pub capacity: f32,
     /// At the origin, the lanes of its cap that could be added to that.
     pub borrowable: f32,
-    pub leased: u32,
+    pub booked: u32,
     pub children: u32,
     /// The sum of their [`Child::weight`]s at the last tick.
     pub weight: u32,
@@ -42,7 +42,7 @@ pub(super) struct LaneAllocator {
     pub of_origin: bool,
     /// That origin has nothing to send, since its partner is broadcasting.
     pub is_passive: bool,
-    /// The load up to which newcomers may lease.
+    /// The load up to which newcomers may book.
     pub newcomer_load: f32,
 }
 
@@ -52,7 +52,7 @@ impl LaneAllocator {
             params,
             capacity: 0.0,
             borrowable: 0.0,
-            leased: 0,
+            booked: 0,
             children: 0,
             weight: 0,
             restricted_share: 0.0,
@@ -75,7 +75,7 @@ impl LaneAllocator {
         }
     }
 
-    /// The load up to which `class` may lease.
+    /// The load up to which `class` may book.
     #[inline]
     pub fn load_limit(&self, class: PriorityClass) -> f32 {
         let params = self.params;
@@ -97,10 +97,10 @@ impl LaneAllocator {
         (self.capacity * self.load_limit(class)) as u32
     }
 
-    /// The lanes that `class` could still lease.
+    /// The lanes that `class` could still book.
     #[inline]
     pub fn room(&self, class: PriorityClass) -> u32 {
-        self.lane_limit(class).saturating_sub(self.leased)
+        self.lane_limit(class).saturating_sub(self.booked)
     }
 
     /// [`Self::load`], or for an origin that could borrow more, the share of its cap that it has given out.
@@ -113,7 +113,7 @@ impl LaneAllocator {
     }
 
     pub fn load(&self) -> f32 {
-        self.leased as f32 / self.capacity.max(1.0)
+        self.booked as f32 / self.capacity.max(1.0)
     }
 
     /// Whether `class` must give lanes back.
@@ -121,7 +121,7 @@ impl LaneAllocator {
         self.load() > self.load_limit(class) + self.params.hysteresis
     }
 
-    /// No child keeps more than its weighted share, unless that is a thin lease anyway.
+    /// No child keeps more than its weighted share, unless that is a thin booking anyway.
     #[inline]
     pub fn fair_share(&self, child: &Child) -> u8 {
         if self.is_passive {
@@ -145,8 +145,8 @@ impl LaneAllocator {
         most.min(self.fair_share(child).into()) as u8
     }
 
-    pub fn lease(&mut self, child: &mut Child, lanes: Lanes) {
-        self.leased = self.leased - u32::from(child.lanes.count()) + u32::from(lanes.count());
+    pub fn book(&mut self, child: &mut Child, lanes: Lanes) {
+        self.booked = self.booked - u32::from(child.lanes.count()) + u32::from(lanes.count());
         child.lanes = lanes;
     }
 }

@@ -1,4 +1,4 @@
-//! The viewers that a node supplies, and the lanes that it has leased to them.
+//! The viewers that a node supplies, and the lanes that it has booked to them.
 
 use super::allocator::{LaneAllocator, PriorityClass};
 use super::child::{Child, Standing};
@@ -97,7 +97,7 @@ impl Children {
 
     pub fn remove(&mut self, conn: ConnectionId) {
         if let Some(mut child) = self.slots.get_mut(usize::from(conn.0)).and_then(Option::take) {
-            self.allocator.lease(&mut child, Lanes::NONE);
+            self.allocator.book(&mut child, Lanes::NONE);
             self.allocator.children -= 1;
         }
     }
@@ -117,7 +117,7 @@ impl Children {
         let changed = child.lanes != report.lanes;
         if changed {
             let limit = self.allocator.limit(child);
-            self.allocator.lease(child, report.lanes.lowest(limit));
+            self.allocator.book(child, report.lanes.lowest(limit));
         }
         changed
     }
@@ -154,7 +154,7 @@ impl Children {
         let (allocator, mut trimmed) = (&mut self.allocator, Vec::new());
         let mut cut = |allocator: &mut LaneAllocator, child: &mut Child, kept: u8| {
             if child.lanes.count() > kept {
-                allocator.lease(child, child.lanes.lowest(kept));
+                allocator.book(child, child.lanes.lowest(kept));
                 trimmed.push(child.conn);
             }
         };
@@ -175,7 +175,7 @@ impl Children {
             let largest = members.iter().map(|it| it.lanes.count()).max().unwrap_or(0);
             for level in (0..largest).rev() {
                 for child in &mut members {
-                    if allocator.leased > allocator.lane_limit(class) {
+                    if allocator.booked > allocator.lane_limit(class) {
                         cut(allocator, child, level.max(child.guaranteed()));
                     }
                 }

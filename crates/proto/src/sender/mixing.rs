@@ -8,7 +8,7 @@
 //! Rows that came straight from the origin are new to everybody else, so they wait for no others.
 
 use crate::params::MixingParams;
-use crate::tuning::THIN_LEASE;
+use crate::tuning::THIN_BOOKING;
 use crate::{Instant, TimeDelta};
 
 pub(crate) struct Mixing {
@@ -47,7 +47,7 @@ impl Mixing {
     }
 
     /// For a generation that begins `now`, of a stream whose packets gather this much more slowly than
-    /// usual. The origin leases us `seeded` lanes.
+    /// usual. We have `seeded` lanes from the origin.
     pub(super) fn release(&self, now: Instant, slowness: f64, seeded: u8) -> Release {
         let (params, hold) = (self.params, self.hold.scaled(slowness));
         Release {
@@ -64,7 +64,7 @@ impl Mixing {
 impl Release {
     /// When `round`, counted from 0, may go if the rank stays as it is.
     pub fn due(&self, round: u8, rank: u8) -> Instant {
-        let (thin, thick) = (round.min(THIN_LEASE - 1), round.saturating_sub(THIN_LEASE - 1));
+        let (thin, thick) = (round.min(THIN_BOOKING - 1), round.saturating_sub(THIN_BOOKING - 1));
         if rank <= round {
             Instant::NEVER
         } else if u16::from(rank)
@@ -111,7 +111,7 @@ mod tests {
         let release = Mixing::new(&MixingParams::DEFAULT).release(Instant::ZERO, 1.0, 0);
         assert_eq!(release.due(2, 2), Instant::NEVER);
         assert!(release.due(0, 2) < release.due(1, 2) && release.due(1, 2) < Instant::NEVER);
-        assert_eq!(release.due(THIN_LEASE - 1, 24), Instant::LONG_AGO);
+        assert_eq!(release.due(THIN_BOOKING - 1, 24), Instant::LONG_AGO);
     }
 
     #[test]

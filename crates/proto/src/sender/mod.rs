@@ -1,6 +1,6 @@
 //! The sending half of a node, the same for the origin and for viewers.
 //!
-//! Children lease lanes, on which each generation is pushed as it comes in, and pull what they
+//! Children book lanes, on which each generation is pushed as it comes in, and pull what they
 //! still lack once it is verified. Repairs go first, then pushes, then large pulls.
 
 mod allocator;
@@ -45,7 +45,7 @@ const UNNEEDED: TimeDelta = TimeDelta::secs(2);
 pub(crate) struct Sender {
     children: Children,
     pub scheduler: SendScheduler,
-    /// The lanes that the origin leases us. What they bring is at first all that our part of the swarm has.
+    /// The lanes that we have from the origin. What they bring is at first all that our part of the swarm has.
     seeded: u8,
     mixing: mixing::Mixing,
     /// Only the origin's is used.
@@ -125,20 +125,20 @@ impl Sender {
         self.capacity
     }
 
-    /// The part of the uplink that leases are reckoned against. The origin keeps a reserve for repairs,
+    /// The part of the uplink that bookings are reckoned against. The origin keeps a reserve for repairs,
     /// but not out of the one stream that a swarm needs from it, or every generation would need them.
-    fn leasable(&self) -> f32 {
+    fn bookable(&self) -> f32 {
         let LaneAllocator { params, of_origin, .. } = self.children.allocator;
         let reserve = if of_origin { self.capacity * params.origin_reserve } else { 0.0 };
         let one_stream = f32::from(MAX_LANES) / params.viewer_load;
         (self.capacity - reserve).max(self.capacity.min(one_stream))
     }
 
-    pub fn leased(&self) -> u32 {
-        self.children.allocator.leased
+    pub fn booked(&self) -> u32 {
+        self.children.allocator.booked
     }
 
-    /// Lanes that a newcomer could lease.
+    /// Lanes that a newcomer could book.
     pub fn room(&self) -> u32 {
         self.children.allocator.room(PriorityClass::Newcomer)
     }
@@ -166,7 +166,7 @@ impl Sender {
         self.authorizer = authorizer.map(Box::new);
     }
 
-    /// Sets the load up to which newcomers may lease, and how seldom any child may report.
+    /// Sets the load up to which newcomers may book, and how seldom any child may report.
     pub fn set_terms(&mut self, newcomer_load: f32, report_spacing: u8) {
         (self.children.allocator.newcomer_load, self.report_spacing) =
             (newcomer_load, report_spacing);
@@ -197,10 +197,10 @@ impl Sender {
         self.scheduler.next_timer().min(self.trains.next_end())
     }
 
-    /// Sets what may be leased, and how fast it is sent.
+    /// Sets what may be booked, and how fast it is sent.
     pub fn set_uplink(&mut self, capacity: Rate, pace: Rate, bitrate: Rate) {
         self.capacity = capacity.ratio(Lanes::price(bitrate)) as f32;
-        self.children.allocator.capacity = self.leasable();
+        self.children.allocator.capacity = self.bookable();
         self.children.allocator.timers = MeshTimers::of(bitrate);
         self.stream_pps = bitrate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.scheduler.set_pace(pace);
@@ -280,7 +280,7 @@ impl Sender {
         self.pass_on(now, first, Lanes::ALL, net);
     }
 
-    /// Sends a new manifest to the children that lease any of `lanes`.
+    /// Sends a new manifest to the children that have booked any of `lanes`.
     pub fn pass_on(&mut self, now: Instant, manifest: &Manifest, lanes: Lanes, net: &mut impl Net) {
         for conn in
             self.children.select(|child| child.lanes & lanes != Lanes::NONE && now < child.quiet_at)

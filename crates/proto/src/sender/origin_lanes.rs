@@ -111,15 +111,15 @@ impl Sender {
     }
 
     /// The share of the origin's uplink that seeding may take.
-    pub fn leasable_share(&self) -> f64 {
+    pub fn bookable_share(&self) -> f64 {
         let params = self.children.allocator.params;
         f64::from((1.0 - params.origin_reserve) * params.viewer_load)
     }
 
     /// The lanes that newcomers could take if seeding were raised for them.
-    pub fn unleased(&self) -> u32 {
+    pub fn unbooked(&self) -> u32 {
         let share = self.children.allocator.load_limit(PriorityClass::Newcomer);
-        ((self.leasable() * share) as u32).saturating_sub(self.leased())
+        ((self.bookable() * share) as u32).saturating_sub(self.booked())
     }
 
     /// The lanes that children claim.
@@ -142,7 +142,7 @@ impl Sender {
     pub(super) fn divide_lanes(&mut self, now: Instant) {
         use Priority::*;
         let params = self.children.allocator.params;
-        let most_seeded = self.leasable() * params.viewer_load;
+        let most_seeded = self.bookable() * params.viewer_load;
         let framed = self.children.iter().filter(|it| it.has_framing).count() as f32;
         let framed_share = framed / self.children.iter().count().max(1) as f32;
         let load = params.shortfall_load - framed_share * params.framing_load;

@@ -2,7 +2,7 @@
 //!
 //! Repairs are served earliest deadline first, which is oldest generation first, and so ahead of
 //! pushes. Unchecked, that order would starve pushes in a shortage, so they are policed at two rates:
-//! small ones may use what leases leave idle, and late ones a share of the uplink on top.
+//! small ones may use what bookings leave idle, and late ones a share of the uplink on top.
 //! Other pulls are best effort: first come first served, with a fair share for each generation.
 
 use std::collections::VecDeque;
@@ -97,7 +97,7 @@ impl Pulls {
 
     /// Sets the uplink and what is `pushed` on it, in lanes of `lane_pps` packets a second.
     pub fn set_rates(&mut self, now: Instant, capacity: f32, pushed: f32, lane_pps: f32) {
-        // Leases above the limit are about to be taken back.
+        // Bookings above the limit are about to be taken back.
         let idle = capacity - pushed.min(capacity * self.params.viewer_load);
         self.idle = idle * lane_pps;
         self.generation_share = idle * self.params.generation_share;

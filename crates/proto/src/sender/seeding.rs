@@ -15,7 +15,7 @@ use crate::{Epoch, Instant, Lanes, Manifest, Net};
 const FEW: usize = 3;
 
 impl Sender {
-    /// A passive origin keeps its children, so that it can seed at once, but leases them nothing.
+    /// A passive origin keeps its children, so that it can seed at once, but lets them book nothing.
     pub fn set_passive(&mut self, is_passive: bool) {
         self.children.allocator.is_passive = is_passive;
         if is_passive {
@@ -61,14 +61,14 @@ impl Sender {
     /// Whether the children that generation `seq` was pushed to still hold enough lanes to decode it.
     pub fn is_in_flight(&self, seq: u32) -> bool {
         self.lanes_of(|child| child.seeded.contains(&seq))
-            > (self.leased() / 2).min(MAX_BLOCKS as u32)
+            > (self.booked() / 2).min(MAX_BLOCKS as u32)
     }
 
     /// Whether it is in flight, or acknowledged on most lanes.
     pub fn is_seeded(&self, now: Instant, seq: u32) -> bool {
         let epoch = self.scheduler.status().epoch;
         self.is_in_flight(seq)
-            || 2 * self.lanes_of(|child| child.awaits(now, epoch, seq)) < self.leased()
+            || 2 * self.lanes_of(|child| child.awaits(now, epoch, seq)) < self.booked()
     }
 
     /// One child is given three reports' time, since losses are common. That most of them miss the
@@ -80,7 +80,7 @@ impl Sender {
         };
         let late = || self.children.iter().filter(|child| is_late(child));
         let lanes: u32 = late().map(|child| u32::from(child.lanes.count())).sum();
-        if late().count() >= FEW && 3 * lanes >= 2 * self.leased() {
+        if late().count() >= FEW && 3 * lanes >= 2 * self.booked() {
             for child in self.children.slots.iter_mut().flatten().filter(|child| is_late(child)) {
                 child.quiet_at = child.quiet_at.min(now);
             }

@@ -391,15 +391,15 @@ impl RequestHandler {
     ) -> Vec<(Entry, Route)> {
         let Request { now, from, ref header, .. } = *request;
         let caller = self.reachability.caller(from, header);
-        let (lease, rng) =
+        let (booking, rng) =
             (request.counts() && answer.decision == AdmissionDecision::Admitted, &mut self.rng);
         let quota = match request.is_relay() {
             true => count,
             false => self.relays.quota(count, &caller, self.table.supply()),
         };
-        let mut parents = self.relays.table.draw(now, &caller, quota, lease, rng);
+        let mut parents = self.relays.table.draw(now, &caller, quota, booking, rng);
         answer.relays = parents.len().min(15) as u8;
-        parents.extend(self.table.draw(now, &caller, count - parents.len(), lease, rng));
+        parents.extend(self.table.draw(now, &caller, count - parents.len(), booking, rng));
         // A viewer that thinks worse of its NAT than it deserves must be able to find that out.
         let is_new = header.nat_untested && header.age_s < RETEST_S;
         let may_be_wrong = is_new || answer.decision == AdmissionDecision::NoPath;

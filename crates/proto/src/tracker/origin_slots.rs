@@ -16,7 +16,7 @@ use crate::params::OriginSlotParams;
 use crate::prefix::{LEAST_SHARE, Principal};
 use crate::slot_holder::SlotHolder;
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{STRONG, THIN_LEASE, TICK};
+use crate::tuning::{STRONG, THIN_BOOKING, TICK};
 use crate::{Instant, PeerKey, TimeDelta};
 
 /// An invitation holds a slot for this long.
@@ -32,7 +32,7 @@ pub(crate) struct OriginOffer {
     pub key: PeerKey,
     /// Its uplink, in lanes.
     pub capacity: u32,
-    /// The lanes that it has yet to lease.
+    /// The lanes that nobody has booked.
     pub room: u32,
     /// The lanes that it would give a viewer whose peers cannot carry them.
     pub top_up: u32,
@@ -122,8 +122,8 @@ impl OriginSlots {
 
     /// Whether a top-up would be worth a connection. If so, part of the offer is taken to have gone.
     pub fn take_top_up(&mut self) -> bool {
-        let offer = self.origin.as_mut().filter(|offer| offer.top_up >= THIN_LEASE.into());
-        offer.map(|offer| offer.top_up -= u32::from(THIN_LEASE)).is_some()
+        let offer = self.origin.as_mut().filter(|offer| offer.top_up >= THIN_BOOKING.into());
+        offer.map(|offer| offer.top_up -= u32::from(THIN_BOOKING)).is_some()
     }
 
     pub fn slots(&self) -> usize {

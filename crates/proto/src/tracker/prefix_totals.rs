@@ -30,7 +30,7 @@ pub(super) struct Claims {
     pub capacity: u32,
     /// The sum of the squares of the uplinks, which says how much they may vary together.
     pub squares: u32,
-    /// What newcomers could still lease.
+    /// What newcomers could still book.
     pub room: u32,
     /// Too new for their uplinks to have been filled.
     pub untried: u32,
@@ -88,7 +88,7 @@ impl Balance {
 pub(super) struct Summary {
     pub lagging_share: f64,
     pub starved_share: f64,
-    /// The median share of an uplink that newcomers could still lease.
+    /// The median share of an uplink that newcomers could still book.
     pub room_share: f64,
     /// The upper quartile of viewers' uplinks, in lanes.
     pub strong_uplink: u32,

@@ -31,7 +31,7 @@ impl Relays {
         self.table.totals().capacity.try_into().unwrap_or(u32::MAX)
     }
 
-    /// The lanes that they have yet to lease.
+    /// The lanes that nobody has booked.
     pub fn room(&self) -> u32 {
         self.table.prefix_totals().all().room
     }

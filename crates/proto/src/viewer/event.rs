@@ -133,9 +133,9 @@ pub struct ViewerStats {
     pub uplink: Rate,
     /// The most stream payload that its downlink carries, if it has lately been found full.
     pub downlink: Option<Rate>,
-    /// Lanes leased from its parents.
+    /// Lanes booked from its parents.
     pub lanes_in: u8,
-    /// Lanes leased to its children.
+    /// Lanes booked by its children.
     pub lanes_out: u32,
     /// How old a generation usually is when it has been verified.
     pub lag: TimeDelta,

@@ -27,7 +27,7 @@ pub(super) struct Upload {
 }
 
 impl Upload {
-    /// For a stream of about this `bitrate`. It leases nothing before the first [`Self::fit`].
+    /// For a stream of about this `bitrate`. It takes no bookings before the first [`Self::fit`].
     pub fn new(sender: Sender, bitrate: Rate, parents: &Parents) -> Self {
         let (upstream, most_lanes) = (*parents.upstream(), parents.policy().most_lanes);
         Self { sender, share: 1.0, bitrate, is_known: false, upstream, most_lanes }
@@ -78,12 +78,12 @@ impl Upload {
         self.sender.tick(now, net);
     }
 
-    /// Brings what may be leased, and the pace, into line with the `uplink`.
+    /// Brings what may be booked, and the pace, into line with the `uplink`.
     pub fn fit(&mut self, uplink: &Uplink) {
         let is_weak = uplink.link.has_window && uplink.line_rate() < self.bitrate;
         let kept = if is_weak { self.bitrate.scaled(WINDOW_RESERVE) } else { Rate::ZERO };
         let most = Lanes::price(self.bitrate).scaled(self.most_lanes);
-        let capacity = self.upstream.leasable(uplink.capacity(kept)).min(most);
+        let capacity = self.upstream.bookable(uplink.capacity(kept)).min(most);
         self.is_known = uplink.is_known();
         let control = MeshTimers::of(self.bitrate).control_rate();
         self.sender.set_uplink(

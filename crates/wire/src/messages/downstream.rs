@@ -30,11 +30,11 @@ wire_struct! {
         /// How much longer the parent's pollution alert will last, from 0 to [`Status::MAX_ALERT`]
         /// steps. While it lasts, the parent announces verified generations and pushes nothing.
         pub verify_first: u8 as Bits<4>,
-        /// How many of the lanes that this child asked for are leased to it.
+        /// How many of the lanes that this child asked for are booked by it.
         pub granted: u8 as Bits<6>,
-        /// The most lanes that the parent would lease to this child.
+        /// The most lanes that the parent would let this child book.
         pub limit: u8 as Bits<6>,
-        /// The share of the parent's uplink that is leased, in percent.
+        /// The share of the parent's uplink that is booked, in percent.
         pub load: u8,
         /// How many packets this child could pull now.
         pub pull_credit: u8,

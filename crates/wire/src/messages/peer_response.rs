@@ -9,7 +9,7 @@ use crate::{PeerAddress, PeerKey, TimeDelta};
 pub enum AdmissionDecision {
     /// The announcement is noted.
     AnnounceAck,
-    /// Lease from these parents.
+    /// Book from these parents.
     Admitted,
     /// Wait about this many seconds, or an unknown time if 0. If a parent is named, the viewer may
     /// use it only to measure its uplink.

@@ -22,7 +22,7 @@ wire_struct! {
     pub struct Announcement {
         /// The key that it accepts connections with.
         pub key: PeerKey,
-        /// Lanes that it can still lease.
+        /// Lanes that children could still book from it.
         pub room: u16,
         /// A parent that granted it lanes and sent nothing on them, while others did.
         pub defaulter: Option<SocketAddr> = 10,

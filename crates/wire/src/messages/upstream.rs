@@ -54,11 +54,11 @@ wire_struct! {
     /// All that a child wants of a parent. Each report replaces the last.
     #[derive(Clone, Debug, Default, PartialEq, Eq)]
     pub struct ReceiverReport {
-        /// The lanes to lease.
+        /// The lanes to book.
         pub lanes: Lanes as Bits<38>,
         /// The child's pollution alert is on: announce generations instead of pushing them.
         pub verify_first: bool,
-        /// The child is not watching yet, so it may not lease the lanes that are kept for those who
+        /// The child is not watching yet, so it may not book the lanes that are kept for those who
         /// are.
         pub newcomer: bool,
         /// The child's NAT lets it reach only parents that accept connections from anyone.
@@ -144,7 +144,7 @@ wire_enum! {
     /// A message from a child to a parent. Kinds run from 32 to 63.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub enum Upstream {
-        /// Leases, pulls and feedback.
+        /// Bookings, pulls and feedback.
         Report(report: ReceiverReport) = 32,
         /// Measure my uplink.
         Probe(probe: Probe) = 33,

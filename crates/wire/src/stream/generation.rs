@@ -91,7 +91,7 @@ wire_struct! {
         pub time: TimeDelta as Micros<48>,
         /// Its length in stream bytes.
         pub len: u16,
-        /// The stream's recent rate, by which parents price a lease.
+        /// The stream's recent rate, by which parents price a booking.
         pub bitrate: Rate as Bits<24>,
         /// BLAKE3 of its bytes.
         pub hash: [u8; 32],

@@ -1,4 +1,4 @@
-//! Lanes: the unit in which upload is leased.
+//! Lanes: the unit in which upload is booked.
 //!
 //! A lane carries one packet of a full generation, and of a shorter one either one packet or none.
 //! A viewer gives each lane to one parent, so that the parents' pushes add up to a generation
@@ -11,7 +11,7 @@ use swarmcast_codec::MAX_BLOCKS;
 use crate::Rate;
 use crate::format::{Bits, Encoding, Message, Reader};
 
-/// The most lanes that a viewer leases, however lossy its connection.
+/// The most lanes that a viewer books, however lossy its connection.
 pub const MAX_LANES: u8 = 38;
 /// What a lane costs beside its payload, at least: manifests and control do not shrink (journal 31).
 const LANE_OVERHEAD: Rate = Rate::bytes_per_sec(290);
@@ -23,7 +23,7 @@ pub struct Lanes(u64);
 impl Lanes {
     /// No lane.
     pub const NONE: Self = Self(0);
-    /// All that one viewer may lease.
+    /// All that one viewer may book.
     pub const ALL: Self = Self((1 << MAX_LANES) - 1);
 
     /// The lanes whose bits are set.

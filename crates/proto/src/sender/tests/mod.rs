@@ -1,6 +1,6 @@
 //! A parent, as its children see it.
 
-mod leases;
+mod bookings;
 mod overdue;
 mod pacing;
 mod pulls;

@@ -58,7 +58,7 @@ fn a_pull_that_waited_through_a_freeze_is_dropped() {
 }
 
 #[test]
-fn a_hog_gets_less_than_a_stream_and_takes_nothing_from_the_leases_or_repairs_of_others() {
+fn a_hog_gets_less_than_a_stream_and_takes_nothing_from_the_bookings_or_repairs_of_others() {
     let mut rig = Rig::new(100, &[0, 20, 0]);
     for seq in 1..=100 {
         rig.publish(seq);
@@ -75,13 +75,13 @@ fn a_hog_gets_less_than_a_stream_and_takes_nothing_from_the_leases_or_repairs_of
 }
 
 #[test]
-fn a_child_that_keeps_asking_past_its_allowance_loses_its_lease_and_is_not_even_declined() {
+fn a_child_that_keeps_asking_past_its_allowance_loses_its_booking_and_is_not_even_declined() {
     let mut rig = Rig::new(100, &[20]);
     for _ in 0..300 {
         (0..8).for_each(|_| rig.pull(0, 0, REPAIR));
         rig.run(TimeDelta::millis(10));
     }
-    assert!(rig.sender.leased() <= 1);
+    assert!(rig.sender.booked() <= 1);
     rig.net.messages.clear();
     rig.pull(0, 0, REPAIR);
     assert!(rig.heard().all(|(_, down)| down.body == DownstreamBody::Keepalive));

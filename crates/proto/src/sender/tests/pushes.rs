@@ -1,4 +1,4 @@
-//! What a lease brings unasked.
+//! What a booking brings unasked.
 
 use swarmcast_codec::encode;
 

@@ -46,7 +46,7 @@ pub struct Rig {
 
 impl Rig {
     /// An uplink of `capacity` lanes, and children that ask for so many each, in turn.
-    pub fn new(capacity: u16, leases: &[u8]) -> Self {
+    pub fn new(capacity: u16, bookings: &[u8]) -> Self {
         let (mut sender, mut net) = (Sender::new(PARAMS, [1; 32], at(0)), Notepad::default());
         let (mut cache, first) = (GenerationCache::new(MAX_DELAY), full_generation(0));
         sender.begin_epoch(at(0), first.manifest(), &mut net);
@@ -55,7 +55,7 @@ impl Rig {
         let mut rig =
             Self { now: at(0), sender, store, net, reports: Vec::new(), pulls_backlog: false };
         rig.set_capacity(capacity);
-        leases.iter().for_each(|&lanes| rig.join(lanes, false));
+        bookings.iter().for_each(|&lanes| rig.join(lanes, false));
         rig.run(TICK * 2);
         rig
     }

@@ -13,13 +13,13 @@ use crate::tracker::buckets::{Candidate, Choices};
 use crate::tracker::reachability::{Caller, Route};
 
 impl PeerTable {
-    /// Up to `count` parents for a caller, each one's room debited if the caller is to `lease`.
+    /// Up to `count` parents for a caller, each one's room debited if the caller is `booking`.
     pub fn draw(
         &mut self,
         now: Instant,
         caller: &Caller,
         count: usize,
-        lease: bool,
+        booking: bool,
         rng: &mut impl Rng,
     ) -> Vec<(Entry, Route)> {
         // To its own members a prefix counts in full, though a third of their parents come from
@@ -27,7 +27,7 @@ impl PeerTable {
         let home = IpPrefix::of(caller.address);
         let at_home = home.map_or(0, |prefix| self.neighbours.len(prefix));
         let quota = (at_home / 2).min(2 * count / 3);
-        let mut drawn = self.draw_from_buckets(now, caller, count - quota, lease, rng);
+        let mut drawn = self.draw_from_buckets(now, caller, count - quota, booking, rng);
         let since = self.first_seen(caller.address).unwrap_or(now);
         let tries = at_home.min(2 * count);
         // On a LAN only those who came earlier are of use, so they are looked for first.
@@ -44,7 +44,7 @@ impl PeerTable {
                 && (entry.first_seen < since || attempt >= 2 * tries)
                 && drawn.iter().all(|(other, _)| other.token != entry.token)
             {
-                drawn.extend(self.hand_out(id, caller, lease));
+                drawn.extend(self.hand_out(id, caller, booking));
             }
         }
         drawn
@@ -55,13 +55,13 @@ impl PeerTable {
         now: Instant,
         caller: &Caller,
         count: usize,
-        lease: bool,
+        booking: bool,
         rng: &mut impl Rng,
     ) -> Vec<(Entry, Route)> {
         if count == 0 {
             return Vec::new();
         } else if self.entries.len() < caller.client.searches_below {
-            return self.take_best(now, caller, count, lease, rng);
+            return self.take_best(now, caller, count, booking, rng);
         }
         let mut drawn: Vec<(Entry, Route)> = Vec::with_capacity(count);
         let bucket_weights = self.buckets.bucket_weights(caller);
@@ -90,7 +90,7 @@ impl PeerTable {
             };
             // Every newcomer tests its NAT, which must not take the open parents off offer.
             let is_probe = attempt < bucket_weights.opens;
-            drawn.extend(self.hand_out(id, caller, lease && !is_probe));
+            drawn.extend(self.hand_out(id, caller, booking && !is_probe));
             if drawn.len() == count {
                 break;
             }
@@ -104,7 +104,7 @@ impl PeerTable {
         now: Instant,
         caller: &Caller,
         count: usize,
-        lease: bool,
+        booking: bool,
         rng: &mut impl Rng,
     ) -> Vec<(Entry, Route)> {
         let fits = |it: &Entry| now < it.stale && it.suits(caller);
@@ -118,13 +118,13 @@ impl PeerTable {
         candidates
             .into_iter()
             .take(count)
-            .filter_map(|candidate| self.hand_out(candidate.id, caller, lease))
+            .filter_map(|candidate| self.hand_out(candidate.id, caller, booking))
             .collect()
     }
 
-    fn hand_out(&mut self, id: u32, caller: &Caller, lease: bool) -> Option<(Entry, Route)> {
+    fn hand_out(&mut self, id: u32, caller: &Caller, booking: bool) -> Option<(Entry, Route)> {
         let entry = self.entries[id as usize];
-        let room = entry.room.saturating_sub(if lease { DEBIT } else { 0 });
+        let room = entry.room.saturating_sub(if booking { DEBIT } else { 0 });
         self.entries[id as usize].room = room;
         if room < 2 {
             self.withdraw_offer(id);

@@ -23,7 +23,7 @@ use super::host::Host;
 use super::host::nat_filtering::FilterTest;
 use super::parents::parent::Parent;
 use super::parents::{ParentId, Parents};
-use super::parents::{leases, selection};
+use super::parents::{bookings, selection};
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::params::Params;
 use crate::prefix::IpPrefix;
@@ -35,7 +35,7 @@ use crate::{ConnectionId, Departure, Instant, JoinStep, Net, PeerAddress, Rate, 
 const COOLING_OFF: TimeDelta = TimeDelta::secs(4);
 /// The same for one that sent nothing on its lanes.
 const DEFAULTER_PAUSE: TimeDelta = TimeDelta::secs(20);
-/// A parent with less than this percentage of its uplink leased is not short of it.
+/// A parent with less than this percentage of its uplink booked is not short of it.
 const IDLE_LOAD: u8 = 70;
 /// By now an admitted viewer has found parents, if there are any.
 const SETTLING: TimeDelta = TimeDelta::secs(3);
@@ -396,7 +396,7 @@ impl Mesh {
 
     pub fn assign_lanes(&mut self, now: Instant) {
         if self.join.is_admitted() {
-            leases::assign(&mut self.parents, now);
+            bookings::assign(&mut self.parents, now);
         }
     }
 

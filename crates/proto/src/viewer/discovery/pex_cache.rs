@@ -22,7 +22,7 @@ const MOST_ROOM: f32 = 60.0;
 const DEBIT: f32 = 1.5;
 /// A parent tells only its load, and all its children name it, so it counts as an uplink this small.
 const USUAL_UPLINK: f32 = 20.0;
-/// A parent that has leased this percentage is not named, so that a shortage causes no futile connections.
+/// A parent that has this percentage booked is not named, so that a shortage causes no futile connections.
 const FULL_LOAD: u8 = 80;
 /// Neighbours nearer than this are all alike.
 const NEAR: TimeDelta = TimeDelta::millis(70);

@@ -10,7 +10,7 @@ use crate::{LinkProfile, Params};
 pub(crate) struct LinkPolicy {
     /// More parents are sought from neighbours first, since every introduction costs a tracker bytes.
     pub asks_neighbours: bool,
-    /// The load up to which we lease to newcomers. The rest is kept for replacing lost parents.
+    /// The load up to which newcomers may book. The rest is kept for replacing lost parents.
     pub newcomer_load: f32,
     /// The least [`LinkProfile::report_spacing`] to expect of our children.
     pub report_spacing: u8,
@@ -28,8 +28,8 @@ pub(crate) struct LinkPolicy {
     pub too_few_parents: usize,
     /// The most parents that are kept for the sake of a reserve.
     pub most_for_reserve: usize,
-    /// The origin's lanes lessen the search for parents by at most this many thin leases.
-    pub origin_leases: u8,
+    /// The origin's lanes lessen the search for parents by at most this many thin bookings.
+    pub origin_bookings: u8,
     /// The share of an uplink that is not to be counted on, for each unit of loss beyond heavy loss.
     pub loss_discount: f32,
 }
@@ -61,7 +61,7 @@ impl LinkPolicy {
             may_verify_first: !narrow,
             too_few_parents: if narrow { parents.fewest } else { 0 },
             most_for_reserve: if narrow { parents.most } else { parents.most_for_reserve },
-            origin_leases: if narrow { 2 } else { u8::MAX },
+            origin_bookings: if narrow { 2 } else { u8::MAX },
             loss_discount: if narrow { 6.0 } else { 0.0 },
         }
     }

@@ -1,6 +1,6 @@
 //! The neighbours that a viewer receives from.
 
-pub(super) mod leases;
+pub(super) mod bookings;
 mod link_policy;
 pub(super) mod parent;
 mod rtt;
@@ -30,8 +30,8 @@ use crate::{
 /// How many former parents are remembered, so as not to connect to them again.
 const MAX_DENYLIST: usize = 64;
 
-/// The share of a receive budget that leases may take.
-const LEASED_SHARE: f64 = 0.95;
+/// The share of a receive budget that bookings may take.
+const BOOKED_SHARE: f64 = 0.95;
 /// Loss is averaged over about this many packets.
 const LOSS_MEMORY: f32 = 3_000.0;
 /// The loss that is assumed until it has been measured.
@@ -66,7 +66,7 @@ pub(super) struct Parents {
     sent: f32,
     lost: f32,
     loss_events: f32,
-    /// How many lanes to lease.
+    /// How many lanes to book.
     demand: u8,
     /// The most payload to ask for, if the downlink limits it, and the most lanes of that.
     budget: Option<(Rate, u8)>,
@@ -293,7 +293,7 @@ impl Parents {
     pub fn schedule_reports(&mut self, now: Instant) {
         let timers = self.timers;
         self.due |= self.select(|it| {
-            // A lease that has not been confirmed in a round trip was probably lost on the way.
+            // A booking that has not been confirmed in a round trip was probably lost on the way.
             let confirmed = it.status().is_some_and(|status| status.granted == it.lanes().count());
             let interval = if confirmed {
                 timers.of_reports(it.link().report_spacing, it.is_origin()).keepalive
@@ -384,7 +384,7 @@ impl Parents {
         (f32::from(upload_lanes) * (1.0 - discount.clamp(0.0, MOST_DISCOUNT))) as u16
     }
 
-    /// The lanes to lease: a generation's worth, after loss.
+    /// The lanes to book: a generation's worth, after loss.
     pub fn demand(&self) -> Lanes {
         if self.is_winding_down {
             return Lanes::NONE;
@@ -399,9 +399,9 @@ impl Parents {
         self.iter_mut().filter_map(|(_, it)| vote(it)).collect()
     }
 
-    /// Limits leases and pulls together to `budget`. Leases leave some of it for repairs.
+    /// Limits bookings and pulls together to `budget`. Bookings leave some of it for repairs.
     pub fn set_downlink(&mut self, budget: Option<Rate>, bitrate: Rate) {
-        let lanes = |budget: Rate| (32.0 * LEASED_SHARE * budget.ratio(bitrate)) as u8;
+        let lanes = |budget: Rate| (32.0 * BOOKED_SHARE * budget.ratio(bitrate)) as u8;
         self.budget = budget.map(|budget| (budget, lanes(budget).max(1)));
     }
 

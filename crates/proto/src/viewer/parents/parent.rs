@@ -361,12 +361,12 @@ impl Parent {
         self.sctp.as_ref().map_or(u8::MAX, |sctp| sctp.lanes)
     }
 
-    /// The most lanes that it says it would lease to us.
+    /// The most lanes that it says we may book.
     pub(super) fn offered(&self, now: Instant) -> u8 {
         self.status.filter(|_| self.is_live(now)).map_or(0, |status| status.limit)
     }
 
-    /// Changes the lanes asked of it. A lease that starts from nothing starts at the next generation.
+    /// Changes the lanes asked of it. A booking that starts from nothing starts at the next generation.
     pub fn set_lanes(&mut self, lanes: Lanes) {
         if self.lanes == Lanes::NONE {
             self.push_from = None;

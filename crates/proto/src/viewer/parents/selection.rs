@@ -1,7 +1,7 @@
 //! How many parents a viewer needs, and which it can do without. See `journal/88-parents.md`.
 //!
 //! One rule serves every kind of viewer: its parents could carry its lanes and a reserve, in thin
-//! leases. A dozen do for that, unless they are nearly full or their connections are narrow.
+//! bookings. A dozen do for that, unless they are nearly full or their connections are narrow.
 
 use super::parent::{Parent, Place};
 use super::{MAX_PARENTS, ParentId, Parents};
@@ -47,7 +47,7 @@ fn surplus(parents: &Parents, now: Instant) -> f32 {
         }
     }
     // In a small swarm it makes up what narrow links lack, which must not end the search.
-    let direct = direct.min(parents.policy().origin_leases.saturating_mul(parents.timers.thin));
+    let direct = direct.min(parents.policy().origin_bookings.saturating_mul(parents.timers.thin));
     others - parents.params.reserve * f32::from(parents.demand().count().saturating_sub(direct))
 }
 
@@ -61,15 +61,15 @@ fn most_for_reserve(parents: &Parents) -> usize {
 
 pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     let (params, thin) = (parents.params, parents.timers.thin);
-    let (mut counted, mut leased) = (0, 0);
+    let (mut counted, mut booked) = (0, 0);
     for (_, parent) in parents.iter() {
         let is_expected = is_expected(parents, parent, now);
         counted += usize::from(is_expected || parent.is_live(now));
-        leased +=
+        booked +=
             usize::from(if is_expected { parents.opening_bid() } else { parent.lanes().count() });
     }
-    let unleased = usize::from(parents.demand().count()).saturating_sub(leased);
-    let for_lanes = counted + unleased.div_ceil(thin.into());
+    let unbooked = usize::from(parents.demand().count()).saturating_sub(booked);
+    let for_lanes = counted + unbooked.div_ceil(thin.into());
     let short = (-surplus(parents, now) / f32::from(thin)).round() as usize;
     let for_reserve = (counted + short).min(most_for_reserve(parents));
     let total = for_lanes.max(for_reserve).max(params.fewest).min(params.most);
@@ -79,7 +79,7 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
             .saturating_sub(counted)
             .min(MAX_PARENTS - parents.iter().count())
             .min(at_once),
-        urgent: unleased > 0 && at_once > 0,
+        urgent: unbooked > 0 && at_once > 0,
     }
 }
 

@@ -111,8 +111,8 @@ impl UpstreamBudget {
         left.scaled(PAYLOAD / self.ack_bytes.max(1.0))
     }
 
-    /// What is left of `capacity` to be leased to children, at the usual price of a lane.
-    pub fn leasable(&self, capacity: Rate) -> Rate {
+    /// What is left of `capacity` to be booked to children, at the usual price of a lane.
+    pub fn bookable(&self, capacity: Rate) -> Rate {
         // Each lane brings about one control message a second.
         let cost =
             1.0 + self.framing / PAYLOAD + self.control(1.0).ratio(Lanes::price(self.bitrate));
@@ -160,7 +160,7 @@ mod tests {
 
     #[test]
     fn the_same_uplink_is_slim_only_over_links_that_cost_more() {
-        let forwards = |link| budget(link, Some(200), LIGHT).leasable(Rate::kbps(200)) > Rate::ZERO;
+        let forwards = |link| budget(link, Some(200), LIGHT).bookable(Rate::kbps(200)) > Rate::ZERO;
         let links = [LinkProfile::UDP, LinkProfile::RTP, LinkProfile::DATA_CHANNEL];
         assert_eq!(links.map(forwards), [true, true, false]);
     }

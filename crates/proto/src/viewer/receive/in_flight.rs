@@ -1,6 +1,6 @@
 //! The loss detector: which packets of one generation are still on their way.
 //!
-//! A packet is in flight from when it is leased or pulled until it arrives or is declared lost. As
+//! A packet is in flight from when it is booked or pulled until it arrives or is declared lost. As
 //! in RFC 9002, section 6, it is lost when one sent after it has arrived and the reorder window has
 //! passed, or else when its timer runs out.
 
@@ -13,7 +13,7 @@ use crate::{Instant, Lanes, TimeDelta};
 /// One parent's push.
 #[derive(Clone, Copy, Default)]
 struct Push {
-    /// How many more packets will follow, once that is known. Until then the lease says.
+    /// How many more packets will follow, once that is known. Until then the booking says.
     left: Option<u8>,
     innovative: u8,
 }

@@ -30,7 +30,7 @@ impl Subscription {
         self.wake(now, host, net);
         let Some(slot) = self.mesh.parents.slot_of(conn) else { return self.flush(now, host, net) };
         self.mesh.on_connected(now, slot, reflexive_address, host, net);
-        // The lease goes out first, ahead of any probe train.
+        // The booking goes out first, ahead of any probe train.
         self.flush(now, host, net);
         self.mesh.request_peers(now, host, &mut self.flow.rng, net);
         if self.mesh.parents.get(slot).is_some() {

@@ -261,7 +261,7 @@ impl Subscription {
             uplink: host.uplink.estimate(),
             downlink: self.flow.download.capacity(),
             lanes_in: self.mesh.parents.granted(),
-            lanes_out: sender.leased(),
+            lanes_out: sender.booked(),
             lag: self.flow.playout.lag(),
             join_times: self.mesh.join.times(),
             verify_first: self.flow.receiver.pollution.verifies_first(self.next_tick),
@@ -362,7 +362,7 @@ impl Subscription {
         }
     }
 
-    /// Divides the uplink between what watching takes of it and what children may lease.
+    /// Divides the uplink between what watching takes of it and what children may book.
     fn plan_uplink(&mut self, now: Instant, host: &Host) {
         let bitrate = self.flow.receiver.cache.contract();
         self.mesh.parents.set_uplink(now, host.uplink.measured(), bitrate);

@@ -1,9 +1,9 @@
+mod bookings;
 mod clock_sync;
 mod decoder;
 mod downlink;
 mod edge;
 mod jitter_buffer;
-mod leases;
 mod pex;
 mod playout;
 mod pollution_alert;

@@ -14,10 +14,10 @@ fn cost(params: &ParentParams, parent: &Parent, nth: u8, thin: u8) -> f32 {
     if parent.is_origin() {
         -1.0 - 2.0 * params.lan_cost
     } else if parent.is_relay() {
-        // It can give thick leases, and is to be about as busy as viewers are. See journal 61.
+        // It can give thick bookings, and is to be about as busy as viewers are. See journal 61.
         f32::from(nth) / 8.0 + load * 5.0 / 3.0 + loss
     } else if parent.place == Place::Senior {
-        // A LAN's hop is so short that a thick lease holds nothing up.
+        // A LAN's hop is so short that a thick booking holds nothing up.
         f32::from(nth) / 2.0 + load + 2.0 * loss - params.lan_cost
     } else {
         let place = if parent.place == Place::Junior { params.lan_cost } else { 0.0 };
@@ -25,7 +25,7 @@ fn cost(params: &ParentParams, parent: &Parent, nth: u8, thin: u8) -> f32 {
     }
 }
 
-/// The most lanes to ask of a parent. Its lease is kept thin until it has delivered, and while
+/// The most lanes to ask of a parent. Its booking is kept thin until it has delivered, and while
 /// others are `connecting`.
 fn limit(parents: &Parents, parent: &Parent, now: Instant, connecting: bool) -> u8 {
     let offered = if parent.is_connected() && is_expected(parents, parent, now) {

@@ -1,6 +1,6 @@
 use crate::fixtures::{Notepad, address, at};
-use crate::tuning::{LANES, PARENTS, THIN_LEASE};
-use crate::viewer::parents::leases::assign;
+use crate::tuning::{LANES, PARENTS, THIN_BOOKING};
+use crate::viewer::parents::bookings::assign;
 use crate::viewer::parents::parent::Parent;
 use crate::viewer::parents::selection::{dispensable, need};
 use crate::viewer::parents::{ParentId, Parents};
@@ -12,8 +12,8 @@ const NOW: Instant = Instant::from_micros(10_000_000);
 
 const FIRST: ParentId = ParentId::new(0);
 
-/// Parents that would each lease up to so many lanes, with the lanes shared out among them.
-fn leased(limits: &[u8]) -> Parents {
+/// Parents that would each take bookings of up to so many lanes, with the lanes shared out among them.
+fn booked(limits: &[u8]) -> Parents {
     let mut parents = connected(limits);
     parents.iter_mut().for_each(|(_, it)| it.on_data(NOW, 0));
     settle(&mut parents);
@@ -35,7 +35,7 @@ fn connected(limits: &[u8]) -> Parents {
     parents
 }
 
-/// Returns how many lanes each parent ends up with, having checked that none is leased twice.
+/// Returns how many lanes each parent ends up with, having checked that none is booked twice.
 fn settle(parents: &mut Parents) -> Vec<u8> {
     (0..20).for_each(|_| assign(parents, NOW));
     let counts: Vec<_> = parents.iter().map(|(_, it)| it.lanes().count()).collect();
@@ -45,39 +45,39 @@ fn settle(parents: &mut Parents) -> Vec<u8> {
 }
 
 fn with_first(change: impl FnOnce(&mut Parent)) -> Parents {
-    let mut parents = leased(&[LANES; PARENTS]);
+    let mut parents = booked(&[LANES; PARENTS]);
     change(parents.get_mut(FIRST).unwrap());
     parents
 }
 
 #[test]
-fn every_lane_is_leased_once_and_thinly() {
-    let mut parents = leased(&[LANES; PARENTS]);
+fn every_lane_is_booked_once_and_thinly() {
+    let mut parents = booked(&[LANES; PARENTS]);
     let counts = settle(&mut parents);
     assert_eq!(counts.iter().sum::<u8>(), LANES);
-    assert!(counts.iter().all(|&count| count <= THIN_LEASE), "{counts:?}");
+    assert!(counts.iter().all(|&count| count <= THIN_BOOKING), "{counts:?}");
     assert_eq!((need(&parents, NOW).parents, need(&parents, NOW).urgent), (0, false));
 }
 
 #[test]
 fn one_strong_parent_makes_up_for_weak_ones() {
-    assert_eq!(settle(&mut leased(&[1, 2, LANES])), [1, 2, LANES - 3]);
+    assert_eq!(settle(&mut booked(&[1, 2, LANES])), [1, 2, LANES - 3]);
 }
 
 #[test]
-fn a_parent_gets_only_a_thin_lease_until_it_has_delivered() {
-    assert_eq!(settle(&mut connected(&[LANES])), [THIN_LEASE]);
+fn a_parent_gets_only_a_thin_booking_until_it_has_delivered() {
+    assert_eq!(settle(&mut connected(&[LANES])), [THIN_BOOKING]);
 }
 
 #[test]
 fn lanes_that_nobody_will_carry_make_the_search_for_parents_urgent() {
-    let lacking = need(&leased(&[2, 2, 2]), NOW);
+    let lacking = need(&booked(&[2, 2, 2]), NOW);
     assert!(lacking.urgent && lacking.parents >= PARENTS - 3);
 }
 
 #[test]
 fn a_silent_parents_lanes_move_at_once_and_those_who_take_them_are_told() {
-    let mut parents = leased(&[LANES; PARENTS]);
+    let mut parents = booked(&[LANES; PARENTS]);
     let later = NOW + parents.timers.quiet();
     for other in (1..PARENTS).map(ParentId::new) {
         parents.on_status(later, other, &Status { limit: LANES, ..Status::default() });
@@ -97,7 +97,7 @@ fn a_parent_that_does_not_deliver_loses_its_lanes_and_is_let_go() {
 
 #[test]
 fn when_all_deliver_poorly_the_fault_is_ours_and_nobody_is_let_go() {
-    let mut parents = leased(&[LANES; PARENTS]);
+    let mut parents = booked(&[LANES; PARENTS]);
     parents.iter_mut().for_each(|(_, it)| (0..50).for_each(|_| it.judge(0.2)));
     assert_eq!(dispensable(&parents, NOW), None);
 }
@@ -112,14 +112,14 @@ fn small_differences_between_parents_move_no_lanes() {
 
 #[test]
 fn a_viewer_whose_parents_are_nearly_full_looks_for_a_reserve_though_no_lane_is_free() {
-    let lacking = need(&leased(&[3; PARENTS]), NOW);
+    let lacking = need(&booked(&[3; PARENTS]), NOW);
     assert_eq!((lacking.parents, lacking.urgent), (2, false));
 }
 
 #[test]
 fn an_idle_parent_is_let_go_only_if_the_reserve_can_spare_it() {
     let idle_one = |count| {
-        let mut parents = leased(&vec![LANES; count]);
+        let mut parents = booked(&vec![LANES; count]);
         parents.get_mut(FIRST).unwrap().set_lanes(Lanes::NONE);
         dispensable(&parents, NOW)
     };

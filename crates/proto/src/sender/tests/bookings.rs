@@ -8,22 +8,22 @@ use crate::wire::Upstream;
 use crate::{ConnectionId, TimeDelta};
 
 #[test]
-fn newcomers_cannot_lease_the_reserve_but_current_viewers_can() {
+fn newcomers_cannot_book_the_reserve_but_current_viewers_can() {
     let mut rig = Rig::new(100, &[]);
     for (newcomer, load) in [(true, PARAMS.newcomer_load), (false, PARAMS.viewer_load)] {
         (0..100).for_each(|_| rig.join(1, newcomer));
-        assert!(rig.sender.leased().abs_diff((100.0 * load) as u32) <= 1);
+        assert!(rig.sender.booked().abs_diff((100.0 * load) as u32) <= 1);
     }
 }
 
 #[test]
-fn when_the_uplink_shrinks_the_thickest_leases_are_cut_and_their_holders_told_at_once() {
+fn when_the_uplink_shrinks_the_thickest_bookings_are_cut_and_their_holders_told_at_once() {
     let mut rig = Rig::new(100, &[4, 4, 4, 4, 4, 1]);
     rig.set_capacity(15);
     rig.sender.tick(rig.now, &mut rig.net);
-    assert!(rig.sender.leased() as f32 <= 15.0);
+    assert!(rig.sender.booked() as f32 <= 15.0);
     let granted = (0..6).map(|child| u32::from(rig.status(child).granted));
-    assert_eq!((granted.sum::<u32>(), rig.status(5).granted), (rig.sender.leased(), 1));
+    assert_eq!((granted.sum::<u32>(), rig.status(5).granted), (rig.sender.booked(), 1));
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn a_dead_childs_lanes_are_freed() {
     let mut rig = Rig::new(100, &[4, 3]);
     rig.reports[0] = None;
     rig.run(MeshTimers::of(BITRATE).dead() + TICK * 2);
-    assert_eq!((rig.sender.leased(), &rig.net.closed[..]), (3, &[ConnectionId(0)][..]));
+    assert_eq!((rig.sender.booked(), &rig.net.closed[..]), (3, &[ConnectionId(0)][..]));
 }
 
 #[test]
@@ -44,7 +44,7 @@ fn among_tabs_a_current_viewer_takes_lanes_from_newcomers() {
     rig.run(TICK * 3);
     let held: Vec<_> = rig.sender.children.iter().map(|child| child.lanes.count()).collect();
     assert_eq!(held[4..], [4, 4]);
-    assert!(rig.sender.leased() < 20, "{held:?}");
+    assert!(rig.sender.booked() < 20, "{held:?}");
 }
 
 /// The lanes, of four, that a child keeps if it reports only after each `pause`.
@@ -56,7 +56,7 @@ fn lanes_kept(pause: TimeDelta, prepare: impl FnOnce(&mut Rig)) -> u32 {
     let held = (0..5).map(|_| {
         rig.hear(0, &report);
         rig.run(pause);
-        rig.sender.leased()
+        rig.sender.booked()
     });
     held.min().unwrap()
 }
@@ -78,10 +78,10 @@ fn others_give_way_to_children_who_can_reach_few_parents_only_as_far_as_those_ar
     let mut rig = Rig::new(100, &[4; 20]);
     rig.report(0, |it| it.restricted = true);
     rig.run(TICK * 3);
-    assert_eq!(rig.sender.leased(), 80, "one child's word takes nothing from the rest");
+    assert_eq!(rig.sender.booked(), 80, "one child's word takes nothing from the rest");
     (0..12).for_each(|child| rig.report(child, |it| it.restricted = true));
     rig.run(TICK * 3);
-    assert!(rig.sender.leased() <= 60 && (0..12).all(|child| rig.status(child).granted == 4));
+    assert!(rig.sender.booked() <= 60 && (0..12).all(|child| rig.status(child).granted == 4));
 }
 
 #[test]
