@@ -49,7 +49,7 @@ Three more went back because tests of marginal downlinks failed without them, an
 | A newcomer held its offer of room back until it had three or six lanes | Storms of 2,000 serve 0.37 ± 0.10 more, and their slowest joins are 0.5 s sooner |
 | A cap on a pull's timeout, by the quickest parent | +0.02 in the given scenarios, +0.41 in small swarms |
 | A vacant slot at the origin was kept for a strong viewer | -0.05 in the given scenarios, +0.09 in storms |
-| The origin's essential lanes were charged less | Within 0.05 in four sets of runs |
+| The origin's essential lanes were charged less | Within 0.05 in four sets of runs. It was put back: with real video and a cap of twice the stream, the only viewer got 29 lanes and did not start |
 | Fewer cones were named to a viewer with IPv6 and an untested NAT | Within 0.01 |
 | Handshakes were ended on finding a symmetric NAT | Within 0.02 |
 

@@ -30,6 +30,8 @@ pub(super) struct Seeder {
     audience: Reliance,
     /// The lanes that it would like to seed. It rises at once, and falls slowly.
     wanted: f64,
+    /// How much less its essential lanes cost just now than their price.
+    discount: Rate,
     /// The run and the date of its latest durable generation, or if it has none there, of the run's first.
     pub recorded: Option<(Epoch, TimeDelta)>,
     /// The oldest generation that did not get out, while there is no child to send it to.
@@ -67,6 +69,7 @@ impl Seeder {
             params: &params.seeding,
             audience: Reliance::default(),
             wanted: 0.0,
+            discount: Rate::ZERO,
             recorded: None,
             unseeded: None,
             pushed: VecDeque::new(),
@@ -106,10 +109,13 @@ impl Seeder {
             (params.essential_copies, owed)
         };
         let essential = (copies * f64::from(LANES)).min(gross * everyone);
+        // These lanes come first whatever they cost, so they need no headroom for a busy scene.
+        self.discount = price.less(Lanes::price(self.cache.bitrate())).scaled(essential);
+        let cost = |lanes: f64| price.scaled(lanes).less(self.discount);
         SwarmNeeds {
-            essential: price.scaled(essential + gross * owed),
-            growth: price.scaled(gross * seeding(prefixes, short) + claims.by_prefix),
-            comfort: price.scaled(gross * self.wanted + claims.all),
+            essential: cost(essential + gross * owed),
+            growth: cost(gross * seeding(prefixes, short) + claims.by_prefix),
+            comfort: cost(gross * self.wanted + claims.all),
             vital: price.scaled(gross * claims.vital),
             weight: 1.0,
         }
@@ -124,7 +130,7 @@ impl Seeder {
         signer: &Signer,
         net: &mut impl Net,
     ) {
-        self.sender.set_uplink(capacity, pace, self.cache.contract());
+        self.sender.set_uplink(capacity + self.discount, pace, self.cache.contract());
         // A large audience waits for the origin's pushes, and only one viewer for a repair. See journal 107.
         self.sender.scheduler.pushes_first =
             self.audience.viewers * self.params.child_share >= self.slots() as f64;
