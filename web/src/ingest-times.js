@@ -9,12 +9,18 @@ export class IngestTimes {
   #newest;
   /** For each gap that has yet to be played past: where it is, and the time of what precedes it. */
   #gaps = [];
+  #hasSkipped = false;
+
+  /** Something was skipped, so there is a gap before the next video, however soon that follows. */
+  skip() {
+    this.#hasSkipped = true;
+  }
 
   /** Video that left the origin at `time` is being added to a buffer that ended at `end`. */
   append(time, end) {
-    if (end !== undefined && time - this.#newest > GAP)
+    if (end !== undefined && (this.#hasSkipped || time - this.#newest > GAP))
       this.#gaps.push({ end, time: this.#newest });
-    this.#newest = time;
+    [this.#newest, this.#hasSkipped] = [time, false];
   }
 
   /** The time of the picture at `position`, in a buffer that ends at `end`. A seek keeps the old picture. */

@@ -97,6 +97,7 @@ export class MsePlayer {
 
   /** CMAF chunks come with the gap closed, but mpegts.js must start afresh. */
   skip() {
+    this.#ingestTimes.skip();
     this.#broken ||= this.#source instanceof TsSource;
     // The sound's share of the gap may show only after the keyframe, and is no second break.
     this.#discontinuities = new DiscontinuityDetector();
