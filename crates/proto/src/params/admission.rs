@@ -17,8 +17,6 @@ params! {
         safety_margin: f64 = 0.6,
         /// A claim that there has been no time to test adds this many times its square again.
         untried_doubt: f64 = 6.0,
-        /// The same where those who are let in on a false claim can step down.
-        ladder_doubt: f64 = 1.5,
         /// The share that is held back if every viewer is lagging, and in proportion if fewer are.
         lag_penalty: f64 = 0.4,
         /// A prefix is believed to bring at most this many times the upload of the 90th percentile...

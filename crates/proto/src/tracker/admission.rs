@@ -94,10 +94,7 @@ impl Admission {
     /// is about one uplink in a small swarm, and a vanishing share of a large one.
     fn margin(&self, totals: &PrefixTotals) -> f64 {
         let (balance, params) = (totals.balance(), self.params);
-        let doubt = match self.has_lower_rendition {
-            true => 1.0 + params.ladder_doubt * totals.untried_share(),
-            false => 1.0 + params.untried_doubt * totals.untried_share(),
-        };
+        let doubt = 1.0 + params.untried_doubt * totals.untried_share();
         let margin = params.safety_margin * (doubt * balance.squares as f64).sqrt();
         margin.min(params.usable_share * balance.capacity as f64)
     }

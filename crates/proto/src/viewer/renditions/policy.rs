@@ -134,7 +134,8 @@ impl Policy {
         let best = match (self.pinned_rung(), refused_with) {
             (Some(pinned), _) => pinned,
             _ if own.has_stopped() => self.ladder.live().next()?,
-            (None, uplink) => self.below(own, uplink?)?,
+            // One that pays its way is always let in, so that refusal was from before it could say so.
+            (None, uplink) => self.below(own, uplink.filter(|&it| own.surplus(it) < 0.0)?)?,
         };
         Some(best.id).filter(|&id| id != rendition)
     }
