@@ -7,6 +7,7 @@
 use super::segmenter::Segment;
 use crate::params::SeedingParams;
 use crate::stream::mean_rate::MeanRate;
+use crate::tracker::Excess;
 use crate::{Instant, Rate, TimeDelta};
 
 /// A declared rate is disbelieved once the mean is this many times as much.
@@ -15,6 +16,10 @@ const OUTRUN: f64 = 1.25;
 const SWING_MEMORY: u32 = 60;
 /// Two intervals are compared only if one is less than this many times as long as the other.
 const ALIKE: f64 = 1.25;
+/// The recent rate is smoothed over this many generations, so that only a long passage reaches it.
+const PASSAGE: f64 = 32.0;
+/// The busiest passage is forgotten by this factor with each generation: by a tenth in ten minutes.
+const FORGETTING: f64 = 0.999_974;
 
 #[derive(Default)]
 pub(super) struct Contract {
@@ -24,6 +29,9 @@ pub(super) struct Contract {
     /// The input's rate over the last few seconds.
     recent: Rate,
     swing: Swing,
+    /// The rate of the present passage and of the busiest, in bytes a second.
+    passage: f64,
+    busiest: f64,
 }
 
 /// How much the rate differs from one keyframe interval to the next. A few of those tell more than a
@@ -70,6 +78,8 @@ impl Contract {
         self.swing.note(segment);
         self.input.add(recent);
         self.recent = recent;
+        self.passage += (recent.as_bytes_per_sec() as f64 - self.passage) / PASSAGE;
+        self.busiest = self.passage.max(self.busiest * FORGETTING);
     }
 
     /// A rate that the input seldom exceeds for long.
@@ -96,15 +106,40 @@ impl Contract {
 
     /// The share by which a long busy scene may exceed [`Self::rate`]. Admission keeps that much spare.
     /// To raise the price instead would shrink every uplink, and shed viewers who are being fed.
-    pub fn excess(&self, params: &SeedingParams) -> f64 {
-        (params.excess_gain * (self.swing.bound() - params.covered_swing))
-            .max(0.0)
-            .min(params.most_excess)
+    pub fn excess(&self, params: &SeedingParams) -> Excess {
+        let bounded = |share: f64| share.max(0.0).min(params.most_excess);
+        let price = self.rate(params).as_bytes_per_sec().max(1) as f64;
+        Excess {
+            feared: bounded(params.excess_gain * (self.swing.bound() - params.covered_swing)),
+            seen: bounded(self.busiest / price - 1.0 - params.absorbed_excess),
+        }
     }
 
     /// Whether the input's mean rate has long been well above the declared one.
     pub fn is_outrun(&self) -> bool {
         let is_above = |declared: Rate| self.input.get() > declared.scaled(OUTRUN);
         self.input.maturity() > 0.25 && self.declared.is_some_and(is_above)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at;
+
+    /// The excess that has been seen after these passages, each of so many seconds and kbit/s.
+    fn seen(passages: &[(u64, u64)]) -> f64 {
+        let mut contract = Contract { declared: Some(Rate::kbps(2_300)), ..Contract::default() };
+        let segment = Segment { began: at(0), keyframe: false, small_mtu: false, bytes: vec![] };
+        for &(seconds, kbps) in passages {
+            (0..seconds * 20 / 3).for_each(|_| contract.note(&segment, Rate::kbps(kbps)));
+        }
+        contract.excess(&SeedingParams::DEFAULT).seen
+    }
+
+    #[test]
+    fn a_long_busy_passage_is_remembered_in_a_quiet_one_and_a_short_one_is_not() {
+        assert!(seen(&[(30, 1_700), (20, 3_200), (10, 600)]) > 0.15);
+        assert_eq!(seen(&[(30, 2_300), (2, 3_200), (10, 600)]), 0.0);
     }
 }

@@ -153,13 +153,13 @@ impl RequestHandler {
     }
 
     fn own_upload(&self) -> OwnUpload {
-        let (origin, totals) = (self.slots.upload(), self.table.totals());
+        let totals = self.table.totals();
+        let audience = (totals.viewers + totals.expected).max(1);
+        let origin = self.slots.upload(totals.sockets as f64 / audience as f64);
         OwnUpload {
             capacity: origin.capacity.saturating_add(self.relays.capacity()),
             room: origin.room.saturating_add(self.relays.room()),
-            // Native viewers ride out a busy scene by moving their lanes, and have more delay in hand.
-            excess: origin.excess * totals.sockets as f64
-                / (totals.viewers + totals.expected).max(1) as f64,
+            ..origin
         }
     }
 

@@ -36,7 +36,7 @@ use self::cookies::Cookies;
 use self::handler::RequestHandler;
 pub use self::handler::TrackerStats;
 use self::load_shedder::LoadShedder;
-pub(crate) use self::origin_slots::OriginOffer;
+pub(crate) use self::origin_slots::{Excess, OriginOffer};
 use self::panel::Panel;
 pub use self::qoe::SwarmStats;
 use self::survey::Survey;

@@ -26,6 +26,15 @@ const CONNECT_WITHIN: TimeDelta = TimeDelta::secs(10);
 /// Each further child of a prefix draws this many times worse, so that it loses to all but the weak.
 const SAME_PREFIX_PENALTY: f32 = 100.0;
 
+/// The share by which a busy scene may exceed the price of the lanes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Excess {
+    /// Judging by how much the rate swings.
+    pub feared: f64,
+    /// As a long passage has already done.
+    pub seen: f64,
+}
+
 /// What the origin tells its own tracker about itself, at each tick.
 #[derive(Clone, Copy)]
 pub(crate) struct OriginOffer {
@@ -38,8 +47,7 @@ pub(crate) struct OriginOffer {
     pub top_up: u32,
     /// How many viewers it can send to, relays aside.
     pub slots: usize,
-    /// The share by which a busy scene may exceed the price of the lanes.
-    pub excess: f64,
+    pub excess: Excess,
     /// It has been sending the stream since the last tick.
     pub is_sending: bool,
 }
@@ -109,9 +117,14 @@ impl OriginSlots {
         self.origin.map(|offer| offer.key)
     }
 
-    pub fn upload(&self) -> OwnUpload {
-        let upload =
-            |OriginOffer { capacity, room, excess, .. }| OwnUpload { capacity, room, excess };
+    /// Native viewers ride out a short busy scene by moving their lanes, and have more delay in hand. So
+    /// only the `browser_share` of the audience needs room for what is merely feared.
+    pub fn upload(&self, browser_share: f64) -> OwnUpload {
+        let upload = |OriginOffer { capacity, room, excess, .. }| OwnUpload {
+            capacity,
+            room,
+            excess: excess.seen.max(excess.feared * browser_share),
+        };
         self.origin.map(upload).unwrap_or_default()
     }
 

@@ -58,7 +58,7 @@ impl Lottery {
     fn tick(&mut self) {
         self.now += TICK;
         let offer = OriginOffer {
-            excess: 0.0,
+            excess: Default::default(),
             key: PeerKey([1; 32]),
             capacity: 128,
             room: 0,
