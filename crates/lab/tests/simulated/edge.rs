@@ -170,3 +170,11 @@ fn with_no_edge_viewers_with_no_path_play_on_after_the_origin_restarts() {
         within(&report, "groups.desks.served", 0.85..=1.0)
     });
 }
+
+#[test]
+fn viewers_who_are_paused_in_the_middle_of_a_fetch_play_again() {
+    let more = "edge = { budget_kbps = 100_000 }\n\
+        faults = [{ kind = 'pause', during_s = [15, 17], share = 1, back_after_s = [18, 20] }]";
+    let report = simulate(20_000, &[group("offices", 20, [0, 5], OFFICE)], more);
+    assert_within(&report, "served", 0.99..=1.0);
+}

@@ -1,5 +1,6 @@
 //! How fetches have been going: when to leave a server alone, and whether the path is too slow.
 
+use crate::edge::FETCH_TIMEOUT;
 use crate::{Instant, Rate, TimeDelta};
 
 /// Enough fetches are under way to cover this much of the stream.
@@ -73,7 +74,8 @@ impl Health {
     /// that has proved to be below the stream's `bitrate`.
     pub fn on_success(&mut self, took: TimeDelta, rate: Rate, bitrate: Rate) -> Option<Rate> {
         self.failures = 0;
-        self.fetch_time += (took - self.fetch_time) / 4;
+        // One that took longer than its timeout was waiting for us, as when a laptop sleeps.
+        self.fetch_time += (took.min(FETCH_TIMEOUT) - self.fetch_time) / 4;
         self.count_slow(Some(rate).filter(|_| took > PIPELINE && rate < bitrate))
     }
 

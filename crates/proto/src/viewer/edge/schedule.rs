@@ -189,7 +189,8 @@ impl Schedule {
         if jumps {
             (self.resumed, self.wants_keyframe) = (Some(id), true);
         }
-        if self.is_overdue(id, present) { Need::Generation(id) } else { Need::Nothing }
+        // After slow fetches a jump may land on one that is not yet due, and would do so for ever.
+        if jumps || self.is_overdue(id, present) { Need::Generation(id) } else { Need::Nothing }
     }
 
     /// What to fetch for the sake of generation `id`, once its object should exist. That is as little
