@@ -41,6 +41,7 @@ It cost 125 lines of code, since every entry has a name and a value for each kin
 Eight files still ask: the four tables; `prefix.rs`, which defines a browser's stand-in address; `signalling.rs`; the tracker's
 `route.rs`, since ICE and our own punching cross different NATs; and `viewer/mod.rs`, which tells the dashboard. Others read one capability
 that today only one kind has, such as `has_window`. A third carrier could set each apart.
+A stricter reader counted twelve: three files test `setup_round_trips > 1`, and the shedder whether a caller holds a socket, which are the same question by other names.
 
 The tables showed one fault. Peer exchange reckoned a parent's room by the native limit for newcomers, 92%, though among browsers it is 84%.
 

@@ -25,6 +25,10 @@ We set aside reports of success, by reasoning: colluders could vouch for each ot
 collusion gains nothing. A prefix may have three reports standing, so liars can discredit no more viewers than they have prefixes. A witness who is accused as often as
 the accused does not count, so it gains liars nothing to report first.
 
+**A famine is nobody's fault.** At first a child reported a trickle whenever any one other parent did well. With liars in a tenth of the prefixes the stream came late to everyone,
+and 80 honest viewers made 67 reports of each other while they joined. The tracker disbelieved over a quarter of all upload, and queued 16 viewers beside it.
+We first blamed the safety margin. Now a trickle counts only while most of the child's parents deliver, and that run has 3 reports.
+
 Two witnesses instead of three made `few-holes.toml` no better: 26 misses of 300, against 21.
 
 ## The first seconds, before anyone can report
@@ -48,6 +52,12 @@ Reports take about six seconds, and a rush is over by then. Traces of `few-holes
 A wider margin for everyone costs honest swarms dearly. A wider one for untried claims costs little, and next to nothing in a large rush, since the margin grows only as the
 square root of the audience. Neither half is enough alone.
 
+That design had a hole: a boast widened the margin by its own size, so liars could keep honest viewers out. What shipped multiplies the whole variance by up to 7, by the *share of
+prefixes* that are untried. A liar then has one vote.
+
+With a ladder, that doubt seemed to send early viewers to a lower rendition, so we lessened it there (`85ff4066`). But `holes-ladder` then held 17 runs of 24, where it had held all. The real cause
+was a race: a refusal from before a viewer had measured its uplink arrived after, and sent even 8 Mbit/s down. With that mended, the doubt is the same for all.
+
 **Wrong guesses.** We expected asking the origin by delivery to be the cure. But in a short swarm every parent delivers badly, so everyone asked, and the top-ups took the
 lanes that the seeding needed. We also expected that starting a newcomer only once its parents had delivered a whole stream would be free. For those with few parents it cut the misses
 from 13 of 40 to 2. For everyone it lowered a short `tabs.toml` from 0.9958 to 0.9935, so it applies only where parents are few.
@@ -55,4 +65,4 @@ from 13 of 40 to 2. For everyone it lowered a short `tabs.toml` from 0.9958 to 0
 ## What is left
 
 A liar who delivers just enough to escape a report is not found. Its children still move their lanes elsewhere, by its delivery. With black holes in a fifth of a swarm that is
-also short of upload, a rush is slow: the `holes-ladder` family serves about 0.99, and 0.975 at worst.
+also short of upload, a rush is slow: the `holes-ladder` family serves about 0.997, and 0.98 at worst.

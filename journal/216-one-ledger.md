@@ -30,6 +30,20 @@ Anyone can claim a shortfall, and a small origin cannot meet every honest claim 
 Sharing a shortage fairly starves everyone a little, and then nobody decodes. Seniority is promise 4 said directly. It needs no state, where promises had to be made, trimmed and forgotten.
 Seniors have first call on 60% of the lanes, and the seeding on the rest, so that liars who come early cannot starve a large audience.
 
+Newcomers are topped up in order of arrival, since a part of a stream starts nobody. A child is seeded only with what it can pass on, and any more that it needs is a top-up.
+
+**Twelve browsers on data channels** are the hardest case: an 8 Mbit/s origin feeds three, and a link between them carries a third of a stream. A watcher would lose lanes to
+newcomers who never started. Over 240 seeds, with 72 or fewer of a second scenario in which four liars claim shortfalls:
+
+| | Runs under 0.99 | With the liars |
+|---|---|---|
+| Before | 8 to 16, as other changes came | None |
+| A watcher who is short weighs 8 or 16 times as much in the seeding | 2 to 4 | **Promise 3 broken**, 0.74 at worst: they say that they are short too |
+| Newcomers weigh a tenth while any watcher is short | 5 | 3 runs of 9 |
+| **The origin gives out 3% less on links that add framing** | 6 | None of 24 |
+
+So the best cure was one that a liar could use, and what shipped only lets the origin clear a backlog. Room is also no longer kept for a shortfall to grow beyond a stream.
+
 ## Other choices
 
 | Question | Tried | Result |
@@ -44,7 +58,10 @@ Seniors have first call on 60% of the lanes, and the seeding on the rest, so tha
 
 The families that nobody had worked on found three places that still did not see the whole.
 
-- **A relay was one seed among many.** When the origin's leases exceeded their limit it trimmed the largest first, which was always the relay's. In a busy scene a relay with 320
+- **A relay was one seed among many.** When the origin's bookings exceeded their limit it trimmed the largest first, which was always the relay's. In a busy scene a relay with 320
   children had 20 lanes, and the run served 0.78 beside 900 Mbit/s of idle relay. Relays are now seeded first and never trimmed: 0.99. Our first guess was the order alone, and it changed nothing.
+  A relay whose own uplink has failed loses that place: on real programs it took a quarter of the cap into a hole.
+- **One slow fetch stopped a viewer for good.** A viewer paused during a fetch took the pause for the time that a fetch needs, and from then on aimed at video that was not yet due.
+  It showed in 2 runs of 100 fresh seeds of `edge`, and in none of those that we had worked on.
 - **A failed edge was tried again at once.** Viewers got a lease on the origin's own port, saw it work, and renewed it at the edge. `outage` held 2 runs of 11. They now stay for 25 s: 12 of 12.
 - **Room was kept for arrivals that could not use it.** The margin covers the time that a recall takes, and by default nothing is recalled.

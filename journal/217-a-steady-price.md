@@ -36,4 +36,22 @@ allowance goes where it harms nobody who is watching: into admission. The wider 
 
 The reserve follows only evidence that the input *exceeds* its rate. When it also counted an input that stayed below it, a swarm with room for everyone served 0.87.
 
+## What shipped
+
+A quarter of headroom proved too dear for native viewers, who ride out a busy scene: latecomers queued in swarms that had room for them. So the price is now within **5%** of the declared rate,
+and admission does the rest, on two kinds of evidence.
+
+- **What is feared.** The step in size between neighbouring keyframe intervals shows a swing within seconds. Beyond 11.5%, three times that is kept spare, for the share of the audience that is in browsers.
+- **What has been seen.** That step is small for a stream that is quiet for ten seconds and then busy for twenty. In the audit, on real programs, a crowd that came in a quiet passage then
+  cost those already watching 13%. We had removed the native viewers' reserve on the strength of simulations alone, and their streams have no such plateaus. Now the busiest long passage is remembered, and
+  whatever it exceeds the price by, beyond a tenth, is kept spare for everyone.
+
+| The most that is kept spare, 72 seeds | Runs under 0.99 | `served` |
+|---|---|---|
+| 15% | 9 | 0.63 |
+| 25% | 2 | 0.54 |
+| **30%** (other seeds) | 2 of 197 | 0.52 |
+| 50% | 1 | 0.45 |
+
 **What is left.** Every row buys `on_time` with `served`, as in [journal 109](109-admitting-for-the-peak.md). A ladder or a constant rate avoids the trade.
+A stream's *first* long busy passage is not foreseen among native viewers. A broadcaster who expects one should declare its rate.

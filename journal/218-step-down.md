@@ -41,6 +41,8 @@ refuse, and are called again. Those that do name others. The tracker is asked on
 Two things followed from that. Beyond a panel of a thousand, browsers stop announcing, so they never heard the swarms' loads again, and could neither help nor climb back. The origin now signs the loads into each keyframe's
 manifest, and such a browser climbs by its neighbours too. And the tracker counts each silent browser in whichever renditions its member of the panel is in.
 
+A harsher slump of the same audience serves about 0.96 either way, so the cost of joining is not the only limit.
+
 ## Thin links, which still fall short
 
 In `world-ladder.toml` the thin group starts on the best rendition, chokes, and falls to the lowest, where it mostly stays: a `quality` of 0.34, against 0.5 expected. On a small cut of it:

@@ -153,7 +153,7 @@ Rules that keep promises 1, 2 and 5, that bound memory, or without which nothing
 | A higher price for a new stream | +0.33 ± 0.36 (19) | -0.03 ± 0.03 (177, ladders) | Put back: `on_time` -0.6 ± 0.4 in `few-swinging` |
 | Allowing for keyframes' ripple | -0.29 ± 0.38 (19) | -0.04 ± 0.03 (409, given) | Pays: small swarms -0.7 |
 | A floor under the price | Seldom applied | | Kept: for a leap in the rate |
-| Cheaper essential lanes | +0.69 ± 0.37 (19) | -0.05 ± 0.04 (177, ladders) | **Deleted** |
+| Cheaper essential lanes | +0.69 ± 0.37 (19) | -0.05 ± 0.04 (177, ladders) | Deleted, and put back |
 | Seeding that falls slowly | +0.12 ± 0.25 (53) | -0.05 ± 0.03 (177, ladders) | Put back: `on_time` -0.8 ± 0.4 in `few-swinging` |
 | Seeding for those who are connecting | +0.05 ± 0.09 (16) | +0.01 ± 0.03 (177, ladders) | Put back: `slow-tabs` -1.8 ± 0.9 |
 | And first, below a short rendition | +0.03 ± 0.01 (18) | +0.06 ± 0.03 (177, ladders) | Put back: with that |
