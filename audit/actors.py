@@ -86,7 +86,7 @@ class Origin(Node):
         self.killed = time.time()
         if self.process.poll() is None:
             self.send_signal(signal.SIGKILL)
-        else:  # It had stopped by itself, on saying why.
+        elif 0 < self.process.returncode < 128:  # It had stopped by itself, on saying why. A crash says nothing.
             self.killed = (self.folder / "said").stat().st_mtime
         self.keep_disk()
 

@@ -60,19 +60,23 @@ async function forwardFrom(t, queue, beforehand = async () => {}) {
   home.shapeUplink(UPLINK_BPS, queue);
   await beforehand(home, server);
 
-  const origin = await Origin.start(await internet.server(), loadClip(120), ["--cap", "8Mbit"]);
+  const origin = await Origin.start(await internet.server(), loadClip(300), ["--cap", "8Mbit"]);
   const url = `${(await startSite(server, DIST)).url}/#${origin.link}`;
   const giver = await open(await newProfile(await launch(home)), url);
   await expectMotion(giver);
-  for (let nth = 0; nth < TAKERS; nth++) {
+  const takers = [];
+  while (takers.length < TAKERS) {
     const profile = await newProfile(await launch(await internet.home("cone")));
     await profile.addInitScript(() => localStorage.setItem("swarmcast-upload", "0"));
-    await open(profile, url);
+    takers.push(await open(profile, url));
   }
   const expectItPlayed = async () => {
-    const { played, skipped, received, receivedByRtp } = await read(giver);
+    const [{ forwarded, played, skipped }, ...others] = await Promise.all(
+      [giver, ...takers].map(read),
+    );
     assert(played >= 99 * skipped, `it played ${played} generations and skipped ${skipped}`);
-    assert(receivedByRtp > 0.9 * received, "it uses RTP");
+    const byRtp = others.reduce((sum, it) => sum + it.receivedByRtp, 0);
+    assert(byRtp > 0.9 * forwarded, `${byRtp} of ${forwarded} bytes went by RTP`);
   };
   return { home, server, before: await untilLineIsBusy(home), expectItPlayed };
 }
@@ -87,6 +91,7 @@ for (const queue of ["400ms", "20ms"]) {
       const share = (await transfer(home, server, control, 15)) / alone;
       t.diagnostic(`beside ${mbit(before)}, ${control} kept ${share.toFixed(2)} of its rate`);
       assert(share >= 0.5, `${control} kept ${share}`);
+      await untilLineIsBusy(home);
       await expectItPlayed();
     });
   }

@@ -32,6 +32,7 @@ test("the page says what is wrong with a link, a browser or a network", async (t
   const small = async () => (await stage.origin("--cap", "4Mbit")).link;
   const deaf = "RTCPeerConnection.prototype.setRemoteDescription = async () => {}";
   await expectState(await visit(await small(), deaf), "blocked", "blocking WebRTC");
+  await expectMotion(await visit((await stage.origin()).link, deaf));
   const link = await small();
   await expectState(await visit(link.replace(/\w{64}/, KEY)), "bad-link", "another broadcast");
   await expectState(await visit(link, "delete RTCPeerConnection"), "no-webrtc", "has no WebRTC");

@@ -48,16 +48,21 @@ pub fn assert_the_example_plays(rig: &Rig, folder: &Path) {
     type_in("stats");
     app.wait_to_say("parents=0,");
     type_in("agree");
-    wait_until("it has parents", || {
-        type_in("stats");
-        app.said().split("parents=").skip(1).any(|count| !count.starts_with('0'))
-    });
+    let wait_for_parents = || {
+        let earlier = app.said().split("parents=").count();
+        wait_until("it has parents", || {
+            type_in("stats");
+            app.said().split("parents=").skip(earlier).any(|count| !count.starts_with('0'))
+        });
+    };
+    wait_for_parents();
     type_in("pause");
     watch_on(&others, 20);
     type_in("resume");
     // More than the player can have had in hand.
     let enough = screen.pictures().len() + 200;
     wait_until("the same player goes on", || screen.pictures().len() > enough);
+    wait_for_parents();
     assert!(app.said().matches("Live\n").count() >= 2, "the listener hears each state");
     drop(keyboard);
     app.succeeds();

@@ -139,3 +139,9 @@ fn a_full_origin_accepts_only_those_that_it_invited() {
     lottery.slots.on_connected(prefix(500));
     assert!(!lottery.slots.is_expected(prefix(500)));
 }
+
+#[test]
+fn weak_viewers_alone_fill_every_slot() {
+    let weak: Vec<_> = (0..SLOTS as u16).map(|host| (host, 5)).collect();
+    assert_eq!(Lottery::new().run(1, &weak).len(), SLOTS);
+}
