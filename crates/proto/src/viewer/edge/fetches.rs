@@ -11,6 +11,7 @@ use crate::congestion::downlink::DownlinkSample;
 use crate::diagnostics::{Diagnostic, FetchFailure};
 use crate::edge::object::{GENERATIONS, record_cost};
 use crate::edge::{Fetch, ObjectName, Response};
+use crate::viewer::playout::Playout;
 use crate::viewer::receive::Receiver;
 use crate::wire::Grant;
 use crate::{Generation, GenerationId, Instant, Net, Rate, StreamKey, TimeDelta};
@@ -122,7 +123,7 @@ impl Fetches {
         now: Instant,
         (id, response): (u32, Response),
         (lease, schedule): (&mut Lease, &mut Schedule),
-        receiver: &Receiver,
+        (receiver, playout): (&Receiver, &Playout),
         net: &mut impl Net,
     ) {
         let Some(index) = self.in_flight.iter().position(|it| it.id == id) else {
@@ -145,6 +146,11 @@ impl Fetches {
             let mut bitrate = receiver.cache.bitrate();
             if let Some(last) = generations.last() {
                 (self.brought, bitrate) = (now, last.manifest().bitrate);
+                // Video that is still fresh was waited for at the origin, so any line would have done.
+                let made = playout.began(part.epoch, now).map(|it| it + last.manifest().time);
+                if made.is_some_and(|made| now - made < PIPELINE) {
+                    bitrate = Rate::ZERO;
+                }
             }
             let cost =
                 |it: &Generation| if part.is_blocks { bytes } else { it.manifest().len.into() };

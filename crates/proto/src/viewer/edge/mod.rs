@@ -23,6 +23,7 @@ use self::schedule::{Need, Present, Schedule};
 pub(super) use self::seam::{EdgeAction, Outlook};
 use super::ViewerConfig;
 use super::discovery::join::{EdgeUse, Join};
+use super::playout::Playout;
 use super::receive::Receiver;
 use crate::edge::{FETCH_TIMEOUT, HttpSources, Purpose, Response, Server};
 use crate::params::EdgeParams;
@@ -199,10 +200,15 @@ impl EdgeClient {
     }
 
     /// Verifies the next response that has come, if there is one. Its actions must be carried out
-    /// before the next is taken, since that is verified against what the `receiver` holds.
-    pub fn take_response(&mut self, now: Instant, receiver: &Receiver, net: &mut impl Net) -> bool {
+    /// before the next is taken, since that is verified against what the receiver holds.
+    pub fn take_response(
+        &mut self,
+        now: Instant,
+        stream: (&Receiver, &Playout),
+        net: &mut impl Net,
+    ) -> bool {
         let Some(response) = self.responses.pop_front() else { return false };
-        self.fetches.finish(now, response, (&mut self.lease, &mut self.schedule), receiver, net);
+        self.fetches.finish(now, response, (&mut self.lease, &mut self.schedule), stream, net);
         true
     }
 

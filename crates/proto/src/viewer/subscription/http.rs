@@ -12,7 +12,11 @@ use crate::{Departure, Instant, Net, Refusal};
 
 impl Subscription {
     pub(super) fn update_edge(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
-        while self.edge.as_mut().is_some_and(|it| it.take_response(now, &self.flow.receiver, net)) {
+        while self
+            .edge
+            .as_mut()
+            .is_some_and(|it| it.take_response(now, (&self.flow.receiver, &self.flow.playout), net))
+        {
             self.act_for_edge(now, host, net);
         }
         let Self { edge: Some(edge), flow, mesh, .. } = self else { return };
