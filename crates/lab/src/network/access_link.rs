@@ -12,7 +12,7 @@ use super::cross_traffic::CrossTraffic;
 use super::loss::Loss;
 use super::nat::{Protocol, Translator};
 use super::queue::Queue;
-use super::{HostId, HostKind, LAN_DELAY, LAN_RATE, LEAST_DELAY, Rng, RngStream, World};
+use super::{HostId, HostKind, LAN_DELAY, LAN_RATE, Rng, RngStream, World};
 
 /// One host's link. It outlasts the programs that use it.
 #[derive(Clone, Debug)]
@@ -283,8 +283,8 @@ impl AccessLink {
         let host = world.host_at(to)?;
         let fixed = self.access + world.delay_to(host, (self.id, self.region), leaves)?;
         let jitter = world.scenario.network.jitter.scaled(self.rng.unit());
-        let arrives =
-            world.after_hiccups(leaves + fixed.max(LEAST_DELAY) + jitter, self.region, host)?;
+        let due = leaves + fixed.max(world.least_delay()) + jitter;
+        let arrives = world.after_hiccups(due, self.region, host)?;
         Some(Flight { to: host, port: to.port(), from, protocol, arrives })
     }
 

@@ -60,6 +60,7 @@ pub struct World {
     /// In the order in which they begin.
     hiccups: Vec<Hiccup>,
     origin_pauses: Vec<Range<Instant>>,
+    least_delay: TimeDelta,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -110,7 +111,7 @@ impl World {
         }
         hiccups.sort_by_key(|hiccup| hiccup.during.start);
         let locations = hosts.iter().map(location).collect();
-        Self {
+        let world = Self {
             scenario: scenario.clone(),
             addresses,
             hosts,
@@ -118,7 +119,9 @@ impl World {
             partitions,
             hiccups,
             origin_pauses,
-        }
+            least_delay: LEAST_DELAY,
+        };
+        Self { least_delay: world.quickest_path(), ..world }
     }
 
     /// Every host, in order of [`HostId`].
@@ -261,9 +264,14 @@ impl World {
 
     /// No packet takes less than this from one host to another.
     pub fn least_delay(&self) -> TimeDelta {
+        self.least_delay
+    }
+
+    fn quickest_path(&self) -> TimeDelta {
         let least_rtt = self.scenario.network.rtt.iter().flatten().copied();
         let least_rtt = least_rtt.chain(self.scenario.edge.map(|edge| edge.rtt)).min();
-        // Servers have no access delay, but every packet but a heartbeat has a viewer at one end.
+        // Servers have no access delay, but nearly every packet but a heartbeat has a viewer at one end.
+        // The rest, such as a signal that a tracker passes to the origin, are slowed to this.
         let least_access = self.scenario.groups.iter().map(|group| group.access.low).min();
         let least_access = least_access.filter(|_| !self.scenario.origin.standby);
         let least = least_rtt.unwrap_or_default() / 2 + least_access.unwrap_or_default();
