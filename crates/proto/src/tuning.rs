@@ -15,6 +15,8 @@ pub const FEW_BLOCKS: usize = 16;
 pub const LONGEST_GENERATION_TIME: TimeDelta = TimeDelta::millis(300);
 /// What lanes are priced at before the stream's rate is known.
 pub const ASSUMED_BITRATE: Rate = Rate::kbps(2_000);
+/// The dates of one keyframe in two renditions differ by less than this.
+pub const SKEW: TimeDelta = TimeDelta::millis(150);
 /// Data is accepted this far beyond the newest signed generation, since it can outrun manifests.
 pub const UNSIGNED_LEAD: u32 = 16;
 

@@ -49,6 +49,14 @@ fn viewers_that_were_cut_off_together_do_not_stay_content_with_each_other() {
 }
 
 #[test]
+fn a_change_of_rendition_within_a_paused_origins_backlog_reports_what_it_passes_over() {
+    for seed in [2_000_180, 2_002_126, 2_002_966, 2_004_365] {
+        let report = simulate(&soak::scenario(seed), Default::default());
+        assert_eq!(report.violations.total(), 0, "seed {seed}: {:?}", report.violations);
+    }
+}
+
+#[test]
 fn browsers_carry_a_stream_over_links_that_each_take_a_fifth_of_it() {
     let tabs = SMALL_SWARM.replace("count = 20", "count = 40, transport = 'webrtc_channel'");
     let [native, tabs] = [SMALL_SWARM, &tabs].map(|it| simulate(it, Default::default()));

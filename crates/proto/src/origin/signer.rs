@@ -9,6 +9,7 @@ use super::contract::Contract;
 use super::failover::FrameCounts;
 use super::segmenter::{Segment, Segmenter};
 use crate::params::SeedingParams;
+use crate::tuning::SKEW;
 use crate::webrtc::RtpPolicy;
 use crate::wire::{SignedExtensions, SwarmLoad};
 use crate::{Epoch, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
@@ -26,6 +27,8 @@ struct Input {
     segmenter: Segmenter,
     contract: Contract,
     next_seq: u32,
+    /// The date of the last keyframe that was signed.
+    keyframe: Option<Instant>,
 }
 
 pub(super) struct Signer {
@@ -190,9 +193,15 @@ impl Signer {
         let (id, input) = (self.next(rendition), &mut self.inputs[usize::from(rendition)]);
         let bitrate = input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE);
         input.contract.note(&cut, bitrate);
-        let contract = cut.keyframe.then(|| input.contract.rate(self.params));
-        let extensions = contract.and_then(|rate| Manifest::with_contract(&self.extensions, rate));
-        let extensions = extensions.map(|fields| SwarmLoad::add_all(&self.loads, fields));
+        let mut fields = self.extensions.clone();
+        if cut.keyframe {
+            if input.keyframe.replace(cut.began).is_some_and(|last| cut.began - last <= SKEW * 2) {
+                fields = Manifest::with_shared_date(&fields).unwrap_or(fields);
+            }
+            let contract = input.contract.rate(self.params);
+            fields = Manifest::with_contract(&fields, contract).unwrap_or(fields);
+            fields = SwarmLoad::add_all(&self.loads, fields);
+        }
         let manifest = Manifest {
             id,
             time: cut.began - self.clock_began,
@@ -202,9 +211,7 @@ impl Signer {
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],
-            extensions: self
-                .rtp_policy
-                .add_to(extensions.unwrap_or_else(|| self.extensions.clone())),
+            extensions: self.rtp_policy.add_to(fields),
             signature: [0; 64],
         };
         input.next_seq += 1;

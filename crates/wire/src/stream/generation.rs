@@ -105,6 +105,19 @@ impl Manifest {
     pub const MAX_BITRATE: Rate = Rate::bytes_per_sec((1 << 24) - 1);
     /// The tag of the signed field that [`Self::contract`] reads: kbit/s, in three bytes.
     const CONTRACT_TAG: u8 = 17;
+    /// The tag of the empty field that [`Self::is_date_shared`] looks for.
+    const SHARED_DATE_TAG: u8 = 19;
+
+    /// Whether this keyframe is dated almost like the one before it, as happens in a backlog. Its date
+    /// then does not say which keyframe of another rendition it matches.
+    pub fn is_date_shared(&self) -> bool {
+        self.extensions.get(Self::SHARED_DATE_TAG).is_some()
+    }
+
+    /// `extensions`, and the field that says so, if there is room for it.
+    pub fn with_shared_date(extensions: &SignedExtensions) -> Option<SignedExtensions> {
+        extensions.with(Self::SHARED_DATE_TAG, &[])
+    }
 
     /// The rate at which lanes are priced from here on. Only a keyframe's manifest states it.
     pub fn contract(&self) -> Option<Rate> {

@@ -9,5 +9,5 @@ mod switch;
 
 pub(super) use self::balance::Move;
 pub(super) use self::policy::{Decision, Policy, Situation};
-pub(super) use self::splicer::{Position, SKEW, Splicer};
+pub(super) use self::splicer::{Position, Splicer};
 pub(super) use self::switch::Switch;

@@ -5,12 +5,9 @@
 
 use std::collections::VecDeque;
 
-use crate::tuning::HANDOVER;
+use crate::tuning::{HANDOVER, SKEW};
 use crate::viewer::event::{Event, SkipReason};
 use crate::{Epoch, GenerationId, Instant, Manifest, TimeDelta};
-
-/// The dates of one keyframe in two renditions differ by less than this.
-pub(crate) const SKEW: TimeDelta = TimeDelta::millis(150);
 
 /// A date this long after a keyframe is not taken for it, whatever the skew and the clock's error.
 const CLEAR: TimeDelta = TimeDelta::millis(450);
@@ -110,7 +107,8 @@ impl Splicer {
             Event::Play { generation, delay, .. } => {
                 let (id, position) = (generation.id(), Position::of(generation.manifest()));
                 if let Some((cut, last)) = self.cut.take().zip(self.last)
-                    && cut.at.is_none_or(|at| position > at.plus(SKEW))
+                    && (cut.at.is_none_or(|at| position > at.plus(SKEW))
+                        || generation.manifest().is_date_shared())
                 {
                     let (from, reason) = (last.expected, SkipReason::Switch);
                     out.push_back(Event::Skip { from, until: id, reason });
@@ -130,16 +128,16 @@ impl Splicer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{EPOCH, KEYFRAME_EVERY, at, generation};
+    use crate::Generation;
+    use crate::fixtures::{EPOCH, KEYFRAME_EVERY, at, generation, key};
+
+    fn play(generation: Generation) -> Event {
+        Event::Play { generation, delay: TimeDelta::ZERO, deadline: Instant::NEVER }
+    }
 
     #[test]
     fn a_gap_is_reported_though_a_second_switch_ends_it_at_a_keyframe() {
         let keyframe = |rendition, seq| generation(Epoch { rendition, ..EPOCH }, seq, 100);
-        let play = |generation| Event::Play {
-            generation,
-            delay: TimeDelta::ZERO,
-            deadline: Instant::NEVER,
-        };
         let (first, later) = (keyframe(0, 0), keyframe(2, 2 * KEYFRAME_EVERY));
         let (mut splicer, mut out) = (Splicer::default(), VecDeque::new());
         splicer.pass(at(0), play(first.clone()), &mut out);
@@ -147,5 +145,20 @@ mod tests {
         splicer.cut(Some(Position::of(later.manifest())), Instant::LONG_AGO);
         splicer.pass(at(0), play(later), &mut out);
         assert!(matches!(out[1], Event::Skip { from, .. } if from == first.id().next()));
+    }
+
+    #[test]
+    fn a_switch_at_a_keyframe_that_shares_its_date_is_reported_as_a_gap() {
+        let reports_gap = |extensions| {
+            let next = generation(Epoch { rendition: 1, ..EPOCH }, KEYFRAME_EVERY, 100);
+            let manifest = Manifest { extensions, ..next.manifest().clone() };
+            let (mut splicer, mut out) = (Splicer::default(), VecDeque::new());
+            splicer.pass(at(0), play(generation(EPOCH, 0, 100)), &mut out);
+            splicer.cut(Some(Position::of(&manifest)), Instant::LONG_AGO);
+            splicer.pass(at(0), play(Generation::sign(manifest, vec![0], &key())), &mut out);
+            matches!(out[1], Event::Skip { .. })
+        };
+        assert!(reports_gap(Manifest::with_shared_date(&Default::default()).unwrap()));
+        assert!(!reports_gap(Default::default()));
     }
 }

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use super::splicer::{Position, SKEW, Splicer};
+use super::splicer::{Position, Splicer};
+use crate::tuning::SKEW;
 use crate::viewer::Subscription;
 use crate::viewer::event::{Event, State};
 use crate::{Instant, TimeDelta};

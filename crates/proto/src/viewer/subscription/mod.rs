@@ -19,12 +19,12 @@ use super::flow::Flow;
 use super::host::Host;
 use super::parents::ParentId;
 use super::parents::parent::Parent;
-use super::renditions::{Position, SKEW};
+use super::renditions::Position;
 use super::{Event, ViewerConfig, ViewerStats};
 use crate::congestion::circuit_breaker::BreakerState;
 use crate::diagnostics::Diagnostic;
 use crate::edge::Response;
-use crate::tuning::TICK;
+use crate::tuning::{SKEW, TICK};
 use crate::wire::{
     AdmissionDecision, DeliveryPath, Denial, DownstreamBody, PeerResponse, ProbeResult,
     RequestHeader,
