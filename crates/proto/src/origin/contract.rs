@@ -93,7 +93,7 @@ impl Contract {
         let ripple = mean.scaled(params.keyframe_ripple);
         let deviations =
             params.rate_deviations + params.young_deviations * (1.0 - self.input.maturity());
-        let price = match self.declared.filter(|_| !self.is_outrun()) {
+        let price = match self.declared.map(|it| if self.is_outrun() { mean } else { it }) {
             Some(declared) => {
                 let strayed = (deviation + declared.less(mean) + mean.less(declared)).less(ripple);
                 let most = declared.scaled(params.most_headroom);
