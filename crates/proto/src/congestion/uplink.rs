@@ -28,12 +28,8 @@ pub(crate) struct UplinkEstimator {
     congested_for: TimeDelta,
     /// Since when there has been neither congestion nor much of a queue.
     calm_since: Instant,
-    /// What the line is taken to carry with no other flow on it. Yielding does not lower that.
-    line: Rate,
-    /// When it had last been calm for a while. A transfer's queue empties now and then, but not for long.
-    clear: Instant,
-    /// It has competed with another flow since then.
-    competed: bool,
+    /// When it was last clear, and the estimate then.
+    clear: (Instant, Rate),
     /// The longest queue since then.
     longest_queue: TimeDelta,
     /// Its paths are a browser's data channels, each of which has a queue of its own.
@@ -60,9 +56,7 @@ impl UplinkEstimator {
             updated: now,
             congested_for: TimeDelta::ZERO,
             calm_since: now,
-            line: initial,
-            clear: now,
-            competed: false,
+            clear: (now, initial),
             longest_queue: TimeDelta::ZERO,
             paths_have_windows: false,
         }
@@ -80,7 +74,7 @@ impl UplinkEstimator {
 
     /// Starts again from a rate that is known by other means.
     pub fn reset(&mut self, rate: Rate) {
-        (self.estimate, self.ceiling, self.pace, self.line) = (rate, rate, rate, rate);
+        (self.estimate, self.ceiling, self.pace) = (rate, rate, rate);
     }
 
     /// Records the node's running total of bytes `sent`. Call it before sending more.
@@ -136,12 +130,7 @@ impl UplinkEstimator {
             self.estimate = self.estimate.max(rate).max(self.recovered(now, elapsed));
             self.ceiling = self.ceiling.max(self.estimate);
             self.pace = self.estimate.scaled(params.pacing_gain);
-            if now - self.calm_since >= params.ended_after {
-                (self.clear, self.longest_queue) = (now, TimeDelta::ZERO);
-                if std::mem::take(&mut self.competed) {
-                    self.estimate = self.estimate.max(self.line.scaled(params.restored_share));
-                }
-            }
+            (self.clear, self.longest_queue) = ((now, self.estimate), TimeDelta::ZERO);
         } else if self.congested_for == params.patience && is_congested {
             self.estimate = rate
                 .max(self.estimate.scaled(params.least_cut))
@@ -152,22 +141,24 @@ impl UplinkEstimator {
             self.pace = self.estimate.scaled((1.0 - drain).max(0.5).min(params.drain_gain));
             self.compete(now, queue, is_lossy);
         }
-        let halvings = elapsed.as_secs_f64() / params.competing_half_life.as_secs_f64();
-        self.line = self.line.scaled((-halvings).exp2()).max(self.estimate);
     }
 
     /// Goes on sending beside a flow that keeps the queue full, as in Copa's competitive mode.
     fn compete(&mut self, now: Instant, queue: TimeDelta, is_lossy: bool) {
-        let params = self.params;
+        let (params, (cleared, before)) = (self.params, &mut self.clear);
         self.longest_queue = self.longest_queue.max(queue);
         // A transfer refills the room that we leave, so a queue that keeps falling is ours.
         let is_draining = queue < self.longest_queue.scaled(params.drained_share);
         // TCP backs off long before such loss lasts, so it is the line that has slowed.
-        if is_lossy || queue >= params.competing_queue {
-            self.line = self.line.scaled(params.least_cut);
-        } else if now - self.clear >= params.competing_after && !is_draining {
-            let kept = self.line.scaled(params.competing_share);
-            self.competed = true;
+        if is_lossy {
+            *before = before.scaled(params.least_cut);
+        } else if now - *cleared >= params.competing_after
+            && queue < params.competing_queue
+            && !is_draining
+        {
+            let halvings =
+                (now - *cleared).as_secs_f64() / params.competing_half_life.as_secs_f64();
+            let kept = before.scaled(params.competing_share * (-halvings).exp2());
             (self.estimate, self.pace) = (self.estimate.max(kept), self.pace.max(kept));
         }
     }

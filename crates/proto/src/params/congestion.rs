@@ -101,10 +101,6 @@ params! {
         competing_half_life: TimeDelta = TimeDelta::secs(30),
         /// ...and only while the queue is under this, since later packets are of no use.
         competing_queue: TimeDelta = TimeDelta::millis(500),
-        /// That flow has ended once there has been no queue for this long.
-        ended_after: TimeDelta = TimeDelta::millis(700),
-        /// The estimate then returns to this share of what the line carried before.
-        restored_share: f64 = 0.0,
         /// A queue that has fallen to this share of its longest is ours, however long that took.
         drained_share: f64 = 0.6,
         /// The pace is then set to empty the queue in this time...
