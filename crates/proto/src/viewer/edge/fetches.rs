@@ -41,6 +41,8 @@ pub(super) struct Fetches {
     pub brought: Instant,
     /// Fetches that began before this say nothing of the line.
     cleared: Instant,
+    /// When the viewer was last seen to be running.
+    awake: Instant,
     /// While the server is silent: the id of the first probe, and when the next is due.
     probing: Option<(u32, Instant)>,
 }
@@ -56,6 +58,7 @@ impl Fetches {
             health: Health::new(now),
             brought: Instant::LONG_AGO,
             cleared: now,
+            awake: now,
             probing: None,
         }
     }
@@ -64,6 +67,13 @@ impl Fetches {
     pub fn forget_pace(&mut self, now: Instant) {
         self.health = Health::new(now);
         self.cleared = now;
+    }
+
+    /// Call it every tick. After a gap, as when a laptop sleeps, fetches have been waiting for us.
+    pub fn note_awake(&mut self, now: Instant) {
+        if now - std::mem::replace(&mut self.awake, now) > PIPELINE {
+            self.forget_pace(now);
+        }
     }
 
     /// Stops waiting for those under way. Whatever they still bring is paid for.
@@ -165,6 +175,7 @@ impl Fetches {
             lease.pay(now, if response.status == 0 { part.cost } else { response.body.len() });
             match reason {
                 FetchFailure::NotYet => {
+                    self.health.on_caught_up();
                     schedule.on_not_yet(now, receiver);
                     self.actions.push_back(EdgeAction::CheckRendition);
                 }

@@ -1,6 +1,5 @@
 //! How fetches have been going: when to leave a server alone, and whether the path is too slow.
 
-use crate::edge::FETCH_TIMEOUT;
 use crate::{Instant, Rate, TimeDelta};
 
 /// Enough fetches are under way to cover this much of the stream.
@@ -62,6 +61,11 @@ impl Health {
         self.failures = 0;
     }
 
+    /// The server has nothing newer, so it was the server that earlier fetches waited for.
+    pub fn on_caught_up(&mut self) {
+        self.count_slow(None);
+    }
+
     /// Returns the path's capacity, if a timeout after slow fetches shows that it is too low.
     pub fn on_failure(&mut self, now: Instant, can_wait: bool) -> Option<Rate> {
         let most = if can_wait { DOUBLINGS.1 } else { DOUBLINGS.0 };
@@ -74,13 +78,32 @@ impl Health {
     /// that has proved to be below the stream's `bitrate`.
     pub fn on_success(&mut self, took: TimeDelta, rate: Rate, bitrate: Rate) -> Option<Rate> {
         self.failures = 0;
-        // One that took longer than its timeout was waiting for us, as when a laptop sleeps.
-        self.fetch_time += (took.min(FETCH_TIMEOUT) - self.fetch_time) / 4;
+        self.fetch_time += (took - self.fetch_time) / 4;
         self.count_slow(Some(rate).filter(|_| took > PIPELINE && rate < bitrate))
     }
 
     fn count_slow(&mut self, rate: Option<Rate>) -> Option<Rate> {
         self.slow = rate.map_or((0, Rate::ZERO), |rate| (self.slow.0 + 1, self.slow.1.max(rate)));
         (self.slow.0 >= SLOW_FETCHES).then_some(self.slow.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fetches_that_waited_for_the_server_do_not_add_up_to_a_slow_line() {
+        let verdict = |has_caught_up: bool| {
+            let mut health = Health::new(Instant::ZERO);
+            let slow = |it: &mut Health| it.on_success(PIPELINE * 2, Rate::kbps(1), Rate::kbps(2));
+            slow(&mut health);
+            if has_caught_up {
+                health.on_caught_up();
+            }
+            health.on_failure(Instant::ZERO, false);
+            slow(&mut health)
+        };
+        assert_eq!([verdict(false), verdict(true)], [Some(Rate::kbps(1)), None]);
     }
 }

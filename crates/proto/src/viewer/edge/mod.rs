@@ -207,6 +207,7 @@ impl EdgeClient {
         stream: (&Receiver, &Playout),
         net: &mut impl Net,
     ) -> bool {
+        self.fetches.note_awake(now);
         let Some(response) = self.responses.pop_front() else { return false };
         self.fetches.finish(now, response, (&mut self.lease, &mut self.schedule), stream, net);
         true

@@ -94,7 +94,10 @@ impl Schedule {
     pub fn follow_lag(&mut self, outlook: &Outlook, is_seed: bool) {
         let usual = outlook.parents_lag + self.params.overdue_margin;
         let age = if is_seed { self.params.seed_age } else { usual.max(self.params.overdue_age) };
-        self.due_age = age.min(outlook.playout.max_delay() / 2);
+        // While requests are scarce, they are left to viewers who have no parents to wait for.
+        let (latest, yields) =
+            (outlook.playout.max_delay() / 2, outlook.now < self.throttled_until);
+        self.due_age = if yields && self.is_fed() { latest } else { age.min(latest) };
     }
 
     pub fn on_grant(&mut self, now: Instant, grant: &Grant, resumes: bool) {
