@@ -57,3 +57,22 @@ fn a_keyframe_played_just_before_a_takeover_is_not_played_again_by_distant_brows
     // A repeat is a violation, which no seed is allowed.
     assert_at_most_two_miss(24, |seed| at_least(&simulate_seed(seed, text), "on_time", 0.98));
 }
+
+#[test]
+fn a_passive_standby_lets_in_no_more_of_a_crowd_than_the_origin_would() {
+    assert_at_most_two_miss(12, |seed| {
+        let [with, without] = [true, false].map(|standby| {
+            let text = format!(
+                "duration_s = 90\nstream = {{ bitrate_kbps = 2000, swing = 0.3 }}\n\
+                 origin = {{ cap_kbps = 14_000, region = 'near', standby = {standby} }}\n\
+                 network = {{ loss = 0.05, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }}\n\
+                 viewers = [\n\
+                 {{ name = 'homes', count = 18, join_s = [0, 10], upload_kbps = [3000, 10_000] }},\n\
+                 {{ name = 'crowd', count = 30, join_s = [60, 63], upload_kbps = [400, 400] }},\n\
+                 ]"
+            );
+            simulate_seed(seed, &text).figure("viewers.peak_playing").flatten().unwrap()
+        });
+        if with <= without + 3.0 { Ok(()) } else { Err(format!("{with} played, for {without}")) }
+    });
+}

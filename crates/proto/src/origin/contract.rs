@@ -111,7 +111,7 @@ impl Contract {
         let price = self.rate(params).as_bytes_per_sec().max(1) as f64;
         Excess {
             feared: bounded(params.excess_gain * (self.swing.bound() - params.covered_swing)),
-            seen: bounded(self.busiest / price - 1.0 - params.absorbed_excess),
+            seen: bounded(self.busiest / price - 1.0 - params.keyframe_ripple),
         }
     }
 
@@ -138,8 +138,8 @@ mod tests {
     }
 
     #[test]
-    fn a_long_busy_passage_is_remembered_in_a_quiet_one_and_a_short_one_is_not() {
-        assert!(seen(&[(30, 1_700), (20, 3_200), (10, 600)]) > 0.15);
-        assert_eq!(seen(&[(30, 2_300), (2, 3_200), (10, 600)]), 0.0);
+    fn a_long_busy_passage_is_remembered_in_a_quiet_one_and_a_short_one_hardly() {
+        assert!(seen(&[(30, 1_700), (20, 2_980), (10, 600)]) > 0.2);
+        assert!(seen(&[(30, 2_300), (2, 3_200), (10, 600)]) < 0.06);
     }
 }

@@ -299,8 +299,12 @@ impl Origin {
             .iter_mut()
             .filter(|it| it.cache.newest().is_none() && self.failover.is_some())
         {
-            let rate = self.signer.input_rate(now, seeder.sender.rendition());
-            rate.into_iter().for_each(|rate| seeder.cache.expect_bitrate(rate));
+            let rendition = seeder.sender.rendition();
+            if let Some(rate) = self.signer.input_rate(now, rendition) {
+                let contract = self.signer.contract(rendition).rate(&self.config.params.seeding);
+                seeder.cache.expect_bitrate(rate);
+                seeder.cache.expect_contract(contract.max(rate));
+            }
         }
         self.uplink.update(now, USUAL_LOSS);
         let rates = self.live_rates();

@@ -93,9 +93,10 @@ impl Segmenter {
         self.started = false;
     }
 
-    /// Drops the closed segments that began before `time`.
-    pub fn forget_before(&mut self, time: Instant) {
-        self.closed.retain(|it| it.began >= time);
+    /// The oldest closed segment, if it began before `time`.
+    pub fn pop_before(&mut self, time: Instant) -> Option<Segment> {
+        self.closed.front().filter(|it| it.began < time)?;
+        self.closed.pop_front()
     }
 
     pub fn has_keyframe_since(&self, time: Instant) -> bool {
@@ -109,10 +110,6 @@ impl Segmenter {
         }
         let first = self.closed.iter().position(|it| it.keyframe && it.began >= time);
         self.closed.drain(..first.unwrap_or(self.closed.len()));
-    }
-
-    pub fn pop(&mut self) -> Option<Segment> {
-        self.closed.pop_front()
     }
 
     /// The input's recent rate. The first keyframe alone would make it seem far too high.

@@ -176,15 +176,15 @@ impl Signer {
     }
 
     fn sign_segments(&mut self, now: Instant) {
-        if self.is_passive {
-            return self
-                .inputs
-                .iter_mut()
-                .for_each(|it| it.segmenter.forget_before(now - KEPT_INPUT));
-        }
+        let until = if self.is_passive { now - KEPT_INPUT } else { Instant::NEVER };
         for index in 0..self.inputs.len() {
-            while let Some(segment) = self.inputs[index].segmenter.pop() {
-                self.sign(now, index as u8, segment);
+            while let Some(segment) = self.inputs[index].segmenter.pop_before(until) {
+                // A passive origin's tracker admits viewers too, so it must know the stream as well.
+                let Input { segmenter, contract, .. } = &mut self.inputs[index];
+                contract.note(&segment, segmenter.bitrate(now).min(Manifest::MAX_BITRATE));
+                if !self.is_passive {
+                    self.sign(now, index as u8, segment);
+                }
             }
         }
     }
@@ -192,7 +192,6 @@ impl Signer {
     fn sign(&mut self, now: Instant, rendition: u8, cut: Segment) {
         let (id, input) = (self.next(rendition), &mut self.inputs[usize::from(rendition)]);
         let bitrate = input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE);
-        input.contract.note(&cut, bitrate);
         let mut fields = self.extensions.clone();
         if cut.keyframe {
             if input.keyframe.replace(cut.began).is_some_and(|last| cut.began - last <= SKEW * 2) {

@@ -21,8 +21,6 @@ params! {
         excess_gain: f64 = 3.0,
         /// ...up to this share of the demand.
         most_excess: f64 = 0.3,
-        /// A swarm's usual slack carries a long passage that exceeds the price by this share.
-        absorbed_excess: f64 = 0.1,
         /// This share of the mean is taken off again, since a constant rate shows as much variation.
         keyframe_ripple: f64 = 0.02,
         /// Lanes are never priced below this share of the rate of the last few seconds.

@@ -61,6 +61,11 @@ impl GenerationCache {
         self.bitrate = bitrate;
     }
 
+    /// The same for the rate at which lanes are priced.
+    pub fn expect_contract(&mut self, rate: Rate) {
+        self.contract = Some((GenerationId { epoch: Epoch::default(), seq: 0 }, rate));
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }

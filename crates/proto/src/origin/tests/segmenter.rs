@@ -6,7 +6,7 @@ use crate::{Instant, Rate};
 
 fn finish(mut segmenter: Segmenter) -> Vec<Segment> {
     segmenter.close();
-    std::iter::from_fn(|| segmenter.pop()).collect()
+    std::iter::from_fn(|| segmenter.pop_before(Instant::NEVER)).collect()
 }
 
 #[test]
@@ -75,7 +75,8 @@ fn a_backlog_is_cut_by_size_and_keeps_its_old_date() {
         segmenter.push(at(3_000), at(0), &[0; 50 * 188], frame == 0);
         assert!(segmenter.deadline() > at(3_000));
     }
-    let dates: Vec<_> = std::iter::from_fn(|| segmenter.pop()).map(|cut| cut.began).collect();
+    let dates: Vec<_> =
+        std::iter::from_fn(|| segmenter.pop_before(Instant::NEVER)).map(|cut| cut.began).collect();
     assert_eq!(dates, [at(0); 10]);
 }
 
