@@ -17,8 +17,6 @@ pub const LONGEST_GENERATION_TIME: TimeDelta = TimeDelta::millis(300);
 pub const ASSUMED_BITRATE: Rate = Rate::kbps(2_000);
 /// The dates of one keyframe in two renditions differ by less than this.
 pub const SKEW: TimeDelta = TimeDelta::millis(150);
-/// A scene is busy if the last few seconds exceed the price of the lanes by more than this share.
-pub const BUSY_SCENE: f64 = 0.1;
 /// Data is accepted this far beyond the newest signed generation, since it can outrun manifests.
 pub const UNSIGNED_LEAD: u32 = 16;
 

@@ -110,7 +110,6 @@ impl Contract {
         let bounded = |share: f64| share.max(0.0).min(params.most_excess);
         let price = self.rate(params).as_bytes_per_sec().max(1) as f64;
         Excess {
-            present: (self.recent.as_bytes_per_sec() as f64 / price - 1.0).max(0.0),
             feared: bounded(params.excess_gain * (self.swing.bound() - params.covered_swing)),
             seen: bounded(self.busiest / price - 1.0 - params.keyframe_ripple),
         }

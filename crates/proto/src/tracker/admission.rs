@@ -11,7 +11,7 @@ use super::prefix_totals::PrefixTotals;
 use super::recent_demand::RecentDemand;
 use crate::params::AdmissionParams;
 use crate::prefix::Principal;
-use crate::tuning::{BUSY_SCENE, LANES};
+use crate::tuning::LANES;
 use crate::wire::RequestHeader;
 use crate::{Instant, TimeDelta};
 
@@ -27,8 +27,6 @@ pub(super) struct OwnUpload {
     pub room: u32,
     /// The share by which a busy scene may exceed the price of the lanes.
     pub excess: f64,
-    /// The share by which the present scene does.
-    pub overrun: f64,
 }
 
 /// How much one swarm needs the origin. Shortages are in lanes.
@@ -66,6 +64,7 @@ impl Admission {
             has_lower_rendition: false,
             own: OwnUpload::default(),
             recent: RecentDemand::default(),
+
             short_since: None,
             shed_age_s: 0.0,
         }
@@ -170,25 +169,15 @@ impl Admission {
         // Doubted demand counts only against viewers whose own prefix has some.
         let balance = totals.balance();
         let doubted = totals.balance_of(prefix).doubted_deficit * balance.crowds;
-        self.patience(doubted.min(balance.doubted_deficit), totals).is_some()
+        self.is_short(doubted.min(balance.doubted_deficit), totals)
     }
 
-    /// If the swarm is short of upload, how long that may last before anyone is shed.
-    fn patience(&self, doubted_demand: i64, totals: &PrefixTotals) -> Option<TimeDelta> {
-        // A separate tracker cannot count the origin's upload, so it must not judge.
-        if self.own.capacity == 0
-            || totals.summary().lagging_share <= self.params.shed_lagging_share
-        {
-            return None;
-        }
-        let (capacity, overrun) = (self.capacity(totals), self.own.overrun);
+    fn is_short(&self, doubted_demand: i64, totals: &PrefixTotals) -> bool {
         let shortfall = doubted_demand as f64 - self.declared_spare(totals);
-        // The origin has measured a busy scene itself, so it need not wait to be sure.
-        let for_scene = overrun / (1.0 + overrun) * capacity;
-        if overrun > BUSY_SCENE && for_scene + shortfall > self.lag_penalty(totals) {
-            return Some(TimeDelta::ZERO);
-        }
-        (shortfall > self.params.shed_shortfall * capacity).then_some(self.params.shed_patience)
+        // A separate tracker cannot count the origin's upload, so it must not judge.
+        self.own.capacity > 0
+            && totals.summary().lagging_share > self.params.shed_lagging_share
+            && shortfall > self.params.shed_shortfall * self.capacity(totals)
     }
 
     /// Viewers announce their room once in every `announce_interval`.
@@ -203,10 +192,9 @@ impl Admission {
         // A newcomer shows in the measured room once it has found parents and they have announced.
         self.recent.tick(now, announce_interval * 3);
 
-        let patience = self.patience(totals.balance().doubted_deficit, totals);
-        self.short_since = patience.map(|_| self.short_since.unwrap_or(now));
-        let overdue =
-            self.short_since.zip(patience).map(|(since, patience)| now - since - patience);
+        let is_short = self.is_short(totals.balance().doubted_deficit, totals);
+        self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
+        let overdue = self.short_since.map(|since| now - since - self.params.shed_patience);
         self.shed_age_s = overdue
             .filter(|overdue| *overdue >= TimeDelta::ZERO)
             .map_or(0.0, |overdue| FIRST_SHED_AGE_S * overdue.as_secs_f64().exp2());

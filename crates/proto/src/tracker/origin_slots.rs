@@ -29,8 +29,6 @@ const SAME_PREFIX_PENALTY: f32 = 100.0;
 /// The share by which a busy scene may exceed the price of the lanes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Excess {
-    /// As the last few seconds have.
-    pub present: f64,
     /// Judging by how much the rate swings.
     pub feared: f64,
     /// As a long passage has already done.
@@ -125,7 +123,6 @@ impl OriginSlots {
         let upload = |OriginOffer { capacity, room, excess, .. }| OwnUpload {
             capacity,
             room,
-            overrun: excess.present,
             excess: excess.seen.max(excess.feared * browser_share),
         };
         self.origin.map(upload).unwrap_or_default()

@@ -24,7 +24,7 @@ use super::{Event, ViewerConfig, ViewerStats};
 use crate::congestion::circuit_breaker::BreakerState;
 use crate::diagnostics::Diagnostic;
 use crate::edge::Response;
-use crate::tuning::{BUSY_SCENE, SKEW, TICK};
+use crate::tuning::{SKEW, TICK};
 use crate::wire::{
     AdmissionDecision, DeliveryPath, Denial, DownstreamBody, PeerResponse, ProbeResult,
     RequestHeader,
@@ -300,7 +300,8 @@ impl Subscription {
         }
         // A tracker goes by strangers' claims, so a shortage must be visible from here too.
         if answer.decision == AdmissionDecision::Shed
-            && (self.mesh.sees_plenty(now) || !(self.is_lagging() || self.mesh.lacks_lanes(now)))
+            && (self.mesh.sees_plenty(now)
+                || !(self.flow.playout.is_falling_behind() || self.mesh.lacks_lanes(now)))
         {
             return;
         }
@@ -326,13 +327,6 @@ impl Subscription {
             return self.disconnect_all(now, net);
         }
         self.mesh.follow(now, from, answer, host, net);
-    }
-
-    /// Whether we see a shortage. In a busy scene lag grows quickly, so half as much counts.
-    fn is_lagging(&self) -> bool {
-        let (cache, playout) = (&self.flow.receiver.cache, &self.flow.playout);
-        let is_busy = cache.bitrate() > cache.contract().scaled(1.0 + BUSY_SCENE);
-        playout.is_falling_behind() || (is_busy && playout.lag() > playout.max_delay() / 4)
     }
 
     fn use_credential(&mut self, host: &Host) {
@@ -398,7 +392,7 @@ impl Subscription {
                 .upload
                 .upload_lanes()
                 .map(|it| self.mesh.parents.discounted(it)),
-            lagging: keeps_up && self.is_lagging(),
+            lagging: keeps_up && self.flow.playout.is_falling_behind(),
             provisional: !self.flow.playout.has_played(),
             ..self.header()
         };
