@@ -94,3 +94,20 @@ fn with_an_edge_tabs_on_thin_lines_are_not_choked_by_their_own_joins() {
     );
     assert_within(&report, "groups.thin.served", 0.88..=1.0);
 }
+
+#[test]
+fn softening_trades_the_quality_of_those_watching_for_a_shorter_queue() {
+    let viewers = "viewers = [\
+        { name = 'early', count = 40, join_s = [0, 8], upload_kbps = [2500, 6000] },\
+        { name = 'crowd', count = 120, join_s = [20, 30], upload_kbps = [300, 500] }]";
+    let world = WORLD.replace("1000, 450", "1200, 700");
+    let [queued, softened] = ["queue", "soften"].map(|choice| {
+        let world = world.replace("20_000,", &format!("20_000, when_full = '{choice}',"));
+        simulate_seed(1, &format!("{world}{viewers}"))
+    });
+    assert_within(&queued, "groups.early.quality", 0.95..=1.0);
+    assert_within(&queued, "groups.crowd.served", 0.0..=0.35);
+    assert_within(&softened, "groups.early.quality", 0.5..=0.9);
+    assert_within(&softened, "groups.crowd.served", 0.55..=1.0);
+    assert_within(&softened, "on_time", 0.98..=1.0);
+}

@@ -405,7 +405,7 @@ impl Origin {
     /// Says who gives way when there is no room for everyone at their best. It can change on air.
     pub fn set_when_full(&mut self, when_full: WhenFull) {
         self.edge.set_softens(when_full == WhenFull::Soften);
-        self.tracker.softens = when_full == WhenFull::Soften;
+        self.signer.softens = when_full == WhenFull::Soften;
     }
 
     /// The most of the cap that joins and [`Self::own_leases`] may take between them.

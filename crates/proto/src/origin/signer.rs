@@ -36,6 +36,8 @@ pub(super) struct Signer {
     pub rtp_policy: RtpPolicy,
     /// Signed with each keyframe, for the viewers who no longer hear from a tracker.
     pub loads: Vec<SwarmLoad>,
+    /// So is this. See [`Manifest::softens`].
+    pub softens: bool,
     key: SigningKey,
     params: &'static SeedingParams,
     catch_ups: u8,
@@ -66,6 +68,7 @@ impl Signer {
             extensions: SignedExtensions::default(),
             rtp_policy: RtpPolicy::default(),
             loads: Vec::new(),
+            softens: false,
             key: config.key.clone(),
             params: &config.params.seeding,
             catch_ups: 0,
@@ -196,6 +199,9 @@ impl Signer {
         if cut.keyframe {
             if input.keyframe.replace(cut.began).is_some_and(|last| cut.began - last <= SKEW * 2) {
                 fields = Manifest::with_shared_date(&fields).unwrap_or(fields);
+            }
+            if self.softens {
+                fields = Manifest::with_softening(&fields).unwrap_or(fields);
             }
             let contract = input.contract.rate(self.params);
             fields = Manifest::with_contract(&fields, contract).unwrap_or(fields);

@@ -77,8 +77,7 @@ impl RequestHandler {
     }
 
     /// The lanes that viewers take, and the lanes that they may. Only the lowest rendition has a queue.
-    /// Room is wanted in the others for the `displaced` viewers.
-    pub fn load(&self, displaced: f64) -> (u32, u32) {
+    pub fn load(&self) -> (u32, u32) {
         let totals = self.table.prefix_totals();
         // Viewers choose by the ratio of the two, which doubted demand would bring near to one.
         let claimed = f64::from(totals.all().viewers) * f64::from(LANES);
@@ -86,19 +85,10 @@ impl RequestHandler {
         let spare = self.admission.declared_spare(totals);
         let waiting = match self.admission.has_lower_rendition {
             false => self.queue.len() * f64::from(LANES),
-            true if displaced < 1.0 => 0.0,
-            true => {
-                spare.max(0.0)
-                    + (self.params.renditions.overload - 1.0) * taken
-                    + displaced * f64::from(LANES)
-            }
+            true => 0.0,
         };
         let most = f64::from((1 << 29) - 1);
         ((taken + waiting).min(most) as u32, (taken + spare) as u32)
-    }
-
-    pub fn queued(&self) -> f64 {
-        self.queue.len()
     }
 
     pub fn reliance(&self, params: &LedgerParams) -> Reliance {

@@ -80,8 +80,6 @@ pub struct Tracker {
     bitrates: Vec<Rate>,
     /// It is that of an origin whose partner is broadcasting.
     pub(crate) is_passive: bool,
-    /// The broadcaster would rather lower pictures than queue viewers.
-    pub(crate) softens: bool,
     next_tick: Instant,
 }
 
@@ -113,7 +111,6 @@ impl Tracker {
             handlers: vec![RequestHandler::new(index_key, config.params, rng, now)],
             bitrates: Vec::new(),
             is_passive: false,
-            softens: false,
             next_tick: now,
         }
     }
@@ -138,11 +135,8 @@ impl Tracker {
 
     /// What the origin tells viewers of a stream that has several renditions.
     pub(crate) fn swarm_loads(&self) -> Vec<SwarmLoad> {
-        // To soften, the queue at the lowest rendition is shown as an overload of the higher ones.
-        let lowest = self.handlers.iter().find(|it| !it.admission.has_lower_rendition);
-        let displaced = lowest.filter(|_| self.softens).map_or(0.0, RequestHandler::queued);
         let load = |((handler, bitrate), rendition): ((&RequestHandler, &Rate), u8)| {
-            let (demand, supply) = handler.load(displaced);
+            let (demand, supply) = handler.load();
             SwarmLoad { rendition, bitrate: (*bitrate).min(Manifest::MAX_BITRATE), demand, supply }
         };
         let all = self.handlers.iter().zip(&self.bitrates).zip(0..);

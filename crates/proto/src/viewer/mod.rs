@@ -448,8 +448,12 @@ impl Viewer {
             return self.carry_every_rendition(now);
         }
         self.check_others(now, net);
-        if let Some(keyframe) = self.current.signed_loads() {
-            self.policy.on_keyframe(now, keyframe);
+        if let Some(keyframe) = self.current.keyframe() {
+            self.policy.softens = keyframe.softens();
+            // A tracker's figures are newer, for as long as it answers.
+            if self.current.mesh().registration.has_stopped_announcing() {
+                self.policy.on_keyframe(now, keyframe);
+            }
         }
         let handover = self.switch.as_ref().and_then(|it| {
             it.first_held()

@@ -107,6 +107,18 @@ impl Manifest {
     const CONTRACT_TAG: u8 = 17;
     /// The tag of the empty field that [`Self::is_date_shared`] looks for.
     const SHARED_DATE_TAG: u8 = 19;
+    /// The same for [`Self::softens`].
+    const SOFTENING_TAG: u8 = 20;
+
+    /// Whether the broadcaster would rather lower everyone's picture than keep a queue. Only keyframes say.
+    pub fn softens(&self) -> bool {
+        self.extensions.get(Self::SOFTENING_TAG).is_some()
+    }
+
+    /// `extensions`, and the field that says so, if there is room for it.
+    pub fn with_softening(extensions: &SignedExtensions) -> Option<SignedExtensions> {
+        extensions.with(Self::SOFTENING_TAG, &[])
+    }
 
     /// Whether this keyframe is dated almost like the one before it, as happens in a backlog. Its date
     /// then does not say which keyframe of another rendition it matches.

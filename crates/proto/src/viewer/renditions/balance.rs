@@ -60,6 +60,15 @@ impl Balancer<'_> {
             .then(|| (Move::Switch(to.id), self.chance(excess / relief)))
     }
 
+    /// Down to the lowest rendition, if our uplink would let in some of those who queue for it.
+    pub fn make_room(&self) -> Option<(Move, f64)> {
+        let to = self.ladder.live().next_back().filter(|it| it.id != self.own.id)?;
+        let (queue, relief) = (-to.room(1.0), to.surplus(self.uplink));
+        // Our own swarm loses a supplier with each, and needs time to send its weakest down too.
+        let chance = self.chance(queue / relief).min(self.params.gain / 2.0);
+        (queue >= 1.0 && relief > 0.0).then_some((Move::Switch(to.id), chance))
+    }
+
     /// The demand of a lower rendition that is to be provided for.
     fn with_standby(&self, rung: &Rung) -> Rung {
         let is_lowest = self.ladder.live().next_back().is_some_and(|it| it.id == rung.id);

@@ -72,6 +72,8 @@ pub(crate) struct Policy {
     informed: Instant,
     /// The last keyframe whose manifest was read for it.
     keyframe: Option<GenerationId>,
+    /// See [`Manifest::softens`].
+    pub softens: bool,
     pub pinned: Option<u8>,
     /// The rate that the downlink carried for a while before it fell, until it does so again.
     carried: Option<Rate>,
@@ -95,6 +97,7 @@ impl Policy {
             ladder: Ladder::default(),
             informed: now,
             keyframe: None,
+            softens: false,
             pinned: None,
             carried: None,
             downlink: None,
@@ -257,7 +260,7 @@ impl Policy {
 
         let balancer = Balancer { params, ladder: &self.ladder, own: &own, uplink: seen.uplink };
         let is_free = self.pinned.is_none();
-        let mut moves = Vec::new();
+        let mut moves = Vec::from_iter(balancer.make_room().filter(|_| is_free && self.softens));
         if let Some(helped) = seen.helping.and_then(|id| self.ladder.get(id)) {
             moves.extend(balancer.stop_helping(helped));
         } else {

@@ -220,13 +220,9 @@ impl Subscription {
         self.mesh.sees_plenty(now) || self.edge.as_ref().is_some_and(|it| it.can_repair())
     }
 
-    /// The newest keyframe's manifest, if we depend on those for the swarms' loads.
-    pub fn signed_loads(&self) -> Option<&Manifest> {
-        let mut manifests = self.flow.receiver.cache.manifests();
-        self.mesh
-            .registration
-            .has_stopped_announcing()
-            .then(|| manifests.rfind(|it| it.keyframe))?
+    /// The newest keyframe's manifest, which says what the origin asks of every viewer.
+    pub fn keyframe(&self) -> Option<&Manifest> {
+        self.flow.receiver.cache.manifests().rfind(|it| it.keyframe)
     }
 
     /// Whether it has had time to find parents, and they do not bring it the stream.
