@@ -6,6 +6,8 @@ use swarmcast_lab::report::Report;
 use swarmcast_lab::sim;
 use tempfile::NamedTempFile;
 
+use crate::seeds::{at_least, simulate_seed};
+
 const STREAM: &str = "stream = { bitrate_kbps = 2000 }";
 const REGULARS: &str =
     "{ name = 'regulars', count = 80, join_s = [0, 5], upload_kbps = [500, 20_000] }";
@@ -106,5 +108,22 @@ fn one_prefix_in_ten_that_lies_disturbs_nobody_and_keeps_nobody_out() {
             simulate(40, 80, &format!("{STREAM}\nviewers = [{REGULARS}, {liars}, {late}]"));
         assert_regulars_undisturbed(&report);
         assert_at_least(&report, "groups.late.served", 0.99);
+    }
+}
+
+#[test]
+fn a_weak_crowd_that_comes_before_the_first_long_busy_scene_takes_nothing_from_those_watching() {
+    let text = "
+        duration_s = 110
+        stream = { bitrate_kbps = 2000, swing = 0.3 }
+        origin = { cap_kbps = 14_000, region = 'near' }
+        network = { loss = 0.05, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }
+        viewers = [
+            { name = 'homes', count = 18, join_s = [0, 10], upload_kbps = [3000, 10_000] },
+            { name = 'crowd', count = 30, join_s = [60, 63], upload_kbps = [400, 400] },
+        ]";
+    // In these, such a scene follows the crowd.
+    for seed in [4, 40] {
+        at_least(&simulate_seed(seed, text), "groups.homes.on_time", 0.99).unwrap();
     }
 }

@@ -27,6 +27,8 @@ pub(super) struct OwnUpload {
     pub room: u32,
     /// The share by which a busy scene may exceed the price of the lanes.
     pub excess: f64,
+    /// The same at worst. The less that a newcomer brings, the more of this it must leave spare.
+    pub feared: f64,
 }
 
 /// How much one swarm needs the origin. Shortages are in lanes.
@@ -140,7 +142,8 @@ impl Admission {
             true => -self.params.rendition_reserve,
             false => priority * self.params.priority_share,
         };
-        let for_busy_scenes = self.own.excess / (1.0 + self.own.excess);
+        let excess = self.own.excess.max(self.own.feared * deficit / f64::from(LANES));
+        let for_busy_scenes = excess / (1.0 + excess);
         let declared =
             self.declared_spare(totals) + (extra_share - for_busy_scenes) * self.capacity(totals);
         let balance = totals.balance();

@@ -124,6 +124,7 @@ impl OriginSlots {
             capacity,
             room,
             excess: excess.seen.max(excess.feared * browser_share),
+            feared: excess.feared,
         };
         self.origin.map(upload).unwrap_or_default()
     }
