@@ -76,3 +76,25 @@ fn a_passive_standby_lets_in_no_more_of_a_crowd_than_the_origin_would() {
         if with <= without + 3.0 { Ok(()) } else { Err(format!("{with} played, for {without}")) }
     });
 }
+
+/// Nobody plays the standby's video until it has told them the time, and all ask at once.
+#[test]
+fn viewers_who_share_a_prefix_follow_a_takeover_as_quickly_as_others() {
+    let text = "
+        duration_s = 62
+        stream = { bitrate_kbps = 250 }
+        origin = { cap_kbps = 2500, region = 'near', standby = true }
+        network = { loss = 0.02, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }
+        viewers = [
+            { name = 'homes', count = 500, join_s = [0, 35], upload_kbps = [500, 2000] },
+            { name = 'carrier', count = 200, join_s = [0, 35], upload_kbps = [500, 2000], nat = 'cone', per_address = 20, per_prefix = 100 },
+        ]
+        faults = [{ kind = 'origin_lost', during_s = [43.7, 43.7] }]
+    ";
+    for seed in 0..3 {
+        let report = simulate_seed(seed, text);
+        let [homes, carrier] = ["homes", "carrier"]
+            .map(|group| report.figure(&format!("groups.{group}.stalled")).unwrap().unwrap());
+        assert!(carrier < homes + 0.01, "seed {seed}: stalled {carrier}, against {homes}");
+    }
+}

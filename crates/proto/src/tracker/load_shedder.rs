@@ -13,7 +13,7 @@ use crate::prefix::IpPrefix;
 use crate::token_bucket::TokenBucket;
 use crate::tuning::TICK;
 use crate::wire::Message;
-use crate::{Instant, Rate};
+use crate::{Instant, Rate, TimeDelta};
 
 /// The budget may be saved up for this share of a second.
 const BURST_S: f32 = 0.025;
@@ -27,6 +27,8 @@ const ANSWER_BYTES: f32 = 300.0;
 const FADE: f32 = 0.875;
 /// Room to remember who was ignored: for about a second, in a flood of 50,000 a second.
 const IGNORED: usize = 1 << 17;
+/// How long a whole audience is given to ask for the time.
+const EVERYONE_ASKS_FOR: TimeDelta = TimeDelta::secs(10);
 
 /// What a caller has shown, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +66,8 @@ pub(super) struct LoadShedder {
     /// The part of what the driver sends that goes to leases and cache fills, and so is not out of that.
     pub promised: Rate,
     pub has_quick_starts: bool,
+    /// Until then a prefix beyond its share goes last, but is not ignored while the budget lasts.
+    lenient_until: Instant,
     tokens: TokenBucket,
     own: Meter,
     /// The part of that which went to native viewers, outside the driver's budget for browsers.
@@ -86,6 +90,7 @@ impl LoadShedder {
             spare: None,
             promised: Rate::ZERO,
             has_quick_starts: false,
+            lenient_until: now,
             tokens: TokenBucket::new(0.0, now),
             own: Meter::default(),
             by_udp: Meter::default(),
@@ -134,6 +139,12 @@ impl LoadShedder {
         (level, (per_sec * BURST_S / 2.0).max(LEAST_STEP_BYTES))
     }
 
+    /// Every viewer is about to ask for the time, and plays nothing until it is answered. A prefix
+    /// that asks much is then more likely a carrier's than an attacker's.
+    pub fn expect_everyone(&mut self, now: Instant) {
+        self.lenient_until = now + EVERYONE_ASKS_FOR;
+    }
+
     /// The caller's priority, if it is to be answered. Those that are not will ask again.
     pub fn admit(&mut self, now: Instant, from: SocketAddr, proven: bool) -> Option<Priority> {
         let (level, step) = self.level_and_step(now);
@@ -149,7 +160,7 @@ impl LoadShedder {
         let greedy =
             cells.is_some_and(|cells| cells.iter().all(|&cell| self.favoured[cell] >= fair));
         let is_busy = self.own.rate.ratio(self.budget) > self.params.greedy_load;
-        if greedy && is_busy && self.spare.is_some() {
+        if greedy && is_busy && self.spare.is_some() && now >= self.lenient_until {
             return None;
         }
         let priority = if greedy { Priority::Stranger } else { claim };

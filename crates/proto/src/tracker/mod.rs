@@ -242,6 +242,11 @@ impl Tracker {
         self.handlers[usize::from(rendition)].slots.on_connected(Principal::of(address));
     }
 
+    /// The origin has taken over the broadcast, so every viewer needs its time.
+    pub(crate) fn on_takeover(&mut self, now: Instant) {
+        self.shedder.expect_everyone(now);
+    }
+
     /// Whether the budget allows a reply to a caller that may have no cookie.
     pub(crate) fn can_reply(&mut self, now: Instant, to: SocketAddr, cookie: u64) -> bool {
         let proven = ClientProfile::of(to).is_proven
