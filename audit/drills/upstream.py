@@ -58,3 +58,25 @@ def playlist_names_a_private_server(site):
     require(SECRET not in recorded, "the origin broadcast what it found on its own machine")
     understood(ADVERTISEMENT in recorded, "it did not follow the playlist to another public server")
     return "it broadcast the advertiser's segments, and nothing from its own machine"
+
+
+@drill
+def playlist_names_the_origins_public_address(site):
+    "A playlist names servers that a firewall hides, at the origin's own public address and at its router's. It also names an advertiser's."
+    studio, cdn, advertiser = site.host(), site.host(), site.host()
+    (site.folder / "secret").write_bytes(SECRET * COPIES)
+    server = [sys.executable, "-m", "http.server", "--directory", str(site.folder), str(PRIVATE_PORT)]
+    site.start(studio, *server)
+    subprocess.Popen([*server, "--bind", studio.gateway], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    hidden = [PRIVATE.replace("127.0.0.1", it) for it in (studio.address, studio.gateway)]
+    fetch = [*studio.enter, sys.executable, "-c", f"import urllib.request as it; [it.urlopen(url) for url in {hidden}]"]
+    understood(within(10, lambda: subprocess.run(fetch, capture_output=True).returncode == 0) is not None, "there are no hidden servers")
+
+    serve_playlist([*hidden, f"http://{advertiser.gateway}/advertisement"])
+    data = site.path("origin")
+    Origin(studio, data, site.program, "origin", "--data", data, "--cap", "10Mbit", "--input", f"http://{cdn.gateway}/live.m3u8")
+    time.sleep(10)
+    recorded = b"".join(it.read_bytes() for it in data.glob("log/*"))
+    require(SECRET not in recorded, "the origin broadcast what it found on its own machine or network")
+    understood(ADVERTISEMENT in recorded, "it did not follow the playlist to another public server")
+    return "it broadcast the advertiser's segments, and nothing from its own machine or network"

@@ -2,19 +2,43 @@
 //!
 //! Whatever a playlist names is fetched and broadcast, and advertisers, a CDN or anyone on a plain
 //! HTTP path may have written it. So no address may be more private than the server that the
-//! operator named. Checking the addresses that are dialled covers redirections and names alike.
+//! operator named, or nearer to this machine. Checking the addresses that are dialled covers redirections and names alike.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use ipnet::IpNet;
 use parking_lot::Mutex;
-use swarmcast_proto::may_contact;
+use swarmcast_proto::{IpPrefix, may_contact};
 use ureq::config::Config;
 use ureq::http::Uri;
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::NextTimeout;
 use url::Url;
+
+/// How far from this machine an address is. A public one may be near: a firewall does not see what a
+/// machine sends to itself, and in IPv6 a LAN's addresses are public too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Distance {
+    Machine,
+    Network,
+    Beyond,
+}
+
+impl Distance {
+    /// `own` has each of this machine's addresses, with the length of its subnet.
+    fn of(address: SocketAddr, own: &[IpNet]) -> Self {
+        let ip = address.ip().to_canonical();
+        if ip.is_loopback() || own.iter().any(|it| it.addr() == ip) {
+            Self::Machine
+        } else if IpPrefix::of(address).is_none() || own.iter().any(|it| it.contains(&ip)) {
+            Self::Network
+        } else {
+            Self::Beyond
+        }
+    }
+}
 
 /// Clones share what is known of the operator's server.
 #[derive(Clone, Debug)]
@@ -31,11 +55,13 @@ impl ScopedResolver {
         Self { named_host, named_addresses: Arc::default() }
     }
 
-    fn allows(&self, address: SocketAddr) -> bool {
+    fn allows(&self, address: SocketAddr, own: &[IpNet]) -> bool {
         // A cloud's machines are given their credentials at a link-local address.
         let is_link_local =
             matches!(address.ip().to_canonical(), IpAddr::V4(ip) if ip.is_link_local());
-        let is_within = |&named: &SocketAddr| may_contact(address, named);
+        let is_within = |&named: &SocketAddr| {
+            may_contact(address, named) && Distance::of(address, own) >= Distance::of(named, own)
+        };
         !is_link_local && self.named_addresses.lock().iter().any(is_within)
     }
 }
@@ -51,10 +77,40 @@ impl Resolver for ScopedResolver {
         let is_proxy = config.proxy().is_some_and(|it| it.uri().authority() == uri.authority());
         if uri.host() == Some(&self.named_host) {
             *self.named_addresses.lock() = found.to_vec();
-        } else if !is_proxy && !found.iter().all(|&address| self.allows(address)) {
-            let why = "it is more private than the server in --input, so it is not asked";
-            return Err(io::Error::other(why).into());
+        } else if !is_proxy {
+            let own: Vec<_> = getifs::interface_addrs()?.iter().map(|it| it.net()).collect();
+            if !found.iter().all(|&address| self.allows(address, &own)) {
+                let why = "it is more private than the server in --input, so it is not asked";
+                return Err(io::Error::other(why).into());
+            }
         }
         Ok(found)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn allows(named: &str, target: &str) -> bool {
+        let address = |ip: &str| SocketAddr::new(ip.parse().unwrap(), 80);
+        let own = ["64.0.1.2/24", "10.0.0.2/24", "2001:db8:1::2/64"].map(|it| it.parse().unwrap());
+        let resolver = ScopedResolver::new(&"http://cdn.example/".parse().unwrap());
+        resolver.named_addresses.lock().push(address(named));
+        resolver.allows(address(target), &own)
+    }
+
+    #[test]
+    fn a_playlist_may_name_nothing_nearer_than_its_own_server() {
+        let machine = ["127.0.0.1", "64.0.1.2", "::ffff:64.0.1.2", "10.0.0.2", "2001:db8:1::2"];
+        let (network, beyond) = (["64.0.1.3", "2001:db8:1::3", "10.9.0.3"], "65.0.0.1");
+        for target in machine {
+            assert!(!allows(beyond, target) && !allows("10.0.0.3", target), "{target}");
+            assert!(allows("127.0.0.1", target), "{target}");
+        }
+        for target in network {
+            assert!(!allows(beyond, target) && allows("10.0.0.3", target), "{target}");
+        }
+        assert!(allows("66.0.0.1", beyond) && allows("64.0.1.3", beyond));
     }
 }
