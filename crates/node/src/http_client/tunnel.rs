@@ -179,6 +179,10 @@ impl<S: Socket> Socket for Tunnelled<S> {
 
     fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
         self.socket.receive(|from, datagram| {
+            // Nothing was asked for by UDP, so this is forged, and must not close the tunnels.
+            if !self.uses_udp {
+                return;
+            }
             if self.tunnels.iter().any(|it| it.address == from) {
                 self.falls_back = Instant::NEVER;
                 self.tunnels.clear();
