@@ -122,7 +122,7 @@ pub use auth::TicketPolicy;
 pub use origin::{Origin, OriginConfig, OriginStats, Partner, WhenFull};
 pub use params::Params;
 pub use stream::rendition::{Heights, Rendition};
-pub use swarmcast_transport::prefix::{IpPrefix, may_contact};
+pub use swarmcast_transport::prefix::{IpPrefix, Principal, may_contact};
 pub use swarmcast_transport::{
     Carrier, ConnectionId, Departure, JoinState, JoinStep, LinkProfile, Net, Profile, Refusal,
     Role, connection, diagnostics, webrtc,

@@ -36,6 +36,11 @@ impl TokenBucket {
         self.level -= bytes as f64;
     }
 
+    /// Adds tokens, as far as there is room.
+    pub fn add(&mut self, tokens: f64) {
+        self.level = (self.level + tokens).min(self.depth);
+    }
+
     fn refill(&mut self, now: Instant) {
         if now > self.filled_at {
             let gained = self.per_sec * (now - self.filled_at).as_secs_f64();

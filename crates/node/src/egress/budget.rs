@@ -121,6 +121,7 @@ impl RateMeter {
 
 pub(super) struct Budget {
     per_sec: f64,
+    burst_s: f64,
     bucket: TokenBucket,
     classes: [RateMeter; Class::COUNT],
     prefixes: Vec<RateMeter>,
@@ -132,6 +133,7 @@ impl Budget {
     pub fn new(rate: Rate, now: Instant) -> Self {
         let mut budget = Self {
             per_sec: 0.0,
+            burst_s: BURST_S,
             bucket: TokenBucket::empty(0.0, 0.0, now),
             classes: Default::default(),
             prefixes: vec![RateMeter::default(); METERS_PER_PREFIX * COUNTERS],
@@ -141,9 +143,17 @@ impl Budget {
         budget
     }
 
+    /// For a node with no cap, which may have a longer burst, and have it at once.
+    pub fn full(rate: Rate, burst_s: f64, now: Instant) -> Self {
+        let mut budget = Self { burst_s, ..Self::new(rate, now) };
+        budget.set_rate(now, rate);
+        budget.bucket.add(f64::INFINITY);
+        budget
+    }
+
     pub fn set_rate(&mut self, now: Instant, rate: Rate) {
         self.per_sec = rate.as_bytes_per_sec().max(1) as f64;
-        self.bucket.set_rate(now, self.per_sec, (self.per_sec * BURST_S).max(MIN_BURST_BYTES));
+        self.bucket.set_rate(now, self.per_sec, (self.per_sec * self.burst_s).max(MIN_BURST_BYTES));
     }
 
     fn counter(&self, Account { class, prefix }: Account) -> Option<usize> {

@@ -3,8 +3,10 @@
 mod allowances;
 mod bucket;
 mod budget;
+mod processor;
 #[cfg(test)]
 mod tests;
+mod uncapped;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,6 +21,8 @@ use self::bucket::TokenBucket;
 pub(crate) use self::budget::Account;
 pub use self::budget::Class;
 use self::budget::{Budget, RateMeter};
+pub(crate) use self::processor::ProcessorBudget;
+pub(crate) use self::uncapped::{UncappedBudget, Upkeep};
 use crate::clock;
 use crate::tcp::ListenerFilters;
 

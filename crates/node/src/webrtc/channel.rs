@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use dimpl::{Config, Dtls, DtlsCertificate, Output};
-use rcgen::{CertificateParams, KeyPair};
+use dimpl::crypto::{CryptoProvider, rust_crypto};
+use dimpl::{Config, Dtls, DtlsCertificate, NamedGroup, Output};
+use rcgen::{CertificateParams, DnType, KeyPair};
 use ring::digest::{SHA256, digest};
 use swarmcast_proto::Instant;
 use swarmcast_proto::webrtc::{Candidate, Description, Fallback, Route};
@@ -14,27 +15,43 @@ use swarmcast_proto::webrtc::{Candidate, Description, Fallback, Route};
 use super::RTP;
 use super::sctp::{Association, Phase};
 use super::send_queue::SendQueue;
+use super::signing_key::RingKeys;
 use super::srtp::Srtp;
-use crate::fresh_seed;
+use super::unproven::CheckedPaths;
+use crate::egress::Upkeep;
+use crate::{clock, fresh_seed};
 
 /// Room for the longest datagram inside DTLS and SCTP, so that none is ever split.
 const RECORD_LIMIT: usize = 1_400;
 /// A handshake's flights are repeated this soon. The default of a second would be most of a join.
 const FLIGHT_TIMEOUT: Duration = Duration::from_millis(200);
+/// Records that may wait for an earlier one. Each takes over 4 kB, however short it was on the wire.
+const WAITING_RECORDS: usize = 8;
+/// The headers of IPv4, UDP and DTLS, which a control packet's length leaves out.
+const CONTROL_OVERHEAD: usize = 65;
+/// It ends with the length of the record's body.
+const RECORD_HEADER_LEN: usize = 13;
 
 /// Building it runs the cipher suites' self-tests, so that is done once.
 static CONFIG: LazyLock<Arc<Config>> = LazyLock::new(|| {
-    // ICE has proved the tab's address, and the Noise handshake inside will prove whatever else matters.
+    // A cookie would cost a round trip, so `CheckedPaths` stands in for it. The Noise handshake inside
+    // proves whatever else matters. No browser needs P-384, which takes several times as long.
     let config = Config::builder()
+        .with_crypto_provider(CryptoProvider {
+            key_provider: &RingKeys,
+            ..rust_crypto::default_provider()
+        })
         .mtu(RECORD_LIMIT)
         .use_server_cookie(false)
+        .kx_groups(&[NamedGroup::X25519, NamedGroup::Secp256r1])
+        .max_queue_rx(WAITING_RECORDS)
         .require_client_certificate(false)
         .flight_start_rto(FLIGHT_TIMEOUT);
     config.build().expect("the settings are valid").into()
 });
 
 /// Queues a record either as the node's own traffic, or as the channel's.
-type SendFn = fn(&mut SendQueue, Instant, SocketAddr, &[u8]);
+pub(super) type SendFn = fn(&mut SendQueue, Instant, SocketAddr, &[u8]);
 
 /// What all of a node's channels share.
 pub(super) struct Identity {
@@ -58,8 +75,11 @@ impl Identity {
 /// A new P-256 key and its certificate. The serial number follows from the key, so it is unique, as
 /// Firefox requires.
 pub(super) fn self_signed_certificate() -> io::Result<DtlsCertificate> {
-    let key = KeyPair::generate().map_err(io::Error::other)?;
-    let certificate = CertificateParams::default().self_signed(&key).map_err(io::Error::other)?;
+    let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)?;
+    let mut params = CertificateParams::default();
+    // The name is sent twice, to an address that may have only three times its own hello.
+    params.distinguished_name.push(DnType::CommonName, "s");
+    let certificate = params.self_signed(&key).map_err(io::Error::other)?;
     Ok(DtlsCertificate {
         certificate: certificate.der().to_vec(),
         private_key: key.serialize_der(),
@@ -70,12 +90,14 @@ pub(super) struct Channel {
     pub ours: Description,
     /// When it last carried a message of one of our connections, unless it counts as unused.
     pub used: Option<Instant>,
+    upkeep: Upkeep,
     /// Where the tab's checks have come from. These could be forged.
-    pub checked: Vec<SocketAddr>,
+    pub checked: CheckedPaths,
     /// Where its first DTLS record came from. The handshake proves this address, so it never moves.
     path: Option<SocketAddr>,
     /// Made only then, so that an offer alone costs little.
     dtls: Option<Box<Dtls>>,
+    is_handshaking: bool,
     sctp: Association,
     /// Once DTLS has given the keys.
     srtp: Option<Box<Srtp>>,
@@ -98,6 +120,14 @@ fn unframe(
     }
 }
 
+/// The whole records in a datagram.
+fn records(mut datagram: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let &[.., high, low] = datagram.first_chunk::<RECORD_HEADER_LEN>()?;
+        datagram.split_off(..RECORD_HEADER_LEN + usize::from(u16::from_be_bytes([high, low])))
+    })
+}
+
 impl Channel {
     pub fn new(identity: &Identity) -> io::Result<Self> {
         let seed = fresh_seed()?;
@@ -112,9 +142,11 @@ impl Channel {
         Ok(Self {
             ours: ours.with_rtp_streams(&[ssrc]),
             used: None,
-            checked: Vec::new(),
+            upkeep: Upkeep::new(clock::now()),
+            checked: CheckedPaths::default(),
             path: None,
             dtls: None,
+            is_handshaking: true,
             sctp: Association::new(tag),
             srtp: None,
             fallback: None,
@@ -127,6 +159,11 @@ impl Channel {
             Phase::Listening | Phase::InitReceived if self.fallback.is_some() => Phase::Open,
             phase => phase,
         }
+    }
+
+    /// Whether DTLS has yet to connect, and so to prove the tab's address.
+    pub fn is_handshaking(&self) -> bool {
+        self.is_handshaking
     }
 
     /// Takes in a DTLS or an RTP datagram.
@@ -150,12 +187,20 @@ impl Channel {
             return;
         }
         self.path.get_or_insert(from);
+        self.checked.on_received(from, datagram.len());
+        self.upkeep.on_received(datagram.len());
         let time = std::time::Instant::now();
-        let dtls = self.dtls.get_or_insert_with(|| {
-            Box::new(Dtls::new_12(identity.config.clone(), identity.certificate.clone(), time))
-        });
-        let outcome = dtls.handle_timeout(time).and_then(|()| dtls.handle_packet(datagram));
-        self.drain(now, outcome.is_ok(), queue, SendQueue::send_control, deliver);
+        // One at a time, because the library bounds only the number of datagrams that wait.
+        for record in records(datagram) {
+            let dtls = self.dtls.get_or_insert_with(|| {
+                Box::new(Dtls::new_12(identity.config.clone(), identity.certificate.clone(), time))
+            });
+            let outcome = dtls.handle_timeout(time).and_then(|()| dtls.handle_packet(record));
+            self.drain(now, outcome.is_ok(), queue, SendQueue::send_control, deliver);
+            if self.sctp.phase == Phase::Closed {
+                break;
+            }
+        }
         self.acknowledge(now, queue);
     }
 
@@ -188,6 +233,9 @@ impl Channel {
             let outcome = dtls.handle_timeout(std::time::Instant::now());
             self.drain(now, outcome.is_ok(), queue, SendQueue::send_control, &mut |_| {});
         }
+        if let Some((path, flight)) = self.is_handshaking.then(|| self.checked.poll()).flatten() {
+            queue.send_control(now, path, &flight);
+        }
         self.acknowledge(now, queue);
     }
 
@@ -196,9 +244,16 @@ impl Channel {
         self.drain(now, closing, queue, SendQueue::send_control, &mut |_| {});
     }
 
+    /// How to queue a control packet of `len`, which is counted.
+    pub fn way_for_control(&mut self, now: Instant, len: usize) -> SendFn {
+        let is_upkeep = self.used.is_some() && self.upkeep.take(now, len + CONTROL_OVERHEAD);
+        if is_upkeep { SendQueue::send_upkeep } else { SendQueue::send_control }
+    }
+
     fn acknowledge(&mut self, now: Instant, queue: &mut SendQueue) {
         for packet in self.sctp.poll(now) {
-            self.seal(now, &packet, queue, SendQueue::send_control);
+            let send = self.way_for_control(now, packet.len());
+            self.seal(now, &packet, queue, send);
         }
     }
 
@@ -220,6 +275,13 @@ impl Channel {
         while succeeded && let Some((dtls, path)) = self.dtls.as_mut().zip(self.path) {
             match dtls.poll_output(&mut buffer) {
                 Output::Timeout(_) => return,
+                Output::Packet(flight) if self.is_handshaking => {
+                    if self.checked.take(path, flight.len()) {
+                        send(queue, now, path, flight);
+                    } else {
+                        self.checked.withhold(path, flight);
+                    }
+                }
                 Output::Packet(record) => send(queue, now, path, record),
                 Output::ApplicationData(packet) => self.sctp.receive(now, packet, &mut |message| {
                     unframe(&mut self.fallback, now, (message.to_vec(), false), deliver);
@@ -228,7 +290,10 @@ impl Channel {
                     let ssrc = self.ours.rtp_streams()[0];
                     self.srtp = Srtp::new(&material, profile, ssrc).map(Box::new);
                 }
-                Output::Connected => self.sctp.expect_init(now),
+                Output::Connected => {
+                    self.is_handshaking = false;
+                    self.sctp.expect_init(now);
+                }
                 Output::CloseNotify | Output::BufferTooSmall { .. } => break,
                 _ => {}
             }

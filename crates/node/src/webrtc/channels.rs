@@ -13,9 +13,8 @@ use super::sctp::Phase;
 use super::send_queue::SendQueue;
 use super::stun::Binding;
 use super::unused::UnusedChannels;
-
-/// A tab checks from each of its networks.
-const MAX_PATHS: usize = 4;
+use crate::clock;
+use crate::egress::ProcessorBudget;
 
 pub(super) struct Channels {
     pub identity: Identity,
@@ -24,6 +23,7 @@ pub(super) struct Channels {
     by_ufrag: HashMap<String, SocketAddr>,
     by_path: HashMap<SocketAddr, SocketAddr>,
     unused: UnusedChannels,
+    handshakes: ProcessorBudget,
 }
 
 /// Tells `signalling` if a channel has opened or closed since it was `before`.
@@ -45,7 +45,8 @@ impl Channels {
     pub fn new(max_channels: usize) -> io::Result<Self> {
         let (all, by_ufrag, by_path) = Default::default();
         let unused = UnusedChannels::new(max_channels);
-        Ok(Self { identity: Identity::new()?, all, by_ufrag, by_path, unused })
+        let handshakes = ProcessorBudget::new(clock::now());
+        Ok(Self { identity: Identity::new()?, all, by_ufrag, by_path, unused, handshakes })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -73,7 +74,7 @@ impl Channels {
         let Some(channel) = self.all.remove(&tab) else { return };
         self.unused.remove(tab);
         self.by_ufrag.remove(&channel.ours.ufrag);
-        channel.checked.iter().for_each(|path| _ = self.by_path.remove(path));
+        channel.checked.addresses().for_each(|path| _ = self.by_path.remove(&path));
         channel.close(now, queue);
     }
 
@@ -89,12 +90,12 @@ impl Channels {
         }
     }
 
-    /// Answers a connectivity check.
+    /// Answers a connectivity check, which came in a datagram of `len`.
     pub fn on_check(
         &mut self,
         now: Instant,
         from: SocketAddr,
-        check: &Binding,
+        (check, len): (&Binding, usize),
         queue: &mut SendQueue,
     ) {
         let Some(&tab) = check.ufrag().and_then(|ufrag| self.by_ufrag.get(ufrag)) else { return };
@@ -102,13 +103,15 @@ impl Channels {
         if !queue.would_send_control(now, from) || !check.is_signed_with(&channel.ours.password) {
             return;
         }
-        if channel.checked.len() < MAX_PATHS && !self.by_path.contains_key(&from) {
-            channel.checked.push(from);
+        if !self.by_path.contains_key(&from) && channel.checked.add(from) {
             self.by_path.insert(from, tab);
         }
-        check
-            .reply(from, Some(&channel.ours.password))
-            .inspect(|it| queue.send_control(now, from, it));
+        channel.checked.on_received(from, len);
+        // It is about as long as the check, so it goes even to an address that has no credit here.
+        if let Some(reply) = check.reply(from, Some(&channel.ours.password)) {
+            channel.checked.take(from, reply.len());
+            channel.way_for_control(now, reply.len())(queue, now, from, &reply);
+        }
     }
 
     /// Takes in a DTLS or an RTP datagram, and adds what it carried to `arrivals`.
@@ -123,10 +126,18 @@ impl Channels {
         let Some(&tab) = self.by_path.get(&from) else { return };
         let Some(channel) = self.all.get_mut(&tab) else { return };
         let before = channel.phase();
+        // It counts against the tab's own prefix, since `from` may be forged.
+        let handshake = channel.is_handshaking().then(|| (IpPrefix::of(tab), clock::now()));
+        if handshake.is_some_and(|(prefix, began)| !self.handshakes.allows(began, prefix)) {
+            return;
+        }
         channel.receive(now, (from, record), &self.identity, queue, &mut |datagram| {
             signalling.on_datagram(now, tab, datagram);
             arrivals.push((tab, datagram.to_vec()));
         });
+        if let Some((prefix, began)) = handshake {
+            self.handshakes.spend(began, prefix, clock::now() - began);
+        }
         report(now, tab, before, channel.phase(), signalling);
     }
 

@@ -8,11 +8,14 @@ mod channels;
 mod recent_peers;
 mod sctp;
 mod send_queue;
+mod signal_quota;
+mod signing_key;
 mod srtp;
 mod stun;
 mod stun_server;
 #[cfg(test)]
 mod tests;
+mod unproven;
 mod unused;
 
 use std::io;
@@ -29,6 +32,7 @@ use swarmcast_proto::{Instant, Rate, TimeDelta};
 use self::channels::Channels;
 use self::recent_peers::RecentPeers;
 use self::send_queue::SendQueue;
+use self::signal_quota::SignalQuota;
 use self::stun::Binding;
 use self::stun_server::StunServer;
 use crate::egress::{Account, Class};
@@ -65,6 +69,7 @@ pub struct WebRtc<S = Udp> {
     /// What only an origin or a tracker has.
     gateway: Option<(Box<dyn TabSockets>, StunServer)>,
     recent_peers: RecentPeers,
+    signal_quota: SignalQuota,
     /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
     /// A viewer's private address, and who may be told it.
@@ -84,6 +89,7 @@ impl<S: Socket> WebRtc<S> {
             signalling: Signalling::new(max_channels),
             gateway: None,
             recent_peers: RecentPeers::default(),
+            signal_quota: SignalQuota::default(),
             introductions: Vec::new(),
             lan: None,
             counted: 0,
@@ -139,7 +145,7 @@ impl<S: Socket> WebRtc<S> {
     fn on_stun(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         let Some(request) = Binding::parse(datagram) else { return };
         if request.ufrag().is_some() {
-            self.channels.on_check(now, from, &request, &mut self.queue);
+            self.channels.on_check(now, from, (&request, datagram.len()), &mut self.queue);
         } else if let Some((_, stun_server)) = &mut self.gateway
             && let Some(reply) = request.reply(from, None)
             && stun_server.answers(now, from, Transmit::new(from, &reply).ip_len())
@@ -166,11 +172,19 @@ impl<S: Socket> WebRtc<S> {
         }
     }
 
-    fn admit_signal(&self, now: Instant, from: SocketAddr, to: SocketAddr, bytes: usize) -> bool {
-        // What goes by WebSocket is paid for when it is written.
-        let goes_by_http = self.gateway.as_ref().is_some_and(|(sockets, _)| sockets.is_open(to));
+    fn admit_signal(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        to: SocketAddr,
+        bytes: usize,
+    ) -> bool {
+        // What goes by WebSocket is paid for when it is written, by whoever receives it.
+        if self.gateway.as_ref().is_some_and(|(sockets, _)| sockets.is_open(to)) {
+            return from == to || self.signal_quota.take(now, from, to);
+        }
         let class = if is_tab(from) { Class::Signalling } else { Class::Channel };
-        goes_by_http || self.queue.egress.admit(now, Account::new(class, from), bytes)
+        self.queue.admit(now, Account::new(class, from), bytes)
     }
 
     /// Does what signalling asks. What it sends because of a `stranger` counts against their share.
@@ -264,7 +278,7 @@ impl<S: Socket> Socket for WebRtc<S> {
             self.signalling.tick(now);
         }
         self.take_steps(now, None);
-        self.queue.flush(&mut self.socket);
+        self.queue.flush(now, &mut self.socket);
     }
 
     fn introduce(&mut self, tab: SocketAddr, by: SocketAddr) {

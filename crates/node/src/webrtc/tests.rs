@@ -183,3 +183,34 @@ fn what_would_break_the_cap_is_dropped_whatever_the_node_beneath_allows() {
     let sent_bytes = 1_000 * node.beneath().sent.len() as u64;
     assert!(cap.time_for(sent_bytes) <= clock::now() - began);
 }
+
+#[test]
+fn an_address_that_only_sent_a_check_and_a_hello_gets_three_times_that_until_it_sends_more() {
+    let (mut node, Description { ufrag, password, .. }, _) = answered(&[]);
+    let ip_bytes = |datagram: &[u8]| Transmit::new(host(VICTIM), datagram).ip_len();
+    let (check, hello) = (check(&ufrag, &password), client_hello());
+    let mut sent = provoke(&mut node, VICTIM, &check);
+    sent.extend(provoke(&mut node, VICTIM, &hello));
+    let mut wait = |node: &mut _, ticks| {
+        for _ in 0..ticks {
+            std::thread::sleep(Duration::from_millis(30));
+            sent.extend(provoke(node, HOME, &[]));
+        }
+        sent.iter().map(|(_, datagram)| ip_bytes(datagram)).sum::<usize>()
+    };
+    // Long enough for the flight to be repeated twice.
+    let at_first = wait(&mut node, 30);
+    assert!(at_first <= 3 * (ip_bytes(&check) + ip_bytes(&hello)), "{at_first}");
+    (0..5).for_each(|_| _ = provoke(&mut node, VICTIM, &check));
+    assert!(wait(&mut node, 1) > at_first + 500, "the withheld flight follows");
+}
+
+#[test]
+fn a_node_with_no_cap_answers_few_of_a_flood_of_checks_and_still_answers_others() {
+    let (mut node, Description { ufrag, password, .. }, _) = answered(&[]);
+    let (check, began) = (check(&ufrag, &password), clock::now());
+    let answers: usize = (0..20_000).map(|_| provoke(&mut node, VICTIM, &check).len()).sum();
+    let most = Rate::kbps(250).bytes_in(clock::now() - began + TimeDelta::secs(2));
+    assert!(answers > 0 && 92 * answers as u64 <= most, "{answers}");
+    assert!(reaches(&provoke(&mut node, HOME, &check), HOME));
+}
