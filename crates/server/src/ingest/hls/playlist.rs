@@ -16,6 +16,9 @@ const MAX_DURATION_S: f64 = 60.0;
 const MAX_URI_BYTES: usize = 8 << 10;
 /// Only this many of a media playlist's last entries are kept. A long rewind window has thousands.
 const KEPT_ENTRIES: usize = 256;
+/// Variant streams beyond this many are ignored, and likewise groups of audio. With a variable, a
+/// line of a few bytes can stand for the longest address.
+const MAX_VARIANTS: usize = 256;
 
 /// The values of `EXT-X-DEFINE`.
 pub type Variables = BTreeMap<String, String>;
@@ -155,7 +158,9 @@ impl<'a> Parser<'a> {
     }
 
     fn on_audio(&mut self, tag: &Media) {
-        if tag.default() || !self.playlist.audio.contains_key(tag.group_id()) {
+        let is_known = self.playlist.audio.contains_key(tag.group_id());
+        let has_room = self.playlist.audio.len() < MAX_VARIANTS;
+        if (is_known && tag.default()) || (!is_known && has_room) {
             let url = tag.uri().and_then(|uri| self.resolve(uri));
             self.playlist.audio.insert(tag.group_id().into(), url);
         }
@@ -164,8 +169,8 @@ impl<'a> Parser<'a> {
     fn on_uri(&mut self, uri: &str) {
         let Upcoming { variant, duration, range, is_gap } = std::mem::take(&mut self.upcoming);
         if let Some((bandwidth, average, audio)) = variant {
-            let variant =
-                self.resolve(uri).map(|url| VariantStream { url, bandwidth, average, audio });
+            let url = (self.playlist.variants.len() < MAX_VARIANTS).then(|| self.resolve(uri));
+            let variant = url.flatten().map(|url| VariantStream { url, bandwidth, average, audio });
             self.playlist.variants.extend(variant);
         } else if let Some(duration) = duration {
             let (sequence, parts) = self.playlist.next;

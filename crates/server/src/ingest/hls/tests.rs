@@ -246,3 +246,18 @@ fn a_server_that_can_hold_requests_is_asked_for_the_next_part() {
     rig.until(|rig| rig.has_ended);
     assert_eq!(whole_objects(&rig.stream).len(), 2);
 }
+
+#[test]
+fn a_playlist_cannot_multiply_a_long_variable_by_listing_endless_variants_or_groups() {
+    let entry = |number| {
+        format!(
+            "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{number}\",NAME=\"a\",URI=\"{{$a}}\"\n\
+             #EXT-X-STREAM-INF:BANDWIDTH={number}\n{{$a}}\n"
+        )
+    };
+    let head = format!("#EXTM3U\n#EXT-X-DEFINE:NAME=\"a\",VALUE=\"{}\"\n", "a".repeat(8_000));
+    let text: String = [head].into_iter().chain((1..3_000).map(entry)).collect();
+    let url = "https://cdn.example/live.m3u8".parse().unwrap();
+    let playlist = Playlist::parse(&text, &url, &Default::default()).unwrap();
+    assert_eq!((playlist.variants.len(), playlist.audio.len()), (256, 256));
+}
