@@ -158,14 +158,15 @@ INTERNET_FORGERIES = FORGERIES | {
     internet_checks.browsers_show_a_picture_soon_after_the_page_runs: open_a_page_sooner,
 }
 
+# The screen that is frozen is a Chromium. Firefox can take 20 s to start, and a freeze before that is only a later start.
 BROWSERS_FORGERIES = INTERNET_FORGERIES | {
-    checks.screens_move_between_faults: lambda record: freeze(record.screens[1], record.began + 16, 18),
+    checks.screens_move_between_faults: lambda record: freeze(record.screens[0], record.began + 16, 18),
     internet_checks.browsers_move_again_after_a_pause_or_a_cut: keep_a_browser_away,
     internet_checks.a_crowd_in_a_quiet_passage_waits_and_harms_nobody: ignore_one_of_the_crowd,
 }
 
 AILING_FORGERIES = INTERNET_FORGERIES | EDGE_FORGERIES | {
-    checks.screens_move_between_faults: lambda record: freeze(record.screens[1], record.began + 16, 12),
+    checks.screens_move_between_faults: lambda record: freeze(record.screens[0], record.began + 16, 12),
     claims.and_within_five_for_those_who_have_only_the_edge: freeze_at("takeover", claims.EDGE_TAKEOVER_S, screen=2),
     internet_checks.newcomers_get_in_past_a_starved_tracker: keep_a_newcomer_waiting,
     internet_checks.the_relay_keeps_its_cap: lambda record: burst(record.wires["relay"], internet_checks.RELAY_KBPS),
