@@ -95,6 +95,7 @@ const SCENARIO = `
   join_s = [0, 3]
   upload_kbps = [1000, 3000]
   nat = "cone"
+  per_address = 2
   [[viewers]]
   name = "tab"
   count = 1

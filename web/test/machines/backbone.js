@@ -36,17 +36,23 @@ const plugIn = (ipv4, gateway, ipv6) => `ip -batch - <<END
   addr add fe80::2/64 dev wan
   ${ipv6 ? `route add default via fe80::1 dev wan` : ""}\nEND`;
 
-/** Makes a link from here to `host`, and routes `ipv4` and `ipv6` down it. */
-const cable = (device, host, gateway, { ipv4, via = ipv4, ipv6 }) => `ip -batch - <<END
+/** A routing table for one host alone. The kernel has names for some of the first 256. */
+const tableOf = ({ pid }) => 256 + Number(pid);
+
+/** Makes a link from here to `host`, and routes `ipv4`, or only these `ports` of it, and `ipv6` down it. */
+const cable = (device, host, gateway, { ipv4, via = ipv4, ports, ipv6 }) => `ip -batch - <<END
   link add ${device} ${DEVICE} up type veth peer wan ${DEVICE} netns ${host.pid}
   addr add ${gateway}/32 dev ${device}
   addr add fe80::1/64 dev ${device}
-  route add ${ipv4} via ${via} dev ${device} onlink
+  route add ${ipv4} via ${via} dev ${device} onlink table ${ports ? tableOf(host) : "main"}
+  ${ports ? `rule add pref 0 iif tunnel to ${ipv4} dport ${ports} lookup ${tableOf(host)}` : ""}
   ${ipv6 ? `route add ${ipv6} via fe80::2 dev ${device}` : ""}\nEND`;
 
-function firewall({ nat, ipv4 }) {
+function firewall({ nat, ipv4, ports }) {
   const filter = { None: "", NoUdp: `meta l4proto udp drop; ${UNASKED}` }[nat] ?? UNASKED;
   const random = nat === "Symmetric" ? "fully-random" : "";
+  const outside = ports ? `${ipv4}:${ports}` : ipv4;
+  const withPorts = ports ? "meta l4proto { tcp, udp }" : "";
   return `nft -f - <<END
     table inet home {
       chain forward { type filter hook forward priority 0; ${filter}; }
@@ -54,7 +60,7 @@ function firewall({ nat, ipv4 }) {
         type nat hook prerouting priority -100
         ${nat === "FullCone" ? `iif wan meta l4proto udp dnat ip to ${PRIVATE}` : ""}
       }
-      chain post { type nat hook postrouting priority 100; oif wan ip saddr ${PRIVATE} snat ip to ${ipv4} ${random}; }
+      chain post { type nat hook postrouting priority 100; oif wan ip saddr ${PRIVATE} ${withPorts} snat ip to ${outside} ${random}; }
     }\nEND`;
 }
 
@@ -111,10 +117,10 @@ export class Backbone {
 
   /** A viewer's computer, behind a router and a line as the plan has them. */
   async addHome(host) {
-    const { ipv4, ipv6, nat, buffer } = host;
+    const { ipv4, ports, ipv6, nat, buffer } = host;
     const own = nat === "None" ? ipv4 : PRIVATE;
     const [router, computer] = [await this.#addNamespace(ipv4), await this.#addNamespace(own)];
-    const routed = { ipv4, via: ROUTER_WAN, ipv6 };
+    const routed = { ipv4, via: ROUTER_WAN, ports, ipv6 };
     await sh(this.#namespace, cable(`link${this.#links++}`, router, BACKBONE, routed));
     const setUplink = (kbps) => sh(router, `exec tc ${shape("wan", kbps, buffer)}`);
     await sh(

@@ -5,6 +5,7 @@
 
 mod placement;
 mod plan;
+mod ports;
 #[cfg(target_os = "linux")]
 pub mod tunnel;
 
@@ -16,7 +17,7 @@ use swarmcast_proto::Instant;
 
 use crate::job::Job;
 use crate::network::{Action, HostId, Timeline, TrafficCounters, World};
-use crate::scenario::{Behaviour, FaultKind, Group, Pick, Scenario};
+use crate::scenario::{Behaviour, FaultKind, Group, Nat, Pick, Scenario};
 
 /// A scenario, and the machines that play it.
 #[derive(Clone, Debug, clap::Args)]
@@ -61,7 +62,8 @@ fn unsupported_key(scenario: &Scenario) -> Option<&'static str> {
         ("tcp_up", any_group(|it| it.tcp_up > 0.0)),
         ("tcp_down", any_group(|it| it.tcp_down > 0.0)),
         ("extra_loss", any_group(|it| it.extra_loss > 0.0)),
-        ("per_address", any_group(|it| it.per_address > 1)),
+        ("per_address", any_group(|it| it.per_address > most_per_address(it.nat))),
+        ("lan", any_group(|it| it.lan)),
         ("among", any_group(|it| it.among.is_some())),
         ("clock_error_s", any_group(|it| it.clock_error.low != it.clock_error.high)),
         (
@@ -75,6 +77,14 @@ fn unsupported_key(scenario: &Scenario) -> Option<&'static str> {
         ),
     ];
     keys.into_iter().find_map(|(key, is_used)| is_used.then_some(key))
+}
+
+/// An open port would have to be mapped into the viewer's block of ports, which the routers do not do.
+fn most_per_address(nat: Nat) -> u32 {
+    match nat {
+        Nat::None | Nat::FullCone => 1,
+        Nat::Cone | Nat::Symmetric | Nat::NoUdp => ports::MOST_PER_ADDRESS.into(),
+    }
 }
 
 /// The whole run's starts and faults, which are known beforehand since no fault is aimed.

@@ -3,8 +3,8 @@
 use serde_json::{Value, json};
 use swarmcast_proto::{Instant, TimeDelta};
 
-use super::actions;
 use super::placement::role;
+use super::{actions, ports};
 use crate::network::{AccessLink, Change, HostId, World};
 use crate::scenario::Behaviour;
 
@@ -44,6 +44,7 @@ fn describe_host(
         "group": group.map(|group| &group.name),
         "region": world.scenario.network.regions[host.region],
         "ipv4": world.server_address(id).ip(),
+        "ports": ports::block_of(world, id).map(|block| format!("{}-{}", block.start(), block.end())),
         "ipv6": world.ipv6_of(id),
         "nat": format!("{:?}", host.nat),
         "freeloads": group.is_some_and(|group| group.behaviour == Behaviour::Freeload),

@@ -21,7 +21,7 @@ use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
 use tappers::{Interface, Tun};
 
-use super::{Setup, actions};
+use super::{Setup, actions, ports};
 use crate::network::{AccessLink, Change, HostId, Rng, RngStream, SITE_RTT, World};
 
 /// The broadcaster's web site. Every machine has a copy, as near to its viewers as a CDN would be.
@@ -197,21 +197,26 @@ impl<'w> Paths<'w> {
     fn route(&mut self, now: Instant, packet: &[u8]) -> Option<(Instant, usize)> {
         let world = self.world;
         let (source, destination) = addresses(packet)?;
-        let [from, to] = [source, destination].map(|ip| world.host_at((ip, u16::MAX).into()));
+        let [source, destination] = [source, destination].map(ports::as_simulated);
+        // Those who share an address cannot reach each other by it.
+        if source.ip() == destination.ip() {
+            return None;
+        }
+        let [from, to] = [source, destination].map(|address| world.host_at(address));
         if let Some(nth) = world.origins().position(|origin| from == Some(origin)) {
             self.origin_bytes += packet.len();
             // What an origin sends to the HLS service that it follows is outside its cap.
-            if destination != SITE {
+            if destination.ip() != SITE {
                 self.count_origin_egress(nth, now, packet.len());
             }
-        } else if source == SITE {
+        } else if source.ip() == SITE {
             self.site_bytes += packet.len();
         }
         let is_cut = |host: &HostId| self.outages[host.index()].iter().any(|it| it.contains(&now));
         if from.iter().chain(&to).any(is_cut) {
             return None;
         }
-        if source == SITE || destination == SITE {
+        if source.ip() == SITE || destination.ip() == SITE {
             let delay = SITE_RTT / 2 + world.host(from.or(to)?).access;
             let is_lost = self.site_loss.chance(world.scenario.network.loss);
             return (!is_lost).then_some((now + delay, self.machine));
@@ -221,7 +226,7 @@ impl<'w> Paths<'w> {
         let due = if self.is_network_real && machine != self.machine {
             now + world.host(from).access + world.host(to).access
         } else {
-            self.links[from.index()].propagate(world, now, (destination, u16::MAX).into())?
+            self.links[from.index()].propagate(world, now, destination)?
         };
         Some((due, machine))
     }
@@ -238,17 +243,24 @@ impl<'w> Paths<'w> {
     }
 }
 
-/// An IP packet's source and destination.
-fn addresses(packet: &[u8]) -> Option<(IpAddr, IpAddr)> {
+/// An IP packet's source and destination. Only IPv4 addresses are shared, so only their ports are
+/// read. A packet that has no ports may be taken for that of any host at its address.
+fn addresses(packet: &[u8]) -> Option<(SocketAddr, SocketAddr)> {
     fn at<const N: usize>(packet: &[u8], offset: usize) -> Option<IpAddr>
     where
         IpAddr: From<[u8; N]>,
     {
         packet.get(offset..)?.first_chunk::<N>().map(|octets| IpAddr::from(*octets))
     }
-    match packet.first()? >> 4 {
-        4 => at::<4>(packet, 12).zip(at::<4>(packet, 16)),
-        6 => at::<16>(packet, 8).zip(at::<16>(packet, 24)),
-        _ => None,
-    }
+    let (source, destination) = match packet.first()? >> 4 {
+        4 => {
+            let header_len = 4 * usize::from(packet[0] & 0xf);
+            let port = |offset| packet.get(header_len + offset..)?.first_chunk().copied();
+            let [from, to] = [0, 2].map(|offset| port(offset).map_or(0, u16::from_be_bytes));
+            ((at::<4>(packet, 12)?, from), (at::<4>(packet, 16)?, to))
+        }
+        6 => ((at::<16>(packet, 8)?, 0), (at::<16>(packet, 24)?, 0)),
+        _ => return None,
+    };
+    Some((source.into(), destination.into()))
 }
