@@ -90,7 +90,8 @@ impl LoadShedder {
             spare: None,
             promised: Rate::ZERO,
             has_quick_starts: false,
-            lenient_until: now,
+            // An origin that has just started may have an audience waiting for it.
+            lenient_until: now + EVERYONE_ASKS_FOR,
             tokens: TokenBucket::new(0.0, now),
             own: Meter::default(),
             by_udp: Meter::default(),
