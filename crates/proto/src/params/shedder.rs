@@ -17,8 +17,9 @@ params! {
         prefix_bytes: f32 = 3_000.0,
         /// ...and this share of a second's budget.
         prefix_share: f64 = 0.005,
-        /// The origin answers a prefix beyond that only below this load, since its bytes are the stream's.
-        greedy_load: f64 = 0.3,
+        /// The origin answers a prefix beyond that only below this load. That leaves a margin, so that
+        /// such prefixes cannot overload it for everyone.
+        greedy_load: f64 = 0.45,
         /// Replies to announcements take this share of the budget, and so do replies to queued viewers.
         routine_share: f64 = 0.08,
     }
