@@ -26,6 +26,8 @@ pub(super) struct FeedHistory {
     samples: VecDeque<Sample>,
     /// When our feed began, or came back after an outage.
     began: Instant,
+    /// The count of frames then.
+    first_frames: u64,
     /// When our feed last brought a frame.
     last_input: Instant,
     frames: u64,
@@ -41,6 +43,7 @@ impl FeedHistory {
             params,
             samples: VecDeque::new(),
             began: Instant::LONG_AGO,
+            first_frames: 0,
             last_input: Instant::LONG_AGO,
             frames: 0,
             partner: None,
@@ -55,7 +58,7 @@ impl FeedHistory {
         }
         if now - std::mem::replace(&mut self.last_input, now) > self.params.longest_pause {
             self.samples.clear();
-            self.began = now;
+            (self.began, self.first_frames) = (now, frames);
         }
         while self.samples.front().is_some_and(|it| now - it.time > self.params.history) {
             self.samples.pop_front();
@@ -99,9 +102,15 @@ impl FeedHistory {
         let (_, durable) = self.partner?;
         let due_by = self.last_input - self.params.max_lag - self.jitter();
         let old_enough = self.samples.partition_point(|it| it.time <= due_by);
-        let due = self.samples.get(old_enough.checked_sub(1)?)?.own;
-        let is_behind_since =
-            |start: &Sample| start.partner.is_some_and(|then| durable - then < due - start.own);
+        let due = self.samples.get(old_enough.checked_sub(1)?)?;
+        let frame_rate =
+            (self.frames - self.first_frames) as f64 / (self.last_input - self.began).as_secs_f64();
+        let is_behind_since = |start: &Sample| {
+            // A feed that outruns its own frame rate is only catching up, and the other owes none of that.
+            let filmed = frame_rate * (due.time - start.time).as_secs_f64();
+            let owed = (due.own - start.own).min(filmed.ceil() as u64);
+            start.partner.is_some_and(|then| durable - then < owed)
+        };
         self.samples.range(..old_enough).any(is_behind_since).then_some(self.partner_advanced)
     }
 }

@@ -56,6 +56,18 @@ fn an_origin_whose_disk_still_hangs_does_not_take_the_broadcast_back() {
     assert_all_follow(&swarm, ORIGIN);
 }
 
+#[test]
+fn a_standby_whose_own_feed_lags_and_then_catches_up_leaves_the_origin_in_its_place() {
+    let mut swarm = pair();
+    let began = swarm.now;
+    // It falls 5 s behind over 10 s of video, and makes that up over the next 10.
+    swarm.origin_at(STANDBY).1.path = Some(Box::new(move |filmed| {
+        let rising = (filmed - began).min(began + TimeDelta::secs(20) - filmed);
+        Some(filmed + rising.max(TimeDelta::ZERO) / 2)
+    }));
+    swarm.run_with(TimeDelta::secs(55), |swarm| assert_eq!(active(swarm), [ORIGIN]));
+}
+
 /// A path that delays everything by up to 3 s, and now and then holds frames back and lets them go at once.
 fn bursty_path(now: Instant, longest_stall_ms: i64, mut rng: ChaCha8Rng) -> FeedPath {
     let delay = TimeDelta::millis(rng.random_range(0..3_000));
