@@ -101,6 +101,8 @@ impl Origin {
             params: config.params,
         };
         let issuer = CredentialIssuer::new(config.key.clone(), config.tickets.clone());
+        let mut tracker = Tracker::new(tracker, now).with_issuer(issuer);
+        tracker.on_new_run(now);
         Self {
             signer: Signer::new(&config, rng, now),
             seeders: vec![seeder],
@@ -108,7 +110,7 @@ impl Origin {
             ledger: Ledger::default(),
             verifier,
             rng: ChaCha8Rng::from_seed(blake3::derive_key("swarmcast renditions", &config.seed)),
-            tracker: Tracker::new(tracker, now).with_issuer(issuer),
+            tracker,
             time_server: TimeServer::new(),
             edge: EdgeServer::new(&config.params.edge, &config.key, config.max_delay, now),
             failover,

@@ -64,7 +64,7 @@ impl Origin {
             && self.signer.take_over(now, since - TAKEOVER_OVERLAP, failover.highest)
         {
             failover.take_over();
-            self.tracker.on_takeover(now);
+            self.tracker.on_new_run(now);
             self.seeders.iter_mut().for_each(|it| it.take_over(now, net));
         }
         if let Some(is_active) = failover.poll_change() {

@@ -19,7 +19,7 @@ params! {
         prefix_share: f64 = 0.005,
         /// The origin answers a prefix beyond that only below this load. That leaves a margin, so that
         /// such prefixes cannot overload it for everyone.
-        greedy_load: f64 = 0.45,
+        greedy_load: f64 = 0.43,
         /// Replies to announcements take this share of the budget, and so do replies to queued viewers.
         routine_share: f64 = 0.08,
     }

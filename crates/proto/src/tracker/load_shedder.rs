@@ -27,6 +27,8 @@ const ANSWER_BYTES: f32 = 300.0;
 const FADE: f32 = 0.875;
 /// Room to remember who was ignored: for about a second, in a flood of 50,000 a second.
 const IGNORED: usize = 1 << 17;
+/// Callers who have not proved their addresses get this share of `greedy_load`. An honest crowd does prove them.
+const UNPROVEN_SHARE: f64 = 0.7;
 /// How long a whole audience is given to ask for the time.
 const EVERYONE_ASKS_FOR: TimeDelta = TimeDelta::secs(10);
 
@@ -90,8 +92,7 @@ impl LoadShedder {
             spare: None,
             promised: Rate::ZERO,
             has_quick_starts: false,
-            // An origin that has just started may have an audience waiting for it.
-            lenient_until: now + EVERYONE_ASKS_FOR,
+            lenient_until: now,
             tokens: TokenBucket::new(0.0, now),
             own: Meter::default(),
             by_udp: Meter::default(),
@@ -160,7 +161,8 @@ impl LoadShedder {
         let fair = self.params.prefix_bytes + share as f32;
         let greedy =
             cells.is_some_and(|cells| cells.iter().all(|&cell| self.favoured[cell] >= fair));
-        let is_busy = self.own.rate.ratio(self.budget) > self.params.greedy_load;
+        let limit = self.params.greedy_load * if proven { 1.0 } else { UNPROVEN_SHARE };
+        let is_busy = self.own.rate.ratio(self.budget) > limit;
         if greedy && is_busy && self.spare.is_some() && now >= self.lenient_until {
             return None;
         }

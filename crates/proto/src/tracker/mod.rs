@@ -242,8 +242,8 @@ impl Tracker {
         self.handlers[usize::from(rendition)].slots.on_connected(Principal::of(address));
     }
 
-    /// The origin has taken over the broadcast, so every viewer needs its time.
-    pub(crate) fn on_takeover(&mut self, now: Instant) {
+    /// The origin has started or taken over, so any viewers that there are need its time.
+    pub(crate) fn on_new_run(&mut self, now: Instant) {
         self.shedder.expect_everyone(now);
     }
 
