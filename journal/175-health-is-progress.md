@@ -80,3 +80,6 @@ Over 16 other seeds of its scenario they were served 0.95 of the time, and 0.94 
 **What it costs.** A feed that stops outright is now replaced after 2.2 s, where it was 1.6 s. In return a hiccup of under 2 s no longer changes origin.
 
 **Not covered.** When the origins cannot hear each other, the passive one sees that the other signs, but not how much.
+
+**A standby that catches up is owed nothing.** In the audit an origin was starved of processor, gave way, and 30 s later took the broadcast back from a healthy standby. It had compared frames from the moment
+when it was itself furthest behind. Now it expects no more of the other than its own feed's mean frame rate allows.

@@ -62,6 +62,21 @@ was a race: a refusal from before a viewer had measured its uplink arrived after
 lanes that the seeding needed. We also expected that starting a newcomer only once its parents had delivered a whole stream would be free. For those with few parents it cut the misses
 from 13 of 40 to 2. For everyone it lowered a short `tabs.toml` from 0.9958 to 0.9935, so it applies only where parents are few.
 
+## A tracker that idled while phones waited
+
+With a few liars inside each carrier's prefix, `mobile-liars.toml` served 0.98. Half of all waiting was for a tracker's first answer. The origin ignored any prefix beyond its share once 30% of its
+budget was in use, and the liars kept it there.
+
+| A crowded prefix is answered up to | `mobile-liars.toml`: `served` | `liars.toml`: the slowest 1% of joins, s |
+|---|---|---|
+| 30% of the budget | 0.977 to 0.982 | 3.0, 4.7, 6.1 |
+| 40% | 0.991 to 0.996 | 3.8, 4.4, 5.7 |
+| 50%, where the tracker counts as overloaded | 0.992, 0.996 | 7.8, 6.6 |
+| No limit | 0.995, 0.997 | 8.0, 7.2 |
+
+A larger share for each prefix gave only 0.98, since liars take that too. It is now 43%, the most that the tests of floods allow, and still 30% for callers who have not proved their addresses.
+The same limit kept carriers' viewers without a picture after a takeover, when everyone asks for the time at once. It is lifted for the first ten seconds of an origin's run.
+
 ## What is left
 
 A liar who delivers just enough to escape a report is not found. Its children still move their lanes elsewhere, by its delivery. With black holes in a fifth of a swarm that is

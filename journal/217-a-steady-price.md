@@ -44,7 +44,7 @@ and admission does the rest, on two kinds of evidence.
 - **What is feared.** The step in size between neighbouring keyframe intervals shows a swing within seconds. Beyond 11.5%, three times that is kept spare, for the share of the audience that is in browsers.
 - **What has been seen.** That step is small for a stream that is quiet for ten seconds and then busy for twenty. In the audit, on real programs, a crowd that came in a quiet passage then
   cost those already watching 13%. We had removed the native viewers' reserve on the strength of simulations alone, and their streams have no such plateaus. Now the busiest long passage is remembered, and
-  whatever it exceeds the price by, beyond a tenth, is kept spare for everyone.
+  whatever it exceeds the price by is kept spare for everyone.
 
 | The most that is kept spare, 72 seeds | Runs under 0.99 | `served` |
 |---|---|---|
@@ -54,4 +54,4 @@ and admission does the rest, on two kinds of evidence.
 | 50% | 1 | 0.45 |
 
 **What is left.** Every row buys `on_time` with `served`, as in [journal 109](109-admitting-for-the-peak.md). A ladder or a constant rate avoids the trade.
-A stream's *first* long busy passage is not foreseen among native viewers. A broadcaster who expects one should declare its rate.
+[Journal 240](240-room-for-a-busy-scene.md) deals with a stream's *first* long busy passage.

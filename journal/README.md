@@ -142,6 +142,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [113. Renditions: a swarm for each, and switches at keyframes](113-renditions.md)
 - [114. One audience's upload for several renditions](114-sharing-upload.md)
 - [218. A lower picture comes before a skip](218-step-down.md)
+- [240. Room for a busy scene, and who may give it away](240-room-for-a-busy-scene.md)
+- [242. Softening that softened nobody](242-softening.md)
 - [115. A ladder, an edge and a small origin](115-where-the-origins-bytes-go.md)
 - [116. Thin lines, with an edge and a ladder](116-thin-lines-with-an-edge.md)
 - [157. Lines that slow down, recover, or only just suffice](157-slow-lines.md)
@@ -195,6 +197,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [106. What 150 real browsers found](106-real-crowds.md)
 - [155. Auditing match day by its pictures](155-auditing-match-day.md)
 - [237. An audit with NAT, Firefox and servers that ail](237-ailing-servers.md)
+- [241. What 5,000 drawn swarms found in 0.3](241-the-soak-again.md)
 - [193. What lay idle, and why a viewer waited](193-what-lay-idle.md)
 - [194. Rates, not certainties](194-rates-not-certainties.md)
 - [195. Everyday broadcasts](195-everyday-broadcasts.md)
