@@ -90,6 +90,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [233. A fresh attack on what 0.3 added: what broke, and what held](233-a-fresh-attack.md)
 - [234. Channels that carry nothing](234-unused-channels.md)
 - [235. A lease must not outgrow the ledger](235-leases-and-the-ledger.md)
+- [238. A second attack: what a stranger's call can cost](238-a-second-attack.md)
 
 ## Browsers
 
