@@ -182,7 +182,7 @@ impl Seeder {
         if let Some(first) = self
             .queue
             .upcoming()
-            .filter(|it| it.id.epoch != self.cache.epoch() && self.sender.booked() > 0)
+            .filter(|it| it.id.epoch != self.cache.epoch() && self.sender.children() > 0)
         {
             self.sender.begin_epoch(now, first, net);
             self.cache.add_manifest(first.clone());

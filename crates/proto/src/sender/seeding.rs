@@ -32,7 +32,7 @@ impl Sender {
         earlier: &Manifest,
         net: &mut impl Net,
     ) {
-        for conn in self.children.select(|it| now < it.quiet_at && it.epoch == epoch.tag()) {
+        for conn in self.children.select(|it| it.epoch == epoch.tag()) {
             if let Some(child) = self.children.get_mut(conn) {
                 child.pull_tokens.take(-REQUEST_COST);
             }

@@ -276,3 +276,16 @@ fn an_answer_that_the_replaced_origin_sent_too_late_does_not_keep_a_viewer_from_
     swarm.run(TimeDelta::secs(5));
     assert_all_follow(&swarm, STANDBY);
 }
+
+/// Its lanes are all booked at the old origin, so it books none at the new one until it has the news.
+#[test]
+fn a_lone_viewer_settles_within_a_second_which_of_two_parted_origins_broadcasts() {
+    for offset_ms in (0..1_000).step_by(330) {
+        let mut swarm = pair_with(1, |_| {});
+        swarm.run(TimeDelta::millis(offset_ms));
+        cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+        swarm.run(TimeDelta::millis(1_700));
+        swarm.run_with(TimeDelta::secs(10), |swarm| assert_eq!(active(swarm), [STANDBY]));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
