@@ -196,6 +196,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [77. A harder lab, and how the old core fared in it](77-lines-as-they-are.md)
 - [104. A rig for real browsers on many machines](104-the-rig.md)
 - [106. What 150 real browsers found](106-real-crowds.md)
+- [239. A storm with shared addresses](239-a-storm-with-shared-addresses.md)
 - [155. Auditing match day by its pictures](155-auditing-match-day.md)
 - [237. An audit with NAT, Firefox and servers that ail](237-ailing-servers.md)
 - [241. What 5,000 drawn swarms found in 0.3](241-the-soak-again.md)
