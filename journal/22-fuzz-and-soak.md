@@ -59,3 +59,17 @@ replaces a viewer every 3 s and then counts the bytes that dropping each node fr
 
 `scenarios/extra/blackout-300.toml`, a process for each viewer, on three successive versions of the
 core: no violation, and served 0.9987 and on time 1.0000 each time.
+
+## Fuzzing again, for release 0.3
+
+All 20 targets ran for ten minutes from the committed corpus, twice: at `4c583c38` with a core each, and at `384f0ca3` with ten to eight cores. **None found a fault.**
+
+| Inputs, in the first run | Targets |
+|---|---|
+| Over 40 million | `player_http`, `ticket`, `watch_link` |
+| 1 to 9 million | `input`, `playlist`, `remux`, `rtmp`, `srt`, `ts`, `wire` |
+| 160,000 to 470,000 | `dashboard`, `dtls`, `log`, `sctp`, `signal`, `stun` |
+| 35,000 to 83,000 | `edge`, `neighbour`, `tracker` |
+| 9,312 | `http` |
+
+For the last four, ten minutes is a shallow search.
