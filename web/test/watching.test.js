@@ -44,7 +44,7 @@ test("after the end, the page plays again when its link goes live, and not for a
 
   const other = await Origin.start(origin.host, origin.frames);
   const isLive = async (response) =>
-    response.url().endsWith("/status") && (await response.json()).state === "live";
+    response.url().endsWith("/status") && response.ok() && (await response.json()).state === "live";
   for (let asked = 0; asked < 2; asked++) await page.waitForResponse(isLive);
   assert.equal((await read(page)).state, "ended");
   await other.crash();
