@@ -33,8 +33,10 @@ pub(crate) struct Reading {
     taken: Instant,
     /// It is good enough until then.
     stale: Instant,
-    /// The round trip that it took, which is the most by which it can err.
-    pub rtt: TimeDelta,
+    /// The round trip that it took, unless that was slow.
+    rtt: TimeDelta,
+    /// It errs by no more than this.
+    pub error: TimeDelta,
 }
 
 impl Reading {
@@ -115,7 +117,9 @@ impl ClockSync {
                 .max(self.began(signed.epoch, sent).unwrap_or(Instant::LONG_AGO));
             let stale = now + if now - sent > SLOW { SLOW } else { REFRESH };
             let rtt = (now - sent).min(SLOW);
-            self.reading = Some(Reading { epoch: signed.epoch, began, taken: sent, stale, rtt });
+            let error = rtt.max(now - signed.time - began);
+            self.reading =
+                Some(Reading { epoch: signed.epoch, began, taken: sent, stale, rtt, error });
             self.nonces.clear();
             self.next_request = Some(now + REST);
         }

@@ -49,7 +49,7 @@ impl Playout {
     /// The `cache` with its dates, once the origin's time is known.
     pub fn timeline<'a>(&self, now: Instant, cache: &'a GenerationCache) -> Option<Timeline<'a>> {
         let began = self.began(cache.epoch(), now)?;
-        Some(Timeline { cache, began, uncertainty: self.time?.rtt })
+        Some(Timeline { cache, began, uncertainty: self.time?.error })
     }
 
     /// When a generation whose manifest's time is zero would be played, once a start has been chosen.
