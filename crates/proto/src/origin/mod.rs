@@ -375,6 +375,7 @@ impl Origin {
             top_up: seeder.sender.top_up_on_offer(),
             slots: seeder.slots().saturating_sub(relays),
             excess: self.signer.contract(index as u8).excess(&self.config.params.seeding),
+            has_edge: self.edge.has_room_at_edge(now),
             is_sending: newest.is_some_and(|ingested| now - ingested < IDLE_AFTER),
         };
         let bitrate = match seeder.mean_rate.get() {

@@ -48,6 +48,8 @@ pub(crate) struct OriginOffer {
     /// How many viewers it can send to, relays aside.
     pub slots: usize,
     pub excess: Excess,
+    /// An edge has room to make up for a busy scene.
+    pub has_edge: bool,
     /// It has been sending the stream since the last tick.
     pub is_sending: bool,
 }
@@ -120,11 +122,11 @@ impl OriginSlots {
     /// Native viewers ride out a short busy scene by moving their lanes, and have more delay in hand. So
     /// only the `browser_share` of the audience needs room for what is merely feared.
     pub fn upload(&self, browser_share: f64) -> OwnUpload {
-        let upload = |OriginOffer { capacity, room, excess, .. }| OwnUpload {
+        let upload = |OriginOffer { capacity, room, excess, has_edge, .. }| OwnUpload {
             capacity,
             room,
             excess: excess.seen.max(excess.feared * browser_share),
-            feared: excess.feared,
+            feared: if has_edge { 0.0 } else { excess.feared },
         };
         self.origin.map(upload).unwrap_or_default()
     }

@@ -59,6 +59,7 @@ impl Lottery {
         self.now += TICK;
         let offer = OriginOffer {
             excess: Default::default(),
+            has_edge: false,
             key: PeerKey([1; 32]),
             capacity: 128,
             room: 0,
