@@ -54,11 +54,13 @@ params! {
         /// It then takes one that the downlink carries this many times over.
         downlink_headroom: f64 = 1.25,
         /// It also steps down once its oldest missing generation is this much older than usual...
-        backlog_margin: TimeDelta = TimeDelta::millis(600),
+        backlog_margin: TimeDelta = TimeDelta::millis(1_200),
         /// ...or this old, which is all that counts while parents or an edge can make it up...
         most_backlog: TimeDelta = TimeDelta::millis(3_500),
         /// ...and up to this much older, the more that it uploads.
         giver_patience: TimeDelta = TimeDelta::millis(1_500),
+        /// So many missing generations are left out of that, since a full swarm is slow to repair the odd one.
+        stragglers: usize = 2,
         /// It goes down as far as it must for its uplink to carry this many streams besides its own.
         rescue_surplus: f64 = 1.5,
         /// What a swarm keeps of the uplink of a viewer that is about to leave it.

@@ -421,7 +421,7 @@ impl Viewer {
         // What is missing is waited for while it can come in time, unless nothing is coming at all.
         let is_coming = self
             .current
-            .backlog(now)
+            .backlog(now, 0)
             .is_some_and(|it| it < self.current.flow().playout.age_limit() - SILENCE);
         let is_silent =
             !is_coming && self.splicer.last_play().is_none_or(|(at, _)| now - at >= SILENCE);
@@ -487,7 +487,8 @@ impl Viewer {
             has_fallen_back: self.current.has_fallen_back(),
             is_edge_down: self.current.is_edge_down(),
             leased: self.current.leased_rendition(),
-            backlog: self.current.backlog(now),
+            backlog: self.current.backlog(now, 0),
+            shortfall: self.current.backlog(now, self.config.params.renditions.stragglers),
             has_help: self.current.has_help(now),
             is_starved: self.current.is_starved(now),
             is_switching: self.switch.is_some(),

@@ -32,12 +32,17 @@ impl Playout {
         self.time?.began(epoch, now)
     }
 
-    /// The age of the oldest generation that is still to come, while playing.
-    pub fn backlog(&self, now: Instant, cache: &GenerationCache) -> Option<TimeDelta> {
+    /// The age of the oldest generation that is still to come, but for so many `stragglers`, while playing.
+    pub fn backlog(
+        &self,
+        now: Instant,
+        cache: &GenerationCache,
+        stragglers: usize,
+    ) -> Option<TimeDelta> {
         let head = self.head().filter(|_| self.is_playing())?;
         let began = self.began(cache.epoch(), now)?;
         let missing = (head..cache.seqs().end).filter(|&seq| cache.generation(seq).is_none());
-        let oldest = missing.filter_map(|seq| cache.manifest(seq)).next();
+        let oldest = missing.filter_map(|seq| cache.manifest(seq)).nth(stragglers);
         Some(oldest.map_or(TimeDelta::ZERO, |it| now - (began + it.time)))
     }
 

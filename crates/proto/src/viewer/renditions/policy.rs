@@ -47,6 +47,8 @@ pub(crate) struct Situation {
     pub leased: Option<u8>,
     /// The age of the oldest generation that it lacks, while it plays and hears its parents.
     pub backlog: Option<TimeDelta>,
+    /// The same but for a few stragglers, which a healthy swarm has too.
+    pub shortfall: Option<TimeDelta>,
     /// Its parents have upload to spare, or an edge makes up what they lack.
     pub has_help: bool,
     /// It has had time to find parents, and they do not bring it the stream.
@@ -85,7 +87,7 @@ pub(crate) struct Policy {
     /// When the last switch or failed attempt was, and how long after it to wait for a move up.
     hold: (Instant, TimeDelta),
     next_review: Instant,
-    /// The usual [`Situation::backlog`] and when that was last brought up to date.
+    /// The usual [`Situation::shortfall`] and when that was last brought up to date.
     usual_backlog: Option<(TimeDelta, Instant)>,
 }
 
@@ -167,7 +169,7 @@ impl Policy {
     /// The next rendition down, if the swarm is losing ground. Those who take more than they give go
     /// first, which may be all that it needs.
     fn rescue(&mut self, now: Instant, own: &Rung, seen: &Situation) -> Option<u8> {
-        let (params, backlog) = (self.params, seen.backlog?);
+        let (params, backlog) = (self.params, seen.shortfall?);
         let (usual, since) = self.usual_backlog.get_or_insert((params.least_delay, now));
         let passed = (now - std::mem::replace(since, now)).min(TICK);
         *usual +=
@@ -360,6 +362,7 @@ mod tests {
             is_edge_down: false,
             leased: None,
             backlog: None,
+            shortfall: None,
             has_help: false,
             is_starved: false,
             is_switching: false,

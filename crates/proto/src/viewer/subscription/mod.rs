@@ -209,10 +209,10 @@ impl Subscription {
         self.edge.as_ref()?.best_rendition()
     }
 
-    /// The age of the oldest generation that it lacks, if it is playing and not cut off.
-    pub fn backlog(&self, now: Instant) -> Option<TimeDelta> {
+    /// The age of the oldest generation that it lacks but for so many `stragglers`, if it is playing and not cut off.
+    pub fn backlog(&self, now: Instant, stragglers: usize) -> Option<TimeDelta> {
         let is_heard = self.mesh.parents.iter().any(|(_, it)| it.is_live(now));
-        self.flow.playout.backlog(now, &self.flow.receiver.cache).filter(|_| is_heard)
+        self.flow.playout.backlog(now, &self.flow.receiver.cache, stragglers).filter(|_| is_heard)
     }
 
     /// Whether its parents have upload to spare, or an edge is making up what they lack.
