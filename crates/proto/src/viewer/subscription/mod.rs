@@ -303,7 +303,12 @@ impl Subscription {
         }
         let has_no_path = answer.decision == AdmissionDecision::NoPath;
         let was_admitted = self.mesh.join.is_admitted();
-        let is_fed = was_admitted && self.flow.playout.has_played() && !self.mesh.lacks_lanes(now);
+        // A place that is given up may not be had again, so a few lost lanes are not enough.
+        let keeps_up =
+            self.backlog(now, 0).is_some_and(|it| it < self.flow.playout.max_delay() / 2);
+        let is_fed = was_admitted
+            && self.flow.playout.has_played()
+            && (keeps_up || !self.mesh.lacks_lanes(now));
         if has_no_path && is_fed {
             return;
         }
