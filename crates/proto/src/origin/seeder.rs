@@ -113,7 +113,7 @@ impl Seeder {
         self.discount = price.less(Lanes::price(self.cache.bitrate())).scaled(essential);
         let cost = |lanes: f64| price.scaled(lanes).less(self.discount);
         SwarmNeeds {
-            essential: cost(essential + gross * owed),
+            essential: cost((essential + gross * owed).min(gross * everyone)),
             growth: cost(gross * seeding(prefixes, short) + claims.by_prefix),
             comfort: cost(gross * self.wanted + claims.all),
             vital: price.scaled(gross * claims.vital),
