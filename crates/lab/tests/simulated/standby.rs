@@ -34,7 +34,7 @@ fn viewers_who_have_only_the_edge_follow_a_takeover_within_a_few_seconds() {
 
 #[test]
 fn a_keyframe_that_was_missed_or_played_in_another_rendition_is_not_taken_from_the_other_origin() {
-    for seed in [2_003_665, 2_003_939, 2_000_491, 2_102_629] {
+    for seed in [2_003_665, 2_003_939, 2_000_491, 2_102_629, 2_202_863] {
         let options =
             sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
         let report = sim::run(&soak::scenario(seed).parse().unwrap(), &options).unwrap();

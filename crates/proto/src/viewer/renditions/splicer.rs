@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use crate::tuning::{HANDOVER, SKEW};
 use crate::viewer::event::{Event, SkipReason};
-use crate::{Epoch, GenerationId, Instant, Manifest, TimeDelta};
+use crate::{Epoch, Generation, GenerationId, Instant, Manifest, TimeDelta};
 
 /// A date this long after a keyframe is not taken for it, whatever the skew and the clock's error.
 const CLEAR: TimeDelta = TimeDelta::millis(450);
@@ -95,11 +95,16 @@ impl Splicer {
     /// Passes an event on, unless it is a play or a skip from before the new rendition begins.
     #[inline]
     pub fn pass(&mut self, now: Instant, event: Event, out: &mut VecDeque<Event>) {
-        // Only where the old rendition was seen to reach its keyframe is an earlier date known to be skew.
-        let skew =
-            if self.cut.is_some_and(|cut| cut.at.is_some()) { SKEW } else { TimeDelta::ZERO };
+        // Only at the very keyframe that the old rendition reached is an earlier date known to be skew.
+        let reached = self.cut.and_then(|cut| cut.at);
+        let skew = |it: &Generation| {
+            let is_that = reached.is_some_and(|at| Position::of(it.manifest()).plus(SKEW) >= at);
+            if is_that { SKEW } else { TimeDelta::ZERO }
+        };
         match &event {
-            Event::Play { .. } if self.cut.is_some() && !self.can_begin_with(now, &event, skew) => {
+            Event::Play { generation, .. }
+                if self.cut.is_some() && !self.can_begin_with(now, &event, skew(generation)) =>
+            {
                 return;
             }
             Event::Skip { .. } if self.cut.is_some() => return,
@@ -128,7 +133,6 @@ impl Splicer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Generation;
     use crate::fixtures::{EPOCH, KEYFRAME_EVERY, at, generation, key};
 
     fn play(generation: Generation) -> Event {
