@@ -54,7 +54,7 @@ params! {
         /// It then takes one that the downlink carries this many times over.
         downlink_headroom: f64 = 1.25,
         /// It also steps down once its oldest missing generation is this much older than usual...
-        backlog_margin: TimeDelta = TimeDelta::millis(1_200),
+        backlog_margin: TimeDelta = TimeDelta::millis(900),
         /// ...or this old, which is all that counts while parents or an edge can make it up...
         most_backlog: TimeDelta = TimeDelta::millis(3_500),
         /// ...and up to this much older, the more that it uploads.
