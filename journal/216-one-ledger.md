@@ -64,4 +64,7 @@ The families that nobody had worked on found three places that still did not see
 - **One slow fetch stopped a viewer for good.** A viewer paused during a fetch took the pause for the time that a fetch needs, and from then on aimed at video that was not yet due.
   It showed in 2 runs of 100 fresh seeds of `edge`, and in none of those that we had worked on.
 - **A failed edge was tried again at once.** Viewers got a lease on the origin's own port, saw it work, and renewed it at the edge. `outage` held 2 runs of 11. They now stay for 25 s: 12 of 12.
+- **A swarm of one asked for two streams.** What viewers cannot carry was added to the copies that seed them. A browser whose WebRTC never connects was then refused a lease by an idle origin, for up to a minute.
+  It showed as a browser test that took anything from 40 to 115 s, and at last failed. No swarm now claims more than all its viewers could take.
+- **Lending let in viewers who were later sent away.** In `carriers.toml`, a viewer behind a symmetric NAT that lost one parent of twelve was told that it had no path, and left for good. Now it stays while it keeps up.
 - **Room was kept for arrivals that could not use it.** The margin covers the time that a recall takes, and by default nothing is recalled.

@@ -7,7 +7,7 @@ All figures here are simulated.
 
 ## The viewer sees it first
 
-The age of the oldest generation that a viewer lacks rises seconds before it must skip. Once that is 0.6 s above its usual, the viewer steps down. Those who upload more wait longer,
+The age of the oldest generation that a viewer lacks rises seconds before it must skip. Once that is well above its usual, the viewer steps down. Those who upload more wait longer,
 so the takers go first, which may be all that the swarm needs.
 
 | `slump`, early versions | Runs that hold |
@@ -42,6 +42,22 @@ Two things followed from that. Beyond a panel of a thousand, browsers stop annou
 manifest, and such a browser climbs by its neighbours too. And the tracker counts each silent browser in whichever renditions its member of the panel is in.
 
 A harsher slump of the same audience serves about 0.96 either way, so the cost of joining is not the only limit.
+
+## Too quick a step
+
+A margin of 0.6 s was chosen on swarms that do collapse. In `short.toml`, which is full but healthy, it sent viewers down for the odd late generation, and the crowd took their places.
+Those who came first kept a quality of 0.81 to 0.84, where the scenario expects 0.92. We noticed only in the final figures, having compared `served` alone along the way.
+
+| Margin | Late generations overlooked | Their quality, with 1,500 in the crowd | With all 5,000 | Elsewhere |
+|---|---|---|---|---|
+| 0.6 s | None | 0.85, 0.82 | 0.81 to 0.84 | `ladder` held 100 runs of 100, and `slump` 99 |
+| 0.6 s | 2 | 0.92, 0.90 | | |
+| 0.6 s | 4 | 0.91, 0.88 | | |
+| **0.9 s** | **2** | 0.94, 0.92 | 0.92 to 0.94 | See [the results](../docs/results/README.md#everyday-broadcasts) |
+| 1.2 s | 2 | | 0.93 to 0.95 | `ladder` held 83 runs of 88, and `slump` 84 |
+| 1.5 s | None | 0.95, 0.92 | | One full run of two collapsed for a while, and served 0.968 |
+
+Keeping more room in the top swarm did nothing. We expected that overlooking stragglers would remove the trade, and it only eases it.
 
 ## Thin links, which still fall short
 

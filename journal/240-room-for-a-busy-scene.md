@@ -36,4 +36,9 @@ History cannot foresee the first long busy scene. We simulated 18 homes and the 
 We expected shedding to win, since it costs nothing until the scene comes. But most scenes end before the buffers do, and a viewer who is shed has lost more than one who waits a scene out.
 A first version shed on the tracker's word alone. Viewers who saw no shortage stayed, uncounted, so more were let in and the homes did worse.
 
+The chosen rule then harmed the homes in none of 300 new seeds. It has a price: a group of latecomers waits too long in 107 of the soak's 5,000 swarms, where it did in 73.
+
+**With an edge it backfired.** Those whom it kept out of the swarm lived on the edge alone, and skipped there. Of 355 drawn swarms with an edge, 19 missed promise 3, for 12 without the rule.
+`world-ladder.toml` served 0.982 to 0.992. An edge that has room can make up for a busy scene itself, so the rule now applies only without one: 13 of 355, and 0.996.
+
 **What is left.** A separate tracker knows nothing of the stream, and keeps no such reserve. With one, up to 7 more of this crowd got in.

@@ -18,6 +18,15 @@ so a viewer that left one rendition at the backlog's first keyframe, and began a
 
 One more seed crashed the simulator itself. A tracker's signal to the origin was quicker than any packet was thought to be.
 
+## Two pictures shown twice
+
+New seeds then found two breaks of promise 2, each of under a second and each at a takeover.
+
+- A browser read the origin's clock while the network stood still for 1.5 s. Any reading's error was taken as a second at most, so it dated a keyframe too early, and played it again from the standby.
+- A viewer missed a keyframe and played the generation after it. It then changed rendition at that same keyframe, under an allowance for skew that was meant for a later one.
+
+Both are mended. Each new range of seeds has found about one such case in 5,000, always where dates stand in for identity. Numbering keyframes alike in both origins would end that, if their encoders allowed it.
+
 ## Thirteen missed promise 3
 
 Release 0.2 had 21, and we wanted at most 2. All thirteen are at 2 Mbit/s with a swing of 0.3, and those that we looked into share their uplinks with TCP. So we tried each idea on the 420
@@ -38,5 +47,5 @@ a quiet minute, with uplinks that were idle but fully booked. That is mended.
 **The wrong guess.** A trace showed viewers beside TCP keeping a tenth of their lines, where [the design](163-beside-a-transfer.md) says two fifths. That is a real flaw, and we were sure that it was the cause.
 Mending it found more upload, admission spent that on more viewers, and the same scenes overran them. We took it out again, since it would also need proving on the kernel's queues.
 
-**What is left.** In the two that we traced, a scene runs at about one and a half times the mean for over ten seconds, and needs more than viewers offer. With a ladder they do step down, but most of them at once, and the lower
+**What is left.** After [the later changes](240-room-for-a-busy-scene.md) 19 of the 5,000 miss, so this is hardly better than in 0.2. In the two that we traced, a scene runs at about one and a half times the mean for over ten seconds, and needs more than viewers offer. With a ladder they do step down, but most of them at once, and the lower
 swarm takes 8 s to grow to that size. Parents that served their older children first would be the next thing to try.
