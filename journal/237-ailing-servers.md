@@ -40,3 +40,25 @@ Browsers did well. Through kills, pauses, cuts and a swinging rate, both makes w
 - Its slow relay first came 10 s after the origin's slow uplink, and their effects could not be told apart. They are now 30 s apart.
 - A paused browser was first held to 8 s at the very instant of waking, when its picture was up to 14.9 s old. Nothing can meet that. It now has 0.1 s, and the report counts those sightings.
 - The first `browsers` had no crowd. One was added because all else was kept.
+
+## The second round
+
+Someone who had written neither the program nor the audit repeated it, after each batch of fixes. [The promises](../docs/promises.md#every-run-of-this-releases-last-code) lists those runs.
+Causes were looked for in the records, and in shortened copies with one fault and debug logs.
+
+| Fault | Copies that showed it | Cause | Now |
+|---|---|---|---|
+| A weak crowd left current viewers 83% | 2 of 2 | A line printed at each admission showed that the origin let in 4, and the passive standby 23 | [Fixed](240-room-for-a-busy-scene.md) |
+| A slow disk made an app call its own connection too slow | 0 of 1 | Probably that video was dated by its arrival, and became durable over a second later. So waiting for it looked like a slow fetch | Fixed |
+| An origin that had been starved took the broadcast back, 30 s after that began | 0 of 9 | Inferred: its own input had lagged and then caught up, which looked like the standby falling behind | [Fixed](175-health-is-progress.md) |
+| Apps skip for up to 18 s after the origin's uplink recovers | 1 of 2 | Everyone fetches a backlog during a busy scene, and the edge refuses many of the requests. An app whose parents are all servers also takes the origin's uplink for its own downlink, and leaves for 10 s | **Left** |
+| One app waited 5.8 s for one generation at a split | 0 of 12 splits | Not found | **Left** |
+| One browser skipped one generation beside the crowd | None tried | Not found. It had twelve parents, and was getting the whole rate | **Left** |
+
+**The wrong guess.** For the crowd, we first worked out that the reserve was only 13%, and took that for the cause. The figure was right, but the origin that kept the reserve was not the one that said yes.
+
+**One forgery was changed, and no check.** It cut 12 or 18 s out of a Firefox's screen from the 16th second. Firefox took 11 to 22 s to show a picture here, so the cut could be only a later start,
+which would explain why one check was once reported as blind. The same length is now cut from a Chromium, which starts within 6 s.
+
+**Listing the claims again found one with no test:** that `--when-full soften` makes room. When one was written, [it did not](242-softening.md).
+Two checks are weaker than their claims, and the page now says so: the audit slows a tracker and a relay but kills neither, and the drills allow a sick origin 5 s where the guide says 2 or 3.
