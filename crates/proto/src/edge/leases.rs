@@ -18,6 +18,11 @@ const NO_PATH_WEIGHT: f64 = 0.2;
 /// A lease that cannot be raised still carries the stream if it has this much of the rate asked for.
 const NEARLY_WHOLE: f64 = 0.75;
 
+/// Windows are a step longer than peak rates allow for, and every renewal must fit in them.
+fn usable_share() -> f64 {
+    WINDOW.as_secs_f64() / (WINDOW + STEP).as_secs_f64()
+}
+
 /// A viewer's address, and the number that it has drawn.
 pub(super) type Holder = (SocketAddr, u32);
 
@@ -187,6 +192,12 @@ impl Leases {
         self.commitments.current().scaled(self.params.overhead)
     }
 
+    /// What of `budget` could still be leased for repairs.
+    pub fn free(&self, budget: Rate) -> Rate {
+        let taken = self.granted().max(self.held.scaled(self.params.overhead / usable_share()));
+        budget.scaled(usable_share()).less(taken)
+    }
+
     /// Forgets the leases that have run out. What they allowed still counts until its windows end.
     pub fn expire(&mut self, now: Instant) {
         self.commitments.advance(now);
@@ -232,8 +243,7 @@ impl Leases {
             Purpose::Start if self.softens => self.params.softened_start_share,
             Purpose::Start => self.params.comfort_share,
         };
-        // Windows are a step longer than peak rates allow for, and every renewal must fit in them.
-        let limit = budget.scaled(share.min(WINDOW.as_secs_f64() / (WINDOW + STEP).as_secs_f64()));
+        let limit = budget.scaled(share.min(usable_share()));
         let is_fair = self.is_within_prefix_share(&asked, limit);
         let is_promised = is_renewal && asked.purpose == Purpose::NoPath;
         let rise = asked.rate.less(old.map_or(Rate::ZERO, |old| old.rate));

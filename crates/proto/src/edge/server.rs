@@ -145,6 +145,16 @@ impl EdgeServer {
             && self.budget.is_some_and(|budget| granted < budget.scaled(self.params.comfort_share))
     }
 
+    /// How many more copies of what viewers are drawing the edge could give to a swarm. Repairs may
+    /// have the whole budget, so quick starts and newcomers never bring this to nothing.
+    pub fn copies_at_edge(&self, now: Instant) -> f64 {
+        let free = self.leases[Server::Edge as usize].free(self.budget.unwrap_or_default());
+        match self.fill_rate(now) {
+            Rate::ZERO => 0.0,
+            copy => free.ratio(copy.scaled(self.peak_factor())),
+        }
+    }
+
     /// Whether nearly all who ask for a quick start are given one.
     pub fn grants_starts(&self) -> bool {
         self.granted_starts > 0.75

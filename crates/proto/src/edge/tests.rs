@@ -140,6 +140,18 @@ fn viewers_that_keep_to_their_leases_keep_the_budget_however_they_time_their_fet
 }
 
 #[test]
+fn an_edge_that_refuses_quick_starts_and_newcomers_is_still_a_source_for_the_swarm() {
+    let mut leases = leases();
+    let mut streams_left = |first, purpose| {
+        granted(&mut leases, at(0), first..first + 500, purpose);
+        leases.free(BUDGET).ratio(BITRATE)
+    };
+    assert!(streams_left(0, Purpose::Start) > streams_left(500, Purpose::NoPath));
+    assert!(streams_left(1_000, Purpose::NoPath) > 3.0);
+    assert!(streams_left(1_500, Purpose::Repair) < 1.5);
+}
+
+#[test]
 fn quick_starts_leave_room_for_viewers_with_no_path_who_leave_room_for_repairs() {
     let mut leases = leases();
     for (first, purpose) in [(0, Purpose::Start), (500, Purpose::NoPath), (1_000, Purpose::Repair)]

@@ -329,13 +329,13 @@ impl Origin {
         let mut swarms = Vec::new();
         let short = audiences.iter().zip(rates).filter(|(it, _)| it.owed > 0.0);
         let highest_short = short.map(|(_, &rate)| rate).max().unwrap_or_default();
-        let has_edge = self.edge.has_room_at_edge(now);
+        let at_edge = self.edge.copies_at_edge(now);
         for ((seeder, mut audience), &rate) in self.seeders.iter_mut().zip(audiences).zip(rates) {
             // Those who arrive in a swarm while a higher one is short are mostly leaving that one.
             if rate < highest_short {
                 audience.owed = audience.owed.max(audience.arriving);
             }
-            let needs = seeder.needs(now, audience, has_edge, params);
+            let needs = seeder.needs(now, audience, at_edge, params);
             // A prefix has one vote, or invented viewers of one rendition could starve another.
             let weight =
                 (params.rendition_floor + audience.prefixes / prefixes) * rate.as_kbps() as f64;

@@ -78,12 +78,13 @@ impl Seeder {
         }
     }
 
-    /// What its swarm asks of the cap, given its `audience`. Call it once in each tick.
+    /// What its swarm asks of the cap, given its `audience` and the copies that are to be had
+    /// `at_edge`. Call it once in each tick.
     pub fn needs(
         &mut self,
         now: Instant,
         audience: Reliance,
-        has_edge: bool,
+        at_edge: f64,
         params: &LedgerParams,
     ) -> SwarmNeeds {
         let Reliance { viewers, prefixes, relays, owed, short, claimed_short, .. } = audience;
@@ -103,11 +104,10 @@ impl Seeder {
             (Lanes::price(self.cache.contract()), self.sender.bookable_share().recip());
         let claims = self.sender.shortfalls(now);
         // An edge is a source too: its copy gets into the swarm, and it makes up what viewers lack.
-        let (copies, owed) = if has_edge {
-            (params.essential_copies - params.edge_copies, 0.0)
-        } else {
-            (params.essential_copies, owed)
-        };
+        let seeded_by_edge = at_edge.min(params.edge_copies);
+        let copies = params.essential_copies - seeded_by_edge;
+        let made_up = (at_edge - seeded_by_edge) * f64::from(LANES);
+        let (owed, vital) = ((owed - made_up).max(0.0), (claims.vital - made_up).max(0.0));
         let essential = (copies * f64::from(LANES)).min(gross * everyone);
         // These lanes come first whatever they cost, so they need no headroom for a busy scene.
         self.discount = price.less(Lanes::price(self.cache.bitrate())).scaled(essential);
@@ -116,7 +116,7 @@ impl Seeder {
             essential: cost((essential + gross * owed).min(gross * everyone)),
             growth: cost(gross * seeding(prefixes, short) + claims.by_prefix),
             comfort: cost(gross * self.wanted + claims.all),
-            vital: price.scaled(gross * claims.vital),
+            vital: price.scaled(gross * vital),
             weight: 1.0,
         }
     }
