@@ -33,6 +33,8 @@ pub(super) struct Follower {
 struct Member {
     address: SocketAddr,
     heard: Instant,
+    /// The one that it watches.
+    rendition: u8,
     followers: Vec<SocketAddr>,
 }
 
@@ -57,7 +59,7 @@ impl Panel {
     }
 
     /// Makes `address` a member, if its prefix has none and the panel has room or a higher key.
-    fn consider(&mut self, now: Instant, key: u64, address: SocketAddr) {
+    fn consider(&mut self, now: Instant, key: u64, address: SocketAddr, rendition: u8) {
         if self.members.contains_key(&key) {
             return;
         }
@@ -71,7 +73,7 @@ impl Panel {
         for follower in &followers {
             self.followers.entry(*follower).and_modify(|it| it.key = key);
         }
-        self.members.insert(key, Member { address, heard: now, followers });
+        self.members.insert(key, Member { address, heard: now, rendition, followers });
     }
 
     /// Notes an announcement from a tab that is no newcomer, when there are `tabs` in all. Returns
@@ -88,16 +90,22 @@ impl Panel {
             return false;
         }
         let own_key = self.key_of(address);
-        self.consider(now, own_key, address);
+        let rendition = header.screen.map_or(header.rendition, |it| it.rendition);
+        self.consider(now, own_key, address, rendition);
         if let Some(member) = self.members.get_mut(&own_key).filter(|it| it.address == address) {
-            member.heard = now;
+            (member.heard, member.rendition) = (now, rendition);
             return true;
         }
         if tabs <= self.params.panel_size {
             return true;
         }
-        let nth = rng.random_range(0..self.members.len().max(1) as u32) as usize;
-        if let Some((&key, member)) = self.members.iter_mut().nth(nth)
+        // Prefixes differ in size, so the panel's mix of renditions is not the audience's.
+        let alike = self.members.values().filter(|it| it.rendition == rendition).count();
+        let donors = if alike > 0 { alike } else { self.members.len() };
+        let nth = rng.random_range(0..donors.max(1) as u32) as usize;
+        let mut donors =
+            self.members.iter_mut().filter(|(_, it)| alike == 0 || it.rendition == rendition);
+        if let Some((&key, member)) = donors.nth(nth)
             && member.followers.len() < MAX_FOLLOWERS
         {
             member.followers.push(address);
@@ -131,5 +139,30 @@ impl Panel {
                 .for_each(|it| _ = self.followers.remove(it));
             !has_left
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{address, at, rng};
+
+    #[test]
+    fn a_silent_tab_is_taken_to_fare_as_a_member_that_watches_what_it_does() {
+        static PARAMS: DiscoveryParams =
+            DiscoveryParams { panel_size: 20, ..DiscoveryParams::DEFAULT };
+        let (mut panel, mut rng) = (Panel::new(&PARAMS, [1; 16]), rng());
+        let header = |tab: u16| RequestHeader { rendition: (tab % 2) as u8, ..Default::default() };
+        // The panel has settled by the time that any tab is told to stop.
+        for tabs in [0, 200] {
+            for tab in 0..200 {
+                panel.keeps(at(0), (address(tab), header(tab)), tabs, &mut rng);
+            }
+        }
+        let is_alike = |tab| {
+            let followers = panel.followers(address(tab));
+            followers.map(move |it| it.header.rendition == header(tab).rendition)
+        };
+        assert_eq!((0..200).flat_map(is_alike).filter(|&it| it).count(), 180);
     }
 }
