@@ -322,19 +322,30 @@ impl Viewer {
         }
     }
 
-    fn replace(&mut self, now: Instant, rendition: u8, net: &mut impl Net) {
-        // If we carry it already, others who are coming down depend on us.
+    /// Ends all other subscriptions, and returns one by which to watch `rendition` from `since` on.
+    fn subscribe(
+        &mut self,
+        now: Instant,
+        rendition: u8,
+        since: Instant,
+        net: &mut impl Net,
+    ) -> Subscription {
+        // If we carry it already we have its past, and others who are coming down depend on us.
         let carried =
             self.helping.pop_if(|it| it.rendition() == rendition && !it.flow().playout.has_ended());
         self.end_others(now, net);
-        let since = self.splicer.wanted_since().unwrap_or(self.asked);
-        let mut subscription = match carried {
+        match carried {
             Some(carried) => {
                 let config = ViewerConfig { seed: self.rng.random(), ..self.config.clone() };
                 carried.promote(now, &config, since, &self.host)
             }
             None => self.fork(now, rendition, since, self.config.http),
-        };
+        }
+    }
+
+    fn replace(&mut self, now: Instant, rendition: u8, net: &mut impl Net) {
+        let since = self.splicer.wanted_since().unwrap_or(self.asked);
+        let mut subscription = self.subscribe(now, rendition, since, net);
         if self.current.flow().download.capacity().is_some() && self.splicer.last_play().is_some() {
             let look_back = self.config.params.renditions.look_back;
             let had_parents = self.current.mesh().parents.granted() > 0;
@@ -455,6 +466,9 @@ impl Viewer {
                 self.policy.on_keyframe(now, keyframe);
             }
         }
+        if let Some(switch) = &mut self.switch {
+            switch.on_backlog(self.current.backlog(now, 0));
+        }
         let handover = self.switch.as_ref().and_then(|it| {
             it.first_held()
                 .or(self.splicer.position().filter(|_| it.is_urgent && it.state == State::Live))
@@ -491,25 +505,43 @@ impl Viewer {
             shortfall: self.current.backlog(now, self.config.params.renditions.stragglers),
             has_help: self.current.has_help(now),
             is_starved: self.current.is_starved(now),
+            strain: self
+                .current
+                .flow()
+                .receiver
+                .cache
+                .bitrate()
+                .ratio(self.current.flow().receiver.cache.contract())
+                .max(1.0),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };
         match self.policy.decide(now, &situation, &mut self.rng) {
             Some(Decision::Replace(rendition)) => self.replace(now, rendition, net),
             Some(Decision::Make(Move::Switch(rendition))) => {
-                self.end_others(now, net);
                 // It takes over at the next keyframe, however far behind that is.
                 let is_behind = situation
                     .backlog
                     .is_some_and(|it| it > self.config.params.renditions.backlog_margin);
                 let since =
                     last_play.and(self.splicer.wanted_since()).filter(|_| is_behind).unwrap_or(now);
-                let mut subscription = self.fork(now, rendition, since, self.config.http);
-                subscription.set_on_trial(true);
+                let mut subscription = self.subscribe(now, rendition, since, net);
+                subscription.set_on_trial(situation.helping != Some(rendition));
                 let mut switch = Switch::new(subscription, now);
                 let rate = |id| self.policy.ladder.get(id).map(|it| it.bitrate);
-                switch.is_urgent = rate(rendition) < rate(situation.rendition)
-                    && (is_behind || situation.downlink.0.is_some());
+                if rate(rendition) < rate(situation.rendition) {
+                    if self.config.params.renditions.parting_share > 0.0 {
+                        switch.subscription.set_on_trial(false);
+                        self.current.set_upload_share(
+                            self.config.params.renditions.parting_share,
+                            &self.host,
+                        );
+                    }
+                    let patience = self.config.params.renditions.switch_patience;
+                    switch.is_urgent = situation.downlink.0.is_some();
+                    switch.urgent_backlog =
+                        situation.backlog.filter(|_| is_behind).map(|it| it + patience);
+                }
                 self.switch = Some(Box::new(switch));
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {

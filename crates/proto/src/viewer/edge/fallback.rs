@@ -11,12 +11,13 @@ const DRAIN_TIME: TimeDelta = TimeDelta::secs(5);
 /// After this long with nothing from the edge, parents can still be found in time.
 const PATIENCE: TimeDelta = TimeDelta::millis(2_500);
 
+#[derive(Clone, Copy)]
 pub(super) struct HttpFallback {
     params: &'static EdgeParams,
     /// When the last stay out of the swarm began.
     began: Instant,
     /// When it ends, or would have. Another cannot begin sooner.
-    ends: Instant,
+    pub ends: Instant,
     pub is_staying: bool,
     /// How long the next stay will last. It doubles each time.
     length: TimeDelta,

@@ -87,6 +87,12 @@ impl Fetches {
         self.in_flight.len()
     }
 
+    /// How long the first fetch has been under way, until one has brought something.
+    pub fn first_wait(&self, now: Instant) -> Option<TimeDelta> {
+        let first = self.in_flight.first().filter(|_| self.brought == Instant::LONG_AGO)?;
+        Some(now - first.began.max(self.cleared))
+    }
+
     /// The most bytes that may still come.
     pub fn reserved(&self) -> usize {
         self.in_flight.iter().map(|fetch| fetch.part.cost).sum()

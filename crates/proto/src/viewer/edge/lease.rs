@@ -150,6 +150,16 @@ impl Lease {
         }
     }
 
+    /// How long the origin has taken over the latest request, so far.
+    pub fn answer_time(&self, now: Instant) -> TimeDelta {
+        self.unanswered.map_or(self.round_trip, |(_, asked, _)| now - asked)
+    }
+
+    /// Lets the next request go at once.
+    pub fn hurry(&mut self, now: Instant) {
+        self.next_request = now;
+    }
+
     /// Lets an unanswered request go again at once.
     pub fn repeat_request(&mut self, now: Instant) {
         if let Some((count, first, _)) = &mut self.unanswered {

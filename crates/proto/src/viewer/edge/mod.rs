@@ -39,6 +39,8 @@ pub(super) struct EdgeClient {
     pub has_no_path: bool,
     /// It has drawn the lot to fetch early for its children, if its uplink is strong enough.
     may_seed: bool,
+    /// Its first fetch was late, and it has called the origin to see whether its line is to blame.
+    has_checked_line: bool,
     lease: Lease,
     schedule: Schedule,
     fetches: Fetches,
@@ -65,6 +67,7 @@ impl EdgeClient {
             wants_quick_start: has_edge && config.profile.prefers_http(),
             has_no_path: false,
             may_seed: has_edge && f64::from(holder[31]) < 256.0 * params.seed_share,
+            has_checked_line: false,
             lease: Lease::new(
                 u32::from_le_bytes(*holder.first_chunk().expect("a key has 32 bytes")),
                 now,
@@ -112,6 +115,7 @@ impl EdgeClient {
         now: Instant,
         is_too_slow: bool,
         may_choke: bool,
+        (has_lower, origin_rtt): (bool, TimeDelta),
         join: &Join,
     ) -> Option<Instant> {
         // Timeouts may be the edge's fault, but not if the origin is slow to answer too.
@@ -122,10 +126,22 @@ impl EdgeClient {
             self.lease.current(now - FETCH_TIMEOUT).is_some_and(|it| it.server == Server::Edge);
         let is_proven =
             !may_choke && join.is_established() && join.age(now) > self.params.proving_time;
+        let is_too_slow = is_too_slow
+            || ((has_lower || self.params.checks_any_line > 0.0)
+                && self.has_checked_line
+                && self.fetches.first_wait(now).is_some()
+                && self.lease.answer_time(now) > origin_rtt + self.params.full_line_delay);
         if !(has_lease && (is_too_slow || is_choked && join.is_admitted() && !is_proven)) {
             return None;
         }
         self.fallback.enter(now).inspect(|_| self.fetches.forget_pace(now))
+    }
+
+    /// Goes on with the stay out of the swarm that `first` is in, if any, and returns its end.
+    pub fn inherit_fallback(&mut self, first: &Self) -> Option<Instant> {
+        self.fallback = first.fallback;
+        self.has_no_path |= self.fallback.is_staying;
+        self.fallback.is_staying.then_some(self.fallback.ends)
     }
 
     /// The best rendition that the origin has room for, while no parent feeds us.
@@ -242,7 +258,15 @@ impl EdgeClient {
         if is_needed {
             self.last_needed = now;
             self.look_for_takeover(outlook);
-            if self.should_ask(need, is_short, outlook) && outlook.may_call_origin {
+            let is_late = self.fetches.first_wait(now) > Some(self.params.first_fetch);
+            let checks_line = is_late
+                && !playout.has_played()
+                && !std::mem::replace(&mut self.has_checked_line, true);
+            if checks_line {
+                self.lease.hurry(now);
+            }
+            if (checks_line || self.should_ask(need, is_short, outlook)) && outlook.may_call_origin
+            {
                 self.ask(is_short, outlook);
             }
         } else if was_idle {

@@ -53,6 +53,7 @@ pub(crate) struct Situation {
     pub has_help: bool,
     /// It has had time to find parents, and they do not bring it the stream.
     pub is_starved: bool,
+    pub strain: f64,
     pub is_switching: bool,
     pub helping: Option<u8>,
 }
@@ -180,10 +181,10 @@ impl Policy {
             (*usual + margin).min(params.most_backlog) + params.giver_patience.scaled(gives);
         // A crowd may be coming down at once, and the swarm that it comes to must grow as fast.
         let lower = self.ladder.live().filter(|it| it.bitrate < own.bitrate);
-        let lower = lower
-            .clone()
-            .find(|it| it.surplus(seen.uplink) >= params.rescue_surplus)
-            .or(lower.clone().next_back())?;
+        let lower =
+            (lower.clone().find(|it| Some(it.id) == seen.helping && params.prefers_carried > 0.0))
+                .or(lower.clone().find(|it| it.surplus(seen.uplink) >= params.rescue_surplus))
+                .or(lower.clone().next_back())?;
         (backlog > bearable && !seen.is_switching && self.pinned.is_none()).then_some(lower.id)
     }
 
@@ -266,7 +267,11 @@ impl Policy {
         if let Some(helped) = seen.helping.and_then(|id| self.ladder.get(id)) {
             moves.extend(balancer.stop_helping(helped));
         } else {
-            moves.extend(balancer.step_down().filter(|_| is_free));
+            let strained = Rung {
+                demand: own.demand * (1.0 + params.scene_weight * (seen.strain - 1.0)),
+                ..own
+            };
+            moves.extend(Balancer { own: &strained, ..balancer }.step_down().filter(|_| is_free));
             moves.extend(balancer.start_helping().filter(|_| self.downlink.is_none()));
             // Lines recover one by one, so their viewers need not leave a return to chance.
             let is_returning = self.carried.is_some();
@@ -365,6 +370,7 @@ mod tests {
             shortfall: None,
             has_help: false,
             is_starved: false,
+            strain: 1.0,
             is_switching: false,
             helping: None,
         }

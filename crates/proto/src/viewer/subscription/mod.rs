@@ -74,6 +74,9 @@ impl Subscription {
         self.flow.playout.seek(since);
         if let Some(edge) = &mut self.edge {
             edge.has_no_path = first.leased_rendition().is_some();
+            if let Some(until) = first.edge.as_ref().and_then(|it| edge.inherit_fallback(it)) {
+                self.mesh.leave(now, Departure::Refused(Refusal::NoRoomForPeers), until);
+            }
         }
         self.plan_uplink(self.next_tick, host);
         self
