@@ -111,3 +111,24 @@ fn softening_trades_the_quality_of_those_watching_for_a_shorter_queue() {
     assert_within(&softened, "groups.crowd.served", 0.55..=1.0);
     assert_within(&softened, "on_time", 0.98..=1.0);
 }
+
+#[test]
+fn a_tab_whose_line_is_filled_by_its_first_fetch_starts_again_on_the_lowest_rendition() {
+    let viewers = "viewers = [\
+        { name = 'homes', count = 30, join_s = [0, 10], upload_kbps = [4000, 16_000] },\
+        { name = 'thin', count = 30, join_s = [12, 22], upload_kbps = [90, 250], download_kbps = [900, 2500], transport = 'webrtc', nat = 'cone' }]";
+    let world = WORLD.replace("duration_s = 70", "duration_s = 40");
+    assert_at_most_two_miss(12, |seed| {
+        let report = simulate_seed(seed, &format!("{world}{viewers}\nedge.budget_kbps = 200_000"));
+        within(&report, "groups.thin.served", 0.8..=1.0)
+    });
+}
+
+/// In each of these a long busy scene sends most viewers down at once.
+#[test]
+fn a_crowd_that_steps_down_together_skips_nothing_on_the_way() {
+    for seed in [2_002_671, 2_002_692, 2_002_851] {
+        let report = simulate_seed(seed, &swarmcast_lab::soak::scenario(seed));
+        assert_within(&report, "on_time", 0.99..=1.0);
+    }
+}

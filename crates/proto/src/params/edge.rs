@@ -11,8 +11,6 @@ params! {
         first_fetch: TimeDelta = TimeDelta::millis(600),
         /// ...which it is if the origin now takes this much longer to answer.
         full_line_delay: TimeDelta = TimeDelta::millis(100),
-        /// On trial: above zero, a full line is acted on even with no lower rendition.
-        checks_any_line: f64 = 0.0,
         /// After a gap, a viewer goes on from a keyframe that is at most this share of the delay bound old.
         resume_age: f64 = 0.6,
         /// A viewer that the swarm has not started by now asks for the stream over HTTP.

@@ -5,8 +5,6 @@ use crate::TimeDelta;
 params! {
     /// When to start playing, and how far behind the origin.
     pub struct PlayoutParams {
-        /// On trial: the share of the limit up to which a keyframe may start play.
-        fetchable: f64 = 0.65,
         /// How far the playout delay stays above the age of the slowest recent generation.
         margin: TimeDelta = TimeDelta::millis(150),
         /// How much later than a usual generation the slowest is expected, until it has been measured.

@@ -63,16 +63,6 @@ params! {
         stragglers: usize = 2,
         /// It goes down as far as it must for its uplink to carry this many streams besides its own.
         rescue_surplus: f64 = 1.5,
-        /// What a swarm keeps of the uplink of a viewer that is about to leave it.
-        leaving_share: f64 = 1.0,
-        /// On trial: above zero, a viewer that must step down goes to the rendition that it carries.
-        prefers_carried: f64 = 1.0,
-        /// It plays on meanwhile, unless it falls this much further behind.
-        switch_patience: TimeDelta = TimeDelta::secs(100),
-        /// On trial: above zero, a lower rendition is forwarded at once, and the old keeps this share.
-        parting_share: f64 = 1.0,
-        /// On trial: how much a busy scene adds to the demand that a viewer steps down by.
-        scene_weight: f64 = 0.0,
         /// What is usual is averaged over this time.
         backlog_memory: TimeDelta = TimeDelta::secs(15),
     }

@@ -410,14 +410,9 @@ impl Viewer {
             match event {
                 Event::State(state) => {
                     switch.state = state;
-                    // The uplink moves as soon as there is something to forward. If it waited for the
-                    // switch, a crowd that moved together would have nobody to feed it.
+                    // The old swarm keeps our uplink too, since all who are leaving it still need its tail.
                     if state == State::Live {
                         switch.subscription.set_on_trial(false);
-                        self.current.set_upload_share(
-                            self.config.params.renditions.leaving_share,
-                            &self.host,
-                        );
                     }
                 }
                 Event::Play { delay, .. } => {
@@ -466,9 +461,6 @@ impl Viewer {
                 self.policy.on_keyframe(now, keyframe);
             }
         }
-        if let Some(switch) = &mut self.switch {
-            switch.on_backlog(self.current.backlog(now, 0));
-        }
         let handover = self.switch.as_ref().and_then(|it| {
             it.first_held()
                 .or(self.splicer.position().filter(|_| it.is_urgent && it.state == State::Live))
@@ -505,14 +497,6 @@ impl Viewer {
             shortfall: self.current.backlog(now, self.config.params.renditions.stragglers),
             has_help: self.current.has_help(now),
             is_starved: self.current.is_starved(now),
-            strain: self
-                .current
-                .flow()
-                .receiver
-                .cache
-                .bitrate()
-                .ratio(self.current.flow().receiver.cache.contract())
-                .max(1.0),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };
@@ -526,22 +510,12 @@ impl Viewer {
                 let since =
                     last_play.and(self.splicer.wanted_since()).filter(|_| is_behind).unwrap_or(now);
                 let mut subscription = self.subscribe(now, rendition, since, net);
-                subscription.set_on_trial(situation.helping != Some(rendition));
-                let mut switch = Switch::new(subscription, now);
                 let rate = |id| self.policy.ladder.get(id).map(|it| it.bitrate);
-                if rate(rendition) < rate(situation.rendition) {
-                    if self.config.params.renditions.parting_share > 0.0 {
-                        switch.subscription.set_on_trial(false);
-                        self.current.set_upload_share(
-                            self.config.params.renditions.parting_share,
-                            &self.host,
-                        );
-                    }
-                    let patience = self.config.params.renditions.switch_patience;
-                    switch.is_urgent = situation.downlink.0.is_some();
-                    switch.urgent_backlog =
-                        situation.backlog.filter(|_| is_behind).map(|it| it + patience);
-                }
+                let is_down = rate(rendition) < rate(situation.rendition);
+                // A crowd that comes down together has nobody to feed it but itself. See journal 245.
+                subscription.set_on_trial(!is_down && situation.helping != Some(rendition));
+                let mut switch = Switch::new(subscription, now);
+                switch.is_urgent = is_down && situation.downlink.0.is_some();
                 self.switch = Some(Box::new(switch));
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {

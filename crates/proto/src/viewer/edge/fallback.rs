@@ -17,7 +17,7 @@ pub(super) struct HttpFallback {
     /// When the last stay out of the swarm began.
     began: Instant,
     /// When it ends, or would have. Another cannot begin sooner.
-    pub ends: Instant,
+    ends: Instant,
     pub is_staying: bool,
     /// How long the next stay will last. It doubles each time.
     length: TimeDelta,
@@ -37,6 +37,11 @@ impl HttpFallback {
         (self.began, self.ends, self.is_staying) = (now, now + self.length, true);
         self.length = (self.length * 2).min(self.params.max_fallback);
         Some(self.ends)
+    }
+
+    /// When the present stay ends, if there is one.
+    pub fn stay(&self) -> Option<Instant> {
+        self.is_staying.then_some(self.ends)
     }
 
     /// Says, once, that a stay must end early, since the edge last `brought` anything too long ago.

@@ -115,7 +115,6 @@ impl EdgeClient {
         now: Instant,
         is_too_slow: bool,
         may_choke: bool,
-        (has_lower, origin_rtt): (bool, TimeDelta),
         join: &Join,
     ) -> Option<Instant> {
         // Timeouts may be the edge's fault, but not if the origin is slow to answer too.
@@ -126,22 +125,25 @@ impl EdgeClient {
             self.lease.current(now - FETCH_TIMEOUT).is_some_and(|it| it.server == Server::Edge);
         let is_proven =
             !may_choke && join.is_established() && join.age(now) > self.params.proving_time;
-        let is_too_slow = is_too_slow
-            || ((has_lower || self.params.checks_any_line > 0.0)
-                && self.has_checked_line
-                && self.fetches.first_wait(now).is_some()
-                && self.lease.answer_time(now) > origin_rtt + self.params.full_line_delay);
         if !(has_lease && (is_too_slow || is_choked && join.is_admitted() && !is_proven)) {
             return None;
         }
         self.fallback.enter(now).inspect(|_| self.fetches.forget_pace(now))
     }
 
+    /// Whether its first fetch is held up by a full line, and not by the edge: the origin too is now
+    /// slower to answer than its `usual` round trip. See journal 246.
+    pub fn is_line_full(&self, now: Instant, usual: TimeDelta) -> bool {
+        self.has_checked_line
+            && self.fetches.first_wait(now).is_some()
+            && self.lease.answer_time(now) > usual + self.params.full_line_delay
+    }
+
     /// Goes on with the stay out of the swarm that `first` is in, if any, and returns its end.
     pub fn inherit_fallback(&mut self, first: &Self) -> Option<Instant> {
         self.fallback = first.fallback;
         self.has_no_path |= self.fallback.is_staying;
-        self.fallback.is_staying.then_some(self.fallback.ends)
+        self.fallback.stay()
     }
 
     /// The best rendition that the origin has room for, while no parent feeds us.
@@ -259,10 +261,9 @@ impl EdgeClient {
             self.last_needed = now;
             self.look_for_takeover(outlook);
             let is_late = self.fetches.first_wait(now) > Some(self.params.first_fetch);
-            let checks_line = is_late
-                && !playout.has_played()
-                && !std::mem::replace(&mut self.has_checked_line, true);
+            let checks_line = is_late && !playout.has_played() && !self.has_checked_line;
             if checks_line {
+                self.has_checked_line = true;
                 self.lease.hurry(now);
             }
             if (checks_line || self.should_ask(need, is_short, outlook)) && outlook.may_call_origin

@@ -10,6 +10,8 @@ const NARROW_PREROLL: u32 = 3;
 const LONG_PREROLL: u32 = 8;
 /// The origin dates its input up to this much early.
 const DATING_SLACK: TimeDelta = TimeDelta::millis(60);
+/// Play does not start from a keyframe older than this share of the limit: there would be no slack.
+const FETCHABLE: f64 = 0.65;
 /// Play starts only once nothing older than this share of the limit is missing.
 const SAFE_AGE: f64 = 0.4;
 /// A past that the viewer asked for is waited for until this share of the limit.
@@ -53,8 +55,7 @@ impl Playout {
         let asked = self.seeking_since()?;
         let cache = timeline.cache;
         let age = |manifest: &Manifest| now - timeline.ingested(manifest);
-        let fetchable =
-            |manifest: &&Manifest| age(manifest) < self.limit.scaled(self.params.fetchable);
+        let fetchable = |manifest: &&Manifest| age(manifest) < self.limit.scaled(FETCHABLE);
         let resume = self.expected.filter(|id| id.epoch == cache.epoch()).map(|id| id.seq);
         if let Some(head) =
             resume.filter(|&seq| cache.manifest(seq).is_some_and(|it| fetchable(&it)))

@@ -53,7 +53,6 @@ pub(crate) struct Situation {
     pub has_help: bool,
     /// It has had time to find parents, and they do not bring it the stream.
     pub is_starved: bool,
-    pub strain: f64,
     pub is_switching: bool,
     pub helping: Option<u8>,
 }
@@ -180,11 +179,11 @@ impl Policy {
         let bearable =
             (*usual + margin).min(params.most_backlog) + params.giver_patience.scaled(gives);
         // A crowd may be coming down at once, and the swarm that it comes to must grow as fast.
+        // One that we carry already need not be joined at all.
         let lower = self.ladder.live().filter(|it| it.bitrate < own.bitrate);
-        let lower =
-            (lower.clone().find(|it| Some(it.id) == seen.helping && params.prefers_carried > 0.0))
-                .or(lower.clone().find(|it| it.surplus(seen.uplink) >= params.rescue_surplus))
-                .or(lower.clone().next_back())?;
+        let lower = (lower.clone().find(|it| Some(it.id) == seen.helping))
+            .or(lower.clone().find(|it| it.surplus(seen.uplink) >= params.rescue_surplus))
+            .or(lower.clone().next_back())?;
         (backlog > bearable && !seen.is_switching && self.pinned.is_none()).then_some(lower.id)
     }
 
@@ -267,11 +266,7 @@ impl Policy {
         if let Some(helped) = seen.helping.and_then(|id| self.ladder.get(id)) {
             moves.extend(balancer.stop_helping(helped));
         } else {
-            let strained = Rung {
-                demand: own.demand * (1.0 + params.scene_weight * (seen.strain - 1.0)),
-                ..own
-            };
-            moves.extend(Balancer { own: &strained, ..balancer }.step_down().filter(|_| is_free));
+            moves.extend(balancer.step_down().filter(|_| is_free));
             moves.extend(balancer.start_helping().filter(|_| self.downlink.is_none()));
             // Lines recover one by one, so their viewers need not leave a return to chance.
             let is_returning = self.carried.is_some();
@@ -370,7 +365,6 @@ mod tests {
             shortfall: None,
             has_help: false,
             is_starved: false,
-            strain: 1.0,
             is_switching: false,
             helping: None,
         }
@@ -387,6 +381,24 @@ mod tests {
         };
         assert_eq!(decision(TimeDelta::ZERO), None);
         assert_eq!(decision(TimeDelta::secs(3)), Some(Decision::Replace(1)));
+    }
+
+    #[test]
+    fn a_viewer_that_falls_behind_goes_to_the_rendition_that_it_carries_already() {
+        let decision = |helping| {
+            let mut policy = policy();
+            let swarm = |rendition, kbps| SwarmLoad {
+                rendition,
+                bitrate: Rate::kbps(kbps),
+                demand: 100,
+                supply: 500,
+            };
+            policy.on_loads(at(0), &[swarm(0, 1_000), swarm(1, 500), swarm(2, 250)]);
+            let seen = Situation { shortfall: Some(TimeDelta::secs(6)), helping, ..watching() };
+            policy.decide(at(1_000), &seen, &mut rng())
+        };
+        assert_eq!(decision(None), Some(Decision::Make(Move::Switch(1))));
+        assert_eq!(decision(Some(2)), Some(Decision::Make(Move::Switch(2))));
     }
 
     #[test]

@@ -116,18 +116,13 @@ impl Subscription {
     ) -> bool {
         // A slow edge must not be able to draw parents out of the swarm.
         let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
-        let has_lower = !self.mesh.is_only_rendition;
+        let is_full = !self.mesh.is_only_rendition
+            && self.edge.as_ref().is_some_and(|it| it.is_line_full(now, host.clock.rtt()));
         let may_choke = self.mesh.parents.upstream().may_be_slim();
         let edge = self.edge.as_mut().filter(|_| is_free && host.profile.prefers_http());
-        let Some(until) = edge.and_then(|it| {
-            it.falls_back(
-                now,
-                is_too_slow,
-                may_choke,
-                (has_lower, host.clock.rtt()),
-                &self.mesh.join,
-            )
-        }) else {
+        let Some(until) = edge
+            .and_then(|it| it.falls_back(now, is_too_slow || is_full, may_choke, &self.mesh.join))
+        else {
             return false;
         };
         self.flow.download.restart(now);
