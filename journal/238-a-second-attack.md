@@ -12,7 +12,7 @@ No attack needs a ticket, or more than one machine.
 | Send each of 12 apps 3 Mbit/s of valid ICE checks | Their addresses | **Viewers played 77% and 74%** | A wrong password: 100% | 100%, twice |
 | Send a viewer that has no peers a datagram from the origin's address | Its address and port, and a forged source | **Viewers played 35% and 39%** | Another source port: 100% | 100%, twice |
 | Give each new channel 6 kB of DTLS messages that must wait for an earlier one | Nothing | **The origin grew to 1,478 and 1,486 MB in 25 s** | Ordinary channels at that rate: [40 MB](234-unused-channels.md) | 31 MB |
-| Begin handshakes on P-384, on 2,100 WebSockets | Nothing | **4 and 1 of 21 other browsers got a channel**, and the origin used 1.3 and 1.1 cores | With 600 sockets all 21 did, at 1.0 cores | All 21, at [0.46 to 0.55 cores](#what-is-left) |
+| Begin handshakes on P-384, on 2,100 WebSockets | Nothing | **4 and 1 of 21 other browsers got a channel**, and the origin used 1.3 and 1.1 cores | With 600 sockets all 21 did, at 1.0 cores | All 21, at [0.35 to 0.40 cores](#what-is-left) |
 | Send 20 Mbit/s of signals to 100 browsers' WebSockets | Their addresses, which trackers give out | **76 of their 380 own requests were answered** | To an unknown address: 520 of 520 | 510 of 510 |
 | Send a check and a hello in another's name | A forged source | **Origin and apps sent it 19.5 times as much**, and 10.8 times with the audit's three checks | | 2.4 times, with three |
 | Name the origin's own public address, and its router's, in the HLS playlist | A line in the playlist | **What was there was signed and recorded** | Its loopback address: refused | Neither is asked |
@@ -56,9 +56,10 @@ The parsers of media, the transcoder, the kernel's share of the cap and real bro
 
 ## What is left
 
-**`costly_handshakes` does not always keep the audit's limit of half a core.** The last four runs used 0.46, 0.50, 0.48 and 0.55, and two of them failed. In a profile, about 45% went to
-[asking the kernel about each open connection](71-the-kernels-share-of-the-cap.md) every 10 ms, on the gateway's own thread. Asking less often would let a flood run longer before it is noticed, so we left it.
-With 600 sockets that repeat their hellos the origin used 0.34 to 0.35 cores, and with 1,200 it used 0.52 to 0.56. Neither kept browsers out of the old code, so neither replaced the attack.
+**At first `costly_handshakes` did not always keep the audit's limit of half a core.** Four runs used 0.46, 0.50, 0.48 and 0.55, and two of them failed. In a profile, about 45% went to
+[asking the kernel about each open connection](71-the-kernels-share-of-the-cap.md) every 10 ms, on the gateway's own thread. Asking less often would let a flood run longer before it is noticed.
+Idle connections are now [asked about only when the host has sent enough](71-the-kernels-share-of-the-cap.md#idle-connections), which brought it to 0.35, 0.37 and 0.40.
+Before that, with 600 sockets that repeat their hellos the origin used 0.34 to 0.35 cores, and with 1,200 it used 0.52 to 0.56. Neither kept browsers out of the old code, so neither replaced the attack.
 
 The lesser findings are in [the threat model](../docs/security.md#what-is-not-defended): a browser's uplink has no such budget, a few prefixes can use up a quota of signals,
 a tracker passes signals on to an address that was forged once, and an advertiser can choose a segment's size and name.

@@ -25,6 +25,26 @@ a raw socket. `SO_MAX_PACING_RATE` limits each connection, and strangers choose 
 - **Pay afterwards.** Every 10 ms `TCP_INFO` says what each connection really sent. One that has provoked more than we wrote is reset.
 - **Filter.** A socket filter on the listener drops segments before the kernel answers them.
 
+## Idle connections
+
+Asking about 2,000 connections at every tick took about a quarter of a core, and [an attack](238-a-second-attack.md#what-is-left) ran into the audit's limit for that reason.
+
+| Option | Judgement |
+|---|---|
+| Ask less often | A flood would run for longer before it was noticed |
+| Ask only about those with unacknowledged bytes | [Stray segments](173-stray-segments.md) draw replies from an idle connection, and wake nobody |
+| One `sock_diag` dump in place of a call for each | The kernel still fills in every connection's figures. Not tried |
+| **Ask about an idle one only once the host has sent enough** | Chosen |
+
+The kernel counts every TCP segment that leaves the network namespace, and an idle connection can send only bare headers. So one is passed over until that count has risen by 0.1% of a second's cap,
+in headers: 20 segments at 12 Mbit/s. All of a listener's idle connections together have then sent less than that unpaid. A flood passes that mark within a tick, so it is noticed as soon as before.
+Other programs' traffic, or a kernel that does not count, only makes us ask more often. A connection that is muted, or has unacknowledged bytes, is still asked about at every tick.
+
+In three runs of `costly_handshakes` each, by turns on a busy machine, the origin used 0.49, 0.52 and 0.53 cores before, and 0.35, 0.37 and 0.40 after. In a profile, measuring is still 18% of that.
+Sixteen attacks on the cap over TCP were run once each afterwards. All were kept, and the fullest second held 95.3%.
+
+**It lowers the usual cost, and not the worst.** Whoever makes the host send enough segments that their headers alone come to a tenth of the cap has every connection measured at every tick, as before.
+
 ## Finding a flood that cannot be seen
 
 The kernel counts its SYN cookies and resets only for the whole network namespace, and says nothing of their sources. The first filter let

@@ -177,6 +177,17 @@ pub fn clear_filter(socket: SockRef) {
     let _ = socket.detach_filter();
 }
 
+/// The sum of the TCP counters with these `names`, in one of the kernel's tables.
+fn sum_counters(table: &File, names: &[&str], buffer: &mut [u8]) -> Option<usize> {
+    let len = table.read_at(buffer, 0).ok()?;
+    // A line of names is followed by a line of values.
+    let text = String::from_utf8_lossy(&buffer[..len]);
+    let mut lines = text.lines().filter(|line| line.starts_with("Tcp"));
+    let counters = lines.next()?.split(' ').zip(lines.next()?.split(' '));
+    let named = counters.filter(|(name, _)| names.contains(name));
+    Some(named.filter_map(|(_, value)| value.parse::<usize>().ok()).sum())
+}
+
 /// The kernel counts nothing for one listener, but it does for the whole network namespace.
 /// The counters read here stay near zero unless something is flooded or scanned.
 pub struct HostCounters {
@@ -198,17 +209,26 @@ impl HostCounters {
 
     /// How many such packets the host has sent since the last call.
     pub fn take_unconnected_replies(&mut self) -> usize {
-        let mut total = 0;
-        for file in &self.files {
-            let Ok(len) = file.read_at(&mut self.buffer, 0) else { return 0 };
-            // A line of names is followed by a line of values.
-            let text = String::from_utf8_lossy(&self.buffer[..len]);
-            let mut lines = text.lines().filter(|line| line.starts_with("Tcp"));
-            let Some((names, values)) = lines.next().zip(lines.next()) else { return 0 };
-            let counters = names.split(' ').zip(values.split(' '));
-            let replies = counters.filter(|(name, _)| Self::REPLIES.contains(name));
-            total += replies.filter_map(|(_, value)| value.parse::<usize>().ok()).sum::<usize>();
-        }
+        let sum = |table| sum_counters(table, &Self::REPLIES, &mut self.buffer);
+        let Some(total) = self.files.iter().map(sum).sum::<Option<usize>>() else { return 0 };
         total.saturating_sub(std::mem::replace(&mut self.last, total))
+    }
+}
+
+/// Counts every TCP segment that leaves the network namespace, whoever sends it.
+pub struct SegmentCounter {
+    table: File,
+    buffer: Vec<u8>,
+}
+
+impl SegmentCounter {
+    pub fn open() -> Option<Self> {
+        Some(Self { table: File::open("/proc/net/snmp").ok()?, buffer: vec![0; 16 << 10] })
+    }
+
+    /// `None` in a sandbox that shows the table and counts nothing in it.
+    pub fn read(&mut self) -> Option<usize> {
+        sum_counters(&self.table, &["OutSegs", "RetransSegs"], &mut self.buffer)
+            .filter(|&segments| segments > 0)
     }
 }

@@ -53,6 +53,9 @@ const HEADER_BYTES: usize = 72;
 const TICK: Duration = Duration::from_millis(10);
 /// Bounds a tick's work. With more connections, they take turns.
 const CONNECTIONS_PER_TICK: usize = 2_048;
+/// Idle connections together may have sent this share of a second's cap that is not yet paid for.
+/// Asking the kernel about each of 2,000 at every tick would take a quarter of a core.
+const UNMEASURED_SHARE: f64 = 0.001;
 /// Unacknowledged bytes are limited to what the strangers' budget allows in this round trip.
 const WINDOW: TimeDelta = TimeDelta::millis(250);
 /// Half-open connections are not counted until they time out, so their SYN-ACKs may take only this
@@ -140,8 +143,16 @@ impl Shared {
 struct Listener {
     socket: TcpListener,
     shared: Arc<Shared>,
-    /// The open connections, next to be measured first, each with the task that serves it.
-    open: Mutex<VecDeque<(Weak<Connection>, AbortHandle)>>,
+    /// The open connections, next to be measured first.
+    open: Mutex<VecDeque<Open>>,
+}
+
+struct Open {
+    connection: Weak<Connection>,
+    /// The task that serves it.
+    task: AbortHandle,
+    /// The host's count of segments sent, from just before it was last measured.
+    measured_at: Option<usize>,
 }
 
 /// Runs `handle` for each connection, on a thread called `name`, until the process ends.
@@ -169,9 +180,9 @@ pub fn serve<F: Future + Send + 'static>(
         shared: Arc::new(Shared::new(egress, max_connections)),
         open: Mutex::default(),
     });
-    if listener.shared.egress.cap().is_some() {
+    if let Some(cap) = listener.shared.egress.cap() {
         let index = listener.shared.egress.filters().add((&listener.socket).into(), backlog)?;
-        runtime.spawn(listener.clone().keep_to_cap(index));
+        runtime.spawn(listener.clone().keep_to_cap(cap, index));
     }
     let accept = move || runtime.block_on(listener.accept(handle));
     thread::Builder::new().name(name.into()).spawn(accept).map(drop)
@@ -226,19 +237,21 @@ impl Listener {
                 drop((connection, permit));
             });
             if is_capped {
-                self.open.lock().push_back((weak, task.abort_handle()));
+                let open = Open { connection: weak, task: task.abort_handle(), measured_at: None };
+                self.open.lock().push_back(open);
             }
         }
     }
 
-    async fn keep_to_cap(self: Arc<Self>, filter_index: usize) {
+    async fn keep_to_cap(self: Arc<Self>, cap: Rate, filter_index: usize) {
         let Shared { egress, held, .. } = &*self.shared;
         let (mut recent_unacked, mut reserved) = (VecDeque::new(), 0);
-        let mut last_tick = clock::now();
+        let (mut last_tick, mut segments) = (clock::now(), os::SegmentCounter::open());
+        let unmeasured = cap.scaled(UNMEASURED_SHARE).as_bytes_per_sec() as usize / HEADER_BYTES;
         loop {
             sleep(TICK).await;
             let now = clock::now();
-            self.settle_connections(now);
+            self.settle_connections(now, || segments.as_mut()?.read(), unmeasured);
             egress.filters().tick(now, filter_index, &self.shared);
 
             // Bytes that left late share a sliding second with those sent up to a second after.
@@ -251,14 +264,26 @@ impl Listener {
         }
     }
 
-    fn settle_connections(&self, now: Instant) {
+    /// An idle connection is passed over while the whole host has sent fewer than `unmeasured`
+    /// segments since it was last measured. So all of them together have sent fewer than that unpaid.
+    fn settle_connections(
+        &self,
+        now: Instant,
+        host_segments: impl FnOnce() -> Option<usize>,
+        unmeasured: usize,
+    ) {
         let mut open = self.open.lock();
+        let segments = open.front().and_then(|_| host_segments());
         for _ in 0..open.len().min(CONNECTIONS_PER_TICK) {
-            let Some((connection, task)) = open.pop_front() else { break };
-            match connection.upgrade().map(|it| it.settle(now)) {
-                Some(true) => open.push_back((connection, task)),
-                Some(false) => task.abort(),
-                None => {}
+            let Some(next) = open.pop_front() else { break };
+            let Some(connection) = next.connection.upgrade() else { continue };
+            let since = segments.zip(next.measured_at).map(|(sent, then)| sent.wrapping_sub(then));
+            if since.is_some_and(|sent| sent < unmeasured) && connection.is_idle() {
+                open.push_back(next);
+            } else if connection.settle(now) {
+                open.push_back(Open { measured_at: segments, ..next });
+            } else {
+                next.task.abort();
             }
         }
     }

@@ -35,6 +35,10 @@ impl Mute {
         self.set_muted(socket, is_muted);
     }
 
+    pub fn is_muted(self) -> bool {
+        self.is_muted
+    }
+
     pub fn set_muted(&mut self, socket: SockRef, is_muted: bool) {
         if std::mem::replace(&mut self.is_muted, is_muted) != is_muted {
             self.attach(socket);

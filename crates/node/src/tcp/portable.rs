@@ -38,3 +38,15 @@ impl HostCounters {
         0
     }
 }
+
+pub struct SegmentCounter;
+
+impl SegmentCounter {
+    pub fn open() -> Option<Self> {
+        None
+    }
+
+    pub fn read(&mut self) -> Option<usize> {
+        None
+    }
+}

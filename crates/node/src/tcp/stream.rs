@@ -188,6 +188,13 @@ impl Connection {
         MeteredStream { connection: self.clone(), retry: Default::default() }
     }
 
+    /// Whether the kernel has nothing of ours to send or resend, and we have no filter to lift.
+    /// All that can then leave is a bare header, in answer to the peer.
+    pub(super) fn is_idle(&self) -> bool {
+        let counts = self.counts.lock();
+        counts.unacked == 0 && !counts.mute.is_muted()
+    }
+
     /// Pays for what the kernel has sent unasked. Returns whether the connection may stay open.
     pub(super) fn settle(&self, now: Instant) -> bool {
         let (info, mut counts) = (os::tcp_info((&self.stream).into()), self.counts.lock());

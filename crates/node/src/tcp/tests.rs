@@ -134,3 +134,37 @@ fn a_connection_that_we_close_first_is_not_left_in_time_wait() {
         thread::sleep(TICK);
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn what_an_idle_connection_acknowledges_is_paid_for_once_the_host_has_sent_enough() {
+    use std::io::Write;
+
+    const UNMEASURED: usize = 20;
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let socket = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let mut client = connect(socket.local_addr().unwrap(), |_| Ok(()));
+    let (stream, peer) = runtime.block_on(socket.accept()).unwrap();
+    let egress = Egress::new(Some(Rate::kbps(20_000)));
+    let shared = Arc::new(Shared::new(egress.clone(), 1));
+    let connection = Arc::new(Connection::new(stream, peer, 0, shared.clone()));
+    let task = runtime.spawn(async {}).abort_handle();
+    let open = Open { connection: Arc::downgrade(&connection), task, measured_at: None };
+    let listener = Listener { socket, shared, open: Mutex::new([open].into()) };
+    let pays = |host_segments| {
+        let before = egress.sent();
+        listener.settle_connections(clock::now(), || host_segments, UNMEASURED);
+        egress.sent() > before
+    };
+    let mut provoke = || {
+        client.write_all(&[7]).unwrap();
+        // Longer than the kernel may delay its acknowledgement.
+        thread::sleep(Duration::from_millis(300));
+    };
+
+    pays(Some(100));
+    provoke();
+    assert!(!pays(Some(100 + UNMEASURED - 1)) && pays(Some(100 + UNMEASURED)));
+    provoke();
+    assert!(pays(None), "with no count for the host, it is always measured");
+}
