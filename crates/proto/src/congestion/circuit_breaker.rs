@@ -24,6 +24,8 @@ pub(crate) struct CircuitBreaker {
     backlog: TimeDelta,
     /// How long it will stay open next time.
     wait: TimeDelta,
+    /// Since it last opened, the line has carried the whole stream for long enough to clear the backlog.
+    is_proven: bool,
 }
 
 impl CircuitBreaker {
@@ -31,11 +33,15 @@ impl CircuitBreaker {
         // A newcomer has no video in hand to ride out a shortfall with.
         let (backlog, wait) =
             (params.breaker_backlog - params.trial_backlog, params.breaker_min_wait);
-        Self { params, state: BreakerState::Closed, backlog, wait }
+        Self { params, state: BreakerState::Closed, backlog, wait, is_proven: false }
     }
 
     pub fn state(&self) -> BreakerState {
         self.state
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.is_proven
     }
 
     /// Whether it waits only to see the line saturated.
@@ -63,11 +69,12 @@ impl CircuitBreaker {
         };
         self.backlog =
             (self.backlog + sample.duration.scaled(change)).clamp(TimeDelta::ZERO, limit);
+        self.is_proven |= self.backlog == TimeDelta::ZERO;
 
         self.state = match self.state {
             BreakerState::Open { .. } => return None,
             _ if sample.is_saturated && self.backlog == limit => {
-                self.backlog = limit - self.params.trial_backlog;
+                (self.backlog, self.is_proven) = (limit - self.params.trial_backlog, false);
                 let until = now + self.wait;
                 self.wait = (self.wait * 2).min(self.params.breaker_max_wait);
                 BreakerState::Open { until }

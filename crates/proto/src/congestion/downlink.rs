@@ -69,6 +69,14 @@ struct Limit {
     excess: TimeDelta,
 }
 
+/// The delivery ratio that `paths` have in common. On a line that `is_proven`, one path cannot outvote
+/// all the others, however much it carries: its trouble is more likely at its far end.
+fn shared_ratio(paths: &[(f64, f64)], is_proven: bool) -> f64 {
+    let by_ratio = crate::sorting::sorted_by(paths, |a, b| a.0.total_cmp(&b.0));
+    let seconded = by_ratio.get(1).filter(|_| is_proven).map_or(0.0, |&(ratio, _)| ratio);
+    weighted_quantile(paths, 0.5).unwrap_or(1.0).max(seconded)
+}
+
 pub(crate) struct DownlinkEstimator {
     params: &'static DownlinkParams,
     /// The latest arrivals, newest first.
@@ -179,15 +187,20 @@ impl DownlinkEstimator {
     }
 
     /// Ends the interval. `paths` has each parent's delivery rate over its sending rate, and the
-    /// weight of its vote.
-    pub fn sample(&mut self, now: Instant, paths: &[(f64, f64)]) -> DownlinkSample {
+    /// weight of its vote. A line `is_proven` if it has carried the whole stream.
+    pub fn sample(
+        &mut self,
+        now: Instant,
+        paths: &[(f64, f64)],
+        is_proven: bool,
+    ) -> DownlinkSample {
         let end = Mark { at: now, ..self.arrivals[0] };
         let began = std::mem::replace(&mut self.interval_began, end);
         let (delivered, duration) = (end.rate_since(began), (now - began.at).min(MAX_INTERVAL));
         self.delivered.rotate_right(1);
         self.delivered[0] = delivered;
 
-        let ratio = weighted_quantile(paths, 0.5).unwrap_or(1.0);
+        let ratio = shared_ratio(paths, is_proven);
         let utilisation = end.total_rate_since(began).ratio(self.peaks[0].max(self.peaks[1]));
         self.flooded = if ratio < self.params.flooded_below { self.flooded + 1 } else { 0 };
         let is_saturated = self.is_plateau()

@@ -103,7 +103,8 @@ impl Download {
         net: &mut impl Net,
     ) -> Option<BreakerState> {
         let fetched = self.fetched.take().filter(|_| !self.downlink.is_due(now));
-        let sample = fetched.unwrap_or_else(|| self.downlink.sample(now, paths));
+        let sample =
+            fetched.unwrap_or_else(|| self.downlink.sample(now, paths, self.breaker.is_proven()));
         let change = self.breaker.on_sample(now, sample, bitrate);
         if let Some(capacity) = sample.capacity.filter(|_| sample.is_saturated) {
             net.log(Diagnostic::DownlinkSaturated { capacity });

@@ -18,6 +18,8 @@ struct Line {
     now: Instant,
     capacity: Rate,
     random_loss: f64,
+    /// The votes of parents that send next to nothing.
+    other_paths: Vec<(f64, f64)>,
     download: Download,
     is_open_until: Instant,
     /// The packets sent to it so far, and those received.
@@ -31,6 +33,7 @@ impl Line {
             now: at(0),
             capacity: Rate::kbps(kbps),
             random_loss: 0.0,
+            other_paths: Vec::new(),
             download: Download::new(&DownlinkParams::DEFAULT, at(0)),
             is_open_until: at(0),
             packets: (0, 0),
@@ -64,12 +67,9 @@ impl Line {
             if step % 1_000 == 0 && self.download.is_due(self.now) {
                 let before = std::mem::replace(&mut sampled, self.packets);
                 let ratio = (sampled.1 - before.1) as f64 / (sampled.0 - before.0) as f64;
-                let change = self.download.sample(
-                    self.now,
-                    STREAM,
-                    &[(ratio, 1.0)],
-                    &mut Notepad::default(),
-                );
+                let paths = [&[(ratio, 30.0)], &self.other_paths[..]].concat();
+                let change =
+                    self.download.sample(self.now, STREAM, &paths, &mut Notepad::default());
                 if let Some(BreakerState::Open { until }) = change {
                     self.is_open_until = until;
                 }
@@ -97,6 +97,21 @@ fn a_line_that_is_too_slow_is_measured_and_then_left_almost_idle() {
         assert!((0.9..1.1).contains(&measured), "{measured} of {kbps} kbit/s");
         assert!(line.run(120) < line.capacity.scaled(0.2), "at {kbps} kbit/s");
     }
+}
+
+#[test]
+fn one_parent_cannot_alone_condemn_a_line_that_has_carried_the_stream() {
+    let is_condemned = |good_secs, other_delivers| {
+        let mut line = Line { other_paths: vec![(other_delivers, 4.0)], ..Line::of(10_000) };
+        if good_secs > 0 {
+            line.run(good_secs);
+        }
+        line.capacity = Rate::kbps(500);
+        line.run(10);
+        line.download.is_too_slow()
+    };
+    assert!(!is_condemned(5, 1.0));
+    assert!(is_condemned(5, 0.3) && is_condemned(0, 1.0));
 }
 
 #[test]
