@@ -14,6 +14,9 @@ use crate::tuning::{KEEPALIVE, TICK};
 use crate::wire::Feedback;
 use crate::{ConnectionId, Instant, MAX_MESSAGE, Rate, TimeDelta};
 
+/// The pace is never more than this multiple of the estimate, as in TCP's slow start.
+const MOST_GAIN: f64 = 2.0;
+
 pub(crate) struct UplinkEstimator {
     params: &'static UplinkParams,
     history: SendHistory,
@@ -42,6 +45,8 @@ struct Consensus {
     /// The share of packets delivered, over the usual share.
     delivered: f64,
     rate: Rate,
+    /// Enough paths have spoken for the estimate to be cut on their word.
+    has_quorum: bool,
 }
 
 impl UplinkEstimator {
@@ -114,14 +119,15 @@ impl UplinkEstimator {
         let params = self.params;
         let elapsed = now - std::mem::replace(&mut self.updated, now);
         self.paths.retain(|(_, path)| !path.is_stale(now));
-        let Consensus { queue, delivered, rate } = self.consensus(now, usual_loss);
+        let Consensus { queue, delivered, rate, has_quorum } = self.consensus(now, usual_loss);
         // On a slow link even a lone packet takes a while.
         let target = params.queue_target + self.estimate.time_for(MAX_MESSAGE as u64);
         let is_lossy = delivered < 1.0 - params.loss_threshold;
-        let is_congested = queue > target || is_lossy;
+        let is_congested = has_quorum && (queue > target || is_lossy);
         // A short queue that a transfer keeps full may never reach the target.
-        if is_congested || queue > target / 2 {
+        if is_lossy || queue > target / 2 {
             self.calm_since = now;
+            self.pace = self.pace.min(self.estimate.scaled(params.pacing_gain));
         }
         let congested_for =
             if is_congested { self.congested_for + elapsed } else { self.congested_for - elapsed };
@@ -129,7 +135,7 @@ impl UplinkEstimator {
         if self.congested_for == TimeDelta::ZERO && !is_congested {
             self.estimate = self.estimate.max(rate).max(self.recovered(now, elapsed));
             self.ceiling = self.ceiling.max(self.estimate);
-            self.pace = self.estimate.scaled(params.pacing_gain);
+            self.pace = self.estimate.scaled(params.pacing_gain).max(self.restart_pace(now));
             (self.clear, self.longest_queue) = ((now, self.estimate), TimeDelta::ZERO);
         } else if self.congested_for == params.patience && is_congested {
             self.estimate = rate
@@ -163,6 +169,12 @@ impl UplinkEstimator {
         }
     }
 
+    /// The longer the line has been clear, the harder it is tried for the rate that it once had.
+    fn restart_pace(&self, now: Instant) -> Rate {
+        let gain = 1.0 + self.params.restart_gain * (now - self.calm_since).as_secs_f64();
+        self.estimate.scaled(gain.min(MOST_GAIN)).min(self.ceiling)
+    }
+
     /// A sender with little to send proves nothing, so an old cut is taken back without proof. As in
     /// H-TCP, the rise is the faster the longer there has been no congestion.
     fn recovered(&self, now: Instant, elapsed: TimeDelta) -> Rate {
@@ -178,8 +190,10 @@ impl UplinkEstimator {
         let samples = self.paths.iter().filter_map(|(_, path)| path.sample);
         // A sample votes for the time of two reports.
         let samples: Vec<_> = samples.filter(|it| now - it.taken < KEEPALIVE * 2 + TICK).collect();
-        if samples.len() < params.quorum {
-            return Consensus { queue: TimeDelta::ZERO, delivered: 1.0, rate: Rate::ZERO };
+        let has_quorum = samples.len() >= params.quorum;
+        if samples.is_empty() {
+            let (queue, rate) = (TimeDelta::ZERO, Rate::ZERO);
+            return Consensus { queue, delivered: 1.0, rate, has_quorum };
         }
         let mut votes = Vec::with_capacity(samples.len());
         let mut quantile = |rank, value: &dyn Fn(&PathSample) -> f64| {
@@ -204,6 +218,7 @@ impl UplinkEstimator {
         let is_channels_own = self.paths_have_windows
             && samples.len() < params.channel_quorum
             && rate < self.ceiling.scaled(params.idle_share);
-        Consensus { queue: if is_channels_own { TimeDelta::ZERO } else { queue }, delivered, rate }
+        let queue = if is_channels_own { TimeDelta::ZERO } else { queue };
+        Consensus { queue, delivered, rate, has_quorum }
     }
 }

@@ -73,7 +73,7 @@ params! {
         min_sample: TimeDelta = TimeDelta::millis(80),
         /// A burst is timed over one, two and three times this long.
         burst: TimeDelta = TimeDelta::millis(130),
-        /// With fewer voters than this, the paths are taken to be clear.
+        /// With fewer voters than this, the estimate is never cut.
         quorum: usize = 1,
         /// In a browser, a queue that fewer than this many see is their channels' own (journal 108)...
         channel_quorum: usize = 4,
@@ -109,6 +109,8 @@ params! {
         drain_gain: f64 = 0.92,
         /// At other times it is this multiple, which is how the estimate rises (journal 11).
         pacing_gain: f64 = 1.08,
+        /// Below the highest estimate so far, that multiple may grow by this much in each second with no queue.
+        restart_gain: f64 = 0.0,
         /// After `t` seconds with no queue, the estimate rises each second by `t` times this share of the
         /// geometric mean of itself and its highest value...
         recovery: f64 = 0.04,
@@ -130,6 +132,8 @@ impl UplinkParams {
         least_cut: 0.9,
         // What it had before may be only its owner's word.
         competing_share: 0.0,
+        // A server that is slow to find its line mended holds up every viewer (journal 244).
+        restart_gain: 0.5,
         recovery: 0.002,
         recovery_limit: 1.0,
         ..Self::DEFAULT

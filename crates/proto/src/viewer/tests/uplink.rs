@@ -65,6 +65,8 @@ struct Home {
     loss: f64,
     /// The first this many children report heavy loss and a long queue, whatever they see.
     liars: u16,
+    /// Only the first this many children's feedback is counted.
+    voters: u16,
     /// Packets that set out before this are held up on the path, beyond our own queue.
     hiccup_ends: Instant,
     /// Another flow keeps the uplink's queue at least this long.
@@ -98,6 +100,7 @@ impl Home {
             downlink: Bottleneck::of(1_000_000),
             loss,
             liars: 0,
+            voters: CHILDREN,
             hiccup_ends: Instant::LONG_AGO,
             standing_queue: TimeDelta::ZERO,
             parent: Sender::new(&crate::Params::DEFAULT.sender, [2; 32], at(0)),
@@ -132,6 +135,15 @@ impl Home {
         home
     }
 
+    /// A server with a cap of 14 Mbit/s, whose line has carried only `kbps` for twenty seconds.
+    fn slowed_server(kbps: u64) -> Self {
+        let mut home = Self::busy(100_000, 0.05);
+        home.known.assume(home.now, Rate::kbps(14_000));
+        home.uplink.rate = Rate::kbps(kbps);
+        home.run(20);
+        home
+    }
+
     fn run(&mut self, secs: i64) {
         for _ in 0..secs * 1_000 {
             self.now += TimeDelta::millis(1);
@@ -158,6 +170,7 @@ impl Home {
             let vote = upload
                 .sender
                 .check_feedback(conn, if conn.0 < self.liars { lie } else { feedback });
+            let vote = vote.filter(|_| conn.0 < self.voters);
             vote.into_iter().for_each(|vote| known.on_feedback(*now, conn, vote));
         } else if let DownstreamBody::ProbeResult(timing) = Downstream::parse(message).unwrap().body
         {
@@ -380,5 +393,24 @@ fn a_relay_keeps_to_a_limit_that_its_owner_has_changed() {
         home.known.set_limit(Some(Rate::kbps(kbps)));
         home.run(2);
         assert_eq!(home.known.estimate().as_kbps(), kbps * 95 / 100);
+    }
+}
+
+#[test]
+fn a_server_is_back_at_its_cap_within_seconds_of_its_line_however_few_children_it_has_left() {
+    for voters in [CHILDREN, 3] {
+        let mut home = Home::slowed_server(2_000);
+        assert!(home.known.estimate() < Rate::kbps(3_000));
+        (home.uplink.rate, home.voters) = (Rate::kbps(100_000), voters);
+        home.run(8);
+        let kbps = home.known.estimate().as_kbps();
+        assert!(kbps > 12_000, "{kbps} kbit/s, with {voters} children");
+    }
+}
+
+#[test]
+fn a_server_whose_line_stays_slow_keeps_within_it() {
+    for kbps in [2_000, 5_000, 10_000] {
+        Home::slowed_server(kbps).assert_knows_its_uplink(30);
     }
 }
