@@ -251,7 +251,9 @@ impl EdgeClient {
             self.fetches.actions.push_back(EdgeAction::Rejoin);
         }
 
-        let is_needed = need != Need::Nothing || self.fetches.count() > 0;
+        // A lease that was given back while waiting for a turn might not be had again when that comes.
+        let is_waiting = self.is_of_use(outlook) && self.schedule.is_yielding(now);
+        let is_needed = need != Need::Nothing || self.fetches.count() > 0 || is_waiting;
         let was_idle = now - self.last_needed > self.params.idle_time;
         // After a pause, the swarm has as long as ever to do without us.
         if !is_needed || was_idle {
@@ -302,7 +304,7 @@ impl EdgeClient {
     fn fetch_overdue(&mut self, outlook: &Outlook, net: &mut impl Net) -> (Need, bool) {
         let now = outlook.now;
         let is_seed = self.may_seed && outlook.forwarding_lanes >= Some(self.params.seed_lanes);
-        self.schedule.follow_lag(outlook, is_seed);
+        self.schedule.follow_lag(outlook, is_seed, self.fetches.health.fetch_time());
         loop {
             let (grant, is_coming) = (self.lease.current(now), &|id| self.fetches.will_bring(id));
             let present = Present { outlook, has_lease: grant.is_some(), is_coming };

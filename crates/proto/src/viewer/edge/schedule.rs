@@ -13,6 +13,8 @@ use crate::{GenerationId, Instant, TimeDelta};
 const START_TIME: TimeDelta = TimeDelta::secs(3);
 /// After a server has refused a request as one too many, requests are saved for this long.
 const THROTTLED_TIME: TimeDelta = TimeDelta::secs(10);
+/// A viewer that is saving requests still leaves this long for asking again, besides the fetch.
+const RETRY_TIME: TimeDelta = TimeDelta::secs(1);
 /// Bounds the search for the next generation to fetch.
 const MAX_SCAN: usize = 1_024;
 
@@ -91,13 +93,22 @@ impl Schedule {
         self.fed = outlook.now;
     }
 
-    pub fn follow_lag(&mut self, outlook: &Outlook, is_seed: bool) {
+    pub fn follow_lag(&mut self, outlook: &Outlook, is_seed: bool, fetch_time: TimeDelta) {
         let usual = outlook.parents_lag + self.params.overdue_margin;
         let age = if is_seed { self.params.seed_age } else { usual.max(self.params.overdue_age) };
-        // While requests are scarce, they are left to viewers who have no parents to wait for.
-        let (latest, yields) =
-            (outlook.playout.max_delay() / 2, outlook.now < self.throttled_until);
-        self.due_age = if yields && self.is_fed() { latest } else { age.min(latest) };
+        let latest = outlook.playout.max_delay() / 2;
+        self.due_age = age.min(latest);
+        // While requests are scarce, they are left to viewers who have no parents to wait for, or who
+        // are further behind than theirs. A swarm that is late as a whole would otherwise take them all.
+        if self.is_yielding(outlook.now) {
+            let last_chance = outlook.playout.age_limit() - fetch_time - RETRY_TIME;
+            self.due_age = usual.max(latest).min(last_chance).max(self.due_age);
+        }
+    }
+
+    /// Whether it waits longer than usual for its parents, to save a server's requests.
+    pub fn is_yielding(&self, now: Instant) -> bool {
+        now < self.throttled_until && self.is_fed()
     }
 
     pub fn on_grant(&mut self, now: Instant, grant: &Grant, resumes: bool) {
@@ -221,4 +232,51 @@ impl Schedule {
 fn is_missing(id: GenerationId, Present { outlook, is_coming, .. }: Present) -> bool {
     let cache = &outlook.receiver.cache;
     (cache.epoch() != id.epoch || cache.generation(id.seq).is_none()) && !is_coming(id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{MAX_DELAY, at};
+    use crate::viewer::playout::Playout;
+    use crate::{Params, Profile};
+
+    /// The age at which a viewer fetches what its parents have not brought. All are in milliseconds.
+    fn due_age(parents_lag: i64, fetch_time: i64, is_throttled: bool) -> i64 {
+        let (params, now) = (&Params::DEFAULT, at(0));
+        let outlook = Outlook {
+            now,
+            receiver: &Receiver::new(&params.repair, MAX_DELAY, now),
+            playout: &Playout::new(&params.playout, Profile::Native, MAX_DELAY, now),
+            has_lanes: true,
+            parents_lag: TimeDelta::millis(parents_lag),
+            forwarding_lanes: None,
+            is_unreachable: false,
+            is_barred: false,
+            is_stopped: false,
+            uses_peers: true,
+            may_call_origin: true,
+            must_reconnect: false,
+        };
+        let mut schedule = Schedule::new(&params.edge);
+        if is_throttled {
+            schedule.on_throttled(now);
+        }
+        schedule.follow_parents(&outlook);
+        schedule.follow_lag(&outlook, false, TimeDelta::millis(fetch_time));
+        schedule.due_age.as_millis()
+    }
+
+    #[test]
+    fn while_requests_are_scarce_late_parents_are_waited_for() {
+        assert_eq!([500, 4_500].map(|lag| due_age(lag, 500, false)), [2_000, 4_000]);
+        assert_eq!([500, 4_500].map(|lag| due_age(lag, 500, true)), [4_000, 5_200]);
+    }
+
+    #[test]
+    fn but_never_until_it_is_too_late_to_fetch() {
+        for (lag, fetch_time) in [(7_000, 500), (7_000, 2_000), (500, 4_000)] {
+            assert!(due_age(lag, fetch_time, true) + fetch_time < 6_500);
+        }
+    }
 }
