@@ -37,6 +37,10 @@ pub(crate) struct UplinkEstimator {
     longest_queue: TimeDelta,
     /// Its paths are a browser's data channels, each of which has a queue of its own.
     pub paths_have_windows: bool,
+    /// The stream's present rate, over the rate that its upload was planned for.
+    pub strain: f64,
+    /// What the line is taken to carry with no other flow on it. Yielding does not lower that.
+    line: Rate,
 }
 
 /// What the paths have in common.
@@ -64,6 +68,8 @@ impl UplinkEstimator {
             clear: (now, initial),
             longest_queue: TimeDelta::ZERO,
             paths_have_windows: false,
+            strain: 0.0,
+            line: initial,
         }
     }
 
@@ -79,7 +85,7 @@ impl UplinkEstimator {
 
     /// Starts again from a rate that is known by other means.
     pub fn reset(&mut self, rate: Rate) {
-        (self.estimate, self.ceiling, self.pace) = (rate, rate, rate);
+        (self.estimate, self.ceiling, self.pace, self.line) = (rate, rate, rate, rate);
     }
 
     /// Records the node's running total of bytes `sent`. Call it before sending more.
@@ -146,6 +152,17 @@ impl UplinkEstimator {
             // `clamp` would bring the formatting of floats, for its panic, into every browser.
             self.pace = self.estimate.scaled((1.0 - drain).max(0.5).min(params.drain_gain));
             self.compete(now, queue, is_lossy);
+        }
+        let halvings = elapsed.as_secs_f64() / params.line_half_life.as_secs_f64();
+        self.line = self.line.scaled((-halvings).exp2()).max(self.estimate);
+        if is_congested && (is_lossy || queue >= params.competing_queue) {
+            self.line = self.line.scaled(params.line_cut);
+        } else if self.strain > params.busy_strain {
+            let kept = self.line.scaled(params.busy_share);
+            self.pace = self.pace.max(kept);
+            if params.busy_books > 0.0 {
+                self.estimate = self.estimate.max(kept);
+            }
         }
     }
 

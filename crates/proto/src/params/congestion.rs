@@ -101,6 +101,16 @@ params! {
         competing_half_life: TimeDelta = TimeDelta::secs(30),
         /// ...and only while the queue is under this, since later packets are of no use.
         competing_queue: TimeDelta = TimeDelta::millis(500),
+        /// On trial: a scene is busy above this multiple of the rate that lanes are priced at.
+        busy_strain: f64 = 1.0,
+        /// On trial: while it is, a viewer keeps this share of its line.
+        busy_share: f64 = 0.0,
+        /// On trial: above zero, that share may be booked too.
+        busy_books: f64 = 1.0,
+        /// On trial: how soon the line's rate is forgotten.
+        line_half_life: TimeDelta = TimeDelta::secs(60),
+        /// On trial: what heavy loss leaves of it in each tick.
+        line_cut: f64 = 0.5,
         /// A queue that has fallen to this share of its longest is ours, however long that took.
         drained_share: f64 = 0.6,
         /// The pace is then set to empty the queue in this time...

@@ -169,6 +169,10 @@ impl Uplink {
         self.estimator.on_feedback(now, conn, voter, feedback);
     }
 
+    pub fn set_strain(&mut self, strain: f64) {
+        self.estimator.strain = strain;
+    }
+
     pub fn on_busy(&mut self, time: TimeDelta) {
         self.processor.on_busy(time);
     }
