@@ -63,6 +63,8 @@ params! {
         stragglers: usize = 2,
         /// It goes down as far as it must for its uplink to carry this many streams besides its own.
         rescue_surplus: f64 = 1.5,
+        /// It forwards both meanwhile, and gives the old one up only if that falls this much further behind.
+        switch_patience: TimeDelta = TimeDelta::millis(1_500),
         /// What is usual is averaged over this time.
         backlog_memory: TimeDelta = TimeDelta::secs(15),
     }

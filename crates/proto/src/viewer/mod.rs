@@ -461,6 +461,9 @@ impl Viewer {
                 self.policy.on_keyframe(now, keyframe);
             }
         }
+        if let Some(switch) = &mut self.switch {
+            switch.on_backlog(self.current.backlog(now, 0));
+        }
         let handover = self.switch.as_ref().and_then(|it| {
             it.first_held()
                 .or(self.splicer.position().filter(|_| it.is_urgent && it.state == State::Live))
@@ -516,6 +519,9 @@ impl Viewer {
                 subscription.set_on_trial(!is_down && situation.helping != Some(rendition));
                 let mut switch = Switch::new(subscription, now);
                 switch.is_urgent = is_down && situation.downlink.0.is_some();
+                let patience = self.config.params.renditions.switch_patience;
+                switch.urgent_backlog =
+                    situation.backlog.filter(|_| is_down && is_behind).map(|it| it + patience);
                 self.switch = Some(Box::new(switch));
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {

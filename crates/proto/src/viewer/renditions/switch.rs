@@ -21,6 +21,8 @@ pub(in crate::viewer) struct Switch {
     pub state: State,
     /// The old rendition is failing, so it is left at its next keyframe, ready or not.
     pub is_urgent: bool,
+    /// It is taken to be failing once its backlog is this old.
+    pub urgent_backlog: Option<TimeDelta>,
     /// Its plays and skips from the first keyframe that could follow, each with when it was made.
     held: VecDeque<(Instant, Event)>,
     /// When it first played, and how far it has got.
@@ -34,9 +36,15 @@ impl Switch {
             began: now,
             state: State::Connecting,
             is_urgent: false,
+            urgent_backlog: None,
             held: VecDeque::new(),
             played: None,
         }
+    }
+
+    /// Takes in the age of the oldest generation that the old rendition lacks.
+    pub fn on_backlog(&mut self, backlog: Option<TimeDelta>) {
+        self.is_urgent |= self.urgent_backlog.is_some_and(|limit| backlog >= Some(limit));
     }
 
     /// Takes in a play or a skip of the new rendition.
