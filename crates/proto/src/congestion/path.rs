@@ -9,6 +9,9 @@ use crate::params::UplinkParams;
 use crate::wire::{Feedback, Timestamp};
 use crate::{ConnectionId, Instant, Rate, TimeDelta};
 
+/// Behind a queue this long, a report may be of packets that the send history has forgotten.
+const LONG_QUEUE: TimeDelta = TimeDelta::secs(1);
+
 /// When a packet was sent, and how long it queued.
 #[derive(Clone, Copy)]
 struct Packet {
@@ -22,6 +25,11 @@ impl Packet {
             sent: now - Timestamp::at(now).since(feedback.stamp),
             queue: TimeDelta::from_4ms(feedback.queuing_delay),
         }
+    }
+
+    /// The moment that it tells of, if it is reported `now`. A long queue is news however old the packet.
+    fn date(self, now: Instant) -> Instant {
+        if self.queue >= LONG_QUEUE { now } else { self.sent }
     }
 }
 
@@ -41,6 +49,8 @@ pub(super) struct Path {
     pub conn: ConnectionId,
     /// The last packet of the latest sample.
     last: Packet,
+    /// The moment that the latest sample tells of.
+    dated: Instant,
     received: u32,
     lost: u32,
     pub sample: Option<PathSample>,
@@ -48,11 +58,12 @@ pub(super) struct Path {
 
 impl Path {
     pub fn new(now: Instant, conn: ConnectionId, feedback: Feedback) -> Self {
-        Self { conn, last: Packet::reported(now, feedback), received: 0, lost: 0, sample: None }
+        let last = Packet::reported(now, feedback);
+        Self { conn, last, dated: last.date(now), received: 0, lost: 0, sample: None }
     }
 
     pub fn is_stale(&self, now: Instant) -> bool {
-        now - self.last.sent > SendHistory::LENGTH
+        now - self.dated > SendHistory::LENGTH
     }
 
     /// `ceiling` is the most that the uplink has been known to carry.
@@ -71,6 +82,7 @@ impl Path {
             return;
         }
         let start = std::mem::replace(&mut self.last, end);
+        self.dated = end.date(now);
         let rate_since = |from: Packet| {
             let (bytes, sending) = history.between(from.sent, end.sent)?;
             let arriving = (sending + end.queue - from.queue).max(sending / 2);
@@ -82,6 +94,8 @@ impl Path {
             (1..=3).map(|n| Packet { sent: end.sent - params.burst * n, queue: TimeDelta::ZERO });
         let rate =
             bursts.filter(|it| it.sent > start.sent).chain([start]).filter_map(rate_since).max();
+        // To say nothing would be to say that the line is clear.
+        let rate = rate.or((end.queue >= LONG_QUEUE).then_some(Rate::ZERO));
 
         let received = f64::from(std::mem::take(&mut self.received));
         let packets = received + f64::from(std::mem::take(&mut self.lost));
