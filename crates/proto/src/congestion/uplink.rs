@@ -16,6 +16,10 @@ use crate::{ConnectionId, Instant, MAX_MESSAGE, Rate, TimeDelta};
 
 /// The pace is never more than this multiple of the estimate, as in TCP's slow start.
 const MOST_GAIN: f64 = 2.0;
+/// What a line was seen to carry is forgotten by half in this time...
+const LINE_HALF_LIFE: TimeDelta = TimeDelta::secs(60);
+/// ...and each tick of heavy loss leaves this share of it.
+const LINE_CUT: f64 = 0.8;
 
 pub(crate) struct UplinkEstimator {
     params: &'static UplinkParams,
@@ -37,8 +41,8 @@ pub(crate) struct UplinkEstimator {
     longest_queue: TimeDelta,
     /// Its paths are a browser's data channels, each of which has a queue of its own.
     pub paths_have_windows: bool,
-    /// The stream's present rate, over the rate that its upload was planned for.
-    pub strain: f64,
+    /// The stream is running above the rate that the swarm's upload was planned for.
+    pub is_scene_busy: bool,
     /// What the line is taken to carry with no other flow on it. Yielding does not lower that.
     line: Rate,
 }
@@ -68,7 +72,7 @@ impl UplinkEstimator {
             clear: (now, initial),
             longest_queue: TimeDelta::ZERO,
             paths_have_windows: false,
-            strain: 0.0,
+            is_scene_busy: false,
             line: initial,
         }
     }
@@ -153,16 +157,22 @@ impl UplinkEstimator {
             self.pace = self.estimate.scaled((1.0 - drain).max(0.5).min(params.drain_gain));
             self.compete(now, queue, is_lossy);
         }
-        let halvings = elapsed.as_secs_f64() / params.line_half_life.as_secs_f64();
+        self.keep_share(elapsed, queue, is_lossy);
+    }
+
+    /// Follows what the line carries, and keeps a share of that while a scene is busy. What it yields at
+    /// other times is a reserve, which admission cannot spend.
+    fn keep_share(&mut self, elapsed: TimeDelta, queue: TimeDelta, is_lossy: bool) {
+        let halvings = elapsed.as_secs_f64() / LINE_HALF_LIFE.as_secs_f64();
         self.line = self.line.scaled((-halvings).exp2()).max(self.estimate);
-        if is_congested && (is_lossy || queue >= params.competing_queue) {
-            self.line = self.line.scaled(params.line_cut);
-        } else if self.strain > params.busy_strain {
-            let kept = self.line.scaled(params.busy_share);
-            self.pace = self.pace.max(kept);
-            if params.busy_books > 0.0 {
-                self.estimate = self.estimate.max(kept);
-            }
+        if queue >= self.params.competing_queue {
+            // The line may have slowed, and reports would soon be too late to tell us.
+            self.line = self.estimate;
+        } else if is_lossy {
+            self.line = self.line.scaled(LINE_CUT);
+        } else if self.is_scene_busy {
+            let kept = self.line.scaled(self.params.busy_share);
+            (self.estimate, self.pace) = (self.estimate.max(kept), self.pace.max(kept));
         }
     }
 

@@ -130,9 +130,6 @@ impl Seeder {
         signer: &Signer,
         net: &mut impl Net,
     ) {
-        let strain =
-            (self.cache.bitrate().ratio(self.cache.contract()) * self.params.scene_price).max(1.0);
-        let capacity = capacity.scaled(strain.recip());
         self.sender.set_uplink(capacity + self.discount, pace, self.cache.contract());
         // A large audience waits for the origin's pushes, and only one viewer for a repair. See journal 107.
         self.sender.scheduler.pushes_first =

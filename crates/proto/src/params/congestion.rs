@@ -101,16 +101,6 @@ params! {
         competing_half_life: TimeDelta = TimeDelta::secs(30),
         /// ...and only while the queue is under this, since later packets are of no use.
         competing_queue: TimeDelta = TimeDelta::millis(500),
-        /// On trial: a scene is busy above this multiple of the rate that lanes are priced at.
-        busy_strain: f64 = 1.0,
-        /// On trial: while it is, a viewer keeps this share of its line.
-        busy_share: f64 = 0.0,
-        /// On trial: above zero, that share may be booked too.
-        busy_books: f64 = 1.0,
-        /// On trial: how soon the line's rate is forgotten.
-        line_half_life: TimeDelta = TimeDelta::secs(60),
-        /// On trial: what heavy loss leaves of it in each tick.
-        line_cut: f64 = 0.5,
         /// A queue that has fallen to this share of its longest is ours, however long that took.
         drained_share: f64 = 0.6,
         /// The pace is then set to empty the queue in this time...
@@ -121,6 +111,8 @@ params! {
         pacing_gain: f64 = 1.08,
         /// Below the highest estimate so far, that multiple may grow by this much in each second with no queue.
         restart_gain: f64 = 0.0,
+        /// While a scene is busy, a viewer keeps this share of its line, whoever else is on it (journal 247).
+        busy_share: f64 = 0.45,
         /// After `t` seconds with no queue, the estimate rises each second by `t` times this share of the
         /// geometric mean of itself and its highest value...
         recovery: f64 = 0.04,
@@ -142,6 +134,7 @@ impl UplinkParams {
         least_cut: 0.9,
         // What it had before may be only its owner's word.
         competing_share: 0.0,
+        busy_share: 0.0,
         // A server that is slow to find its line mended holds up every viewer (journal 244).
         restart_gain: 0.5,
         recovery: 0.002,

@@ -25,8 +25,6 @@ params! {
         keyframe_ripple: f64 = 0.02,
         /// Lanes are never priced below this share of the rate of the last few seconds.
         least_price: f64 = 0.7,
-        /// On trial: the origin books fewer lanes once this multiple of the present rate passes their price.
-        scene_price: f64 = 0.0,
         /// A backlog or a retransmission goes at this many times the stream's rate. Any faster,
         /// and pushes would expire in viewers' queues.
         pace: f64 = 2.0,

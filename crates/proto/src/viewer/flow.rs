@@ -349,7 +349,7 @@ impl Flow {
         sender.describe(host.reach().nat, host.home, self.playout.lag(), pollution.level(now));
         let seeded = mesh.parents.granted_by_origin();
         sender.on_intake(counters.received, counters.dependent, cache.bitrate(), seeded);
-        host.uplink.set_strain(cache.bitrate().ratio(cache.contract()));
+        host.uplink.on_scene(cache.bitrate(), cache.contract());
         self.upload.tick(now, mesh.parents.loss(), &mut host.uplink, net);
         self.ask_time(now, host, net);
         self.playout.invalidate();

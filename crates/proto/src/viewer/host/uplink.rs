@@ -15,6 +15,8 @@ use crate::{ConnectionId, Instant, LinkProfile, Net, Rate, TimeDelta};
 const UNMEASURED: Rate = Rate::kbps(300);
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
+/// A scene is busy above this multiple of its contract. Keyframes alone do not take it there.
+const BUSY_SCENE: f64 = 1.05;
 
 pub(in crate::viewer) struct Uplink {
     params: &'static CongestionParams,
@@ -169,8 +171,9 @@ impl Uplink {
         self.estimator.on_feedback(now, conn, voter, feedback);
     }
 
-    pub fn set_strain(&mut self, strain: f64) {
-        self.estimator.strain = strain;
+    /// Takes in the stream's present `bitrate`, and the `contract` by which its lanes are priced.
+    pub fn on_scene(&mut self, bitrate: Rate, contract: Rate) {
+        self.estimator.is_scene_busy = bitrate > contract.scaled(BUSY_SCENE);
     }
 
     pub fn on_busy(&mut self, time: TimeDelta) {

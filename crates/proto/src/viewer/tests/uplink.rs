@@ -301,6 +301,48 @@ fn a_transfer_that_keeps_the_queue_full_is_left_most_of_the_uplink_but_not_all()
 }
 
 #[test]
+fn what_is_yielded_to_a_transfer_is_taken_back_for_a_busy_scene_but_never_half() {
+    let mut home = Home::busy(10_000, 0.05);
+    // Each lull in the transfer's queue lowers what is kept beside it.
+    for _ in 0..3 {
+        home.standing_queue = BUFFER / 2;
+        home.run(3);
+        home.standing_queue = TimeDelta::ZERO;
+        home.run(1);
+    }
+    home.standing_queue = BUFFER / 2;
+    let mut kept_at = |bitrate| {
+        home.known.on_scene(bitrate, BITRATE);
+        home.run(1);
+        home.known.pace().ratio(home.uplink.rate)
+    };
+    let (calm, busy) = (kept_at(BITRATE), kept_at(BITRATE.scaled(1.5)));
+    assert!(calm < 0.25 && (0.35..0.5).contains(&busy), "{calm} and {busy} of the uplink");
+}
+
+#[test]
+fn a_line_that_slows_in_a_busy_scene_is_followed_all_the_same() {
+    for (kbps, buffer) in [(2_000, BUFFER), (2_000, BUFFER * 20), (3_500, BUFFER * 20)] {
+        let mut home = Home::busy(10_000, 0.05);
+        home.known.on_scene(BITRATE.scaled(1.5), BITRATE);
+        (home.uplink.rate, home.uplink.buffer) = (Rate::kbps(kbps), buffer);
+        home.run(15);
+        home.assert_knows_its_uplink(10);
+        assert!(home.uplink.free - home.now < BUFFER / 2);
+    }
+}
+
+#[test]
+fn a_queue_of_several_seconds_is_not_taken_for_a_clear_line() {
+    let mut home = Home::busy(10_000, 0.05);
+    (home.uplink.rate, home.uplink.buffer) = (Rate::kbps(1_000), TimeDelta::secs(4));
+    home.run(8);
+    assert!(home.uplink.free - home.now < BUFFER / 2);
+    home.run(7);
+    home.assert_knows_its_uplink(5);
+}
+
+#[test]
 fn a_hiccup_on_the_path_after_a_long_calm_leaves_the_estimate_near_what_it_was() {
     for kbps in [2_000, 5_000, 10_000] {
         let mut home = Home::busy(kbps, 0.05);
