@@ -51,7 +51,7 @@ Causes were looked for in the records, and in shortened copies with one fault an
 | A weak crowd left current viewers 83% | 2 of 2 | A line printed at each admission showed that the origin let in 4, and the passive standby 23 | [Fixed](240-room-for-a-busy-scene.md) |
 | A slow disk made an app call its own connection too slow | 0 of 1 | Probably that video was dated by its arrival, and became durable over a second later. So waiting for it looked like a slow fetch | Fixed |
 | An origin that had been starved took the broadcast back, 30 s after that began | 0 of 9 | Inferred: its own input had lagged and then caught up, which looked like the standby falling behind | [Fixed](175-health-is-progress.md) |
-| Apps skip for up to 18 s after the origin's uplink recovers | 1 of 2 | Everyone fetches a backlog during a busy scene, and the edge refuses many of the requests. An app whose parents are all servers also takes the origin's uplink for its own downlink, and leaves for 10 s | **Left** |
+| Apps skip for up to 18 s after the origin's uplink recovers | 1 of 2 | Everyone fetches a backlog during a busy scene, and the edge refuses many of the requests. An app whose parents are all servers also takes the origin's uplink for its own downlink, and leaves for 10 s | [Mended later](244-after-a-slow-uplink.md) |
 | One app waited 5.8 s for one generation at a split | 0 of 12 splits | Not found | **Left** |
 | One browser skipped one generation beside the crowd | None tried | Not found. It had twelve parents, and was getting the whole rate | **Left** |
 

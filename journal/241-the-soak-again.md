@@ -49,3 +49,5 @@ Mending it found more upload, admission spent that on more viewers, and the same
 
 **What is left.** After [the later changes](240-room-for-a-busy-scene.md) 19 of the 5,000 miss, so this is hardly better than in 0.2. In the two that we traced, a scene runs at about one and a half times the mean for over ten seconds, and needs more than viewers offer. With a ladder they do step down, but most of them at once, and the lower
 swarm takes 8 s to grow to that size. Parents that served their older children first would be the next thing to try.
+
+That guess was wrong too. Entries [245](245-stepping-down-together.md) and [247](247-a-reserve-in-shared-lines.md) found the two causes.

@@ -52,6 +52,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [89. A line that is too slow](89-downlink.md)
 - [90. One estimator for every uplink](90-uplink.md)
 - [163. How much to yield to a transfer](163-beside-a-transfer.md)
+- [247. The reserve that lay in shared lines](247-a-reserve-in-shared-lines.md)
 - [91. Short of processor](91-processor.md)
 - [76. The household's TCP, and how near the model is to Linux](76-competing-tcp.md)
 
@@ -143,10 +144,13 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [113. Renditions: a swarm for each, and switches at keyframes](113-renditions.md)
 - [114. One audience's upload for several renditions](114-sharing-upload.md)
 - [218. A lower picture comes before a skip](218-step-down.md)
+- [245. Stepping down together](245-stepping-down-together.md)
 - [240. Room for a busy scene, and who may give it away](240-room-for-a-busy-scene.md)
 - [242. Softening that softened nobody](242-softening.md)
 - [115. A ladder, an edge and a small origin](115-where-the-origins-bytes-go.md)
 - [116. Thin lines, with an edge and a ladder](116-thin-lines-with-an-edge.md)
+- [246. Finding a thin line before it has choked](246-finding-a-thin-line.md)
+- [243. An edge that looked full](243-an-edge-that-looked-full.md)
 - [157. Lines that slow down, recover, or only just suffice](157-slow-lines.md)
 
 ## For broadcasters
@@ -199,6 +203,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [239. A storm with shared addresses](239-a-storm-with-shared-addresses.md)
 - [155. Auditing match day by its pictures](155-auditing-match-day.md)
 - [237. An audit with NAT, Firefox and servers that ail](237-ailing-servers.md)
+- [244. After the origin's uplink recovers](244-after-a-slow-uplink.md)
 - [241. What 5,000 drawn swarms found in 0.3](241-the-soak-again.md)
 - [193. What lay idle, and why a viewer waited](193-what-lay-idle.md)
 - [194. Rates, not certainties](194-rates-not-certainties.md)

@@ -1,0 +1,34 @@
+# 245. Stepping down together
+
+**The problem.** Twelve of the soak's nineteen [misses of promise 3](241-the-soak-again.md) had a ladder, which should have saved them. Viewers did step down in time, and skipped all the same. All figures here are simulated.
+
+We had blamed the time that the lower swarm takes to grow. Traces showed the harm in the *upper* one. A viewer that moved kept only 5% of its uplink there, as soon as the lower rendition began to arrive.
+But it still needed the upper one until the next keyframe, and so did everyone else who was moving. Meanwhile those who had been carrying the lowest rendition dropped it to make their own move, just as the crowd came.
+
+We tried each idea on the 156 swarms, among 6,000 of the soak, that have a ladder and a swinging 2 Mbit/s. `e6194e02` has most of them as tunables. Each row adds to the last row in bold above it.
+
+| | Under 0.99 |
+|---|---|
+| As it was | 17 |
+| **A rendition that a viewer carries is kept when it moves there** | 17 |
+| **And it prefers that rendition** | 13 |
+| Play may start from an older keyframe | 10, but a swarm with no ladder did worse |
+| Step down sooner | 18 to 19 |
+| Step down on seeing the scene's rate, before any backlog | No fewer than without |
+| **The lower rendition is forwarded at once, and the upper is never abandoned** | 7 |
+| The upper keeps 40% of the uplink | 4 |
+| It keeps 80% | 2 |
+| **It keeps all of it, and the two share one pacer** | 2 |
+
+## The other family said no
+
+That looked like two rules deleted for a gain. But `slump`, in which most uplinks fall to a quarter, then held 83 runs of 90 where it had held 88, and the worst played 91%.
+There the upper rendition cannot be saved, and whatever is spent on it is lost. A viewer cannot tell the two cases apart when it sets out. It can a moment later, by whether it is still falling behind.
+
+| The upper rendition is given up | The soak's 156: under 0.99 | The ten hardest slumps: under 0.99 |
+|---|---|---|
+| Never | 2 | 2 |
+| At once | 7 | 0 |
+| **When its backlog has grown by 1.5 s** | 3 | 0 |
+
+**Left.** The worst of the 156 still plays 93%. In it some viewers take over 10 s to get the lower rendition flowing.
