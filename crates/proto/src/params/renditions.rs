@@ -63,7 +63,9 @@ params! {
         stragglers: usize = 2,
         /// It goes down as far as it must for its uplink to carry this many streams besides its own.
         rescue_surplus: f64 = 1.5,
-        /// It forwards both meanwhile, and gives the old one up only if that falls this much further behind.
+        /// What a swarm keeps of the uplink of a viewer that is about to leave it.
+        leaving_share: f64 = 0.05,
+        /// One that leaves because it is behind forwards both in full, until it has fallen this much further behind.
         switch_patience: TimeDelta = TimeDelta::millis(1_500),
         /// What is usual is averaged over this time.
         backlog_memory: TimeDelta = TimeDelta::secs(15),

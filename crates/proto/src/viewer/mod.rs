@@ -410,9 +410,14 @@ impl Viewer {
             match event {
                 Event::State(state) => {
                     switch.state = state;
-                    // The old swarm keeps our uplink too, since all who are leaving it still need its tail.
+                    // The uplink moves as soon as there is something to forward, unless the old swarm is
+                    // behind. All who are leaving that one still need its tail.
                     if state == State::Live {
                         switch.subscription.set_on_trial(false);
+                        if switch.urgent_backlog.is_none() {
+                            let share = self.config.params.renditions.leaving_share;
+                            self.current.set_upload_share(share, &self.host);
+                        }
                     }
                 }
                 Event::Play { delay, .. } => {
@@ -515,13 +520,14 @@ impl Viewer {
                 let mut subscription = self.subscribe(now, rendition, since, net);
                 let rate = |id| self.policy.ladder.get(id).map(|it| it.bitrate);
                 let is_down = rate(rendition) < rate(situation.rendition);
+                let is_rescue = is_down && is_behind;
                 // A crowd that comes down together has nobody to feed it but itself. See journal 245.
-                subscription.set_on_trial(!is_down && situation.helping != Some(rendition));
+                subscription.set_on_trial(!is_rescue && situation.helping != Some(rendition));
                 let mut switch = Switch::new(subscription, now);
                 switch.is_urgent = is_down && situation.downlink.0.is_some();
                 let patience = self.config.params.renditions.switch_patience;
                 switch.urgent_backlog =
-                    situation.backlog.filter(|_| is_down && is_behind).map(|it| it + patience);
+                    situation.backlog.filter(|_| is_rescue).map(|it| it + patience);
                 self.switch = Some(Box::new(switch));
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {

@@ -21,7 +21,7 @@ pub(in crate::viewer) struct Switch {
     pub state: State,
     /// The old rendition is failing, so it is left at its next keyframe, ready or not.
     pub is_urgent: bool,
-    /// It is taken to be failing once its backlog is this old.
+    /// The old rendition is behind already, and is taken to be failing once its backlog is this old.
     pub urgent_backlog: Option<TimeDelta>,
     /// Its plays and skips from the first keyframe that could follow, each with when it was made.
     held: VecDeque<(Instant, Event)>,
