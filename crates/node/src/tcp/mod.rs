@@ -247,10 +247,12 @@ impl Listener {
         let Shared { egress, held, .. } = &*self.shared;
         let (mut recent_unacked, mut reserved) = (VecDeque::new(), 0);
         let (mut last_tick, mut segments) = (clock::now(), os::SegmentCounter::open());
-        let unmeasured = cap.scaled(UNMEASURED_SHARE).as_bytes_per_sec() as usize / HEADER_BYTES;
         loop {
             sleep(TICK).await;
             let now = clock::now();
+            // The cap can change on air.
+            let unpaid = egress.cap().unwrap_or(cap).scaled(UNMEASURED_SHARE);
+            let unmeasured = unpaid.as_bytes_per_sec() as usize / HEADER_BYTES;
             self.settle_connections(now, || segments.as_mut()?.read(), unmeasured);
             egress.filters().tick(now, filter_index, &self.shared);
 
