@@ -124,10 +124,19 @@ fn a_tab_whose_line_is_filled_by_its_first_fetch_starts_again_on_the_lowest_rend
     });
 }
 
+/// In each of these a long busy scene sends most viewers down at once.
+#[test]
+fn a_crowd_that_steps_down_together_skips_nothing_on_the_way() {
+    for seed in [2_002_671, 2_002_692, 2_002_851] {
+        let report = simulate_seed(seed, &swarmcast_lab::soak::scenario(seed));
+        assert_within(&report, "on_time", 0.99..=1.0);
+    }
+}
+
 /// In each of these swarms a long busy scene sends viewers down, and each once missed promise 3.
 #[test]
 fn a_crowd_that_steps_down_together_seldom_skips_on_the_way() {
-    let swarms = [823, 1_090, 2_671, 2_692, 2_851, 3_019, 3_130, 3_241, 3_622, 3_718, 4_708, 4_834];
+    let swarms = [2_671, 2_692, 2_851, 823, 1_090, 3_019, 3_130, 3_241, 3_622, 3_718, 4_708, 4_834];
     assert_at_most_two_miss(swarms.len() as u64, |nth| {
         let seed = 2_000_000 + swarms[nth as usize - 1];
         within(&simulate_seed(seed, &swarmcast_lab::soak::scenario(seed)), "on_time", 0.99..=1.0)

@@ -410,14 +410,8 @@ impl Viewer {
             match event {
                 Event::State(state) => {
                     switch.state = state;
-                    // The uplink moves as soon as there is something to forward, unless the old swarm is
-                    // behind. All who are leaving that one still need its tail.
                     if state == State::Live {
                         switch.subscription.set_on_trial(false);
-                        if switch.urgent_backlog.is_none() {
-                            let share = self.config.params.renditions.leaving_share;
-                            self.current.set_upload_share(share, &self.host);
-                        }
                     }
                 }
                 Event::Play { delay, .. } => {
@@ -468,6 +462,10 @@ impl Viewer {
         }
         if let Some(switch) = &mut self.switch {
             switch.on_backlog(self.current.backlog(now, 0));
+            if switch.takes_uplink() {
+                let share = self.config.params.renditions.leaving_share;
+                self.current.set_upload_share(share, &self.host);
+            }
         }
         let handover = self.switch.as_ref().and_then(|it| {
             it.first_held()
@@ -550,7 +548,9 @@ impl Viewer {
         let is_full =
             !is_relief && self.all().skip(1).any(|it| it.flow().download.capacity().is_some());
         let timeout = self.config.params.renditions.switch_timeout;
-        let has_failed = self.switch.as_ref().is_some_and(|it| now - it.began > timeout);
+        // A lower rendition that plays is only late, and others depend on us there already.
+        let has_failed = (self.switch.as_ref())
+            .is_some_and(|it| now - it.began > timeout && !(is_relief && it.is_playing()));
         if is_full || has_failed {
             let carried = |it: &Subscription| {
                 it.flow().download.capacity().unwrap_or(it.flow().receiver.cache.bitrate())

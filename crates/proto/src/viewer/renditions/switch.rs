@@ -47,6 +47,17 @@ impl Switch {
         self.is_urgent |= self.urgent_backlog.is_some_and(|limit| backlog >= Some(limit));
     }
 
+    /// Whether the uplink has moved to the new swarm. It does as soon as there is something to forward, unless
+    /// the old swarm is behind and may yet be saved: all who are leaving that one still need its tail.
+    pub fn takes_uplink(&self) -> bool {
+        self.state == State::Live && (self.is_urgent || self.urgent_backlog.is_none())
+    }
+
+    /// Whether the new rendition has played, and not skipped since.
+    pub fn is_playing(&self) -> bool {
+        self.played.is_some()
+    }
+
     /// Takes in a play or a skip of the new rendition.
     pub fn hold(&mut self, now: Instant, event: Event) {
         self.played = match &event {
