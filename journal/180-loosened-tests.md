@@ -91,3 +91,6 @@ tests that came and went. Where a workload had changed, the old one was run agai
 | The lab's instruments | One exact comparison of floats became one within a millionth of a kbit/s |
 | The loader's "the origin is full" | Its browsers upload nothing. It needs a full origin, and still waits to be told so. One that brings its own upload is rightly let in |
 | `Sender::progress`, and browsers' warm-up | The mechanisms are gone. The drills `stalled_disk` and `starved_feed`, and the small swarms of `few_parents`, test what they were for |
+
+**One more was loosened, and put back.** A new test demanded promise 3 of three swarms, and a later change made one of them play 98.2%. `d2f1d2c9` replaced it by a test of twelve, of which two might miss.
+The reviewer refused that, since the first test had caught a real loss. It is back as it was, beside the twelve, and [the system was mended](245-stepping-down-together.md) until both passed.

@@ -10,6 +10,7 @@ The [ledger](216-one-ledger.md)'s own decisions showed a latch:
 4. Queued browsers hold leases, which kept the edge at four fifths.
 
 Each rule was sound. The fault was a yes-or-no answer to a question of degree. Repairs may have the whole budget, so the edge now counts for as many copies as it could still give.
+That is its free budget, and not its health: an edge that is down counts for as long as viewers take leases on it.
 
 **A second fault hid behind it.** The lowest swarm was believed to have 2,500 to 3,500 members, where it had about 1,500, and drew helpers that the others needed. A silent browser is counted in the swarm
 of [a panel's member](96-one-websocket.md), and the panel has one member for each prefix. Thin lines seldom share a prefix, so they stood for many who were not like them. A browser now follows a member that watches what it does.

@@ -31,4 +31,17 @@ There the upper rendition cannot be saved, and whatever is spent on it is lost. 
 | At once | 7 | 0 |
 | **When its backlog has grown by 1.5 s** | 3 | 0 |
 
-**Left.** The worst of the 156 still plays 93%. In it some viewers take over 10 s to get the lower rendition flowing.
+## And so did softening
+
+The test of [softening](242-softening.md) then failed. A viewer that keeps its whole uplink in both swarms is counted twice. That is harmless for a moment in a rescue, but under `soften` the lowest swarm admitted its queue on the promise,
+fell behind, and the moves timed out. So the upper swarm keeps the uplink only while it is behind *and* has not been given up. And a lower rendition that is playing is never timed out, since it is only late and others depend on it already.
+
+| Softening, 20 seeds | The crowd's least `served` | The least `on_time` |
+|---|---|---|
+| Before all this | 0.24 | 0.920 |
+| The uplink moves unless the upper swarm may yet be saved | 0.51 | 0.990 |
+| **And a step down that plays is finished** | 0.55 | 0.990 |
+
+With that, 3 of the 156 miss and none of the ten slumps. Most changes in the last two tables move a count by one or two, which is within chance.
+
+**Left.** The worst of the 156 still plays 94%. In it some viewers take over 10 s to get the lower rendition flowing.

@@ -18,4 +18,4 @@ On a small cut of `world-ladder.toml`, simulated, eight seeds each:
 A timer alone serves as many, but sends good lines down with the bad. We ship 0.6 s and 100 ms, between the last two rows. With an edge 150 ms away, thin lines went from 0.920 to 0.954.
 Offices lose a little, from 0.999 to 0.995. On a longer cut, staying out across the switch gave 0.959 alone, the timer 0.967 and both 0.979, from 0.951.
 
-With no ladder it does nothing, since we did not measure that. **It does not raise the thin lines' quality,** which stays under 0.4 where the scenario expects 0.5.
+One late answer is all the evidence. So while the origin's own uplink is slow, a newcomer on a good line is sent down too. With no ladder it does nothing, since we did not measure that. **It does not raise the thin lines' quality,** which stays under 0.4 where the scenario expects 0.5.
