@@ -15,6 +15,6 @@ Three things were wrong, and each shows only when a server is slow but alive.
 | An app blamed its own line, and left for 10 s | Most of its lanes came from the origin | On a line that has carried the stream, one path cannot outvote all the others |
 
 On a shortened copy of that broadcast, with real programs, viewers had resumed after 13 to 15 s. With the first two changes they did so after 0, 0, 0 and 0.7 s. Either change alone still failed.
-It is not certain: in two of six later runs one home lost a few frames 10 to 16 s after the recovery. [The promises](../docs/promises.md#verdicts) has the audit's verdict on the final code.
+It is not certain: in two of six later runs one home lost a few frames 10 to 16 s after the recovery. **The audit of the final code still failed this check.** One app of 18, behind a symmetric NAT, skipped for 12.8 s, where four had.
 
 **Left.** In any long busy scene the origin has booked more than its cap can carry, so its pushes queue and the swarm runs 2.6 to 4.5 s late. Booking by the scene's rate [did not help](247-a-reserve-in-shared-lines.md) where we measured it.

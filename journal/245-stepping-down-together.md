@@ -42,6 +42,6 @@ fell behind, and the moves timed out. So the upper swarm keeps the uplink only w
 | The uplink moves unless the upper swarm may yet be saved | 0.51 | 0.990 |
 | **And a step down that plays is finished** | 0.55 | 0.990 |
 
-With that, 3 of the 156 miss and none of the ten slumps. Most changes in the last two tables move a count by one or two, which is within chance.
+With that, which is `e2d6c728`, 3 of the 156 miss and none of the ten slumps. Most changes in the last two tables move a count by one or two, which is within chance.
 
 **Left.** The worst of the 156 still plays 94%. In it some viewers take over 10 s to get the lower rendition flowing.

@@ -36,3 +36,5 @@ A report of a queue of a second or more now counts, however old its packet. The 
 
 Four of the soak's remaining misses have an edge, and viewers who are queued for the swarm. In three of them those play from the edge, over one TCP connection that cannot carry a busy scene at 5% loss.
 They are then told that their own connection is too slow, which is only half true, and stop for 10 s. The fourth sheds viewers while its edge is full.
+
+With this and [entry 245](245-stepping-down-together.md), 8 of the soak's 5,000 miss at `e2d6c728`, where 19 did. The worst plays 94%, where it played 83%.
