@@ -16,4 +16,4 @@ That is its free budget, and not its health: an edge that is down counts for as 
 of [a panel's member](96-one-websocket.md), and the panel has one member for each prefix. Thin lines seldom share a prefix, so they stood for many who were not like them. A browser now follows a member that watches what it does.
 
 With both mended, the traced seed no longer queues. It still served only 0.991, now from skips in mid-stream, which led to [entry 245](245-stepping-down-together.md).
-At the released code, three seeds serve 0.9978 to 0.9982.
+At the released code, three seeds each serve about 0.998.
