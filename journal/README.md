@@ -231,3 +231,27 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [229. The edge's client changes nothing but itself](229-the-edges-seam.md)
 - [230. What does not pay: less than we hoped](230-what-does-not-pay.md)
 - [231. Each rule, switched off](231-each-rule-switched-off.md)
+
+## Bugs of 0.3: the recording and the broadcaster's tools
+
+
+## Bugs of 0.3: what strangers could do
+
+
+## Bugs of 0.3: tickets and passes
+
+
+## Bugs of 0.3: hangs and takeovers
+
+
+## Bugs of 0.3: the player
+
+
+## Bugs of 0.3: admission and places
+
+
+## Bugs of 0.3: video input
+
+
+## Bugs of 0.3: the build and the tests
+
