@@ -64,6 +64,7 @@ lint:
 	scripts/spec.py --check
 	scripts/links.py
 	scripts/layers.py
+	audit/known_issues.py --check
 	$(CARGO) clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
 
 web-lint: web
@@ -204,6 +205,23 @@ audit: $(if $(ATTACKS),,web)
 		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %) \
 		$(if $(BROADCASTS),--broadcasts $(BROADCASTS)) $(if $(ATTACKS),--attacks $(ATTACKS)) \
 		$(if $(DRILLS),--drills $(DRILLS))
+
+# make cases [CASES="storage/ strays ..."] [JOBS=4] [PROFILE=release]: the bugs of audit/cases whose path has one of the words.
+# It needs root. All of them take about 40 minutes.
+PROFILE ?= debug
+.PHONY: cases programs
+cases: web programs
+	@scripts/setup.sh chromium ffmpeg firefox namespaces nginx pebble players routers strace
+	python3 -B audit/run_cases.py target/$(PROFILE)/swarmcast $(JOBS:%=--jobs %) $(CASES)
+
+programs:
+	@scripts/setup.sh
+	@$(CARGO) build --locked --workspace --bins $(if $(filter release,$(PROFILE)),--release)
+
+# Brings the README's known issues up to date with audit/known-issues.toml.
+.PHONY: known-issues
+known-issues:
+	audit/known_issues.py
 
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build
