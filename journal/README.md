@@ -252,6 +252,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 ## Bugs of 0.3: video input
 
+- [430. An advertiser could take the names of the match's segments](430-an-advertisers-names.md)
+- [431. An advertiser could fill the origin's memory](431-oversized-segments.md)
 
 ## Bugs of 0.3: the build and the tests
 

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { CdnMeter } from "../src/hls/cdn-meter.js";
 import { namesOf, rootOf } from "../src/hls/names.js";
 import { PieceReader } from "../src/hls/pieces.js";
+import { Scheduler } from "../src/hls/scheduler.js";
 import { Store } from "../src/hls/store.js";
 
 const SPEC = readFileSync(new URL("../../docs/spec/hls.md", import.meta.url), "utf8");
@@ -74,6 +75,16 @@ test("names leave out the host and the viewer's tokens, as the origin's do", () 
   assert.deepEqual(names("https://cdn.example/a b/1.ts"), ["/a%20b/1.ts"]);
   const range = { rangeStart: 10, rangeEnd: 30 };
   assert.deepEqual(names("https://cdn.example/token/live/2.mp4", range), ["2.mp4#10-30"]);
+});
+
+test("a segment on another host serves only those who ask that host for it", () => {
+  const store = new Store();
+  store.add({ name: "https://ads.example 9.ts", digest: "", total: 1, offset: 0, bytes: [1] }, 0);
+  const scheduler = new Scheduler({ levels: [] }, store);
+  const frag = { type: "main", duration: 2 };
+  const finds = (url) => Boolean(scheduler.find(scheduler.describe({ url, frag }, 0)));
+  assert.ok(finds("https://ads.example/9.ts?token=a"));
+  assert.ok(!finds("https://cdn.example/9.ts"));
 });
 
 test("a download beside the swarm moves the CDN's rate only as far as it must", () => {

@@ -13,3 +13,6 @@ export function namesOf({ url, rangeStart, rangeEnd }, root) {
   const range = rangeEnd ? `#${rangeStart}-${rangeEnd}` : "";
   return search ? [path + search + range, path + range] : [path + range];
 }
+
+/** The same names, as the origin has them if `url` is not on a host of the broadcaster's playlists. */
+export const withHost = (names, url) => names.map((name) => `${new URL(url).origin} ${name}`);

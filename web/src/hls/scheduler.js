@@ -2,7 +2,7 @@
 // See journal 204.
 
 import { CdnMeter } from "./cdn-meter.js";
-import { namesOf } from "./names.js";
+import { namesOf, withHost } from "./names.js";
 
 /** The buffer that is left when the CDN's answer is due: half of what is asked for, within these. */
 const RESERVE_S = { least: 0.7, most: 2 };
@@ -45,10 +45,10 @@ export class Scheduler {
     const [isMain, media] = [frag.type === "main", part ?? frag];
     const names = namesOf(context, this.root);
     // A second request is a retry or a rewind, or its name has been used again for other video.
-    const isRepeat = this.#loaded.some((earlier) => earlier.names[0] === names[0]);
+    const isRepeat = this.#loaded.some((earlier) => earlier.names.includes(names[0]));
     const rate = isMain ? this.#hls.levels[frag.level]?.bitrate : AUDIO_RATE;
     return {
-      names,
+      names: [...withHost(names, context.url), ...names],
       media,
       isMain,
       track: `${frag.type} ${frag.level}`,

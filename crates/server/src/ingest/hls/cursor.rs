@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use swarmcast_proto::{Instant, TimeDelta};
-use url::Url;
+use url::{Origin, Url};
 
 use super::playlist::{Entry, Playlist};
 
@@ -19,6 +19,8 @@ const MAX_BEHIND_S: f64 = 2.0;
 pub struct Cursor {
     /// The folder of the playlist that the operator named.
     root: String,
+    /// The servers of that playlist and of this one, which are the broadcaster's own.
+    own_hosts: [Origin; 2],
     /// The sequence numbers and names of entries that have been listed, oldest first.
     seen: VecDeque<(u64, String)>,
     /// When the playlist last had the newest of those.
@@ -35,10 +37,12 @@ pub struct News {
 }
 
 impl Cursor {
-    /// `input` is where the playlist that the operator named came from, after any redirection.
-    pub fn new(input: &Url) -> Self {
+    /// For the media playlist at `track`. `input` is where the playlist that the operator named
+    /// came from, after any redirection.
+    pub fn new(input: &Url, track: &Url) -> Self {
         let root = input.path().rfind('/').map_or("", |slash| &input.path()[..=slash]).into();
-        Self { root, seen: VecDeque::new(), confirmed: Instant::LONG_AGO }
+        let own_hosts = [input.origin(), track.origin()];
+        Self { root, own_hosts, seen: VecDeque::new(), confirmed: Instant::LONG_AGO }
     }
 
     /// Moves on to the end of `playlist`. At first, and after a jump, only its last entry is new.
@@ -70,22 +74,30 @@ impl Cursor {
         News { entries, has_jumped }
     }
 
-    /// A name leaves out the host, the root and the query, which is where viewers' tokens go.
-    /// The query stays only where the entries cannot be told apart without it.
+    /// A name leaves out the root and the query, which is where viewers' tokens go, and a host of
+    /// the broadcaster's own. Any other host stays, since an advertiser can choose any path there.
+    /// The query stays only where a host's entries cannot be told apart without it.
     /// `web/src/hls/names.js` must agree with this.
     fn names(&self, entries: &[Entry]) -> Vec<String> {
+        let host = |entry: &Entry| match entry.url.origin() {
+            origin if self.own_hosts.contains(&origin) => String::new(),
+            // No path has a space, so none can pass for a host.
+            origin => origin.ascii_serialization() + " ",
+        };
         let name = |entry: &Entry, keeps_query: bool| {
             let path = entry.url.path();
             let query = entry.url.query().filter(|_| keeps_query).map(|it| format!("?{it}"));
             let range = entry.range.as_ref().map(|it| format!("#{}-{}", it.start, it.end));
             let path = path.strip_prefix(&self.root).unwrap_or(path);
-            [path, &query.unwrap_or_default(), &range.unwrap_or_default()].concat()
+            [&host(entry), path, &query.unwrap_or_default(), &range.unwrap_or_default()].concat()
         };
-        let bare: BTreeSet<_> = entries.iter().map(|entry| name(entry, false)).collect();
         // One entry alone cannot show that its path is enough.
         if entries.len() == 1 && entries[0].url.query().is_some() {
             return Vec::new();
         }
-        entries.iter().map(|entry| name(entry, bare.len() < entries.len())).collect()
+        let mut bare = BTreeSet::new();
+        let repeats = entries.iter().filter(|entry| !bare.insert(name(entry, false)));
+        let needing_query: BTreeSet<_> = repeats.map(host).collect();
+        entries.iter().map(|entry| name(entry, needing_query.contains(&host(entry)))).collect()
     }
 }

@@ -7,6 +7,7 @@
 //! Nothing that the upstream does is fatal: players fall back on it directly, and so are no worse
 //! off while we wait for it. See journal 203.
 
+mod allowance;
 mod cursor;
 mod plan;
 mod playlist;

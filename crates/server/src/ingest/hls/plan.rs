@@ -65,6 +65,11 @@ impl Plan {
         (&self.tracks, &self.variables) == (&other.tracks, &other.variables)
     }
 
+    /// The `BANDWIDTH` of the highest variant that has this track, in bit/s. Zero if not known.
+    pub fn bandwidth_of(&self, track: usize) -> u32 {
+        self.variants.iter().find(|it| it.tracks.contains(&track)).map_or(0, |it| it.bandwidth)
+    }
+
     fn track(&mut self, url: Url) -> usize {
         self.tracks.iter().position(|known| *known == url).unwrap_or_else(|| {
             self.tracks.push(url);

@@ -28,7 +28,8 @@ struct Follower(Cursor);
 
 impl Follower {
     fn new() -> Self {
-        Self(Cursor::new(&ROOT.parse().unwrap()))
+        let root = ROOT.parse().unwrap();
+        Self(Cursor::new(&root, &root))
     }
 
     /// The names that are new, after "jump" if there was one.
@@ -73,7 +74,24 @@ fn a_name_has_a_query_only_if_the_path_is_not_enough() {
     assert_eq!(Follower::new().see(0, &segments("media?n=N", 0..2)), ["media?n=1"]);
     assert!(Follower::new().see(0, &segments("media?n=N", 0..1)).is_empty());
     let elsewhere = segments("https://other.example/a b/N.ts", 0..2);
-    assert_eq!(Follower::new().see(0, &elsewhere), ["/a%20b/1.ts"]);
+    assert_eq!(Follower::new().see(0, &elsewhere), ["https://other.example /a%20b/1.ts"]);
+}
+
+#[test]
+fn an_advertiser_cannot_take_the_name_of_a_segment_of_the_match() {
+    let mut follower = Follower::new();
+    assert_eq!(follower.see(0, &segments("N.ts", 0..2)), ["1.ts"]);
+    let mut text = segments("N.ts", 0..2);
+    for host in ["https://ads.example", "https://cdn.example:8443", "http://cdn.example"] {
+        text += &format!("#EXTINF:4,\n{host}/token/live/9.ts\n");
+        assert_eq!(follower.see(4, &text), [format!("{host} 9.ts")]);
+    }
+}
+
+#[test]
+fn an_advertiser_cannot_put_the_origins_token_into_the_names_of_the_match() {
+    let ads = segments("https://ads.example/ad?n=N", 0..2);
+    assert_eq!(Follower::new().see(0, &(ads + "#EXTINF:4,\n2.ts?token=secret\n")), ["2.ts"]);
 }
 
 #[test]
@@ -229,6 +247,18 @@ fn an_upstream_that_is_stale_or_slow_is_reported_and_then_followed() {
     rig.list("a", 2);
     rig.expect_notice("its media cannot be had: its server is too slow");
     rig.carry("a", 3);
+}
+
+#[test]
+fn a_segment_far_beyond_its_variants_rate_is_reported_and_left_to_the_cdn() {
+    let mut rig = Rig::start(None);
+    rig.put_master("a");
+    rig.carry("a", 1);
+    rig.put("/live/a-2.ts", "200 OK", vec![0; 2 << 20]);
+    rig.list("a", 2);
+    rig.expect_notice("a segment was too large to carry");
+    rig.carry("a", 3);
+    assert!(rig.stream.len() < 200_000);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use swarmcast_media::objects::Object;
 use swarmcast_proto::Instant;
 use url::Url;
 
+use super::allowance::Allowance;
 use super::cursor::Cursor;
 use super::plan::Plan;
 use super::playlist::{Entry, Playlist, Variables};
@@ -42,6 +43,11 @@ pub enum Problem {
     Ended,
     #[error("its media's addresses are too long to carry")]
     LongName,
+    #[error(
+        "a segment was too large to carry, so players take it from the CDN; \
+         check the variant's BANDWIDTH, and the advertisements"
+    )]
+    Oversized,
 }
 
 /// What a track's thread reports.
@@ -59,6 +65,7 @@ pub struct Track {
     variables: Variables,
     upstream: Upstream,
     cursor: Cursor,
+    allowance: Allowance,
     events: SyncSender<(usize, Event)>,
     /// The playlist as it last was, unless that look failed.
     last: Option<Playlist>,
@@ -80,7 +87,8 @@ impl Track {
             url: plan.tracks[number].clone(),
             variables: plan.variables.clone(),
             upstream,
-            cursor: Cursor::new(&plan.source),
+            cursor: Cursor::new(&plan.source, &plan.tracks[number]),
+            allowance: Allowance::new(plan.bandwidth_of(number)),
             events,
             last: None,
             grew: clock::now(),
@@ -111,7 +119,7 @@ impl Track {
         }
         let has_grown = !news.entries.is_empty();
         for (name, entry) in news.entries {
-            self.media_problem = self.fetch(name, &entry).err();
+            self.media_problem = self.fetch(name, &entry, playlist.target).err();
             self.grew = clock::now();
         }
         let is_stale = seconds_since(self.grew) > STALE_TARGETS * playlist.target.as_secs_f64();
@@ -143,13 +151,14 @@ impl Track {
         (url, PLAYLIST_TIMEOUT + last.part_target.unwrap_or(last.target))
     }
 
-    fn fetch(&self, name: String, entry: &Entry) -> Result<(), Problem> {
+    fn fetch(&mut self, name: String, entry: &Entry, target: Duration) -> Result<(), Problem> {
         if name.len() > Object::MAX_NAME_BYTES {
             return Err(Problem::LongName);
         }
         let (began, duration) = (clock::now(), entry.duration);
         let timeout = (2 * duration).max(MIN_MEDIA_TIMEOUT);
-        let get = || self.upstream.media(&entry.url, entry.range.as_ref(), timeout);
+        let limit = self.allowance.available(began, target);
+        let get = || self.upstream.media(&entry.url, entry.range.as_ref(), limit, timeout);
         // A cache may have the playlist a moment before the media, or have closed our connection.
         let bytes = get().or_else(|error| match error {
             FetchError::Status(_) | FetchError::Connection(_) => {
@@ -158,7 +167,11 @@ impl Track {
             }
             other => Err(other),
         });
-        let bytes = bytes.map_err(Problem::Media)?;
+        let bytes = bytes.map_err(|error| match error {
+            FetchError::TooLarge => Problem::Oversized,
+            other => Problem::Media(other),
+        })?;
+        self.allowance.spend(bytes.len());
         let digest = *blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes");
         let is_slow = seconds_since(began) > duration.as_secs_f64();
         self.send(Event::Object(Object { name, digest, duration, bytes }));

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmcast_media::objects::Object;
 use tokio_rustls::rustls::crypto::ring;
 use ureq::http::{Response, StatusCode, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
@@ -84,18 +83,19 @@ impl Upstream {
         Ok((Playlist::parse(&String::from_utf8_lossy(&text), &source, inherited)?, source))
     }
 
-    /// All the bytes at `url`, or exactly those in `range`.
+    /// All the bytes at `url`, or exactly those in `range`, unless they are more than `limit`.
     pub fn media(
         &self,
         url: &Url,
         range: Option<&Range<u64>>,
+        limit: usize,
         timeout: Duration,
     ) -> Result<Vec<u8>, FetchError> {
         let response = self.get(url, range, timeout)?;
         if range.is_some() != (response.status() == StatusCode::PARTIAL_CONTENT) {
             return Err(FetchError::Range);
         }
-        let bytes = read(response, Object::MAX_BYTES as u64)?;
+        let bytes = read(response, limit as u64)?;
         let is_exact = range.is_none_or(|range| bytes.len() as u64 == range.end - range.start);
         if is_exact { Ok(bytes) } else { Err(FetchError::Range) }
     }
