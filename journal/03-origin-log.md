@@ -40,6 +40,7 @@ Only the first was built; the others were turned down on paper.
 - **Each start opens a new segment**, so it never writes into a sector that holds an earlier run's records.
 - **Recovery cuts only what follows the last intact record.** Stopping at the first bad checksum, as many logs
   do, would throw away confirmed video for one flipped bit. The reader steps over damage, and `verify` reports it.
+  Since [entry 250](250-a-start-keeps-what-it-cannot-read.md) it leaves damage at the end too.
 - **A record's length is stored twice**, the second time inverted. Otherwise a flipped length would look like a
   torn write, which `verify` rightly forgives.
 - **One failed write or sync is final.** Linux may drop the dirty pages and let the next sync succeed.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
 use swarmcast_proto::StreamUrl;
@@ -20,9 +20,14 @@ pub fn quoted(link: &StreamUrl) -> String {
     if link.paid { format!("'{link}'") } else { link.to_string() }
 }
 
+/// Where an origin's data folder has its link.
+pub fn path(data: &Path) -> PathBuf {
+    data.join(NAME)
+}
+
 /// The link in an origin's data folder.
 pub fn read(data: &Path) -> Result<StreamUrl> {
-    let path = data.join(NAME);
+    let path = path(data);
     let text = fs::read_to_string(&path).map_err(|error| {
         anyhow!("cannot read {}: {error}; name an origin's --data folder", path.display())
     })?;
@@ -31,7 +36,7 @@ pub fn read(data: &Path) -> Result<StreamUrl> {
 
 /// Replaces the link in one step, so that a script waiting for it never reads half.
 pub fn write(data: &Path, link: &StreamUrl) -> Result<()> {
-    let (path, draft) = (data.join(NAME), data.join("link.new"));
+    let (path, draft) = (path(data), data.join("link.new"));
     let replace = || -> io::Result<()> {
         let mut file = File::create(&draft)?;
         writeln!(file, "{link}")?;

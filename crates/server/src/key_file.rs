@@ -19,7 +19,7 @@ pub enum KeyError {
     /// It holds something else.
     #[error(
         "{0} is not a key file, which holds 64 hexadecimal digits; \
-         restore it, or name a new file to start a new stream"
+         restore it, or choose another data folder and key for a new stream"
     )]
     Malformed(PathBuf),
     /// Others have access to it.

@@ -157,7 +157,12 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     };
     let reporter = dashboard::start(&args.dashboard, socket.egress(), &status)?;
     if let bytes @ 1.. = log.discarded_bytes() {
-        status.note(format!("Cut {bytes} torn or damaged bytes from the end of the log."));
+        status.note(format!("Cut {bytes} bytes of an unfinished write from the end of the log."));
+    }
+    if let bytes @ 1.. = log.damaged_bytes() {
+        status.note(format!(
+            "The last {bytes} bytes of the log cannot be read. They are kept: see swarmcast verify."
+        ));
     }
     status.note(match args.input.follows_hls() {
         true => format!("Add to your page: attachSwarm(hls, {{ link: \"{link}\" }})"),
@@ -179,14 +184,22 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         .run(&stop, status, reporter)
 }
 
-/// A key is made only for a new stream: beside a log, a missing key is a mistake.
+/// A folder keeps to one stream. Beside a log or a link, a key that is missing or new is a mistake.
 fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
     let path = args.key.clone().unwrap_or_else(|| args.data.join("key"));
+    let (data, link) = (args.data.display(), link_file::path(&args.data));
+    let linked = link_file::read(&args.data).ok().map(|link| link.stream);
     match key_file::load(&path)? {
+        Some(key) if linked.is_some_and(|stream| stream != key.stream()) => bail!(
+            "{} was made with another key than {}; use that key, \
+             or delete the link if nobody has it",
+            link.display(),
+            path.display()
+        ),
         Some(key) => Ok(key),
-        None if folder.has_log() => bail!(
-            "{} has a log, but there is no key at {}; name it with --key, or choose another --data",
-            args.data.display(),
+        None if folder.has_log() || link.exists() => bail!(
+            "{data} belongs to a stream, but there is no key at {}; \
+             name it with --key, or choose another --data",
             path.display()
         ),
         None if args.standby.is_standby() => {

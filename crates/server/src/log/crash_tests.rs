@@ -245,8 +245,38 @@ fn any_flipped_bit_is_noticed_and_costs_only_its_own_record() {
         assert!(pieces(&disk.read(0).unwrap()).any(|piece| matches!(piece, Piece::Damaged(_))));
         run(&disk, AMPLE, 9..10);
         let others = [0, 1, 2, 9].into_iter().filter(|&number| number != owner).collect();
-        assert_eq!(disk.contents(), (others, usize::from(owner != 2)), "bit {bit}");
+        assert_eq!(disk.contents(), (others, 1), "bit {bit}");
     }
+}
+
+#[test]
+fn a_start_leaves_every_byte_that_it_cannot_read() {
+    let disk = Model::default();
+    run(&disk, AMPLE, 0..40);
+    // As if a later release had framed them.
+    for (bytes, _) in disk.0.borrow_mut().files.values_mut() {
+        let magics =
+            Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"SWL1")));
+        magics.into_iter().for_each(|at| bytes[at + 3] = b'2');
+    }
+    let before = disk.0.borrow().files.clone();
+    let (_, recovered) = Segments::recover(disk.clone(), AMPLE).unwrap();
+    assert_eq!(recovered.damaged_bytes, before.values().map(|it| it.0.len() as u64).sum::<u64>());
+    assert_eq!(run(&disk, AMPLE, 50..53), [50, 51, 52]);
+    assert!(before.len() > 2 && disk.0.borrow().files.iter().take(before.len()).eq(&before));
+}
+
+#[test]
+fn retention_spares_the_newest_intact_record_though_damage_follows_it() {
+    let disk = Model::default();
+    run(&disk, AMPLE, 0..10);
+    run(&disk, AMPLE, 10..20);
+    disk.0.borrow_mut().open_file().0.fill(0);
+    each_crash(
+        &disk,
+        |disk| run(disk, 400, 20..30),
+        |disk, _| assert!(Segments::recover(disk, 400).unwrap().1.last.unwrap()[0] >= 9),
+    );
 }
 
 #[test]

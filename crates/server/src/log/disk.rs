@@ -2,13 +2,17 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+/// The least that a failing disk loses at once, since Linux reads by pages.
+const BLOCK_BYTES: usize = 4_096;
 
 /// A folder of numbered segments. No change is durable before the matching sync.
 pub trait Disk {
     /// Every segment's number and length, in order.
     fn list(&self) -> io::Result<Vec<(u64, u64)>>;
-    /// A whole segment.
+    /// A whole segment, with zeros for what the disk cannot read.
     fn read(&self, segment: u64) -> io::Result<Vec<u8>>;
     /// Makes an empty segment, and opens it.
     fn create(&mut self, segment: u64) -> io::Result<()>;
@@ -65,7 +69,17 @@ impl Disk for Folder {
     }
 
     fn read(&self, segment: u64) -> io::Result<Vec<u8>> {
-        fs::read(self.path_of(segment))
+        let path = self.path_of(segment);
+        match fs::read(&path) {
+            Err(error) if !is_missing_or_forbidden(&error) => {
+                let file = File::open(&path).ok();
+                let read_at = |block: &mut _, at| file.as_ref()?.read_exact_at(block, at).ok();
+                Ok(read_by_blocks(path.metadata()?.len() as usize, read_at))
+            }
+            outcome => outcome.map_err(|error| {
+                io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+            }),
+        }
     }
 
     fn create(&mut self, segment: u64) -> io::Result<()> {
@@ -99,6 +113,21 @@ impl Disk for Folder {
     }
 }
 
+fn is_missing_or_forbidden(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied)
+}
+
+/// `len` bytes, with zeros for each block that `read_at` fails on. Zeros are found as damage.
+fn read_by_blocks(len: usize, read_at: impl Fn(&mut [u8], u64) -> Option<()>) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    for (block, at) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
+        if read_at(block, at).is_none() {
+            block.fill(0);
+        }
+    }
+    bytes
+}
+
 /// A sync that works leaves no trace short of a power cut. But Linux refuses to sync `/dev/null`,
 /// which it lets anyone open and write, so that refusal shows that it was asked.
 #[cfg(all(test, target_os = "linux"))]
@@ -114,6 +143,16 @@ mod tests {
         let mut folder = Folder { path: PathBuf::new(), open: Some(segment) };
         folder.append(b"a record").unwrap();
         assert_eq!(folder.sync().map_err(|error| error.kind()), REFUSED);
+    }
+
+    #[test]
+    fn a_block_that_cannot_be_read_costs_no_other() {
+        let read_at = |block: &mut [u8], at| {
+            block.fill(7);
+            (at != BLOCK_BYTES as u64).then_some(())
+        };
+        let expected = [vec![7; BLOCK_BYTES], vec![0; BLOCK_BYTES], vec![7; 5]].concat();
+        assert_eq!(read_by_blocks(expected.len(), read_at), expected);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use swarmcast_proto::{Epoch, Generation, StreamKey};
 
 use disk::{Disk, Folder};
 pub use replay::{Finding, Flaw, replay};
-use segments::Segments;
+use segments::{Recovered, Segments};
 
 /// About two hours at 2 Mbit/s.
 pub const DEFAULT_RETENTION_BYTES: u64 = 2_000_000_000;
@@ -79,6 +79,7 @@ pub struct Log {
     segments: Segments<Folder>,
     folder: DataFolder,
     last_epoch: Option<Epoch>,
+    damaged_bytes: u64,
     discarded_bytes: u64,
 }
 
@@ -97,8 +98,9 @@ impl Log {
                 .map(|generation| generation.id().epoch)
                 .ok_or_else(|| LogError::OtherKey(folder.path.clone()))
         };
-        let last_epoch = found.last.map(epoch_of).transpose()?;
-        Ok(Self { segments, folder, last_epoch, discarded_bytes: found.discarded_bytes })
+        let Recovered { last, damaged_bytes, discarded_bytes } = found;
+        let last_epoch = last.map(epoch_of).transpose()?;
+        Ok(Self { segments, folder, last_epoch, damaged_bytes, discarded_bytes })
     }
 
     /// The highest epoch that the log held when it was opened.
@@ -106,7 +108,12 @@ impl Log {
         self.last_epoch
     }
 
-    /// The torn or damaged bytes that opening it cut from its end.
+    /// The bytes at its end that could not be read when it was opened, and were left there.
+    pub fn damaged_bytes(&self) -> u64 {
+        self.damaged_bytes
+    }
+
+    /// The bytes of an unfinished write that opening it cut from its end.
     pub fn discarded_bytes(&self) -> u64 {
         self.discarded_bytes
     }

@@ -16,7 +16,9 @@ const FEWEST_SEGMENTS: u64 = 8;
 pub struct Recovered {
     /// The newest intact record.
     pub last: Option<Vec<u8>>,
-    /// Torn or damaged bytes that followed it, and have been cut off.
+    /// Bytes that follow it and cannot be read. They are still there.
+    pub damaged_bytes: u64,
+    /// The bytes of a last write that never finished, which have been cut off.
     pub discarded_bytes: u64,
 }
 
@@ -26,6 +28,8 @@ pub struct Segments<D> {
     retention_bytes: u64,
     /// Each segment's number and length, oldest first.
     held: VecDeque<(u64, u64)>,
+    /// The segment with the newest intact record, which tells the next run which epoch to exceed.
+    spared: u64,
     state: State,
 }
 
@@ -39,26 +43,36 @@ enum State {
 }
 
 impl<D: Disk> Segments<D> {
-    /// Cuts off whatever follows the last intact record. Damage further back is left as it is.
+    /// Cuts off a last write that never finished. Whatever else cannot be read is left as it is:
+    /// it may have been confirmed, and a repaired disk or another release may read it.
     pub fn recover(mut disk: D, retention_bytes: u64) -> io::Result<(Self, Recovered)> {
         let mut held = VecDeque::from(disk.list()?);
         let mut recovered = Recovered::default();
-        while let Some((number, len)) = held.pop_back() {
+        if let Some((number, _)) = held.pop_back() {
             let bytes = disk.read(number)?;
-            let Some((record, end)) = last_record(&bytes) else {
-                recovered.discarded_bytes += len;
-                disk.remove(number)?;
-                continue;
-            };
-            // Synced even if whole: the last run may have been killed between write and sync.
-            disk.truncate(number, end)?;
-            disk.sync()?;
-            held.push_back((number, end));
-            recovered.discarded_bytes += len.saturating_sub(end);
-            recovered.last = Some(record.to_vec());
-            break;
+            recovered.discarded_bytes = torn_bytes(&bytes);
+            let kept = bytes.len() as u64 - recovered.discarded_bytes;
+            if last_record(&bytes).0.is_some() {
+                // Synced even if whole: the last run may have been killed between write and sync.
+                disk.truncate(number, kept)?;
+                disk.sync()?;
+            }
+            match kept {
+                0 => disk.remove(number)?,
+                _ => held.push_back((number, kept)),
+            }
         }
-        Ok((Self { disk, retention_bytes, held, state: State::Fresh }, recovered))
+        let mut spared = held.back().map_or(0, |&(number, _)| number);
+        for &(number, _) in held.iter().rev() {
+            let bytes = disk.read(number)?;
+            let (record, bytes_after) = last_record(&bytes);
+            recovered.damaged_bytes += bytes_after;
+            if let Some(record) = record {
+                (recovered.last, spared) = (Some(record.to_vec()), number);
+                break;
+            }
+        }
+        Ok((Self { disk, retention_bytes, held, spared, state: State::Fresh }, recovered))
     }
 
     /// Appends `records`, and returns once they are durable. After one failure it always fails.
@@ -77,7 +91,9 @@ impl<D: Disk> Segments<D> {
                 self.start_segment()?;
             }
             self.disk.append(&framed)?;
-            self.held.back_mut().expect("a segment was started").1 += framed.len() as u64;
+            let (number, len) = self.held.back_mut().expect("a segment was started");
+            *len += framed.len() as u64;
+            self.spared = *number;
         }
         self.sync()
     }
@@ -86,13 +102,15 @@ impl<D: Disk> Segments<D> {
         if self.state == State::Writing { self.disk.sync() } else { Ok(()) }
     }
 
-    /// Room is made first, so that the log never outgrows its retention. The newest segment is
-    /// spared, because it tells the next run which epoch to exceed.
+    /// Room is made first, so that the log never outgrows its retention.
     fn start_segment(&mut self) -> io::Result<()> {
         self.sync()?;
         let mut needed = self.held.iter().map(|&(_, len)| len).sum::<u64>() + self.segment_bytes();
-        while needed > self.retention_bytes && self.held.len() > 1 {
-            let (oldest, len) = self.held.pop_front().expect("more than one is held");
+        while let Some(&(oldest, len)) = self.held.front()
+            && needed > self.retention_bytes
+            && oldest < self.spared
+        {
+            self.held.pop_front();
             self.disk.remove(oldest)?;
             needed -= len;
         }
@@ -109,12 +127,19 @@ impl<D: Disk> Segments<D> {
     }
 }
 
-/// The last intact record of a segment, and where it ends.
-fn last_record(segment: &[u8]) -> Option<(&[u8], u64)> {
-    let mut end = 0;
-    let records = pieces(segment).filter_map(|piece| {
-        end += piece.span() as u64;
-        if let Piece::Record(record) = piece { Some((record, end)) } else { None }
-    });
-    records.last()
+/// The length of the unfinished write that a segment ends in. After damage, what looks like one
+/// may be any bytes at all.
+fn torn_bytes(segment: &[u8]) -> u64 {
+    match Vec::from_iter(pieces(segment))[..] {
+        [Piece::Torn(len)] | [.., Piece::Record(_), Piece::Torn(len)] => len as u64,
+        _ => 0,
+    }
+}
+
+/// The last intact record of a segment, and how many bytes follow it.
+fn last_record(segment: &[u8]) -> (Option<&[u8]>, u64) {
+    pieces(segment).fold((None, 0), |(last, bytes_after), piece| match piece {
+        Piece::Record(record) => (Some(record), 0),
+        _ => (last, bytes_after + piece.span() as u64),
+    })
 }
