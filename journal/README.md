@@ -234,6 +234,12 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 ## Bugs of 0.3: the recording and the broadcaster's tools
 
+- [250. A start keeps what it cannot read](250-a-start-keeps-what-it-cannot-read.md)
+- [251. An export replaces nothing until it is whole](251-an-export-replaces-nothing-until-it-is-whole.md)
+- [252. An exported MP4 has one timeline](252-an-exported-mp4-has-one-timeline.md)
+- [253. `verify` finds a missing segment](253-verify-finds-a-missing-segment.md)
+- [254. An unreadable sector is damage like any other](254-an-unreadable-sector-is-damage.md)
+- [255. A folder keeps to one stream](255-a-folder-keeps-to-one-stream.md)
 
 ## Bugs of 0.3: what strangers could do
 

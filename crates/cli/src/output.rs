@@ -39,7 +39,7 @@ pub fn create(path: &Path, flag: &str) -> Result<File> {
 pub enum FormatChoice {
     /// MPEG-TS, in which players can follow a change of quality or encoder
     Ts,
-    /// The fragmented MP4 that the origin signed
+    /// The fragmented MP4 that the origin signed. An export closes the jumps in its timestamps
     Mp4,
 }
 

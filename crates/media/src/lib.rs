@@ -4,6 +4,7 @@
 //! origin:  FLV, MPEG-TS or fragmented MP4 → InputReader → Parts, for each rendition → generations
 //! browser: generations → Assembler → initialisation segments and chunks → Media Source Extensions
 //! native:  generations → Remuxer → one endless MPEG-TS stream
+//! export:  generations → Exporter → files
 //! ```
 //!
 //! The swarm carries MPEG-TS or CMAF chunks. Each keyframe generation begins with all that a player
@@ -15,6 +16,7 @@ mod assembler;
 mod bytes;
 mod captions;
 mod event;
+mod exporter;
 mod flv;
 mod frame;
 mod h264;
@@ -32,6 +34,7 @@ pub mod ts;
 pub use assembler::{Assembler, Segment};
 pub use captions::CaptionPair;
 pub use event::TimedEvent;
+pub use exporter::{Exported, Exporter};
 pub use health::{InputHealth, InputWarning};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use mp4::{boxes::take_header as take_box_header, is_fragmented_mp4, picture_height};

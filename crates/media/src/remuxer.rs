@@ -99,7 +99,7 @@ impl Remuxer {
     }
 }
 
-fn remuxable(init: &Init) -> Option<&h264::Config> {
+pub(crate) fn remuxable(init: &Init) -> Option<&h264::Config> {
     let codec = |kind| init.track(kind).map(|track| &track.codec);
     match (codec(Kind::Video)?, codec(Kind::Audio)) {
         _ if init.tracks.iter().any(|track| track.is_encrypted) => None,

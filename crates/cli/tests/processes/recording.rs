@@ -4,8 +4,11 @@ use std::fs;
 use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
 
 use crate::rig::*;
+
+const ORIGIN: &str = "origin --data data --listen 127.0.0.1:0 --cap 1Mbit";
 
 /// Broadcasts `input` to nobody, as fast as the origin takes it.
 fn record(rig: &Rig, input: &[u8], flags: &str) -> Process {
@@ -95,13 +98,129 @@ fn verify_finds_segments_that_are_missing_or_repeated() {
     assert!(complaint().unwrap().contains("repeated"));
 }
 
+/// The key of another stream, in the file `other`.
+fn make_other_key(rig: &Rig) {
+    drop(rig.origin("--listen 127.0.0.1:0 --cap 1Mbit --key other"));
+    fs::remove_dir_all(rig.path("data")).unwrap();
+}
+
 #[test]
 fn a_log_is_never_continued_with_another_key() {
     let rig = Rig::new();
-    drop(rig.origin("--listen 127.0.0.1:0 --cap 1Mbit --key other"));
+    make_other_key(&rig);
     record(&rig, &clip(1), "");
-    let (link, origin) = (rig.link(), "origin --data data --listen 127.0.0.1:0 --cap 1Mbit");
-    rig.spawn(&format!("{origin} --key other")).fails_with("use that key");
-    rig.spawn(&format!("{origin} --key missing")).fails_with("name it with --key");
+    let link = rig.link();
+    rig.spawn(&format!("{ORIGIN} --key other")).fails_with("use that key");
+    rig.spawn(&format!("{ORIGIN} --key missing")).fails_with("name it with --key");
     assert_eq!(rig.link(), link);
+    fs::remove_file(rig.path("data/link")).unwrap();
+    rig.spawn(&format!("{ORIGIN} --key other")).fails_with("use that key");
+    rig.spawn(&format!("{ORIGIN} --key missing")).fails_with("name it with --key");
+}
+
+#[test]
+fn a_link_that_was_handed_out_is_kept_though_nothing_has_been_recorded() {
+    let rig = Rig::new();
+    make_other_key(&rig);
+    drop(rig.origin("--listen 127.0.0.1:0 --cap 1Mbit"));
+    let link = rig.link();
+    for (key, remedy) in [("missing", "name it with --key"), ("other", "use that key")] {
+        let mut origin = rig.spawn(&format!("{ORIGIN} --key {key}"));
+        drop(origin.child.stdin.take());
+        origin.fails_with(remedy);
+    }
+    assert!(rig.link() == link && !rig.path("missing").exists());
+}
+
+#[test]
+fn verify_and_export_tell_of_a_run_that_is_missing_or_cut_short() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    (0..3).for_each(|_| drop(record(&rig, &clip, "")));
+    let segments = rig.segments();
+    let warning = || String::from_utf8(rig.command("export data").output().unwrap().stderr);
+    fs::File::options().write(true).open(&segments[2]).unwrap().set_len(100_000).unwrap();
+    let listing = String::from_utf8(rig.output_of("verify data")).unwrap();
+    for said in [listing, warning().unwrap()] {
+        assert_eq!(
+            ["ends with the end", "stops before"].map(|it| said.matches(it).count()),
+            [2, 1]
+        );
+    }
+    for lose in [|path| fs::write(path, ""), fs::remove_file] {
+        lose(&segments[1]).unwrap();
+        rig.spawn("verify data").fails_with("has flaws");
+        assert!(warning().unwrap().contains("missing parts"));
+    }
+}
+
+#[test]
+fn a_start_neither_deletes_nor_hides_a_damaged_last_record() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    record(&rig, &clip, "");
+    let segment = rig.segments().remove(0);
+    let mut bytes = fs::read(&segment).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&segment, &bytes).unwrap();
+    record(&rig, &clip, "");
+    assert!(fs::read(&segment).unwrap() == bytes);
+    rig.spawn("verify data").fails_with("has flaws");
+}
+
+/// A folder in a segment's place has a length, and fails every read.
+#[test]
+fn a_segment_that_cannot_be_read_stops_neither_an_export_nor_a_start() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    (0..2).for_each(|_| drop(record(&rig, &clip, "")));
+    let unreadable = rig.segments().remove(0);
+    fs::remove_file(&unreadable).unwrap();
+    fs::create_dir_all(unreadable.join("filler")).unwrap();
+    assert!(rig.output_of("export data") == clip);
+    rig.spawn("verify data").fails_with("has flaws");
+
+    fs::rename(&unreadable, rig.path("data/log/000000000002.seg")).unwrap();
+    assert!(record(&rig, &clip, "").said().contains("cannot be read"));
+    assert!(rig.output_of("export data") == clip.repeat(2) && rig.segments().len() == 3);
+}
+
+#[test]
+fn an_export_destroys_nothing_that_it_cannot_replace() {
+    let (rig, clip) = (Rig::new(), clip(3));
+    record(&rig, &clip, "--retain 4MB");
+    rig.output_of("export data --output final.ts");
+    rig.output_of("export data --output final.ts");
+    fs::copy(rig.path("data/key"), rig.path("spare-key")).unwrap();
+
+    rig.spawn("export data --rendition 1 --output final.ts").fails_with("no playable recording");
+    for name in ["data/key", "data/lock", "data/log/000000000099.seg", "spare-key"] {
+        let before = fs::read(rig.path(name)).ok();
+        rig.spawn(&format!("export data --output {name}")).fails_with("check --output");
+        assert_eq!(fs::read(rig.path(name)).ok(), before);
+    }
+    fs::remove_file(rig.segments().remove(0)).unwrap();
+    record(&rig, &clip, "");
+    rig.spawn("export data --output final.ts").fails_with("choose another --output");
+    assert!(fs::read(rig.path("final.ts")).unwrap() == clip);
+    assert_eq!(fs::read_dir(rig.path("")).unwrap().count(), 3, "a draft was left behind");
+}
+
+#[test]
+fn an_export_as_mp4_has_one_timeline_and_goes_on_in_another_file_if_it_must() {
+    let rig = Rig::new();
+    let (footage, clip) = (Footage::shoot(&rig, 1), clip(1));
+    let remux = format!("-i {} -c copy -f mpegts -", footage.path.display());
+    let take = ffmpeg(&remux).stdout(Stdio::piped()).output().unwrap().stdout;
+    (0..2).for_each(|_| drop(record(&rig, &take, "--repackage")));
+    record(&rig, &clip, "");
+    rig.output_of("export data --output aired.mp4");
+
+    // Left to itself, ffmpeg drops pictures that are dated before one that it has shown.
+    let decode = format!("-i {} -an -f framemd5 -", rig.path("aired.mp4").display());
+    let mut screen = Screen::run(ffmpeg(&decode));
+    screen.process.succeeds();
+    let mut shown = screen.pictures();
+    shown.dedup();
+    assert_eq!(shown, [&footage.pictures[..]; 2].concat());
+    assert!(fs::read(rig.path("aired-2.ts")).unwrap() == clip);
+    let piped = rig.command("export data --format mp4").output().unwrap();
+    assert!(String::from_utf8_lossy(&piped.stderr).contains("--output") && !piped.status.success());
 }

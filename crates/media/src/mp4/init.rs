@@ -97,6 +97,13 @@ impl Init {
         boxes::remove(chunk, others);
     }
 
+    /// Of any track, played or not.
+    pub fn timescale_of(&self, id: u32) -> Option<u32> {
+        let trak = boxes::all(boxes::find(&self.bytes, &[b"moov"])?, b"trak")
+            .find(|trak| boxes::find(trak, &[b"tkhd"]).and_then(word_after_dates) == Some(id))?;
+        word_after_dates(boxes::find(trak, &[b"mdia", b"mdhd"])?)
+    }
+
     fn has_track(&self, id: Option<u32>) -> bool {
         self.tracks.iter().any(|track| Some(track.id) == id)
     }

@@ -4,6 +4,7 @@ pub mod boxes;
 mod chunk;
 mod framer;
 mod init;
+mod shift;
 mod write;
 
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 pub use chunk::{Chunk, Sample};
 pub use framer::{Framer, Unit};
 pub use init::{Codec, Init, Kind, Track};
+pub use shift::shifted;
 pub use write::{AudioTrack, TrackRun, write_chunk, write_init};
 
 use crate::frame::TICKS_PER_S;

@@ -1,6 +1,7 @@
 //! What players are given after skips, new encoders and switches.
 
 use super::*;
+use crate::frame::millis;
 use crate::ts::{Packet, PcrStep, PcrTracker};
 
 /// Generations of 5 kB at most, which cut chunks anywhere. Each has whether it is a keyframe.
@@ -60,6 +61,32 @@ fn the_clock_runs_on_through_a_new_encoder_and_a_long_skip() {
     let ts = remux(Format::Ts, &parts, &Vec::from_iter(20..45));
     assert!(longest_clock_step_ms(&ts).is_some_and(|step| step < 100));
     assert!(pictures(&ts).ends_with(&Vec::from_iter((0..300).map(|n| (0, (n % 100) as u8)))));
+}
+
+/// The files that an export as MP4 gives.
+fn export(parts: &[Part]) -> Vec<Vec<u8>> {
+    let (mut exporter, mut files) = (Exporter::new(Format::Mp4), Vec::<Vec<u8>>::new());
+    for (bytes, keyframe) in generations(parts) {
+        for exported in exporter.push_bytes(&bytes, keyframe) {
+            files.extend(exported.begins_file.map(|_| Vec::new()));
+            files.last_mut().unwrap().extend(exported.bytes);
+        }
+    }
+    files
+}
+
+#[test]
+fn an_exported_file_runs_on_through_a_new_encoder_and_ends_where_its_settings_change() {
+    let alike = [5_000, 0, 3_600_000].map(|first_ms| Encoder { first_ms, ..ENCODER }.parts());
+    let silent = Encoder { has_sound: false, ..ENCODER }.parts();
+    let files = export(&[alike.concat(), silent.clone()].concat());
+    assert!(files[0].starts_with(&remux(Format::Mp4, &alike[0], &[])));
+    for (kind, count) in [(Kind::Video, 300), (Kind::Audio, 3 * 188)] {
+        let track = samples(&files[0], kind);
+        assert_eq!(track.len(), count);
+        assert!(track.windows(2).all(|it| (0..millis(40)).contains(&(it[1].0 - it[0].1))));
+    }
+    assert!(files[1..] == [remux(Format::Mp4, &silent, &[])]);
 }
 
 #[test]

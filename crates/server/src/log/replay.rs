@@ -24,8 +24,10 @@ pub enum Finding {
         /// What is wrong there.
         flaw: Flaw,
     },
-    /// The log ends in a write that was never finished, and so never sent.
+    /// The log ends in part of a record: a write that has not finished, or a copy that was cut short.
     Unfinished,
+    /// The log does not begin with its first segment, as after retention.
+    BeginningGone,
 }
 
 /// What can be wrong with a log.
@@ -39,6 +41,10 @@ pub enum Flaw {
     OutOfOrder(GenerationId),
     /// Generations are missing before this one.
     Gap(GenerationId),
+    /// This many segments are missing before this one.
+    MissingSegments(u64),
+    /// The segment is empty, though a later one was begun.
+    Emptied,
 }
 
 impl fmt::Display for Flaw {
@@ -48,6 +54,10 @@ impl fmt::Display for Flaw {
             Self::Unsigned => write!(f, "a record was not signed with this stream's key"),
             Self::OutOfOrder(id) => write!(f, "generation {id} is repeated or out of order"),
             Self::Gap(id) => write!(f, "generations are missing before {id}"),
+            Self::MissingSegments(count) => {
+                write!(f, "files are missing before this one ({count})")
+            }
+            Self::Emptied => write!(f, "the file is empty, and what it held is missing"),
         }
     }
 }
@@ -61,18 +71,29 @@ pub fn replay<E: From<LogError>>(
     let unusable = |error: io::Error| LogError::Unusable(data.to_owned(), error);
     let disk = Folder::new(&segments_in(data));
     let segments = disk.list().map_err(unusable)?;
-    let mut previous = [None; MAX_RENDITIONS];
+    let (mut previous, mut previous_number) = ([None; MAX_RENDITIONS], None);
     for (index, &(number, _)) in segments.iter().enumerate() {
         let bytes = match disk.read(number) {
             // Retention has overtaken us.
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             bytes => bytes.map_err(unusable)?,
         };
+        let flawed_at = |offset, flaw| Finding::Flawed { file: disk.path_of(number), offset, flaw };
+        let is_newest = index + 1 == segments.len();
+        // Generations' numbers cannot show that the end of a run has gone, or a whole run.
+        match previous_number.replace(number).map(|previous| number - previous - 1) {
+            None if number > 0 => visit(Finding::BeginningGone)?,
+            Some(count @ 1..) => visit(flawed_at(0, Flaw::MissingSegments(count)))?,
+            _ => {}
+        }
+        if bytes.is_empty() && !is_newest {
+            visit(flawed_at(0, Flaw::Emptied))?;
+        }
         let mut offset = 0;
         for piece in pieces(&bytes) {
-            let flawed = |flaw| Finding::Flawed { file: disk.path_of(number), offset, flaw };
+            let flawed = |flaw| flawed_at(offset, flaw);
             match piece {
-                Piece::Torn(_) if index + 1 == segments.len() => visit(Finding::Unfinished)?,
+                Piece::Torn(_) if is_newest => visit(Finding::Unfinished)?,
                 Piece::Torn(len) | Piece::Damaged(len) => visit(flawed(Flaw::Damaged(len)))?,
                 Piece::Record(record) => match check(record, stream, &previous) {
                     Err(flaw) => visit(flawed(flaw))?,

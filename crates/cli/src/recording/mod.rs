@@ -1,15 +1,23 @@
 //! `swarmcast verify` and `swarmcast export`. Both need only the public key, in `DIR/link`.
 
+mod destination;
+mod runs;
+
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
-use swarmcast_media::Remuxer;
+use swarmcast_media::Exporter;
 use swarmcast_proto::{Generation, GenerationId};
 use swarmcast_server::log::{Finding, replay};
 
+use self::destination::Destination;
+use self::runs::Runs;
 use crate::quantity::megabytes;
 use crate::{link_file, output};
+
+const BEGINNING_GONE: &str =
+    "The beginning of the log has gone, as happens once it reaches --retain.";
 
 #[derive(clap::Args)]
 pub struct VerifyArgs {
@@ -41,10 +49,12 @@ pub struct ExportArgs {
 pub fn verify(args: &VerifyArgs) -> Result<()> {
     let mut out = io::stdout().lock();
     let (mut generations, mut bytes, mut flaws) = (0_u64, 0, 0_u64);
+    let mut runs = Runs::default();
     replay(&args.data, &link_file::read(&args.data)?.stream, |finding| -> Result<()> {
         match finding {
             Finding::Intact(generation) => {
                 let manifest = generation.manifest();
+                runs.push(&generation);
                 generations += 1;
                 bytes += u64::from(manifest.len);
                 if args.list {
@@ -62,48 +72,70 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
                 writeln!(out, "{} at byte {offset}: {flaw}", file.display())?;
             }
             Finding::Unfinished => {
-                writeln!(out, "The last write is unfinished, and was not sent.")?
+                writeln!(out, "The log ends in part of a record, as after a crash or a cut copy.")?
             }
+            Finding::BeginningGone => writeln!(out, "{BEGINNING_GONE}")?,
         }
         Ok(())
     })?;
+    runs.describe().try_for_each(|run| writeln!(out, "{run}"))?;
     writeln!(out, "{generations} generations ({}) are intact.", megabytes(bytes))?;
     ensure!(flaws == 0, "the log has flaws ({flaws}); `swarmcast export` saves what is intact");
     Ok(())
 }
 
 pub fn export(args: &ExportArgs) -> Result<()> {
+    match write_recording(args).map_err(anyhow::Error::downcast::<io::Error>) {
+        Ok(()) => Ok(()),
+        Err(Ok(error)) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        Err(Ok(error)) => Err(anyhow!("cannot write the recording: {error}; check --output")),
+        Err(Err(error)) => Err(error),
+    }
+}
+
+fn write_recording(args: &ExportArgs) -> Result<()> {
     let stream = link_file::read(&args.data)?.stream;
-    let mut output = output::open(&args.output)?;
-    let mut remuxer = Remuxer::new(output::format(args.format, &args.output));
-    let (mut last, mut flaws) = (None, 0_u64);
-    let outcome = replay(&args.data, &stream, |finding| -> Result<()> {
+    let mut destination = Destination::open(&args.output, &args.data)?;
+    let mut exporter = Exporter::new(output::format(args.format, &args.output));
+    let (mut last, mut runs, mut is_empty) = (None, Runs::default(), true);
+    let (mut is_flawed, mut is_beginning_gone) = (false, false);
+    replay(&args.data, &stream, |finding| -> Result<()> {
         match finding {
-            Finding::Intact(other) if other.id().epoch.rendition != args.rendition => {}
-            Finding::Intact(generation) if is_playable_after(last, &generation) => {
-                output.write_all(&remuxer.push(&generation).bytes)?;
-                last = Some(generation.id());
+            Finding::Intact(generation) => {
+                runs.push(&generation);
+                if generation.id().epoch.rendition == args.rendition
+                    && is_playable_after(last, &generation)
+                {
+                    last = Some(generation.id());
+                    for exported in exporter.push(&generation) {
+                        destination.write(&exported)?;
+                        is_empty = false;
+                    }
+                }
             }
-            Finding::Flawed { .. } => flaws += 1,
-            _ => {}
+            Finding::Flawed { .. } => is_flawed = true,
+            Finding::BeginningGone => is_beginning_gone = true,
+            Finding::Unfinished => {}
         }
         Ok(())
-    });
-    match outcome.map_err(anyhow::Error::downcast::<io::Error>) {
-        Ok(()) => {}
-        Err(Ok(error)) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
-        Err(Ok(error)) => {
-            return Err(anyhow!("cannot write the recording: {error}; check --output"));
-        }
-        Err(Err(error)) => return Err(error),
-    }
+    })?;
     ensure!(
-        last.is_some(),
+        !is_empty,
         "{} holds no playable recording; check the folder and --rendition",
         args.data.display()
     );
-    if flaws > 0 {
-        writeln!(io::stderr(), "Damaged parts were left out; `swarmcast verify` lists them.")?;
+    let mut said = io::stderr().lock();
+    for path in destination.finish(is_flawed || is_beginning_gone)? {
+        writeln!(said, "The encoder's settings changed, so it goes on in {}.", path.display())?;
+    }
+    if is_beginning_gone {
+        writeln!(said, "{BEGINNING_GONE}")?;
+    }
+    if !runs.is_one_whole() {
+        runs.describe().try_for_each(|run| writeln!(said, "{run}"))?;
+    }
+    if is_flawed {
+        writeln!(said, "Damaged or missing parts were left out; `swarmcast verify` lists them.")?;
     }
     Ok(())
 }

@@ -1,0 +1,155 @@
+//! Where `export` writes. No file is replaced until its successor is whole and synced.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow, ensure};
+use swarmcast_media::{Container, Exported};
+use tempfile::NamedTempFile;
+
+use crate::output;
+
+const TS_SYNC_BYTE: u8 = 0x47;
+
+/// What `--output` names.
+pub enum Destination {
+    /// A pipe or a device, and how many files' worth it has been given.
+    Stream(File, usize),
+    Files(Files),
+}
+
+/// The file that was asked for, and any that the recording goes on in.
+pub struct Files {
+    asked: PathBuf,
+    data: PathBuf,
+    drafts: Vec<Draft>,
+}
+
+/// A file that is being written beside its place. Dropping it deletes it.
+struct Draft {
+    place: PathBuf,
+    file: NamedTempFile,
+    /// Something would be lost by putting it there.
+    replaces_video: bool,
+}
+
+impl Destination {
+    /// For an export of the folder `data`.
+    pub fn open(path: &Path, data: &Path) -> Result<Self> {
+        let is_descriptor = ["-", "/dev/stdout", "/dev/fd", "/proc"].map(|it| path.starts_with(it));
+        if is_descriptor.contains(&true) || path.metadata().is_ok_and(|it| !it.is_file()) {
+            return Ok(Self::Stream(output::open(path)?, 0));
+        }
+        Ok(Self::Files(Files { asked: path.into(), data: data.canonicalize()?, drafts: vec![] }))
+    }
+
+    pub fn write(&mut self, exported: &Exported) -> Result<()> {
+        let file = match self {
+            Self::Stream(file, files) => {
+                *files += usize::from(exported.begins_file.is_some());
+                file
+            }
+            Self::Files(files) => {
+                exported.begins_file.map(|container| files.begin(container)).transpose()?;
+                files.drafts.last_mut().expect("the first bytes begin a file").file.as_file_mut()
+            }
+        };
+        Ok(file.write_all(&exported.bytes)?)
+    }
+
+    /// Puts the files in their places, and returns the names of those after the first. A recording
+    /// that `lacks_video` replaces nothing, since an earlier export may be the only copy of that.
+    pub fn finish(self, lacks_video: bool) -> Result<Vec<PathBuf>> {
+        let drafts = match self {
+            Self::Stream(_, files) => {
+                ensure!(
+                    files <= 1,
+                    "the encoder's settings changed, and a player would stop there; \
+                     name a file with --output, and each part gets its own"
+                );
+                return Ok(Vec::new());
+            }
+            Self::Files(files) => files.drafts,
+        };
+        for draft in &drafts {
+            ensure!(
+                !(lacks_video && draft.replaces_video),
+                "the log has lost video that {} may hold; choose another --output, or delete that file",
+                draft.place.display()
+            );
+            draft.file.as_file().sync_all()?;
+        }
+        let mut places = drafts.into_iter().map(Draft::put_in_place);
+        places.next().transpose()?;
+        Ok(places.collect::<io::Result<_>>()?)
+    }
+}
+
+impl Files {
+    /// After `match.mp4` comes `match-2.mp4`.
+    fn begin(&mut self, container: Container) -> Result<()> {
+        let mut path = self.asked.clone();
+        if !self.drafts.is_empty() {
+            let mut name = path.file_stem().unwrap_or_default().to_owned();
+            let extension = if container == Container::Mp4 { "mp4" } else { "ts" };
+            name.push(format!("-{}.{extension}", self.drafts.len() + 1));
+            path.set_file_name(name);
+        }
+        let draft = Draft::new(&path, &self.data)
+            .map_err(|error| anyhow!("cannot write {}: {error}; check --output", path.display()))?;
+        self.drafts.push(draft);
+        Ok(())
+    }
+}
+
+impl Draft {
+    fn new(path: &Path, data: &Path) -> Result<Self> {
+        let place = resolve(path)?;
+        ensure!(
+            !place.starts_with(data)
+                || place.extension().is_some_and(|it| it == "ts" || it == "mp4"),
+            "in the data folder, only names that end in .ts or .mp4 are free"
+        );
+        let (mut start, mut permissions) = (Vec::new(), None);
+        // Opened for writing, so that a file which has been made read-only is refused.
+        match File::options().read(true).write(true).open(&place) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            old => {
+                let old = old?;
+                permissions = Some(old.metadata()?.permissions());
+                old.take(8).read_to_end(&mut start)?;
+            }
+        }
+        ensure!(
+            start.first().is_none_or(|&it| it == TS_SYNC_BYTE)
+                || Container::of(&start) == Container::Mp4,
+            "it exists, and is not video"
+        );
+        let file = tempfile::Builder::new()
+            .prefix("export-")
+            .suffix(".part")
+            .permissions(permissions.unwrap_or(Permissions::from_mode(0o666)))
+            .tempfile_in(folder_of(&place))?;
+        Ok(Self { place, file, replaces_video: !start.is_empty() })
+    }
+
+    fn put_in_place(self) -> io::Result<PathBuf> {
+        self.file.persist(&self.place)?;
+        File::open(folder_of(&self.place))?.sync_all()?;
+        Ok(self.place)
+    }
+}
+
+/// The path with no symbolic link in it. The file need not exist.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    path.canonicalize().or_else(|error| {
+        let path = std::path::absolute(path)?;
+        Ok(fs::canonicalize(folder_of(&path))?.join(path.file_name().ok_or(error)?))
+    })
+}
+
+fn folder_of(absolute: &Path) -> &Path {
+    absolute.parent().unwrap_or(absolute)
+}

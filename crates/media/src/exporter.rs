@@ -1,0 +1,82 @@
+//! Turns a log's generations into files. A file has one timeline, so jumps in CMAF's timestamps are
+//! closed in MP4 too. It also has one container and one initialisation segment, so a change of
+//! either begins another file.
+
+use swarmcast_proto::Generation;
+
+use crate::assembler::Placed;
+use crate::remuxer::remuxable;
+use crate::{Assembler, Container, Format, mp4, ts};
+
+/// The next bytes of a recording.
+pub struct Exported {
+    /// Whole packets, or a whole chunk.
+    pub bytes: Vec<u8>,
+    /// They are the first of a file, which is in this container.
+    pub begins_file: Option<Container>,
+}
+
+/// One rendition's recording.
+#[derive(Default)]
+pub struct Exporter {
+    format: Format,
+    assembler: Assembler,
+    muxer: ts::Muxer,
+    /// Of the file that is being written.
+    container: Option<Container>,
+    /// The assembler's offset as that file began. Until it changes, chunks stay as they were signed.
+    first_offset: i64,
+}
+
+impl Exporter {
+    /// For a recording of which nothing has been written yet.
+    pub fn new(format: Format) -> Self {
+        Self { format, ..Self::default() }
+    }
+
+    /// Takes the next generation.
+    pub fn push(&mut self, generation: &Generation) -> Vec<Exported> {
+        let carried = self.assembler.push(generation);
+        self.export(carried, generation.bytes())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn push_bytes(&mut self, bytes: &[u8], keyframe: bool) -> Vec<Exported> {
+        let carried = self.assembler.push_bytes(bytes, keyframe, true);
+        self.export(carried, bytes)
+    }
+
+    fn export(&mut self, carried: Option<Container>, bytes: &[u8]) -> Vec<Exported> {
+        if carried == Some(Container::Ts) {
+            return vec![Exported::in_ts(bytes.to_vec(), &mut self.container)];
+        }
+        let mut exported = Vec::new();
+        while let Some(Placed { chunk, init, is_new_init, offset }) = self.assembler.next_chunk() {
+            if let Some(video) = remuxable(init).filter(|_| self.format == Format::Ts) {
+                let mut packets = Vec::new();
+                self.muxer.write(&chunk, video, &init.audio, offset, &mut packets);
+                exported.push(Exported::in_ts(packets, &mut self.container));
+                continue;
+            }
+            self.container = Some(Container::Mp4);
+            let signed = [chunk.event_boxes, chunk.bytes].concat();
+            let shifted = mp4::shifted(&signed, init, offset - self.first_offset);
+            exported.push(match shifted.filter(|_| !is_new_init) {
+                Some(bytes) => Exported { bytes, begins_file: None },
+                None => {
+                    self.first_offset = offset;
+                    let bytes = [&init.bytes[..], &signed].concat();
+                    Exported { bytes, begins_file: self.container }
+                }
+            });
+        }
+        exported
+    }
+}
+
+impl Exported {
+    fn in_ts(bytes: Vec<u8>, container: &mut Option<Container>) -> Self {
+        let is_change = container.replace(Container::Ts) != Some(Container::Ts);
+        Self { bytes, begins_file: container.filter(|_| is_change) }
+    }
+}
