@@ -240,6 +240,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [253. `verify` finds a missing segment](253-verify-finds-a-missing-segment.md)
 - [254. An unreadable sector is damage like any other](254-an-unreadable-sector-is-damage.md)
 - [255. A folder keeps to one stream](255-a-folder-keeps-to-one-stream.md)
+- [256. A flag drops no other setting](256-a-flag-drops-no-other-setting.md)
 
 ## Bugs of 0.3: what strangers could do
 

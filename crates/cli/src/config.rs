@@ -14,6 +14,9 @@ use toml::{Table, Value};
 pub const COMMENTED: &str = include_str!("../../../deploy/swarmcast.toml");
 
 const FLAG: &str = "config";
+/// Pairs of options that are two ways to give one setting.
+const SAME_SETTING: [[&str; 2]; 3] =
+    [["max-upload", "no-upload"], ["page", "no-page"], ["http", "lan"]];
 
 /// The `--config` option, which every command takes.
 pub fn flag() -> Arg {
@@ -69,7 +72,7 @@ fn additions(
                 bail!("[{name}] has no option `{key}`; `swarmcast config` lists those it has");
             };
             let words = spell(option, value).with_context(|| format!("[{name}] {key}"))?;
-            if name == running && !is_overridden(command, option, given) {
+            if name == running && !words.is_empty() && !is_overridden(command, option, given)? {
                 added.extend(words.into_iter().map(OsString::from));
             }
         }
@@ -85,14 +88,24 @@ fn key_of(option: &Arg) -> &str {
     option.get_long().unwrap_or(option.get_id().as_str())
 }
 
-/// The command line wins, also over a key that could not be used together with it.
-fn is_overridden(command: &Command, option: &Arg, given: &ArgMatches) -> bool {
+/// The command line wins over the same setting, and over no other. A flag that cannot be used with
+/// some other key is an error: to drop that key might turn off tickets or HTTPS.
+fn is_overridden(command: &Command, option: &Arg, given: &ArgMatches) -> Result<bool> {
+    let key = key_of(option);
+    let flags = Vec::from_iter(options(command).filter(|flag| {
+        given.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine)
+    }));
+    let is_same_setting = |flag: &str| {
+        flag == key || SAME_SETTING.iter().any(|pair| pair.contains(&flag) && pair.contains(&key))
+    };
+    if flags.iter().any(|flag| is_same_setting(key_of(flag))) {
+        return Ok(true);
+    }
     let excludes = |a, b| command.get_arg_conflicts_with(a).contains(&b);
-    options(command)
-        .filter(|other| {
-            given.value_source(other.get_id().as_str()) == Some(ValueSource::CommandLine)
-        })
-        .any(|other| other == option || excludes(other, option) || excludes(option, other))
+    match flags.into_iter().find(|&flag| excludes(flag, option) || excludes(option, flag)) {
+        Some(flag) => bail!("`{key}` cannot be used with --{}; remove one of them", key_of(flag)),
+        None => Ok(false),
+    }
 }
 
 /// The arguments that say what `value` says.
@@ -165,6 +178,26 @@ mod tests {
         assert_eq!(added("origin --cap 1Mbit --tracker c:3"), "--data=here");
         assert_eq!(added("watch"), "there --no-upload");
         assert_eq!(added("watch --max-upload 1Mbit"), "there");
+    }
+
+    #[test]
+    fn a_flag_never_drops_another_setting() {
+        for (line, flag) in [
+            ("require-tickets = true", "--hls"),
+            ("ticket-issuer = ['shop.pem']", "--hls"),
+            ("hls = true", "--require-tickets"),
+            ("domain = 'a.example'", "--advertise b.example"),
+            ("domain = 'a.example'", "--tls-cert crt"),
+            ("tls-cert = 'crt'", "--domain a.example"),
+            ("advertise = 'b.example'", "--domain a.example"),
+        ] {
+            let outcome = expanded(&format!("[origin]\n{line}"), &format!("origin {flag}"));
+            assert!(
+                outcome.is_err_and(|it| format!("{it:#}").contains("cannot be used")),
+                "{line}"
+            );
+        }
+        assert!(expanded("[origin]\nrequire-tickets = false", "origin --hls").is_ok());
     }
 
     #[test]

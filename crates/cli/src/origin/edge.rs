@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_name = "RATE", requires = "edge", value_parser = parse_rate)]
     pub edge_budget: Option<Rate>,
     /// Also serve low-latency HLS, to anyone. Its players verify nothing, and are outside --edge-budget
-    #[arg(long, conflicts_with = "require_tickets")]
+    #[arg(long, conflicts_with_all = ["require_tickets", "ticket_issuers"])]
     pub hls: bool,
 }
 

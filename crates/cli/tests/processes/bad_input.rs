@@ -79,3 +79,15 @@ fn a_second_origin_on_one_data_folder_is_refused_and_changes_nothing() {
     rig.spawn("origin --data data --listen 127.0.0.1:0 --cap 1Mbit").fails_with("another origin");
     assert_eq!(rig.link(), link);
 }
+
+#[test]
+fn hls_is_refused_beside_tickets_wherever_they_are_asked_for() {
+    let rig = Rig::new();
+    fs::write(rig.path("paid.toml"), "[origin]\nrequire-tickets = true").unwrap();
+    for tickets in ["--config paid.toml", "--ticket-issuer shop.pem"] {
+        let flags = "--data data --listen 127.0.0.1:0 --cap 1Mbit --hls";
+        let mut origin = rig.spawn(&format!("origin {flags} {tickets}"));
+        drop(origin.child.stdin.take());
+        origin.fails_with("cannot be used with");
+    }
+}
