@@ -250,6 +250,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 ## Bugs of 0.3: hangs and takeovers
 
+- [310. One late answer stalled every later pull](310-one-late-answer.md)
 
 ## Bugs of 0.3: the player
 
