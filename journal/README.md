@@ -244,6 +244,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 ## Bugs of 0.3: what strangers could do
 
+- [311. One parent cancelled all the others' pushes](311-early-claims.md)
 
 ## Bugs of 0.3: tickets and passes
 
