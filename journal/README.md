@@ -252,6 +252,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 ## Bugs of 0.3: hangs and takeovers
 
 - [310. One late answer stalled every later pull](310-one-late-answer.md)
+- [312. A clock that stood still](312-a-clock-that-stood-still.md)
 
 ## Bugs of 0.3: the player
 
