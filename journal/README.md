@@ -253,6 +253,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 - [310. One late answer stalled every later pull](310-one-late-answer.md)
 - [312. A clock that stood still](312-a-clock-that-stood-still.md)
+- [313. A step down that played and then stalled](313-a-step-down-that-stalls.md)
 
 ## Bugs of 0.3: the player
 
