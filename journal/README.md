@@ -248,6 +248,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 ## Bugs of 0.3: tickets and passes
 
+- [314. A pass was never replaced](314-a-pass-was-never-replaced.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

@@ -1,7 +1,10 @@
 //! A viewer's side of authorisation: its ticket, the pass that the origin gives for it, and the key
 //! with which it proves that the pass is its own.
+//!
+//! Whether the stream is paid for can change when the origin restarts. Its signed time says which,
+//! and a pass that was given on other terms is replaced. See journal 314.
 
-use super::{CredentialVerifier, PeerAuthorizer};
+use super::CredentialVerifier;
 use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest};
 use crate::{Instant, PeerKey, SigningKey, StreamKey, Ticket, TimeDelta};
 
@@ -13,6 +16,10 @@ pub(crate) struct Credentials {
     ticket: Ticket,
     key: SigningKey,
     pass: Option<Credential>,
+    /// Whether the stream is paid for, by the last word that the origin signed.
+    is_paid: Option<bool>,
+    /// The origin has refused our ticket, but its stream is free.
+    goes_without: bool,
     /// Its clock is set from the pass's time of issue, so the viewer's own wall clock plays no
     /// part.
     verifier: CredentialVerifier,
@@ -23,37 +30,49 @@ impl Credentials {
     pub fn new(ticket: Ticket, stream: StreamKey, secret: &[u8; 32]) -> Self {
         let verifier = CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) };
         let key = SigningKey::from_bytes(secret);
-        Self { ticket, key, pass: None, verifier, next_relay_proof: Instant::LONG_AGO }
+        let next_relay_proof = Instant::LONG_AGO;
+        let (pass, is_paid, goes_without) = Default::default();
+        Self { ticket, key, pass, is_paid, goes_without, verifier, next_relay_proof }
     }
 
-    /// What to send to the origin, until it has sent a pass.
+    /// Whether we have yet to get a pass on the stream's present terms.
+    pub fn wants_pass(&self) -> bool {
+        !self.goes_without && self.pass.as_ref().is_none_or(|pass| Some(pass.paid) != self.is_paid)
+    }
+
+    /// What to send to the origin, while we want a pass.
     pub fn credential_request(&self) -> Option<CredentialRequest> {
         let holder = self.key.stream().0;
-        self.pass.is_none().then(|| CredentialRequest { holder, ticket: self.ticket.clone() })
+        self.wants_pass().then(|| CredentialRequest { holder, ticket: self.ticket.clone() })
     }
 
-    /// Keeps a pass, if we have none yet and the origin signed it for our key. Returns whether it
-    /// was kept.
+    /// Keeps a pass, if we want one and the origin signed it for our key. Returns whether it was kept.
     pub fn take(&mut self, now: Instant, pass: Credential) -> bool {
-        let ours = self.pass.is_none()
+        // An earlier pass of ours can be replayed, so only the first may say what the terms are.
+        let ours = self.wants_pass()
+            && (self.pass.is_none() || Some(pass.paid) == self.is_paid)
             && pass.holder == self.key.stream().0
             && self.verifier.is_genuine(&pass);
         if ours {
-            (self.verifier.wall_clock, self.pass) = ((pass.issued_s, now), Some(pass));
+            (self.verifier.wall_clock, self.is_paid) = ((pass.issued_s, now), Some(pass.paid));
+            self.pass = Some(pass);
         }
         ours
     }
 
-    /// Follows the origin's signed wall clock, which may have been corrected since it issued the
-    /// pass. The `authorizer` that checks our children's passes follows it too.
-    pub fn set_wall_clock(
-        &mut self,
-        now: Instant,
-        unix_s: u64,
-        authorizer: Option<&mut PeerAuthorizer>,
-    ) {
-        self.verifier.wall_clock = (unix_s, now);
-        authorizer.into_iter().for_each(|authorizer| authorizer.verifier = self.verifier);
+    /// Follows a fresh signed time. It has the origin's wall clock if, and only if, the stream is paid for.
+    pub fn on_time(&mut self, now: Instant, wall_clock: Option<u64>) {
+        self.is_paid = Some(wall_clock.is_some());
+        if let Some(unix_s) = wall_clock {
+            (self.verifier.wall_clock, self.goes_without) = ((unix_s, now), false);
+        }
+    }
+
+    /// Our ticket has been refused. Returns whether we can watch all the same, since the stream is free.
+    pub fn go_without(&mut self) -> bool {
+        self.goes_without = self.is_paid == Some(false);
+        self.pass.take_if(|_| self.goes_without);
+        self.goes_without
     }
 
     pub fn is_relay(&self) -> bool {
@@ -61,24 +80,28 @@ impl Credentials {
     }
 
     /// What checks our own children's passes, if the stream is paid for.
-    pub fn authorizer(&self) -> Option<PeerAuthorizer> {
-        self.pass
-            .as_ref()
-            .filter(|pass| pass.paid)
-            .map(|_| PeerAuthorizer::new(self.verifier, true))
+    pub fn verifier(&self) -> Option<CredentialVerifier> {
+        self.is_paid().then_some(self.verifier)
     }
 
-    /// Whether the pass has expired and we need one: to watch a paid stream, or to act as a relay.
+    fn is_paid(&self) -> bool {
+        self.is_paid == Some(true)
+    }
+
+    /// The pass, if it serves a purpose: to watch a paid stream, or to act as a relay.
+    fn pass_in_use(&self) -> Option<&Credential> {
+        self.pass.as_ref().filter(|pass| if self.is_paid() { pass.paid } else { pass.relay })
+    }
+
+    /// Whether the pass has expired and we need one.
     pub fn has_expired(&self, now: Instant) -> bool {
-        let needed = self.pass.as_ref().filter(|pass| pass.paid || pass.relay);
-        needed.is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))
+        self.pass_in_use().is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))
     }
 
     /// A proof of our pass for the tracker that gave us `cookie`, if the stream is paid for or we
     /// are a relay.
     pub fn show_tracker(&self, cookie: u64) -> Option<Box<CredentialProof>> {
-        let pass = self.pass.as_ref().filter(|pass| pass.paid || pass.relay)?;
-        Some(self.show(pass, Challenge::Tracker(cookie)))
+        Some(self.show(self.pass_in_use()?, Challenge::Tracker(cookie)))
     }
 
     /// A proof of our pass for the parent with this key, if it needs one.
@@ -92,11 +115,8 @@ impl Credentials {
         is_origin: bool,
         has_spoken: bool,
     ) -> Option<Box<CredentialProof>> {
-        let pass = self
-            .pass
-            .as_ref()
-            .filter(|pass| if pass.paid { !has_spoken } else { pass.relay && is_origin })?;
-        Some(self.show(pass, Challenge::Parent(key)))
+        let is_due = if self.is_paid() { !has_spoken } else { is_origin };
+        Some(self.show(self.pass_in_use().filter(|_| is_due)?, Challenge::Parent(key)))
     }
 
     /// A proof of our pass for all our children, if we are a relay and one is due. `key` is our own

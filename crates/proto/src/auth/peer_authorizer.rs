@@ -54,6 +54,10 @@ impl PeerAuthorizer {
         net: &impl Net,
     ) -> bool {
         if !self.authorized.contains_key(&conn) {
+            // The holder of a pass from when the stream was free would serve anyone.
+            if self.paid && !shown.pass.paid {
+                return false;
+            }
             if let Err(why) = self.verifier.inspect(now, shown, Challenge::Parent(net.key())) {
                 self.doubts_date |= why == Denial::Expired;
                 return false;
@@ -67,6 +71,11 @@ impl PeerAuthorizer {
 
     pub fn is_waiting(&self, conn: ConnectionId) -> bool {
         self.waiting.iter().any(|&(waiting, _)| waiting == conn)
+    }
+
+    /// The connections that have yet to show a pass.
+    pub fn waiting(&self) -> impl Iterator<Item = ConnectionId> {
+        self.waiting.iter().map(|&(conn, _)| conn)
     }
 
     pub fn is_relay(&self, conn: ConnectionId) -> bool {

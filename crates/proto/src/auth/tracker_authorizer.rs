@@ -49,6 +49,8 @@ impl TrackerAuthorizer {
         shown: Option<&CredentialProof>,
     ) -> Option<Result<bool, Denial>> {
         let unproven = |why| if self.paid { Err(why) } else { Ok(false) };
+        // The holder of a pass from when the stream was free would serve anyone.
+        let shown = shown.filter(|it| it.pass.paid || !self.paid);
         let Some(shown) = shown else { return Some(unproven(Denial::Missing)) };
         if let Some(peer) = self.authorized.get_mut(&from)
             && peer.holder == shown.pass.holder

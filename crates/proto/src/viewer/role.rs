@@ -105,7 +105,7 @@ impl Role for Viewer {
                 return self.on_timer(now, net);
             }
             TrackerMessage::TimeResponse(time) => {
-                self.host.clock.on_time(now, time, &self.config.stream)
+                self.host.take_time(now, time, &self.config.stream)
             }
             TrackerMessage::Credential(token, pass) => {
                 self.all().any(|it| it.sender_of(*token, &self.host).is_some())

@@ -358,7 +358,7 @@ impl Registration {
         if awaits_verdict && header.reach.nat != self.asked_as {
             self.next_ask = now;
         }
-        let is_pressing = awaits_verdict || need.urgent;
+        let is_pressing = awaits_verdict || need.urgent || !trackers.may_call_origin();
         if !is_pressing && need.parents < 2 {
             (self.unanswered, self.repeats) = (0, 0);
             return;

@@ -66,7 +66,8 @@ impl Mesh {
             self.registration.qoe.end_wait(now);
         }
         self.request_peers(now, host, rng, net);
-        if !header.admitted || header.provisional || self.may_ask_tracker(now) {
+        let wants_pass = !host.trackers.may_call_origin();
+        if !header.admitted || header.provisional || wants_pass || self.may_ask_tracker(now) {
             self.registration.ask(now, &host.trackers, need, header, net);
         }
         if !header.admitted && self.registration.qoe.has_misses() {

@@ -20,8 +20,10 @@ use self::tracker_client::TrackerClient;
 use self::uplink::Uplink;
 use super::config::ViewerConfig;
 use crate::prefix::{HomePrefixes, is_ipv6, is_on_link, may_contact};
-use crate::wire::{Credential, Reach};
-use crate::{Carrier, Instant, IpPrefix, LinkProfile, Links, Net, PeerAddress, Profile, Rate};
+use crate::wire::{Credential, Reach, SignedTime};
+use crate::{
+    Carrier, Instant, IpPrefix, LinkProfile, Links, Net, PeerAddress, Profile, Rate, StreamKey,
+};
 
 pub(super) struct Host {
     pub profile: Profile,
@@ -97,10 +99,23 @@ impl Host {
         self.uplink.set_limit(limit);
     }
 
+    /// Takes a signed time. Returns whether the origin signed it in response to a request of ours.
+    pub fn take_time(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) -> bool {
+        let is_taken = self.clock.on_time(now, time, stream);
+        if let Some(credentials) = self.trackers.credentials.as_mut().filter(|_| is_taken) {
+            credentials.on_time(now, time.wall_clock());
+        }
+        is_taken
+    }
+
     /// Takes the pass that the origin gave for our ticket. Returns whether it is good, and new.
     pub fn take_credential(&mut self, now: Instant, pass: Credential) -> bool {
         let Some(credentials) = &mut self.trackers.credentials else { return false };
         let is_taken = credentials.take(now, pass);
+        if credentials.wants_pass() {
+            // It may be on other terms, if those have changed once more.
+            self.clock.refresh_soon();
+        }
         let is_relay = is_taken && credentials.is_relay() && !self.profile.has_screen();
         if let Some(uplink) = self.max_upload.filter(|_| is_relay) {
             self.uplink.assume(now, uplink);

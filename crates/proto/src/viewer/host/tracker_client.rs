@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
-use crate::auth::Credentials;
+use crate::auth::{CredentialVerifier, Credentials};
 use crate::prefix::is_ipv6;
 use crate::viewer::config::ViewerConfig;
 use crate::wire::{ProvenAddress, RequestHeader, ScreenReport, TrackerMessage};
@@ -175,13 +175,20 @@ impl TrackerClient {
 
     /// Whether the origin would listen: a viewer with a ticket must first have its pass.
     pub fn may_call_origin(&self) -> bool {
-        self.credentials.as_ref().is_none_or(|it| it.credential_request().is_none())
+        self.credentials.as_ref().is_none_or(|it| !it.wants_pass())
+    }
+
+    /// What checks others' passes, if the stream is paid for.
+    pub fn pass_verifier(&self) -> Option<CredentialVerifier> {
+        self.credentials.as_ref()?.verifier()
     }
 
     /// Sends a request to the server at `index`, with our pass if we have one.
     pub fn send(&self, index: usize, request: TrackerMessage, net: &mut impl Net) {
         let Server { address, cookie, .. } = self.servers[index];
-        let request = match self.credentials.as_ref().and_then(|it| it.show_tracker(cookie)) {
+        let needs_pass = !matches!(request, TrackerMessage::CredentialRequest(..));
+        let credentials = self.credentials.as_ref().filter(|_| needs_pass);
+        let request = match credentials.and_then(|it| it.show_tracker(cookie)) {
             Some(shown) => TrackerMessage::WithCredential(shown, Box::new(request)),
             None => request,
         };
