@@ -38,7 +38,7 @@ demo-hls: web
 # The tests come last, and the browsers have the machine to themselves.
 test:
 	@scripts/setup.sh chromium ffmpeg firefox kotlin linters namespaces nginx players prometheus \
-		pebble recent-ffmpeg routers shaka-packager web
+		pebble recent-ffmpeg routers shaka-packager web windows
 	$(MAKE) --jobs --output-sync lint web-lint licences bindings test-programs
 	$(MAKE) --jobs --output-sync --keep-going --assume-old=bindings live-test simulated-test
 	$(MAKE) --assume-old=browser-rig browser-test
@@ -59,13 +59,14 @@ simulated-test:
 # Clippy has a folder of its own, so that it does not queue for the other builds' lock.
 .PHONY: lint web-lint test-programs
 lint:
-	@scripts/setup.sh linters namespaces
+	@scripts/setup.sh linters namespaces windows
 	$(CARGO) fmt --all --check
 	scripts/spec.py --check
 	scripts/links.py
 	scripts/layers.py
 	audit/known_issues.py --check
 	$(CARGO) clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
+	CHECK=1 scripts/cross.sh x86_64-pc-windows-gnu --target-dir target/lint --package swarmcast --package swarmcast-ffi
 
 web-lint: web
 	cd web && npm run lint

@@ -269,3 +269,4 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 ## Bugs of 0.3: the build and the tests
 
+- [460. The program did not compile for Windows](460-the-windows-build.md)

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # scripts/cross.sh TARGET ARGUMENT...: `cargo build` for another platform, into target/TARGET.
 # `scripts/setup.sh cross` installs what it needs.
+# With CHECK=1 it is `cargo check`. For Windows, that needs only `scripts/setup.sh windows`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -14,6 +15,7 @@ case $target in
 *-apple-darwin) command=(zigbuild --target "$target") ;;
 *) command=(build --target "$target") ;;
 esac
+if [[ ${CHECK:-} ]]; then command=(check --target "$target"); fi
 
 # Debian's Rust has the sources of every target's library, for when rustup cannot fetch one.
 if ! [[ -d $(rustc --print target-libdir --target "$target") ]]; then

@@ -2,7 +2,7 @@
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
 # c++, chromium, cross, docs, emulators, kotlin,
 # ffmpeg, firefox, licences, linters, make, namespaces, nginx, obs, pebble, players, prometheus,
-# recent-ffmpeg, routers, shaka-packager, strace, web.
+# recent-ffmpeg, routers, shaka-packager, strace, web, windows.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -65,14 +65,18 @@ install_wasm_target() {
     apt_install rustc-web cargo-web rust-web-src lld-22
 }
 
-install_cross_tools() {
+install_targets() {
     local target
-    for target in {x86_64,aarch64}-{unknown-linux-gnu,apple-darwin} x86_64-pc-windows-gnu; do
+    for target in "$@"; do
         [[ -d $(rustc --print target-libdir --target $target) ]] && continue
         [[ -d /usr/lib/rustlib/src/rust/library && -x /usr/bin/cargo ]] && break
         echo "Installing Rust's library for $target."
         (has rustup && rustup target add $target) || apt_install rustc-web cargo-web rust-web-src
     done
+}
+
+install_cross_tools() {
+    install_targets {x86_64,aarch64}-{unknown-linux-gnu,apple-darwin} x86_64-pc-windows-gnu
     if ! [[ -x target/tools/bin/cargo-zigbuild ]]; then
         echo "Installing Zig, which links for other platforms, in target/tools."
         python3 -m venv target/tools
@@ -108,8 +112,8 @@ if wants routers && [[ $(uname) == Linux ]]; then
     done
 fi
 if wants kotlin && ! (has mvn && has javac); then packages+=(maven default-jdk-headless); fi
+if (wants cross || wants windows) && ! has x86_64-w64-mingw32-gcc; then packages+=(gcc-mingw-w64-x86-64); fi
 if wants cross; then
-    has x86_64-w64-mingw32-gcc || packages+=(gcc-mingw-w64-x86-64)
     python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
     has xz || packages+=(xz-utils)
 fi
@@ -143,6 +147,7 @@ fi
 
 if wants web; then install_wasm_target; fi
 if wants cross; then install_cross_tools; fi
+if wants windows; then install_targets x86_64-pc-windows-gnu; fi
 
 # The tests need one that writes multitrack RTMP and encrypted fragments.
 if wants recent-ffmpeg && [[ ! -x target/tools/ffmpeg ]]; then

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use swarmcast_node::http_client::probe::{self, Certificate};
-use swarmcast_proto::edge::ObjectName;
+use swarmcast_proto::edge::{HLS_PLAYLIST, ObjectName};
 use swarmcast_proto::{Epoch, StreamUrl};
-use swarmcast_server::gateway::Hls;
 
 use super::finding::{Check, Finding};
 use super::servers;
@@ -39,7 +38,7 @@ pub fn check_certificate(check: Check, url: &str) -> Finding {
 /// Asks the edge for the playlist, if there is meant to be one there.
 pub fn check_hls(link: &StreamUrl) -> Option<Finding> {
     let edge = link.edge.as_ref().filter(|_| servers::serves_hls(link))?;
-    let (check, url) = (Check("edge", "hls"), format!("{edge}{}", Hls::PLAYLIST));
+    let (check, url) = (Check("edge", "hls"), format!("{edge}{HLS_PLAYLIST}"));
     let problem = match probe::get(&url) {
         Ok(reply) if reply.body.starts_with(b"#EXTM3U") => return Some(check.ok(url)),
         Ok(reply) => format!("{url} answers {}", reply.status),

@@ -26,6 +26,8 @@ pub use crate::wire::{Purpose, Server};
 pub const FETCH_TIMEOUT: TimeDelta = TimeDelta::secs(3);
 /// A server holds a request for an object that is still being made for this long.
 pub const HOLD_TIME: TimeDelta = TimeDelta::millis(1_500);
+/// The path at which an origin or an edge serves the playlist for plain HLS players.
+pub const HLS_PLAYLIST: &str = "/hls/stream.m3u8";
 
 /// Where a viewer's driver can fetch objects from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -51,7 +51,7 @@ pub struct Hls(watch::Sender<State>);
 
 impl Hls {
     /// The playlist's path.
-    pub const PLAYLIST: &str = "/hls/stream.m3u8";
+    pub const PLAYLIST: &str = swarmcast_proto::edge::HLS_PLAYLIST;
     pub(super) const PREFIX: &str = "/hls/";
 
     /// Takes every generation, once it is durable.
