@@ -100,6 +100,8 @@ export class Origin {
     this.process = spawn(SWARMCAST, args, { stdio: ["pipe", "ignore", "pipe"] });
     const before = this.log.length;
     this.process.stderr.on("data", (text) => (this.log += text));
+    // Shows any panic to audit/run_cases.py.
+    this.process.stderr.on("data", (text) => text.includes("panicked at") && console.log(`${text}`));
     this.input = this.process.stdin.on("error", () => {});
     await until(() => this.log.length > before && existsSync(`${this.data}/link`), 20, () => this.log);
     this.link = readFileSync(`${this.data}/link`, "utf8").trim();
