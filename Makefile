@@ -196,7 +196,7 @@ tab-cost: browser-rig
 	$(SEALED) node web/bench/cost.js
 
 # make audit [SEED=1] [BROADCASTS="name ..."] [ATTACKS="name ..."] [DRILLS="name ..."] [OTHER=commit]: the promises, checked from outside.
-# Its processes all end when it does.
+# Its processes all end when it does. A whole audit ends with the attacks in audit/cases/security, which need root.
 .PHONY: audit
 audit: $(if $(ATTACKS),,web)
 	@scripts/setup.sh chromium ffmpeg firefox namespaces nginx pebble routers strace
@@ -205,7 +205,8 @@ audit: $(if $(ATTACKS),,web)
 	$(SEALED) --pid --kill-child --mount-proc \
 		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %) \
 		$(if $(BROADCASTS),--broadcasts $(BROADCASTS)) $(if $(ATTACKS),--attacks $(ATTACKS)) \
-		$(if $(DRILLS),--drills $(DRILLS))
+		$(if $(DRILLS),--drills $(DRILLS)); \
+	status=$$?; $(if $(BROADCASTS)$(ATTACKS)$(DRILLS),,python3 -B audit/run_cases.py target/debug/swarmcast security/ --jobs 2 &&) exit $$status
 
 # make cases [CASES="storage/ strays ..."] [JOBS=4] [PROFILE=release]: the bugs of audit/cases whose path has one of the words.
 # It needs root. All of them take about 40 minutes.
@@ -214,6 +215,14 @@ PROFILE ?= debug
 cases: web programs
 	@scripts/setup.sh chromium ffmpeg firefox namespaces nginx pebble players routers strace
 	python3 -B audit/run_cases.py target/$(PROFILE)/swarmcast $(JOBS:%=--jobs %) $(CASES)
+
+# make promises [SEED=1] [RUNS="churn crowd ..."] [JOBS=n] [PROFILE=release]: checks audit/promises/PROMISES.md on real processes.
+# It needs root and an idle machine. The verdicts of a whole check are saved under the commit's name.
+VERDICTS = audit/promises/verdicts/$(shell git describe --always --dirty --abbrev=8 --exclude='*')-seed-$(or $(SEED),1).txt
+.PHONY: promises
+promises: programs
+	@scripts/setup.sh ffmpeg namespaces nginx pebble routers
+	python3 -B audit/promises/check_promises target/$(PROFILE)/swarmcast $(SEED:%=--seed %) $(JOBS:%=--jobs %) $(or $(RUNS),--save $(VERDICTS))
 
 programs:
 	@scripts/setup.sh
