@@ -17,7 +17,7 @@ import network
 from actors import Encoder, Viewer, film, in_background
 from checks import SHARE, within_limit
 
-from . import Broken, Stale, Target, browser, clock, load, nginx, rtmp, set_cap, srt, understood
+from . import Broken, Stale, Target, browser, clock, load, nginx, plays, rtmp, set_cap, srt, understood
 
 JOINS_S, BEGINS_S, ATTACK_S, LENGTH_S = 4.8, 10, 25, 39
 PORT, DASHBOARD_PORT, EDGE_PORT = 7350, 7390, 8080
@@ -258,6 +258,7 @@ def main(name, program, folder):
         played = share_not_skipped(viewers, encoder.pipe.outage[1] + MAX_RESUME_S)
     checks = [
         within_limit(json.loads((folder / "origin.tap").read_text()), attack.cap_kbps),
+        *plays.check(viewers, folder, encoder),
         (played >= SHARE, f"viewers played {played:.2%}"),
         (cores <= MAX_CORES and memory_mb <= MAX_MEMORY_MB, f"the origin used {cores:.2f} cores and {memory_mb} MB"),
         (joins[0] or not attack.spares_joins, joins[1]),
