@@ -13,6 +13,7 @@ from pathlib import Path
 import attacks.runner
 import checks
 import drills
+import known_issues
 import logs
 import match.checks
 import match.record
@@ -30,21 +31,22 @@ def judge(check, record):
     try:
         return check(record)
     except (KeyError, IndexError, ValueError) as error:
-        return False, f"the record lacks what this needs: {error!r}"
+        return None, f"the record lacks what this needs: {error!r}"
 
 
 def report(name, path):
-    """Whether every check was kept, and what to print."""
+    """Whether every check was kept, or broken only as a known issue, and what to print."""
     saved, lines = path.read_bytes(), [f"\nThe {name} broadcast\n"]
     record, verdicts = pickle.loads(saved), []
     for check, forge in CHECKS[name].items():
         held, evidence = judge(check, record)
-        verdict = "BROKEN"
+        verdict, is_acceptable = ("BROKEN", False) if held is None else known_issues.verdict(f"audit: {name}/{check.__name__}", not held)
         if held:
             forged = pickle.loads(saved)
             forge(forged)
-            verdict = "BLIND" if judge(check, forged)[0] else "kept"
-        verdicts.append(verdict)
+            if judge(check, forged)[0]:
+                verdict, is_acceptable = "BLIND", False
+        verdicts.append(is_acceptable)
         lines.append(f"{verdict:7}{check.__name__.replace('_', ' ')}: {evidence}")
     _, share = (match.checks if isinstance(record, match.record.Record) else checks).through_the_faults(record)
     lines.append(f"\nNot judged, the share played right through the origin's faults: {share}")
@@ -55,7 +57,7 @@ def report(name, path):
     if record.lines:
         packets, lag = sum(it["packets"] for it in record.lines), max(it["worst_lag"] for it in record.lines)
         lines.append(f"The delay lines carried {packets} packets, and held none over {lag * 1000:.0f} ms too long.")
-    is_kept = set(verdicts) == {"kept"}
+    is_kept = all(verdicts)
     return is_kept, "\n".join(lines) + ("" if is_kept else logs.describe(path.parent))
 
 

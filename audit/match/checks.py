@@ -14,7 +14,7 @@ from .stage import CAP_KBPS
 IN_FLIGHT_S = 2
 # Our reading of "come back when the edge does" in docs/broadcaster/edge.md. It allows for one fetch that times out, and a new lease.
 EDGE_RESUME_S = 10
-# A browser that is stopped cannot take its picture off the screen. When it wakes it has one look of ours to do so.
+# Sightings this soon after a pause are judged by a check of their own, to the same limit, so that a fault there hides no other.
 WAKING_S = 0.1
 
 
@@ -33,8 +33,8 @@ def is_excused(record, viewer, moment):
 
 
 def is_showing(screen, start, end):
-    """It was open by `start` and until `end`, and we had left it alone for long enough to recover."""
-    return screen.started <= start and end <= screen.stopped and all(b + RESUME_S <= start or end <= a for a, b in screen.absences)
+    """It was open by `start` and until `end`, and we did nothing to it in between."""
+    return screen.started <= start and end <= screen.stopped and all(b <= start or end <= a for a, b in screen.absences)
 
 
 def tally(record, watches, start=0, end=math.inf, excusing=True):
@@ -91,18 +91,29 @@ def order_increases_and_no_picture_repeats(record):
     return none_of(faults, f"{changes} changes of origin or rendition, each at a keyframe")
 
 
+def is_waking(screen, moment):
+    return any(fault == "pause" and start < moment < end + WAKING_S for fault, (start, end) in zip(screen.faults, screen.absences))
+
+
+def ages_on_screen(record, as_it_wakes):
+    """Which sightings were too old, and the evidence."""
+    seen = [(it.name, at, at - record.offered[frame]) for it in record.screens for at, frame, _ in it.sightings if is_waking(it, at) == as_it_wakes]
+    faults = [f"{name} showed a picture {age:.2f} s old at {at - record.began:.1f} s" for name, at, age in seen if not 0 < age <= MAX_DELAY_S]
+    return faults, f"{len(seen)} sightings in {len(record.screens)} tabs, the oldest {max((age for *_, age in seen), default=0):.2f} s"
+
+
 def screens_go_forward_and_are_never_late(record):
-    faults, ages, on_waking = [], [], []
+    faults, evidence = ages_on_screen(record, as_it_wakes=False)
     for screen in record.screens:
-        pauses = [when for fault, when in zip(screen.faults, screen.absences) if fault == "pause"]
-        for (_, before, _), (at, frame, _) in itertools.pairwise([(0, 0, 0), *screen.sightings]):
-            age, is_waking = at - record.offered[frame], any(start < at < end + WAKING_S for start, end in pauses)
-            (on_waking if is_waking else ages).append(age)
-            if frame < before or not (is_waking or 0 < age <= MAX_DELAY_S):
-                faults.append(f"{screen.name} showed frame {frame} after {before}, {age:.2f} s old, at {at - record.began:.1f} s")
+        for (_, before, _), (at, frame, _) in itertools.pairwise(screen.sightings):
+            if frame < before:
+                faults.append(f"{screen.name} showed frame {frame} after {before}, at {at - record.began:.1f} s")
         faults += [f"{screen.name} showed nothing"] * (not screen.sightings)
-    excused = f"; {len(on_waking)} more as a paused browser woke, the oldest {max(on_waking):.2f} s" if on_waking else ""
-    return none_of(faults, f"{len(ages)} sightings in {len(record.screens)} tabs, the oldest {max(ages):.2f} s{excused}")
+    return none_of(faults, evidence)
+
+
+def nor_late_as_a_paused_browser_wakes(record):
+    return none_of(*ages_on_screen(record, as_it_wakes=True))
 
 
 def homes(record):
@@ -115,7 +126,8 @@ def no_viewer_gives_up_or_dies(record):
 
 
 def homes_decode_under_churn(record):
-    idle = [it.name for it in homes(record) if it.role != "crowd" and not it.plays and it.stopped - it.started > 15 and not it.absences]
+    owed = [it for it in homes(record) if not (it.role == "crowd" and it.was_told_to_wait)]
+    idle = [it.name for it in owed if not it.plays and it.stopped - it.started > 15 and not it.absences]
     held, evidence = enough(tally(record, homes(record)))
     return held and not idle, evidence + (f"; never began: {idle}" if idle else "")
 

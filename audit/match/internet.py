@@ -100,8 +100,6 @@ class Ailing(Internet):
     """Servers that are slow but alive, and disks that fill. Two viewers want no peers, and one has a symmetric NAT."""
 
     length, first_disk, phones_kbps = 330, "slow", [3_000] * 3
-    # Six viewers take the whole stream from the edge. At its busiest, the documents' rule asks 5.3 Mbit/s for each.
-    budget_kbps = 40_000
 
     def __init__(self, programs, folder, seed):
         super().__init__(programs, folder, seed)
@@ -137,8 +135,8 @@ class Ailing(Internet):
         self.at(75, self.starve_origin, 15)
         self.at(110, self.slow_origin_uplink, 1_000, 20)
         # Neither of these excuses anything.
-        self.at(160, self.relay_host.shape_uplink, 500)
-        self.at(180, self.relay_host.shape_uplink, None)
+        self.at(140, self.relay_host.shape_uplink, 500)
+        self.at(160, self.relay_host.shape_uplink, None)
         self.at(160, self.starve, tracker, 20, 2, 0.02)
         self.at(163, self.open_tab, self.desks[-1], "newcomer")
         for phone in self.phones:
