@@ -38,8 +38,8 @@ services:
   edge:
     <<: *service
     image: nginx:stable
-    command: [sh, -c, "cp /origin/edge-nginx.conf /etc/nginx/conf.d/default.conf && exec nginx -g 'daemon off;'"]
-    volumes: ["origin:/origin:ro"]
+    command: [sh, -c, "cp /data/edge-nginx.conf /etc/nginx/conf.d/default.conf && exec nginx -g 'daemon off;'"]
+    volumes: ["origin:/data:ro"]
     tmpfs: ["/var/lib/nginx:mode=755"]
     depends_on: { origin: { condition: service_healthy } }
 

@@ -249,6 +249,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 ## Bugs of 0.3: tickets and passes
 
 - [314. A pass was never replaced](314-a-pass-was-never-replaced.md)
+- [315. The edge fetched in the clear](315-the-edge-fetched-in-the-clear.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

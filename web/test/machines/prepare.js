@@ -60,7 +60,7 @@ async function writeLink(folder, input) {
     ],
     { input, encoding: "utf8", stdio: "pipe" },
   );
-  for (const name of ["link", ...(folder.plan.edgeKbps ? ["edge-nginx.conf"] : [])]) {
+  for (const name of ["link", ...(folder.plan.edgeKbps ? ["edge-nginx.conf", "edge-trust.pem"] : [])]) {
     writeFileSync(folder.path(name), readFileSync(`${data}/${name}`));
   }
   await scratch.close();

@@ -39,6 +39,7 @@ export const Edge = {
     const settings = folder
       .text("edge-nginx.conf")
       .replace(/listen (443.*)/, "$& listen [::]:$1")
+      .replace(/"[^"]*edge-trust\.pem"/, folder.path("edge-trust.pem"))
       .replaceAll(/\/etc\/letsencrypt\S*pem/g, folder.path("tls.pem"));
     const nginx = await Nginx.start(server, settings, "auto");
     let isDown = false;

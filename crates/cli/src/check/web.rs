@@ -78,7 +78,7 @@ pub fn check_edge(link: &StreamUrl) -> Vec<Finding> {
             ),
             Ok(reply) => check(what).fail(
                 format!("{edge} answers {}, and not as an edge does", reply.status),
-                "Install edge-nginx.conf from the origin's data folder there, and reload nginx.",
+                "Install edge-nginx.conf and edge-trust.pem from the origin's data folder there, and reload nginx.",
             ),
         }
     };

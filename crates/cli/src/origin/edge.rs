@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, Server, object_key_prefix};
 use swarmcast_proto::{Origin, Params, Rate, SigningKey, StreamUrl, TimeDelta};
-use swarmcast_server::gateway::{Hls, Objects, PublicStatus};
+use swarmcast_server::gateway::{EdgeCertificate, Hls, Objects, PublicStatus};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use crate::quantity::{megabits, parse_rate};
@@ -15,6 +15,9 @@ use crate::reporter::rate;
 use crate::status::{Meter, Status};
 
 const KEY_FILE: &str = "edge-key";
+const AUTHORITY_FILE: &str = "edge-trust.pem";
+/// Where Debian and nginx's own image keep the public authorities.
+const PUBLIC_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
 const NGINX_FILE: &str = "edge-nginx.conf";
 const NGINX_TEMPLATE: &str = include_str!("../../../../deploy/nginx/edge.conf");
 /// Of the requests that ten seconds of the budget allow, nginx takes this share at once. Viewers all
@@ -38,16 +41,21 @@ pub struct Args {
     pub hls: bool,
 }
 
-/// Writes what a cache needs to know, if an edge is named.
+/// Writes what a cache needs to know, if an edge is named. If the origin `is_proxied`, the cache meets
+/// a reverse proxy's certificate and not ours.
 pub fn prepare(
     args: &Args,
     key: &SigningKey,
     (folder, link): (&Path, &StreamUrl),
+    is_proxied: bool,
     status: &Status,
 ) -> Result<(Objects, Option<NginxFile>)> {
-    // It follows from the stream's key, so a standby or a restart needs no change at the cache.
-    let secret = blake3::derive_key("swarmcast edge key", &key.sign(b"edge key"));
-    let secret = hex::encode(&secret[..16]);
+    // They follow from the stream's key, so a standby or a restart needs no change at the cache.
+    // The key is not that of release 0.3, which crossed the network in the clear.
+    let derive = |context| blake3::derive_key(context, &key.sign(b"edge key"));
+    let secret = hex::encode(&derive("swarmcast edge key 2")[..16]);
+    let certificate = EdgeCertificate::derive(&derive("swarmcast edge certificate"))?;
+    let authority = std::path::absolute(folder.join(AUTHORITY_FILE))?;
     let nginx = args.edge.clone().map(|url| NginxFile {
         path: folder.join(NGINX_FILE),
         url,
@@ -55,12 +63,15 @@ pub fn prepare(
         secret: secret.clone(),
         key_prefix: object_key_prefix(key),
         serves_hls: args.hls,
+        authority: (!is_proxied).then(|| authority.clone()),
     });
+    let mut objects = Objects::new(&secret);
     if let Some((nginx, budget)) = nginx.as_ref().zip(args.edge_budget) {
         write_secret(&folder.join(KEY_FILE), &format!("{secret}\n"))?;
+        write_secret(&authority, &certificate.authority)?;
+        objects.edge_certificate = Some(certificate);
         status.note(nginx.write(budget)?);
     }
-    let mut objects = Objects::new(&secret);
     objects.status = PublicStatus::of(&link.stream);
     objects.status.serves_hls = args.hls;
     if args.hls {
@@ -80,6 +91,8 @@ pub struct NginxFile {
     secret: String,
     key_prefix: u32,
     serves_hls: bool,
+    /// The file by which nginx knows the origin, unless a reverse proxy stands between them.
+    authority: Option<PathBuf>,
 }
 
 impl NginxFile {
@@ -88,7 +101,11 @@ impl NginxFile {
         let Self { path, url, .. } = self;
         write_secret(path, &nginx_config(self, budget))?;
         let (budget, path) = (megabits(budget), path.display());
-        Ok(format!("Viewers will draw at most {budget} from {url}. For nginx there, use {path}"))
+        let with = self.authority.as_ref().map(|_| format!(" with {AUTHORITY_FILE}"));
+        let with = with.unwrap_or_default();
+        Ok(format!(
+            "Viewers will draw at most {budget} from {url}. For nginx there, use {path}{with}"
+        ))
     }
 
     pub fn rewrite(&self, budget: Rate) {
@@ -109,7 +126,7 @@ fn write_secret(path: &Path, text: &str) -> Result<()> {
 }
 
 fn nginx_config(file: &NginxFile, budget: Rate) -> String {
-    let NginxFile { url, link, secret, key_prefix, serves_hls, .. } = file;
+    let NginxFile { url, link, secret, key_prefix, serves_hls, authority: trusted, .. } = file;
     let (scheme, rest) = url.split_once("://").unwrap_or_default();
     let (authority, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
     let port = authority.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
@@ -131,7 +148,16 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
             .concat()
             .join("\n    "),
     };
+    let standby = link.standby.as_ref().unwrap_or(&link.origin);
+    let name_of = |server: &str| match trusted {
+        Some(_) => EdgeCertificate::NAME.to_owned(),
+        None => server.rsplit_once(':').map_or(server, |(host, _port)| host).to_owned(),
+    };
+    let trusted = trusted.as_deref().unwrap_or(Path::new(PUBLIC_AUTHORITIES));
     let values = [
+        ("trusted", trusted.display().to_string().replace('\\', "\\\\").replace('"', "\\\"")),
+        ("origin_name", name_of(&link.origin)),
+        ("standby_name", name_of(standby)),
         ("hls_servers", hls_servers),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
@@ -142,7 +168,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("burst_lent", whole(burst / 2.0 - 1.0, 1.0)),
         ("burst_each", whole(burst / 3.0, 10.0)),
         ("origin", link.origin.clone()),
-        ("standby", link.standby.as_ref().unwrap_or(&link.origin).clone()),
+        ("standby", standby.clone()),
         ("port", port.to_string()),
         ("path", path.into()),
         ("key", secret.into()),

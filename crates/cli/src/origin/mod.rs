@@ -134,7 +134,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let ingest =
         input::start(&args.input, &args.data, is_standby, host, stdin, &mut socket, &status)?;
 
-    let (objects, nginx) = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
+    let is_proxied = args.browsers.leaves_tls_to_a_proxy() && args.domain.public_name().is_none();
+    let (objects, nginx) =
+        edge::prepare(&args.edge, &key, (&args.data, &link), is_proxied, &status)?;
     let stop = Stop::on_signals()?;
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
     let started = clock::now();

@@ -13,6 +13,8 @@ mod deployment;
 #[cfg(target_os = "linux")]
 mod domain;
 #[cfg(target_os = "linux")]
+mod edge;
+#[cfg(target_os = "linux")]
 mod homes;
 mod ingest;
 mod kotlin;

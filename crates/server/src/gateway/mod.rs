@@ -1,6 +1,7 @@
 //! Where a tab first reaches a tracker: a WebSocket, with or without TLS, on threads of their own.
 
 mod callers;
+mod edge_certificate;
 mod hls;
 mod objects;
 mod page;
@@ -25,6 +26,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 pub use self::callers::Callers;
+pub use self::edge_certificate::EdgeCertificate;
 pub use self::hls::Hls;
 pub use self::objects::Objects;
 pub use self::page::Page;
@@ -78,7 +80,10 @@ pub struct Gateway {
 impl Gateway {
     /// Lets tabs make first contact with the node on `socket`, by HTTP and STUN. It has a thread of its own.
     pub fn open(socket: &mut WebRtc, config: GatewayConfig) -> io::Result<()> {
-        let GatewayConfig { listener, public, tls, page, objects, callers } = config;
+        let GatewayConfig { listener, public, mut tls, page, objects, callers } = config;
+        if let Some(certificate) = objects.as_ref().and_then(|it| it.edge_certificate.as_ref()) {
+            tls.get_or_insert_with(Tls::without_certificate).install_for_edge(certificate)?;
+        }
         let egress = socket.egress().clone();
         let sockets = WebSockets::new(socket.beneath().waker(), egress.clone());
         let gateway = Arc::new(Self { sockets: sockets.clone(), tls, page, objects, callers });

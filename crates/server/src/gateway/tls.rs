@@ -12,6 +12,8 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
 
+use super::EdgeCertificate;
+
 /// The first byte of a TLS handshake, which begins no HTTP request.
 pub(super) const HANDSHAKE: u8 = 22;
 /// A certificate authority asks for this protocol to see that the name is ours (RFC 8737).
@@ -28,10 +30,14 @@ pub struct Tls {
 struct Certificates {
     for_viewers: Mutex<Option<Arc<CertifiedKey>>>,
     for_authority: Mutex<Option<Arc<CertifiedKey>>>,
+    for_edge: Mutex<Option<Arc<CertifiedKey>>>,
 }
 
 impl ResolvesServerCert for Certificates {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        if hello.server_name() == Some(EdgeCertificate::NAME) {
+            return self.for_edge.lock().clone();
+        }
         let is_authority = hello.alpn().is_some_and(|offered| offered.eq([ACME_PROTOCOL]));
         if is_authority { &self.for_authority } else { &self.for_viewers }.lock().clone()
     }
@@ -63,6 +69,12 @@ impl Tls {
     /// Sets the certificate that answers an authority's challenge. No viewer is ever shown it.
     pub(crate) fn install_challenge(&self, certificate: &[u8], key: &[u8]) -> io::Result<()> {
         *self.certificates.for_authority.lock() = Some(parse(certificate, key)?.into());
+        Ok(())
+    }
+
+    pub(super) fn install_for_edge(&self, certificate: &EdgeCertificate) -> io::Result<()> {
+        let pair = certificate.pair.as_bytes();
+        *self.certificates.for_edge.lock() = Some(parse(pair, pair)?.into());
         Ok(())
     }
 
