@@ -36,6 +36,11 @@ impl TokenBucket {
         self.level -= bytes as f64;
     }
 
+    /// Forgets what could not be repaid within a second.
+    pub fn limit_debt(&mut self) {
+        self.level = self.level.max(-self.per_sec);
+    }
+
     /// Adds tokens, as far as there is room.
     pub fn add(&mut self, tokens: f64) {
         self.level = (self.level + tokens).min(self.depth);

@@ -9,6 +9,7 @@ use swarmcast_proto::IpPrefix;
 use tokio::sync::Semaphore;
 
 use super::mute::Mute;
+use super::stream::TcpInfo;
 use super::{HEADER_BYTES, Shared, os, set_backlog};
 use crate::egress::{Account, Class};
 use crate::{Egress, clock};
@@ -33,22 +34,24 @@ impl SentMeter {
 
     /// Pays for all that a stranger has been sent. Returns the total so far.
     pub fn settle_for_stranger(&mut self, stream: &TcpStream) -> usize {
-        let (unpaid, account) = (self.unpaid(stream), Account::new(Class::Signalling, self.peer));
+        let Some(sent) = os::tcp_info(stream.into()) else { return self.paid };
+        let (now, unpaid) = (clock::now(), self.unpaid(&sent));
         self.prepay(unpaid);
-        self.mute.update(clock::now(), stream.into(), (&self.egress, account), unpaid > 0);
+        let payer = (&self.egress, Account::new(Class::Signalling, self.peer));
+        self.mute.heed_silence(now, stream.into(), payer);
+        self.mute.update(now, stream.into(), payer, unpaid > 0, sent.bare_segments);
         self.paid
     }
 
     /// Pays for all that an encoder has been sent, outside the strangers' budget. It is never muted.
     pub fn settle_for_encoder(&mut self, stream: &TcpStream) {
         self.mute.set_muted(stream.into(), false);
-        let unpaid = self.unpaid(stream);
+        let unpaid = os::tcp_info(stream.into()).map_or(0, |sent| self.unpaid(&sent));
         self.paid += unpaid;
-        self.egress.charge_encoder(clock::now(), unpaid);
+        self.egress.charge_essential(clock::now(), unpaid);
     }
 
-    fn unpaid(&self, stream: &TcpStream) -> usize {
-        let Some(sent) = os::tcp_info(stream.into()) else { return 0 };
+    fn unpaid(&self, sent: &TcpInfo) -> usize {
         (sent.bytes_sent + sent.segments_sent * HEADER_BYTES).saturating_sub(self.paid)
     }
 }
@@ -78,6 +81,7 @@ impl ListenerGuard {
         meter.prepay(SEGMENTS_PER_CONNECTION * HEADER_BYTES);
         // The kernel does not count the SYN-ACK for the connection, and the last segment comes after we look.
         meter.paid = HEADER_BYTES;
+        meter.settle_for_stranger(stream);
         if self.shared.is_over_share(clock::now(), IpPrefix::of(peer)) {
             self.shared.held.lock().offenders.push(peer.ip());
         }

@@ -40,6 +40,20 @@ fn read_option<const N: usize>(socket: SockRef, level: i32, name: i32) -> Option
     (status == 0 && len as usize == N).then_some(raw)
 }
 
+/// Has the kernel drop every segment that has crossed a router, or stop doing so (RFC 5082).
+pub fn drop_routed(socket: &SockRef, drops: bool) {
+    let least_hops: libc::c_int = if drops { 255 } else { 0 };
+    // A socket for IPv6 may carry IPv4. One for IPv4 refuses the second option, which does no harm.
+    for (level, name) in
+        [(libc::IPPROTO_IP, libc::IP_MINTTL), (libc::IPPROTO_IPV6, libc::IPV6_MINHOPCOUNT)]
+    {
+        let (value, len) = (&raw const least_hops, size_of::<libc::c_int>() as libc::socklen_t);
+        #[allow(unsafe_code)]
+        // SAFETY: the kernel only reads `len` bytes, which is the size of what `value` points to.
+        let _ = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value.cast(), len) };
+    }
+}
+
 /// How many segments have come to a listener and led to nothing. It wraps around.
 pub fn dropped_segments(listener: SockRef) -> Option<u32> {
     // `SK_MEMINFO_DROPS` is the ninth counter.
@@ -59,6 +73,7 @@ pub fn tcp_info(socket: SockRef) -> Option<TcpInfo> {
         bytes_acked: u64_at(120)?,
         min_rtt: TimeDelta::micros(u32_at(148)? as i64),
         segments_sent: u32_at(136)?,
+        bare_segments: u32_at(136)?.saturating_sub(u32_at(156)?),
         bytes_sent: u64_at(200)?,
     })
 }

@@ -2,7 +2,8 @@
 //!
 //! It acknowledges whatever arrives, and we can pay only afterwards. So a connection that draws such
 //! replies while strangers are in debt is muted: a filter drops all that comes to it, until its
-//! prefix can pay for a reply in advance. To an honest peer that is a moment's loss.
+//! prefix can pay for a reply in advance. To an honest peer that is a moment's loss. So is every
+//! connection of a group that has drawn too many between them. See journal 280.
 
 use socket2::SockRef;
 use swarmcast_proto::Instant;
@@ -16,6 +17,10 @@ use crate::egress::Account;
 pub(super) struct Mute {
     is_muted: bool,
     ignores_fin: bool,
+    /// It has been muted in haste, and has no filter yet.
+    lacks_filter: bool,
+    /// The kernel's count of the segments without data that it has sent, when that was last read.
+    bare_segments: usize,
 }
 
 impl Mute {
@@ -26,8 +31,15 @@ impl Mute {
         socket: SockRef,
         (egress, account): (&Egress, Account),
         has_drawn_replies: bool,
+        bare_segments: usize,
     ) {
-        let is_muted = if self.is_muted {
+        let before = std::mem::replace(&mut self.bare_segments, bare_segments);
+        if bare_segments > before {
+            egress.note_replies(now, account, (bare_segments - before) * HEADER_BYTES);
+        }
+        let is_muted = if (self.is_muted || has_drawn_replies) && egress.is_silenced(now, account) {
+            true
+        } else if self.is_muted {
             !egress.admit(now, account, HEADER_BYTES)
         } else {
             has_drawn_replies && egress.is_in_debt(now, account)
@@ -35,12 +47,31 @@ impl Mute {
         self.set_muted(socket, is_muted);
     }
 
+    /// Mutes it if its account is silenced. A filter takes 15 µs to attach, and the kernel would go on
+    /// answering while we did that for thousands. So until the next [update](Self::update) it is
+    /// muted in a way that is ten times quicker, and stops all but a host on our own link.
+    pub fn heed_silence(
+        &mut self,
+        now: Instant,
+        socket: SockRef,
+        (egress, account): (&Egress, Account),
+    ) {
+        if !self.is_muted && egress.is_silenced(now, account) {
+            os::drop_routed(&socket, true);
+            (self.is_muted, self.lacks_filter) = (true, true);
+        }
+    }
+
     pub fn is_muted(self) -> bool {
         self.is_muted
     }
 
     pub fn set_muted(&mut self, socket: SockRef, is_muted: bool) {
-        if std::mem::replace(&mut self.is_muted, is_muted) != is_muted {
+        let lacked_filter = std::mem::take(&mut self.lacks_filter);
+        if std::mem::replace(&mut self.is_muted, is_muted) != is_muted || lacked_filter {
+            if !is_muted {
+                os::drop_routed(&socket, false);
+            }
             self.attach(socket);
         }
     }

@@ -23,6 +23,8 @@ pub fn set_filter(_: SockRef, _: &ListenerRules) {}
 
 pub fn drop_everything(_: SockRef) {}
 
+pub fn drop_routed(_: &SockRef, _: bool) {}
+
 pub fn drop_fins(_: SockRef) {}
 
 pub fn clear_filter(_: SockRef) {}

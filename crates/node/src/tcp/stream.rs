@@ -49,6 +49,8 @@ pub(super) struct TcpInfo {
     /// These two include retransmissions.
     pub segments_sent: usize,
     pub bytes_sent: usize,
+    /// Those of the segments that had no data.
+    pub bare_segments: usize,
 }
 
 /// One accepted connection.
@@ -154,8 +156,22 @@ impl Connection {
         }
         let unacked = counts.unacked;
         self.set_unacked(counts, 0);
+        let has_moved = (counts.class, counts.prefix) != (class, prefix);
         (counts.class, counts.prefix) = (class, prefix);
         self.set_unacked(counts, unacked);
+        if has_moved && counts.is_in_table {
+            self.mute_if_silenced(clock::now(), counts);
+        }
+    }
+
+    /// Mutes it at once, if its account has been silenced.
+    pub(super) fn heed_silence(&self, now: Instant) {
+        self.mute_if_silenced(now, &mut self.counts.lock());
+    }
+
+    fn mute_if_silenced(&self, now: Instant, counts: &mut Counts) {
+        let payer = (&self.shared.egress, counts.account());
+        counts.mute.heed_silence(now, (&self.stream).into(), payer);
     }
 
     /// Lifts the limit on its age, for a handler that has timeouts of its own.
@@ -207,7 +223,8 @@ impl Connection {
                 egress.charge(now, account, owed);
                 counts.unasked += owed;
             }
-            counts.mute.update(now, (&self.stream).into(), (egress, account), owed > 0);
+            let socket = (&self.stream).into();
+            counts.mute.update(now, socket, (egress, account), owed > 0, info.bare_segments);
             if !info.is_closed {
                 unacked = counts.ip_bytes(counts.written.saturating_sub(info.bytes_acked));
             }

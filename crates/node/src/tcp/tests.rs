@@ -168,3 +168,42 @@ fn what_an_idle_connection_acknowledges_is_paid_for_once_the_host_has_sent_enoug
     provoke();
     assert!(pays(None), "with no count for the host, it is always measured");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_prefix_that_draws_too_many_replies_has_its_unused_connections_muted_too() {
+    use std::io::Write;
+
+    use tokio::io::AsyncReadExt;
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let echo = async |connection: Arc<Connection>| {
+        // A caller says which prefix it stands for.
+        let mut stream = connection.stream();
+        connection.set_caller([64, 0, stream.read_u8().await?, 1].into());
+        stream.write_u8(0).await?;
+        let byte = stream.read_u8().await?;
+        stream.write_u8(byte).await
+    };
+    let egress = Egress::new(Some(Rate::kbps(20_000)));
+    serve("test", listener, egress.clone(), 64, echo).unwrap();
+    let is_answered = |mut stream: &TcpStream, byte, patience_s| {
+        stream.set_read_timeout(Some(Duration::from_secs(patience_s))).unwrap();
+        stream.write_all(&[byte]).and_then(|()| stream.read_exact(&mut [0])).is_ok()
+    };
+    let [guilty, innocent] = [1, 2].map(|prefix| {
+        let stream = connect(address, |_| Ok(()));
+        assert!(is_answered(&stream, prefix, 60));
+        stream
+    });
+    // Stray segments need a raw socket, so here they are only reported.
+    let account = Account::new(Class::Signalling, ([64, 0, 1, 1], 1).into());
+    egress.note_replies(clock::now(), account, 10_000_000);
+    // These are served by the thread that ticks, so it has run by the time that they are.
+    for _ in 0..3 {
+        thread::sleep(10 * TICK);
+        assert!(is_answered(&connect(address, |_| Ok(())), 2, 60));
+    }
+    assert!(is_answered(&innocent, 7, 60) && !is_answered(&guilty, 7, 1));
+}

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use swarmcast_proto::Instant;
-use swarmcast_proto::connection::Transmit;
+use swarmcast_proto::connection::{Transmit, unconnected_payload};
+use swarmcast_proto::wire::TrackerMessage;
 
 use crate::egress::{Account, Class, UncappedBudget};
 use crate::{Egress, Socket, clock};
@@ -23,12 +24,19 @@ impl SendQueue {
         Self { egress, uncapped, bytes: Vec::new(), queued: Vec::new() }
     }
 
-    /// Queues a datagram, unless it would break the cap.
+    /// Queues a datagram, unless it would break the cap. Heartbeats always go, or whoever could run
+    /// the node into debt could force a takeover. They fit the slack that is left below the cap.
     pub fn send(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
-        if self.egress.take(now, Transmit::new(to, datagram).ip_len()) {
-            self.queued.push((to, self.bytes.len()..self.bytes.len() + datagram.len()));
-            self.bytes.extend_from_slice(datagram);
+        let bytes = Transmit::new(to, datagram).ip_len();
+        if !self.egress.take(now, bytes) {
+            let message = unconnected_payload(datagram).and_then(TrackerMessage::parse);
+            if !matches!(message, Some(TrackerMessage::Heartbeat(_))) {
+                return;
+            }
+            self.egress.charge_essential(now, bytes);
         }
+        self.queued.push((to, self.bytes.len()..self.bytes.len() + datagram.len()));
+        self.bytes.extend_from_slice(datagram);
     }
 
     /// Whether a stranger may have `bytes` sent now. If so, they come off the strangers' budget.
@@ -65,5 +73,36 @@ impl SendQueue {
         let transmit = |(to, range)| Transmit::new(to, &bytes[range]);
         socket.send(self.queued.drain(..).map(transmit));
         self.bytes.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::connection::unconnected_datagram;
+    use swarmcast_proto::wire::Heartbeat;
+    use swarmcast_proto::{Rate, TimeDelta};
+
+    use super::*;
+
+    #[test]
+    fn no_debt_stops_a_heartbeat_or_stops_the_stream_for_over_a_second() {
+        let mut queue = SendQueue::new(Egress::new(Some(Rate::kbps(12_000))));
+        let (now, to) = (clock::now(), ([64, 0, 1, 1], 1).into());
+        queue.egress.charge(now, Account::anonymous(Class::Signalling), 20_000_000);
+        let heartbeat = TrackerMessage::Heartbeat(Heartbeat {
+            epoch: Default::default(),
+            is_active: true,
+            stamp: 1,
+            echo: 1,
+            mac: [0; 16],
+            durable_frames: 0,
+            has_input: true,
+        });
+        queue.send(now, to, &[5; 1_200]);
+        assert_eq!(queue.queued.len(), 0);
+        queue.send(now, to, &unconnected_datagram(&heartbeat.write()));
+        assert_eq!(queue.queued.len(), 1);
+        queue.send(now + TimeDelta::millis(1_010), to, &[5; 1_200]);
+        assert_eq!(queue.queued.len(), 2);
     }
 }
