@@ -7,6 +7,7 @@ use socket2::{SockRef, Socket};
 use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 
 use super::flood::{FloodControl, Sampling};
+use super::gauge::{Attribution, Gauge};
 use super::half_open::HalfOpenMeter;
 use super::os::{self, HostCounters};
 use super::{HEADER_BYTES, Shared, TICK};
@@ -19,6 +20,7 @@ const MAX_BLOCKED: usize = 24;
 pub(crate) struct ListenerFilters {
     counters: Option<HostCounters>,
     flood: FloodControl,
+    attribution: Attribution,
     /// Since the counters were last read. These are paid for already.
     own_resets: usize,
     next_tick: Instant,
@@ -33,6 +35,7 @@ struct Filtered {
     /// The kernel's count, when it was last read.
     drops: u32,
     attached: ListenerRules,
+    gauge: Option<Gauge>,
 }
 
 /// What a listener's socket filter does.
@@ -52,18 +55,18 @@ impl Default for ListenerRules {
 }
 
 impl Filtered {
-    /// At most how many segments the kernel has sent to half-open connections since the last call.
-    fn take_half_open_replies(&mut self, now: Instant) -> usize {
+    /// How many segments it has dropped since the last call.
+    fn take_drops(&mut self) -> usize {
         let Some(total) = os::dropped_segments((&self.socket).into()) else { return 0 };
-        let drops = total.wrapping_sub(std::mem::replace(&mut self.drops, total));
-        self.half_open.on_drops(now, drops as usize)
+        total.wrapping_sub(std::mem::replace(&mut self.drops, total)) as usize
     }
 }
 
 impl ListenerFilters {
     pub fn new() -> Self {
         let (flood, next_tick) = (FloodControl::new(), Instant::LONG_AGO);
-        Self { counters: None, flood, own_resets: 0, next_tick, listeners: Vec::new() }
+        let (attribution, listeners) = Default::default();
+        Self { counters: None, flood, attribution, own_resets: 0, next_tick, listeners }
     }
 
     /// Returns the listener's index.
@@ -75,6 +78,7 @@ impl ListenerFilters {
             half_open: HalfOpenMeter::new(backlog),
             drops: 0,
             attached: ListenerRules::default(),
+            gauge: None,
         });
         Ok(self.listeners.len() - 1)
     }
@@ -100,7 +104,7 @@ impl ListenerFilters {
             self.next_tick = now + TimeDelta::micros(TICK.as_micros() as i64);
             self.pay_for_replies(now, shared);
         }
-        for Filtered { socket, blocked, half_open, attached, .. } in &mut self.listeners {
+        for Filtered { socket, blocked, half_open, attached, gauge, .. } in &mut self.listeners {
             let rules = ListenerRules {
                 sampling: self.flood.sampling,
                 blocked: blocked.clone(),
@@ -110,20 +114,38 @@ impl ListenerFilters {
                 os::set_filter((&*socket).into(), &rules);
                 *attached = rules;
             }
+            gauge.iter_mut().for_each(|it| it.steer((&*socket).into(), self.flood.sampling));
         }
     }
 
     fn pay_for_replies(&mut self, now: Instant, Shared { egress, .. }: &Shared) {
         let replies = self.counters.as_mut().map_or(0, HostCounters::take_unconnected_replies);
         let replies = replies.saturating_sub(std::mem::take(&mut self.own_resets));
-        // While nothing gets through, they are other programs'.
-        let replies = if self.flood.sampling.drops_everything() { 0 } else { replies };
+        let passed =
+            self.listeners.iter_mut().map(|it| Some(it.gauge.as_mut()?.take_passed())).sum();
+        let had_gauges = self.attribution.wants_gauges();
+        let replies = self.attribution.own_replies(replies, passed, self.flood.sampling);
         let account = Account::anonymous(Class::Unconnected);
         egress.charge(now, account, replies * HEADER_BYTES);
         self.flood.tick(replies, egress.is_overdrawn(now, account));
 
-        // This is only an upper bound, so it is kept out of the account that steers the sampling.
-        let most: usize = self.listeners.iter_mut().map(|it| it.take_half_open_replies(now)).sum();
-        egress.charge(now, Account::anonymous(Class::Signalling), most * HEADER_BYTES);
+        let mut dropped = 0;
+        for listener in &mut self.listeners {
+            let drops = listener.take_drops();
+            dropped += drops;
+            // This is only an upper bound, so it is kept out of the account that steers the sampling.
+            let most = listener.half_open.on_drops(now, drops);
+            egress.charge(now, Account::anonymous(Class::Signalling), most * HEADER_BYTES);
+        }
+        match (had_gauges, self.attribution.wants_gauges()) {
+            (false, true) => {
+                self.flood.recalibrate(dropped);
+                for Filtered { socket, gauge, .. } in &mut self.listeners {
+                    *gauge = Gauge::open((&*socket).into(), self.flood.sampling);
+                }
+            }
+            (true, false) => self.listeners.iter_mut().for_each(|it| it.gauge = None),
+            _ => {}
+        }
     }
 }

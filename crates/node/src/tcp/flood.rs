@@ -15,6 +15,8 @@ type Groups = u32;
 const SAMPLED_REPLIES: f64 = 16.0;
 /// Replies that are this many times more or fewer than expected have begun or stopped.
 const STEP_FACTOR: f64 = 4.0;
+/// While there are gauges, they take one in this many segments from groups that are not suspects.
+pub(super) const CLEAR_SAMPLE: u32 = 32;
 
 /// What the socket filter is to do.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,6 +45,12 @@ impl FloodControl {
     pub fn new() -> Self {
         let sampling = Sampling { suspects: 0, sampled: 0, pass_share: 1.0 };
         Self { sampling, flood: 0.0, random: RandomState::new(), ticks: 0 }
+    }
+
+    /// Corrects an estimate that other programs' replies may have inflated, by how many segments our
+    /// own filters `dropped` in the last tick.
+    pub fn recalibrate(&mut self, dropped: usize) {
+        self.flood = self.flood.min(dropped as f64 + SAMPLED_REPLIES);
     }
 
     /// Takes in how many `replies` the kernel sent under the last sampling, and sets the next.

@@ -12,10 +12,11 @@ use nix::libc::{
     BPF_JSET, BPF_LD, BPF_LSH, BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_W, BPF_X,
     SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
-use socket2::{SockFilter, SockRef};
+use socket2::{SockFilter, SockRef, Socket, Type};
 use swarmcast_proto::TimeDelta;
 
 use super::filter::ListenerRules;
+use super::flood::{CLEAR_SAMPLE, Sampling};
 use super::stream::TcpInfo;
 
 /// A connection ends once its peer has acknowledged nothing, or had no room, for this long.
@@ -40,6 +41,14 @@ fn read_option<const N: usize>(socket: SockRef, level: i32, name: i32) -> Option
     (status == 0 && len as usize == N).then_some(raw)
 }
 
+fn write_option<T>(socket: &SockRef, level: i32, name: i32, value: &T) -> io::Result<()> {
+    let (value, len) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
+    #[allow(unsafe_code)]
+    // SAFETY: the kernel only reads, and no more than `len` bytes, which is the size of the value.
+    let status = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, len) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 /// Has the kernel drop every segment that has crossed a router, or stop doing so (RFC 5082).
 pub fn drop_routed(socket: &SockRef, drops: bool) {
     let least_hops: libc::c_int = if drops { 255 } else { 0 };
@@ -47,10 +56,7 @@ pub fn drop_routed(socket: &SockRef, drops: bool) {
     for (level, name) in
         [(libc::IPPROTO_IP, libc::IP_MINTTL), (libc::IPPROTO_IPV6, libc::IPV6_MINHOPCOUNT)]
     {
-        let (value, len) = (&raw const least_hops, size_of::<libc::c_int>() as libc::socklen_t);
-        #[allow(unsafe_code)]
-        // SAFETY: the kernel only reads `len` bytes, which is the size of what `value` points to.
-        let _ = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value.cast(), len) };
+        let _ = write_option(socket, level, name, &least_hops);
     }
 }
 
@@ -118,6 +124,29 @@ fn discard_if_fin() -> [SockFilter; 3] {
     [load(BPF_B, FLAGS), skip_unless(BPF_JSET, FIN, 1), discard()]
 }
 
+/// Offsets count from the TCP header, and with `SKF_NET_OFF` from the IP header.
+fn load_ip_version() -> [SockFilter; 2] {
+    [load(BPF_B, SKF_NET_OFF), op(BPF_ALU | BPF_RSH, 4)]
+}
+
+/// Loads the bit of the source's group.
+fn load_group() -> impl Iterator<Item = SockFilter> {
+    load_ip_version().into_iter().chain([
+        // The source's /24 or /32.
+        skip_unless(BPF_JEQ, 4, 3),
+        load(BPF_W, SKF_NET_OFF + 12),
+        op(BPF_ALU | BPF_RSH, 8),
+        op(BPF_JMP | BPF_JA, 1),
+        load(BPF_W, SKF_NET_OFF + 8),
+        // Its group's bit, by Fibonacci hashing.
+        op(BPF_ALU | BPF_MUL, 0x9e37_79b9),
+        op(BPF_ALU | BPF_RSH, 27),
+        op(BPF_MISC | BPF_TAX, 0),
+        op(BPF_LD | BPF_IMM, 1),
+        op(BPF_ALU | BPF_LSH | BPF_X, 0),
+    ])
+}
+
 /// A sandbox may forbid filters. Connections over their limits are then reset instead.
 fn attach(socket: SockRef, program: &[SockFilter]) {
     let _ = socket.attach_filter(program);
@@ -136,24 +165,9 @@ pub fn set_filter(listener: SockRef, rules: &ListenerRules) {
     let ListenerRules { sampling, blocked, only_handshakes } = rules;
     let accept = if *only_handshakes { keep_header } else { keep_whole };
 
-    // Offsets count from the TCP header, and with `SKF_NET_OFF` from the IP header.
-    let load_ip_version = || [load(BPF_B, SKF_NET_OFF), op(BPF_ALU | BPF_RSH, 4)];
-
     let mut program = if *only_handshakes { Vec::from(discard_if_fin()) } else { Vec::new() };
-    program.extend(load_ip_version());
+    program.extend(load_group());
     program.extend([
-        // The source's /24 or /32.
-        skip_unless(BPF_JEQ, 4, 3),
-        load(BPF_W, SKF_NET_OFF + 12),
-        op(BPF_ALU | BPF_RSH, 8),
-        op(BPF_JMP | BPF_JA, 1),
-        load(BPF_W, SKF_NET_OFF + 8),
-        // Its group's bit, by Fibonacci hashing.
-        op(BPF_ALU | BPF_MUL, 0x9e37_79b9),
-        op(BPF_ALU | BPF_RSH, 27),
-        op(BPF_MISC | BPF_TAX, 0),
-        op(BPF_LD | BPF_IMM, 1),
-        op(BPF_ALU | BPF_LSH | BPF_X, 0),
         // Suspects pass only if sampled.
         skip_unless(BPF_JSET, sampling.suspects, 4),
         skip_unless(BPF_JSET, sampling.sampled, 2),
@@ -186,6 +200,37 @@ pub fn set_filter(listener: SockRef, rules: &ListenerRules) {
     }
     program.push(accept());
     attach(listener, &program);
+}
+
+/// Another listener on the same port, which drops all that is [steered](steer) to it.
+pub fn open_sink(listener: &SockRef) -> Option<Socket> {
+    let address = listener.local_addr().ok()?;
+    let sink = Socket::new(address.domain(), Type::STREAM, None).ok()?;
+    if address.is_ipv6() {
+        sink.set_only_v6(listener.only_v6().ok()?).ok()?;
+    }
+    sink.attach_filter(&[discard()]).ok()?;
+    sink.set_reuse_address(true).ok()?;
+    listener.set_reuse_port(true).and_then(|()| sink.set_reuse_port(true)).ok()?;
+    sink.bind(&address).and_then(|()| sink.listen(1)).ok().map(|()| sink)
+}
+
+/// Sends half of the sampled suspects' segments to the first [sink](open_sink), and a few of those
+/// from groups that are not suspects to the second. The rest go to the listener.
+pub fn steer(listener: &SockRef, sampling: &Sampling) -> io::Result<()> {
+    let one_in = |count: u32, sink| {
+        let random = load(BPF_W, SKF_AD_OFF + SKF_AD_RANDOM);
+        [random, skip_if(BPF_JGT, u32::MAX / count, 1), op(BPF_RET, sink), op(BPF_RET, 0)]
+    };
+    let mut program = Vec::from_iter(load_group());
+    program.push(skip_if(BPF_JSET, sampling.suspects, 4));
+    program.extend(one_in(CLEAR_SAMPLE, 2));
+    program.push(skip_unless(BPF_JSET, sampling.sampled, 3));
+    program.extend(one_in(2, 1));
+    // A `SockFilter` is a `sock_filter` and nothing more.
+    let program =
+        libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr().cast() };
+    write_option(listener, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }
 
 pub fn clear_filter(socket: SockRef) {

@@ -2,9 +2,10 @@
 
 use std::io;
 
-use socket2::SockRef;
+use socket2::{SockRef, Socket};
 
 use super::filter::ListenerRules;
+use super::flood::Sampling;
 use super::stream::TcpInfo;
 
 pub fn tune(_: SockRef) -> io::Result<()> {
@@ -26,6 +27,14 @@ pub fn drop_everything(_: SockRef) {}
 pub fn drop_routed(_: &SockRef, _: bool) {}
 
 pub fn drop_fins(_: SockRef) {}
+
+pub fn open_sink(_: &SockRef) -> Option<Socket> {
+    None
+}
+
+pub fn steer(_: &SockRef, _: &Sampling) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
 
 pub fn clear_filter(_: SockRef) {}
 

@@ -207,3 +207,73 @@ fn a_prefix_that_draws_too_many_replies_has_its_unused_connections_muted_too() {
     }
     assert!(is_answered(&innocent, 7, 60) && !is_answered(&guilty, 7, 1));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn callers_get_in_while_another_port_of_the_host_is_flooded() {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    // The flood would mislead other tests' listeners, so it has a network of its own.
+    const NAME: &str = "tcp::tests::callers_get_in_while_another_port_of_the_host_is_flooded";
+    if std::env::var_os("SEALED").is_none() {
+        let mut sealed = std::process::Command::new("unshare");
+        let script = r#"PATH="$PATH:/usr/sbin:/sbin" ip link set lo up && SEALED=1 exec "$@""#;
+        sealed.args(["--map-root-user", "--net", "sh", "-c", script, "sh"]);
+        let output = sealed.arg(std::env::current_exe().unwrap()).args(["--exact", NAME]).output();
+        let output = output.unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        return assert!(said.contains(" 1 passed"), "{output:?}");
+    }
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let greet = async |connection: Arc<Connection>| connection.stream().write_all(&[7]).await;
+    serve("test", listener, Egress::new(Some(Rate::kbps(1_000))), 64, greet).unwrap();
+    let (is_over, deadline) = (AtomicBool::new(false), clock::now() + TimeDelta::secs(60));
+    let goes_on = || !is_over.load(Ordering::Relaxed) && clock::now() < deadline;
+    let is_served = || {
+        let stream = TcpStream::connect_timeout(&address, Duration::from_millis(100));
+        stream.and_then(|mut it| it.read_exact(&mut [0])).is_ok()
+    };
+    thread::scope(|threads| {
+        for _ in 0..2 {
+            threads.spawn(|| {
+                while goes_on() {
+                    let _ = TcpStream::connect("127.0.0.1:81");
+                }
+            });
+        }
+        thread::sleep(Duration::from_secs(1));
+        let mut in_a_row = 0;
+        while in_a_row < 20 && goes_on() {
+            in_a_row = if is_served() { in_a_row + 1 } else { 0 };
+            thread::sleep(5 * TICK);
+        }
+        is_over.store(true, Ordering::Relaxed);
+        assert_eq!(in_a_row, 20);
+    });
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_gauge_counts_what_passes_and_leaves_the_port_as_it_was() {
+    const CALLS: usize = 2_000;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let accepted = || {
+        let call = |_| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();
+            let _ = socket.connect(&address.into());
+            listener.accept().is_ok().then_some(())
+        };
+        (0..CALLS).filter_map(call).count()
+    };
+    for (suspects, expected) in [(0, 1_800..CALLS), (!0, 800..1_200)] {
+        let sampling = flood::Sampling { suspects, sampled: suspects, pass_share: 1.0 };
+        let mut gauge = gauge::Gauge::open((&listener).into(), sampling).unwrap();
+        let (passed, gauged) = (accepted(), gauge.take_passed() as usize);
+        assert!(expected.contains(&passed), "{passed}");
+        assert!((passed / 3..passed * 2).contains(&gauged), "{gauged} for {passed}");
+    }
+    assert!(accepted() >= CALLS - 10);
+}
