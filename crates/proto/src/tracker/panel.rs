@@ -15,7 +15,7 @@ use siphasher::sip::SipHasher13;
 use crate::params::DiscoveryParams;
 use crate::prefix::Principal;
 use crate::wire::RequestHeader;
-use crate::{Instant, TimeDelta};
+use crate::{Instant, MAX_RENDITIONS, TimeDelta};
 
 /// A member that has been silent this long has left, and was not just paused or cut off.
 const ABSENCE: TimeDelta = TimeDelta::secs(45);
@@ -36,6 +36,8 @@ struct Member {
     /// The one that it watches.
     rendition: u8,
     followers: Vec<SocketAddr>,
+    /// For each rendition's table, when its followers may next be entered there.
+    next_imputation: [Instant; MAX_RENDITIONS],
 }
 
 pub(super) struct Panel {
@@ -73,7 +75,9 @@ impl Panel {
         for follower in &followers {
             self.followers.entry(*follower).and_modify(|it| it.key = key);
         }
-        self.members.insert(key, Member { address, heard: now, rendition, followers });
+        let next_imputation = [now; MAX_RENDITIONS];
+        self.members
+            .insert(key, Member { address, heard: now, rendition, followers, next_imputation });
     }
 
     /// Notes an announcement from a tab that is no newcomer, when there are `tabs` in all. Returns
@@ -114,8 +118,22 @@ impl Panel {
         false
     }
 
+    /// Those whom `address` stands for, if it is time to enter them in the table of this `rendition`.
+    /// A member chooses how often it announces, so this is what bounds the work that it causes.
+    pub fn take_due_followers(
+        &mut self,
+        now: Instant,
+        (address, rendition): (SocketAddr, u8),
+        announce_interval: TimeDelta,
+    ) -> impl Iterator<Item = &Follower> {
+        let member = self.members.get_mut(&self.key_of(address)).filter(|it| it.address == address);
+        let next = member.and_then(|it| it.next_imputation.get_mut(usize::from(rendition)));
+        let due = next.filter(|next| now >= **next).map(|next| *next = now + announce_interval / 2);
+        due.map(|()| self.followers(address)).into_iter().flatten()
+    }
+
     /// Those whom `address` stands for.
-    pub fn followers(&self, address: SocketAddr) -> impl Iterator<Item = &Follower> {
+    fn followers(&self, address: SocketAddr) -> impl Iterator<Item = &Follower> {
         let member = self.members.get(&self.key_of(address)).filter(|it| it.address == address);
         member.into_iter().flat_map(|it| &it.followers).filter_map(|it| self.followers.get(it))
     }

@@ -121,3 +121,18 @@ fn a_twentieth_of_the_prefixes_get_a_twentieth_of_the_panel_though_they_come_fir
     let lagging = tracker.handlers[0].table.prefix_totals().summary().lagging_share;
     assert!(honest.len() > 900 && lagging < 0.15, "{} honest, {lagging} lagging", honest.len());
 }
+
+#[test]
+fn announcing_again_at_once_does_not_make_the_tracker_rewrite_a_members_followers() {
+    let (mut tracker, mut panel) = (tracker(), Vec::from_iter(0..10_000));
+    for second in (0..20).step_by(2) {
+        panel = announce_all(&mut tracker, &panel, second, false);
+    }
+    let lagging_after = |tracker: &mut Tracker, second| {
+        announce_all(tracker, &panel, second, true);
+        tracker.handlers[0].table.prefix_totals().summary().lagging_share
+    };
+    // The members themselves are a tenth of the audience.
+    assert!(lagging_after(&mut tracker, 18) < 0.11);
+    assert!(lagging_after(&mut tracker, 30) > 0.99);
+}
