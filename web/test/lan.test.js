@@ -1,4 +1,4 @@
-// What a browser will not do to its own private network for a stranger.
+// What a browser will not do to its own private network, or to a bystander, for a stranger.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -8,7 +8,9 @@ import { loadClip } from "./rig/clip.js";
 import { KernelInternet } from "./rig/kernel-nat.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
-const [PRINTER, BAIT] = ["192.168.1.99", "11.99.0.2"];
+const [PRINTER, BYSTANDER] = ["192.168.1.99", "11.99.0.2"];
+/** A browser may always be told of such a name, so it shows that the attacker's candidates arrived. */
+const BAIT = "1f4712db-ea17-4bcf-a596-105139dfd8bf.local";
 
 /** Runs in the attacker's page, and adds these hosts to the candidates that its player sends. */
 function plantCandidates(hosts) {
@@ -25,14 +27,14 @@ function plantCandidates(hosts) {
 /** Runs in the victim's page, and keeps all that the browser is told of its peers. */
 function noteDescriptions() {
   const { setRemoteDescription } = RTCPeerConnection.prototype;
-  window.told = "";
+  window.told = { offer: "", answer: "" };
   RTCPeerConnection.prototype.setRemoteDescription = function (description) {
-    window.told += description.sdp;
+    window.told[description.type] += description.sdp;
     return setRemoteDescription.call(this, description);
   };
 }
 
-test("a peer elsewhere cannot have a browser send checks into its LAN", async (t) => {
+test("a peer elsewhere cannot have a browser send checks into its LAN, or offer a bystander's address", async (t) => {
   const internet = await KernelInternet.start(new Stage(t).network, 0);
   const origin = await Origin.start(await internet.server(), loadClip(120), ["--page", DIST]);
   const visit = async (script, argument) => {
@@ -42,9 +44,10 @@ test("a peer elsewhere cannot have a browser send checks into its LAN", async (t
   };
   const victim = await visit(noteDescriptions);
   await expectMotion(victim);
-  await visit(plantCandidates, [PRINTER, BAIT]);
+  await visit(plantCandidates, [PRINTER, BYSTANDER, BAIT]);
 
-  // The public address that came with it shows that the attacker's candidates arrived.
-  await victim.waitForFunction((bait) => window.told.includes(bait), BAIT);
-  assert(!(await victim.evaluate(() => window.told)).includes(PRINTER));
+  await victim.waitForFunction((bait) => window.told.offer.includes(bait), BAIT);
+  const { offer, answer } = await victim.evaluate(() => window.told);
+  assert(!(offer + answer).includes(PRINTER));
+  assert(!offer.includes(BYSTANDER));
 });

@@ -83,6 +83,11 @@ fn scope(ip: IpAddr) -> Scope {
 }
 
 impl IpPrefix {
+    /// Whether it is a /24.
+    pub fn is_ipv4(self) -> bool {
+        self.0[..3] == [0; 3]
+    }
+
     /// Whether `address` is in a prefix with any of `others`.
     pub fn is_shared(address: SocketAddr, others: &[SocketAddr]) -> bool {
         Self::of(address)

@@ -29,6 +29,7 @@ impl LanPolicy {
     }
 
     /// Whether a browser may send checks to a `candidate` of `peer`, which came `via` that node.
+    /// A public one must also pass the [`CheckQuota`](super::CheckQuota).
     pub fn may_check(&self, candidate: &Candidate, peer: SocketAddr, via: SocketAddr) -> bool {
         let Ok(ip) = candidate.host.parse::<IpAddr>() else {
             let is_uuid = |name: &str| {
