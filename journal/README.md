@@ -245,6 +245,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 ## Bugs of 0.3: what strangers could do
 
 - [311. One parent cancelled all the others' pushes](311-early-claims.md)
+- [280. The kernel's replies are limited by group](280-replies-are-limited-by-group.md)
+- [281. A member's followers are entered on a timer](281-followers-are-entered-on-a-timer.md)
+- [282. Whom a browser checks](282-whom-a-browser-checks.md)
+- [283. A flood at another port](283-a-flood-at-another-port.md)
 
 ## Bugs of 0.3: tickets and passes
 
