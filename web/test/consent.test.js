@@ -98,3 +98,29 @@ test("a page whose network blocks UDP does not say that it will pass the video o
   await expectMotion(page);
   assert.equal(await page.locator(".uploading").textContent(), "Not uploading at the moment");
 });
+
+test("consent that a script withdrew, the sound and a pause outlast a restart of the element", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin("--cap", "30Mbit");
+  const page = await stage.visit(`${await stage.site()}/#${origin.link}`);
+  await expectMotion(page);
+  const element = page.locator("swarmcast-player");
+  const modes = await element.evaluate((it) => {
+    const [first, modes] = [it.player, []];
+    first.peers = "take";
+    it.setAttribute("ticket", "");
+    modes.push(it.player.peers);
+    // A site may have kept the first player.
+    first.peers = "none";
+    it.parentNode.append(it);
+    return [...modes, it.player.peers];
+  });
+  assert.deepEqual(modes, ["take", "none"]);
+
+  await until(page, ({ state }) => state === "live");
+  await page.locator("video").evaluate((it) => ((it.muted = true), it.pause()));
+  await until(page, ({ state }) => state === "paused");
+  await element.evaluate((it) => it.parentNode.append(it));
+  const { muted } = await until(page, ({ state, played }) => state === "paused" && played > 0);
+  assert(muted);
+});

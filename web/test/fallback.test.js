@@ -93,3 +93,17 @@ test("a browser that cannot run the swarm plays it natively, but a bad ticket do
   }
   assert.equal(await refused.locator("video").count(), 1);
 });
+
+test("a viewer who is watching when the origin dies gets the site's HLS, until it is back", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin();
+  const site = await siteWithHls(stage, origin.link, { index: 'hls-js="hls.min.js"' });
+  const page = await stage.visit(`${site}/`);
+  await expectMotion(page);
+  await origin.crash();
+  await expectFallback(page);
+  await origin.resume();
+  await expectMotion(page);
+  await until(page, ({ state }) => state === "live");
+  assert(!(await showsFallback(page)));
+});

@@ -52,7 +52,7 @@ export interface HlsSwarm {
   readonly stats: SwarmStats;
   /** In bit/s. It can be changed at any time. */
   maxUpload: number;
-  /** Leaves the swarm, and the player goes on. Destroying the player or loading another stream does this too. */
+  /** Leaves the swarm, and the player goes on. Destroying the player or loading another address does this too. */
   destroy(): void;
 }
 
