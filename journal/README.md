@@ -263,6 +263,14 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 ## Bugs of 0.3: the player
 
+- [370. Text from a neighbour](370-text-from-a-neighbour.md)
+- [371. Consent outlasts a restart](371-consent-outlasts-a-restart.md)
+- [372. A damaged frame is not a pause](372-a-damaged-frame-is-not-a-pause.md)
+- [373. The age of the frame on screen](373-the-age-of-the-frame-on-screen.md)
+- [374. When the sound stops](374-when-the-sound-stops.md)
+- [375. Another match in the same player](375-another-match-in-the-same-player.md)
+- [376. The fallback on air](376-the-fallback-on-air.md)
+- [377. A frame with no address](377-a-frame-with-no-address.md)
 
 ## Bugs of 0.3: admission and places
 

@@ -164,7 +164,10 @@ export interface Events {
   cueloaded: Cue;
   /** The picture has reached a cue. */
   cue: Cue;
-  /** The frame on screen has become 7.5 s old, or has been replaced. Hide it in the meantime. */
+  /**
+   * The frame on screen is within 0.5 s of the origin's limit on delay, or has been replaced. The player
+   * hides the element and then empties it, unless it is paused. Hide any copy that you made at `reset`.
+   */
   stalechange: { isStale: boolean };
   /** The element is about to get a new source. This is the moment to copy its last frame. */
   reset: object;

@@ -1,32 +1,29 @@
-// When the video in the buffer left the origin. All in seconds.
+// When each frame that a source has been given left the origin. All in seconds.
+//
+// It goes by the frames' own timestamps. The element's `buffered` would not do, since that stands
+// still while a track is missing or a tab has not been seen, though generations go on coming.
 
-/** Generations further apart than this have a gap between them, which the timeline does not show. */
-const GAP = 1;
-/** The picture may end this much after the sound, and the buffer is said to end with the earlier. */
-const OVERHANG = 0.25;
+/** Browsers round a frame's time. */
+const ROUNDING = 0.005;
+/** A minute or more. A frame before the oldest mark is dated back from that. */
+const MOST_MARKS = 1000;
 
 export class IngestTimes {
-  #newest;
-  /** For each gap that has yet to be played past: where it is, and the time of what precedes it. */
-  #gaps = [];
-  #hasSkipped = false;
+  /** For each generation that brought a later frame: that frame's `position`, and the generation's `time`. */
+  #marks = [];
+  /** When the first generation left the origin. */
+  first;
 
-  /** Something was skipped, so there is a gap before the next video, however soon that follows. */
-  skip() {
-    this.#hasSkipped = true;
+  /** A generation that left the origin at `time` has been appended. The latest frame so far, if any, is at `position`. */
+  append(time, position) {
+    this.first ??= time;
+    if (!(position > (this.#marks.at(-1)?.position ?? -Infinity))) return;
+    if (this.#marks.push({ position, time }) > MOST_MARKS) this.#marks.shift();
   }
 
-  /** Video that left the origin at `time` is being added to a buffer that ended at `end`. */
-  append(time, end) {
-    if (end !== undefined && (this.#hasSkipped || time - this.#newest > GAP))
-      this.#gaps.push({ end, time: this.#newest });
-    [this.#newest, this.#hasSkipped] = [time, false];
-  }
-
-  /** The time of the picture at `position`, in a buffer that ends at `end`. A seek keeps the old picture. */
-  shown(position, end, isSeeking) {
-    if (!isSeeking) this.#gaps = this.#gaps.filter((gap) => position < gap.end + OVERHANG);
-    const last = this.#gaps[0] ?? { end, time: this.#newest };
-    return last.time - Math.max(0, last.end - position);
+  /** The time of the frame at `position`. Beyond the last frame, that one stays on the screen. */
+  at(position) {
+    const mark = this.#marks.find((it) => it.position >= position - ROUNDING) ?? this.#marks.at(-1);
+    return mark ? mark.time - Math.max(0, mark.position - position) : this.first;
   }
 }

@@ -18,6 +18,8 @@ export class Mp4Source {
   #type;
   /** What is to be done to the buffer, which takes one operation at a time. */
   #waiting = [];
+  /** Where on the element's timeline the latest frame is. */
+  lastFrame;
 
   /** `init` has `bytes` and a `type`. `onError(isUnsupported)` is called if it can go no further. */
   constructor(video, init, onError) {
@@ -56,7 +58,8 @@ export class Mp4Source {
    * A browser that meets a gap in the sound drops the picture up to the next keyframe, even if it has
    * just had one. So at a keyframe that `isSplice`, it is first made to forget where both had got to.
    */
-  append(bytes, offset, isSplice) {
+  append(bytes, offset, isSplice, lastFrame) {
+    this.lastFrame = lastFrame ?? this.lastFrame;
     this.#enqueue((buffer) => {
       if (isSplice) buffer.abort();
       if (buffer.timestampOffset !== offset) buffer.timestampOffset = offset;

@@ -1,5 +1,7 @@
 // Feeds a video element MPEG-TS, by way of mpegts.js.
 
+import { packetsOf, readTimestamps } from "./ts-packets.js";
+
 let mpegts;
 
 /** It is imported on demand, since it cannot be on a server. A `TsSource` needs it to have come. */
@@ -14,6 +16,8 @@ export class TsSource {
   #waiting = [];
   #loader;
   #offset = 0;
+  /** The first decoding time and the latest presentation time, of "audio" and of "video". */
+  #spans = {};
 
   /** `onError(isUnsupported)` is called if it can go no further. */
   constructor(video, onError) {
@@ -46,7 +50,20 @@ export class TsSource {
     this.#player.load();
   }
 
+  /** Where on the element's timeline the latest frame is. mpegts.js begins that with the earlier track. */
+  get lastFrame() {
+    const { video, audio } = this.#spans;
+    const base = Math.min(video?.first ?? Infinity, audio?.first ?? Infinity);
+    return (video ?? audio)?.latest - base;
+  }
+
   append(bytes) {
+    for (const packet of packetsOf(bytes)) {
+      const { kind, dts, pts } = readTimestamps(packet) ?? {};
+      if (!kind) continue;
+      const span = (this.#spans[kind] ??= { first: dts, latest: pts });
+      span.latest = Math.max(span.latest, pts);
+    }
     this.#waiting.push(bytes);
     queueMicrotask(() => this.#flush());
   }

@@ -56,6 +56,8 @@ export class View {
 
   showStale(isStale) {
     this.part(".stage").classList.toggle("stale", isStale);
+    // The copy of the last frame is as old, and must not come back with the next picture.
+    if (isStale) this.part("canvas").hidden = true;
   }
 
   /** Makes a second video element, which is shown from its first picture until `signal` aborts. */
@@ -96,6 +98,7 @@ export class View {
   keepLastFrame() {
     const [video, still] = [this.video, this.part("canvas")];
     if (video.readyState < video.HAVE_CURRENT_DATA || video.videoWidth === 0) return;
+    if (this.part(".stage").classList.contains("stale")) return;
     Object.assign(still, { width: video.videoWidth, height: video.videoHeight, hidden: false });
     still.getContext("2d").drawImage(video, 0, 0);
   }

@@ -1,25 +1,46 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Clock } from "../src/clock.js";
 import { IngestTimes } from "../src/ingest-times.js";
 
 test("the last picture before an outage does not grow young when video comes again", () => {
   const times = new IngestTimes();
-  times.append(100, undefined);
-  times.append(100.5, 19.5);
-  assert.equal(times.shown(19, 20, false), 99.5);
+  times.append(100, 19.5);
+  times.append(100.5, 20);
+  assert.equal(times.at(19), 99.5);
 
-  times.append(110, 20);
-  times.append(110.5, 20.5);
-  assert.equal(times.shown(20, 21, false), 100.5);
-  assert.equal(times.shown(20.5, 21, true), 100.5);
-  assert.equal(times.shown(20.5, 21, false), 110);
+  times.append(110, 20.5);
+  times.append(110.5, 21);
+  assert.equal(times.at(20), 100.5);
+  assert.equal(times.at(20.001), 100.5);
+  assert.equal(times.at(20.5), 110);
 });
 
 test("a short skip does not make the picture before it seem newer", () => {
   const times = new IngestTimes();
-  times.append(100, undefined);
-  times.skip();
-  times.append(100.9, 20);
-  assert.equal(times.shown(20, 20.1, false), 100);
-  assert.equal(times.shown(20.5, 20.5, false), 100.9);
+  times.append(100, 20);
+  times.append(100.9, 20.5);
+  assert.equal(times.at(20), 100);
+  assert.equal(times.at(20.5), 100.9);
+});
+
+test("generations that bring no picture do not make the last one seem newer", () => {
+  const times = new IngestTimes();
+  times.append(99, undefined);
+  assert.equal(times.at(0), 99);
+  for (let time = 100; time < 130; time++) times.append(time, 20);
+  assert.deepEqual([times.at(20), times.at(25)], [100, 100]);
+});
+
+test("the clock counts a sleep, also for a message that was sent before it", (t) => {
+  let [page, wall] = [1000, 5_000_000];
+  t.mock.method(performance, "now", () => page);
+  t.mock.method(Date, "now", () => wall);
+  const clock = new Clock();
+  assert.equal(clock.now(), 1);
+  [page, wall] = [2000, wall + 31_000];
+  assert.deepEqual([clock.at(1500), clock.now()], [1.5, 32]);
+  // The wall clock is set back, which is no reason for video to grow young.
+  [page, wall] = [3000, wall - 60_000];
+  assert.deepEqual([clock.at(2500), clock.now()], [32.5, 33]);
 });

@@ -40,6 +40,8 @@ pub enum Segment {
         offset_s: f64,
         /// Each of its tracks begins where that track ended, with no gap or overlap.
         is_seamless: bool,
+        /// When the leading track's last frame is shown, on the player's timeline, if it has any.
+        last_frame_s: Option<f64>,
     },
     /// Captions that follow on from the last, with their times on the player's timeline.
     Captions {
@@ -133,6 +135,8 @@ impl Assembler {
                 key_ids: init.unannounced_key_ids(),
                 languages: init.audio.iter().map(|it| it.language.code()).collect(),
             }));
+            let leading = chunk.samples.iter().filter(|it| it.kind == init.leading_kind());
+            let last_frame_s = leading.map(|it| it.pts + offset).max().map(seconds);
             let captions = self.captions_in(&chunk, offset);
             let events = Vec::from_iter(chunk.events().map(|event| {
                 let time = MediaTime::from_ticks(event.time.ticks().saturating_add(offset));
@@ -144,6 +148,7 @@ impl Assembler {
                 keyframe,
                 offset_s: seconds(offset),
                 is_seamless,
+                last_frame_s,
             });
             segments.extend(captions.into_iter().chain(events));
         }

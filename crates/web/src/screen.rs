@@ -28,7 +28,7 @@ impl Screen {
         self.assembler.choose_audio(index);
     }
 
-    pub fn show(&mut self, now: Instant, event: Event, host: &Host) {
+    pub fn show(&mut self, now: Instant, event: Event, max_delay: TimeDelta, host: &Host) {
         match event {
             Event::Play { generation, delay, deadline } => {
                 let (id, time) = (generation.id(), generation.manifest().time);
@@ -46,7 +46,7 @@ impl Screen {
                 }
                 self.heights = Heights::of(generation.manifest());
                 self.append(&generation, host);
-                host.play(delay.as_secs_f64());
+                host.play(delay.as_secs_f64(), max_delay.as_secs_f64());
             }
             Event::State(state @ State::Queued { estimate }) => {
                 host.set_state(name(state), estimate.map(|wait| wait.as_secs_f64()));
@@ -79,8 +79,8 @@ impl Screen {
                     host.set_languages(&languages.join(" "));
                     host.append_init(&bytes, &media_type, key_ids.as_flattened());
                 }
-                Segment::Chunk { bytes, keyframe, offset_s, is_seamless } => {
-                    host.append_chunk(&bytes, keyframe, offset_s, is_seamless);
+                Segment::Chunk { bytes, keyframe, offset_s, is_seamless, last_frame_s } => {
+                    host.append_chunk(&bytes, keyframe, offset_s, is_seamless, last_frame_s);
                 }
                 Segment::Captions { pairs, until_s } => {
                     for CaptionPair { pts, field, bytes: [first, second] } in pairs {

@@ -1,6 +1,7 @@
 //! Finds initialisation segments and chunks in a stream of bytes, and finds them again after a gap.
 
 use super::boxes::{self, FourCc};
+use super::silence::Silence;
 use super::{Chunk, Init};
 use crate::Damage;
 
@@ -34,7 +35,9 @@ pub struct Framer {
     /// The `emsg` boxes for the next chunk.
     event_boxes: Vec<u8>,
     /// With this, all but the video and the audio track of this index are removed, from the next keyframe on.
+    /// So is that track, while it has stopped.
     pub only_audio: Option<usize>,
+    silence: Silence,
     pub damage: Damage,
 }
 
@@ -100,6 +103,7 @@ impl Framer {
             (b"ftyp", b"moov") => {
                 self.init = Init::parse(bytes, self.only_audio.unwrap_or(0));
                 if let (Some(init), Some(_)) = (&mut self.init, self.only_audio) {
+                    self.silence.leave_out_if_stopped(init);
                     init.remove_other_tracks();
                 }
                 self.has_bad_init |= self.init.is_none();
@@ -115,6 +119,7 @@ impl Framer {
         let (init, event_boxes) = (self.init.as_ref()?, std::mem::take(&mut self.event_boxes));
         let mut chunk = Chunk { event_boxes, ..Chunk::parse(bytes, init)? };
         if self.only_audio.is_some() {
+            self.silence.note(&chunk);
             init.remove_other_runs(&mut chunk.bytes);
         }
         Some(chunk)

@@ -5,6 +5,7 @@ mod chunk;
 mod framer;
 mod init;
 mod shift;
+mod silence;
 mod write;
 
 use std::time::Duration;

@@ -121,3 +121,26 @@ fn a_browser_is_given_an_initialisation_segment_only_when_it_changes() {
     offsets.dedup();
     assert_eq!(offsets, [1.0, 5.0, 9.0]);
 }
+
+#[test]
+fn a_browser_is_not_kept_waiting_for_sound_that_has_stopped() {
+    let encoder = Encoder { frames: 200, ..ENCODER };
+    let silent = Encoder { has_sound: false, ..encoder }.flv();
+    let mut reads = encoder.flv();
+    reads[35..110].clone_from_slice(&silent[35..110]);
+    let (mut assembler, mut changes, mut last_frame) = (Assembler::for_browser(), vec![], 0.0);
+    for (bytes, keyframe) in generations(&read(TsHandling::Package, reads).unwrap()) {
+        assembler.push_bytes(&bytes, keyframe, true);
+        for segment in assembler.segments() {
+            match segment {
+                Segment::Init { media_type, .. } => {
+                    changes.push((media_type.contains("mp4a"), f64::round(last_frame)));
+                }
+                Segment::Chunk { last_frame_s, .. } => last_frame = last_frame_s.unwrap(),
+                Segment::Captions { .. } | Segment::Event(_) => {}
+            }
+        }
+    }
+    // The timeline begins at 1 s, so the sound is away from 2.4 s to 5.4 s.
+    assert_eq!(changes, [(true, 0.0), (false, 4.0), (true, 6.0)]);
+}

@@ -1,0 +1,62 @@
+// Takes a sound track that has stopped out of a transport stream's tables, until it is back.
+// A browser plays only what all of its tracks cover, so the picture would stand still meanwhile.
+
+import { packetsOf, pidOf, readTimestamps, unitStart } from "./ts-packets.js";
+
+/** A track has stopped if there has been this much picture since its last packet. Muxers hold sound for up to 0.7 s. */
+const SILENCE_S = 1;
+/** MP3 in two versions, AAC in two framings, AC-3 and E-AC-3. */
+const SOUND_TYPES = [0x03, 0x04, 0x0f, 0x11, 0x81, 0x87];
+/** A private type, which mpegts.js ignores. It does not check a table's CRC. */
+const IGNORED_TYPE = 0xff;
+const PROGRAM_MAP = 0x02;
+const CRC_BYTES = 4;
+
+/** A view of each stream's entry in the program map that starts in `packet`, if one does. */
+function* streamEntries(packet) {
+  const payload = unitStart(packet);
+  const table = payload?.subarray(1 + payload[0]);
+  if (table?.[0] !== PROGRAM_MAP || (table[1] & 0xf0) !== 0xb0) return;
+  const length = (at) => ((table[at] & 0x0f) << 8) | table[at + 1];
+  const end = Math.min(3 + length(1) - CRC_BYTES, table.length);
+  for (let at = 12 + length(10); at + 5 <= end; at += 5 + length(at + 3)) yield table.subarray(at);
+}
+
+export class SilenceFilter {
+  /** For each sound track's PID, the seconds of picture since its last packet. */
+  #silences = new Map();
+  #lastPicture;
+  /** The PIDs that are left out. They change only at a keyframe, where a source can begin. */
+  #leftOut = [];
+
+  /** Edits the tables in a generation's `bytes`. Returns whether they now list other tracks than before. */
+  apply(bytes, keyframe) {
+    const before = String(this.#leftOut);
+    const hasStopped = (pid) => this.#silences.get(pid) > SILENCE_S;
+    if (keyframe) this.#leftOut = [...this.#silences.keys()].filter(hasStopped);
+    for (const packet of packetsOf(bytes)) {
+      this.#notePacket(packet);
+      const entries = [...streamEntries(packet)];
+      if (entries.length > 0) this.#editMap(entries);
+    }
+    return String(this.#leftOut) !== before;
+  }
+
+  #notePacket(packet) {
+    if (this.#silences.has(pidOf(packet))) this.#silences.set(pidOf(packet), 0);
+    const { kind, dts } = readTimestamps(packet) ?? {};
+    if (kind !== "video") return;
+    const step = dts - this.#lastPicture;
+    this.#lastPicture = dts;
+    // A jump in the timestamps says nothing about the sound, so one step is never enough.
+    const counted = step > 0 ? Math.min(step, SILENCE_S / 2) : 0;
+    this.#silences.forEach((silence, pid) => this.#silences.set(pid, silence + counted));
+  }
+
+  #editMap(entries) {
+    const sounds = entries.filter(([type]) => SOUND_TYPES.includes(type));
+    // An entry has its PID where a packet does.
+    this.#silences = new Map(sounds.map(pidOf).map((pid) => [pid, this.#silences.get(pid) ?? 0]));
+    for (const entry of sounds) if (this.#leftOut.includes(pidOf(entry))) entry[0] = IGNORED_TYPE;
+  }
+}

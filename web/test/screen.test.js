@@ -1,0 +1,152 @@
+// What is on the screen of a site's own video element, with no style or handler to help.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { describe, test } from "node:test";
+import { Origin, scratchFolder } from "./rig/broadcast.js";
+import { read, until } from "./rig/browser.js";
+import { TS_PACKET, VIDEO_PID, loadClip, playClip } from "./rig/clip.js";
+import { Stage, expectMotion } from "./rig/stage.js";
+
+const AUDIO_PID = VIDEO_PID + 1;
+const CONTAINERS = { "MPEG-TS": [], CMAF: ["--repackage"] };
+
+const pidOf = (packet) => packet.readUInt16BE(1) & 0x1fff;
+
+/** A page that plays, and counts its video's `events`. The origin is given the packets that `feed.keeps`. */
+async function watch(t, flags = []) {
+  const stage = new Stage(t);
+  const [origin, feed] = [await Origin.start(await stage.host(), undefined, flags), {}];
+  const input = origin.process.stdin;
+  const { write } = input;
+  input.write = (frame) => {
+    const packets = Array.from({ length: frame.length / TS_PACKET }, (_, nth) =>
+      frame.subarray(nth * TS_PACKET, (nth + 1) * TS_PACKET),
+    );
+    return write.call(input, Buffer.concat(packets.filter(feed.keeps ?? (() => true))));
+  };
+  const folder = scratchFolder(stage.network);
+  writeFileSync(
+    `${folder}/index.html`,
+    `<video id="video" controls autoplay muted style="width: 100%"></video>
+     <script src="swarmcast.js"></script><script>
+       window.events = { emptied: 0, error: 0 };
+       for (const name in events) video.addEventListener(name, () => (events[name] += 1));
+       window.player = new Swarmcast();
+       player.attachMedia(video);
+       player.loadSource("${origin.link}");
+     </script>`,
+  );
+  const page = await stage.visit(await stage.site(folder));
+  playClip(loadClip(120), input, Date.now());
+  await expectMotion(page);
+  return { page, feed };
+}
+
+/** Waits until the element has been emptied once more after `act` has run in the page. */
+async function expectEmptied(page, act) {
+  await page.evaluate(`events.emptied = 0; (${act})()`);
+  await page.waitForFunction(() => events.emptied > 0);
+}
+
+/** Runs in the page. Resolves, once the element is empty, to the delay at which it was last seen to be shown. */
+async function delayWhenLastShown() {
+  for (let delay = 0; ; await new Promise((resolve) => setTimeout(resolve, 20))) {
+    // Read first, and the style a paint later, since an animation moves only at a paint.
+    const before = player.stats.delay;
+    await new Promise(requestAnimationFrame).then(() => new Promise(requestAnimationFrame));
+    if (video.readyState === 0) return delay;
+    if (getComputedStyle(video).opacity !== "0") delay = Math.min(before, player.stats.delay);
+  }
+}
+
+for (const [container, flags] of Object.entries(CONTAINERS)) {
+  describe(container, () => {
+    test("the picture goes on after a frame that cannot be decoded", async (t) => {
+      const { page, feed } = await watch(t, flags);
+      feed.keeps = (packet, nth) => pidOf(packet) !== VIDEO_PID || nth < 3 || nth > 9;
+      await page.waitForFunction(() => events.error > 0);
+      feed.keeps = undefined;
+      const { played } = await read(page);
+      await until(page, (it) => it.played > played + 30 && it.state === "live");
+      // A damaged frame's number may be misread.
+      await page.evaluate(() => (sightings.length = 0));
+      await expectMotion(page);
+    });
+
+    test("the picture goes on while the sound is away, and the sound comes back", async (t) => {
+      const { page, feed } = await watch(t, flags);
+      feed.keeps = (packet) => pidOf(packet) !== AUDIO_PID;
+      await page.waitForFunction(() => video.readyState > 2 && !video.webkitAudioDecodedByteCount);
+      await expectMotion(page);
+      feed.keeps = undefined;
+      await page.waitForFunction(() => video.webkitAudioDecodedByteCount > 0);
+      await expectMotion(page);
+    });
+
+    test("a picture that has stopped is removed, though the sound goes on coming", async (t) => {
+      const { page, feed } = await watch(t, flags);
+      await page.evaluate(() => video.requestPictureInPicture());
+      feed.keeps = (packet) => pidOf(packet) !== VIDEO_PID;
+      assert((await page.evaluate(delayWhenLastShown)) < 8);
+      await page.waitForFunction(() => !document.pictureInPictureElement);
+      await until(page, ({ state, delay }) => state === "waiting" && delay > 8);
+      feed.keeps = undefined;
+      await expectMotion(page);
+    });
+  });
+}
+
+test("what is in hand is dropped after a sleep, and when the frames lag their clock", async (t) => {
+  const { page } = await watch(t);
+  // What the page sees of a sleep: the wall clock jumps, and its own does not.
+  await expectEmptied(page, () => {
+    const wall = Date.now;
+    Date.now = () => wall() + 30_000;
+    window.delayOnWaking = player.stats.delay;
+  });
+  assert((await page.evaluate(() => delayOnWaking)) > 30);
+  await expectMotion(page);
+
+  // What it sees of a decoder that has fallen behind: the clock runs, and no frame is painted.
+  await expectEmptied(page, () => (video.requestVideoFrameCallback = () => {}));
+});
+
+test("the origin's own limit holds, with no script having to run then", async (t) => {
+  const { page, feed } = await watch(t, ["--max-delay", "6"]);
+  const isHiddenLater = () => {
+    const [expiry] = video.getAnimations();
+    if (expiry) expiry.currentTime = 6000;
+    const { opacity } = getComputedStyle(video);
+    expiry?.cancel();
+    return opacity === "0";
+  };
+  await page.waitForFunction(isHiddenLater);
+  await expectMotion(page);
+  feed.keeps = () => false;
+  assert((await page.evaluate(delayWhenLastShown)) < 6);
+});
+
+test("a seek back is undone, and a source that never opens is not fed for ever", async (t) => {
+  const { page } = await watch(t);
+  const seekBack = () => {
+    const from = video.currentTime;
+    video.currentTime -= 3;
+    return new Promise((resolve) => (video.onseeked = () => resolve([from, video.currentTime])));
+  };
+  await page.waitForFunction(
+    () => video.played.length && video.currentTime > video.played.start(0) + 4,
+  );
+  const [from, to] = await page.evaluate(seekBack);
+  assert(to > from - 0.1, `it went from ${from} to ${to}`);
+  await expectMotion(page);
+
+  // Chromium opens no source in a tab that has never been seen.
+  await page.evaluate(() => {
+    Object.defineProperty(video, "src", { set() {} });
+    window.sources = 0;
+    player.on("reset", () => (sources += 1));
+    player.attachMedia(video);
+  });
+  await page.waitForFunction(() => sources > 1);
+});
