@@ -2,7 +2,7 @@
 //!
 //! | Field | Meaning |
 //! |---|---|
-//! | `event` | `played` or `skipped`; `http_skipped` if just one HTTP player missed it |
+//! | `event` | `played` or `skipped`; `http_skipped` if just one HTTP player missed it; `late` if it was written, but the write was held up beyond the limit on delay |
 //! | `generation` | Its number. Those of one rendition sort as text |
 //! | `until` | Only for a gap whose generations cannot be listed: the first number after it |
 //! | `rendition`, `hash`, `bytes`, `keyframe` | From its signed manifest; `null` if it never arrived. Of CMAF, other bytes than these are written |
@@ -10,7 +10,7 @@
 //! | `delay_ms` | How far behind the origin it was played |
 //! | `unix_ms` | When this happened, by this machine's wall clock. For a play, when the write returned |
 //! | `reason` | `late`, `corrupt`, `outage`, `switch`, `origin_restart` or `slow_player` |
-//! | `player` | Only for `http_skipped`: that player's address |
+//! | `player` | Only for what one HTTP player missed or got late: that player's address |
 
 use std::fmt;
 use std::fs::File;
@@ -33,6 +33,7 @@ pub struct Events {
     played: AtomicU64,
     skipped: AtomicU64,
     http_skipped: AtomicU64,
+    late: AtomicU64,
 }
 
 /// The counts so far.
@@ -40,6 +41,7 @@ pub struct Tally {
     played: u64,
     skipped: u64,
     http_skipped: u64,
+    late: u64,
 }
 
 #[derive(Default, Serialize)]
@@ -62,14 +64,15 @@ struct Line {
 
 impl Events {
     pub fn new(file: Option<File>) -> Self {
-        let (played, skipped, http_skipped) = Default::default();
-        Self { file: Mutex::new(file), played, skipped, http_skipped }
+        let (played, skipped, http_skipped, late) = Default::default();
+        Self { file: Mutex::new(file), played, skipped, http_skipped, late }
     }
 
     /// Notes what happened at the output, or at the HTTP player with this address. It may block.
     pub fn record(&self, outcome: &Outcome, player: Option<SocketAddr>) {
         let (event, count) = match (outcome, player) {
             (Outcome::Played { .. }, _) => ("played", &self.played),
+            (Outcome::Late { .. }, _) => ("late", &self.late),
             (_, None) => ("skipped", &self.skipped),
             (_, Some(_)) => ("http_skipped", &self.http_skipped),
         };
@@ -94,15 +97,19 @@ impl Events {
     }
 
     pub fn tally(&self) -> Tally {
-        let [played, skipped, http_skipped] = [&self.played, &self.skipped, &self.http_skipped]
-            .map(|count| count.load(Ordering::Relaxed));
-        Tally { played, skipped, http_skipped }
+        let [played, skipped, http_skipped, late] =
+            [&self.played, &self.skipped, &self.http_skipped, &self.late]
+                .map(|count| count.load(Ordering::Relaxed));
+        Tally { played, skipped, http_skipped, late }
     }
 }
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} played, {} skipped", self.played, self.skipped)?;
+        if self.late > 0 {
+            write!(f, ", {} written too late", self.late)?;
+        }
         if self.http_skipped > 0 {
             write!(f, ", {} missed by slow HTTP players", self.http_skipped)?;
         }
@@ -117,6 +124,9 @@ fn lines(outcome: &Outcome) -> Vec<Line> {
                 delay_ms: Some((*written - *ingest_time).as_millis()),
                 ..describe(generation)
             }]
+        }
+        Outcome::Late { generation, delay } => {
+            vec![Line { delay_ms: Some(delay.as_millis()), ..describe(generation) }]
         }
         Outcome::Dropped(generation) => {
             vec![Line { reason: Some(name(Cause::SlowPlayer)), ..describe(generation) }]

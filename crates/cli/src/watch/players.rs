@@ -66,6 +66,7 @@ impl Players {
             args.events.as_deref().map(|path| output::create(path, "--events")).transpose()?;
         let events = Arc::new(Events::new(file));
 
+        player::cut_off_late_writes()?;
         let (for_output, for_http) = (events.clone(), events.clone());
         let (output, writer) = player::queue();
         let output_thread = thread::spawn(move || {

@@ -15,7 +15,7 @@ use swarmcast_media::Format;
 use swarmcast_proto::{Instant, Rendition, TimeDelta};
 
 use super::request::{Method, Request, Resource, refuse};
-use super::sink::wait_for_room;
+use super::sink::{wait_for_room, write_by};
 use super::variants::Variants;
 use super::{Access, Cause, Outcome, PlayerCommand, Queue, Sink, queue};
 use crate::clock;
@@ -312,10 +312,7 @@ impl Sink for Response {
     fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool> {
         let framed = self.frame(bytes);
         let room = wait_for_room(self.stream.as_fd(), framed.len(), deadline)?;
-        if room && !bytes.is_empty() {
-            self.stream.write_all(&framed)?;
-        }
-        Ok(room)
+        Ok(room && (bytes.is_empty() || write_by(&mut self.stream, &framed, deadline)?))
     }
 }
 

@@ -1,10 +1,12 @@
 //! Hands video to players, none of which can hold up the network thread or each other.
 //!
 //! Each player has a [`Queue`] and a thread that runs its [`PlayerWriter`]. A generation reaches the player
-//! whole and before its deadline, or is reported as skipped.
+//! whole and before its deadline, or is reported as skipped or late.
 
 mod access;
 mod catch_up;
+#[cfg(target_os = "linux")]
+mod cutoff;
 mod http;
 mod request;
 mod sink;
@@ -17,9 +19,9 @@ pub use access::Access;
 pub use catch_up::{CatchUp, CatchUpBy};
 pub use http::HttpServer;
 pub use request::Request;
-pub use sink::Sink;
+pub use sink::{Sink, cut_off_late_writes};
 pub use swarmcast_media::Format;
-use swarmcast_proto::{Event, Generation, GenerationId, Instant, SkipReason};
+use swarmcast_proto::{Event, Generation, GenerationId, Instant, SkipReason, TimeDelta};
 pub use writer::{PlayerWriter, Queue, queue};
 
 /// What a viewer wants of its players.
@@ -49,6 +51,13 @@ pub enum Outcome {
         ingest_time: Instant,
         /// When the write returned.
         written: Instant,
+    },
+    /// The player has it, but the write was held up until it was too old.
+    Late {
+        /// What it has.
+        generation: Generation,
+        /// How far behind the origin it was when the write returned.
+        delay: TimeDelta,
     },
     /// It was ready, and the player was not.
     Dropped(Generation),

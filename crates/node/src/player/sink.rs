@@ -7,14 +7,39 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fd::BorrowedFd;
+use rustix::fd::{AsFd, BorrowedFd};
 use rustix::io::Errno;
 use swarmcast_proto::Instant;
 
 use crate::clock;
 
 /// How often a full pipe is looked at. The kernel tells when it has some room, but not enough.
-const RECHECK: Duration = Duration::from_millis(10);
+/// The wait doubles from the first to the longest, so that a burst is not slowed for a player that reads at once.
+const FIRST_RECHECK: Duration = Duration::from_micros(100);
+const LONGEST_RECHECK: Duration = Duration::from_millis(10);
+
+/// From now on, a write to a player fails if the process is stopped on its way in until after the deadline.
+/// That works only on Linux. It takes the signal `SIGRTMIN`, so it is for a program to call, and not a library.
+pub fn cut_off_late_writes() -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    super::cutoff::install()?;
+    Ok(())
+}
+
+/// Writes all of `bytes` and returns `true`, or writes none because `deadline` came first.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn write_by(
+    out: &mut (impl Write + AsFd),
+    bytes: &[u8],
+    deadline: Instant,
+) -> io::Result<bool> {
+    #[cfg(target_os = "linux")]
+    if let Some(cutoff) = super::cutoff::Cutoff::new(out.as_fd(), deadline) {
+        let Some(written) = cutoff.write(bytes)? else { return Ok(false) };
+        return out.write_all(&bytes[written..]).map(|()| true);
+    }
+    out.write_all(bytes).map(|()| true)
+}
 
 /// The way to a player.
 pub trait Sink {
@@ -34,16 +59,14 @@ impl Sink for File {
 #[cfg(unix)]
 impl Sink for File {
     fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool> {
-        let room = wait_for_room(rustix::fd::AsFd::as_fd(self), bytes.len(), deadline)?;
-        if room {
-            self.write_all(bytes)?;
-        }
-        Ok(room)
+        let room = wait_for_room(self.as_fd(), bytes.len(), deadline)?;
+        Ok(room && (bytes.is_empty() || write_by(self, bytes, deadline)?))
     }
 }
 
 /// Whether, before `deadline`, `fd` could take `len` bytes at once or had an error to report.
 pub fn wait_for_room(fd: BorrowedFd<'_>, len: usize, deadline: Instant) -> io::Result<bool> {
+    let mut recheck = FIRST_RECHECK;
     loop {
         let mut state = [PollFd::new(&fd, PollFlags::OUT)];
         match poll(&mut state, Some(&Timespec::default())) {
@@ -57,7 +80,8 @@ pub fn wait_for_room(fd: BorrowedFd<'_>, len: usize, deadline: Instant) -> io::R
         } else if ready {
             return Ok(true);
         }
-        thread::sleep(RECHECK);
+        thread::sleep(recheck);
+        recheck = LONGEST_RECHECK.min(2 * recheck);
     }
 }
 
@@ -129,6 +153,25 @@ mod tests {
         // A write that would have waited now fails instead.
         rustix::io::ioctl_fionbio(&writer, true).unwrap();
         assert_whole_or_nothing(reader, writer.into(), 37_600);
+    }
+
+    #[test]
+    fn a_burst_is_not_slowed_for_a_player_that_reads_at_once() {
+        const LEN: usize = 37_600;
+        let (mut reader, writer) = io::pipe().unwrap();
+        thread::spawn(move || {
+            while reader.read_exact(&mut [0; LEN]).is_ok() {
+                thread::sleep(Duration::from_millis(1));
+            }
+        });
+        let mut sink = File::from(OwnedFd::from(writer));
+        let mut time_four = || {
+            let began = std::time::Instant::now();
+            (0..4).for_each(|_| assert!(sink.offer(&[1; LEN], Instant::NEVER).unwrap()));
+            began.elapsed()
+        };
+        // However busy the machine, one try has it to itself.
+        assert!((0..1_000).any(|_| time_four() < LONGEST_RECHECK));
     }
 
     #[test]

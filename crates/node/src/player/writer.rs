@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use swarmcast_media::{Format, Remuxer};
-use swarmcast_proto::{GenerationId, Instant, TimeDelta};
+use swarmcast_proto::{GenerationId, Instant, TimeDelta, WRITE_SLACK};
 
 use super::{Cause, Outcome, PlayerCommand, Sink};
 use crate::clock;
@@ -85,11 +85,16 @@ impl PlayerWriter {
             let outcome = match command {
                 PlayerCommand::Skip(range, cause) => Outcome::Skipped(range, cause),
                 PlayerCommand::Play { generation, ingest_time, deadline } => {
-                    let deadline =
+                    let begin_by =
                         if fell_behind { deadline.min(queued + REJOIN_WITHIN) } else { deadline };
                     let wanted = !needs_keyframe || generation.manifest().keyframe;
-                    if wanted && sink.offer(&remuxer.push(&generation).bytes, deadline)? {
-                        Outcome::Played { generation, ingest_time, written: clock::now() }
+                    if wanted && sink.offer(&remuxer.push(&generation).bytes, begin_by)? {
+                        let written = clock::now();
+                        if is_too_old(ingest_time, deadline, written) {
+                            Outcome::Late { generation, delay: written - ingest_time }
+                        } else {
+                            Outcome::Played { generation, ingest_time, written }
+                        }
                     } else {
                         Outcome::Dropped(generation)
                     }
@@ -107,6 +112,11 @@ impl PlayerWriter {
         }
         Ok(())
     }
+}
+
+/// Whether a write has ended beyond the limit on delay, of which the `deadline` leaves it a last share.
+fn is_too_old(ingest_time: Instant, deadline: Instant, written: Instant) -> bool {
+    written > deadline && (written - ingest_time).scaled(1.0 - WRITE_SLACK) > deadline - ingest_time
 }
 
 #[cfg(test)]
@@ -157,6 +167,20 @@ mod tests {
         assert_eq!(played(&outcomes), "+----++");
         let hurried = deadlines.iter().map(|&deadline| deadline <= clock::now() + REJOIN_WITHIN);
         assert!(hurried.eq([false, false, true, true, false]));
+    }
+
+    #[test]
+    fn a_write_that_ends_beyond_the_limit_is_reported_as_late_and_not_as_played() {
+        let mut commands: Vec<_> = generations("KppK").into_iter().map(play).collect();
+        // This player takes whatever it is offered, as if the write had been held up.
+        let PlayerCommand::Play { ingest_time, deadline, .. } = &mut commands[1] else { panic!() };
+        *ingest_time = clock::now() - TimeDelta::millis(8_001);
+        *deadline = *ingest_time + TimeDelta::millis(7_500);
+        let written_in_the_slack = *ingest_time + TimeDelta::millis(7_999);
+        assert!(!is_too_old(*ingest_time, *deadline, written_in_the_slack));
+        let (outcomes, _) = run(commands, &[]);
+        assert!(matches!(outcomes[1], Outcome::Late { .. }));
+        assert_eq!(played(&outcomes), "+--+");
     }
 
     #[test]
