@@ -9,7 +9,7 @@ use std::time::Duration;
 use swarmcast_proto::StreamUrl;
 
 use crate::local_server::LocalServer;
-use crate::outputs::{Callbacks, Ending, Outputs};
+use crate::outputs::{Callbacks, Ending, Gate, Outputs};
 use crate::session::Settings;
 use crate::worker::{Command, Shared, Worker};
 use crate::{Builder, Error, Quality, Rendition, Stats, Upload};
@@ -20,6 +20,7 @@ use crate::{Builder, Error, Quality, Rendition, Stats, Upload};
 pub struct Client {
     commands: Sender<Command>,
     shared: Arc<Shared>,
+    gate: Arc<Gate>,
     http: Option<SocketAddr>,
     thread: Option<JoinHandle<Ending>>,
 }
@@ -40,10 +41,11 @@ impl Client {
         let http = server.as_ref().map(LocalServer::address);
         let (shared, (commands, inbox)) = (Arc::new(Shared::default()), mpsc::channel());
         let outputs = Outputs::start(callbacks, server)?;
+        let gate = outputs.gate.clone();
         let worker = Worker::new(link, settings, outputs, shared.clone())?;
         let thread = thread::Builder::new().name("swarmcast".into());
         let thread = thread.spawn(move || worker.run(&inbox)).map_err(Error::Thread)?;
-        Ok(Self { commands, shared, http, thread: Some(thread) })
+        Ok(Self { commands, shared, gate, http, thread: Some(thread) })
     }
 
     /// The address of an HLS playlist, if it [serves](Builder::serve_locally) one. It stays the same
@@ -131,13 +133,23 @@ impl Client {
     }
 
     /// Says goodbye to its peers, gives back its router's port, closes its sockets and ends its
-    /// threads. No callback is called after it returns.
+    /// threads. No callback is called after it returns. From inside a callback it does not wait for
+    /// the rest, or for a call that is under way on another thread.
     ///
     /// # Errors
     ///
     /// Those of [`Self::wait`], if it had stopped already.
     pub fn stop(mut self) -> Result<(), Error> {
+        self.halt()
+    }
+
+    fn halt(&mut self) -> Result<(), Error> {
         self.send(Command::Stop);
+        // Two clients' callbacks might stop each other, so no callback waits for the end.
+        if crate::outputs::is_in_callback() {
+            self.gate.close();
+            return Ok(());
+        }
         self.join().0
     }
 
@@ -148,8 +160,8 @@ impl Client {
     }
 
     fn join(&mut self) -> Ending {
-        // A callback may drop its own client, and must not then wait for itself.
-        let thread = self.thread.take().filter(|_| !crate::outputs::is_in_callback());
+        // A callback must not wait for itself.
+        let thread = self.thread.take().filter(|_| !self.gate.is_own_thread());
         match thread.map(JoinHandle::join) {
             Some(Ok(ended)) => ended,
             Some(Err(panic)) if !thread::panicking() => std::panic::resume_unwind(panic),
@@ -160,8 +172,7 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.send(Command::Stop);
-        let _ = self.join();
+        let _ = self.halt();
     }
 }
 

@@ -18,7 +18,7 @@ pub struct Stats {
     pub rendition: Option<u8>,
     /// Generations handed over. Each is a fraction of a second.
     pub played: u64,
-    /// How often generations had to be skipped.
+    /// How often generations had to be skipped, because they did not come or the function for video was too slow.
     pub gaps: u64,
     /// Stream bytes received.
     pub received_bytes: u64,

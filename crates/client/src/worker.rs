@@ -153,7 +153,8 @@ impl Worker {
         let Some(session) = &mut self.session else { return };
         if now >= self.next_stats {
             self.next_stats = now + STATS_INTERVAL;
-            *self.shared.0.stats.lock() = session.add_to(self.playback.stats);
+            *self.shared.0.stats.lock() =
+                self.playback.outputs.correct(session.add_to(self.playback.stats));
             let (renditions, server) = (session.renditions(), &self.playback.outputs.server);
             session.follow_quality(server.as_ref().and_then(|it| it.offer_renditions(&renditions)));
             *self.shared.0.renditions.lock() = renditions;
@@ -199,7 +200,7 @@ impl Worker {
         let Some(session) = self.session.take() else { return };
         let totals = session.add_to(self.playback.stats);
         self.playback.stats = Stats { parents: 0, children: 0, reach: None, delay: None, ..totals };
-        *self.shared.0.stats.lock() = self.playback.stats;
+        *self.shared.0.stats.lock() = self.playback.outputs.correct(self.playback.stats);
         *self.shared.0.waker.lock() = None;
         session.close();
     }
