@@ -271,6 +271,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [375. Another match in the same player](375-another-match-in-the-same-player.md)
 - [376. The fallback on air](376-the-fallback-on-air.md)
 - [377. A frame with no address](377-a-frame-with-no-address.md)
+- [378. A write that is cut off](378-a-write-that-is-cut-off.md)
+- [379. The library's callbacks](379-the-librarys-callbacks.md)
+- [380. Firefox, and a server that is down](380-firefox-and-a-server-that-is-down.md)
 
 ## Bugs of 0.3: admission and places
 
