@@ -241,6 +241,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [254. An unreadable sector is damage like any other](254-an-unreadable-sector-is-damage.md)
 - [255. A folder keeps to one stream](255-a-folder-keeps-to-one-stream.md)
 - [256. A flag drops no other setting](256-a-flag-drops-no-other-setting.md)
+- [257. `check` waits to see a viewer keep up](257-check-waits-to-see-a-viewer-keep-up.md)
+- [258. `check` asks each server who it is](258-check-asks-each-server-who-it-is.md)
+- [259. The origin looks up its own name again](259-the-origin-looks-up-its-name-again.md)
+- [260. An expired certificate is warned of](260-an-expired-certificate-is-warned-of.md)
 
 ## Bugs of 0.3: what strangers could do
 

@@ -1,8 +1,10 @@
 //! Letting browsers reach an origin or a tracker.
 
 use std::io::ErrorKind;
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
@@ -10,13 +12,16 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use ipnet::IpNet;
 use swarmcast_node::WebRtc;
-use swarmcast_proto::{IpPrefix, StreamUrl};
+use swarmcast_proto::StreamUrl;
 use swarmcast_server::CertificateFiles;
 use swarmcast_server::acme::{Acme, AcmeConfig};
-use swarmcast_server::gateway::{Callers, Gateway, GatewayConfig, Objects, Page, Tls};
-use swarmcast_server::monitor::Warning;
+use swarmcast_server::gateway::{
+    Callers, Gateway, GatewayConfig, Objects, Page, PublicStatus, Tls,
+};
+use swarmcast_server::monitor::Reading;
 
 use crate::address;
+use crate::own_name::OwnName;
 use crate::status::Status;
 
 /// The files of the player page, by name. Only a released program has them.
@@ -87,19 +92,35 @@ impl Args {
         } else if acme.is_some() && !self.no_page {
             status.note("This build has no page in it. Run make web, and add --page web/dist.");
         }
-        let is_named = name.parse::<SocketAddr>().is_err();
-        let mut public = address::resolve(name, Some(bound)).unwrap_or_default();
-        let is_public = public.iter().any(|&address| IpPrefix::of(address).is_some());
-        let callers = Callers { trusted_proxies: self.trusted_proxies.clone(), is_public };
-        public.retain(|_| is_named);
-        public.sort_by_key(SocketAddr::is_ipv6);
-        public.dedup_by_key(|address| address.is_ipv6());
+        let public_status =
+            objects.as_ref().map_or_else(|| PublicStatus::of(link), |it| it.status.clone());
+        let callers =
+            Callers { trusted_proxies: self.trusted_proxies.clone(), ..Callers::default() };
+        let addresses = Addresses {
+            name: OwnName::start(name, bound),
+            is_public: callers.is_public.clone(),
+            status: public_status.clone(),
+        };
+        addresses.apply(socket);
         Gateway::open(
             socket,
-            GatewayConfig { listener, public, tls: tls.clone(), page, objects, callers },
+            GatewayConfig {
+                listener,
+                status: public_status,
+                tls: tls.clone(),
+                page,
+                objects,
+                callers,
+            },
         )?;
-        let acme = acme.zip(tls).map(|(acme, tls)| Acme::start(acme, tls, socket.egress().clone()));
-        Ok(Renewals { of_files: files.map(watch_certificate), acme: acme.transpose()? })
+        let acme = acme.zip(tls.clone());
+        let acme = acme.map(|(acme, tls)| Acme::start(acme, tls, socket.egress().clone()));
+        Ok(Renewals {
+            of_files: files.map(watch_certificate),
+            acme: acme.transpose()?,
+            tls,
+            addresses: Some(addresses),
+        })
     }
 
     fn load_certificate(&self, tls: &Option<Tls>) -> Result<Option<CertificateFiles>> {
@@ -126,20 +147,55 @@ impl Args {
     }
 }
 
-/// What has come of renewing the certificate.
+/// What browsers need that can go stale: the certificate, and the addresses that they are given.
 #[derive(Default)]
 pub struct Renewals {
     of_files: Option<Receiver<String>>,
     acme: Option<Acme>,
+    tls: Option<Tls>,
+    addresses: Option<Addresses>,
 }
 
 impl Renewals {
-    pub fn report(&self, status: &Status) {
+    pub fn update(&mut self, socket: &mut WebRtc, status: &Status) {
         self.of_files.iter().flat_map(Receiver::try_iter).for_each(|note| status.note(note));
+        if let Some(addresses) = &mut self.addresses
+            && addresses.name.poll()
+        {
+            addresses.apply(socket);
+        }
     }
 
-    pub fn warning(&self) -> Option<Warning> {
-        self.acme.as_ref()?.warning()
+    /// Adds its warnings to `reading`.
+    pub fn read(&self, reading: &mut Reading) {
+        let expired = self.tls.as_ref().and_then(Tls::expiry_warning);
+        // The authority's own reason says more, unless it dates from before the expiry.
+        let of_acme = self.acme.as_ref().and_then(Acme::warning);
+        let of_acme =
+            of_acme.filter(|it| expired.as_ref().is_none_or(|other| other.code == it.code));
+        reading.warnings.extend(of_acme.or(expired));
+        reading.warnings.extend(self.addresses.as_ref().and_then(|it| it.name.warning()));
+    }
+
+    /// What the gateway answers at `/status`, if there is a gateway.
+    pub fn public_status(&self) -> Option<&PublicStatus> {
+        self.addresses.as_ref().map(|it| &it.status)
+    }
+}
+
+/// The server's name, and all that depends on what it stands for.
+struct Addresses {
+    name: OwnName,
+    is_public: Arc<AtomicBool>,
+    status: PublicStatus,
+}
+
+impl Addresses {
+    fn apply(&self, socket: &mut WebRtc) {
+        let candidates = self.name.candidates();
+        self.is_public.store(self.name.is_public(), Ordering::Relaxed);
+        self.status.set_candidates(&candidates);
+        socket.set_candidates(candidates);
     }
 }
 

@@ -13,6 +13,8 @@ mod manual;
 #[cfg(unix)]
 mod origin;
 mod output;
+#[cfg(unix)]
+mod own_name;
 mod quantity;
 #[cfg(unix)]
 mod recording;

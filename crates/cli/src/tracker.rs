@@ -42,7 +42,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Tracking on {name}"));
-    let renewals = args.browsers.open(&mut socket, &name, (&args.link, None), None, &status)?;
+    let mut renewals = args.browsers.open(&mut socket, &name, (&args.link, None), None, &status)?;
 
     let stream = args.link.stream;
     let started = clock::now();
@@ -62,9 +62,12 @@ pub fn run(args: &Args) -> Result<()> {
         if let Some((now, unix_s)) = calendar.poll() {
             driver.role_mut().set_wall_clock(now, unix_s);
         }
-        renewals.report(&status);
+        renewals.update(driver.socket_mut(), &status);
         reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
-            reading(driver.role().stats())
+            let mut reading = reading(driver.role().stats());
+            renewals.read(&mut reading);
+            renewals.public_status().inspect(|it| it.set(&reading, false));
+            reading
         });
         status.update(|elapsed| {
             let (stats, out) = (driver.role().stats(), megabits(sent.read(driver.sent(), elapsed)));

@@ -27,7 +27,7 @@ fn start_gateway() -> (WebRtc, SocketAddr) {
         &mut node,
         GatewayConfig {
             listener,
-            public: Vec::new(),
+            status: Default::default(),
             tls: None,
             page: None,
             objects: Some(objects),

@@ -18,6 +18,7 @@ mod recorder;
 #[path = "../../node/src/samples.rs"]
 #[allow(dead_code, reason = "the two crates' tests use different parts")]
 mod samples;
+mod validity;
 
 pub use certificate_files::CertificateFiles;
 pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};

@@ -19,7 +19,8 @@ pub fn check(link: &StreamUrl, do_others_watch: impl FnOnce() -> bool) -> Findin
         );
     }
     match viewing::watch(viewing::viewer(link).udp(false)) {
-        Ok(Trial { first_video: Some(wait), .. }) => {
+        Ok(Trial { pace, .. }) if pace.keeps_up => {
+            let wait = pace.first_video.unwrap_or_default();
             CHECK.ok(format!("{WHO} gets verified video after {:.1} s", wait.as_secs_f64()))
         }
         Ok(trial)
@@ -31,6 +32,10 @@ pub fn check(link: &StreamUrl, do_others_watch: impl FnOnce() -> bool) -> Findin
                 "Raise the origin's --cap, or add an edge or raise its budget.",
             )
         }
+        Ok(Trial { pace, .. }) if pace.first_video.is_some() => CHECK.warn(
+            format!("{WHO} gets video too slowly to watch it"),
+            "Fix what is reported above first. Then raise the origin's --cap, or the edge's budget.",
+        ),
         _ => CHECK.warn(format!("{WHO} gets no video"), "Fix what is reported above first."),
     }
 }

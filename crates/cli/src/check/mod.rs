@@ -2,6 +2,7 @@
 
 mod finding;
 mod https_only;
+mod pace;
 mod servers;
 mod udp;
 mod viewing;

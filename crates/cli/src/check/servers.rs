@@ -10,6 +10,9 @@ use swarmcast_proto::wire::Versions;
 use super::finding::{Check, Finding};
 use super::{udp, web};
 
+/// An origin gives no more, and a stranger must not have us call any number of addresses.
+const MOST_CANDIDATES: usize = 3;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     Origin,
@@ -17,15 +20,25 @@ pub enum Role {
     Tracker,
 }
 
-/// What an origin says at `/status`.
+/// What a server says at `/status`.
 #[derive(serde::Deserialize)]
 struct Status {
     state: String,
+    stream: String,
     ready: bool,
     hears_partner: bool,
     version: String,
     #[serde(default)]
     hls: bool,
+    paid: Option<bool>,
+    /// The addresses that it gives to browsers, if it is known by a name.
+    #[serde(default)]
+    candidates: Vec<SocketAddr>,
+}
+
+/// Whether the first `digits` of a stream's key, as a server gives them, are those of `link`.
+pub fn is_of(link: &StreamUrl, digits: &str) -> bool {
+    !digits.is_empty() && hex::encode(link.stream.0).starts_with(digits)
 }
 
 /// Whether either origin says that it serves HLS.
@@ -78,7 +91,15 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
         Err(_) if port == 443 => probe::get(&format!("http://{name}/status")),
         reply => reply,
     };
+    let status = reply.as_ref().ok().and_then(|it| serde_json::from_slice::<Status>(&it.body).ok());
+    let holds_key = role != Role::Tracker && answer.as_ref().is_ok_and(|it| it.is_genuine);
     findings.push(match &reply {
+        Ok(reply) if holds_key && !status.as_ref().is_some_and(|it| is_of(link, &it.stream)) => {
+            check("tcp").fail(
+                format!("port {port} answers {}, and not as this stream's {subject}", reply.status),
+                format!("See that TCP port {port} leads to the same program as the UDP port does."),
+            )
+        }
         Ok(_) => check("tcp").ok(format!("port {port} answers")),
         Err(error) => check("tcp").fail(
             format!("no answer from {name}: {error}"),
@@ -88,7 +109,9 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
     if reply.is_ok() {
         findings.push(web::check_certificate(check("certificate"), &format!("https://{name}")));
     }
-    let status = reply.ok().and_then(|it| serde_json::from_slice::<Status>(&it.body).ok());
+    if let Some(status) = status.as_ref().filter(|it| holds_key && !it.candidates.is_empty()) {
+        findings.push(check_candidates(check("webrtc"), link, &status.candidates));
+    }
     if let Ok(answer) = answer {
         let release = status.as_ref().map(|it| format!("swarmcast {}, ", it.version));
         findings.push(match Versions::SUPPORTED.negotiate(answer.versions) {
@@ -97,6 +120,10 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
             }
             Err(why) => check("version").fail("no protocol version in common", why.to_string()),
         });
+    }
+    if role == Role::Tracker {
+        findings.extend(reply.is_ok().then(|| check_link(check("link"), link, status)));
+        return findings;
     }
     findings.extend(status.iter().map(|it| check_state(check("state"), it)));
     if let Some(status) = status.filter(|_| link.standby.is_some()) {
@@ -130,6 +157,33 @@ fn check_ipv6(check: Check, all: &[SocketAddr], answers: impl Fn(SocketAddr) -> 
                 address.port()
             ),
         ),
+    }
+}
+
+/// A page cannot look a name up, so it uses the addresses that the origin finds for itself.
+fn check_candidates(check: Check, link: &StreamUrl, candidates: &[SocketAddr]) -> Finding {
+    let candidates = &candidates[..candidates.len().min(MOST_CANDIDATES)];
+    let answers =
+        |&&it: &&SocketAddr| udp::ask(it, Some(&link.stream)).is_ok_and(|it| it.is_genuine);
+    match candidates.iter().find(answers) {
+        Some(address) => check.ok(format!("browsers are given {address}, which answers")),
+        None => check.fail(
+            format!("browsers are given {candidates:?}, where it does not answer"),
+            "On its own machine, its name must stand for its public address. Look in /etc/hosts.",
+        ),
+    }
+}
+
+/// A tracker with another link gives cookies like any other, and then turns every viewer away.
+fn check_link(check: Check, link: &StreamUrl, status: Option<Status>) -> Finding {
+    const REMEDY: &str = "Start it again with the link that is now in the origin's data folder.";
+    match status {
+        None => check.warn("it does not say which stream it tracks", "Upgrade it."),
+        Some(it) if !is_of(link, &it.stream) => check.fail("it tracks another stream", REMEDY),
+        Some(it) if it.paid != Some(link.paid) => {
+            check.fail("its link and this one disagree on whether tickets are needed", REMEDY)
+        }
+        Some(_) => check.ok("it tracks this stream"),
     }
 }
 

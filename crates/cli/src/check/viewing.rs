@@ -1,15 +1,21 @@
 //! Watching for a moment, as any viewer would.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swarmcast_client::{Builder, Client, Error, Nat, Reach, Refusal, State, Stats, Upload};
+use parking_lot::Mutex;
+use swarmcast_client::{
+    Builder, Client, Error, Nat, PlayerCommand, Reach, Refusal, State, Stats, Upload,
+};
+use swarmcast_node::clock;
 use swarmcast_proto::StreamUrl;
 
 use super::finding::{Check, Finding};
+use super::pace::Pace;
 
 const PATIENCE: Duration = Duration::from_secs(12);
-/// Long enough for parents to have shown what kind of NAT this is.
-const WATCH_TIME: Duration = Duration::from_secs(3);
+/// A viewer that has not shown by then that it keeps up is taken not to.
+const LONGEST_TRIAL: Duration = Duration::from_secs(19);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STREAM: Check = Check("viewer", "stream");
 const NAT: Check = Check("viewer", "nat");
@@ -18,22 +24,26 @@ const SEE_ABOVE: &str =
 
 /// What came of watching for a moment.
 pub struct Trial {
-    /// How long it took, if any came.
-    pub first_video: Option<Duration>,
+    pub pace: Pace,
     pub stats: Stats,
     /// Why the viewer gave up by itself, if it did.
     error: Option<Error>,
 }
 
 pub fn check(link: &StreamUrl) -> Vec<Finding> {
-    let Trial { first_video, stats, error } = match watch(viewer(link)) {
+    let Trial { pace, stats, error } = match watch(viewer(link)) {
         Ok(trial) => trial,
         Err(error) => return vec![STREAM.fail(error.to_string(), SEE_ABOVE)],
     };
-    let stream = match (error, first_video) {
+    let stream = match (error, pace.first_video) {
         (Some(error), _) => STREAM.fail("turned away", error.to_string()),
-        (None, Some(wait)) => describe_play(wait, &stats),
-        (None, None) => explain_silence(stats.state),
+        (None, Some(wait)) if pace.keeps_up => describe_play(wait, &stats),
+        (None, Some(_)) if !matches!(stats.state, State::Ended) => STREAM.fail(
+            "video began, but then stopped or came too slowly to be watched",
+            "Try another connection. If it is the same there, the origin's line is slower than its \
+             --cap or the swarm is failing: see the dashboard.",
+        ),
+        (None, _) => explain_silence(stats.state),
     };
     vec![describe_nat(stats.reach), stream]
 }
@@ -44,16 +54,24 @@ pub fn viewer(link: &StreamUrl) -> Builder {
 }
 
 pub fn watch(viewer: Builder) -> Result<Trial, Error> {
-    let client = viewer.start()?;
-    let (began, mut first_video) = (Instant::now(), None);
-    while began.elapsed() < first_video.map_or(PATIENCE, |at| at + WATCH_TIME) {
-        let has_stopped = client.wait_timeout(POLL_INTERVAL);
-        first_video = first_video.or((client.stats().played > 0).then(|| began.elapsed()));
-        if has_stopped {
-            break;
+    let (began, pace) = (Instant::now(), Arc::new(Mutex::new(Pace::default())));
+    let noted = pace.clone();
+    let note = move |command| match command {
+        PlayerCommand::Play { ingest_time, .. } => {
+            let delay =
+                Duration::from_micros((clock::now() - ingest_time).as_micros().max(0) as u64);
+            noted.lock().on_play(began.elapsed(), delay);
+        }
+        PlayerCommand::Skip(..) => noted.lock().on_skip(),
+    };
+    let client = viewer.on_command(note).start()?;
+    loop {
+        let (has_stopped, pace) = (client.wait_timeout(POLL_INTERVAL), *pace.lock());
+        let limit = if pace.first_video.is_some() { LONGEST_TRIAL } else { PATIENCE };
+        if has_stopped || pace.keeps_up || began.elapsed() >= limit {
+            return Ok(Trial { pace, stats: client.stats(), error: client.stop().err() });
         }
     }
-    Ok(Trial { first_video, stats: client.stats(), error: client.stop().err() })
 }
 
 fn describe_play(wait: Duration, stats: &Stats) -> Finding {

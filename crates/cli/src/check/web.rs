@@ -11,6 +11,16 @@ use super::servers;
 
 /// Automatic renewal has failed if a certificate is this near to its end.
 const RENEWAL_MARGIN: Duration = Duration::from_secs(7 * 24 * 3_600);
+const INSTALL: &str = "Install edge-nginx.conf and edge-trust.pem from the origin's data folder there, and reload nginx.";
+
+/// What an origin says when it is asked for the object that [`check_edge`] asks for.
+#[derive(serde::Deserialize)]
+struct Answer {
+    stream: String,
+    role: String,
+    /// Whether the edge showed the right key, if it showed one.
+    edge_key: Option<bool>,
+}
 
 pub fn check_certificate(check: Check, url: &str) -> Finding {
     const RENEW: &str =
@@ -68,7 +78,7 @@ pub fn check_edge(link: &StreamUrl) -> Vec<Finding> {
                 "See that its name is in DNS, that the cache runs, and that its port is open.",
             ),
             Ok(reply) if matches!(reply.status, 404 | 410) && reply.allows_any_origin => {
-                check(what).ok(format!("{edge} reaches the {what}"))
+                judge_answer(check(what), link, what, &reply.body)
             }
             Ok(reply) if reply.status >= 500 => check(what).fail(
                 format!("{edge} cannot reach the {what}: it answers {}", reply.status),
@@ -76,14 +86,35 @@ pub fn check_edge(link: &StreamUrl) -> Vec<Finding> {
                     "Let the cache connect to the {what}'s TCP port. Reload it if that has moved."
                 ),
             ),
-            Ok(reply) => check(what).fail(
-                format!("{edge} answers {}, and not as an edge does", reply.status),
-                "Install edge-nginx.conf and edge-trust.pem from the origin's data folder there, and reload nginx.",
-            ),
+            Ok(reply) => check(what)
+                .fail(format!("{edge} answers {}, and not as an edge does", reply.status), INSTALL),
         }
     };
     // The highest bit of an epoch's nonce says that the standby made it.
     let origins = [("origin", 0), ("standby", u64::MAX)].into_iter();
     let origins = origins.take(1 + usize::from(link.standby.is_some()));
     std::iter::once(certificate).chain(origins.map(reach)).collect()
+}
+
+/// Any server may answer 404, so the `body` must show that it is the origin in this `role`.
+fn judge_answer(check: Check, link: &StreamUrl, role: &str, body: &[u8]) -> Finding {
+    let edge = link.edge.as_deref().unwrap_or_default();
+    let problem = match serde_json::from_slice::<Answer>(body) {
+        Err(_) if body.is_empty() => {
+            let detail = format!("{edge} reaches a server that does not say who it is");
+            return check.warn(detail, format!("Upgrade the {role}, if it is older than this."));
+        }
+        Err(_) => format!("answers by itself, and does not ask the {role}"),
+        Ok(it) if !servers::is_of(link, &it.stream) => "reaches another stream's origin".into(),
+        Ok(it) if it.role != role => format!("asks the {} in place of the {role}", it.role),
+        Ok(Answer { edge_key: Some(false), .. }) => "was set up for another key".into(),
+        Ok(Answer { edge_key: None, .. }) => {
+            return check.warn(
+                format!("{edge} reaches the {role}, but is served as any stranger is"),
+                "Have it send the header Swarmcast-Edge-Key, with what is in the file edge-key.",
+            );
+        }
+        Ok(_) => return check.ok(format!("{edge} reaches the {role}")),
+    };
+    check.fail(format!("{edge} {problem}"), INSTALL)
 }

@@ -108,7 +108,7 @@ impl Broadcast {
                 self.driver.role_mut().set_wall_clock(now, unix_s);
             }
             self.objects.follow(self.driver.role().objects());
-            self.renewals.report(status);
+            self.renewals.update(self.driver.socket_mut(), status);
             self.reloader.update(&mut self.driver, status);
             self.partner.iter_mut().for_each(|it| it.update(self.driver.role_mut(), status));
             if let Some((hls, partner)) = self.objects.hls.as_ref().zip(self.partner.as_ref()) {
@@ -130,7 +130,8 @@ impl Broadcast {
                         self.partner.iter().for_each(|it| it.read(origin, &mut reading));
                         self.reloader.read(&mut reading);
                         self.declared_rates.read(&mut reading);
-                        reading.warnings.extend(outrun.into_iter().chain(self.renewals.warning()));
+                        reading.warnings.extend(outrun);
+                        self.renewals.read(&mut reading);
                         self.objects.status.set(&reading, origin.hears_partner(clock::now()));
                         reading
                     },

@@ -72,7 +72,7 @@ pub fn prepare(
         objects.edge_certificate = Some(certificate);
         status.note(nginx.write(budget)?);
     }
-    objects.status = PublicStatus::of(&link.stream);
+    objects.status = PublicStatus::of(link);
     objects.status.serves_hls = args.hls;
     if args.hls {
         objects.hls = Some(Hls::default());

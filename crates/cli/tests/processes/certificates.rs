@@ -36,3 +36,13 @@ fn a_renewed_certificate_is_used_without_a_restart_and_a_bad_one_is_not() {
     origin.wait_to_say("renewed TLS certificate");
     assert!(presents("second"));
 }
+
+#[test]
+fn a_certificate_that_has_expired_is_warned_of() {
+    let rig = Rig::new();
+    openssl(&rig, "req -newkey rsa:2048 -nodes -subj /CN=old -keyout key -out request");
+    fs::write(rig.path("names"), "subjectAltName=DNS:old").unwrap();
+    openssl(&rig, "x509 -req -in request -signkey key -days 0 -extfile names -out crt");
+    let origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --tls-cert crt --tls-key key");
+    origin.wait_to_say("Warning (no_certificate)");
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
@@ -145,5 +145,77 @@ fn it_warns_of_a_symmetric_nat_and_tells_a_viewer_with_no_ticket_so() {
             problems(&open, &rig, "data/link"),
             &[no_tls, NOT_ON_443, ("viewer stream", "turned away")],
         );
+    });
+}
+
+#[test]
+fn it_fails_a_stream_that_begins_but_does_not_keep_coming() {
+    Internet::run(0, |internet| {
+        let (rig, server, home) =
+            (Rig::new(), internet.server("50mbit"), internet.server("50mbit"));
+        let mut origin = origin_on(&server, &rig, "--cap 20Mbit");
+        let _encoder = Encoder::start(&mut origin);
+        origin.wait_to_say("live:");
+        home.sh("nft add table inet wall; nft add chain inet wall in '{ type filter hook input priority 0; }'
+            nft add rule inet wall in meta length gt 500 quota over 1000 kbytes drop");
+        let found = problems(&home, &rig, "data/link");
+        assert!(found.get("viewer stream").is_some_and(|it| it.contains("stopped")), "{found:#?}");
+    });
+}
+
+#[test]
+fn it_fails_an_edge_or_a_tracker_that_belongs_to_another_stream_or_origin() {
+    Internet::run(0, |internet| {
+        let (rig, other, server) = (Rig::new(), Rig::new(), internet.server("50mbit"));
+        let _stranger = origin_on(&server, &other, "--cap 20Mbit --listen 11.1.0.2:7360");
+        let partners = "--standby 11.1.0.2:7370 --tracker 11.1.0.2:7351 --tracker 11.1.0.2:7352";
+        let origin = origin_on(&server, &rig, &format!("--cap 20Mbit {partners}"));
+        let track = |link: &str, port| {
+            let tracker = rig.command(&format!("tracker {link} --listen 11.1.0.2:{port}"));
+            Process::spawn(&mut server.adopt(&tracker))
+        };
+        let _trackers = [track(&rig.link(), 7351), track(&other.link(), 7352)];
+        origin.wait_to_say("no_input");
+        // An origin's own port stands in for a cache that sends every request there.
+        let through =
+            |port| problems(&server, &rig, &format!("{}&edge=http://11.1.0.2:{port}", rig.link()));
+        let (own, strange) = std::thread::scope(|scope| {
+            let strange = scope.spawn(|| through(7360));
+            (through(7350), strange.join().unwrap())
+        });
+        for (found, check, words) in [
+            (&own, "edge origin", "warning: http://11.1.0.2:7350 reaches the origin"),
+            (&own, "edge standby", "asks the origin in place of the standby"),
+            (&strange, "edge origin", "another stream's origin"),
+            (&own, "tracker link", "failed: it tracks another stream"),
+        ] {
+            assert!(found.get(check).is_some_and(|it| it.contains(words)), "{found:#?}");
+        }
+    });
+}
+
+#[test]
+fn browsers_are_given_the_address_that_the_name_has_now_and_it_checks_that() {
+    Internet::run(0, |internet| {
+        let (rig, server, home) =
+            (Rig::new(), internet.server("50mbit"), internet.server("50mbit"));
+        internet.set_names("11.1.0.2 live.test");
+        // The origin has its own idea of names.
+        let set_own_names = |lines| fs::write(rig.path("hosts"), lines).unwrap();
+        set_own_names("11.9.0.2 live.test\n");
+        let script = "mount -n --bind hosts /etc/hosts && \
+            exec $0 origin --data data --cap 20Mbit --advertise live.test";
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", script]).arg(swarmcast().get_program());
+        let mut origin =
+            Process::spawn(server.adopt(command.current_dir(rig.path(""))).stdin(Stdio::piped()));
+        let _encoder = Encoder::start(&mut origin);
+        origin.wait_to_say("live:");
+        let complaint = || problems(&home, &rig, "data/link").remove("origin webrtc");
+        assert!(complaint().is_some_and(|it| it.contains("11.9.0.2")));
+
+        // Debian writes this for a machine's own name.
+        set_own_names("127.0.1.1 live.test\n");
+        wait_until("browsers are given an address that answers", || complaint().is_none());
     });
 }

@@ -5,7 +5,6 @@
 
 mod order;
 mod store;
-mod validity;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,10 +15,10 @@ pub use hyper::Uri;
 use parking_lot::Mutex;
 
 use self::store::Store;
-use self::validity::Validity;
 use crate::Egress;
 use crate::gateway::Tls;
 use crate::monitor::Warning;
+use crate::validity::Validity;
 
 /// The wait after a failure doubles from the first of these to the second. Let's Encrypt allows a
 /// name five failed validations at once, and five more in each hour.

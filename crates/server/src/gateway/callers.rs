@@ -1,6 +1,8 @@
 //! Whose share a request counts against, when it may have come through a reverse proxy. See journal 181.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use hyper::HeaderMap;
 use ipnet::IpNet;
@@ -23,8 +25,8 @@ pub struct Callers {
     /// The proxies whose `X-Forwarded-For` is believed.
     pub trusted_proxies: Vec<IpNet>,
     /// Viewers know this server by a public address. A connection from a private one is then
-    /// likely to be a proxy's, even if it does not say so.
-    pub is_public: bool,
+    /// likely to be a proxy's, even if it does not say so. It changes as the server's name does.
+    pub is_public: Arc<AtomicBool>,
 }
 
 impl Callers {
@@ -54,7 +56,11 @@ impl Callers {
     /// Private addresses are not rationed, so one that may hide the whole internet must not pass as such.
     fn ration(&self, ip: IpAddr, is_proxy: bool) -> IpAddr {
         let is_private = IpPrefix::of((ip, 0).into()).is_none();
-        if is_private && (is_proxy || self.is_public) { UNKNOWN } else { ip }
+        if is_private && (is_proxy || self.is_public.load(Ordering::Relaxed)) {
+            UNKNOWN
+        } else {
+            ip
+        }
     }
 }
 
@@ -70,7 +76,8 @@ mod tests {
         let trusted_proxies = ["127.0.0.1/32", "65.0.0.0/8"].map(|it| it.parse().unwrap()).into();
         let mut headers = HeaderMap::new();
         lines.iter().for_each(|line| _ = headers.append(FORWARDED_FOR, line.parse().unwrap()));
-        Callers { trusted_proxies, is_public }.of_request(ip(peer), &headers)
+        Callers { trusted_proxies, is_public: Arc::new(is_public.into()) }
+            .of_request(ip(peer), &headers)
     }
 
     #[test]

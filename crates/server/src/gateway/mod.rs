@@ -11,7 +11,6 @@ mod websocket;
 
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,8 +55,8 @@ type Response = hyper::Response<Full<Bytes>>;
 pub struct GatewayConfig {
     /// Tabs look for it on the same port number as the UDP socket.
     pub listener: std::net::TcpListener,
-    /// The UDP socket's address in each version of IP, for tabs, which cannot look up names.
-    pub public: Vec<SocketAddr>,
+    /// What it answers at `/status`.
+    pub status: PublicStatus,
     /// With this, the port takes HTTPS as well as HTTP.
     pub tls: Option<Tls>,
     /// With this, it serves the player too.
@@ -71,6 +70,7 @@ pub struct GatewayConfig {
 /// A server's TCP port.
 pub struct Gateway {
     sockets: WebSockets,
+    status: PublicStatus,
     tls: Option<Tls>,
     page: Option<Page>,
     objects: Option<Objects>,
@@ -80,13 +80,14 @@ pub struct Gateway {
 impl Gateway {
     /// Lets tabs make first contact with the node on `socket`, by HTTP and STUN. It has a thread of its own.
     pub fn open(socket: &mut WebRtc, config: GatewayConfig) -> io::Result<()> {
-        let GatewayConfig { listener, public, mut tls, page, objects, callers } = config;
+        let GatewayConfig { listener, status, mut tls, page, objects, callers } = config;
         if let Some(certificate) = objects.as_ref().and_then(|it| it.edge_certificate.as_ref()) {
             tls.get_or_insert_with(Tls::without_certificate).install_for_edge(certificate)?;
         }
         let egress = socket.egress().clone();
         let sockets = WebSockets::new(socket.beneath().waker(), egress.clone());
-        let gateway = Arc::new(Self { sockets: sockets.clone(), tls, page, objects, callers });
+        let gateway =
+            Arc::new(Self { sockets: sockets.clone(), status, tls, page, objects, callers });
         let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
         let wanted = (cap / BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
         let max_connections = tcp::affordable_connections(wanted as usize);
@@ -95,7 +96,6 @@ impl Gateway {
             gateway.clone().accept(connection)
         };
         tcp::serve("gateway", listener, egress, max_connections, handle)?;
-        socket.set_candidates(public);
         socket.accept_tabs(sockets);
         Ok(())
     }
@@ -134,9 +134,7 @@ impl Gateway {
                 (&Method::GET | &Method::HEAD, path) if path.starts_with(Hls::PREFIX) => {
                     self.hls(request.uri(), request.headers(), connection).await
                 }
-                (&Method::GET | &Method::HEAD, PublicStatus::PATH) => {
-                    self.objects.as_ref().map_or(Err(StatusCode::NOT_FOUND), |it| it.status.get())
-                }
+                (&Method::GET | &Method::HEAD, PublicStatus::PATH) => self.status.get(),
                 (&Method::GET | &Method::HEAD, path) => self.file(path),
                 _ => Err(StatusCode::NOT_FOUND),
             };
@@ -180,6 +178,9 @@ impl Gateway {
         let is_from_edge = objects.is_from_edge(headers);
         if is_from_edge {
             connection.set_class(Class::Edge);
+        }
+        if let Some(answer) = objects.answer_probe(path, headers) {
+            return answer;
         }
         let response = objects.get(path, headers).await?;
         // Only those who have had a lease know its name, and they will go on asking.

@@ -1,12 +1,13 @@
-//! `/status`: the little that anyone may know of how an origin stands, for `swarmcast check`, and for
+//! `/status`: the little that anyone may know of how a server stands, for `swarmcast check`, and for
 //! pages that wait for a broadcast to begin again.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use hyper::body::Bytes;
 use hyper::{StatusCode, header};
 use parking_lot::Mutex;
-use swarmcast_proto::StreamKey;
+use swarmcast_proto::StreamUrl;
 
 use super::Response;
 use crate::monitor::Reading;
@@ -18,21 +19,22 @@ const STREAM_BYTES: usize = 4;
 #[derive(Clone, Default)]
 pub struct PublicStatus {
     body: Arc<Mutex<Bytes>>,
+    candidates: Arc<Mutex<Vec<SocketAddr>>>,
     stream: String,
+    is_paid: bool,
     /// The origin was started with `--hls`.
     pub serves_hls: bool,
+    /// The origin was started with `--standby-for`.
+    pub is_standby: bool,
 }
 
 impl PublicStatus {
     pub(super) const PATH: &str = "/status";
 
-    /// For the origin of `stream`.
-    pub fn of(stream: &StreamKey) -> Self {
-        Self {
-            body: Arc::default(),
-            stream: hex::encode(&stream.0[..STREAM_BYTES]),
-            serves_hls: false,
-        }
+    /// For a server of the broadcast with this `link`.
+    pub fn of(link: &StreamUrl) -> Self {
+        let stream = hex::encode(&link.stream.0[..STREAM_BYTES]);
+        Self { stream, is_paid: link.paid, ..Self::default() }
     }
 
     /// Takes the state from `reading`, and whether the other origin is heard if there is one.
@@ -40,20 +42,40 @@ impl PublicStatus {
         let status = serde_json::json!({
             "state": reading.state,
             "stream": self.stream,
+            "paid": self.is_paid,
             "ready": reading.ready,
             "hears_partner": hears_partner,
             "hls": self.serves_hls,
+            "candidates": *self.candidates.lock(),
             "version": env!("CARGO_PKG_VERSION"),
         });
         *self.body.lock() = status.to_string().into();
     }
 
+    /// The addresses that browsers are given, which the next status will have.
+    pub fn set_candidates(&self, candidates: &[SocketAddr]) {
+        *self.candidates.lock() = candidates.into();
+    }
+
+    /// Tells `swarmcast check` whom it has reached through an edge, and whether that edge showed
+    /// the right key. It is an error, so that no cache keeps it.
+    pub(super) fn answer_probe(&self, edge_key: Option<bool>) -> Result<Response, StatusCode> {
+        let role = if self.is_standby { "standby" } else { "origin" };
+        let body = serde_json::json!({ "stream": self.stream, "role": role, "edge_key": edge_key });
+        json(StatusCode::NOT_FOUND, body.to_string().into())
+    }
+
     pub(super) fn get(&self) -> Result<Response, StatusCode> {
         let body = Some(self.body.lock().clone()).filter(|it| !it.is_empty());
-        hyper::Response::builder()
-            .header(header::CONTENT_TYPE, "application/json")
-            .header(header::CACHE_CONTROL, "no-store")
-            .body(body.ok_or(StatusCode::SERVICE_UNAVAILABLE)?.into())
-            .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+        json(StatusCode::OK, body.ok_or(StatusCode::SERVICE_UNAVAILABLE)?)
     }
+}
+
+fn json(status: StatusCode, body: Bytes) -> Result<Response, StatusCode> {
+    hyper::Response::builder()
+        .status(status)
+        .header(header::CONTENT_TYPE, "application/json")
+        .header(header::CACHE_CONTROL, "no-store")
+        .body(body.into())
+        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use tokio_rustls::TlsAcceptor;
@@ -13,6 +14,8 @@ use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
 
 use super::EdgeCertificate;
+use crate::monitor::Warning;
+use crate::validity::Validity;
 
 /// The first byte of a TLS handshake, which begins no HTTP request.
 pub(super) const HANDSHAKE: u8 = 22;
@@ -29,6 +32,8 @@ pub struct Tls {
 #[derive(Debug, Default)]
 struct Certificates {
     for_viewers: Mutex<Option<Arc<CertifiedKey>>>,
+    /// Of the one for viewers, if its dates can be read.
+    validity: Mutex<Option<Validity>>,
     for_authority: Mutex<Option<Arc<CertifiedKey>>>,
     for_edge: Mutex<Option<Arc<CertifiedKey>>>,
 }
@@ -63,7 +68,18 @@ impl Tls {
         let pair = parse(chain, key)?;
         pair.keys_match().map_err(io::Error::other)?;
         *self.certificates.for_viewers.lock() = Some(pair.into());
+        *self.certificates.validity.lock() = Validity::of(chain).ok();
         Ok(())
+    }
+
+    /// A warning, if the certificate in use has expired.
+    pub fn expiry_warning(&self) -> Option<Warning> {
+        let validity = *self.certificates.validity.lock();
+        let expiry = validity.filter(|it| it.has_expired(SystemTime::now()))?.expiry();
+        let text = format!(
+            "Browsers cannot watch until the certificate is renewed. It expired at {expiry}."
+        );
+        Some(Warning { code: "no_certificate", text })
     }
 
     /// Sets the certificate that answers an authority's challenge. No viewer is ever shown it.

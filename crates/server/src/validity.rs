@@ -10,8 +10,8 @@ use x509_cert::der::Decode;
 
 const SHORTEST_RETRY: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy)]
-pub(super) struct Validity {
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Validity {
     from: SystemTime,
     until: SystemTime,
 }
