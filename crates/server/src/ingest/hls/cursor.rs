@@ -45,6 +45,12 @@ impl Cursor {
         Self { root, own_hosts, seen: VecDeque::new(), confirmed: Instant::LONG_AGO }
     }
 
+    /// The same playlist has new addresses, as [`Self::new`] takes them.
+    pub fn readdress(&mut self, input: &Url, track: &Url) {
+        let Self { root, own_hosts, .. } = Self::new(input, track);
+        (self.root, self.own_hosts) = (root, own_hosts);
+    }
+
     /// Moves on to the end of `playlist`. At first, and after a jump, only its last entry is new.
     pub fn advance(&mut self, now: Instant, playlist: &Playlist) -> News {
         let names = self.names(&playlist.entries);

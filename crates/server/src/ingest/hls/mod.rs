@@ -17,7 +17,7 @@ mod tests;
 mod track;
 mod upstream;
 
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::Duration;
 
@@ -60,6 +60,7 @@ pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSend
                 }
                 following = Some(Following::start(plan, &planner.resolver));
             }
+            Some(Ok(plan)) => following.iter_mut().for_each(|it| it.readdress_troubled(&plan)),
             Some(Err(error)) if following.is_none() && plan_error.as_ref() != Some(&error) => {
                 sender.operator.notify(format!("Waiting for {}: {error}.", shown(url)));
                 plan_error = Some(error);
@@ -117,16 +118,25 @@ struct Following {
     pacer: Pacer,
     events: Receiver<(usize, Event)>,
     problems: Vec<Option<Problem>>,
+    /// To each track's thread.
+    later_plans: Vec<Sender<Plan>>,
 }
 
 impl Following {
     fn start(plan: Plan, resolver: &ScopedResolver) -> Self {
         let (sender, events) = mpsc::sync_channel(QUEUE);
-        for number in 0..plan.tracks.len() {
-            Track::start(&plan, number, Upstream::new(resolver.clone()), sender.clone());
-        }
+        let start = |it| Track::start(&plan, it, Upstream::new(resolver.clone()), sender.clone());
+        let later_plans = (0..plan.tracks.len()).map(start).collect();
         let pacer = Pacer::new(plan.variants.clone(), clock::now());
-        Self { problems: vec![None; plan.tracks.len()], plan, pacer, events }
+        Self { problems: vec![None; plan.tracks.len()], plan, pacer, events, later_plans }
+    }
+
+    /// Gives the tracks that are in trouble their addresses from a plan like this one. The others go on as they are.
+    fn readdress_troubled(&mut self, plan: &Plan) {
+        for (number, _) in self.problems.iter().enumerate().filter(|(_, it)| it.is_some()) {
+            self.plan.tracks[number] = plan.tracks[number].clone();
+            let _ = self.later_plans[number].send(plan.clone());
+        }
     }
 
     fn is_troubled(&self) -> bool {

@@ -60,9 +60,18 @@ impl Plan {
         plan
     }
 
-    /// Whether it follows the same playlists. Some packagers revise `BANDWIDTH` as they go.
+    /// Whether it has the same renditions, though perhaps at new addresses. Stitchers give a fresh
+    /// token at each request, and some packagers revise `BANDWIDTH` as they go.
     pub fn is_like(&self, other: &Self) -> bool {
-        (&self.tracks, &self.variables) == (&other.tracks, &other.variables)
+        let file_name = |url: &Url| url.path().rsplit('/').next().map(String::from);
+        let has_same_files =
+            self.tracks.iter().map(file_name).eq(other.tracks.iter().map(file_name));
+        let has_same_tracks = self
+            .variants
+            .iter()
+            .map(|it| &it.tracks)
+            .eq(other.variants.iter().map(|it| &it.tracks));
+        self.variants == other.variants || (has_same_tracks && has_same_files)
     }
 
     /// The `BANDWIDTH` of the highest variant that has this track, in bit/s. Zero if not known.

@@ -262,6 +262,26 @@ fn a_segment_far_beyond_its_variants_rate_is_reported_and_left_to_the_cdn() {
 }
 
 #[test]
+fn a_fresh_token_for_a_troubled_variant_does_not_start_the_others_again() {
+    let mut rig = Rig::start(None);
+    let put_master = |rig: &Rig, token: &str| {
+        let variant = |rate, name| format!("#EXT-X-STREAM-INF:BANDWIDTH={rate}\n{name}\n");
+        let troubled = variant(400_000, format!("b.m3u8?{token}"));
+        let text = ["#EXTM3U\n", &variant(800_000, "a.m3u8".into()), &troubled].concat();
+        rig.put("/live/master.m3u8", "200 OK", text);
+    };
+    put_master(&rig, "expired");
+    rig.put("/in.m3u8?token=secret", "302 Found\r\nLocation: /live/master.m3u8", "");
+    rig.carry("a", 1);
+    rig.expect_notice("b.m3u8: its playlist cannot be had");
+    rig.put("/live/b.m3u8?fresh", "200 OK", "#EXTM3U\n#EXT-X-TARGETDURATION:60\n");
+    put_master(&rig, "fresh");
+    rig.until(|rig| rig.notices.iter().any(|it| it.contains("well") || it.contains("Following")));
+    assert!(!rig.notices.concat().contains("Following"));
+    rig.carry("a", 2);
+}
+
+#[test]
 fn a_server_that_can_hold_requests_is_asked_for_the_next_part() {
     let mut rig = Rig::start(Some(Duration::ZERO));
     let head = "#EXTM3U\n#EXT-X-TARGETDURATION:60\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n\

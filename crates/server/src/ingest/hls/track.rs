@@ -1,6 +1,6 @@
 //! The thread that follows one media playlist.
 
-use std::sync::mpsc::SyncSender;
+use std::sync::mpsc::{self, Sender, SyncSender};
 use std::thread;
 use std::time::Duration;
 
@@ -75,13 +75,15 @@ pub struct Track {
 }
 
 impl Track {
-    /// Follows one of the plan's tracks until nobody takes its `events`.
+    /// Follows one of the plan's tracks until nobody takes its `events`. Returns where to send
+    /// a later plan that is like this one, if the track should take its address from that.
     pub fn start(
         plan: &Plan,
         number: usize,
         upstream: Upstream,
         events: SyncSender<(usize, Event)>,
-    ) {
+    ) -> Sender<Plan> {
+        let (plans, later_plans) = mpsc::channel();
         let mut track = Self {
             number,
             url: plan.tracks[number].clone(),
@@ -96,6 +98,7 @@ impl Track {
         };
         thread::spawn(move || {
             loop {
+                later_plans.try_iter().for_each(|plan| track.readdress(plan));
                 let (problem, rest) = track.look();
                 if !track.send(Event::Health(problem)) {
                     return;
@@ -103,6 +106,13 @@ impl Track {
                 thread::sleep(rest);
             }
         });
+        plans
+    }
+
+    fn readdress(&mut self, mut plan: Plan) {
+        (self.url, self.variables) = (plan.tracks.swap_remove(self.number), plan.variables);
+        self.cursor.readdress(&plan.source, &self.url);
+        self.last = None;
     }
 
     /// Fetches the playlist and what is new in it. Returns how long to wait before the next look.
