@@ -22,7 +22,7 @@ pub fn input(input: &[u8]) {
         let Ok(parts) = parts else { return };
         for part in parts {
             assert!(part.came <= now && !part.bytes.is_empty());
-            if part.keyframe && reader.container() == Container::Mp4 {
+            if part.keyframe && part.container() == Container::Mp4 {
                 assert_eq!(Container::of(&part.bytes), Container::Mp4);
             }
             health.observe(&part);

@@ -55,6 +55,10 @@ pub struct Frame {
 pub enum Elementary {
     VideoConfig(u8, h264::Config),
     Video(u8, Frame),
+    /// All the data of that track's last frame, which has turned out to be longer than it seemed.
+    WholeVideo(u8, Vec<u8>),
+    /// From here on there is video, and only the sound that is declared next.
+    NewTracks,
     /// There will be a sound track of this number.
     AudioDeclared(u8, Language),
     AudioConfig(u8, aac::Config),

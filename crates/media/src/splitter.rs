@@ -2,7 +2,7 @@
 //!
 //! That is what it takes to feed a transcoder, to restart it, and to match its output to its input.
 
-use std::collections::BTreeMap;
+use std::mem;
 
 use swarmcast_proto::Instant;
 
@@ -16,6 +16,8 @@ use crate::{Container, InputError, TimedEvent, flv};
 const MAX_STEP_TICKS: i64 = millis(10_000);
 /// FLV that has this many tags of sound before any picture is taken to have none.
 const PROBE_TAGS: usize = 60;
+/// Its sound has stopped once the picture is this far ahead.
+const SILENCE_TICKS: i64 = millis(500);
 
 /// A time on a stream's own clock, which wraps as that of MPEG-TS does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,11 @@ pub struct Piece {
     pub start: Option<Vec<u8>>,
     /// When each frame of the leading track that begins in it is to be shown.
     pub frames: Vec<MediaTime>,
+    /// The sound tracks of which a frame begins in it, by numbers of no other meaning. Those of
+    /// MP4 are left out, since a decoder knows them without hearing them.
+    pub sounds: Vec<u16>,
+    /// It is FLV in which no picture has come yet.
+    pub lacks_picture: bool,
     /// The timestamps jump, or the tracks change, so the decoder of what came before cannot go on.
     pub is_discontinuity: bool,
 }
@@ -80,6 +87,7 @@ struct Unchecked {
     bytes: Vec<u8>,
     start: Option<Vec<u8>>,
     times: Vec<(i64, i64)>,
+    sounds: Vec<u16>,
     has_new_tracks: bool,
 }
 
@@ -92,7 +100,7 @@ impl Splitter {
                 if start.len() < SIGNATURE_BYTES {
                     return Ok(Vec::new());
                 }
-                let start = std::mem::take(start);
+                let start = mem::take(start);
                 self.state = match Container::of(&start) {
                     Container::Mp4 => State::Mp4(Box::default()),
                     _ if start.starts_with(flv::SIGNATURE) => State::Flv(FlvSplitter::default()),
@@ -121,8 +129,8 @@ impl Splitter {
     /// The SCTE-35 cues and `emsg` events that have come since the last call.
     pub fn take_events(&mut self) -> Vec<TimedEvent> {
         match &mut self.state {
-            State::Ts(ts) => std::mem::take(&mut ts.events),
-            State::Mp4(mp4) => std::mem::take(&mut mp4.events),
+            State::Ts(ts) => mem::take(&mut ts.events),
+            State::Mp4(mp4) => mem::take(&mut mp4.events),
             State::Unknown(_) | State::Flv(_) => Vec::new(),
         }
     }
@@ -132,9 +140,15 @@ impl Splitter {
         matches!(&self.state, State::Flv(flv) if flv.drops_tracks)
     }
 
+    /// How many sound tracks MPEG-TS listed at its last keyframe.
+    pub fn listed_sounds(&self) -> Option<usize> {
+        let State::Ts(ts) = &self.state else { return None };
+        ts.tracks.as_ref().map(|it| it.sounds.len())
+    }
+
     fn check(
         &mut self,
-        Unchecked { came, bytes, start, times, has_new_tracks }: Unchecked,
+        Unchecked { came, bytes, start, times, sounds, has_new_tracks }: Unchecked,
     ) -> Piece {
         self.has_started |= start.is_some();
         let mut is_discontinuity = has_new_tracks;
@@ -143,31 +157,52 @@ impl Splitter {
             is_discontinuity |= !(0..=MAX_STEP_TICKS).contains(&step);
         }
         let frames = times.into_iter().map(|(_, pts)| MediaTime(pts)).collect();
-        Piece { came, bytes, start, frames, is_discontinuity }
+        let lacks_picture = matches!(&self.state, State::Flv(flv) if !flv.has_video);
+        Piece { came, bytes, start, frames, sounds, lacks_picture, is_discontinuity }
     }
 }
 
 #[derive(Default)]
 struct TsSplitter {
     reader: ts::TimestampedReader,
-    leading_pid: Option<u16>,
+    /// As at the last keyframe.
+    tracks: Option<TsTracks>,
     cue_reader: ts::CueReader,
     events: Vec<TimedEvent>,
+}
+
+/// The type and PID of each stream that is decoded.
+#[derive(PartialEq, Eq)]
+struct TsTracks {
+    leading: (u8, u16),
+    sounds: Vec<(u8, u16)>,
+}
+
+impl TsTracks {
+    fn listed_in(map: Packet<'_>) -> Option<Self> {
+        let leading = map.streams()?.find(|&(_, pid)| Some(pid) == map.leading_pid())?;
+        Some(Self { leading, sounds: map.sound_streams().collect() })
+    }
 }
 
 impl TsSplitter {
     fn accept(&mut self, chunks: Vec<(Instant, ts::Chunk)>) -> Vec<Unchecked> {
         let mut pieces = Vec::new();
         for (came, ts::Chunk { packets: bytes, keyframe }) in chunks {
-            let (packets, before) = (bytes.as_chunks().0.iter().map(Packet), self.leading_pid);
             self.events.extend(self.cue_reader.read(&bytes));
-            if keyframe {
-                self.leading_pid = packets.clone().find_map(Packet::leading_pid);
+            let map = keyframe.then(|| ts::program_map(&bytes)).flatten();
+            let new =
+                map.and_then(TsTracks::listed_in).filter(|it| Some(it) != self.tracks.as_ref());
+            let has_new_tracks = new.is_some();
+            self.tracks = new.or(self.tracks.take());
+            let (mut times, mut sounds) = (Vec::new(), Vec::new());
+            for packet in bytes.as_chunks().0.iter().map(Packet).filter(|it| it.starts_pes()) {
+                let (Some(tracks), pid) = (&self.tracks, packet.pid()) else { break };
+                times.extend(packet.dts_and_pts().filter(|_| pid == tracks.leading.1));
+                sounds.extend(tracks.sounds.iter().map(|it| it.1).find(|&it| it == pid));
             }
-            let leading = packets.filter(|it| Some(it.pid()) == self.leading_pid);
-            let times = leading.filter_map(Packet::dts_and_pts).collect();
-            let (start, has_new_tracks) = (keyframe.then(Vec::new), before != self.leading_pid);
-            pieces.push(Unchecked { came, bytes, start, times, has_new_tracks });
+            let start = keyframe.then(Vec::new);
+            pieces.push(Unchecked { came, bytes, start, times, sounds, has_new_tracks });
         }
         pieces
     }
@@ -176,8 +211,14 @@ impl TsSplitter {
 #[derive(Default)]
 struct FlvSplitter {
     framer: flv::Framer,
-    /// The latest sequence header of the picture and of the sound, by whether it is the picture's.
-    configs: BTreeMap<bool, Vec<u8>>,
+    /// The latest sequence headers.
+    video_config: Vec<u8>,
+    audio_config: Vec<u8>,
+    /// The sound's header is to go before its next frame. A decoder that was given it with no sound
+    /// to follow would hold the picture back.
+    owes_audio_config: bool,
+    /// When the last frame of sound was due.
+    last_sound: Option<i64>,
     has_video: bool,
     audio_tags: usize,
     drops_tracks: bool,
@@ -187,24 +228,39 @@ impl FlvSplitter {
     fn push(&mut self, came: Instant, bytes: &[u8]) -> Vec<Unchecked> {
         let mut pieces = Vec::new();
         self.framer.push(came, bytes, |tag| {
-            let (mut start, mut times) = (None, Vec::new());
+            let (mut start, mut times, mut sounds) = (None, Vec::new(), Vec::new());
+            let (mut bytes, mut has_new_tracks) = (Vec::new(), false);
             match tag.role() {
                 flv::Role::FurtherTrack => return self.drops_tracks = true,
                 flv::Role::Other => return,
-                flv::Role::Config => _ = self.configs.insert(tag.is_video(), tag.whole.to_vec()),
+                flv::Role::Config if tag.is_video() => self.video_config = tag.whole.into(),
+                flv::Role::Config => {
+                    return (self.audio_config, self.owes_audio_config) = (tag.whole.into(), true);
+                }
                 flv::Role::Frame { keyframe, pts } => {
-                    self.has_video |= tag.is_video();
-                    self.audio_tags += usize::from(!tag.is_video());
+                    if tag.is_video() {
+                        has_new_tracks = !mem::replace(&mut self.has_video, true);
+                    } else {
+                        if mem::take(&mut self.owes_audio_config) {
+                            bytes.clone_from(&self.audio_config);
+                        }
+                        (self.last_sound, sounds) = (Some(tag.dts), vec![0]);
+                        self.audio_tags += 1;
+                    }
                     if tag.is_video() || (!self.has_video && self.audio_tags > PROBE_TAGS) {
-                        let configs = self.configs.values().flatten();
-                        start =
-                            keyframe.then(|| flv::HEADER.iter().chain(configs).copied().collect());
+                        if keyframe {
+                            let is_heard =
+                                self.last_sound.is_some_and(|it| tag.dts - it <= SILENCE_TICKS);
+                            self.owes_audio_config |= !is_heard;
+                            let audio = if is_heard { &self.audio_config[..] } else { &[] };
+                            start = Some([flv::HEADER, &self.video_config, audio].concat());
+                        }
                         times.push((tag.dts, pts));
                     }
                 }
             }
-            let (came, bytes) = (tag.came, tag.whole.to_vec());
-            pieces.push(Unchecked { came, bytes, start, times, has_new_tracks: false });
+            bytes.extend(tag.whole);
+            pieces.push(Unchecked { came: tag.came, bytes, start, times, sounds, has_new_tracks });
         });
         pieces
     }
@@ -233,7 +289,8 @@ impl Mp4Splitter {
             let leading = chunk.samples.iter().filter(|it| it.kind == init.leading_kind());
             let times = leading.map(|it| (it.dts, it.pts)).collect();
             let start = chunk.keyframe.then(|| init.bytes.clone());
-            pieces.push(Unchecked { came, bytes: chunk.bytes, start, times, has_new_tracks });
+            let (bytes, sounds) = (chunk.bytes, Vec::new());
+            pieces.push(Unchecked { came, bytes, start, times, sounds, has_new_tracks });
         }
         self.since = self.since.or(Some(now_came)).filter(|_| !self.framer.is_empty());
         if self.init.is_empty() && self.framer.is_hopeless() {

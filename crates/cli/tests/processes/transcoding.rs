@@ -1,6 +1,7 @@
 //! The origin's own ffmpeg: what happens when it fails, and to tracks that cannot pass through it.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
@@ -12,6 +13,15 @@ const ORIGIN: &str = "origin --data data --listen 127.0.0.1:0 --cap 12Mbit";
 const CAMERA: &str = "-f lavfi -i testsrc2=size=160x90 -f lavfi -i sine";
 const H264: &str = "-c:v libx264 -preset ultrafast -pix_fmt yuv420p -threads 1 -g 25";
 const VP9: &str = "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 25";
+
+/// The PIDs in what a native player is given.
+const PICTURE: u16 = 0x100;
+const SOUND: u16 = 0x101;
+
+fn frames_in(stream: &[u8], pid: u16) -> usize {
+    let start = (0x4000 | pid).to_be_bytes();
+    stream.chunks(188).filter(|packet| packet.get(1..3) == Some(&start)).count()
+}
 
 fn record(rig: &Rig, options: &str, name: &str) {
     Process::spawn(ffmpeg(&format!("{CAMERA} {options}")).arg(rig.path(name))).succeeds();
@@ -101,11 +111,7 @@ fn a_ladder_outlasts_the_wrap_of_the_timestamps() {
     let encoding = format!("{H264} -c:a aac -output_ts_offset 95439 -f mpegts");
     let (origin, _encoder) = piped(&rig, "--ladder 300kbit", &encoding);
     let viewers = rig.viewers(1);
-    wait_until("ten seconds have been played", || {
-        let played = viewers[0].output();
-        let frames = played.chunks(188).filter(|packet| packet.get(1..3) == Some(&[0x41, 0]));
-        frames.count() > 250
-    });
+    wait_until("ten seconds have been played", || frames_in(&viewers[0].output(), PICTURE) > 250);
     assert!(!origin.said().contains("ffmpeg_restarted"));
 }
 
@@ -164,4 +170,55 @@ fn every_language_of_a_file_reaches_a_native_player_with_or_without_a_ladder() {
             assert!(frames.lines().filter(|it| it.starts_with(track)).count() > 70, "{frames}");
         }
     }
+}
+
+#[test]
+fn a_ladder_does_not_hold_the_picture_back_for_sound_that_has_stopped() {
+    let rig = Rig::new();
+    record(&rig, &format!("-t 6 {H264} -af atrim=end=1.5 -c:a aac"), "match.ts");
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
+    let viewers = rig.viewers(1);
+    origin.wait_to_say("to 1 directly");
+    // The pipe stays open, since ffmpeg gives up what it holds at the end.
+    let pipe = origin.child.stdin.as_mut().unwrap();
+    pipe.write_all(&fs::read(rig.path("match.ts")).unwrap()).unwrap();
+    wait_until("four seconds have been played", || frames_in(&viewers[0].output(), PICTURE) > 100);
+}
+
+#[test]
+fn a_ladder_takes_up_sound_that_begins_late() {
+    for container in ["mpegts", "flv"] {
+        let rig = Rig::new();
+        record(&rig, &format!("-t 60 {H264} -af atrim=start=4 -c:a aac"), "match.mkv");
+        let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
+        let viewers = rig.viewers(1);
+        let mux = format!("-c copy -max_interleave_delta 1 -f {container} -");
+        let mut encoder = ffmpeg(&format!("-re -i {} {mux}", rig.path("match.mkv").display()));
+        let _encoder = Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap()));
+        wait_until("there is sound", || frames_in(&viewers[0].output(), SOUND) > 10);
+    }
+}
+
+#[test]
+fn a_ladder_keeps_every_picture_and_its_bitrate_when_the_frame_rate_rises() {
+    let rig = Rig::new();
+    let slate = "-vf noise=alls=60:allf=t,select=gte(t\\,2)+not(mod(n\\,5)) -vsync vfr";
+    record(&rig, &format!("-t 5 {slate} {H264} -c:a aac"), "match.ts");
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
+    let mut encoder =
+        ffmpeg(&format!("-re -i {} -c copy -f mpegts -", rig.path("match.ts").display()));
+    Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap())).succeeds();
+    drop(encoder);
+    origin.succeeds();
+    assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 2 * 5 + 3 * 25);
+    let bytes = rig.output_of("export data --format mp4").len();
+    assert!(bytes < 6 * 300_000 / 8, "{bytes}");
+}
+
+#[test]
+fn a_file_whose_aac_cannot_be_packaged_is_carried() {
+    let rig = Rig::new();
+    record(&rig, &format!("-t 2 {H264} -c:a aac -aac_pce 1"), "match.mp4");
+    rig.spawn(&format!("{ORIGIN} --input match.mp4")).succeeds();
+    assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 50);
 }

@@ -64,3 +64,19 @@ fn renditions_that_do_not_align_or_that_stop_are_named() {
     assert_eq!(with_second(35, 250), ["unaligned_keyframes"]);
     assert_eq!(with_second(50, 100), ["rendition_stopped"]);
 }
+
+#[test]
+fn keyframes_that_are_not_idr_pictures_are_named_in_either_container() {
+    let open = changed(LONG.parts(), |part| {
+        if let Some(at) = part.bytes.windows(6).position(|it| it == b"\0\0\x0b\xb8\x65\x80") {
+            part.bytes[at + 4] = 0x41;
+        }
+    });
+    assert_eq!(codes(&open), ["unplayable_codec"]);
+    let carried = |parts: &[Part]| {
+        let parts = read(TsHandling::Carry, as_ts(parts)).unwrap();
+        changed(parts, |it| it.came = at_ms(it.start.as_millis() as i64))
+    };
+    assert_eq!(codes(&carried(&open)), ["unplayable_codec"]);
+    assert!(codes(&carried(&LONG.parts())).is_empty());
+}

@@ -2,6 +2,7 @@
 //! in the tests of the program.
 
 mod health;
+mod muxers;
 mod players;
 mod tracks;
 
@@ -103,6 +104,12 @@ fn read(handling: TsHandling, reads: Vec<Vec<u8>>) -> Result<Vec<Part>, InputErr
 
 fn concat(parts: &[Part]) -> Vec<u8> {
     parts.iter().flat_map(|part| part.bytes.clone()).collect()
+}
+
+/// What a native player is given for each part.
+fn as_ts(parts: &[Part]) -> Vec<Vec<u8>> {
+    let mut remuxer = Remuxer::new(Format::Ts);
+    parts.iter().map(|it| remuxer.push_bytes(&it.bytes, it.keyframe, true).bytes.to_vec()).collect()
 }
 
 /// The decoding time, end and bytes of each sample of one kind.

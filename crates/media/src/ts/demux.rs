@@ -5,34 +5,53 @@ use swarmcast_proto::{Instant, MAX_RENDITIONS};
 use super::packet::{
     AAC_STREAM, H264_STREAM, Packet, SCTE35_STREAM, TICKS_MASK, may_be_sound, read_timestamp,
 };
+use super::pictures::{Heading, MAX_HELD_BYTES, PictureReader, Times};
+use super::program::{MapFinder, program_map};
+use crate::aac;
 use crate::frame::{Elementary, Frame, Language, MAX_AUDIO_TRACKS, TICKS_PER_S};
-use crate::{aac, h264};
 
-/// A longer PES packet is dropped.
-const MAX_PES_BYTES: usize = 16 << 20;
 /// An ADTS frame that straddles PES packets is no longer than this.
 const MAX_ADTS_BYTES: usize = 1 << 13;
 
 const UNLISTED: &str =
-    "an MPEG-TS track that is not H.264, AAC or SCTE-35, or was not there at first";
+    "an MPEG-TS track that is not H.264, AAC or SCTE-35, or is not in the program map";
 
+#[derive(Default)]
 pub struct Demuxer {
+    map_finder: MapFinder,
     streams: Vec<Stream>,
-    /// The tables list streams that are neither among those nor cues.
-    has_other_streams: bool,
+    /// It has met something that it cannot package whole, though the tables did not say so.
+    is_lossy: bool,
     /// The last timestamp, counted on past each wrap.
     last_ticks: Option<i64>,
 }
 
-struct Stream {
+/// What a program map lists.
+pub struct Program {
+    /// The streams that can be packaged.
+    tracks: Vec<Track>,
+    /// It has streams that are neither among those nor cues.
+    has_other_streams: bool,
+    may_have_other_sound: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Track {
     pid: u16,
     is_video: bool,
     /// Video and sound are each numbered from 0.
-    track: u8,
+    number: u8,
     language: Language,
+}
+
+struct Stream {
+    track: Track,
     open: Option<Pes>,
+    pictures: PictureReader,
     /// The start of an audio frame, whose rest is in the next PES packet.
     partial_audio: Vec<u8>,
+    /// When the next whole audio frame is due, in case it has no timestamp.
+    next_audio: Option<i64>,
 }
 
 struct Pes {
@@ -41,54 +60,65 @@ struct Pes {
     bytes: Vec<u8>,
 }
 
-impl Demuxer {
-    /// For a stream that begins with these tables. `None` unless its video is H.264 and its sound is AAC.
-    pub fn new(packets: &[u8]) -> Option<Self> {
-        let listed = packets.as_chunks().0.iter().find_map(|it| Packet(it).described_streams())?;
-        let mut demuxer = Self { streams: Vec::new(), has_other_streams: false, last_ticks: None };
-        let mut may_have_other_sound = false;
-        for (stream_type, pid, language) in listed {
+impl Program {
+    /// By the tables with which these packets begin.
+    pub fn at(packets: &[u8]) -> Option<Self> {
+        program_map(packets).map(Self::listed_in)
+    }
+
+    fn listed_in(map: Packet<'_>) -> Self {
+        let mut program =
+            Self { tracks: Vec::new(), has_other_streams: false, may_have_other_sound: false };
+        for (stream_type, pid, language) in map.described_streams().into_iter().flatten() {
             let is_video = stream_type == H264_STREAM;
             let most = if is_video { MAX_RENDITIONS } else { MAX_AUDIO_TRACKS };
-            let number = demuxer.count(is_video);
+            let number = program.count(is_video);
             if matches!(stream_type, H264_STREAM | AAC_STREAM) && number < most {
-                let (track, open, partial_audio) = (number as u8, None, Vec::new());
-                demuxer.streams.push(Stream {
-                    pid,
-                    is_video,
-                    track,
-                    language,
-                    open,
-                    partial_audio,
-                });
+                program.tracks.push(Track { pid, is_video, number: number as u8, language });
             } else if stream_type != SCTE35_STREAM {
-                demuxer.has_other_streams = true;
-                may_have_other_sound |= may_be_sound(stream_type);
+                program.has_other_streams = true;
+                program.may_have_other_sound |= may_be_sound(stream_type);
             }
         }
-        let loses_sound = may_have_other_sound && demuxer.count(false) == 0;
-        (demuxer.count(true) > 0 && !loses_sound).then_some(demuxer)
+        program
     }
 
-    /// Whether native players would lose nothing by its being packaged. With several video tracks
-    /// there is no choice, since those are renditions.
-    pub fn is_best_packaged(&self) -> bool {
-        self.count(true) > 1 || !self.has_other_streams
+    /// Whether its video is H.264 and its sound is AAC.
+    pub fn can_be_packaged(&self) -> bool {
+        self.count(true) > 0 && !(self.may_have_other_sound && self.count(false) == 0)
     }
 
-    pub fn declare_audio(&self, out: &mut Vec<Elementary>) {
-        let audio = self.streams.iter().filter(|it| !it.is_video);
-        out.extend(audio.map(|it| Elementary::AudioDeclared(it.track, it.language)));
+    /// Several video tracks are renditions, which only packaging can make of them.
+    pub fn has_renditions(&self) -> bool {
+        self.count(true) > 1
+    }
+
+    /// Whether it has streams that packaging would leave out.
+    pub fn has_other_streams(&self) -> bool {
+        self.has_other_streams
     }
 
     fn count(&self, is_video: bool) -> usize {
-        self.streams.iter().filter(|it| it.is_video == is_video).count()
+        self.tracks.iter().filter(|it| it.is_video == is_video).count()
+    }
+}
+
+impl Demuxer {
+    /// Whether it has met sound that it had to drop, or pictures whose order it had to guess.
+    pub fn is_lossy(&self) -> bool {
+        self.is_lossy
     }
 
+    /// Takes whole packets, of which the first that matter are the program tables.
     pub fn push(&mut self, came: Instant, packets: &[u8], out: &mut Vec<Elementary>) {
         for packet in packets.as_chunks().0.iter().map(Packet) {
-            let Some(index) = self.streams.iter().position(|it| it.pid == packet.pid()) else {
-                out.extend(packet.starts_pes().then_some(Elementary::Dropped(UNLISTED)));
+            if self.map_finder.is_map(packet) {
+                self.follow(Program::listed_in(packet).tracks, out);
+            }
+            let Some(index) = self.streams.iter().position(|it| it.track.pid == packet.pid())
+            else {
+                let is_lost = packet.starts_pes() && !self.streams.is_empty();
+                out.extend(is_lost.then_some(Elementary::Dropped(UNLISTED)));
                 continue;
             };
             if packet.starts_unit() {
@@ -97,7 +127,7 @@ impl Demuxer {
                 self.streams[index].open = Some(Pes { came, random_access, bytes });
             }
             let open = &mut self.streams[index].open;
-            open.take_if(|pes| pes.bytes.len() > MAX_PES_BYTES);
+            open.take_if(|pes| pes.bytes.len() > MAX_HELD_BYTES);
             let Some(Pes { bytes, .. }) = open else { continue };
             bytes.extend_from_slice(packet.payload());
             // Video may leave its length out, and then ends only when the next frame begins.
@@ -110,30 +140,54 @@ impl Demuxer {
     }
 
     pub fn finish(&mut self, out: &mut Vec<Elementary>) {
-        (0..self.streams.len()).for_each(|index| _ = self.close(index, out));
+        self.follow(Vec::new(), out);
+    }
+
+    /// Reads these tracks from now on. One that is as it was goes on without a break.
+    fn follow(&mut self, tracks: Vec<Track>, out: &mut Vec<Elementary>) {
+        if self.streams.iter().map(|it| it.track).eq(tracks.iter().copied()) {
+            return;
+        }
+        let is_same = |old: Track, new: &Track| Track { language: new.language, ..old } == *new;
+        for index in 0..self.streams.len() {
+            if !tracks.iter().any(|new| is_same(self.streams[index].track, new)) {
+                self.close(index, out);
+                self.streams[index].pictures.finish(out);
+            }
+        }
+        let mut old = std::mem::take(&mut self.streams);
+        out.extend((!tracks.is_empty()).then_some(Elementary::NewTracks));
+        for track in tracks {
+            let kept = old.iter().position(|it| is_same(it.track, &track));
+            let stream = kept.map_or_else(|| Stream::new(track), |index| old.remove(index));
+            self.streams.push(Stream { track, ..stream });
+            let declared = Elementary::AudioDeclared(track.number, track.language);
+            out.extend((!track.is_video).then_some(declared));
+        }
     }
 
     fn close(&mut self, index: usize, out: &mut Vec<Elementary>) -> Option<()> {
         let Pes { came, random_access, bytes } = self.streams[index].open.take()?;
-        let &[0, 0, 1, _, _, _, _, flags @ 0x80..=0xff, header_len] = bytes.first_chunk()? else {
-            return None;
-        };
+        let &[0, 0, 1, _, _, _, _, flags, header_len] = bytes.first_chunk()? else { return None };
         let (header, payload) = bytes[9..].split_at_checked(header_len.into())?;
-        let pts = self.unwrap(header.get(..5)?);
-        let dts = if flags & 0x40 == 0 { pts } else { self.unwrap(header.get(5..10)?) };
-        let Stream { track, is_video, .. } = self.streams[index];
-        if !is_video {
-            self.streams[index].split_audio(came, pts, payload, out);
-            return Some(());
+        let times = if flags & 0x80 == 0 { None } else { Some(self.times(flags, header)?) };
+        let stream = &mut self.streams[index];
+        if stream.track.is_video {
+            stream.pictures.push(Heading { came, random_access, times }, payload, out);
+            self.is_lossy |= stream.pictures.has_guessed_order;
+        } else {
+            let pts = times.map(|it| it.dts + i64::from(it.composition_offset));
+            stream.split_audio(came, pts, payload, out);
+            self.is_lossy |= matches!(out.last(), Some(Elementary::Unsupported));
         }
-        let units = h264::split_annex_b(payload);
-        let has = |wanted| units.iter().any(|unit| h264::unit_type(unit) == wanted);
-        let keyframe = has(h264::IDR) || (random_access && has(h264::SPS));
-        out.extend(h264::Config::from_units(&units).map(|it| Elementary::VideoConfig(track, it)));
-        let data = Some(h264::length_prefixed(&units)).filter(|data| !data.is_empty())?;
-        let composition_offset = (pts - dts).try_into().ok()?;
-        out.push(Elementary::Video(track, Frame { came, dts, composition_offset, keyframe, data }));
         Some(())
+    }
+
+    /// The DTS is unwrapped first, since it may be just short of a wrap that the PTS has passed.
+    fn times(&mut self, flags: u8, header: &[u8]) -> Option<Times> {
+        let dts = self.unwrap(if flags & 0x40 == 0 { header.get(..5) } else { header.get(5..10) }?);
+        let composition_offset = (self.unwrap(&header[..5]) - dts).try_into().ok()?;
+        Some(Times { dts, composition_offset })
     }
 
     /// The time nearest to the last that a 33-bit field can mean, and that is not negative.
@@ -146,24 +200,40 @@ impl Demuxer {
 }
 
 impl Stream {
+    fn new(track: Track) -> Self {
+        let pictures = PictureReader::new(track.number);
+        Self { track, open: None, pictures, partial_audio: Vec::new(), next_audio: None }
+    }
+
     /// `pts` is that of the first frame that begins in the payload.
-    fn split_audio(&mut self, came: Instant, pts: i64, payload: &[u8], out: &mut Vec<Elementary>) {
+    fn split_audio(
+        &mut self,
+        came: Instant,
+        pts: Option<i64>,
+        payload: &[u8],
+        out: &mut Vec<Elementary>,
+    ) {
         let mut bytes = std::mem::take(&mut self.partial_audio);
         if aac::take_adts(&mut &payload[..]).is_some() {
             bytes.clear();
         }
-        let mut nth = -i64::from(!bytes.is_empty());
+        let mut nth = -i64::from(!bytes.is_empty() && pts.is_some());
+        let Some(pts) = pts.or(self.next_audio) else { return };
         bytes.extend_from_slice(payload);
         let mut rest = &bytes[..];
         while let Some((config, data)) = aac::take_adts(&mut rest) {
             let Some(config) = config else { return out.push(Elementary::Unsupported) };
-            let samples = nth * i64::from(aac::SAMPLES_PER_FRAME);
-            let dts = pts + samples * TICKS_PER_S / i64::from(config.sample_rate());
+            let time_of = |nth: i64| {
+                let samples = nth * i64::from(aac::SAMPLES_PER_FRAME);
+                pts + samples * TICKS_PER_S / i64::from(config.sample_rate())
+            };
+            let dts = time_of(nth);
+            self.next_audio = Some(time_of(nth + 1));
             let frame =
                 Frame { came, dts, composition_offset: 0, keyframe: true, data: data.into() };
             out.extend([
-                Elementary::AudioConfig(self.track, config),
-                Elementary::Audio(self.track, frame),
+                Elementary::AudioConfig(self.track.number, config),
+                Elementary::Audio(self.track.number, frame),
             ]);
             nth += 1;
         }

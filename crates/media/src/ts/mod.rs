@@ -6,6 +6,8 @@ mod framer;
 mod mux;
 mod packet;
 mod pcr;
+mod pictures;
+mod program;
 mod random_access;
 mod restamp;
 #[cfg(any(test, feature = "samples"))]
@@ -16,13 +18,14 @@ mod scte35;
 mod tests;
 mod timestamped;
 
-pub(crate) use demux::Demuxer;
+pub(crate) use demux::{Demuxer, Program};
 use framer::Framer;
 pub(crate) use mux::Muxer;
 pub(crate) use packet::count_video_frames;
-pub(crate) use packet::{H264_STREAM, may_be_sound};
+pub(crate) use packet::{H264_STREAM, SYNC, may_be_sound};
 pub use packet::{PACKET_BYTES, PAT_PID, Packet};
 pub use pcr::{PcrStep, PcrTracker};
+pub(crate) use program::program_map;
 use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
 pub(crate) use scte35::CueReader;
@@ -40,6 +43,18 @@ pub(crate) fn has_further_tracks(keyframe: &[u8]) -> bool {
     let start = start.map(Packet::payload).collect::<Vec<_>>().concat();
     start.windows(captions::SIGNATURE.len()).any(|it| it == captions::SIGNATURE)
         || packets.filter_map(Packet::streams).any(|it| it.count() > 2)
+}
+
+/// The first bytes of the keyframe that these packets have after their tables, if that is H.264.
+pub(crate) fn h264_keyframe_start(keyframe: &[u8]) -> Option<Vec<u8>> {
+    /// The headers that come before a slice are shorter.
+    const PACKETS: usize = 16;
+    let map = program_map(keyframe)?;
+    let track = map.leading_track()?;
+    map.streams()?.find(|&it| it == (H264_STREAM, track.pid))?;
+    let video = keyframe.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == track.pid);
+    let from_keyframe = video.skip_while(|it| !(it.starts_unit() && it.starts_keyframe(track)));
+    Some(from_keyframe.take(PACKETS).flat_map(Packet::payload).copied().collect())
 }
 
 /// Whole packets, in the order in which they came.

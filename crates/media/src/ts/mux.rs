@@ -12,6 +12,8 @@ use crate::{TimedEvent, h264};
 const PAYLOAD_BYTES: usize = PACKET_BYTES - 4;
 /// Sound may come this long after the picture that it goes with, and must not be late by the clock.
 const PCR_LEAD_TICKS: i64 = millis(400);
+/// Two B-frames at four pictures a second. It and the clock's lead fit in before a timeline begins.
+const MAX_DTS_LEAD_TICKS: i64 = millis(500);
 /// Between keyframes the tables are repeated this often, since HLS segments are cut at them.
 const TABLE_INTERVAL_TICKS: u64 = millis(100) as u64;
 
@@ -56,6 +58,10 @@ pub struct Muxer {
     has_cues: bool,
     last_tables: i64,
     last_dts: i64,
+    /// How much earlier than its chunk says each picture is decoded, so that none is shown first.
+    dts_lead: i64,
+    /// The last keyframe was shown no later than it was decoded.
+    has_no_delay: bool,
 }
 
 impl Muxer {
@@ -84,8 +90,9 @@ impl Muxer {
         for Sample { track_id, kind, dts, pts, keyframe, data, .. } in samples {
             let (data, pts) = (&chunk.bytes[data.clone()], pts + offset);
             if *kind == Kind::Video {
+                self.make_room_to_reorder(pts - (dts + offset), *keyframe);
                 // Another rendition may reorder more frames, and so decode them earlier.
-                self.last_dts = (dts + offset).max(self.last_dts + 1);
+                self.last_dts = (dts + offset - self.dts_lead).max(self.last_dts + 1);
                 let pes = pes(0xe0, pts, self.last_dts.min(pts), &video.annex_b(data, *keyframe));
                 let pcr = (self.last_dts - PCR_LEAD_TICKS) as u64 & TICKS_MASK;
                 let flags = HAS_PCR | (u8::from(*keyframe) * RANDOM_ACCESS);
@@ -103,6 +110,17 @@ impl Muxer {
             let Some(section) = scte35::retimed(cue.data, time) else { continue };
             self.packetise(Stream::Cues, Vec::new(), &section_payload(&section), out);
         }
+    }
+
+    /// CMAF may show a picture before its decoding time, and MPEG-TS may not. It is too late to make
+    /// room when such a picture comes. But one that is shown late comes first, and the pictures that
+    /// overtake it are early by no more than it is late. See journal 435.
+    fn make_room_to_reorder(&mut self, composition_offset: i64, keyframe: bool) {
+        if keyframe {
+            self.has_no_delay = composition_offset <= 0;
+        }
+        let needed = if self.has_no_delay { composition_offset.abs() } else { -composition_offset };
+        self.dts_lead = self.dts_lead.max(needed.min(MAX_DTS_LEAD_TICKS));
     }
 
     fn write_tables(&mut self, audio: &[Track], out: &mut Vec<u8>) {

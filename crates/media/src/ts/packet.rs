@@ -12,9 +12,10 @@ pub const PAT_PID: u16 = 0;
 /// The types of stream in a program map.
 pub const H264_STREAM: u8 = 0x1b;
 pub const AAC_STREAM: u8 = 0x0f;
+const PRIVATE_STREAM: u8 = 0x06;
 pub(super) const SCTE35_STREAM: u8 = 0x86;
 pub(super) const SCTE35_TABLE: u8 = 0xfc;
-pub(super) const SYNC: u8 = 0x47;
+pub(crate) const SYNC: u8 = 0x47;
 
 pub(super) const HAS_ADAPTATION: u8 = 0x20;
 pub(super) const HAS_PAYLOAD: u8 = 0x10;
@@ -84,7 +85,7 @@ impl<'a> Packet<'a> {
     }
 
     /// Whether a frame of any kind begins in it, as opposed to a table.
-    pub(super) fn starts_pes(self) -> bool {
+    pub(crate) fn starts_pes(self) -> bool {
         self.starts_unit() && self.payload().starts_with(&[0, 0, 1])
     }
 
@@ -104,9 +105,21 @@ impl<'a> Packet<'a> {
 
     /// For a program association table: where the first program's map is.
     pub(super) fn program_map_pid(self) -> Option<u16> {
+        self.first_program().map(|(_, pid)| pid)
+    }
+
+    /// The same, after that program's number.
+    pub(super) fn first_program(self) -> Option<([u8; 2], u16)> {
         let (programs, _) = self.table(0x00)?.as_chunks::<4>();
         // Program 0 is not a program, but a pointer to the network's table.
-        programs.iter().find(|program| program[..2] != [0, 0]).map(|program| pid_at(&program[2..]))
+        let program = programs.iter().find(|program| program[..2] != [0, 0])?;
+        Some(([program[0], program[1]], pid_at(&program[2..])))
+    }
+
+    /// Whether it begins the map of the program with this number, as in force now and not in future.
+    pub(super) fn is_current_map_of(self, program: [u8; 2]) -> bool {
+        let is_it = |section: &[u8]| section[3..5] == program && section[5] & 1 == 1;
+        self.streams().and(self.section()).is_some_and(is_it)
     }
 
     /// For a program map table: the type and PID of each stream.
@@ -116,12 +129,27 @@ impl<'a> Packet<'a> {
 
     /// The same, with each one's language.
     pub(super) fn described_streams(self) -> Option<impl Iterator<Item = (u8, u16, Language)>> {
+        let language = |descriptors| language_in(descriptors).unwrap_or_default();
+        Some(self.entries()?.map(move |(stream_type, pid, it)| (stream_type, pid, language(it))))
+    }
+
+    /// For a program map table: the type and PID of each stream that is known to be sound.
+    pub(crate) fn sound_streams(self) -> impl Iterator<Item = (u8, u16)> {
+        let is_sound = |&(stream_type, _, descriptors): &(u8, u16, &[u8])| match stream_type {
+            PRIVATE_STREAM => tagged(descriptors).any(describes_sound),
+            _ => may_be_sound(stream_type),
+        };
+        self.entries().into_iter().flatten().filter(is_sound).map(|(it, pid, _)| (it, pid))
+    }
+
+    /// For a program map table: the type, PID and descriptors of each stream.
+    fn entries(self) -> Option<impl Iterator<Item = (u8, u16, &'a [u8])>> {
         let table = self.table(0x02)?;
         let mut rest = table.get(4 + length_at(table.get(2..4)?)..)?;
         Some(std::iter::from_fn(move || {
             let entry = rest.split_off(..5)?;
             let descriptors = rest.split_off(..length_at(&entry[3..]).min(rest.len()))?;
-            Some((entry[0], pid_at(&entry[1..]), language_in(descriptors).unwrap_or_default()))
+            Some((entry[0], pid_at(&entry[1..]), descriptors))
         }))
     }
 
@@ -169,10 +197,14 @@ impl<'a> Packet<'a> {
 
     /// The body of the table that begins here, or as much of it as this packet holds.
     fn table(self, table_id: u8) -> Option<&'a [u8]> {
-        let (&pointer, rest) = self.payload().split_first().filter(|_| self.starts_unit())?;
-        let section = rest.get(usize::from(pointer)..)?;
+        let section = self.section()?;
         let end_before_crc = (3 + length_at(section.get(1..3)?)).checked_sub(4)?;
         section.get(8..end_before_crc.min(section.len())).filter(|_| section[0] == table_id)
+    }
+
+    fn section(self) -> Option<&'a [u8]> {
+        let (&pointer, rest) = self.payload().split_first().filter(|_| self.starts_unit())?;
+        rest.get(usize::from(pointer)..)
     }
 }
 
@@ -206,17 +238,28 @@ pub(crate) fn count_video_frames(packets: &[u8]) -> u32 {
 
 /// Private data, type 6, may be Opus or AC-3.
 pub(crate) fn may_be_sound(stream_type: u8) -> bool {
-    stream_type == 6 || Codec::of_stream_type(stream_type) == Codec::Audio
+    stream_type == PRIVATE_STREAM || Codec::of_stream_type(stream_type) == Codec::Audio
 }
 
-fn language_in(mut descriptors: &[u8]) -> Option<Language> {
+/// The tag and body of each descriptor.
+fn tagged(mut descriptors: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    std::iter::from_fn(move || {
+        Some((*descriptors.split_off_first()?, take_prefixed(&mut descriptors, 1)?))
+    })
+}
+
+fn language_in(descriptors: &[u8]) -> Option<Language> {
     const ISO_639_LANGUAGE: u8 = 0x0a;
-    loop {
-        let (&tag, body) = (descriptors.split_off_first()?, take_prefixed(&mut descriptors, 1)?);
-        if tag == ISO_639_LANGUAGE {
-            return Language::from_letters(*body.first_chunk()?);
-        }
-    }
+    let (_, body) = tagged(descriptors).find(|&(tag, _)| tag == ISO_639_LANGUAGE)?;
+    Language::from_letters(*body.first_chunk()?)
+}
+
+fn describes_sound((tag, body): (u8, &[u8])) -> bool {
+    const REGISTRATION: u8 = 0x05;
+    /// Those of AC-3, E-AC-3, DTS and AAC.
+    const DVB_SOUND: [u8; 4] = [0x6a, 0x7a, 0x7b, 0x7c];
+    let is_sound = matches!(body.get(..4), Some(b"AC-3" | b"EAC3" | b"Opus" | b"BSSD"));
+    DVB_SOUND.contains(&tag) || (tag == REGISTRATION && is_sound)
 }
 
 fn pid_at(bytes: &[u8]) -> u16 {

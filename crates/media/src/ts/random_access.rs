@@ -20,6 +20,8 @@ pub(super) struct RandomAccessDetector {
     held: Vec<u8>,
     /// Where in the input the first of them began.
     pub held_from: Option<u64>,
+    /// A later PAT among them, which no PMT has followed yet: where it is in `held`, and in the input.
+    next_association: Option<(usize, u64)>,
     /// Most muxers put tables straight before each keyframe, so one other frame ends the hold.
     /// While that is in doubt, packets are held from one set of tables to the next.
     doubt: u8,
@@ -43,12 +45,22 @@ impl RandomAccessDetector {
         if pid == PAT_PID
             && let Some(map_pid) = packet.program_map_pid()
         {
-            self.release(false);
-            (self.map_pid, self.hold) = (Some(map_pid), Hold::Association);
+            // A keyframe may come before the next PMT, and would then need the tables that are held.
+            if self.has_tables() && self.map_pid == Some(map_pid) {
+                self.next_association = Some((self.held.len(), place));
+            } else {
+                self.release(false);
+                (self.map_pid, self.hold) = (Some(map_pid), Hold::Association);
+            }
         } else if Some(pid) == self.map_pid
             && let Some(track) = packet.leading_track()
         {
             self.track = Some(track);
+            if let Some((at, place)) = self.next_association {
+                let later = self.held.split_off(at);
+                self.release(false);
+                (self.held, self.held_from, self.hold) = (later, Some(place), Hold::Association);
+            }
             if self.hold == Hold::Association {
                 self.hold = Hold::Tables;
             }
@@ -73,13 +85,17 @@ impl RandomAccessDetector {
         self.started.then(|| self.take())
     }
 
+    fn has_tables(&self) -> bool {
+        matches!(self.hold, Hold::Tables | Hold::TablesAndFrames)
+    }
+
     fn on_frame(&mut self, keyframe: bool) {
         if keyframe {
             self.doubt = match self.hold {
                 Hold::Tables => self.doubt.saturating_sub(1),
                 _ => KEYFRAMES_TO_REGAIN_TRUST,
             };
-            self.release(matches!(self.hold, Hold::Tables | Hold::TablesAndFrames));
+            self.release(self.has_tables());
         } else if self.started && self.doubt == 0 {
             self.release(false);
         } else if self.hold == Hold::Tables {
@@ -88,7 +104,7 @@ impl RandomAccessDetector {
     }
 
     fn release(&mut self, keyframe: bool) {
-        (self.hold, self.held_from) = (Hold::Nothing, None);
+        (self.hold, self.held_from, self.next_association) = (Hold::Nothing, None, None);
         self.started |= keyframe;
         match self.ready.last_mut() {
             _ if self.held.is_empty() => {}

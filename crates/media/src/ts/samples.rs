@@ -48,11 +48,31 @@ pub fn clock_reading(ticks_90khz: u64) -> Vec<u8> {
 
 /// The first packet of a frame with these timestamps.
 pub fn timed_frame(pts: u64, dts: u64) -> Vec<u8> {
+    let header = [0, 0, 1, 0xe0, 0, 0, 0x80, 0xc0, 10];
+    packet(VIDEO_PID, true, &[], &[&header[..], &timestamps(pts, dts)].concat())
+}
+
+/// A whole PES packet of any length up to 64 kB, with a PTS and a DTS or with neither.
+pub fn pes(pid: u16, random_access: bool, times: Option<(u64, u64)>, payload: &[u8]) -> Vec<u8> {
+    const ROOM: usize = PACKET_BYTES - 6;
+    let fields = times.map_or(Vec::new(), |(pts, dts)| timestamps(pts, dts));
+    let [high, low] = ((3 + fields.len() + payload.len()) as u16).to_be_bytes();
+    let flags = if times.is_some() { 0xc0 } else { 0 };
+    let header = [0, 0, 1, 0xe0, high, low, 0x80, flags, fields.len() as u8];
+    let bytes = [&header, &fields[..], payload].concat();
+    let stuffed = |(nth, bytes): (usize, &[u8])| {
+        let mut adaptation = vec![u8::from(random_access && nth == 0) << 6];
+        adaptation.resize(1 + ROOM - bytes.len(), 0xff);
+        packet(pid, nth == 0, &adaptation, bytes)
+    };
+    bytes.chunks(ROOM).enumerate().flat_map(stuffed).collect()
+}
+
+fn timestamps(pts: u64, dts: u64) -> Vec<u8> {
     let field = |prefix: u8, ticks: u64| {
         let [a, b, c, d, e] =
             [ticks >> 29 & 0x0e, ticks >> 22, ticks >> 14, ticks >> 7, ticks << 1];
         [prefix | a as u8 | 1, b as u8, c as u8 | 1, d as u8, e as u8 | 1]
     };
-    let header = [0, 0, 1, 0xe0, 0, 0, 0x80, 0xc0, 10];
-    packet(VIDEO_PID, true, &[], &[&header[..], &field(0x30, pts), &field(0x10, dts)].concat())
+    [field(0x30, pts), field(0x10, dts)].concat()
 }

@@ -11,6 +11,9 @@ pub(super) const CONTAINER_KBPS: u64 = 24;
 const ENCODING: &str = "-map 0:a:u? -c:a aac -ac 2 -ar 48000 -c:v libx264 -preset veryfast \
     -tune zerolatency -pix_fmt yuv420p -force_key_frames:v expr:not(lte(floor(t),floor(prev_forced_t))) -g 1000 -sc_threshold 0 \
     -pes_payload_size 0";
+/// Every picture keeps its own time, where ffmpeg would hold all to the frame rate of the first second.
+/// x264 must then share out its bits by those times, or it overshoots several times over.
+const ANY_FRAME_RATE: &str = "-enc_time_base:v 1/90000 -x264-params force-cfr=0";
 
 /// One rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,5 +46,5 @@ pub(super) fn options(ladder: &[Rung]) -> String {
             kbps / 2
         )
     });
-    format!("{}{ENCODING} -b:a {AUDIO_KBPS}k", tracks.collect::<String>())
+    format!("{}{ENCODING} {ANY_FRAME_RATE} -b:a {AUDIO_KBPS}k", tracks.collect::<String>())
 }

@@ -4,6 +4,7 @@ mod ffmpeg;
 mod file;
 pub mod hls;
 mod ladder;
+mod late_sound;
 mod operator;
 mod rtmp;
 mod sender;

@@ -137,13 +137,19 @@ impl IngestSender {
         recording: &Recording,
         first: impl Iterator<Item = Result<TimestampedBytes, IngestError>>,
     ) -> Result<(), IngestError> {
-        let began = clock::now();
-        let mut outcome = self.read(first, TsHandling::Package, Pacing::File);
+        let (mut began, mut ts) = (clock::now(), TsHandling::Package);
+        let mut outcome = self.read(first, ts, Pacing::File);
+        // Nothing of it has been sent, and MPEG-TS can carry what our CMAF cannot.
+        if matches!(outcome, Err(IngestError::Format(InputError::UnsupportedCodec))) {
+            (began, ts) = (clock::now(), TsHandling::Carry);
+            let again = self.start_recording(recording)?;
+            outcome = self.read(again, ts, Pacing::File);
+        }
         while let Err(error) = outcome {
             self.survive(error)?;
             self.restamper.splice();
             let ffmpeg = recording.convert(clock::now() - began, &self.ladder, &self.operator)?;
-            outcome = match self.read(ffmpeg, TsHandling::Package, Pacing::File) {
+            outcome = match self.read(ffmpeg, ts, Pacing::File) {
                 // The schedule has passed the end.
                 Err(IngestError::Format(InputError::Empty | InputError::NoStart)) => Ok(()),
                 outcome => outcome,
@@ -207,7 +213,7 @@ impl IngestSender {
                     }
                     thread::sleep(clock::until(after(part.start + part.duration)));
                 }
-                if reader.container() == Container::Ts {
+                if part.container() == Container::Ts {
                     self.restamper.apply(&mut part.bytes);
                     if !self.subtitles.is_empty() {
                         self.operator.warn_of_dropped("--subtitles, which need H.264 and AAC");

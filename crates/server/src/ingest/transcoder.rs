@@ -2,7 +2,7 @@
 //!
 //! ffmpeg keeps the input's timestamps, so each frame that comes out is dated by when it went in.
 //! When ffmpeg falls behind, its input is dropped up to a fresh keyframe. When it dies or hangs,
-//! another takes over at the next keyframe.
+//! or sound begins that it has not heard, another takes over at the next keyframe.
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
@@ -16,6 +16,7 @@ use swarmcast_media::{MediaTime, Piece, Splitter, TimedEvent};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::ffmpeg::{Ffmpeg, Process};
+use super::late_sound::LateSound;
 use super::operator::Operator;
 use super::source::{Source, TimestampedBytes};
 use super::{IngestError, Rung};
@@ -26,11 +27,15 @@ use crate::clock;
 /// Each thread of the decoder holds a frame back, so they are few.
 const READ_PIPE: &str = "-threads 4 -analyzeduration 1000000 -copyts -correct_ts_overflow 0 -i pipe:0 \
     -mpegts_copyts 1 -avoid_negative_ts disabled -output_ts_offset 10";
+/// Sound alone gets the PID that it would have after a picture, so that players can follow if one begins.
+const SOUND_ALONE: &str = "-mpegts_start_pid 0x101";
 const OUTPUT_OFFSET_TICKS: i64 = 10 * 90_000;
 /// Half a frame at 24 a second.
 const ROUNDING_TICKS: i64 = 1_875;
 /// ffmpeg may hold this much video, 1.5 s, while it waits for more: to probe, or to decode in parallel.
 const PIPELINE_TICKS: i64 = 135_000;
+/// A longer step between frames than this, 0.2 s, is a gap in the input, and no more for it to hold.
+const MAX_FRAME_TICKS: i64 = 18_000;
 /// It is behind once input has waited this long in our queue, or beyond its pipeline.
 const MAX_WAIT: TimeDelta = TimeDelta::secs(3);
 /// It is then given nothing until a keyframe that is this fresh.
@@ -72,11 +77,13 @@ struct Arrivals {
     earliest: Instant,
     /// How many frames have come since the last output, and when that reached [`HANG_FRAMES`].
     unanswered: (usize, Option<Instant>),
+    /// How many sound tracks come out, once any picture has.
+    encoded_sounds: Option<usize>,
 }
 
 impl Arrivals {
     fn since(earliest: Instant) -> Self {
-        Self { frames: VecDeque::new(), earliest, unanswered: (0, None) }
+        Self { frames: VecDeque::new(), earliest, unanswered: (0, None), encoded_sounds: None }
     }
 
     fn on_input(&mut self, came: Instant, frame: MediaTime) {
@@ -106,9 +113,12 @@ impl Arrivals {
     }
 
     fn is_behind(&self, now: Instant) -> bool {
-        let Some(&(first, _)) = self.frames.front() else { return false };
-        let mut beyond =
-            self.frames.iter().filter(|(it, _)| it.ticks_after(first) > PIPELINE_TICKS);
+        let mut held = 0;
+        let steps = self.frames.iter().zip(self.frames.iter().skip(1));
+        let mut beyond = steps.filter_map(|(&(before, _), next)| {
+            held += next.0.ticks_after(before).min(MAX_FRAME_TICKS);
+            (held > PIPELINE_TICKS).then_some(next)
+        });
         beyond.next().is_some_and(|&(_, came)| now - came > MAX_WAIT)
     }
 }
@@ -137,6 +147,7 @@ impl Output {
             return Ok(None);
         };
         let mut arrivals = self.arrivals.lock();
+        arrivals.encoded_sounds = self.splitter.listed_sounds();
         // Only at a keyframe is it certain that no bytes of an earlier frame come first.
         start.and(frames.first()).into_iter().for_each(|&frame| arrivals.on_output(frame));
         let came = arrivals.earliest;
@@ -167,6 +178,13 @@ struct Run {
     /// To the thread that writes its pipe, so that the input is read and dated whatever ffmpeg does.
     pipe: SyncSender<Piece>,
     arrivals: Arc<Mutex<Arrivals>>,
+    late_sound: LateSound,
+}
+
+impl Run {
+    fn misses_sound(&self) -> bool {
+        self.arrivals.lock().encoded_sounds.is_some_and(|it| self.late_sound.is_missed(it))
+    }
 }
 
 impl Feeder {
@@ -192,7 +210,9 @@ impl Feeder {
         let is_over =
             |run: &mut Run| run.process.has_exited() || run.arrivals.lock().has_hung(now, frames);
         self.run.take_if(is_over).into_iter().for_each(|run| run.process.kill());
-        if piece.is_discontinuity {
+        let misses_sound =
+            piece.start.is_some() && self.run.as_ref().is_some_and(Run::misses_sound);
+        if piece.is_discontinuity || misses_sound {
             self.finish_run();
         }
         if let (None, Some(headers)) = (&self.run, &piece.start) {
@@ -200,9 +220,10 @@ impl Feeder {
                 self.operator.warn_of_backlog();
                 return Ok(());
             }
-            self.run = Some(self.spawn(piece.came)?);
+            self.run = Some(self.spawn(&piece)?);
             piece.bytes = [&headers[..], &piece.bytes].concat();
         }
+        self.run.iter_mut().for_each(|run| run.late_sound.note(&piece));
         if let Some(run) = &self.run
             && let Err(TrySendError::Full(_)) = run.pipe.try_send(piece)
         {
@@ -211,13 +232,15 @@ impl Feeder {
         Ok(())
     }
 
-    fn spawn(&self, earliest: Instant) -> Result<Run, IngestError> {
+    fn spawn(&self, first: &Piece) -> Result<Run, IngestError> {
+        let options =
+            READ_PIPE.split(' ').chain(SOUND_ALONE.split(' ').filter(|_| first.lacks_picture));
         let (stdin, mut ffmpeg) =
-            Ffmpeg::spawn(READ_PIPE.split(' '), Stdio::piped(), &self.ladder, &self.operator)?;
+            Ffmpeg::spawn(options, Stdio::piped(), &self.ladder, &self.operator)?;
         ffmpeg.are_cues_bypassed = true;
         let (stdin, process) = (stdin.expect("it was piped"), ffmpeg.process.clone());
         let (pipe, queued) = mpsc::sync_channel(QUEUE);
-        let arrivals = Arc::new(Mutex::new(Arrivals::since(earliest)));
+        let arrivals = Arc::new(Mutex::new(Arrivals::since(first.came)));
         let (shared, operator) = (arrivals.clone(), self.operator.clone());
         thread::spawn(move || write_fresh(queued, stdin, &shared, &operator));
         let output = Output {
@@ -228,7 +251,7 @@ impl Feeder {
             arrivals: arrivals.clone(),
         };
         self.outputs.send(Ok(output)).map_err(|_| io::Error::other("its reader has gone"))?;
-        Ok(Run { process, pipe, arrivals })
+        Ok(Run { process, pipe, arrivals, late_sound: LateSound::default() })
     }
 
     /// Lets ffmpeg put out what it holds.
@@ -250,8 +273,9 @@ fn write_fresh(
     let mut is_dropping = false;
     for (nth, Piece { came, bytes, start, frames, .. }) in queued.into_iter().enumerate() {
         let now = clock::now();
-        // The first piece has the headers.
-        if nth > 0 && (now - came > MAX_WAIT || arrivals.lock().is_behind(now)) {
+        // The first piece has the headers. One with no picture costs ffmpeg little, however old it is.
+        let may_drop = nth > 0 && !frames.is_empty();
+        if may_drop && (now - came > MAX_WAIT || arrivals.lock().is_behind(now)) {
             is_dropping = true;
             operator.warn_of_backlog();
         } else if start.is_some() && now - came < RESUME_AGE {
@@ -296,6 +320,11 @@ mod tests {
             arrivals.earliest
         });
         assert_eq!(dates, [0, 40, 40, 40, 160, 160, 160].map(at));
+    }
+
+    #[test]
+    fn a_gap_in_the_input_is_not_taken_for_video_that_ffmpeg_holds() {
+        assert!(!arrivals((0..4).chain(66..68)).is_behind(at(60_000)));
     }
 
     #[test]

@@ -20,7 +20,9 @@ use crate::clock;
 const LOGGING: &str = "-nostdin -hide_banner -nostats -loglevel level+info";
 const COPY: &str = "-map 0:V:0? -map 0:a:u? -c copy";
 /// Each packet as soon as it is made, and each frame with its length, so that its end is known.
-const WRITE_TS: &str = "-flush_packets 1 -omit_video_pes_length 0 -f mpegts pipe:1";
+/// A track that has stopped holds the others back for half a second, and not for ten.
+const WRITE_TS: &str =
+    "-flush_packets 1 -omit_video_pes_length 0 -max_interleave_delta 500000 -f mpegts pipe:1";
 /// The codecs that MPEG-TS has a type for. ffmpeg writes any other as data that no player can find.
 const CARRIED: &str = "h264 hevc mpeg1video mpeg2video mpeg4 aac aac_latm ac3 eac3 mp2 mp3 opus";
 /// How long one that has no more to do may take to exit.

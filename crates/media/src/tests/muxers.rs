@@ -1,0 +1,219 @@
+//! Valid input that ffmpeg's muxers do not make by default.
+
+use std::ops::Range;
+
+use super::*;
+use crate::frame::{Elementary, Frame};
+use crate::ts::samples::{AAC, AUDIO_PID, H264, VIDEO_PID, pes, tables};
+use crate::ts::{PACKET_BYTES, Packet};
+
+const USUAL: &[(u8, u16)] = &[(H264, VIDEO_PID), (AAC, AUDIO_PID)];
+const PARAMETER_SETS: &[u8] = b"\0\0\0\x01\x67\x42\0\x0a\xf8\x41\xa2\0\0\0\x01\x68\xce\x38\x80";
+const RECOVERY_POINT: &[u8] = b"\0\0\0\x01\x06\x06\x01\xc4\x80";
+/// How the first slices of an IDR picture, of another intra picture and of a predicted one begin.
+const IDR: [u8; 2] = [0x65, 0x88];
+const INTRA: [u8; 2] = [0x41, 0x88];
+const PREDICTED: [u8; 2] = [0x41, 0x9a];
+const GOP: u64 = 10;
+
+fn slice(start: [u8; 2], number: u64) -> Vec<u8> {
+    [&[0, 0, 0, 1][..], &start, &[1 + number as u8; 400]].concat()
+}
+
+fn coded(number: u64) -> Vec<u8> {
+    match number % GOP {
+        0 => [PARAMETER_SETS, &slice(IDR, number)].concat(),
+        _ => slice(PREDICTED, number),
+    }
+}
+
+/// One frame of sound lasts as long as one picture, near enough.
+fn at(number: u64) -> Option<(u64, u64)> {
+    Some((90_000 + 1_920 * number, 90_000 + 1_920 * number))
+}
+
+fn sound(number: u64) -> Vec<u8> {
+    aac::Config::parse(AAC_RECORD).unwrap().adts(&[number as u8; 20]).unwrap()
+}
+
+/// The picture is on the first of `streams`, as `video` packs it, and the sound is on the second.
+fn muxed(streams: &[(u8, u16)], numbers: Range<u64>, video: impl Fn(u64) -> Vec<u8>) -> Vec<u8> {
+    let frame = |n: u64| {
+        let tables = if n.is_multiple_of(GOP) { tables(streams) } else { Vec::new() };
+        [tables, video(n), pes(streams[1].1, false, at(n), &sound(n))].concat()
+    };
+    numbers.flat_map(frame).collect()
+}
+
+fn ordinary(streams: &[(u8, u16)], numbers: Range<u64>) -> Vec<u8> {
+    muxed(streams, numbers, |n| pes(streams[0].1, n % GOP == 0, at(n), &coded(n)))
+}
+
+fn packaged(input: &[u8]) -> Vec<Part> {
+    read(TsHandling::Package, input.chunks(1_316).map(Vec::from).collect()).unwrap()
+}
+
+/// The decoding times and bytes of the picture's samples, and of the sound's.
+fn contents(input: &[u8]) -> [Vec<(i64, i64, Vec<u8>)>; 2] {
+    [Kind::Video, Kind::Audio].map(|kind| samples(&concat(&packaged(input)), kind))
+}
+
+#[test]
+fn a_keyframe_that_is_not_an_idr_picture_is_known_by_any_sure_sign() {
+    for (headers, start, is_flagged, expected) in [
+        (RECOVERY_POINT, PREDICTED, false, 3),
+        (PARAMETER_SETS, INTRA, false, 3),
+        (&[], INTRA, true, 3),
+        (&[], PREDICTED, true, 1),
+        (PARAMETER_SETS, PREDICTED, false, 1),
+    ] {
+        let input = muxed(USUAL, 0..30, |n| match n {
+            10 | 20 => pes(VIDEO_PID, is_flagged, at(n), &[headers, &slice(start, n)].concat()),
+            _ => pes(VIDEO_PID, n == 0, at(n), &coded(n)),
+        });
+        let keyframes = packaged(&input).iter().filter(|it| it.keyframe).count();
+        assert_eq!(keyframes, expected, "{headers:?} {start:?} {is_flagged}");
+    }
+}
+
+#[test]
+fn keyframes_that_fall_between_a_pat_and_its_pmt_are_places_to_start() {
+    let tables = tables(USUAL);
+    let (association, map) = tables.split_at(PACKET_BYTES);
+    let frame = |n: u64| {
+        let table = [association, &[], map, &[], &[]][n as usize % 5];
+        [table, &pes(VIDEO_PID, n.is_multiple_of(GOP), at(n), &coded(n))].concat()
+    };
+    let input: Vec<_> = (5..35).flat_map(frame).collect();
+    assert_eq!(contents(&input)[0].len(), 25);
+    let carried = read(TsHandling::Carry, vec![input.clone()]).unwrap();
+    let starts = Vec::from_iter(carried.iter().filter(|it| it.keyframe));
+    assert!(starts.len() == 3 && starts.iter().all(|it| it.bytes.starts_with(association)));
+    assert!(concat(&carried) == input);
+}
+
+#[test]
+fn a_new_program_map_is_followed_with_nothing_lost() {
+    let expected = contents(&ordinary(USUAL, 0..40));
+    for streams in [[(H264, 0x200), (AAC, 0x201)], [(H264, AUDIO_PID), (AAC, VIDEO_PID)]] {
+        let input = [ordinary(USUAL, 0..20), ordinary(&streams, 20..40)].concat();
+        assert!(contents(&input) == expected, "{streams:?}");
+    }
+}
+
+#[test]
+fn a_stream_is_carried_untouched_while_its_codecs_cannot_be_packaged() {
+    let (hevc, ac3) = (0x24, 0x81);
+    for streams in [[(hevc, VIDEO_PID), (AAC, AUDIO_PID)], [(H264, VIDEO_PID), (ac3, AUDIO_PID)]] {
+        let middle = ordinary(&streams, 20..40);
+        let input = [ordinary(USUAL, 0..20), middle.clone(), ordinary(USUAL, 40..60)].concat();
+        let parts = packaged(&input);
+        assert!(parts.is_sorted_by_key(|it| it.start));
+        let runs = Vec::from_iter(parts.chunk_by(|a, b| a.container() == b.container()));
+        assert!(runs.iter().all(|run| run[0].keyframe));
+        let [before, carried, after] = runs[..] else { panic!("{} runs", runs.len()) };
+        assert!(concat(carried) == middle);
+        assert_eq!([before, after].map(|it| samples(&concat(it), Kind::Video).len()), [20; 2]);
+    }
+}
+
+#[test]
+fn a_transcoder_is_told_of_a_new_codec_on_an_old_pid() {
+    let input = [ordinary(USUAL, 0..20), ordinary(&[USUAL[0], (0x81, AUDIO_PID)], 20..40)].concat();
+    let pieces = Splitter::default().push(at_ms(0), &input).unwrap();
+    assert_eq!(pieces.iter().filter(|it| it.is_discontinuity).count(), 2);
+}
+
+#[test]
+fn a_picture_may_be_cut_into_pes_packets_anywhere() {
+    let expected = contents(&ordinary(USUAL, 0..30));
+    for len in [7, 21, 24, 100, 400] {
+        let input = muxed(USUAL, 0..30, |n| {
+            let bytes = coded(n);
+            let piece = |(nth, piece)| {
+                pes(VIDEO_PID, nth == 0 && n % GOP == 0, at(n).filter(|_| nth == 0), piece)
+            };
+            bytes.chunks(len).enumerate().flat_map(piece).collect()
+        });
+        assert!(contents(&input) == expected, "in pieces of {len}");
+    }
+}
+
+#[test]
+fn pictures_and_sound_with_no_timestamp_are_placed_between_those_that_have_one() {
+    let frame = |n: u64| {
+        let times = at(n).filter(|_| n.is_multiple_of(5));
+        let picture = pes(VIDEO_PID, n.is_multiple_of(GOP), times, &coded(n));
+        [tables(USUAL), picture, pes(AUDIO_PID, false, times, &sound(n))].concat()
+    };
+    let input: Vec<_> = (0..31).flat_map(frame).collect();
+    assert!(contents(&input) == contents(&ordinary(USUAL, 0..31)));
+}
+
+#[test]
+fn reordered_pictures_with_no_timestamp_are_carried_and_not_guessed_at() {
+    let video = |n: u64| {
+        let times = at(n).filter(|_| n.is_multiple_of(5)).map(|(pts, dts)| (pts + 3_840, dts));
+        pes(VIDEO_PID, n.is_multiple_of(GOP), times, &coded(n))
+    };
+    let output = concat(&packaged(&muxed(USUAL, 0..30, video)));
+    assert!(output.ends_with(&muxed(USUAL, 10..30, video)));
+}
+
+#[test]
+fn a_stream_whose_first_decoding_time_is_just_below_zero_keeps_its_first_pictures() {
+    let input = muxed(USUAL, 0..20, |n| {
+        let dts = ((1 << 33) + 1_920 * n - 3_840) % (1 << 33);
+        pes(VIDEO_PID, n % GOP == 0, Some((1_920 * n, dts)), &coded(n))
+    });
+    assert_eq!(contents(&input)[0].len(), 20);
+}
+
+#[test]
+fn a_program_that_lists_no_sound_does_not_wait_for_any() {
+    let frame = |n| pes(VIDEO_PID, n == 0, at(n), &coded(n));
+    let input = [tables(&USUAL[..1]), (0..GOP).flat_map(frame).collect()].concat();
+    assert!(!InputReader::new(TsHandling::Package).push(at_ms(0), &input).unwrap().is_empty());
+}
+
+#[test]
+fn negative_composition_offsets_give_mpeg_ts_whose_decoding_times_only_rise() {
+    let mut packager = packager::Packager::default();
+    packager.push(Elementary::VideoConfig(0, h264::Config::parse(AVC_RECORD).unwrap())).unwrap();
+    let shown = |n: i64| n + [0, 3, 0, -2, -1][n as usize % 5];
+    for n in 0..100 {
+        let (dts, keyframe) = (3_600 * n, n % 25 == 0);
+        let composition_offset = (3_600 * (shown(n) - n)) as i32;
+        // Each is large enough to be a chunk, so nothing can be learnt by looking ahead.
+        let data = picture(0, 0, keyframe).repeat(6);
+        let frame = Frame { came: at_ms(0), dts, composition_offset, keyframe, data };
+        packager.push(Elementary::Video(0, frame)).unwrap();
+    }
+    packager.finish().unwrap();
+    let ts = as_ts(&packager.ready).concat();
+    let times = Vec::from_iter(ts.as_chunks().0.iter().filter_map(|it| Packet(it).dts_and_pts()));
+    assert!(times.is_sorted_by(|a, b| a.0 < b.0) && times.iter().all(|(dts, pts)| dts <= pts));
+    assert!(times.iter().map(|it| (it.1 - times[0].1) / 3_600).eq((0..100).map(shown)));
+}
+
+#[test]
+fn a_transcoder_of_flv_is_told_of_sound_only_with_sound_and_of_a_picture_that_begins_late() {
+    let is_sound_header = |bytes: &[u8]| bytes.windows(4).any(|it| it == b"\xaf\0\x11\x90");
+    let mut silent = Encoder { has_sound: false, ..ENCODER }.flv().concat();
+    silent.splice(13..13, tag(8, 0, &[b"\xaf\0", AAC_RECORD]));
+    let mut splitter = Splitter::default();
+    let pieces = splitter.push(at_ms(0), &silent).unwrap();
+    assert!(
+        !pieces
+            .iter()
+            .flat_map(|it| it.start.iter().chain([&it.bytes]))
+            .any(|it| is_sound_header(it))
+    );
+    let sound = tag(8, 4_000, &[b"\xaf\x01", &[7; 100]]);
+    assert!(is_sound_header(&splitter.push(at_ms(0), &sound).unwrap()[0].bytes));
+
+    let mut late = Encoder { first_ms: 4_000, ..ENCODER }.flv().concat();
+    late.splice(13..13, sound.repeat(100));
+    let pieces = Splitter::default().push(at_ms(0), &late).unwrap();
+    assert!(pieces.iter().any(|it| it.is_discontinuity && it.start.is_some()));
+}
