@@ -286,6 +286,16 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 - [430. An advertiser could take the names of the match's segments](430-an-advertisers-names.md)
 - [431. An advertiser could fill the origin's memory](431-oversized-segments.md)
+- [432. Valid keyframes were not recognised](432-keyframes-not-recognised.md)
+- [433. A new program map was ignored](433-a-new-program-map.md)
+- [434. PES packets with no timestamp were dropped](434-packets-with-no-timestamp.md)
+- [435. Negative composition offsets made decoding times go backwards](435-negative-composition-offsets.md)
+- [436. With a ladder, a gap in the sound froze the picture, and late sound was lost](436-a-ladder-and-its-sound.md)
+- [437. With a ladder, the first second's frame rate held for ever](437-a-ladders-frame-rate.md)
+- [438. Why Chromium does not start on open GOPs](438-chromium-and-open-gops.md)
+- [439. With a ladder, a short gap in the input cost 9 s more](439-a-ladder-after-a-gap.md)
+- [440. A late picture, and some AAC, were taken for wrong codecs](440-taken-for-wrong-codecs.md)
+- [441. Fresh tokens and one troubled variant stopped the whole HLS swarm](441-fresh-tokens.md)
 
 ## Bugs of 0.3: the build and the tests
 
