@@ -69,11 +69,19 @@ pub(super) struct QoeAggregator {
     /// The waiting told since the last tick, and the queue that it has added up to.
     waited_s: f32,
     queued: f32,
+    /// For this much longer the latest samples stand however they have faded, since no more are due.
+    stands_for: TimeDelta,
 }
 
 impl QoeAggregator {
     pub fn new() -> Self {
-        Self { played: [0.0; 256], missed: 0.0, waited_s: 0.0, queued: 0.0 }
+        Self {
+            played: [0.0; 256],
+            missed: 0.0,
+            waited_s: 0.0,
+            queued: 0.0,
+            stands_for: TimeDelta::ZERO,
+        }
     }
 
     /// A caller has sent a sample, and is to call again after about `interval`.
@@ -93,7 +101,13 @@ impl QoeAggregator {
         self.waited_s += (f32::from(sample.waited_cs) / 100.0).min(covers_s);
     }
 
+    /// The caller of the last sample may not call again for this long.
+    pub fn expect_silence(&mut self, silence: TimeDelta) {
+        self.stands_for = silence;
+    }
+
     pub fn tick(&mut self) {
+        self.stands_for = (self.stands_for - TICK).max(TimeDelta::ZERO);
         let weights = self.played.iter_mut().chain([&mut self.missed, &mut self.queued]);
         // Left to fade for ever, they would turn subnormal and slow.
         weights.for_each(|weight| *weight = if *weight < 1e-6 { 0.0 } else { *weight * FADE });
@@ -106,18 +120,20 @@ impl QoeAggregator {
     pub fn audience(&self) -> SwarmStats {
         let played: f32 = self.played.iter().sum();
         let due = played + self.missed;
+        let least =
+            if self.stands_for > TimeDelta::ZERO { f32::MIN_POSITIVE } else { LEAST_WEIGHT };
         let delay = |share: f32| {
             let mut below = 0.0;
             let reaches = |weight: &f32| {
                 below += weight;
                 below >= share * played
             };
-            let bin = self.played.iter().position(reaches).filter(|_| played >= LEAST_WEIGHT)?;
+            let bin = self.played.iter().position(reaches).filter(|_| played >= least)?;
             Some(TimeDelta::millis(bin as i64 * QoeReport::DELAY_UNIT_MS))
         };
         SwarmStats {
             queued: self.queued.into(),
-            on_time: (due >= LEAST_WEIGHT).then(|| f64::from(played / due)),
+            on_time: (due >= least).then(|| f64::from(played / due)),
             delay_p50: delay(0.5),
             delay_p99: delay(0.99),
             ..SwarmStats::default()

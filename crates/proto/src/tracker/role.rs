@@ -112,7 +112,7 @@ impl Tracker {
                 let (load, rendition) = (self.shedder.load(), usize::from(header.rendition));
                 let handler = self.handlers.get_mut(rendition);
                 if let Some(handler) = handler.filter(|_| priority == Priority::Proven) {
-                    handler.note_sample(header, load);
+                    handler.note_lease_sample(header, load);
                 }
                 self.note_rendition(from, header);
                 return true;
