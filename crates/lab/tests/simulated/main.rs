@@ -9,6 +9,7 @@ mod match_day;
 mod reachability;
 mod renditions;
 mod seeds;
+mod seniority;
 mod simulated_swarms;
 mod small_swarms;
 mod standby;

@@ -8,6 +8,7 @@ mod budget;
 pub mod head_start;
 mod leases;
 pub(crate) mod object;
+mod places;
 mod server;
 mod store;
 #[cfg(test)]
@@ -17,7 +18,7 @@ use std::ops::Range;
 
 pub use self::leases::EdgeStats;
 pub use self::object::ObjectName;
-pub(crate) use self::server::EdgeServer;
+pub(crate) use self::server::{EdgeServer, Price};
 pub use self::store::{Lookup, ObjectStore, object_key_prefix};
 use crate::TimeDelta;
 pub use crate::wire::{Purpose, Server};

@@ -31,7 +31,7 @@ pub(super) struct Seeder {
     /// The lanes that it would like to seed. It rises at once, and falls slowly.
     wanted: f64,
     /// How much less its essential lanes cost just now than their price.
-    discount: Rate,
+    pub discount: Rate,
     /// The run and the date of its latest durable generation, or if it has none there, of the run's first.
     pub recorded: Option<(Epoch, TimeDelta)>,
     /// The oldest generation that did not get out, while there is no child to send it to.

@@ -47,6 +47,32 @@ wire_struct! {
         pub purpose: Option<Purpose>,
         /// For how many tenths of a second it has been waiting for a keyframe to start at.
         pub waited: u8 = 32,
+        /// The latest place that it was given, in this rendition or the one that it is leaving.
+        pub place: Option<Place> = 33,
+        /// The edge has lately brought it a genuine generation, and has not failed since.
+        pub is_served: bool = 34,
+    }
+}
+
+wire_struct! {
+    /// The origin's word that a viewer with no other path has been let in. The viewer only keeps it
+    /// and shows it, and so comes before the queue after a restart, a takeover, a cut or a step down.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct Place {
+        /// It is lower for those who were let in earlier, and identifies the place.
+        pub seniority: u64,
+        /// The nonce of the epoch in which this was issued.
+        pub run: u64,
+        /// The server that its lease is on.
+        pub server: Server,
+        /// The rendition that its lease is for.
+        pub rendition: u8,
+        /// The rate of its lease.
+        pub rate: Rate as Bits<32>,
+        /// The sum of the peak rates of all places on that server, which the next run keeps free.
+        pub all_places: Rate as Bits<48>,
+        /// Proves the rest, to either origin.
+        pub tag: u64,
     }
 }
 
@@ -160,5 +186,10 @@ wire_struct! {
         /// For a viewer with no other path, the best rendition that the budget has room for. If
         /// that is below the one granted, the rest is only lent, and the viewer must step down.
         pub best: Option<u8> = 1,
+        /// Comes with every grant of the whole stream to a viewer with no other path.
+        pub place: Option<Place> = 2,
+        /// The seniority of a place that is no longer kept. Its holder must begin no more fetches,
+        /// and give its lease back. The origin may also say so unasked, with the decision `Released`.
+        pub revoked: Option<u64> = 3,
     }
 }

@@ -196,11 +196,18 @@ fn call() -> impl Strategy<Value = TrackerMessage> {
 }
 
 prop_compose! {
+    fn place()([seniority, run, tag] in any::<[u64; 3]>(), rendition in any::<u8>(), rate in any::<u32>()) -> Place {
+        let rate = Rate::bytes_per_sec(rate.into());
+        Place { seniority, run, server: Server::Origin, rendition, rate, all_places: rate + rate, tag }
+    }
+}
+
+prop_compose! {
     fn edge_request()(
         header in header(), purpose in maybe(select(&Purpose::ALL[..])), drawn in 0..1u64 << 48,
-        server in select(&[Server::Edge, Server::Origin][..]), whole_stream in any::<bool>(),
+        server in select(&[Server::Edge, Server::Origin][..]), whole_stream in any::<bool>(), place in maybe(place()),
     ) -> TrackerMessage {
-        TrackerMessage::EdgeRequest(header, EdgeRequest { holder: drawn as u32, server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose, waited: drawn as u8 })
+        TrackerMessage::EdgeRequest(header, EdgeRequest { holder: drawn as u32, server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose, waited: drawn as u8, place, is_served: drawn % 3 == 0 })
     }
 }
 
@@ -208,13 +215,14 @@ prop_compose! {
     fn edge_response()(
         epoch in epoch(), kind in 0..3usize, [token, current, next] in any::<[u64; 3]>(),
         [rate, burst, period, seq, start] in any::<[u32; 5]>(), millis in any::<u16>(),
+        place in maybe(place()), revoked in any::<Option<u64>>(),
     ) -> TrackerMessage {
         let (duration, interval) = (TimeDelta::millis(millis.into()), TimeDelta::micros(millis.into()));
         let terms = LeaseTerms { rate: Rate::bytes_per_sec(rate.into()), burst, duration };
         let (keys, newest) = (ObjectKeys { period, current, next }, GenerationId { epoch, seq });
         let grant = Grant { server: Server::Edge, terms, keys, newest, start, resume: start / 2, interval };
         let decision = [EdgeDecision::Granted(grant), EdgeDecision::Full, EdgeDecision::NoStream][kind];
-        TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8) })
+        TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8), place, revoked })
     }
 }
 

@@ -59,7 +59,7 @@ impl Lottery {
         self.now += TICK;
         let offer = OriginOffer {
             excess: Default::default(),
-            has_edge: false,
+            copies_at_edge: 0.0,
             key: PeerKey([1; 32]),
             capacity: 128,
             room: 0,

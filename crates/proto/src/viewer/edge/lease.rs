@@ -2,7 +2,7 @@
 
 use crate::edge::{FETCH_TIMEOUT, Purpose, Server};
 use crate::token_bucket::TokenBucket;
-use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant};
+use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Place};
 use crate::{Epoch, Instant, TimeDelta};
 
 /// An unanswered request is repeated after this long, and then twice and four times as long.
@@ -27,6 +27,8 @@ pub(super) struct Lease {
     next_request: Instant,
     /// It asked for want of another path, and the budget is spent.
     pub is_refused: bool,
+    /// It last asked for the whole stream, and was refused. A part would not do, so it asks for none.
+    pub lacks_whole: bool,
     /// Requests in a row for which the budget had no room.
     pub refusals: u32,
     /// The best rendition that the origin has said it has room for, if it has named one.
@@ -37,6 +39,12 @@ pub(super) struct Lease {
     pub waited: TimeDelta,
     /// How long the origin took to answer, the last time.
     pub round_trip: TimeDelta,
+    /// What puts it ahead of the queue, if it lives on leases.
+    pub place: Option<Place>,
+    /// Its lease has been revoked, and has yet to be given back.
+    pub is_revoked: bool,
+    /// See [`EdgeRequest::is_served`].
+    pub is_served: bool,
 }
 
 impl Lease {
@@ -52,11 +60,15 @@ impl Lease {
             unanswered: None,
             next_request: now,
             is_refused: false,
+            lacks_whole: false,
             refusals: 0,
             best: None,
             drawn_before: 0,
             waited: TimeDelta::ZERO,
             round_trip: TimeDelta::ZERO,
+            place: None,
+            is_revoked: false,
+            is_served: false,
         }
     }
 
@@ -147,6 +159,8 @@ impl Lease {
             is_behind,
             purpose: Some(purpose),
             waited: (self.waited.as_millis() / 100).min(255) as u8,
+            place: self.place,
+            is_served: self.is_served,
         }
     }
 
@@ -169,11 +183,11 @@ impl Lease {
 
     /// Gives the lease back, unless a renewal is under way.
     pub fn release(&mut self, now: Instant) -> Option<EdgeRequest> {
-        let Grant { server, .. } = self.current(now)?;
+        let Grant { server, .. } = self.current(now).or(self.grant.filter(|_| self.is_revoked))?;
         if self.unanswered.is_some() && now < self.next_request {
             return None;
         }
-        (self.ends, self.unanswered) = (now, None);
+        (self.ends, self.unanswered, self.is_revoked) = (self.ends.min(now), None, false);
         Some(EdgeRequest {
             holder: self.holder,
             server,
@@ -182,6 +196,8 @@ impl Lease {
             is_behind: false,
             purpose: None,
             waited: 0,
+            place: None,
+            is_served: self.is_served,
         })
     }
 
@@ -192,10 +208,15 @@ impl Lease {
         response: &EdgeResponse,
         jitter: f64,
     ) -> Option<Grant> {
+        if self.place.take_if(|it| response.revoked == Some(it.seniority)).is_some() {
+            self.invalidate(now);
+            self.is_revoked = true;
+        }
         let (_, asked, (purpose, whole_stream)) =
             self.unanswered.take_if(|_| response.decision != EdgeDecision::Released)?;
         self.round_trip = now - asked;
         self.is_refused = response.decision == EdgeDecision::Full && purpose == Purpose::NoPath;
+        self.lacks_whole = response.decision == EdgeDecision::Full && whole_stream;
         self.best = response.best;
         self.refusals = if response.decision == EdgeDecision::Full { self.refusals + 1 } else { 0 };
         let EdgeDecision::Granted(grant) = response.decision else {
@@ -211,7 +232,7 @@ impl Lease {
         self.bucket.take(-(grant.terms.burst.saturating_sub(old_burst) as f32));
         (self.grant, self.ends) = (Some(grant), asked + grant.terms.duration);
         (self.is_whole_stream, self.began, self.next_request) = (whole_stream, now, now + RETRY);
-        self.drawn_before = self.drawn;
+        (self.drawn_before, self.place, self.is_revoked) = (self.drawn, response.place, false);
         Some(grant)
     }
 }

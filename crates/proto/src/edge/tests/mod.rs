@@ -1,3 +1,5 @@
+mod places;
+
 use proptest::prelude::*;
 use rand::Rng;
 
@@ -84,6 +86,10 @@ fn application(viewer: u16, purpose: Purpose) -> Application {
         kept: if purpose == Purpose::NoPath { BITRATE } else { Rate::ZERO },
         is_recalled: false,
         renewal_slack: 1.0,
+        least: if purpose == Purpose::NoPath { BITRATE.scaled(0.75) } else { Rate::ZERO },
+        token: 0,
+        seniority: None,
+        is_returning: false,
         max_duration: EdgeParams::DEFAULT.max_lease,
     }
 }

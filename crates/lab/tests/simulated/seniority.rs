@@ -1,0 +1,72 @@
+//! Nobody is worse off because someone came after them. Most of these run a scenario in `audit/cases`.
+
+use std::path::Path;
+
+use swarmcast_lab::report::Report;
+
+use crate::seeds::{at_least, simulate_seed, within};
+
+fn simulate_case(name: &str, seed: u64) -> Report {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../audit/cases").join(name);
+    let folder = path.parent().unwrap().display();
+    let text = std::fs::read_to_string(&path).unwrap();
+    simulate_seed(seed, &text.replace("frames = '", &format!("frames = '{folder}/")))
+}
+
+/// In each of `seeds`, the `group` plays at least this share of its generations.
+#[track_caller]
+fn assert_on_time(name: &str, seeds: &[u64], group: &str, least: f64) {
+    for &seed in seeds {
+        let outcome =
+            at_least(&simulate_case(name, seed), &format!("groups.{group}.on_time"), least);
+        assert_eq!(outcome, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_still_picture_does_not_make_leases_cheap() {
+    assert_on_time("swarm/scenarios/still_picture_cheapens_leases.toml", &[11], "offices", 0.99);
+}
+
+/// The origin is away for 2 s of about 90, and what was sent to it meanwhile is lost.
+#[test]
+fn a_restart_gives_no_lease_to_the_queue() {
+    let name = "swarm/scenarios/restart_gives_leases_to_the_queue.toml";
+    assert_on_time(name, &[11, 12], "offices", 0.975);
+}
+
+#[test]
+fn nor_does_a_short_cut() {
+    assert_on_time("swarm/scenarios/cut_viewer_loses_its_lease.toml", &[15], "offices", 0.99);
+}
+
+#[test]
+fn a_separate_tracker_keeps_a_reserve_for_busy_scenes() {
+    assert_on_time("swarm/scenarios/tracker_ignores_the_reserve.toml", &[122], "early", 0.99);
+}
+
+#[test]
+fn a_small_edge_stands_in_for_only_a_part_of_the_reserve() {
+    assert_on_time("swarm/scenarios/edge_waives_the_reserve.toml", &[122], "early", 0.99);
+}
+
+#[test]
+fn a_dead_edge_stands_in_for_none_of_it() {
+    assert_on_time("viewer/dead_edge_counts_as_source.toml", &[1, 2], "homes", 0.99);
+}
+
+#[test]
+fn a_swarm_that_fills_before_the_rate_is_known_neither_starves_nor_sheds() {
+    let text = "
+        duration_s = 110
+        origin = { cap_kbps = 20_000, region = 'here' }
+        network = { loss = 0.05, regions = ['here'], rtt_ms = [[80]] }
+        stream = { bitrate_kbps = 2000, swing = 0.21, declared = false }
+        viewers = [{ name = 'homes', count = 80, join_s = [0, 5], upload_kbps = [500, 7_000] }]";
+    // These begin with a quiet passage.
+    for seed in [7, 19] {
+        let report = simulate_seed(seed, text);
+        at_least(&report, "on_time", 0.99).unwrap();
+        within(&report, "viewers.shed", 0.0..=0.0).unwrap();
+    }
+}

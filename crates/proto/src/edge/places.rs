@@ -1,0 +1,67 @@
+//! The places of viewers that live on leases. See `journal/401-a-place-is-kept.md`.
+//!
+//! The viewer keeps the proof of its own place, so that it outlives the origin that gave it. Both
+//! origins of a pair have the same key, and so each can check what the other issued.
+
+use crate::wire::{Message, Place};
+use crate::{Epoch, Instant, SigningKey};
+
+/// A seniority is an epoch's count, followed by a serial number of this many bits.
+const SERIAL_BITS: u32 = 26;
+
+/// Issues places, and checks those that are shown.
+pub(super) struct Places {
+    key: [u8; 32],
+    /// The run that is being broadcast, and when its first object was made.
+    run: Option<(Epoch, Instant)>,
+    last_seniority: u64,
+    /// There is reason to think that another run came just before this one.
+    pub follows_a_run: bool,
+}
+
+impl Places {
+    pub fn new(key: &SigningKey) -> Self {
+        let key = blake3::derive_key("swarmcast places", &key.sign(b"places"));
+        Self { key, run: None, last_seniority: 0, follows_a_run: false }
+    }
+
+    /// `epoch` is being broadcast `now`.
+    pub fn on_air(&mut self, now: Instant, epoch: Epoch) {
+        if self.run.is_none_or(|(run, _)| run < epoch.run()) {
+            self.run = Some((epoch.run(), now));
+            self.last_seniority = self.last_seniority.max(epoch.count << SERIAL_BITS);
+        }
+    }
+
+    /// When the present run went on air.
+    pub fn run_began(&self) -> Instant {
+        self.run.map_or(Instant::LONG_AGO, |(_, began)| began)
+    }
+
+    /// The seniority of a viewer that is let in after all others.
+    pub fn next_seniority(&mut self) -> u64 {
+        self.last_seniority += 1;
+        self.last_seniority
+    }
+
+    /// `place`, as issued by the present run.
+    pub fn issue(&self, place: Place) -> Place {
+        let place = Place { run: self.run.map_or(0, |(run, _)| run.nonce), ..place };
+        Place { tag: self.tag(place), ..place }
+    }
+
+    pub fn is_genuine(&self, place: &Place) -> bool {
+        place.tag == self.tag(*place)
+    }
+
+    pub fn is_of_another_run(&self, place: &Place) -> bool {
+        self.run.is_none_or(|(run, _)| run.nonce != place.run)
+    }
+
+    fn tag(&self, place: Place) -> u64 {
+        let mut message = Message::default();
+        message.field(&Place { tag: 0, ..place });
+        let hash = blake3::keyed_hash(&self.key, &message);
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}

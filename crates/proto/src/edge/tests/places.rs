@@ -1,0 +1,182 @@
+//! Who keeps a place, at a server whose viewers ask once a second and fetch nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::edge::{EdgeServer, Price, Purpose, Server};
+use crate::fixtures::*;
+use crate::params::EdgeParams;
+use crate::wire::{EdgeDecision, EdgeRequest, Place};
+use crate::{Epoch, Instant, Rate, TimeDelta};
+
+/// Room for nine viewers.
+const BUDGET: Rate = Rate::kbps(30_000);
+const INSIDE: Range<u16> = 0..9;
+const QUEUE: Range<u16> = 100..130;
+
+struct Rig {
+    now: Instant,
+    server: EdgeServer,
+    epoch: Epoch,
+    seq: u32,
+    /// The rate of each rendition.
+    rates: Vec<Rate>,
+    /// What the cap has for leases on the origin's own port.
+    own_room: Rate,
+    /// What each viewer has been given.
+    places: BTreeMap<u16, Place>,
+}
+
+fn server(now: Instant, budget: Option<Rate>) -> EdgeServer {
+    let mut server = EdgeServer::new(&EdgeParams::DEFAULT, &key(), MAX_DELAY, now);
+    server.budget = budget;
+    server
+}
+
+impl Rig {
+    /// The viewers `INSIDE` have been let in, in that order, and there is room for no more.
+    fn full(budget: Option<Rate>) -> Self {
+        let own_room = if budget.is_some() { Rate::ZERO } else { Rate::kbps(22_000) };
+        let (now, rates, places) = (at(0), vec![BITRATE], BTreeMap::new());
+        let server = server(now, budget);
+        let mut rig = Self { now, server, epoch: EPOCH, seq: 0, rates, own_room, places };
+        rig.run(1, []);
+        assert!(rig.run(10, [INSIDE, QUEUE]).into_iter().eq(INSIDE));
+        rig
+    }
+
+    fn request(&self, viewer: u16, purpose: Option<Purpose>) -> EdgeRequest {
+        EdgeRequest {
+            holder: 0,
+            server: Server::Edge,
+            drawn: 0,
+            whole_stream: true,
+            is_behind: false,
+            purpose,
+            waited: 0,
+            place: self.places.get(&viewer).copied(),
+            is_served: false,
+        }
+    }
+
+    fn send(&mut self, viewer: u16, rendition: u8, request: EdgeRequest) -> bool {
+        let caller = (address(viewer), viewer.into());
+        let reply = self.server.on_request(self.now, caller, rendition, request);
+        if reply.revoked.is_some() {
+            self.give_back(viewer);
+        }
+        self.places.extend(reply.place.map(|place| (viewer, place)));
+        matches!(reply.decision, EdgeDecision::Granted(_))
+    }
+
+    fn give_back(&mut self, viewer: u16) {
+        self.places.remove(&viewer);
+        self.send(viewer, 0, self.request(viewer, None));
+    }
+
+    /// In each second, these viewers ask in this order. Returns those who were granted in the last.
+    fn run<const N: usize>(&mut self, seconds: u32, viewers: [Range<u16>; N]) -> Vec<u16> {
+        let mut granted = Vec::new();
+        for _ in 0..seconds {
+            self.now += TimeDelta::secs(1);
+            for (rendition, &rate) in (0..).zip(&self.rates) {
+                let epoch = Epoch { rendition, ..self.epoch };
+                let price = Price { rate, excess: 0.0, least: rate };
+                (self.seq..self.seq + 10)
+                    .for_each(|seq| self.server.push(&generation(epoch, seq, 100), price));
+            }
+            self.seq += 10;
+            let spare = self.own_room.less(self.server.own_leased());
+            self.server.tick(self.now, spare, spare);
+            while let Some((_, notice)) = self.server.poll_notice() {
+                self.give_back(notice.token as u16);
+            }
+            granted = viewers.clone().into_iter().flatten().collect();
+            granted.retain(|&it| self.send(it, 0, self.request(it, Some(Purpose::NoPath))));
+        }
+        granted.sort();
+        granted
+    }
+
+    fn restart(&mut self) {
+        (self.server, self.epoch, self.seq) = (server(self.now, self.server.budget), NEXT_EPOCH, 0);
+        self.server.expect_places();
+    }
+}
+
+#[test]
+fn after_a_restart_places_are_kept_even_for_those_who_come_back_last() {
+    for budget in [Some(BUDGET), None] {
+        let mut rig = Rig::full(budget);
+        rig.restart();
+        assert_eq!(rig.run(15, [QUEUE, 0..2]), [0, 1]);
+        assert!(rig.run(30, [QUEUE, INSIDE]).into_iter().eq(INSIDE));
+    }
+}
+
+#[test]
+fn a_place_is_kept_through_a_cut_and_goes_to_the_queue_in_the_end() {
+    for budget in [Some(BUDGET), None] {
+        let mut rig = Rig::full(budget);
+        rig.run(30, [QUEUE, 1..9]);
+        assert!(rig.run(1, [QUEUE, INSIDE]).into_iter().eq(INSIDE));
+        rig.run(60, [QUEUE, 1..9]);
+        assert!(rig.run(1, [INSIDE, QUEUE]).into_iter().eq((1..9).chain([QUEUE.start])));
+    }
+}
+
+#[test]
+fn a_place_is_kept_through_a_step_down() {
+    let mut rig = Rig::full(Some(BUDGET));
+    rig.rates.push(BITRATE.scaled(0.5));
+    rig.restart();
+    rig.run(30, [INSIDE]);
+    rig.send(8, 0, rig.request(8, None));
+    for newcomer in QUEUE {
+        rig.send(newcomer, 1, rig.request(newcomer, Some(Purpose::NoPath)));
+    }
+    assert!(rig.send(8, 1, EdgeRequest { holder: 1, ..rig.request(8, Some(Purpose::NoPath)) }));
+}
+
+#[test]
+fn a_place_that_is_forged_or_borrowed_lets_nobody_in() {
+    let mut rig = Rig::full(Some(BUDGET));
+    let borrowed = EdgeRequest { holder: 1, ..rig.request(0, Some(Purpose::NoPath)) };
+    assert!(!rig.send(200, 0, borrowed));
+    rig.restart();
+    rig.run(1, []);
+    let place = borrowed.place.map(|it| Place { seniority: 1, ..it });
+    assert!(!rig.send(200, 0, EdgeRequest { place, ..borrowed }));
+}
+
+#[test]
+fn when_the_cap_is_lowered_just_enough_of_the_newest_go_though_there_has_been_a_restart() {
+    let mut rig = Rig::full(None);
+    rig.restart();
+    rig.run(10, [5..9, 0..5]);
+    rig.own_room = Rate::kbps(10_000);
+    rig.server.on_cap_lowered(rig.now, rig.own_room);
+    assert_eq!(rig.server.own_leases().count(), 4);
+    assert_eq!(rig.run(5, [QUEUE, 5..9, 0..5]), [0, 1, 2, 3]);
+}
+
+#[test]
+fn when_the_stream_outgrows_the_leases_the_newest_go_and_the_rest_are_whole() {
+    for budget in [Some(BUDGET), None] {
+        let mut rig = Rig::full(budget);
+        rig.rates[0] = BITRATE.scaled(2.0);
+        assert_eq!(rig.run(15, [5..9, 0..5]), [0, 1, 2, 3]);
+        assert!(rig.places.values().all(|it| it.rate > rig.rates[0]));
+    }
+}
+
+#[test]
+fn an_edge_is_a_source_only_while_its_viewers_say_that_it_works() {
+    let mut rig = Rig::full(Some(BUDGET));
+    assert_eq!(rig.server.copies_at_edge(rig.now), 0.0);
+    rig.send(0, 0, EdgeRequest { is_served: true, ..rig.request(0, Some(Purpose::NoPath)) });
+    rig.run(8, [1..5, 5..9]);
+    assert!(rig.server.fill_rate(rig.now) > BITRATE);
+    rig.run(3, [INSIDE]);
+    assert_eq!(rig.server.fill_rate(rig.now), Rate::ZERO);
+}
