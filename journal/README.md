@@ -281,6 +281,13 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 ## Bugs of 0.3: admission and places
 
+- [400. A still picture made leases cheap](400-one-price.md)
+- [401. A place is kept](401-a-place-is-kept.md)
+- [402. A rate that nobody declared](402-an-undeclared-rate.md)
+- [403. A cap that was lowered below the leases](403-a-lowered-cap.md)
+- [404. Trackers and edges that turned the reserve off](404-the-same-reserve-everywhere.md)
+- [405. Leases that were too small to be of use](405-part-of-a-stream.md)
+- [406. The dashboard went blank between renewals](406-between-renewals.md)
 
 ## Bugs of 0.3: video input
 
