@@ -3,7 +3,7 @@
 //! A new session knows nothing of the last, and may start at a keyframe that has been played already.
 
 use swarmcast_node::player::Cause;
-use swarmcast_proto::{GenerationId, SkipReason, TimeDelta};
+use swarmcast_proto::{GenerationId, Manifest, SkipReason, TimeDelta};
 
 use crate::PlayerCommand;
 
@@ -13,6 +13,8 @@ pub(crate) struct Continuity {
     next: Option<GenerationId>,
     /// When the origin had the last one played. Renditions share a clock, but not their numbers.
     last_time: TimeDelta,
+    /// Its manifest, for the next session to show to an origin that has gone back to an earlier epoch.
+    pub last_played: Option<Manifest>,
     is_resuming: bool,
 }
 
@@ -38,7 +40,8 @@ impl Continuity {
         if resume_at.is_some_and(|next| !self.can_follow(next, id, time, manifest.keyframe)) {
             return [None, None];
         }
-        *self = Self { next: Some(id.next()), last_time: time, is_resuming: false };
+        let last_played = Some(manifest.clone());
+        *self = Self { next: Some(id.next()), last_time: time, last_played, is_resuming: false };
         let gap = resume_at.filter(|&next| next != id);
         [
             gap.map(|next| PlayerCommand::Skip(next..id, Cause::Swarm(SkipReason::Outage))),

@@ -12,7 +12,7 @@ use swarmcast_node::{
     local_ip_towards,
 };
 use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
-use swarmcast_proto::{Event, Instant, StreamUrl, TimeDelta, Viewer, ViewerStats};
+use swarmcast_proto::{Event, Instant, Manifest, StreamUrl, TimeDelta, Viewer, ViewerStats};
 
 use crate::{BootstrapError, Quality, Rate, Rendition, State, Stats, Upload};
 
@@ -128,6 +128,11 @@ impl Session {
             pinned: None,
             port_map,
         })
+    }
+
+    /// See [`Viewer::resume_after`].
+    pub fn resume_after(&mut self, manifest: &Manifest) {
+        self.driver.role_mut().resume_after(manifest);
     }
 
     /// Cuts a [`Self::turn`] short.

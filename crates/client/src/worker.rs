@@ -177,7 +177,8 @@ impl Worker {
             self.interrupt();
         }
         match Session::open(&self.link, self.settings) {
-            Ok(session) => {
+            Ok(mut session) => {
+                self.playback.continuity.last_played.iter().for_each(|it| session.resume_after(it));
                 if self.session.is_some() {
                     tracing::info!("The network has changed; joining again.");
                     self.interrupt();

@@ -3,15 +3,15 @@
 use swarmcast_media::{Assembler, CaptionPair, Container, Segment, TimedEvent};
 use swarmcast_proto::wire::{Denial, VersionMismatch};
 use swarmcast_proto::{
-    Event, Generation, GenerationId, Heights, Instant, Refusal, State, TimeDelta,
+    Event, Generation, GenerationId, Heights, Instant, Manifest, Refusal, State, TimeDelta,
 };
 
 use crate::Host;
 
 /// Outlives any one viewer, so that play stays in order when a tab starts afresh.
 pub struct Screen {
-    /// The last one played, and when the origin had it.
-    last: Option<(GenerationId, TimeDelta)>,
+    /// That of the last generation played.
+    pub last: Option<Manifest>,
     assembler: Assembler,
     /// As of the last one played.
     pub heights: Heights,
@@ -35,7 +35,8 @@ impl Screen {
                 if !self.is_in_order(id, time) || now > deadline {
                     return;
                 }
-                let skipped = match self.last.replace((id, time)).map(|(last, _)| last) {
+                let skipped = match self.last.replace(generation.manifest().clone()).map(|it| it.id)
+                {
                     Some(last) if last.epoch != id.epoch => Some(0),
                     Some(last) if last.seq + 1 < id.seq => Some(id.seq - last.seq - 1),
                     _ => None,
@@ -58,14 +59,14 @@ impl Screen {
 
     /// The rendition that was last played.
     pub fn rendition(&self) -> Option<u8> {
-        self.last.map(|(id, _)| id.epoch.rendition)
+        self.last.as_ref().map(|it| it.id.epoch.rendition)
     }
 
     /// Renditions share a clock, but not their numbers.
     fn is_in_order(&self, id: GenerationId, time: TimeDelta) -> bool {
-        self.last.is_none_or(|(last, last_time)| match id.epoch == last.epoch {
-            true => id.seq > last.seq,
-            false => (id.epoch.run(), time) >= (last.epoch.run(), last_time),
+        self.last.as_ref().is_none_or(|last| match id.epoch == last.id.epoch {
+            true => id.seq > last.id.seq,
+            false => (id.epoch.run(), time) >= (last.id.epoch.run(), last.time),
         })
     }
 

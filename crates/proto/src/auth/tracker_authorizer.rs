@@ -38,6 +38,12 @@ impl TrackerAuthorizer {
         Self { verifier, paid, issuer: None, authorized, checks, next_sweep: now + MEMORY }
     }
 
+    /// Pays for checking some other signature from a caller that has proved its address, if the
+    /// budget has room.
+    pub fn may_check(&mut self, now: Instant, from: SocketAddr) -> bool {
+        self.checks.take(now, from).is_some()
+    }
+
     /// Checks a caller that has proved its address with `cookie`. `Ok` means that it may be
     /// answered, and says whether it is a relay. `None` means that the budget for checks is spent,
     /// and the caller will ask again.

@@ -7,6 +7,7 @@ mod floods;
 mod forgeries;
 mod memory;
 mod neighbours;
+mod no_peers;
 mod origin_disasters;
 mod renditions;
 mod rig;

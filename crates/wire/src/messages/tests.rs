@@ -246,6 +246,9 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                 })
             }
         ),
+        (any::<u64>(), manifest()).prop_map(|(cookie, manifest)| {
+            TrackerMessage::StaleEpoch { cookie, manifest: Box::new(manifest) }
+        }),
         call(),
         edge_request(),
         edge_response(),

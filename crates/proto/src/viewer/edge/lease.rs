@@ -25,6 +25,8 @@ pub(super) struct Lease {
     /// The requests since the last response: how many, when the first left, and what the last wanted.
     unanswered: Option<(u32, Instant, (Purpose, bool))>,
     next_request: Instant,
+    /// Since when requests have met with silence or with no stream, or never.
+    pub vain_since: Instant,
     /// It asked for want of another path, and the budget is spent.
     pub is_refused: bool,
     /// It last asked for the whole stream, and was refused. A part would not do, so it asks for none.
@@ -59,6 +61,7 @@ impl Lease {
             drawn: 0,
             unanswered: None,
             next_request: now,
+            vain_since: Instant::NEVER,
             is_refused: false,
             lacks_whole: false,
             refusals: 0,
@@ -139,6 +142,7 @@ impl Lease {
         // A response to so old a request is not coming, and the lease would be counted from it.
         let first = if now - first > RETRY * 2 { now } else { first };
         self.unanswered = Some((count + 1, first, (purpose, whole_stream)));
+        self.vain_since = self.vain_since.min(now);
         self.next_request = now + RETRY * (1 << count.min(2));
         Some(self.describe((purpose, whole_stream), server, is_behind))
     }
@@ -215,6 +219,9 @@ impl Lease {
         let (_, asked, (purpose, whole_stream)) =
             self.unanswered.take_if(|_| response.decision != EdgeDecision::Released)?;
         self.round_trip = now - asked;
+        if response.decision != EdgeDecision::NoStream {
+            self.vain_since = Instant::NEVER;
+        }
         self.is_refused = response.decision == EdgeDecision::Full && purpose == Purpose::NoPath;
         self.lacks_whole = response.decision == EdgeDecision::Full && whole_stream;
         self.best = response.best;

@@ -4,6 +4,7 @@
 //! subscription borrows it for the length of a call.
 
 pub(super) mod clock_sync;
+mod latest_epoch;
 pub(super) mod nat;
 pub(super) mod nat_filtering;
 pub(super) mod tracker_client;
@@ -14,6 +15,7 @@ use std::net::SocketAddr;
 use rand::Rng;
 
 use self::clock_sync::ClockSync;
+use self::latest_epoch::LatestEpoch;
 use self::nat::{NatDetector, PathEvent};
 use self::nat_filtering::FilterTest;
 use self::tracker_client::TrackerClient;
@@ -36,6 +38,7 @@ pub(super) struct Host {
     pub filter_test: FilterTest,
     pub clock: ClockSync,
     pub trackers: TrackerClient,
+    pub latest_epoch: LatestEpoch,
     /// What its owner said that it may upload, which is all that a relay has to go by.
     max_upload: Option<Rate>,
 }
@@ -55,6 +58,7 @@ impl Host {
             filter_test,
             clock: ClockSync::default(),
             trackers: TrackerClient::new(config, rng),
+            latest_epoch: LatestEpoch::default(),
             max_upload: config.max_upload,
         }
     }

@@ -10,7 +10,7 @@ use crate::auth::{CredentialVerifier, Credentials};
 use crate::prefix::is_ipv6;
 use crate::viewer::config::ViewerConfig;
 use crate::wire::{ProvenAddress, RequestHeader, ScreenReport, TrackerMessage};
-use crate::{Instant, Net, TimeDelta};
+use crate::{Epoch, Instant, Manifest, Net, TimeDelta};
 
 /// Besides the origin's, a viewer uses this many trackers, drawn from those in the link.
 const SEPARATE_TRACKERS: usize = 2;
@@ -181,6 +181,13 @@ impl TrackerClient {
     /// What checks others' passes, if the stream is paid for.
     pub fn pass_verifier(&self) -> Option<CredentialVerifier> {
         self.credentials.as_ref()?.verifier()
+    }
+
+    /// Shows the origin that signs in `stale` a `manifest` of a later epoch.
+    pub fn send_stale_epoch(&self, stale: Epoch, manifest: Box<Manifest>, net: &mut impl Net) {
+        let passive = self.passive().filter(|_| self.uses_standby != Some(stale.is_standby()));
+        let Server { address, cookie, .. } = self.servers[passive.unwrap_or(self.active())];
+        net.send_unconnected(address, &TrackerMessage::StaleEpoch { cookie, manifest }.write());
     }
 
     /// Sends a request to the server at `index`, with our pass if we have one.

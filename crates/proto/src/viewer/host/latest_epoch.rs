@@ -1,0 +1,42 @@
+//! Telling an origin that it broadcasts in an epoch below one that we have followed. See journal 341.
+//!
+//! A viewer never goes back to an earlier epoch, so it would get nothing from that origin. Parents
+//! pass the news on, but a viewer may have none, or may have joined afresh since it saw the later one.
+
+use super::tracker_client::TrackerClient;
+use crate::{Epoch, Instant, Manifest, Net, TimeDelta};
+
+/// The news is repeated this often, for as long as the earlier epoch goes on.
+const REPEAT: TimeDelta = TimeDelta::secs(1);
+
+#[derive(Default)]
+pub(in crate::viewer) struct LatestEpoch {
+    /// A genuine manifest of the latest run that any subscription, or an earlier viewer, has followed.
+    proof: Option<Box<Manifest>>,
+    shown: Option<Instant>,
+}
+
+impl LatestEpoch {
+    /// Takes in a genuine manifest.
+    pub fn note(&mut self, manifest: &Manifest) {
+        if self.proof.as_ref().is_none_or(|it| it.id.epoch.run() < manifest.id.epoch.run()) {
+            self.proof = Some(Box::new(manifest.clone()));
+        }
+    }
+
+    /// An origin is broadcasting in `epoch`. If that is not the latest, it is shown the proof.
+    pub fn on_live(
+        &mut self,
+        now: Instant,
+        epoch: Epoch,
+        trackers: &TrackerClient,
+        net: &mut impl Net,
+    ) {
+        if let Some(proof) = self.proof.as_ref().filter(|it| it.id.epoch.run() > epoch.run())
+            && self.shown.is_none_or(|shown| now - shown >= REPEAT)
+        {
+            self.shown = Some(now);
+            trackers.send_stale_epoch(epoch, proof.clone(), net);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Viewers who have no parent to tell them of a takeover, or to tell an origin of a later epoch.
+
+use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::{Claims, Epoch, Manifest, Ticket, TimeDelta};
+
+use crate::failover::{active, assert_all_follow, cut, pair_with};
+use crate::rig::*;
+
+#[test]
+fn a_newcomer_with_no_peers_finds_a_standby_that_has_taken_over() {
+    let claims = Claims { expires_s: WALL_CLOCK + 3_600, subject: None, relay: false };
+    for (is_back, is_paid) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut swarm = pair_with(0, |swarm| swarm.paid = is_paid);
+        swarm.ticket = Ticket::mint(&claims, &key().stream(), &key()).ok().filter(|_| is_paid);
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::secs(4));
+        if is_back {
+            swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+        }
+        swarm.join_with_no_peers();
+        swarm.run(TimeDelta::secs(6));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+fn a_viewer_with_no_peers_finds_the_standby_soon_however_long_there_was_no_stream() {
+    for has_played in [false, true] {
+        let mut swarm = pair_with(0, |_| {});
+        if has_played {
+            swarm.join_with_no_peers();
+            swarm.gather(0);
+        }
+        swarm.hosts.remove(&ORIGIN);
+        swarm.origin_at(STANDBY).1.camera_off = true;
+        swarm.join_with_no_peers();
+        swarm.run(TimeDelta::secs(300));
+        swarm.origin_at(STANDBY).1.camera_off = false;
+        swarm.run(TimeDelta::secs(9));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+fn viewers_with_no_peers_return_to_an_origin_that_never_heard_of_the_standbys_epoch() {
+    let mut swarm = pair_with(0, |_| {});
+    swarm.join_with_no_peers();
+    swarm.gather(0);
+    let in_force = cut(&mut swarm, |from, _| from == ORIGIN);
+    swarm.run(TimeDelta::secs(12));
+    swarm.assert_all_play();
+    assert_eq!(active(&swarm), [ORIGIN, STANDBY]);
+    swarm.hosts.remove(&STANDBY);
+    in_force.set(false);
+    swarm.run(TimeDelta::secs(9));
+    assert_all_follow(&swarm, ORIGIN);
+}
+
+/// A lone origin, with one viewer who has no peers.
+fn lone_origin() -> Swarm {
+    let mut swarm = Swarm::playing(0);
+    swarm.join_with_no_peers();
+    swarm.gather(0);
+    swarm
+}
+
+#[test]
+fn a_viewer_with_no_peers_has_an_origin_with_an_empty_disk_and_a_slow_clock_step_past_its_epoch() {
+    let mut swarm = lone_origin();
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK - 60);
+    swarm.run(TimeDelta::secs(8));
+    swarm.assert_all_play();
+}
+
+/// A library after a suspend, or a page after a sleep, keeps its player and makes a new viewer.
+#[test]
+fn a_viewer_that_goes_on_from_another_has_the_origin_step_past_what_that_one_played() {
+    for join in [Swarm::join, Swarm::join_with_no_peers] {
+        let mut swarm = Swarm::playing(0);
+        let played = swarm.newest().manifest().clone();
+        swarm.start_origin(ORIGIN, None, WALL_CLOCK - 60);
+        let viewer = join(&mut swarm);
+        swarm.viewer(viewer).resume_after(&played);
+        swarm.run(TimeDelta::secs(8));
+        swarm.assert_all_play();
+        assert!(swarm.hosts[&viewer].played().next_back().unwrap().1 > played.id);
+    }
+}
+
+#[test]
+fn a_forged_manifest_of_a_later_epoch_moves_no_origin() {
+    let mut swarm = lone_origin();
+    let mut forged: Manifest = swarm.newest().manifest().clone();
+    let epoch = forged.id.epoch;
+    forged.id.epoch = Epoch { count: epoch.count + 1, ..epoch };
+    swarm.meddler = Some(Box::new(move |it| {
+        let Some(TrackerMessage::EdgeRequest(header, _)) = it.payload() else { return vec![it] };
+        let (cookie, manifest) = (header.cookie, Box::new(forged.clone()));
+        let stale = TrackerMessage::StaleEpoch { cookie, manifest };
+        vec![Datagram::send_unconnected(it.from, it.to, &stale), it]
+    }));
+    swarm.join_with_no_peers();
+    swarm.gather(0);
+    assert_eq!(swarm.newest().id().epoch, epoch);
+}

@@ -1,0 +1,66 @@
+//! The origins' HTTP ports, for viewers who have no peers.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HOLD_TIME, HttpSources, Lookup, Response};
+use swarmcast_proto::{Event, Instant};
+
+use super::{Datagram, LATENCY, ORIGIN, Program, STANDBY, Swarm};
+
+pub struct Request {
+    began: Instant,
+    viewer: SocketAddr,
+    fetch: Fetch,
+}
+
+impl Request {
+    pub fn of(began: Instant, viewer: SocketAddr, event: &Event) -> Option<Self> {
+        let Event::Fetch(fetch) = event else { return None };
+        Some(Self { began, viewer, fetch: fetch.clone() })
+    }
+}
+
+impl Swarm {
+    /// An honest viewer whose owner allows no peers.
+    pub fn join_with_no_peers(&mut self) -> SocketAddr {
+        let usual = std::mem::replace(&mut self.http, HttpSources::Origin);
+        let viewer = self.join();
+        self.http = usual;
+        self.viewer(viewer).set_uses_peers(false);
+        viewer
+    }
+
+    pub(super) fn serve_fetches(&mut self) {
+        for request in std::mem::take(&mut self.fetches) {
+            let Request { began, viewer, ref fetch } = request;
+            let timed_out = || (self.now - began >= FETCH_TIMEOUT).then(Response::default);
+            match timed_out().or_else(|| self.response_to(&request)) {
+                Some(_) if !self.hosts.contains_key(&viewer) => {}
+                Some(response) => self.viewer(viewer).on_fetched(fetch.id, response),
+                None => self.fetches.push(request),
+            }
+        }
+    }
+
+    /// `None` while the origin holds the request, or is not reached. A meddler sees an empty datagram.
+    fn response_to(&mut self, Request { began, viewer, fetch }: &Request) -> Option<Response> {
+        let (waited, to) = (self.now - *began, *viewer);
+        let from = if fetch.name.epoch.is_standby() { STANDBY } else { ORIGIN };
+        let host = self.hosts.get(&from).filter(|it| !it.paused && waited >= LATENCY * 2)?;
+        let Program::Origin(node, _) = &host.program else { return None };
+        let lookup = node.role().role.objects().get(&fetch.name);
+        let probe = Datagram { from, to, bytes: Vec::new() };
+        if self.meddler.as_mut().is_some_and(|it| it(probe).is_empty()) {
+            return None;
+        }
+        match (&lookup, &fetch.range) {
+            (Lookup::Found(body), None) => Some(Response { status: 200, body: body.to_vec() }),
+            (Lookup::Found(body), Some(range)) => {
+                let part = body.iter().take(range.end).skip(range.start);
+                Some(Response { status: 206, body: part.copied().collect() })
+            }
+            (Lookup::Soon, _) if waited < HOLD_TIME => None,
+            _ => Some(Response { status: lookup.status(), body: Vec::new() }),
+        }
+    }
+}
