@@ -266,6 +266,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [313. A step down that played and then stalled](313-a-step-down-that-stalls.md)
 - [340. A newcomer with no peers looks for the standby](340-a-newcomer-looks-for-the-standby.md)
 - [341. Telling an origin of a later epoch, with no parent](341-telling-an-origin-of-a-later-epoch.md)
+- [342. An origin took its own silence for the other's](342-our-own-silence.md)
+- [343. Two needless waits at a takeover](343-two-needless-waits.md)
+- [344. Knowing a keyframe by its content](344-knowing-a-keyframe-by-its-content.md)
 
 ## Bugs of 0.3: the player
 

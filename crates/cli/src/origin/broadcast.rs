@@ -1,7 +1,7 @@
 //! The running origin: input in, through the log, out to the swarm.
 
 use anyhow::Result;
-use swarmcast_media::{Damage, picture_height};
+use swarmcast_media::{Damage, KeyframeReader, picture_height};
 use swarmcast_node::{Driver, WebRtc, clock};
 use swarmcast_proto::{Heights, Instant, Origin, Rate, TimeDelta};
 use swarmcast_server::gateway::Objects;
@@ -36,6 +36,8 @@ pub struct Broadcast {
     reloader: Reloader,
     damage: Damage,
     heights: Heights,
+    /// Follows the first rendition, for a partner's sake.
+    keyframes: KeyframeReader,
     declared_rates: DeclaredRates,
     next_sharing: Instant,
     read_bytes: u64,
@@ -63,6 +65,7 @@ impl Broadcast {
             damage,
             next_sharing: Instant::LONG_AGO,
             heights: Heights::default(),
+            keyframes: KeyframeReader::default(),
             declared_rates: DeclaredRates::default(),
             read_bytes: 0,
             read,
@@ -180,6 +183,12 @@ impl Broadcast {
                         let of_input = || self.ingest.as_ref()?.declared_rate(part.rendition);
                         let rate = self.reloader.bitrate(part.rendition).or_else(of_input);
                         self.declared_rates.set(origin, part.rendition, rate);
+                    }
+                    if part.rendition == 0
+                        && self.partner.is_some()
+                        && let Some((came, picture)) = self.keyframes.push(&part)
+                    {
+                        origin.identify_keyframe(came, &picture);
                     }
                     origin.ingest_frames(
                         clock::now(),

@@ -2,6 +2,7 @@
 //! in the tests of the program.
 
 mod health;
+mod keyframes;
 mod muxers;
 mod players;
 mod tracks;

@@ -97,6 +97,8 @@ mod tests {
             mac: [0; 16],
             durable_frames: 0,
             has_input: true,
+            is_unwatched: false,
+            keyframe: None,
         });
         queue.send(now, to, &[5; 1_200]);
         assert_eq!(queue.queued.len(), 0);

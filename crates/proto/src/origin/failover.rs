@@ -4,11 +4,16 @@
 //! highest. So this is only a failure detector: a passive origin takes over when nobody is
 //! broadcasting, or the other falls behind the feed, and an active one gives way as soon as it hears
 //! of a higher epoch. All the evidence is signed: heartbeats, and manifests that viewers relay.
+//!
+//! The other's silence counts only while we are running, and are not cut off ourselves. See journal 342.
 
 use std::net::SocketAddr;
 
+use super::feed_lag::FeedLag;
 use super::progress::{FeedHistory, RelayedProgress};
+use super::standstills::Standstills;
 use crate::params::FailoverParams;
+use crate::tuning::SKEW;
 use crate::wire::format::Field;
 use crate::wire::{Heartbeat, Message};
 use crate::{Epoch, Instant, Manifest, SigningKey, TimeDelta};
@@ -46,8 +51,15 @@ pub(super) struct Failover {
     was_active: bool,
     /// When we last woke from a standstill that was long enough for the partner to take over.
     woke: Instant,
+    standstills: Standstills,
     /// When a fresh heartbeat last came.
     heard: Instant,
+    /// When that or a relayed manifest last came.
+    had_news: Instant,
+    /// When a viewer was last heard. It stops at the first that is heard well after that news.
+    heard_viewer: Instant,
+    /// See [`Heartbeat::is_unwatched`]. It may be we who were cut off, so we would give way again.
+    pub is_unwatched: bool,
     /// The partner was broadcasting at this time or later.
     partner_active: Instant,
     /// It was alive but passive at this time or later.
@@ -56,7 +68,8 @@ pub(super) struct Failover {
     partner_has_input: bool,
     /// Our input has run out for good.
     pub input_ended: bool,
-    feed: FeedHistory,
+    pub feed: FeedHistory,
+    pub lag: FeedLag,
     /// Heartbeats have shown it broadcasting since we became passive.
     hears_partner: bool,
     /// What we go by instead, if it was a viewer that told us of the partner's epoch.
@@ -86,12 +99,17 @@ impl Failover {
             is_active: false,
             was_active: false,
             woke: Instant::LONG_AGO,
+            standstills: Standstills::default(),
             heard: Instant::LONG_AGO,
+            had_news: now,
+            heard_viewer: Instant::LONG_AGO,
+            is_unwatched: false,
             partner_active: now,
             partner_passive: Instant::LONG_AGO,
             partner_has_input: false,
             input_ended: false,
             feed: FeedHistory::new(params),
+            lag: FeedLag::new(params.history),
             hears_partner: false,
             relayed: None,
             next_poll: now,
@@ -132,6 +150,8 @@ impl Failover {
             mac: [0; 16],
             durable_frames: frames.durable,
             has_input: !self.input_ended && self.feed.has_input(now),
+            is_unwatched: self.is_unwatched,
+            keyframe: self.lag.report(|came| self.stamp(came)),
         };
         Some(Heartbeat { mac: *self.mac(&heartbeat).as_bytes().first_chunk()?, ..heartbeat })
     }
@@ -154,13 +174,65 @@ impl Failover {
         if now - self.next_heartbeat + self.params.heartbeat_interval > patience {
             self.woke = now;
         }
+        if now - self.next_heartbeat > self.params.heartbeat_interval {
+            self.standstills.add(self.next_heartbeat..now);
+            self.next_heartbeat = now;
+        }
+    }
+
+    /// For how long we have been running since a fresh heartbeat came.
+    fn silence(&mut self, now: Instant) -> TimeDelta {
+        self.note_standstill(now);
+        self.standstills.awake_since(now, self.heard)
     }
 
     /// Whether the partner may have taken over at a keyframe that has waited for us since it `came`.
     /// We would date it earlier than the partner did, and viewers would take the two for different ones.
     pub fn may_have_taken_over(&mut self, now: Instant, came: Instant) -> bool {
+        let lacks_input = self.silence(now) < self.params.timeout && !self.partner_has_input;
+        self.is_active && self.woke - came > self.params.timeout / 2 && !lacks_input
+    }
+
+    /// Whether the partner may yet carry on a broadcast whose input has run out here. Ending it
+    /// cannot be undone, so this is more patient than a takeover.
+    pub fn may_carry_on(&mut self, now: Instant) -> bool {
+        self.partner_has_input && self.silence(now) < self.params.progress_timeout
+    }
+
+    /// Our feed has brought this keyframe.
+    pub fn on_keyframe(&mut self, came: Instant, picture: &[u8]) {
+        let before = self.lag.get();
+        self.lag.on_keyframe(came, picture);
+        // A feed that is gaining on the other's brings only what the other has had already.
+        if before - self.lag.get() > SKEW {
+            self.feed.forget_partner();
+        }
+    }
+
+    /// Something has come from a viewer, so we are not cut off.
+    pub fn on_viewer(&mut self, now: Instant) {
+        if !self.has_outheard_partner() {
+            self.note_hearing(now);
+            self.heard_viewer = now;
+        }
+    }
+
+    /// Whether a viewer has been heard later than the partner's next heartbeats were due.
+    fn has_outheard_partner(&self) -> bool {
+        self.heard_viewer - self.had_news > self.params.heartbeat_interval * 2
+    }
+
+    /// Whether everybody has fallen silent together with the partner.
+    fn is_cut_off(&self, now: Instant) -> bool {
+        !self.has_outheard_partner() && now - self.had_news > self.params.common_silence
+    }
+
+    /// Somebody is heard. If nobody could be until now, that was as good as a standstill.
+    fn note_hearing(&mut self, now: Instant) {
         self.note_standstill(now);
-        self.is_active && self.woke - came > self.params.timeout / 2
+        if self.is_cut_off(now) {
+            self.standstills.add(self.had_news..now);
+        }
     }
 
     pub fn is_partner_alive(&self, now: Instant) -> bool {
@@ -179,12 +251,13 @@ impl Failover {
         self.next_heartbeat
     }
 
-    /// Returns the partner's epoch, if this shows that it is broadcasting now.
+    /// Returns the partner's epoch, if this shows that it is broadcasting now, and comes before us in `ours`.
     pub fn on_heartbeat(
         &mut self,
         now: Instant,
         from: SocketAddr,
         heartbeat: &Heartbeat,
+        ours: Epoch,
     ) -> Option<Epoch> {
         let mut claimed = [0; 32];
         claimed[..16].copy_from_slice(&heartbeat.mac);
@@ -202,7 +275,9 @@ impl Failover {
         }
         self.highest = self.highest.max(heartbeat.epoch);
         let sent_after = is_fresh.then(|| now - TimeDelta::micros(age as i64))?;
-        self.heard = now;
+        self.note_hearing(now);
+        (self.heard, self.had_news) = (now, now);
+        heartbeat.keyframe.into_iter().for_each(|it| self.lag.on_report(now, heartbeat.stamp, it));
         let latest =
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };
         *latest = sent_after.max(*latest);
@@ -212,12 +287,19 @@ impl Failover {
         }
         let report = (heartbeat.epoch, heartbeat.durable_frames);
         self.feed.on_partner(now, heartbeat.is_active.then_some(report));
-        heartbeat.is_active.then_some(heartbeat.epoch)
+        self.is_unwatched &= heartbeat.is_active && heartbeat.has_input;
+        let comes_first = match (self.is_unwatched, heartbeat.is_unwatched) {
+            (true, false) => true,
+            (false, true) if self.is_active => false,
+            _ => heartbeat.epoch > ours,
+        };
+        (heartbeat.is_active && comes_first).then_some(heartbeat.epoch)
     }
 
     /// A viewer has shown us a genuine manifest of a later run than ours.
     pub fn on_relayed(&mut self, now: Instant, manifest: &Manifest) {
         if !self.hears_partner {
+            self.had_news = now;
             let first = RelayedProgress::new(now, manifest);
             self.relayed.get_or_insert(first).update(now, manifest);
         }
@@ -232,17 +314,19 @@ impl Failover {
 
     /// A higher epoch is in use.
     pub fn give_way(&mut self, now: Instant) {
-        (self.is_active, self.hears_partner) = (false, false);
+        (self.is_active, self.hears_partner, self.is_unwatched) = (false, false, false);
         self.partner_active = now + self.params.progress_timeout;
     }
 
-    pub fn take_over(&mut self) {
+    pub fn take_over(&mut self, now: Instant) {
+        self.is_unwatched = now - self.heard > self.params.heartbeat_interval * 2;
         (self.is_active, self.relayed) = (true, None);
     }
 
     /// If it is time to take over, the date from which the partner's input may not have gone out.
-    pub fn takeover_from(&self, now: Instant) -> Option<Instant> {
-        if self.is_active {
+    pub fn takeover_from(&self, now: Instant, has_children: bool) -> Option<Instant> {
+        // With no children, there is nobody who should have been heard.
+        if self.is_active || (has_children && self.is_cut_off(now)) {
             return None;
         }
         let FailoverParams { timeout, progress_timeout, .. } = *self.params;
@@ -256,7 +340,8 @@ impl Failover {
             (None, false, _) => (self.partner_active, timeout),
         };
         // While we had no feed, the partner may have had none either.
-        if now - last_seen.max(self.feed.began()) > patience {
+        let since = last_seen.max(self.feed.began());
+        if self.standstills.awake_since(now, since) > patience {
             return Some(last_seen);
         }
         self.feed.partner_behind().filter(|_| self.is_partner_alive(now))

@@ -28,8 +28,12 @@ pub(super) struct FeedHistory {
     began: Instant,
     /// The count of frames then.
     first_frames: u64,
+    /// The frames in a second before that outage. What follows one may be a backlog, and come faster.
+    earlier_rate: f64,
     /// When our feed last brought a frame.
     last_input: Instant,
+    /// It has been in an outage since, however soon it goes on.
+    is_broken: bool,
     frames: u64,
     /// The epoch that the other says it is broadcasting in, and its count of durable frames.
     partner: Option<(Epoch, u64)>,
@@ -44,6 +48,8 @@ impl FeedHistory {
             samples: VecDeque::new(),
             began: Instant::LONG_AGO,
             first_frames: 0,
+            earlier_rate: f64::INFINITY,
+            is_broken: false,
             last_input: Instant::LONG_AGO,
             frames: 0,
             partner: None,
@@ -53,13 +59,21 @@ impl FeedHistory {
 
     /// Notes that our feed has brought this many `frames` in all.
     pub fn sample(&mut self, now: Instant, frames: u64) {
-        if std::mem::replace(&mut self.frames, frames) == frames {
+        if self.frames == frames {
             return;
         }
-        if now - std::mem::replace(&mut self.last_input, now) > self.params.longest_pause {
+        if std::mem::take(&mut self.is_broken) || now - self.last_input > self.params.longest_pause
+        {
+            if self.last_input - self.began > self.params.history {
+                self.earlier_rate = f64::INFINITY;
+            }
+            if self.last_input - self.began > self.params.max_lag {
+                self.earlier_rate = self.frame_rate();
+            }
             self.samples.clear();
             (self.began, self.first_frames) = (now, frames);
         }
+        (self.frames, self.last_input) = (frames, now);
         while self.samples.front().is_some_and(|it| now - it.time > self.params.history) {
             self.samples.pop_front();
         }
@@ -67,11 +81,27 @@ impl FeedHistory {
         self.samples.push_back(Sample { time: now, own: frames, partner });
     }
 
+    /// Our disk keeps frames from being counted. If that lasts, it is an outage, and does not show
+    /// that the feed is bursty.
+    pub fn on_blocked(&mut self, now: Instant) {
+        self.is_broken |= now - self.last_input > self.params.max_lag;
+    }
+
+    fn frame_rate(&self) -> f64 {
+        let time = (self.last_input - self.began).as_secs_f64();
+        ((self.frames - self.first_frames) as f64 / time).min(self.earlier_rate)
+    }
+
+    /// Compares the other's progress with our feed only from now on.
+    pub fn forget_partner(&mut self) {
+        self.samples.iter_mut().for_each(|it| it.partner = None);
+    }
+
     /// Notes the other's epoch and its count of durable frames, or that it is not broadcasting.
     pub fn on_partner(&mut self, now: Instant, report: Option<(Epoch, u64)>) {
         let epoch = |report: Option<(Epoch, u64)>| report.map(|(epoch, _)| epoch);
         if epoch(report) != epoch(self.partner) {
-            self.samples.iter_mut().for_each(|it| it.partner = None);
+            self.forget_partner();
         } else if report <= self.partner {
             return;
         }
@@ -103,8 +133,7 @@ impl FeedHistory {
         let due_by = self.last_input - self.params.max_lag - self.jitter();
         let old_enough = self.samples.partition_point(|it| it.time <= due_by);
         let due = self.samples.get(old_enough.checked_sub(1)?)?;
-        let frame_rate =
-            (self.frames - self.first_frames) as f64 / (self.last_input - self.began).as_secs_f64();
+        let frame_rate = self.frame_rate();
         let is_behind_since = |start: &Sample| {
             // A feed that outruns its own frame rate is only catching up, and the other owes none of that.
             let filmed = frame_rate * (due.time - start.time).as_secs_f64();

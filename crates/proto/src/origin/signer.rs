@@ -38,6 +38,8 @@ pub(super) struct Signer {
     pub loads: Vec<SwarmLoad>,
     /// So is this. See [`Manifest::softens`].
     pub softens: bool,
+    /// And this, from one takeover to the next. See [`Manifest::feed_lag`].
+    pub feed_lag: TimeDelta,
     key: SigningKey,
     params: &'static SeedingParams,
     catch_ups: u8,
@@ -69,6 +71,7 @@ impl Signer {
             rtp_policy: RtpPolicy::default(),
             loads: Vec::new(),
             softens: false,
+            feed_lag: TimeDelta::ZERO,
             key: config.key.clone(),
             params: &config.params.seeding,
             catch_ups: 0,
@@ -126,12 +129,16 @@ impl Signer {
         } else {
             segmenter.small_mtu = self.small_mtu;
             segmenter.push(now, came, packets, keyframe);
-            // A passive origin whose disk is still busy with what it last signed could publish nothing.
-            if segmenter.has_started() && (!self.is_passive || self.recording.is_empty()) {
+            if segmenter.has_started() && !self.is_blocked() {
                 self.frames.accepted += u64::from(frames);
             }
         }
         self.sign_segments(now);
+    }
+
+    /// A passive origin whose disk is still busy with what it last signed could publish nothing.
+    pub fn is_blocked(&self) -> bool {
+        self.is_passive && !self.recording.is_empty()
     }
 
     pub fn next_timer(&self) -> Instant {
@@ -197,6 +204,9 @@ impl Signer {
         let bitrate = input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE);
         let mut fields = self.extensions.clone();
         if cut.keyframe {
+            if self.feed_lag > SKEW {
+                fields = Manifest::with_feed_lag(&fields, self.feed_lag).unwrap_or(fields);
+            }
             if input.keyframe.replace(cut.began).is_some_and(|last| cut.began - last <= SKEW * 2) {
                 fields = Manifest::with_shared_date(&fields).unwrap_or(fields);
             }

@@ -128,11 +128,11 @@ fn a_child_that_releases_old_manifests_one_by_one_cannot_hide_the_loss_of_an_unh
     assert_all_follow(&swarm, ORIGIN);
 }
 
-fn ended(swarm: &Swarm) -> usize {
+pub fn ended(swarm: &Swarm) -> usize {
     swarm.honest_events().filter(|it| matches!(it, Event::State(State::Ended))).count()
 }
 
-fn finish(swarm: &mut Swarm, at: SocketAddr) {
+pub fn finish(swarm: &mut Swarm, at: SocketAddr) {
     let now = swarm.now;
     let (origin, studio) = swarm.origin_at(at);
     studio.camera_off = true;

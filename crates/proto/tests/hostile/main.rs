@@ -2,7 +2,9 @@
 
 mod addresses;
 mod failover;
+mod failover_feeds;
 mod failover_progress;
+mod failover_silence;
 mod floods;
 mod forgeries;
 mod memory;

@@ -243,6 +243,8 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                     mac,
                     durable_frames,
                     has_input,
+                    is_unwatched: echo & 2 > 0,
+                    keyframe: (echo & 4 > 0).then_some(KeyframeReport { hash: echo, stamp }),
                 })
             }
         ),

@@ -78,7 +78,8 @@ impl Splicer {
         let follows = self.last.is_none_or(|last| position.plus(skew) > last.position)
             && self.keyframe.is_none_or(|played| position > played.plus(SKEW));
         let is_repeat = self.cut.zip(self.last).is_some_and(|(cut, last)| {
-            position.0 != last.position.0 && now - *delay < cut.frontier
+            let date = now - *delay - generation.manifest().feed_lag();
+            position.0 != last.position.0 && date < cut.frontier
         });
         generation.manifest().keyframe && follows && !is_repeat && now + HANDOVER <= *deadline
     }

@@ -1,0 +1,60 @@
+//! Picks out each keyframe's coded picture, by which two origins tell that they have the same one.
+//!
+//! Timestamps and the container's counters are left out, since they depend on when each origin's
+//! connection to the encoder began.
+
+use swarmcast_proto::Instant;
+
+use crate::mp4::{Chunk, Init};
+use crate::ts::Packet;
+use crate::{Container, Part};
+
+/// No more than about this much of a picture is kept.
+const MAX_BYTES: usize = 1 << 20;
+
+/// Follows one rendition's [`Part`]s.
+#[derive(Default)]
+pub struct KeyframeReader {
+    /// In MPEG-TS, the keyframe that has yet to end: its stream, its date, and its bytes so far.
+    open: Option<(u16, Instant, Vec<u8>)>,
+}
+
+impl KeyframeReader {
+    /// The keyframe that ends in `part`, if one does, and when it began to come.
+    pub fn push(&mut self, part: &Part) -> Option<(Instant, Vec<u8>)> {
+        if part.keyframe && Container::of(&part.bytes) == Container::Mp4 {
+            self.open = None;
+            return first_sample(&part.bytes).map(|picture| (part.came, picture));
+        }
+        let (mut ended, mut leading) = (None, None);
+        for packet in part.bytes.as_chunks().0.iter().map(Packet) {
+            if part.keyframe {
+                leading = leading.or(packet.leading_pid().map(Some));
+            }
+            match &mut self.open {
+                Some((pid, ..)) if *pid != packet.pid() => {}
+                Some((_, _, picture)) if !packet.starts_pes() && picture.len() < MAX_BYTES => {
+                    picture.extend_from_slice(packet.payload());
+                }
+                _ => ended = self.open.take().map(|(_, came, picture)| (came, picture)).or(ended),
+            }
+            if leading == Some(Some(packet.pid())) && packet.starts_pes() {
+                let pes = packet.payload();
+                let body = pes.get(8).and_then(|&header| pes.get(9 + usize::from(header)..));
+                self.open = Some((packet.pid(), part.came, body.unwrap_or_default().to_vec()));
+                leading = Some(None);
+            }
+        }
+        ended
+    }
+}
+
+/// `bytes` are an initialisation segment, perhaps events, and a chunk.
+fn first_sample(bytes: &[u8]) -> Option<Vec<u8>> {
+    let moof = crate::mp4::boxes::find(bytes, &[b"moof"])?;
+    let (header, chunk) = bytes.split_at(crate::mp4::boxes::type_offset(bytes, moof)? - 4);
+    let init = Init::parse(header.to_vec(), 0)?;
+    let chunk = Chunk::parse(chunk.to_vec(), &init)?;
+    let first = chunk.samples.iter().find(|it| it.kind == init.leading_kind())?;
+    chunk.bytes.get(first.data.clone()).map(<[u8]>::to_vec)
+}

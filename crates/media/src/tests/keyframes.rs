@@ -1,0 +1,33 @@
+//! What two origins compare of their keyframes.
+
+use super::*;
+use crate::ts::samples::{AAC, AUDIO_PID, H264, VIDEO_PID, frame, tables};
+
+fn pictures(parts: &[Part]) -> Vec<Vec<u8>> {
+    let mut reader = KeyframeReader::default();
+    parts.iter().filter_map(|part| reader.push(part)).map(|(_, picture)| picture).collect()
+}
+
+#[test]
+fn a_packaged_keyframe_is_the_same_whenever_the_connection_began() {
+    let expected = [0, 25, 50, 75].map(|number| picture(0, number, true));
+    for first_ms in [0, 61_000] {
+        assert_eq!(pictures(&Encoder { first_ms, ..ENCODER }.parts()), expected);
+    }
+}
+
+#[test]
+fn a_keyframe_in_mpeg_ts_is_the_same_however_it_is_read() {
+    let interval = |unit| {
+        let (key, sound) = (frame(VIDEO_PID, true, unit), frame(AUDIO_PID, false, 0));
+        let (first, rest) = key.split_at(2 * 188);
+        let tables = tables(&[(AAC, AUDIO_PID), (H264, VIDEO_PID)]);
+        [&tables, first, &sound, rest, &frame(VIDEO_PID, false, 0x41)].concat()
+    };
+    let stream = [interval(0x65), interval(0x25)].concat();
+    let [whole, in_pieces] = [stream.len(), 188].map(|len| {
+        pictures(&read(TsHandling::Carry, stream.chunks(len).map(Vec::from).collect()).unwrap())
+    });
+    assert_eq!(whole, in_pieces);
+    assert!(whole.iter().map(|it| (it[4], it.len())).eq([(0x65, 909), (0x25, 909)]));
+}

@@ -1,0 +1,70 @@
+//! Two origins that get the same video at different times. The rig checks that none is played twice.
+
+use swarmcast_proto::TimeDelta;
+
+use crate::failover::{active, assert_all_follow, cut, pair_with};
+use crate::failover_progress::{ended, finish};
+use crate::rig::*;
+
+/// Runs `test` on pairs whose standby gets the feed later, by a time that it is told.
+fn with_lagging_standby(test: impl Fn(&mut Swarm, TimeDelta)) {
+    for lag in [300, 600, 1_200, 2_500, 4_000].map(TimeDelta::millis) {
+        for offset_ms in (0..1_000).step_by(230) {
+            let mut swarm = pair_with(0, |_| {});
+            swarm.join_with_no_peers();
+            swarm.gather(2);
+            swarm.origin_at(STANDBY).1.path = Some(Box::new(move |filmed| Some(filmed + lag)));
+            swarm.run(TimeDelta::millis(9_000 + offset_ms));
+            swarm.assert_all_play();
+            test(&mut swarm, lag);
+        }
+    }
+}
+
+#[test]
+fn a_standby_whose_feed_lags_goes_on_from_where_the_origin_was_lost() {
+    with_lagging_standby(|swarm, lag| {
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(lag + TimeDelta::secs(5));
+        assert_all_follow(swarm, STANDBY);
+    });
+}
+
+/// The origin goes on broadcasting, so the standby cannot know how far viewers have got.
+#[test]
+fn a_standby_whose_feed_lags_repeats_nothing_when_the_two_are_parted() {
+    with_lagging_standby(|swarm, lag| {
+        cut(swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+        swarm.run(lag * 2 + TimeDelta::secs(8));
+        assert_all_follow(swarm, STANDBY);
+    });
+}
+
+#[test]
+fn a_standby_whose_feed_lags_repeats_nothing_at_the_end() {
+    with_lagging_standby(|swarm, lag| {
+        finish(swarm, ORIGIN);
+        swarm.run(lag);
+        finish(swarm, STANDBY);
+        swarm.run(TimeDelta::secs(3));
+        assert_eq!(ended(swarm), 3);
+    });
+}
+
+#[test]
+fn an_origin_whose_feed_catches_up_after_a_long_stall_leaves_the_standby_in_its_place() {
+    for (stall_s, speed, restarts) in [(9, 3, false), (12, 2, false), (9, 10, false), (9, 3, true)]
+    {
+        let mut swarm = pair_with(3, |_| {});
+        let (began, stall) = (swarm.now, TimeDelta::secs(stall_s));
+        if restarts {
+            swarm.hosts.remove(&ORIGIN);
+            swarm.run(TimeDelta::secs(2));
+            swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+        }
+        let path = move |filmed| Some((began + stall + (filmed - began) / speed).max(filmed));
+        swarm.origin().1.path = Some(Box::new(path));
+        swarm.run(TimeDelta::secs(5));
+        swarm.run_with(TimeDelta::secs(40), |swarm| assert_eq!(active(swarm), [STANDBY]));
+    }
+}

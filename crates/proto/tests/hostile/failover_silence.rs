@@ -1,0 +1,110 @@
+//! An origin that stands still or is cut off must not take that for the other's death.
+
+use swarmcast_proto::TimeDelta;
+
+use crate::failover::{active, assert_all_follow, cut, epochs, pair, pair_with};
+use crate::failover_progress::{ended, finish};
+use crate::rig::*;
+
+#[test]
+fn an_input_that_ends_while_the_origin_stands_still_leaves_the_broadcast_to_the_standby() {
+    for pause_ms in [500, 800, 1_400, 5_000] {
+        let mut swarm = pair_with(3, |_| {});
+        swarm.host(ORIGIN).paused = true;
+        swarm.run(TimeDelta::millis(pause_ms));
+        swarm.host(ORIGIN).paused = false;
+        finish(&mut swarm, ORIGIN);
+        swarm.run(TimeDelta::secs(5));
+        assert_eq!(ended(&swarm), 0, "after {pause_ms} ms");
+        assert_all_follow(&swarm, STANDBY);
+        assert!(swarm.promises.durable.values().all(|it| !it.manifest().last));
+    }
+}
+
+#[test]
+fn the_broadcast_ends_if_the_standby_is_lost_as_the_input_runs_out() {
+    let mut swarm = pair_with(3, |_| {});
+    swarm.hosts.remove(&STANDBY);
+    finish(&mut swarm, ORIGIN);
+    swarm.run(TimeDelta::secs(3));
+    assert_eq!(ended(&swarm), 3);
+}
+
+#[test]
+fn a_standby_that_stands_still_leaves_a_healthy_origin_in_its_place() {
+    for pause_ms in [560, 700, 1_000, 3_000, 10_000] {
+        let mut swarm = pair_with(3, |_| {});
+        for _ in 0..4 {
+            swarm.host(STANDBY).paused = true;
+            swarm.run(TimeDelta::millis(pause_ms));
+            swarm.host(STANDBY).paused = false;
+            let after = TimeDelta::millis(2_270);
+            swarm.run_with(after, |swarm| assert_eq!(active(swarm), [ORIGIN], "{pause_ms} ms"));
+        }
+        swarm.assert_undisturbed();
+    }
+}
+
+#[test]
+fn a_standby_that_keeps_standing_still_takes_over_all_the_same() {
+    let mut swarm = pair_with(3, |_| {});
+    swarm.hosts.remove(&ORIGIN);
+    for is_paused in [true, false].repeat(15) {
+        swarm.host(STANDBY).paused = is_paused;
+        swarm.run(TimeDelta::millis(200));
+    }
+    assert_all_follow(&swarm, STANDBY);
+}
+
+#[test]
+fn a_standby_that_is_cut_off_leaves_a_healthy_origin_in_its_place() {
+    for join in [Swarm::join, Swarm::join_with_no_peers] {
+        for cut_ms in [600, 1_000, 4_000, 7_000, 20_000] {
+            let mut swarm = pair_with(0, |_| {});
+            (0..2).for_each(|_| _ = join(&mut swarm));
+            swarm.gather(0);
+            for _ in 0..3 {
+                let in_force = cut(&mut swarm, |from, _| from == STANDBY);
+                swarm.run(TimeDelta::millis(cut_ms));
+                in_force.set(false);
+                swarm.run(TimeDelta::millis(8_300));
+                assert_eq!(active(&swarm), [ORIGIN], "after {cut_ms} ms");
+            }
+            swarm.assert_undisturbed();
+            assert!(swarm.audience.iter().all(|&viewer| epochs(&swarm, viewer).len() == 1));
+        }
+    }
+}
+
+#[test]
+fn a_standby_whose_children_are_lost_with_the_origin_takes_over_all_the_same() {
+    let mut swarm = pair();
+    swarm.hosts.retain(|&at, _| at == STANDBY);
+    swarm.audience.clear();
+    swarm.run(TimeDelta::secs(9));
+    assert_eq!(active(&swarm), [STANDBY]);
+}
+
+#[test]
+fn an_origin_that_stands_still_does_not_give_way_to_a_partner_with_no_feed() {
+    let mut swarm = pair_with(3, |_| {});
+    swarm.origin_at(STANDBY).1.camera_off = true;
+    swarm.run(TimeDelta::secs(3));
+    swarm.host(ORIGIN).paused = true;
+    swarm.run(TimeDelta::millis(1_400));
+    swarm.host(ORIGIN).paused = false;
+    swarm.run_with(TimeDelta::secs(5), |swarm| assert_eq!(active(swarm), [ORIGIN]));
+    swarm.assert_undisturbed();
+}
+
+#[test]
+fn an_origin_whose_disk_hung_a_moment_ago_takes_over_as_quickly_as_ever() {
+    let mut swarm = pair_with(3, |_| {});
+    swarm.origin().1.disk_stalled = true;
+    swarm.run(TimeDelta::secs(9));
+    swarm.origin().1.disk_stalled = false;
+    swarm.run(TimeDelta::secs(3));
+    finish(&mut swarm, STANDBY);
+    swarm.run(TimeDelta::secs(5));
+    assert_all_follow(&swarm, ORIGIN);
+}
