@@ -269,6 +269,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [342. An origin took its own silence for the other's](342-our-own-silence.md)
 - [343. Two needless waits at a takeover](343-two-needless-waits.md)
 - [344. Knowing a keyframe by its content](344-knowing-a-keyframe-by-its-content.md)
+- [345. The encoder, after a pause of the origin](345-an-encoder-after-the-origins-pause.md)
 
 ## Bugs of 0.3: the player
 

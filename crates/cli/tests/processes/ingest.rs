@@ -100,6 +100,20 @@ fn rtmp_takes_only_its_stream_key_and_players_outlast_the_encoder() {
 }
 
 #[test]
+fn an_rtmp_encoder_is_not_dropped_for_the_origins_own_pause() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (origin, url) = listening(&rig, "--input rtmp://127.0.0.1:0 --input-key the-stream-key");
+    let (footage, viewers) = (Footage::shoot(&rig, 1), rig.viewers(1));
+    let _encoder = go_live(&origin, || footage.publisher(&url.replace("KEY", "the-stream-key")));
+    watch_on(&viewers, 5);
+    origin.signal(Signal::STOP);
+    thread::sleep(Duration::from_secs(11));
+    origin.signal(Signal::CONT);
+    watch_on(&viewers, 20);
+    assert!(!origin.said().contains("The encoder has gone"));
+}
+
+#[test]
 fn udp_is_taken_and_players_outlast_the_encoder() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let (origin, url) = listening(&rig, "--input udp://127.0.0.1:0");

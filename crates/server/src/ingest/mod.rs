@@ -1,5 +1,6 @@
 //! Reads the origin's inputs, each on a thread of its own: a pipe, a file, or one encoder after another.
 
+mod backlog;
 mod ffmpeg;
 mod file;
 pub mod hls;

@@ -9,6 +9,7 @@ use swarmcast_media::ts::Restamper;
 use swarmcast_media::{Container, Damage, InputError, InputReader, Part, TimedEvent, TsHandling};
 use swarmcast_proto::TimeDelta;
 
+use super::backlog::date_backlogs;
 use super::file::Recording;
 use super::operator::Operator;
 use super::source::{Source, TimestampedBytes};
@@ -83,11 +84,8 @@ impl IngestSender {
     }
 
     /// ffmpeg comes between for a ladder, and for codecs that only MPEG-TS can carry for us.
-    pub fn read_live(
-        &mut self,
-        mut input: Box<dyn Source>,
-        ts: TsHandling,
-    ) -> Result<(), IngestError> {
+    pub fn read_live(&mut self, input: Box<dyn Source>, ts: TsHandling) -> Result<(), IngestError> {
+        let mut input = date_backlogs(input);
         let (mut replay, mut len) = (Vec::new(), 0);
         if self.ladder.is_empty() {
             let kept = input.by_ref().inspect(|read| {

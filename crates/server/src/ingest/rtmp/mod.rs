@@ -8,6 +8,7 @@ mod session;
 
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,8 @@ use crate::{Egress, clock};
 
 /// TCP may take seconds to get over a loss, and a newcomer with the key need not wait for this.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// A look for input that takes longer than this was our own pause, and not the encoder's silence.
+const LONGEST_LOOK: Duration = Duration::from_millis(200);
 
 /// Why an RTMP connection is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,17 +52,23 @@ pub fn listen(
     let (bound, mut listener) = Listener::bind(address, key, egress)
         .map_err(|error| IngestError::Listen(address, error))?;
     thread::spawn(move || {
-        let mut last: Option<TcpStream> = None;
+        let mut last: Weak<TcpStream> = Weak::new();
         loop {
             let connection = listener.accept(|peer| sessions.refuse("RTMP", peer, Error::WrongKey));
             // Whoever showed the key last publishes: the one before may be a connection that died.
-            let _ = last.map(|stream| stream.shutdown(Shutdown::Both));
-            last = connection.stream.try_clone().ok();
+            let _ = last.upgrade().map(|stream| stream.shutdown(Shutdown::Both));
+            let handle = connection.stream.try_clone().ok().map(Arc::new);
+            last = handle.as_ref().map(Arc::downgrade).unwrap_or_default();
             let (sessions, route) =
                 (sessions.clone(), format!("over RTMP from {}", connection.peer));
             let timestamper = IngestTimestamper::since(clock::now());
-            let publisher =
-                Publisher { connection, timestamper, is_open: true, queue: sessions.clone() };
+            let publisher = Publisher {
+                connection,
+                _handle: handle,
+                timestamper,
+                is_open: true,
+                queue: sessions.clone(),
+            };
             thread::spawn(move || sessions.admit(publisher, route));
         }
     });
@@ -69,6 +78,9 @@ pub fn listen(
 /// What a client that has shown the key publishes, as FLV.
 struct Publisher {
     connection: Connection,
+    /// The listener's thread shuts the socket down by this, but must not keep it open: only a close
+    /// resets an encoder that is waiting for room to send.
+    _handle: Option<Arc<TcpStream>>,
     timestamper: IngestTimestamper,
     is_open: bool,
     queue: SessionQueue,
@@ -78,7 +90,7 @@ impl Iterator for Publisher {
     type Item = io::Result<TimestampedBytes>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let began = Instant::now();
+        let mut silence = Duration::ZERO;
         loop {
             self.connection.meter.settle_for_encoder(&self.connection.stream);
             let flv = self.connection.session.take_flv();
@@ -89,18 +101,15 @@ impl Iterator for Publisher {
             } else if !self.is_open {
                 return None;
             }
+            let before = Instant::now();
             self.is_open = match self.timestamper.look(&self.connection.stream) {
                 Ok(true) => self.connection.read().is_ok(),
-                Ok(false) => began.elapsed() < TIMEOUT,
+                Ok(false) => {
+                    silence += before.elapsed().min(LONGEST_LOOK);
+                    silence < TIMEOUT
+                }
                 Err(_) => false,
             };
         }
-    }
-}
-
-impl Drop for Publisher {
-    /// The listener's thread holds the socket open too.
-    fn drop(&mut self) {
-        let _ = self.connection.stream.shutdown(Shutdown::Both);
     }
 }

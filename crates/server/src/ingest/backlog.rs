@@ -1,0 +1,135 @@
+//! Dates a backlog that our own stall has caused by the stream's timestamps. See journal 345.
+//!
+//! What a writer could not deliver while we stood still comes afterwards, no faster than its line
+//! allows. The input is often empty between packets, so [`super::IngestTimestamper`] takes it for new.
+
+use swarmcast_media::{MediaTime, Splitter};
+use swarmcast_proto::{Instant, TimeDelta};
+
+use super::source::Source;
+use crate::clock;
+
+/// Bytes that have waited for this long may have held their writer up.
+const STALL: TimeDelta = TimeDelta::secs(1);
+/// Timestamps and arrivals differ by this much in a stream that comes in real time.
+const JITTER: TimeDelta = TimeDelta::millis(300);
+/// A stream that has come in real time for this long has no backlog. Its writer dropped video, or
+/// stood still with us, and its timestamps do not show that.
+const STEADY: TimeDelta = TimeDelta::secs(3);
+/// One that comes even more slowly is believed after this long, or nothing would ever be played.
+const HOPELESS: TimeDelta = TimeDelta::secs(15);
+/// Timestamps that go back by more than this are of another clock.
+const REORDERING: TimeDelta = TimeDelta::secs(1);
+
+/// `input`, with no backlog dated later than it was made.
+pub fn date_backlogs(input: impl Source) -> impl Source {
+    let (mut splitter, mut dater) = (Some(Splitter::default()), BacklogDater::default());
+    input.map(move |read| {
+        let (came, bytes) = read?;
+        let date = dater.date(clock::now(), came);
+        // Whoever reads on reports what is wrong with the input.
+        match splitter.as_mut().map(|it| it.push(came, &bytes)) {
+            Some(Ok(pieces)) => {
+                pieces.iter().flat_map(|it| &it.frames).for_each(|&it| dater.on_frame(it));
+            }
+            _ => (splitter, dater) = Default::default(),
+        }
+        Ok((date, bytes))
+    })
+}
+
+#[derive(Default)]
+struct BacklogDater {
+    /// The latest timestamp so far.
+    latest: Option<MediaTime>,
+    backlog: Option<Backlog>,
+}
+
+struct Backlog {
+    /// When the frame with the latest timestamp would have come, but for the stall.
+    due: Instant,
+    /// How far behind the stream was when it last gained on the clock, and when that was.
+    best: (TimeDelta, Instant),
+}
+
+impl BacklogDater {
+    /// The date for bytes that are read `now`, and seem to have come no earlier than `came`.
+    fn date(&mut self, now: Instant, came: Instant) -> Instant {
+        if now - came > STALL && self.latest.is_some() {
+            let due = self.backlog.take().map_or(came, |it| it.due);
+            self.backlog = Some(Backlog { due, best: (now - due, now) });
+        } else {
+            self.backlog.take_if(|it| it.is_over(now));
+        }
+        self.backlog.as_ref().map_or(came, |it| it.due.min(came))
+    }
+
+    fn on_frame(&mut self, time: MediaTime) {
+        let step = self.latest.map_or(0, |latest| time.ticks_after(latest));
+        let step = TimeDelta::micros(step * 100 / 9);
+        if step + REORDERING < TimeDelta::ZERO {
+            // The writer has begun again, so its backlog is gone.
+            self.latest = Some(time);
+            self.backlog.iter_mut().for_each(|it| it.due += TimeDelta::secs(86_400));
+        } else if step >= TimeDelta::ZERO {
+            self.latest = Some(time);
+            self.backlog.iter_mut().for_each(|it| it.due += step);
+        }
+    }
+}
+
+impl Backlog {
+    fn is_over(&mut self, now: Instant) -> bool {
+        let behind = now - self.due;
+        if behind + JITTER < self.best.0 {
+            self.best = (behind, now);
+        }
+        let (best, since) = self.best;
+        let is_steady = behind < best + JITTER;
+        behind < JITTER || now - since > if is_steady { STEADY } else { HOPELESS }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A stream runs for 2 s, and we stand still for 20 s. Then `arrival` gives each frame's time of
+    /// arrival by its timestamp, or drops it. Returns each one's timestamp, arrival and date, in ms.
+    fn dates(arrival: impl Fn(i64) -> Option<i64>) -> Vec<(i64, i64, i64)> {
+        let (mut dater, at) = (BacklogDater::default(), |ms| Instant::ZERO + TimeDelta::millis(ms));
+        let frames = (0..80_000).step_by(40).filter_map(|made| {
+            let now = if made < 2_000 { made } else { arrival(made)? };
+            // The timestamper sees through the first moment after the stall, and no more.
+            let came = if (22_000..22_300).contains(&now) { 1_960 } else { now };
+            let date = dater.date(at(now), at(came));
+            dater.on_frame(MediaTime::from_ticks(made * 90));
+            Some((made, now, (date - Instant::ZERO).as_millis()))
+        });
+        frames.collect()
+    }
+
+    #[test]
+    fn a_backlog_is_dated_no_later_than_it_was_made_however_slowly_it_is_made_up() {
+        for percent in [125, 200, 1_000, 100_000] {
+            let dates = dates(|made| Some((22_000 + (made - 2_000) * 100 / percent).max(made)));
+            for (made, _, date) in dates.into_iter().filter(|&(_, now, _)| now >= 22_300) {
+                assert!((made - 100..made + 400).contains(&date), "{made} is dated {date}");
+            }
+        }
+    }
+
+    #[test]
+    fn what_follows_a_jump_in_the_timestamps_is_new() {
+        let dates = dates(|made| (made >= 22_000).then_some(made));
+        assert!(dates.iter().all(|&(_, now, date)| now < 22_300 || date == now));
+    }
+
+    #[test]
+    fn a_writer_that_never_catches_up_is_believed_in_the_end() {
+        for (percent, from) in [(100, 25_400), (80, 37_400)] {
+            let dates = dates(|made| Some(22_000 + (made - 2_000) * 100 / percent));
+            assert!(dates.iter().all(|&(_, now, date)| now < from || date == now));
+        }
+    }
+}
