@@ -14,4 +14,4 @@ We did not put the manifest in the request for a lease, because a viewer that re
 
 **The cost** is one new kind of message. An origin of 0.3 ignores it, and behaves as before.
 
-**The tests** are the last four in `crates/proto/tests/hostile/no_peers.rs`, and `audit/cases/storage/no_peers_viewers_dark_after_lower_epoch.py`.
+**The tests** are in `crates/proto/tests/hostile/no_peers.rs`, and `audit/cases/storage/no_peers_viewers_dark_after_lower_epoch.py`.

@@ -12,9 +12,13 @@ use super::request::Request;
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::tuning::TICK;
 use crate::wire::{
-    CredentialProof, PeerResponse, ProvenAddress, RequestHeader, TrackerMessage, Versions,
+    AdmissionDecision, CredentialProof, PeerResponse, ProvenAddress, RequestHeader, TrackerMessage,
+    Versions,
 };
-use crate::{ConnectionId, Instant, LinkProfile, MAX_RENDITIONS, Net, Role, inbound};
+use crate::{ConnectionId, Instant, LinkProfile, MAX_RENDITIONS, Net, Role, TimeDelta, inbound};
+
+/// When a viewer that cannot leave a rendition that has gone is to ask again.
+const GONE_RETRY: TimeDelta = TimeDelta::secs(2);
 
 impl Tracker {
     /// Whether `payload` is a request from a node that speaks none of our versions. If so, it gets
@@ -159,7 +163,7 @@ impl Tracker {
                     self.note_rendition(from, &header);
                     answer.map(|it| {
                         TrackerMessage::PeerResponse(PeerResponse {
-                            swarms: self.swarm_loads(),
+                            swarms: self.swarm_loads_for(header.rendition),
                             is_passive: self.is_passive,
                             ..it
                         })
@@ -188,7 +192,19 @@ impl Tracker {
         let (now, rendition) = (request.now, request.header.rendition);
         let known = if self.bitrates.is_empty() { MAX_RENDITIONS } else { self.bitrates.len() };
         if usize::from(rendition) >= known {
-            return None;
+            // The loads that go with this say that the rendition has stopped.
+            let is_gone = self.has_every_rendition && usize::from(rendition) < MAX_RENDITIONS;
+            return is_gone.then(|| PeerResponse {
+                token: request.header.token,
+                retry_after: GONE_RETRY,
+                decision: AdmissionDecision::AnnounceAck,
+                relays: 0,
+                overloaded: false,
+                origin: None,
+                parents: Vec::new(),
+                swarms: Vec::new(),
+                is_passive: false,
+            });
         }
         let request = &self.handler(now, rendition).believe(request);
         let count = match *payload {

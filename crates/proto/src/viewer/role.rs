@@ -21,11 +21,17 @@ impl Viewer {
         let is_ours = |it: &Subscription| {
             it.sender_of(response.token, &self.host) == Some(self.host.trackers.origin())
         };
-        if response.swarms.is_empty() || !self.all().any(is_ours) {
+        if !self.all().any(is_ours) {
             return false;
         }
+        if response.swarms.is_empty() {
+            self.forget_ladder(now, net);
+            return false;
+        }
+        let is_currents = is_ours(&self.current);
         self.policy.on_loads(now, &response.swarms);
-        let is_newcomer = is_ours(&self.current)
+        self.end_stopped_helpers(now, net);
+        let is_newcomer = is_currents
             && self.config.profile.has_screen()
             && !self.current.mesh().join.is_admitted()
             && !self.current.flow().receiver.is_following()

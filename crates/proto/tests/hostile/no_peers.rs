@@ -1,7 +1,7 @@
 //! Viewers who have no parent to tell them of a takeover, or to tell an origin of a later epoch.
 
 use swarmcast_proto::wire::TrackerMessage;
-use swarmcast_proto::{Claims, Epoch, Manifest, Ticket, TimeDelta};
+use swarmcast_proto::{Claims, Epoch, Event, Manifest, State, Ticket, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, pair_with};
 use crate::rig::*;
@@ -102,4 +102,18 @@ fn a_forged_manifest_of_a_later_epoch_moves_no_origin() {
     swarm.join_with_no_peers();
     swarm.gather(0);
     assert_eq!(swarm.newest().id().epoch, epoch);
+}
+
+#[test]
+fn a_newcomer_with_no_peers_is_told_that_the_standby_is_full() {
+    let mut swarm = pair_with(0, |_| {});
+    swarm.hosts.remove(&ORIGIN);
+    for _ in 0..4 {
+        swarm.join_with_no_peers();
+        swarm.run(TimeDelta::secs(3));
+    }
+    swarm.run(TimeDelta::secs(5));
+    let last = *swarm.audience.last().unwrap();
+    let is_queued = |(_, event): &(_, Event)| matches!(event, Event::State(State::Queued { .. }));
+    assert!(!swarm.is_playing(last) && swarm.hosts[&last].events.iter().any(is_queued));
 }

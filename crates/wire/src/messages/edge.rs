@@ -191,5 +191,7 @@ wire_struct! {
         /// The seniority of a place that is no longer kept. Its holder must begin no more fetches,
         /// and give its lease back. The origin may also say so unasked, with the decision `Released`.
         pub revoked: Option<u64> = 3,
+        /// No lease is granted, but of two origins this is the one that broadcasts.
+        pub is_active: bool = 7,
     }
 }
