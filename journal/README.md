@@ -295,6 +295,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [404. Trackers and edges that turned the reserve off](404-the-same-reserve-everywhere.md)
 - [405. Leases that were too small to be of use](405-part-of-a-stream.md)
 - [406. The dashboard went blank between renewals](406-between-renewals.md)
+- [407. Strong newcomers with nobody to probe](407-nobody-to-probe.md)
 
 ## Bugs of 0.3: video input
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use swarmcast_lab::report::Report;
 
-use crate::seeds::{at_least, simulate_seed, within};
+use crate::seeds::{assert_at_most_two_miss, at_least, simulate_seed, within};
 
 fn simulate_case(name: &str, seed: u64) -> Report {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../audit/cases").join(name);
@@ -53,6 +53,24 @@ fn a_small_edge_stands_in_for_only_a_part_of_the_reserve() {
 #[test]
 fn a_dead_edge_stands_in_for_none_of_it() {
     assert_on_time("viewer/dead_edge_counts_as_source.toml", &[1, 2], "homes", 0.99);
+}
+
+#[test]
+fn strong_newcomers_get_in_though_the_only_viewer_is_out_of_their_reach() {
+    let text = "
+        duration_s = 30
+        origin = { cap_kbps = 9000, region = 'here' }
+        network = { loss = 0.02, regions = ['here'], rtt_ms = [[20]] }
+        stream = { bitrate_kbps = 2000, declared = false }
+        viewers = [
+            { name = 'phone', count = 1, join_s = [0, 0], upload_kbps = [10_000, 10_000], nat = 'symmetric' },
+            { name = 'homes', count = 6, join_s = [2, 2.2], upload_kbps = [8000, 8000], nat = 'cone' },
+        ]";
+    assert_at_most_two_miss(12, |seed| {
+        let report = simulate_seed(seed, text);
+        at_least(&report, "groups.phone.on_time", 0.99)?;
+        at_least(&report, "groups.homes.served", 0.9)
+    });
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::wire::{Nat, Reach, RequestHeader};
 #[derive(Clone, Copy)]
 pub(in crate::tracker) struct Paths {
     pub reach: Reach,
-    nat_untested: bool,
+    pub nat_untested: bool,
     ipv6: Option<(Ipv6Addr, u16)>,
     private: Option<SocketAddrV4>,
 }
