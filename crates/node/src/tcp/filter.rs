@@ -9,6 +9,7 @@ use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 use super::flood::{FloodControl, Sampling};
 use super::gauge::{Attribution, Gauge};
 use super::half_open::HalfOpenMeter;
+use super::handshakes::HandshakeMeter;
 use super::os::{self, HostCounters};
 use super::{HEADER_BYTES, Shared, TICK};
 use crate::egress::{Account, Class};
@@ -23,6 +24,8 @@ pub(crate) struct ListenerFilters {
     attribution: Attribution,
     /// Since the counters were last read. These are paid for already.
     own_resets: usize,
+    accepted: usize,
+    handshakes: HandshakeMeter,
     next_tick: Instant,
     listeners: Vec<Filtered>,
 }
@@ -65,8 +68,17 @@ impl Filtered {
 impl ListenerFilters {
     pub fn new() -> Self {
         let (flood, next_tick) = (FloodControl::new(), Instant::LONG_AGO);
-        let (attribution, listeners) = Default::default();
-        Self { counters: None, flood, attribution, own_resets: 0, next_tick, listeners }
+        let (attribution, own_resets, accepted, handshakes, listeners) = Default::default();
+        Self {
+            counters: None,
+            flood,
+            attribution,
+            own_resets,
+            accepted,
+            handshakes,
+            next_tick,
+            listeners,
+        }
     }
 
     /// Returns the listener's index.
@@ -88,6 +100,7 @@ impl ListenerFilters {
         let offenders = {
             let mut held = shared.held.lock();
             self.own_resets += std::mem::take(&mut held.resets);
+            self.accepted += std::mem::take(&mut held.accepted);
             std::mem::take(&mut held.offenders)
         };
         let blocked = &mut self.listeners[index].blocked;
@@ -127,7 +140,12 @@ impl ListenerFilters {
         let replies = self.attribution.own_replies(replies, passed, self.flood.sampling);
         let account = Account::anonymous(Class::Unconnected);
         egress.charge(now, account, replies * HEADER_BYTES);
-        self.flood.tick(replies, egress.is_overdrawn(now, account));
+        let (accepted, budget) = (std::mem::take(&mut self.accepted), egress.stranger_budget());
+        let is_in_debt = egress.is_in_debt(now, account);
+        let handshakes =
+            self.handshakes.on_accepted(now, accepted, budget.unwrap_or_default(), is_in_debt);
+        let is_overdrawn = egress.is_overdrawn(now, account) || self.handshakes.is_overdrawn();
+        self.flood.tick(replies + handshakes, is_overdrawn);
 
         let mut dropped = 0;
         for listener in &mut self.listeners {

@@ -82,6 +82,7 @@ impl ListenerGuard {
         // The kernel does not count the SYN-ACK for the connection, and the last segment comes after we look.
         meter.paid = HEADER_BYTES;
         meter.settle_for_stranger(stream);
+        self.shared.held.lock().accepted += 1;
         if self.shared.is_over_share(clock::now(), IpPrefix::of(peer)) {
             self.shared.held.lock().offenders.push(peer.ip());
         }

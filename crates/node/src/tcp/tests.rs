@@ -208,21 +208,54 @@ fn a_prefix_that_draws_too_many_replies_has_its_unused_connections_muted_too() {
     assert!(is_answered(&innocent, 7, 60) && !is_answered(&guilty, 7, 1));
 }
 
+/// A flood would mislead other tests' listeners, so it needs a network of its own. If this process
+/// has none, it runs the `test` in one that has, checks that it passed, and returns false.
+#[cfg(target_os = "linux")]
+fn is_sealed(test: &str) -> bool {
+    if std::env::var_os("SEALED").is_some() {
+        return true;
+    }
+    let script = r#"PATH="$PATH:/usr/sbin:/sbin" ip link set lo up && SEALED=1 exec "$@""#;
+    let mut sealed = std::process::Command::new("unshare");
+    sealed.args(["--map-root-user", "--net", "sh", "-c", script, "sh"]);
+    sealed.arg(std::env::current_exe().unwrap()).args(["--exact", &format!("tcp::tests::{test}")]);
+    let output = sealed.output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"), "{output:?}");
+    false
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn handshakes_from_many_prefixes_are_held_to_the_strangers_budget() {
+    const CAP: Rate = Rate::kbps(200);
+    if !is_sealed("handshakes_from_many_prefixes_are_held_to_the_strangers_budget") {
+        return;
+    }
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, egress) = (listener.local_addr().unwrap(), Egress::new(Some(CAP)));
+    egress.set_stranger_budget(Rate::ZERO);
+    // Loopback has no prefixes, so like many light ones it is never blocked.
+    serve("test", listener, egress.clone(), 4_096, async |_| std::future::pending::<()>().await)
+        .unwrap();
+    let (began, mut held) = (clock::now(), Vec::new());
+    for _ in 0..900 {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();
+        let _ = socket.connect(&address.into());
+        // One that was not answered is dropped, so that it sends no second SYN.
+        held.extend(socket.peer_addr().is_ok().then_some(socket));
+        thread::sleep(Duration::from_millis(4));
+    }
+    let affordable = CAP.scaled(crate::egress::MIN_BUDGET_SHARE).bytes_in(clock::now() - began);
+    assert!((1..affordable as usize / HEADER_BYTES).contains(&held.len()), "{}", held.len());
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn callers_get_in_while_another_port_of_the_host_is_flooded() {
     use std::sync::atomic::{AtomicBool, Ordering};
 
-    // The flood would mislead other tests' listeners, so it has a network of its own.
-    const NAME: &str = "tcp::tests::callers_get_in_while_another_port_of_the_host_is_flooded";
-    if std::env::var_os("SEALED").is_none() {
-        let mut sealed = std::process::Command::new("unshare");
-        let script = r#"PATH="$PATH:/usr/sbin:/sbin" ip link set lo up && SEALED=1 exec "$@""#;
-        sealed.args(["--map-root-user", "--net", "sh", "-c", script, "sh"]);
-        let output = sealed.arg(std::env::current_exe().unwrap()).args(["--exact", NAME]).output();
-        let output = output.unwrap();
-        let said = String::from_utf8_lossy(&output.stdout);
-        return assert!(said.contains(" 1 passed"), "{output:?}");
+    if !is_sealed("callers_get_in_while_another_port_of_the_host_is_flooded") {
+        return;
     }
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
