@@ -128,12 +128,15 @@ impl Connection {
     pub(super) fn enter_table(&self) -> Arc<Notify> {
         let mut counts = self.counts.lock();
         counts.is_in_table = true;
-        self.shared.held.lock().connections.insert(
-            counts.prefix,
-            self.serial,
-            self.displaced.clone(),
-        );
+        let mut held = self.shared.held.lock();
+        held.connections.insert(counts.prefix, self.serial, self.displaced.clone());
+        held.one_reply_each += self.bare_segment_bytes();
         self.displaced.clone()
+    }
+
+    fn bare_segment_bytes(&self) -> usize {
+        // IPv4's header is shorter by this much.
+        HEADER_BYTES - if self.peer.ip().to_canonical().is_ipv4() { 20 } else { 0 }
     }
 
     /// Says what is written from now on.
@@ -312,13 +315,14 @@ impl Drop for Connection {
         self.settle(now);
         self.set_unacked(&mut self.counts.lock(), 0);
         let will_reset = os::tcp_info((&self.stream).into()).is_none_or(|it| !it.is_closed);
-        let prefix = self.counts.lock().prefix;
+        let Counts { prefix, is_in_table, .. } = *self.counts.lock();
         if will_reset {
             let account = Account { class: Class::Signalling, prefix };
             self.shared.egress.charge(now, account, HEADER_BYTES);
         }
         let mut held = self.shared.held.lock();
         held.connections.remove(prefix, self.serial);
+        held.one_reply_each -= if is_in_table { self.bare_segment_bytes() } else { 0 };
         held.resets += usize::from(will_reset);
     }
 }

@@ -310,3 +310,27 @@ fn a_gauge_counts_what_passes_and_leaves_the_port_as_it_was() {
     }
     assert!(accepted() >= CALLS - 10);
 }
+
+#[test]
+fn room_is_kept_for_one_reply_on_every_open_connection() {
+    const CAP: Rate = Rate::kbps(4_000);
+    const OPEN: usize = 400;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, egress) = (listener.local_addr().unwrap(), Egress::new(Some(CAP)));
+    let greet = async |connection: Arc<Connection>| {
+        connection.stream().write_all(&[7]).await.unwrap();
+        std::future::pending::<()>().await
+    };
+    serve("test", listener, egress.clone(), OPEN, greet).unwrap();
+    let open = |_| {
+        let mut stream = connect(address, |_| Ok(()));
+        stream.read_exact(&mut [0]).map(|()| stream).unwrap()
+    };
+    let _held = Vec::from_iter((0..OPEN).map(open));
+    thread::sleep(50 * TICK);
+    let began = clock::now();
+    let sent_in =
+        |ms| (0..).take_while(|_| egress.take(began + TimeDelta::millis(ms), 100)).count();
+    let fullest = 100 * (0..1_000).map(sent_in).sum::<usize>();
+    assert!(fullest + OPEN * 52 <= CAP.as_bytes_per_sec() as usize, "{fullest}");
+}
