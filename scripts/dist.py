@@ -110,6 +110,7 @@ def debian_package(architecture, program, lab, texts, notices):
     root = STAGE / f"deb-{architecture}"
     put_lab(lab, root / "usr/bin", root / "usr/share/swarmcast")
     put(root / "usr/bin/swarmcast", program, 0o755)
+    put(root / "usr/bin/swarmcast-limit-replies", ROOT / "deploy/swarmcast-limit-replies", 0o755)
     put(root / "etc/swarmcast/swarmcast.toml", ROOT / "deploy/swarmcast.toml", 0o600)
     put(root / "usr/share/man/man1/swarmcast.1.gz", gzip.compress(texts["manual"], mtime=0))
     for shell, folder in DEBIAN_COMPLETIONS.items():

@@ -334,3 +334,38 @@ fn room_is_kept_for_one_reply_on_every_open_connection() {
     let fullest = 100 * (0..1_000).map(sent_in).sum::<usize>();
     assert!(fullest + OPEN * 52 <= CAP.as_bytes_per_sec() as usize, "{fullest}");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_units_limit_holds_a_pulse_of_syns_that_nothing_else_has_noticed() {
+    const SYNS: usize = 500;
+    if !is_sealed("the_units_limit_holds_a_pulse_of_syns_that_nothing_else_has_noticed") {
+        return;
+    }
+    let listener = std::net::TcpListener::bind("0.0.0.0:0").unwrap();
+    SockRef::from(&listener).listen(2 * SYNS as i32).unwrap();
+    let address = SocketAddr::from(([127, 0, 0, 1], listener.local_addr().unwrap().port()));
+    let config = std::env::temp_dir().join(format!("swarmcast-limit-{}", address.port()));
+    std::fs::write(&config, "[relay]\ncap = '1Gbit'\n[origin]\n#cap = '1Gbit'\ncap = \"0.12Mbit\"")
+        .unwrap();
+    let limit = |arguments: &[&str]| {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/swarmcast-limit-replies");
+        assert!(std::process::Command::new(script).args(arguments).status().unwrap().success());
+    };
+    let answered = || {
+        let call = |_: &usize| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();
+            socket.set_linger(Some(Duration::ZERO)).unwrap();
+            let _ = socket.connect(&address.into());
+            socket.peer_addr().is_ok()
+        };
+        (0..SYNS).filter(call).count()
+    };
+    limit(&["origin", &std::process::id().to_string(), config.to_str().unwrap()]);
+    std::fs::remove_file(config).unwrap();
+    let (began, count) = (clock::now(), answered());
+    let allowed = 12.0 + 101.0 * (clock::now() - began).as_secs_f64();
+    assert!((1..=allowed as usize).contains(&count), "{count} of {allowed}");
+    limit(&["origin"]);
+    assert!(answered() > SYNS / 2);
+}
