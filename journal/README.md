@@ -253,6 +253,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [281. A member's followers are entered on a timer](281-followers-are-entered-on-a-timer.md)
 - [282. Whom a browser checks](282-whom-a-browser-checks.md)
 - [283. A flood at another port](283-a-flood-at-another-port.md)
+- [284. A flood of finished handshakes](284-finished-handshakes.md)
+- [285. Room for one reply on each connection](285-room-for-one-reply-each.md)
+- [286. A limit in the kernel](286-a-limit-in-the-kernel.md)
 
 ## Bugs of 0.3: tickets and passes
 
