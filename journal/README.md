@@ -256,6 +256,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [284. A flood of finished handshakes](284-finished-handshakes.md)
 - [285. Room for one reply on each connection](285-room-for-one-reply-each.md)
 - [286. A limit in the kernel](286-a-limit-in-the-kernel.md)
+- [287. What goes to an HLS upstream is counted](287-the-upstream-is-counted.md)
 
 ## Bugs of 0.3: tickets and passes
 

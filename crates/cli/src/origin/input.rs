@@ -158,7 +158,7 @@ pub fn start(
                     .read(input, stdin.take_if(|_| path.as_os_str() == "-").unwrap_or(timestamper));
             }
             (Source::Path(path), None) => ingest.play(path)?,
-            (Source::Hls(url), _) => ingest.follow(url.clone(), end_after),
+            (Source::Hls(url), _) => ingest.follow(url.clone(), end_after, socket.egress().clone()),
             (&Source::Encoder(scheme, address), _) => {
                 let protocol = keys.protocol(scheme, socket.egress())?;
                 let bound = ingest.listen(protocol, address, end_after)?;

@@ -9,6 +9,7 @@ use swarmcast_proto::IpPrefix;
 use tokio::sync::Semaphore;
 
 use super::mute::Mute;
+use super::outgoing::LOOKUP_BYTES;
 use super::stream::TcpInfo;
 use super::{HEADER_BYTES, Shared, os, set_backlog};
 use crate::egress::{Account, Class};
@@ -26,6 +27,22 @@ pub struct SentMeter {
 }
 
 impl SentMeter {
+    /// For a connection that is about to be made to the input's server, which is treated as an
+    /// encoder. It pays ahead for looking the server up, for a SYN that fails, and for closing.
+    pub fn for_upstream(egress: Egress, peer: SocketAddr) -> Self {
+        egress
+            .charge_essential(clock::now(), LOOKUP_BYTES + SEGMENTS_PER_CONNECTION * HEADER_BYTES);
+        Self { egress, peer, paid: 0, mute: Mute::default() }
+    }
+
+    /// Call it before a read, which makes room for more to be acknowledged. It waits for 20 ms at
+    /// most, so that no debt can stop the input.
+    pub fn pause_while_in_debt(&self) {
+        for _ in (0..20).take_while(|_| self.egress.is_ahead_of_cap(clock::now())) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     /// Pays ahead for IP bytes that are about to be written to a stranger.
     pub fn prepay(&mut self, bytes: usize) {
         self.paid += bytes;

@@ -18,7 +18,7 @@ use crate::{Egress, clock};
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(4_500);
 const SYN_BYTES: usize = 5 * (HEADER_BYTES + 8);
 /// The system's resolver cannot be metered. This allows for asking twice for each kind of address.
-const LOOKUP_BYTES: usize = 4 * 150;
+pub(super) const LOOKUP_BYTES: usize = 4 * 150;
 
 /// Connects to the first address of `host` that answers. It must be called inside a Tokio runtime,
 /// which goes on counting until the stream is dropped.

@@ -185,9 +185,9 @@ impl IngestBuilder {
 
     /// Follows the live HLS stream at `url`, which must be the only input. It ends only if the
     /// stream has been followed, and has then been in trouble and brought nothing for `end_after`.
-    pub fn follow(&mut self, url: url::Url, end_after: Option<Duration>) {
+    pub fn follow(&mut self, url: url::Url, end_after: Option<Duration>, egress: Egress) {
         self.sender().run(move |sender| {
-            hls::follow(&url, end_after, sender);
+            hls::follow(&url, end_after, egress, sender);
             Ok(())
         });
     }

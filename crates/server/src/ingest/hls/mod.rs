@@ -15,6 +15,7 @@ mod resolver;
 #[cfg(test)]
 mod tests;
 mod track;
+mod transport;
 mod upstream;
 
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -33,7 +34,7 @@ use self::resolver::ScopedResolver;
 use self::track::{Event, Problem, Track};
 use self::upstream::{FetchError, Upstream};
 use super::sender::IngestSender;
-use crate::clock;
+use crate::{Egress, clock};
 
 /// How often the pacer gives out what is due: three times for each generation.
 const TICK: Duration = Duration::from_millis(50);
@@ -44,10 +45,15 @@ const REPLAN_INTERVAL_S: f64 = 1.0;
 const QUEUE: usize = 16;
 
 /// Broadcasts the stream at `url`. Returns once it has brought nothing for `end_after`.
-pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSender) {
+pub(super) fn follow(
+    url: &Url,
+    end_after: Option<Duration>,
+    egress: Egress,
+    sender: &IngestSender,
+) {
     let resolver = ScopedResolver::new(url);
     let mut planner =
-        Planner { url: url.clone(), resolver, pending: None, asked: Instant::LONG_AGO };
+        Planner { url: url.clone(), resolver, egress, pending: None, asked: Instant::LONG_AGO };
     let (mut following, mut plan_error) = (None::<Following>, None);
     let mut last_sent = None;
     loop {
@@ -58,7 +64,7 @@ pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSend
                 for (rendition, &rate) in plan.mean_rates.iter().enumerate() {
                     sender.operator.declare_rate(rendition, rate);
                 }
-                following = Some(Following::start(plan, &planner.resolver));
+                following = Some(Following::start(plan, &planner));
             }
             Some(Ok(plan)) => following.iter_mut().for_each(|it| it.readdress_troubled(&plan)),
             Some(Err(error)) if following.is_none() && plan_error.as_ref() != Some(&error) => {
@@ -93,18 +99,22 @@ pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSend
 struct Planner {
     url: Url,
     resolver: ScopedResolver,
+    egress: Egress,
     pending: Option<thread::JoinHandle<Result<Plan, FetchError>>>,
     asked: Instant,
 }
 
 impl Planner {
+    fn upstream(&self) -> Upstream {
+        Upstream::new(self.resolver.clone(), self.egress.clone())
+    }
+
     fn poll(&mut self, is_wanted: bool) -> Option<Result<Plan, FetchError>> {
         if is_wanted && self.pending.is_none() && seconds_since(self.asked) >= REPLAN_INTERVAL_S {
-            let (url, resolver) = (self.url.clone(), self.resolver.clone());
+            let (url, upstream) = (self.url.clone(), self.upstream());
             self.asked = clock::now();
             self.pending = Some(thread::spawn(move || {
-                let fetched =
-                    Upstream::new(resolver).playlist(&url, &Variables::new(), PLAYLIST_TIMEOUT);
+                let fetched = upstream.playlist(&url, &Variables::new(), PLAYLIST_TIMEOUT);
                 fetched.map(|(playlist, source)| Plan::new(playlist, source))
             }));
         }
@@ -123,9 +133,9 @@ struct Following {
 }
 
 impl Following {
-    fn start(plan: Plan, resolver: &ScopedResolver) -> Self {
+    fn start(plan: Plan, planner: &Planner) -> Self {
         let (sender, events) = mpsc::sync_channel(QUEUE);
-        let start = |it| Track::start(&plan, it, Upstream::new(resolver.clone()), sender.clone());
+        let start = |it| Track::start(&plan, it, planner.upstream(), sender.clone());
         let later_plans = (0..plan.tracks.len()).map(start).collect();
         let pacer = Pacer::new(plan.variants.clone(), clock::now());
         Self { problems: vec![None; plan.tracks.len()], plan, pacer, events, later_plans }

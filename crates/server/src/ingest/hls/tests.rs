@@ -170,7 +170,7 @@ impl Rig {
             }
         });
         let mut builder = Ingest::builder(Renditions::Tracks, Waker::noop().clone()).unwrap();
-        builder.follow(url.parse().unwrap(), end_after);
+        builder.follow(url.parse().unwrap(), end_after, crate::Egress::new(None));
         Self { files, ingest: builder.build(), stream: vec![], notices: vec![], has_ended: false }
     }
 
@@ -310,4 +310,18 @@ fn a_playlist_cannot_multiply_a_long_variable_by_listing_endless_variants_or_gro
     let url = "https://cdn.example/live.m3u8".parse().unwrap();
     let playlist = Playlist::parse(&text, &url, &Default::default()).unwrap();
     assert_eq!((playlist.variants.len(), playlist.audio.len()), (256, 256));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn what_is_sent_to_the_upstream_counts_against_the_cap() {
+    const QUERY_BYTES: usize = 20_000;
+    let (server, egress) = (TcpListener::bind("127.0.0.1:0").unwrap(), crate::Egress::new(None));
+    let query = "x".repeat(QUERY_BYTES);
+    let url = format!("http://{}/?{query}", server.local_addr().unwrap()).parse().unwrap();
+    thread::spawn(move || answer(&server.accept().unwrap().0, &Files::default()));
+    let upstream = super::Upstream::new(super::ScopedResolver::new(&url), egress.clone());
+    let fetched = upstream.media(&url, None, 1, Duration::from_secs(60));
+    assert!(matches!(fetched, Err(super::FetchError::Status(_))), "{fetched:?}");
+    assert!((QUERY_BYTES..QUERY_BYTES + 4_000).contains(&(egress.sent() as usize)));
 }

@@ -8,12 +8,14 @@ use std::time::Duration;
 use tokio_rustls::rustls::crypto::ring;
 use ureq::http::{Response, StatusCode, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
-use ureq::unversioned::transport::DefaultConnector;
+use ureq::unversioned::transport::{ConnectProxyConnector, Connector, RustlsConnector};
 use ureq::{Agent, Body, ResponseExt};
 use url::Url;
 
 use super::playlist::{NotAPlaylist, Playlist, Variables};
 use super::resolver::ScopedResolver;
+use super::transport::MeteredConnector;
+use crate::Egress;
 
 /// A day's rewind window of 2 s segments.
 const MAX_PLAYLIST_BYTES: u64 = 16 << 20;
@@ -51,7 +53,7 @@ pub struct Upstream(Agent);
 
 impl Upstream {
     /// Trusts the certificates in the file that `SSL_CERT_FILE` names, or else Mozilla's.
-    pub fn new(resolver: ScopedResolver) -> Self {
+    pub fn new(resolver: ScopedResolver, egress: Egress) -> Self {
         let pem = std::env::var_os("SSL_CERT_FILE").and_then(|path| std::fs::read(path).ok());
         let roots = pem.map_or(RootCerts::WebPki, |pem| {
             RootCerts::from(parse_pem(&pem).filter_map(|item| match item {
@@ -67,7 +69,9 @@ impl Upstream {
             .tls_config(tls.build())
             .user_agent(concat!("swarmcast/", env!("CARGO_PKG_VERSION")))
             .http_status_as_error(false);
-        Self(Agent::with_parts(config.build(), DefaultConnector::default(), resolver))
+        let connector = ().chain(ConnectProxyConnector::default());
+        let connector = connector.chain(MeteredConnector(egress)).chain(RustlsConnector::default());
+        Self(Agent::with_parts(config.build(), connector, resolver))
     }
 
     /// The playlist at `url`, and where it came from after any redirection.
