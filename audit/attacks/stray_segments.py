@@ -1,6 +1,7 @@
 """Old TCP segments, which the kernel acknowledges one for one in every state that a connection passes through."""
 
 import contextlib
+import dataclasses
 import socket
 import struct
 import time
@@ -150,3 +151,55 @@ def strays_on_a_full_port(target):
     time.sleep(1.5)
     understood(len(held) > 2_500, f"it opened only {len(held)} connections")
     return wire.evidence(wire.spray(4))
+
+
+def in_turn(target, sources, per_connection):
+    """Opens 2,600 WebSockets, and sends so many segments on each in turn."""
+    wires, held = [Wire(dataclasses.replace(target, source=it), target.origin[1]) for it in sources], []
+    reader = wires[0].raw
+    for wire in wires[1:]:
+        wire.raw.close()
+    while len(held) < 2_600 and target.time_left() > 12:
+        wire = wires[len(held) * len(wires) // 2_600]
+        wire.raw = reader
+        with contextlib.suppress(OSError):
+            tcp = socket.create_connection(target.origin, 0.05, (wire.target.source, 0))
+            tcp.send(open_websocket())
+            held.append(tcp)
+        time.sleep(0.002)
+        wire.read()
+    time.sleep(1.5)
+    strays = []
+    for wire in filter(lambda it: it.strays, wires):
+        sender = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_TCP)
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+        sender.bind((wire.target.source, 0))
+        strays += [(sender, it) for it in wire.strays.values()]
+    understood(len(strays) > 1_000, f"it opened only {len(strays)} connections")
+    began, first = time.time(), wires[0]
+    while target.time_left():
+        for _ in range(min(200, int((time.time() - began) * RATE) - first.sent)):
+            sender, stray = strays[first.sent // per_connection % len(strays)]
+            sender.sendto(stray, (target.origin[0], 0))
+            first.sent += 1
+        first.read()
+        time.sleep(0.0005)
+    return first.evidence(len(strays))
+
+
+@attack(standby=True)
+def strays_in_turn(target):
+    "The same on 2,600 connections, each for 4 ms, so that each is new to the origin when its turn comes."
+    return in_turn(target, [target.source], 120)
+
+
+@attack()
+def strays_two_at_a_time(target):
+    "The same, two on each, so that no connection stands out."
+    return in_turn(target, [target.source], 2)
+
+
+@attack(standby=True, prefixes=200, spares_joins=False)
+def strays_in_turn_from_many_prefixes(target):
+    "The same for 4 ms each, from 200 prefixes, so that each prefix is new too."
+    return in_turn(target, target.addresses, 120)
