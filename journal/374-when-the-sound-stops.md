@@ -7,6 +7,7 @@
 **The fix.** At a keyframe, a sound track that has been absent for a second of picture is left out of what the browser is given, and it is put back at the first keyframe after it returns.
 For CMAF the assembler removes it from the initialisation segment (`crates/media/src/mp4/silence.rs`). For MPEG-TS the page changes its type in the program map (`web/src/ts-silence.js`).
 In 25 s with no sound the picture now moved by 585 and 594 frames, where it had moved by none.
+The origin warns `no_sound` once the sound has been absent for 10 s, since no frozen picture now tells of it.
 
 Filling the gap with silence at the origin would have no seam. But it needs a silent frame for each codec and layout, and cannot be done in a stream that is encrypted or carried byte for byte.
 
@@ -14,5 +15,5 @@ Filling the gap with silence at the origin would have no seam. But it needs a si
 
 **What remains.** In MPEG-TS, sound that is listed as private data, as Opus is, is not recognised. Its loss still stops the picture, which is then [taken off the screen](373-the-age-of-the-frame-on-screen.md).
 
-**The tests.** `a_browser_is_not_kept_waiting_for_sound_that_has_stopped`, "the picture goes on while the sound is away…" in `web/test/screen.test.js`,
+**The tests.** `a_browser_is_not_kept_waiting_for_sound_that_has_stopped`, `sound_that_is_declared_but_has_stopped_is_named`, "the picture goes on while the sound is away…" in `web/test/screen.test.js`,
 and in `audit/cases`, `browser/lost_track_freezes_picture.mjs` and `media/browsers_freeze_while_sound_is_absent.py`.

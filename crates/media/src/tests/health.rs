@@ -80,3 +80,20 @@ fn keyframes_that_are_not_idr_pictures_are_named_in_either_container() {
     assert_eq!(codes(&carried(&open)), ["unplayable_codec"]);
     assert!(codes(&carried(&LONG.parts())).is_empty());
 }
+
+#[test]
+fn sound_that_is_declared_but_has_stopped_is_named() {
+    let mut reads = LONG.flv();
+    reads.extend(Encoder { has_sound: false, first_ms: 10_000, ..LONG }.flv().split_off(1));
+    reads.extend(Encoder { has_sound: false, first_ms: 20_000, ..LONG }.flv().split_off(1));
+    let parts = read(TsHandling::Package, reads).unwrap();
+    let mut remuxer = Remuxer::new(Format::Ts);
+    let mut carried = parts.clone();
+    for part in &mut carried {
+        part.bytes = remuxer.push_bytes(&part.bytes, part.keyframe, true).bytes.into_owned();
+    }
+    for parts in [parts, carried] {
+        assert!(codes(&parts[..parts.len() / 2]).is_empty());
+        assert_eq!(codes(&parts), ["no_sound"]);
+    }
+}
