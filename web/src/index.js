@@ -10,6 +10,8 @@ import { describeState } from "./strings.js";
 import { withTicket } from "./ticket.js";
 
 const REFRESH_MS = 500;
+/** A core that has crashed is replaced after this long. The new one then begins after what the old one played. */
+const CRASH_PAUSE_MS = 8000;
 /** The states that only another `loadSource` leads out of. */
 const ERROR = /^(ticket-|version-|bad-link|no-video|no-key|no-core|site-policy)/;
 
@@ -208,6 +210,11 @@ export class Swarmcast {
       diagnostic: (...details) => this.#record(...details),
       eventLoaded: later((event) => this.#emit("cueloaded", event)),
       eventReached: later((event) => this.#emit("cue", event)),
+      crashed: () => {
+        this.#record("core_crashed", "");
+        const timer = setTimeout(() => this.#rejoin(), CRASH_PAUSE_MS);
+        signal.addEventListener("abort", () => clearTimeout(timer));
+      },
       reset: () => this.#emit("reset", {}),
     };
     const options = { ...this.#config, link: withTicket(this.#link, this.#config.ticket) };

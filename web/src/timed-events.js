@@ -4,10 +4,13 @@
 const LOOK_MS = 50;
 /** This many are remembered, to hold them until their time and to recognise repeats. */
 const MOST = 256;
+/** The same cue for a time this many seconds later is no repeat: an encoder may send one "splice now" for every break. */
+const REPEAT_S = 10;
 
 export class TimedEvents {
   #listener;
-  #seen = new Set();
+  /** The time of each. */
+  #seen = new Map();
   #waiting = [];
 
   /** `listener` has `eventLoaded(event)` and `eventReached(event)`. */
@@ -20,8 +23,10 @@ export class TimedEvents {
   /** `event` has a `scheme`, a `value`, an `id` and a `time` on the video's timeline. */
   add(event) {
     const key = JSON.stringify([event.scheme, event.value, event.id]);
-    if (this.#seen.has(key)) return;
-    if (this.#seen.add(key).size > MOST) this.#seen.delete(this.#seen.values().next().value);
+    const isRepeat = event.time < this.#seen.get(key) + REPEAT_S;
+    this.#seen.set(key, event.time);
+    if (this.#seen.size > MOST) this.#seen.delete(this.#seen.keys().next().value);
+    if (isRepeat) return;
     this.#waiting = [...this.#waiting.slice(1 - MOST), event].sort((a, b) => a.time - b.time);
     this.#listener.eventLoaded(event);
   }

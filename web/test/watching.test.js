@@ -149,3 +149,20 @@ test("a failed download of the core does not break later players on the page", a
   await page.locator("swarmcast-player").evaluate((it) => it.parentNode.append(it));
   await expectMotion(page);
 });
+
+test("a core that has crashed is replaced", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin();
+  const page = await stage.visit(`${await stage.site()}/#${origin.link}`);
+  await expectMotion(page);
+  const replaced = page.waitForEvent("worker");
+  // The core calls this as it hands over video.
+  await page.workers()[0].evaluate(() => {
+    Uint8Array.prototype.slice = () => {
+      throw new Error("a crash");
+    };
+  });
+  await replaced;
+  page.errors = undefined;
+  await expectMotion(page);
+});

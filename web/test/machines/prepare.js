@@ -60,7 +60,10 @@ async function writeLink(folder, input) {
     ],
     { input, encoding: "utf8", stdio: "pipe" },
   );
-  for (const name of ["link", ...(folder.plan.edgeKbps ? ["edge-nginx.conf", "edge-trust.pem"] : [])]) {
+  for (const name of [
+    "link",
+    ...(folder.plan.edgeKbps ? ["edge-nginx.conf", "edge-trust.pem"] : []),
+  ]) {
     writeFileSync(folder.path(name), readFileSync(`${data}/${name}`));
   }
   await scratch.close();
