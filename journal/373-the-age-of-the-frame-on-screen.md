@@ -29,6 +29,7 @@ A paused picture stays, since the viewer asked for it, and an empty element's ow
 
 - An animation from opacity 0 to 0 did nothing while the thread was held. Chromium's compositor takes none whose values are all alike.
 - Emptying the element does not empty Chromium's picture-in-picture window, so the player closes that.
+- Firefox moves the timeline by an MP4's empty edit, and Chromium does not. A picture 2.4 s old was reported as 0.5 s, until we measured the shift at the buffer's start.
 - Undoing a seek by going to the end of `played` went back in one run of two. The frame on screen is a little ahead of that.
 
 ## What remains
@@ -42,7 +43,7 @@ A page whose thread is held cannot close picture-in-picture, and opacity does no
 - A forward step of the wall clock makes what is in hand seem older by as much.
 - The reported delay errs high, by 0.2 to 0.4 s in the runs above.
 - The animation makes a site's video element a stacking context.
-- With the other fixes to the player, the download grew from 390 to 394 kB.
+- With the other fixes to the player, the download grew from 390 to 395 kB.
 
 ## The tests
 

@@ -289,6 +289,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [378. A write that is cut off](378-a-write-that-is-cut-off.md)
 - [379. The library's callbacks](379-the-librarys-callbacks.md)
 - [380. Firefox, and a server that is down](380-firefox-and-a-server-that-is-down.md)
+- [381. A crashed core, and a repeated cue](381-a-crashed-core-and-a-repeated-cue.md)
 
 ## Bugs of 0.3: admission and places
 

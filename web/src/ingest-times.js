@@ -7,10 +7,14 @@
 const ROUNDING = 0.005;
 /** A minute or more. A frame before the oldest mark is dated back from that. */
 const MOST_MARKS = 1000;
+/** A buffer may begin this far from its first frame only because the sound begins later. */
+const SOUND_LAG = 0.5;
 
 export class IngestTimes {
   /** For each generation that brought a later frame: that frame's `position`, and the generation's `time`. */
   #marks = [];
+  /** How much later the browser places each frame than its timestamp says. */
+  #shift;
   /** When the first generation left the origin. */
   first;
 
@@ -21,8 +25,15 @@ export class IngestTimes {
     if (this.#marks.push({ position, time }) > MOST_MARKS) this.#marks.shift();
   }
 
-  /** The time of the frame at `position`. Beyond the last frame, that one stays on the screen. */
-  at(position) {
+  /** Browsers differ in what they make of an MP4's edit list, so the first `bufferStart` shows what this one did. */
+  align(firstFrame, bufferStart) {
+    const shift = bufferStart - firstFrame;
+    this.#shift ??= Math.abs(shift) > SOUND_LAG ? shift : 0;
+  }
+
+  /** The time of the frame at `placed` on the element's timeline. Beyond the last frame, that one stays on the screen. */
+  at(placed) {
+    const position = placed - (this.#shift ?? 0);
     const mark = this.#marks.find((it) => it.position >= position - ROUNDING) ?? this.#marks.at(-1);
     return mark ? mark.time - Math.max(0, mark.position - position) : this.first;
   }

@@ -18,7 +18,8 @@ export class Mp4Source {
   #type;
   /** What is to be done to the buffer, which takes one operation at a time. */
   #waiting = [];
-  /** Where on the element's timeline the latest frame is. */
+  /** Where on the element's timeline the first and the latest frame are, but for an edit list. */
+  firstFrame;
   lastFrame;
 
   /** `init` has `bytes` and a `type`. `onError(isUnsupported)` is called if it can go no further. */
@@ -58,7 +59,8 @@ export class Mp4Source {
    * A browser that meets a gap in the sound drops the picture up to the next keyframe, even if it has
    * just had one. So at a keyframe that `isSplice`, it is first made to forget where both had got to.
    */
-  append(bytes, offset, isSplice, lastFrame) {
+  append(bytes, offset, isSplice, firstFrame, lastFrame) {
+    this.firstFrame ??= firstFrame;
     this.lastFrame = lastFrame ?? this.lastFrame;
     this.#enqueue((buffer) => {
       if (isSplice) buffer.abort();

@@ -32,6 +32,16 @@ test("generations that bring no picture do not make the last one seem newer", ()
   assert.deepEqual([times.at(20), times.at(25)], [100, 100]);
 });
 
+test("a timeline that the browser has shifted by an edit list does not make frames seem newer", () => {
+  const times = new IngestTimes();
+  times.append(100, 1.2);
+  times.append(102, 3.2);
+  times.align(1, 3601);
+  // The buffer's start moves on as it is trimmed.
+  times.align(1, 3602);
+  assert(Math.abs(times.at(3601.2) - 100) < 0.001);
+});
+
 test("the clock counts a sleep, also for a message that was sent before it", (t) => {
   let [page, wall] = [1000, 5_000_000];
   t.mock.method(performance, "now", () => page);

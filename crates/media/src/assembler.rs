@@ -40,7 +40,9 @@ pub enum Segment {
         offset_s: f64,
         /// Each of its tracks begins where that track ended, with no gap or overlap.
         is_seamless: bool,
-        /// When the leading track's last frame is shown, on the player's timeline, if it has any.
+        /// When the leading track's first and last frames are shown, on the player's timeline, if it has any.
+        first_frame_s: Option<f64>,
+        /// See `first_frame_s`.
         last_frame_s: Option<f64>,
     },
     /// Captions that follow on from the last, with their times on the player's timeline.
@@ -136,7 +138,9 @@ impl Assembler {
                 languages: init.audio.iter().map(|it| it.language.code()).collect(),
             }));
             let leading = chunk.samples.iter().filter(|it| it.kind == init.leading_kind());
-            let last_frame_s = leading.map(|it| it.pts + offset).max().map(seconds);
+            let times = leading.map(|it| it.pts + offset);
+            let [first_frame_s, last_frame_s] =
+                [times.clone().min(), times.max()].map(|it| it.map(seconds));
             let captions = self.captions_in(&chunk, offset);
             let events = Vec::from_iter(chunk.events().map(|event| {
                 let time = MediaTime::from_ticks(event.time.ticks().saturating_add(offset));
@@ -148,6 +152,7 @@ impl Assembler {
                 keyframe,
                 offset_s: seconds(offset),
                 is_seamless,
+                first_frame_s,
                 last_frame_s,
             });
             segments.extend(captions.into_iter().chain(events));

@@ -80,8 +80,22 @@ impl Screen {
                     host.set_languages(&languages.join(" "));
                     host.append_init(&bytes, &media_type, key_ids.as_flattened());
                 }
-                Segment::Chunk { bytes, keyframe, offset_s, is_seamless, last_frame_s } => {
-                    host.append_chunk(&bytes, keyframe, offset_s, is_seamless, last_frame_s);
+                Segment::Chunk {
+                    bytes,
+                    keyframe,
+                    offset_s,
+                    is_seamless,
+                    first_frame_s,
+                    last_frame_s,
+                } => {
+                    host.append_chunk(
+                        &bytes,
+                        keyframe,
+                        offset_s,
+                        is_seamless,
+                        first_frame_s,
+                        last_frame_s,
+                    );
                 }
                 Segment::Captions { pairs, until_s } => {
                     for CaptionPair { pts, field, bytes: [first, second] } in pairs {
