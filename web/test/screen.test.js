@@ -51,7 +51,9 @@ async function expectEmptied(page, act) {
 
 /** Runs in the page. Resolves, once the element is empty, to the delay at which it was last seen to be shown. */
 async function delayWhenLastShown() {
+  const began = Date.now();
   for (let delay = 0; ; await new Promise((resolve) => setTimeout(resolve, 20))) {
+    if (Date.now() - began > 60_000) throw new Error("it was never emptied");
     // Read first, and the style a paint later, since an animation moves only at a paint.
     const before = player.stats.delay;
     await new Promise(requestAnimationFrame).then(() => new Promise(requestAnimationFrame));
