@@ -320,3 +320,5 @@ their figures are of their day, and a later entry may replace an earlier one's d
 ## Bugs of 0.3: the build and the tests
 
 - [460. The program did not compile for Windows](460-the-windows-build.md)
+- [461. Known issues, and tests that are expected to fail](461-known-issues.md)
+- [462. Undoing what was eased](462-undoing-what-was-eased.md)
