@@ -322,3 +322,4 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [460. The program did not compile for Windows](460-the-windows-build.md)
 - [461. Known issues, and tests that are expected to fail](461-known-issues.md)
 - [462. Undoing what was eased](462-undoing-what-was-eased.md)
+- [463. Why Firefox's tests fail on a busy machine](463-firefox-on-a-busy-machine.md)
