@@ -12,10 +12,9 @@ A review of 0.3 compared the tests with their history. Several had been made eas
 | A paused browser's picture | Any age, until 0.1 s after it wakes | 8 s at most, always | It was up to 15.4 s old, in 4 sightings of 4 |
 | A browser's picture after its own pause or cut | Free to stand still for 5 s | Judged from the moment that the fault ends, as an app is | See below |
 | A member of a crowd that never plays | Left out of "never began" | Left out only if it was told to wait | Nothing |
-| Soak seed 2000823, in `a_crowd_that_steps_down_together_seldom_skips_on_the_way` | Fourth, where a miss is allowed | First, where it is not | It plays 98.4% |
+| Soak seed 2000823, in `a_crowd_that_steps_down_together_seldom_skips_on_the_way` | Fourth, where a miss is allowed | First, where it is not | On 0.3 it plays 98.4%. Since the fixes to admission it passes, and two later seeds still miss |
 
 Sightings as a browser wakes have a check of their own, `nor_late_as_a_paused_browser_wakes`. So marking it as a known issue hides no late picture at any other time.
-In the same way, the simulated test's mark covers only its first seed. A third miss among the twelve still fails it.
 
 **What else fails is not yet established.** `browsers` and `ailing` were run twice on 0.3, at a load of 90 to 130 on 32 cores. The audit's own feed came in bursts of up to 3.4 s, and the standby took over by itself.
 In those runs 8 checks of `browsers` broke, and 13 or 14 of `ailing`, which says little. In both, someone who had only the edge had nothing for over 50 s at a takeover.

@@ -2,7 +2,7 @@
 
 use swarmcast_lab::report::Report;
 
-use crate::seeds::{assert_at_most_two_miss, early_misses_of_at_most_two, simulate_seed, within};
+use crate::seeds::{assert_at_most_two_miss, simulate_seed, within};
 
 const WORLD: &str = "
 duration_s = 70
@@ -135,12 +135,10 @@ fn a_crowd_that_steps_down_together_skips_nothing_on_the_way() {
 
 /// In each of these swarms a long busy scene sends viewers down, and each once missed promise 3.
 #[test]
-#[should_panic = "known issue"]
 fn a_crowd_that_steps_down_together_seldom_skips_on_the_way() {
     let swarms = [823, 1_090, 2_671, 2_692, 2_851, 3_019, 3_130, 3_241, 3_622, 3_718, 4_708, 4_834];
-    let early_misses = early_misses_of_at_most_two(swarms.len() as u64, |nth| {
+    assert_at_most_two_miss(swarms.len() as u64, |nth| {
         let seed = 2_000_000 + swarms[nth as usize - 1];
         within(&simulate_seed(seed, &swarmcast_lab::soak::scenario(seed)), "on_time", 0.99..=1.0)
     });
-    assert!(early_misses.is_empty(), "known issue: the first swarm missed: {early_misses:?}");
 }

@@ -23,16 +23,6 @@ pub type Outcome = Result<(), String>;
 /// those are the seeds that each test had before it became a rate.
 #[track_caller]
 pub fn assert_at_most_two_miss(seeds: u64, try_seed: impl Fn(u64) -> Outcome + Sync) {
-    let early_misses = early_misses_of_at_most_two(seeds, try_seed);
-    assert!(early_misses.is_empty(), "one of the first seeds missed");
-}
-
-/// The same, but returns the misses among the first twelfth, for a test that is expected to have one.
-#[track_caller]
-pub fn early_misses_of_at_most_two(
-    seeds: u64,
-    try_seed: impl Fn(u64) -> Outcome + Sync,
-) -> Vec<(u64, String)> {
     let next = AtomicU64::new(1);
     let work = || {
         let untried = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
@@ -46,8 +36,7 @@ pub fn early_misses_of_at_most_two(
     misses.sort();
     println!("{} of {seeds} seeds missed: {misses:?}", misses.len());
     assert!(misses.len() <= ALLOWED_MISSES, "too many seeds missed");
-    misses.retain(|(seed, _)| *seed <= seeds / 12);
-    misses
+    assert!(misses.iter().all(|(seed, _)| *seed > seeds / 12), "one of the first seeds missed");
 }
 
 /// Simulates the text of a scenario with `seed`, and panics if a promise is broken.
