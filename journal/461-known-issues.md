@@ -26,10 +26,11 @@ They cannot all be fixed at once, and a failing test for each would keep `make t
 
 ## What did not reproduce
 
-Three recorded faults were tried as small scenarios, for a test to mark.
+These recorded faults were tried in small swarms, for a test to mark.
 
 | Fault | Tried | Result |
 |---|---|---|
 | `lie_random` in a tight swarm ([journal 80](80-liars.md)) | 5 liars beside 95 apps, seeds 1 to 4 | None was under 99% |
 | Colluders in a small swarm ([journal 196](196-buildings-and-insiders.md)) | `few-holes.toml` with `collude`, seeds 1 to 12 | None was under 99%, but `served` fell as low as 0.41 |
+| Two origins with one key leave viewers dark ([journal 20](20-epochs-and-time.md)) | The swarm of `two_origins_with_one_key_never_share_a_number…`, once | All eight viewers played |
 | Skips under `--when-full soften` ([journal 242](242-softening.md)) | Seeds 1 to 12 | One was under 99%, and is kept as a case |

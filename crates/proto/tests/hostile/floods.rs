@@ -255,3 +255,59 @@ fn assert_boasts_open_nothing(honest_room: u16) {
         "{reply:?}"
     );
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_newcomer_cannot_jump_the_queue_by_saying_that_it_was_admitted() {
+    let mut swarm = Swarm::default();
+    let tracker = swarm.start_tracker(Rate::kbps(50_000));
+    swarm.run(TimeDelta::secs(1));
+    let watching = proven(&mut swarm, tracker, (0..300).map(|range| address(1_000 + range, 1, 1)));
+    let newcomers = proven(&mut swarm, tracker, [77, 78].map(|it| address(it, 1, 1)).into_iter());
+    for (from, header) in watching {
+        let upload_lanes = Some(Lanes::ALL.count().into());
+        let advert = advertise(RequestHeader { upload_lanes, admitted: true, ..header });
+        swarm.inject(Datagram::send_unconnected(from, tracker, &advert));
+        swarm.run(TimeDelta::millis(1));
+    }
+    let mut is_queued = |(from, header), admitted| {
+        let request = ask(RequestHeader { upload_lanes: Some(1), admitted, ..header });
+        swarm.inject(Datagram::send_unconnected(from, tracker, &request));
+        swarm.run(TimeDelta::millis(100));
+        match swarm.strays.iter().find(|it| it.to == from).and_then(Datagram::payload) {
+            Some(TrackerMessage::PeerResponse(it)) => {
+                matches!(it.decision, AdmissionDecision::Queued(_))
+            }
+            reply => panic!("{reply:?}"),
+        }
+    };
+    assert!(is_queued(newcomers[0], false), "the swarm should be full");
+    assert!(is_queued(newcomers[1], true), "known issue: the liar was let in");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_separate_tracker_stops_naming_a_viewer_who_has_withdrawn_consent() {
+    let mut swarm = Swarm::default();
+    let tracker = swarm.start_tracker(Rate::kbps(10_000));
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.gather(8);
+    let named = |swarm: &mut Swarm, range| {
+        let (from, header) = proven(swarm, tracker, [address(range, 1, 1)].into_iter())[0];
+        let request = ask(RequestHeader { admitted: true, ..header });
+        swarm.inject(Datagram::send_unconnected(from, tracker, &request));
+        swarm.run(TimeDelta::millis(100));
+        match swarm.strays.iter().rfind(|it| it.to == from).and_then(Datagram::payload) {
+            Some(TrackerMessage::PeerResponse(it)) => {
+                it.parents.iter().map(|parent| parent.address).collect::<Vec<_>>()
+            }
+            reply => panic!("{reply:?}"),
+        }
+    };
+    let listed = named(&mut swarm, 77);
+    assert!(!listed.is_empty(), "the tracker should name those who share");
+    listed.iter().for_each(|&it| swarm.viewer(it).set_uses_peers(false));
+    swarm.run(TimeDelta::secs(1));
+    let still_listed = named(&mut swarm, 78).iter().filter(|it| listed.contains(it)).count();
+    assert_eq!(still_listed, 0, "known issue: it goes on giving out their addresses");
+}
