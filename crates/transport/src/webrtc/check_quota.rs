@@ -5,7 +5,6 @@
 //! have others too: in the other version of IP, or passed on by a neighbour. Those are rationed,
 //! and a call that succeeds gives its ration back.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::{Candidate, Description, LanPolicy, is_tab};
@@ -14,7 +13,7 @@ use crate::prefix::{IpPrefix, Principal, is_public};
 use crate::token_bucket::TokenBucket;
 
 /// Someone who has a ration of candidates.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Party {
     /// The prefix that would get the checks.
     Target(IpPrefix),
@@ -43,13 +42,13 @@ pub struct Call {
     pub is_offer: bool,
 }
 
-/// One browser's rations.
+/// One browser's rations. They are few, and maps would add kilobytes to the player's download.
 #[derive(Default)]
 pub struct CheckQuota {
     /// Those that are full are not kept.
-    rations: BTreeMap<Party, TokenBucket>,
-    /// What each call that has not yet opened has taken.
-    taken: BTreeMap<SocketAddr, Vec<Party>>,
+    rations: Vec<(Party, TokenBucket)>,
+    /// What has been taken for each peer whose call has not yet opened.
+    taken: Vec<(SocketAddr, Party)>,
     /// Trackers see us in another prefix than our UDP comes from. They may be behind a proxy that
     /// hides every peer's.
     is_misplaced: bool,
@@ -77,7 +76,7 @@ impl CheckQuota {
         Call { peer, via, is_offer }: Call,
         candidates: &mut Vec<Candidate>,
     ) {
-        self.rations.retain(|party, ration| {
+        self.rations.retain_mut(|(party, ration)| {
             let (per_sec, burst) = party.ration();
             ration.fill(now, per_sec, burst) < burst
         });
@@ -103,34 +102,43 @@ impl CheckQuota {
             }
             let is_first = address == peer
                 || !std::mem::replace(&mut has_version[usize::from(prefix.is_ipv4())], true);
-            let target = (!policy.home.contains(address)).then_some(Party::Target(prefix));
-            is_first && self.take(now, peer, Vec::from_iter(target.into_iter().chain([source])))
+            let parties = [source, Party::Target(prefix)];
+            let parties = &parties[..if policy.home.contains(address) { 1 } else { 2 }];
+            is_first && self.take(now, peer, parties)
         });
     }
 
+    fn ration_of(&mut self, party: Party) -> Option<&mut TokenBucket> {
+        self.rations.iter_mut().find(|(owner, _)| *owner == party).map(|(_, ration)| ration)
+    }
+
     /// Takes one from the ration of each of the `parties`, or none.
-    fn take(&mut self, now: Instant, peer: SocketAddr, parties: Vec<Party>) -> bool {
-        let has_one = |party| self.rations.get(party).is_none_or(|ration| ration.level() >= 1.0);
-        if !parties.iter().all(has_one) {
+    fn take(&mut self, now: Instant, peer: SocketAddr, parties: &[Party]) -> bool {
+        if parties.iter().any(|&party| self.ration_of(party).is_some_and(|it| it.level() < 1.0)) {
             return false;
         }
-        for &party in &parties {
-            self.rations.entry(party).or_insert(TokenBucket::new(party.ration().1, now)).take(1.0);
+        for &party in parties {
+            match self.ration_of(party) {
+                Some(ration) => ration.take(1.0),
+                None => self.rations.push((party, TokenBucket::new(party.ration().1 - 1.0, now))),
+            }
+            self.taken.push((peer, party));
         }
-        self.taken.entry(peer).or_default().extend(parties);
         true
     }
 
     /// The channel to `peer` has opened.
     pub fn on_open(&mut self, peer: SocketAddr) {
-        for party in self.taken.remove(&peer).into_iter().flatten() {
-            self.rations.entry(party).and_modify(|ration| ration.take(-1.0));
+        for (party, ration) in &mut self.rations {
+            let count = self.taken.iter().filter(|&&it| it == (peer, *party)).count();
+            ration.take(-(count as f32));
         }
+        self.on_hang_up(peer);
     }
 
     /// The call with `peer` has ended.
     pub fn on_hang_up(&mut self, peer: SocketAddr) {
-        self.taken.remove(&peer);
+        self.taken.retain(|&(caller, _)| caller != peer);
     }
 }
 
