@@ -290,6 +290,9 @@ fn callers_get_in_while_another_port_of_the_host_is_flooded() {
 #[test]
 fn a_gauge_counts_what_passes_and_leaves_the_port_as_it_was() {
     const CALLS: usize = 2_000;
+    if !is_sealed("a_gauge_counts_what_passes_and_leaves_the_port_as_it_was") {
+        return;
+    }
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     listener.set_nonblocking(true).unwrap();
@@ -311,10 +314,14 @@ fn a_gauge_counts_what_passes_and_leaves_the_port_as_it_was() {
     assert!(accepted() >= CALLS - 10);
 }
 
+#[cfg(target_os = "linux")]
 #[test]
 fn room_is_kept_for_one_reply_on_every_open_connection() {
     const CAP: Rate = Rate::kbps(4_000);
     const OPEN: usize = 400;
+    if !is_sealed("room_is_kept_for_one_reply_on_every_open_connection") {
+        return;
+    }
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, egress) = (listener.local_addr().unwrap(), Egress::new(Some(CAP)));
     let greet = async |connection: Arc<Connection>| {

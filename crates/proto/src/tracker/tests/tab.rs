@@ -130,9 +130,8 @@ fn announcing_again_at_once_does_not_make_the_tracker_rewrite_a_members_follower
     }
     let lagging_after = |tracker: &mut Tracker, second| {
         announce_all(tracker, &panel, second, true);
-        tracker.handlers[0].table.prefix_totals().summary().lagging_share
+        tracker.handlers[0].table.prefix_totals().all().lagging
     };
-    // The members themselves are a tenth of the audience.
-    assert!(lagging_after(&mut tracker, 18) < 0.11);
-    assert!(lagging_after(&mut tracker, 30) > 0.99);
+    assert_eq!(lagging_after(&mut tracker, 18), 1_000, "only the members");
+    assert_eq!(lagging_after(&mut tracker, 20), 10_000);
 }
