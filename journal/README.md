@@ -316,6 +316,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [439. With a ladder, a short gap in the input cost 9 s more](439-a-ladder-after-a-gap.md)
 - [440. A late picture, and some AAC, were taken for wrong codecs](440-taken-for-wrong-codecs.md)
 - [441. Fresh tokens and one troubled variant stopped the whole HLS swarm](441-fresh-tokens.md)
+- [442. Sound waited for the next picture](442-sound-with-no-picture.md)
+- [443. Edit lists were ignored](443-edit-lists.md)
+- [444. Cues were not restamped, and a repeated one was told only once](444-two-faults-of-cues.md)
+- [445. Lost packets were not counted, and a ladder stalled at RTMP's wrap](445-lost-packets-and-a-wrap.md)
 
 ## Bugs of 0.3: the build and the tests
 

@@ -12,6 +12,8 @@ use crate::{CaptionPair, Container, MediaTime, TimedEvent};
 
 /// Renditions that reorder frames differently have decoding times this far apart, and no jump.
 const MAX_STEP_TICKS: i64 = millis(250);
+/// Muxers send sound up to this long after its picture.
+const MAX_SOUND_LAG_TICKS: i64 = millis(1_000);
 const ROUNDING_TICKS: i64 = millis(2);
 /// Where the timeline begins, which leaves room for a track that starts a little earlier.
 const START_TICKS: i64 = millis(1_000);
@@ -70,6 +72,8 @@ pub struct Assembler {
     ends: [Option<i64>; 2],
     /// Since a gap, no chunk has shown where the leading track is.
     is_unplaced: bool,
+    /// The last chunk had no picture, in a stream that has one.
+    is_sound_alone: bool,
     /// Of the last chunk.
     is_seamless: bool,
     captions: CaptionQueue,
@@ -194,6 +198,14 @@ impl Assembler {
         Some(Placed { chunk, init, is_new_init, offset: self.offset })
     }
 
+    /// Whether a picture at `start` only ends a time in which the sound went on alone.
+    fn is_bridged(&self, start: i64) -> bool {
+        let [Some(picture_end), Some(sound_end)] = self.ends else { return false };
+        self.is_sound_alone
+            && sound_end > picture_end + MAX_STEP_TICKS
+            && (picture_end..sound_end + MAX_SOUND_LAG_TICKS).contains(&(start + self.offset))
+    }
+
     /// If the leading track has jumped, all are shifted alike, by the least that makes none step
     /// back. Returns whether the chunk has a place.
     fn place(&mut self, chunk: &Chunk, leading: Kind) -> bool {
@@ -202,7 +214,8 @@ impl Assembler {
         if let Some(span) = &spans[leading as usize] {
             let step =
                 self.ends[leading as usize].map(|end| span.start.abs_diff(end - self.offset));
-            if step.is_none_or(|step| step > MAX_STEP_TICKS as u64) {
+            if step.is_none_or(|step| step > MAX_STEP_TICKS as u64) && !self.is_bridged(span.start)
+            {
                 let shifts = spans.iter().zip(self.ends).filter_map(|(span, end)| {
                     Some(end.unwrap_or(START_TICKS) - span.as_ref()?.start)
                 });
@@ -211,6 +224,7 @@ impl Assembler {
         } else if self.is_unplaced {
             return false;
         }
+        self.is_sound_alone = spans[leading as usize].is_none();
         let steps = spans.iter().zip(self.ends);
         let mut steps = steps.filter_map(|(it, end)| Some(it.as_ref()?.start + self.offset - end?));
         self.is_seamless =

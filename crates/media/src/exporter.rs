@@ -54,7 +54,7 @@ impl Exporter {
         while let Some(Placed { chunk, init, is_new_init, offset }) = self.assembler.next_chunk() {
             if let Some(video) = remuxable(init).filter(|_| self.format == Format::Ts) {
                 let mut packets = Vec::new();
-                self.muxer.write(&chunk, video, &init.audio, offset, &mut packets);
+                self.muxer.write(&chunk, video, init, offset, &mut packets);
                 exported.push(Exported::in_ts(packets, &mut self.container));
                 continue;
             }

@@ -87,7 +87,7 @@ impl Remuxer {
             output.is_spliced |= std::mem::replace(&mut self.offset, offset) != offset;
             let out = output.bytes.to_mut();
             match remuxable(init).filter(|_| self.format == Format::Ts) {
-                Some(video) => self.muxer.write(&chunk, video, &init.audio, offset, out),
+                Some(video) => self.muxer.write(&chunk, video, init, offset, out),
                 None => {
                     output.container = Container::Mp4;
                     out.extend(if is_new_init { &init.bytes[..] } else { &[] });

@@ -157,7 +157,7 @@ impl Splitter {
             is_discontinuity |= !(0..=MAX_STEP_TICKS).contains(&step);
         }
         let frames = times.into_iter().map(|(_, pts)| MediaTime(pts)).collect();
-        let lacks_picture = matches!(&self.state, State::Flv(flv) if !flv.has_video);
+        let lacks_picture = matches!(&self.state, State::Flv(flv) if flv.last_picture.is_none());
         Piece { came, bytes, start, frames, sounds, lacks_picture, is_discontinuity }
     }
 }
@@ -217,9 +217,9 @@ struct FlvSplitter {
     /// The sound's header is to go before its next frame. A decoder that was given it with no sound
     /// to follow would hold the picture back.
     owes_audio_config: bool,
-    /// When the last frame of sound was due.
+    /// When the last frame of sound was due, and the last picture.
     last_sound: Option<i64>,
-    has_video: bool,
+    last_picture: Option<i64>,
     audio_tags: usize,
     drops_tracks: bool,
 }
@@ -239,7 +239,9 @@ impl FlvSplitter {
                 }
                 flv::Role::Frame { keyframe, pts } => {
                     if tag.is_video() {
-                        has_new_tracks = !mem::replace(&mut self.has_video, true);
+                        // The wrap of its 32 bits looks like no step on the clock of MPEG-TS.
+                        let last = self.last_picture.replace(tag.dts);
+                        has_new_tracks = last.is_none_or(|last| tag.dts < last);
                     } else {
                         if mem::take(&mut self.owes_audio_config) {
                             bytes.clone_from(&self.audio_config);
@@ -247,7 +249,9 @@ impl FlvSplitter {
                         (self.last_sound, sounds) = (Some(tag.dts), vec![0]);
                         self.audio_tags += 1;
                     }
-                    if tag.is_video() || (!self.has_video && self.audio_tags > PROBE_TAGS) {
+                    if tag.is_video()
+                        || (self.last_picture.is_none() && self.audio_tags > PROBE_TAGS)
+                    {
                         if keyframe {
                             let is_heard =
                                 self.last_sound.is_some_and(|it| tag.dts - it <= SILENCE_TICKS);

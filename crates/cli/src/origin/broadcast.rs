@@ -256,6 +256,7 @@ impl Broadcast {
     fn describe_damage(&self) -> String {
         match self.damage {
             Damage { places: 0, .. } => String::new(),
+            Damage { places, bytes: 0 } => format!(", input packets lost in {places} places"),
             Damage { places, bytes } => {
                 format!(", {bytes} damaged input bytes left out in {places} places")
             }

@@ -14,7 +14,7 @@ const MAX_SAMPLES: usize = 4_096;
 /// A longer chunk has a jump in its timestamps.
 const MAX_DURATION: Duration = Duration::from_secs(30);
 /// Thousands of years, and small enough that sums of times cannot overflow.
-const MAX_TICKS: i128 = 1 << 55;
+pub(super) const MAX_TICKS: i128 = 1 << 55;
 
 /// The flags of `tfhd`.
 const BASE_DATA_OFFSET: u32 = 0x01;

@@ -2,7 +2,7 @@
 
 use super::boxes::{self, FourCc, take_version_and_flags};
 use crate::bytes::{take_u32, take_uint};
-use crate::frame::Language;
+use crate::frame::{Language, TICKS_PER_S};
 use crate::{aac, h264};
 
 const MAX_TRACKS: usize = 16;
@@ -36,6 +36,8 @@ pub struct Track {
     pub language: Language,
     key_id: Option<[u8; 16]>,
     pub defaults: Defaults,
+    /// How much later its edit list has it shown than its own times say, in ticks.
+    pub edit_ticks: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,9 +67,10 @@ impl Init {
     pub fn parse(bytes: Vec<u8>, audio_index: usize) -> Option<Self> {
         let moov = boxes::find(&bytes, &[b"moov"])?;
         let mvex = boxes::find(moov, &[b"mvex"])?;
+        let movie_timescale = boxes::find(moov, &[b"mvhd"]).and_then(word_after_dates);
         let traks = boxes::all(moov, b"trak").take(MAX_TRACKS);
         let (video, audio): (Vec<_>, Vec<_>) = traks
-            .filter_map(|trak| Track::parse(trak, mvex))
+            .filter_map(|trak| Track::parse(trak, mvex, movie_timescale))
             .partition(|it| it.kind == Kind::Video);
         let chosen = [video.first(), audio.get(audio_index).or(audio.first())];
         let tracks = Vec::from_iter(chosen.into_iter().flatten().cloned());
@@ -139,7 +142,7 @@ impl Init {
 }
 
 impl Track {
-    fn parse(trak: &[u8], mvex: &[u8]) -> Option<Self> {
+    fn parse(trak: &[u8], mvex: &[u8], movie_timescale: Option<u32>) -> Option<Self> {
         let id = word_after_dates(boxes::find(trak, &[b"tkhd"])?)?;
         let mdia = boxes::find(trak, &[b"mdia"])?;
         let mdhd = boxes::find(mdia, &[b"mdhd"])?;
@@ -172,8 +175,31 @@ impl Track {
             language: Language(u16::from_be_bytes([high, low])),
             key_id,
             defaults,
+            edit_ticks: movie_timescale.and_then(|it| edit_ticks(trak, it, timescale)).unwrap_or(0),
         })
     }
+}
+
+/// An edit list may delay its track with empty edits, and then begin it some way in. A live stream
+/// has no use for any later edit.
+fn edit_ticks(trak: &[u8], movie_timescale: u32, timescale: u32) -> Option<i64> {
+    let mut elst = boxes::find(trak, &[b"edts", b"elst"])?;
+    let ((version, _), count) = (take_version_and_flags(&mut elst)?, take_u32(&mut elst)?);
+    let (len, empty) = if version == 0 { (4, u32::MAX.into()) } else { (8, u64::MAX) };
+    let ticks = |time: u64, timescale: u32| {
+        (i128::from(time) * i128::from(TICKS_PER_S)).checked_div(timescale.into())
+    };
+    let mut delay = 0;
+    for _ in 0..count {
+        let (duration, media_time) = (take_uint(&mut elst, len)?, take_uint(&mut elst, len)?);
+        let _rate = take_u32(&mut elst)?;
+        if media_time != empty {
+            let shift = delay - ticks(media_time, timescale)?;
+            return (shift.abs() < super::chunk::MAX_TICKS).then_some(shift as i64);
+        }
+        delay += ticks(duration, movie_timescale)?;
+    }
+    None
 }
 
 /// In `trex` and `tfhd`.

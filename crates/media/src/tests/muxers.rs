@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::*;
 use crate::frame::{Elementary, Frame};
-use crate::ts::samples::{AAC, AUDIO_PID, H264, VIDEO_PID, pes, tables};
+use crate::ts::samples::{AAC, AUDIO_PID, H264, VIDEO_PID, pes, tables, time_signal};
 use crate::ts::{PACKET_BYTES, Packet};
 
 const USUAL: &[(u8, u16)] = &[(H264, VIDEO_PID), (AAC, AUDIO_PID)];
@@ -216,4 +216,109 @@ fn a_transcoder_of_flv_is_told_of_sound_only_with_sound_and_of_a_picture_that_be
     late.splice(13..13, sound.repeat(100));
     let pieces = Splitter::default().push(at_ms(0), &late).unwrap();
     assert!(pieces.iter().any(|it| it.is_discontinuity && it.start.is_some()));
+}
+
+#[test]
+fn a_transcoder_of_flv_is_told_when_the_timestamps_wrap() {
+    let before = Encoder { first_ms: u32::MAX - 999, frames: 25, ..ENCODER }.flv().concat();
+    let after = ENCODER.video_tag(0, true, 3, |_| picture(0, 0, true));
+    let mut splitter = Splitter::default();
+    splitter.push(at_ms(0), &before).unwrap();
+    assert!(splitter.push(at_ms(0), &after).unwrap()[0].is_discontinuity);
+}
+
+#[test]
+fn packets_that_are_lost_whole_count_as_damage() {
+    let (stream, mut reader) =
+        (as_ts(&ENCODER.parts()).concat(), InputReader::new(TsHandling::Carry));
+    reader.push(at_ms(0), &stream[..500 * PACKET_BYTES]).unwrap();
+    assert_eq!(reader.damage(), Damage::default());
+    reader.push(at_ms(0), &stream[507 * PACKET_BYTES..]).unwrap();
+    assert_eq!(reader.damage(), Damage { places: 1, bytes: 0 });
+}
+
+#[test]
+fn the_same_immediate_cue_is_a_repeat_at_once_and_a_new_cue_at_the_next_break() {
+    let mut reader = ts::CueReader::default();
+    let [first, repeat, next] = [0, 20, 3_000].map(|n| {
+        reader.read(&[pes(VIDEO_PID, false, at(n), &[]), time_signal(None, 0)].concat())[0].id
+    });
+    assert!(first == repeat && first != next);
+}
+
+#[test]
+fn an_edit_list_moves_the_sound_in_mpeg_ts() {
+    use crate::mp4::boxes::{find, words, write};
+    let sound_start = |parts: &[Part]| {
+        let ts = as_ts(parts).concat();
+        let mut sound = ts.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == AUDIO_PID);
+        sound.find_map(Packet::dts_and_pts).unwrap().1
+    };
+    let mut parts = ENCODER.parts();
+    let unedited = sound_start(&parts);
+    // A second of nothing, and then the sound from 0.1 s in. Its track is the last box but `mvex`.
+    let edits = words(&[0, 2, 1_000, u32::MAX, 1 << 16, 0, 4_800, 1 << 16]);
+    let (edts, bytes) = (write(b"edts", &[&write(b"elst", &[&edits])]), &mut parts[0].bytes);
+    let place = |kind| bytes.windows(4).rposition(|it| it == kind).unwrap() - 4;
+    let [moov, trak, mvex] = [b"moov", b"trak", b"mvex"].map(place);
+    for at in [moov, trak] {
+        let len = u32::from_be_bytes(*bytes[at..].first_chunk().unwrap()) + edts.len() as u32;
+        bytes[at..at + 4].copy_from_slice(&len.to_be_bytes());
+    }
+    bytes.splice(mvex..mvex, edts);
+    assert!(find(bytes, &[b"moov", b"mvex"]).is_some());
+    assert_eq!(sound_start(&parts) - unedited, 81_000);
+}
+
+#[test]
+fn sound_goes_on_in_good_time_while_there_is_no_picture() {
+    let (mut reader, mut parts) = (InputReader::new(TsHandling::Package), Vec::new());
+    for n in 0..600_u64 {
+        let now = at_ms(n as i64 * 64 / 3);
+        let has_picture = !(20..500).contains(&n);
+        let video =
+            |n| pes(VIDEO_PID, n % GOP == 0, at(n), &coded(n % 200)).repeat(has_picture.into());
+        let new = reader.push(now, &muxed(USUAL, n..n + 1, video)).unwrap();
+        assert!(new.iter().all(|it| now - it.came < TimeDelta::millis(2_500)));
+        parts.extend(new);
+    }
+    parts.extend(reader.finish().unwrap());
+    assert_eq!(parts.last().unwrap().start.as_secs(), 12);
+    let ts = as_ts(&parts).concat();
+    let sound = ts.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == AUDIO_PID);
+    let times = sound.filter_map(Packet::dts_and_pts).map(|(_, pts)| pts);
+    assert!(times.eq((0..600).map(|n| at(n).unwrap().0 as i64)));
+}
+
+#[test]
+fn sound_that_is_lost_at_a_change_of_layout_is_reported() {
+    let mut reads = ENCODER.flv();
+    reads.insert(10, tag(8, 400, &[b"\xaf\0\x11\xb0"]));
+    let mut reader = InputReader::new(TsHandling::Package);
+    reader.push(at_ms(0), &reads.concat()).unwrap();
+    assert!(reader.dropped_tracks()[0].contains("layout"));
+}
+
+#[test]
+fn a_still_picture_in_several_pes_packets_is_whole_when_the_sound_goes_on_without_it() {
+    let (bytes, none) = (coded(0), Vec::new());
+    let split =
+        [pes(VIDEO_PID, true, at(0), &bytes[..99]), pes(VIDEO_PID, false, None, &bytes[99..])];
+    let input = muxed(USUAL, 0..200, |n| if n == 0 { split.concat() } else { none.clone() });
+    assert_eq!(contents(&input)[0][0].2, contents(&ordinary(USUAL, 0..1))[0][0].2);
+}
+
+#[test]
+fn a_picture_that_comes_back_in_a_chunk_with_no_sound_does_not_move_the_timeline() {
+    let picture = |n| pes(VIDEO_PID, n % GOP == 0, at(n), &coded(n % 200));
+    let alone = muxed(USUAL, 0..300, |n| picture(n).repeat((n < 20).into()));
+    let parts = packaged(&[alone, tables(USUAL), (305..330).flat_map(picture).collect()].concat());
+    let silent = parts
+        .iter()
+        .rposition(|it| it.keyframe && it.time.ticks() == at(310).unwrap().0 as i64)
+        .unwrap();
+    let last_alone = parts.iter().rposition(|it| it.frames == 0).unwrap();
+    let ts = as_ts(&[&parts[..=last_alone], &parts[silent..]].concat()).concat();
+    let last = ts.as_chunks().0.iter().rev().find_map(|it| Packet(it).dts_and_pts());
+    assert_eq!(last.unwrap().1, at(329).unwrap().0 as i64);
 }

@@ -179,6 +179,8 @@ impl Demuxer {
             let pts = times.map(|it| it.dts + i64::from(it.composition_offset));
             stream.split_audio(came, pts, payload, out);
             self.is_lossy |= matches!(out.last(), Some(Elementary::Unsupported));
+            let dts = stream.next_audio?;
+            self.streams.iter_mut().for_each(|it| it.pictures.on_sound(dts, out));
         }
         Some(())
     }

@@ -1,5 +1,6 @@
 //! Finds packet boundaries in a stream of bytes, and finds them again after damage.
 
+use super::continuity::Continuity;
 use super::packet::{PACKET_BYTES, Packet, SYNC};
 use super::{Damage, InputError};
 
@@ -15,6 +16,7 @@ pub(super) struct Framer {
     /// Where in the input `pending` begins.
     pub passed: u64,
     state: State,
+    continuity: Continuity,
     pub damage: Damage,
 }
 
@@ -64,6 +66,7 @@ impl Framer {
                 Step::Wait => break,
                 Step::Emit => {
                     let packet = rest.first_chunk().expect("only whole packets are emitted");
+                    self.damage.places += u64::from(self.continuity.follows_a_loss(Packet(packet)));
                     emit(Packet(packet), self.passed + at as u64);
                     self.state = State::Aligned;
                     at += PACKET_BYTES;
@@ -82,6 +85,7 @@ impl Framer {
     fn discard(&mut self, bytes: usize) -> Result<(), InputError> {
         self.damage.places += u64::from(self.state == State::Aligned || self.damage.bytes == 0);
         self.damage.bytes += bytes as u64;
+        self.continuity.forget();
         match self.state {
             State::NeverAligned if self.damage.bytes > SEARCH_BYTES => {
                 return Err(InputError::UnknownFormat);

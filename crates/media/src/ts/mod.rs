@@ -1,6 +1,7 @@
 //! MPEG-TS (ISO/IEC 13818-1). A stream that is carried as it came is read just far enough to find
 //! its packets and the places where a player can start, and only the [`Restamper`] alters a byte.
 
+mod continuity;
 mod demux;
 mod framer;
 mod mux;

@@ -6,7 +6,7 @@ use super::packet::{
 };
 use super::scte35;
 use crate::frame::{Language, MAX_AUDIO_TRACKS, millis};
-use crate::mp4::{Chunk, Codec, Kind, Sample, Track};
+use crate::mp4::{Chunk, Codec, Init, Kind, Sample, Track};
 use crate::{TimedEvent, h264};
 
 const PAYLOAD_BYTES: usize = PACKET_BYTES - 4;
@@ -70,12 +70,13 @@ impl Muxer {
         &mut self,
         chunk: &Chunk,
         video: &h264::Config,
-        audio: &[Track],
+        init: &Init,
         offset: i64,
         out: &mut Vec<u8>,
     ) {
         let is_aac = |track: &&Track| matches!(track.codec, Codec::Aac(_));
-        let audio = Vec::from_iter(audio.iter().filter(is_aac).take(MAX_AUDIO_TRACKS).cloned());
+        let audio =
+            Vec::from_iter(init.audio.iter().filter(is_aac).take(MAX_AUDIO_TRACKS).cloned());
         let cues = Vec::from_iter(chunk.events().filter(|it| it.scheme == TimedEvent::SCTE35));
         self.has_cues |= !cues.is_empty();
         let are_tables_due = self.last_dts.abs_diff(self.last_tables) >= TABLE_INTERVAL_TICKS;
@@ -86,9 +87,14 @@ impl Muxer {
             audio.get(1..).filter(|it| !it.is_empty()).map(|it| chunk.samples_of(it));
         let mut samples: Vec<_> =
             chunk.samples.iter().chain(further_audio.iter().flatten()).collect();
-        samples.sort_by_key(|sample| sample.dts);
+        // The picture keeps its own times, and the sound is put where the edit lists have it beside those.
+        let lag = |id| {
+            let track = audio.iter().find(|track| track.id == id);
+            track.map_or(0, |it| it.edit_ticks - init.tracks[0].edit_ticks)
+        };
+        samples.sort_by_key(|sample| sample.dts + lag(sample.track_id));
         for Sample { track_id, kind, dts, pts, keyframe, data, .. } in samples {
-            let (data, pts) = (&chunk.bytes[data.clone()], pts + offset);
+            let (data, pts) = (&chunk.bytes[data.clone()], pts + offset + lag(*track_id));
             if *kind == Kind::Video {
                 self.make_room_to_reorder(pts - (dts + offset), *keyframe);
                 // Another rendition may reorder more frames, and so decode them earlier.

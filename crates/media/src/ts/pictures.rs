@@ -79,8 +79,29 @@ impl PictureReader {
         self.place_untimed(None, out);
     }
 
+    /// The sound has reached `dts`. If that is long after the last picture, the packager will soon
+    /// stop waiting for the next, and must have all of this one first.
+    pub fn on_sound(&mut self, dts: i64, out: &mut Vec<Elementary>) {
+        if self.last.is_some_and(|last| dts - last.dts > MAX_UNTIMED_TICKS)
+            && let Some(mut open) = self.open.take()
+        {
+            self.complete(&open, out);
+            open.given = open.given.and(Some(open.bytes.len()));
+            self.open = Some(open);
+        }
+    }
+
     fn close(&mut self, picture: Picture, out: &mut Vec<Elementary>) {
-        let Some(given) = picture.given else { return self.give(&picture, out) };
+        if picture.given.is_some() {
+            self.complete(&picture, out)
+        } else {
+            self.give(&picture, out)
+        }
+    }
+
+    /// Gives it out again, if it has been given and has grown since.
+    fn complete(&self, picture: &Picture, out: &mut Vec<Elementary>) {
+        let Some(given) = picture.given else { return };
         // Zeros belong to the next start code.
         if self.last.is_some() && picture.bytes.iter().skip(given).any(|&byte| byte != 0) {
             let data = h264::length_prefixed(&h264::split_annex_b(&picture.bytes));

@@ -7,6 +7,7 @@ use super::packet::{
     DISCONTINUITY_INDICATOR, PACKET_BYTES, Packet, TICKS_MASK, read_40_bits, read_timestamp,
     write_timestamp,
 };
+use super::scte35::CueShifter;
 
 /// From one encoder's last timestamp to the next one's first. Audio may start before the video,
 /// and the last audio packet may be long, yet no track must step back.
@@ -22,6 +23,7 @@ pub struct Restamper {
     splice_at: Option<u64>,
     /// The next PCR is flagged, since the codecs or tracks may have changed.
     needs_indicator: bool,
+    cues: CueShifter,
 }
 
 impl Restamper {
@@ -47,6 +49,7 @@ impl Restamper {
         }
         for packet in packets {
             self.shift_pcr(packet);
+            self.cues.shift(packet, self.offset);
             for at in Packet(packet).timestamp_offsets() {
                 let ticks = (read_timestamp(&packet[at..]) + self.offset) & TICKS_MASK;
                 write_timestamp(&mut packet[at..], ticks);
@@ -73,7 +76,8 @@ impl Restamper {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ts::samples::{clock_reading, timed_frame};
+    use crate::ts::CueReader;
+    use crate::ts::samples::{clock_reading, time_signal, timed_frame};
 
     fn encoder_from(ticks: u64) -> Vec<u8> {
         let frame = |ticks: u64| {
@@ -81,6 +85,21 @@ mod tests {
             [clock_reading(pcr), timed_frame(pts, dts)].concat()
         };
         [frame(ticks), frame(ticks + 3_600)].concat()
+    }
+
+    #[test]
+    fn a_cue_moves_with_its_pictures_even_if_it_spans_packets() {
+        for padding in [0, 160, 400] {
+            let (mut restamper, mut reader) = (Restamper::default(), CueReader::default());
+            for _ in 0..2 {
+                let mut packets =
+                    [timed_frame(9_000, 9_000), time_signal(Some(99_000), padding)].concat();
+                restamper.splice();
+                restamper.apply(&mut packets);
+                let (_, pts) = Packet(packets.first_chunk().unwrap()).dts_and_pts().unwrap();
+                assert_eq!(reader.read(&packets)[0].time.ticks() - pts, 90_000);
+            }
+        }
     }
 
     #[test]

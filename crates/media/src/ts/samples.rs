@@ -68,6 +68,17 @@ pub fn pes(pid: u16, random_access: bool, times: Option<(u64, u64)>, payload: &[
     bytes.chunks(ROOM).enumerate().flat_map(stuffed).collect()
 }
 
+/// A SCTE-35 cue for this time, or for now, with this many bytes of descriptors.
+pub fn time_signal(ticks: Option<u64>, padding: usize) -> Vec<u8> {
+    let time = ticks.map_or(vec![0x7f], |it| (0xfe << 32 | it).to_be_bytes()[3..].into());
+    let head = [0, 0, 0, 0, 0, 0, 0, 0xff, 0xf0, time.len() as u8, 6];
+    let body = [&head, &time[..], &(padding as u16).to_be_bytes(), &vec![0; padding]].concat();
+    let section = [&[0xfc][..], &(0x3004 + body.len() as u16).to_be_bytes(), &body].concat();
+    let payload = [&[0], &section[..], &super::mux::crc32(&section).to_be_bytes()].concat();
+    let packets = payload.chunks(PACKET_BYTES - 4).enumerate();
+    packets.flat_map(|(nth, bytes)| packet(0x1f4, nth == 0, &[], bytes)).collect()
+}
+
 fn timestamps(pts: u64, dts: u64) -> Vec<u8> {
     let field = |prefix: u8, ticks: u64| {
         let [a, b, c, d, e] =
