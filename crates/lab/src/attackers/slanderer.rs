@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use swarmcast_proto::wire::{Announcement, PeerResponse, RequestHeader, TrackerMessage};
+use swarmcast_proto::wire::{Announcement, Defaulter, PeerResponse, RequestHeader, TrackerMessage};
 use swarmcast_proto::{Instant, Net, Params, TimeDelta};
 
 use super::tactic::Tactic;
@@ -132,7 +132,8 @@ impl Tactic for Slanderer {
         };
         let Some(&victim) = victims.get(self.accusations % CELL) else { return };
         for (&tracker, &(header, announcement)) in &self.announced {
-            let announcement = Announcement { defaulter: Some(victim), ..announcement };
+            let defaulter = Some(Defaulter { address: victim, key: None });
+            let announcement = Announcement { defaulter, ..announcement };
             net.send_unconnected(tracker, &TrackerMessage::Announce(header, announcement).write());
         }
     }

@@ -185,7 +185,10 @@ fn call() -> impl Strategy<Value = TrackerMessage> {
     let announcement = any::<([u8; 32], u16)>().prop_map(|(key, room)| Announcement {
         key: PeerKey(key),
         room,
-        defaulter: room.is_multiple_of(2).then_some(([192, 0, 2, 7], room).into()),
+        defaulter: room.is_multiple_of(2).then_some(Defaulter {
+            address: ([192, 0, 2, 7], room).into(),
+            key: room.is_multiple_of(4).then_some([9; 8]),
+        }),
     });
     prop_oneof![
         (header(), any::<u8>())

@@ -12,8 +12,8 @@ use crate::viewer::host::Host;
 use crate::viewer::host::tracker_client::TrackerClient;
 use crate::viewer::parents::selection::Need;
 use crate::wire::{
-    AdmissionDecision, Announcement, EdgeRequest, Nat, PeerResponse, ProvenAddress, QoeReport,
-    RequestHeader, TrackerMessage,
+    AdmissionDecision, Announcement, Defaulter, EdgeRequest, Nat, PeerResponse, ProvenAddress,
+    QoeReport, RequestHeader, TrackerMessage,
 };
 use crate::{Instant, JoinStep, Net, Refusal, TimeDelta};
 
@@ -51,7 +51,7 @@ struct Entry {
     /// The room last announced there.
     room: u16,
     /// The parents that have yet to be reported there, one in each announcement.
-    defaulters: Vec<SocketAddr>,
+    defaulters: Vec<Defaulter>,
 }
 
 impl Entry {
@@ -219,7 +219,7 @@ impl Registration {
     }
 
     /// Tells trackers that `parent` granted us lanes, and sent nothing on them.
-    pub fn report_defaulter(&mut self, parent: SocketAddr) {
+    pub fn report_defaulter(&mut self, parent: Defaulter) {
         for entry in self.entries.iter_mut().filter(|entry| entry.defaulters.len() < MAX_DEFAULTERS)
         {
             entry.defaulters.push(parent);
