@@ -15,7 +15,7 @@ so the other seemed to be falling behind.
 | Option | Why not |
 |---|---|
 | Compare timestamps | Each connection to the encoder may start them afresh, and two encoders may give the same ones to different pictures |
-| Have viewers remember the keyframes that they played | They also miss some, and change rendition |
+| Only have viewers remember the keyframes that they played | They also miss some. [We added it](347-sequences-of-faults.md) as a second defence |
 | Date the lagging origin's video earlier | The lag would come out of the delay bound for the rest of the broadcast |
 
 A picture that recurs within 30 s, as in a test card, is not used.

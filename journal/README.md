@@ -276,6 +276,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [344. Knowing a keyframe by its content](344-knowing-a-keyframe-by-its-content.md)
 - [345. The encoder, after a pause of the origin](345-an-encoder-after-the-origins-pause.md)
 - [346. A rendition that has gone](346-a-rendition-that-has-gone.md)
+- [347. Drawn sequences of faults](347-sequences-of-faults.md)
 
 ## Bugs of 0.3: the player
 

@@ -9,8 +9,8 @@ use crate::mp4::{Chunk, Init};
 use crate::ts::Packet;
 use crate::{Container, Part};
 
-/// No more than about this much of a picture is kept.
-const MAX_BYTES: usize = 1 << 20;
+/// This much of a picture stands for it. It has come before the keyframe's first generation is full.
+const MAX_BYTES: usize = 16 << 10;
 
 /// Follows one rendition's [`Part`]s.
 #[derive(Default)]
@@ -20,7 +20,7 @@ pub struct KeyframeReader {
 }
 
 impl KeyframeReader {
-    /// The keyframe that ends in `part`, if one does, and when it began to come.
+    /// The start of a keyframe's picture, if `part` completes one, and when it began to come.
     pub fn push(&mut self, part: &Part) -> Option<(Instant, Vec<u8>)> {
         if part.keyframe && Container::of(&part.bytes) == Container::Mp4 {
             self.open = None;
@@ -33,10 +33,13 @@ impl KeyframeReader {
             }
             match &mut self.open {
                 Some((pid, ..)) if *pid != packet.pid() => {}
-                Some((_, _, picture)) if !packet.starts_pes() && picture.len() < MAX_BYTES => {
-                    picture.extend_from_slice(packet.payload());
+                Some((_, _, picture)) if !packet.starts_pes() => {
+                    picture.extend(packet.payload().iter().take(MAX_BYTES - picture.len()));
+                    if picture.len() == MAX_BYTES {
+                        ended = self.close();
+                    }
                 }
-                _ => ended = self.open.take().map(|(_, came, picture)| (came, picture)).or(ended),
+                _ => ended = self.close().or(ended),
             }
             if leading == Some(Some(packet.pid())) && packet.starts_pes() {
                 let pes = packet.payload();
@@ -47,6 +50,10 @@ impl KeyframeReader {
         }
         ended
     }
+
+    fn close(&mut self) -> Option<(Instant, Vec<u8>)> {
+        self.open.take().map(|(_, came, picture)| (came, picture))
+    }
 }
 
 /// `bytes` are an initialisation segment, perhaps events, and a chunk.
@@ -56,5 +63,5 @@ fn first_sample(bytes: &[u8]) -> Option<Vec<u8>> {
     let init = Init::parse(header.to_vec(), 0)?;
     let chunk = Chunk::parse(chunk.to_vec(), &init)?;
     let first = chunk.samples.iter().find(|it| it.kind == init.leading_kind())?;
-    chunk.bytes.get(first.data.clone()).map(<[u8]>::to_vec)
+    chunk.bytes.get(first.data.clone()).map(|it| it[..it.len().min(MAX_BYTES)].to_vec())
 }

@@ -199,14 +199,15 @@ impl Failover {
         self.partner_has_input && self.silence(now) < self.params.progress_timeout
     }
 
-    /// Our feed has brought this keyframe.
-    pub fn on_keyframe(&mut self, came: Instant, picture: &[u8]) {
+    /// Our feed has brought this keyframe. Returns its [`Manifest::picture_id`].
+    pub fn on_keyframe(&mut self, came: Instant, picture: &[u8]) -> Option<u32> {
         let before = self.lag.get();
-        self.lag.on_keyframe(came, picture);
+        let id = self.lag.on_keyframe(came, picture);
         // A feed that is gaining on the other's brings only what the other has had already.
         if before - self.lag.get() > SKEW {
             self.feed.forget_partner();
         }
+        id
     }
 
     /// Something has come from a viewer, so we are not cut off.

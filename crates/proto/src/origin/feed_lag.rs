@@ -33,11 +33,14 @@ impl FeedLag {
         Self { history, own: VecDeque::new(), partners: VecDeque::new(), last_report: None }
     }
 
-    pub fn on_keyframe(&mut self, came: Instant, picture: &[u8]) {
+    /// Returns a name for the picture, unless it is one that recurs.
+    pub fn on_keyframe(&mut self, came: Instant, picture: &[u8]) -> Option<u32> {
         let hash = u64::from_be_bytes(*blake3::hash(picture).as_bytes().first_chunk().unwrap());
         self.own.retain(|it| came - it.came <= self.history);
         self.partners.retain(|it| came - it.came <= self.history * 2);
+        let is_new = self.own.iter().all(|it| it.hash != hash);
         push(&mut self.own, Keyframe { hash, came });
+        is_new.then_some((hash >> 32) as u32)
     }
 
     /// Our latest keyframe, for a heartbeat whose clock `stamp` reads.

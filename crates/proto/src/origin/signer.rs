@@ -136,6 +136,11 @@ impl Signer {
         self.sign_segments(now);
     }
 
+    /// Gives the date and the [`Manifest::picture_id`] of the latest keyframe.
+    pub fn name_keyframe(&mut self, named: Option<(Instant, u32)>) {
+        self.inputs.iter_mut().for_each(|it| it.segmenter.named = named);
+    }
+
     /// A passive origin whose disk is still busy with what it last signed could publish nothing.
     pub fn is_blocked(&self) -> bool {
         self.is_passive && !self.recording.is_empty()
@@ -158,8 +163,13 @@ impl Signer {
             self.inputs.iter_mut().for_each(|it| it.segmenter.close());
             self.sign_segments(now);
             for rendition in 0..if self.is_passive { 0 } else { self.inputs.len() as u8 } {
-                let end =
-                    Segment { began: now, keyframe: false, small_mtu: false, bytes: Vec::new() };
+                let end = Segment {
+                    began: now,
+                    keyframe: false,
+                    picture_id: None,
+                    small_mtu: false,
+                    bytes: Vec::new(),
+                };
                 self.sign(now, rendition, end);
             }
         }
@@ -204,6 +214,9 @@ impl Signer {
         let bitrate = input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE);
         let mut fields = self.extensions.clone();
         if cut.keyframe {
+            if let Some(id) = cut.picture_id {
+                fields = Manifest::with_picture_id(&fields, id).unwrap_or(fields);
+            }
             if self.feed_lag > SKEW {
                 fields = Manifest::with_feed_lag(&fields, self.feed_lag).unwrap_or(fields);
             }

@@ -68,3 +68,30 @@ fn an_origin_whose_feed_catches_up_after_a_long_stall_leaves_the_standby_in_its_
         swarm.run_with(TimeDelta::secs(40), |swarm| assert_eq!(active(swarm), [STANDBY]));
     }
 }
+
+#[test]
+fn a_standby_that_has_never_heard_the_origin_repeats_no_keyframe_that_was_played() {
+    for offset_ms in (0..1_000).step_by(230) {
+        let mut swarm = pair_with(3, |_| {});
+        swarm.run(TimeDelta::millis(offset_ms));
+        cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+        swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
+        let lag = TimeDelta::millis(1_200);
+        swarm.origin_at(STANDBY).1.path = Some(Box::new(move |filmed| Some(filmed + lag)));
+        swarm.run(TimeDelta::secs(15));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+/// A known issue: nothing tells the origins that their pictures are the same.
+#[test]
+#[should_panic = "is out of order"]
+fn a_standby_whose_own_encoder_lags_repeats_nothing() {
+    let (mut swarm, lag) = (pair_with(3, |_| {}), TimeDelta::millis(2_500));
+    let studio = swarm.origin_at(STANDBY).1;
+    studio.has_own_encoder = true;
+    studio.path = Some(Box::new(move |it| Some(it + lag)));
+    swarm.run(TimeDelta::secs(9));
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(TimeDelta::secs(8));
+}

@@ -5,6 +5,7 @@ mod failover;
 mod failover_feeds;
 mod failover_progress;
 mod failover_silence;
+mod fault_sequences;
 mod floods;
 mod forgeries;
 mod memory;

@@ -1,6 +1,6 @@
 //! Viewers who have no parent to tell them of a takeover, or to tell an origin of a later epoch.
 
-use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::wire::{EdgeResponse, TrackerMessage};
 use swarmcast_proto::{Claims, Epoch, Event, Manifest, State, Ticket, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, pair_with};
@@ -116,4 +116,24 @@ fn a_newcomer_with_no_peers_is_told_that_the_standby_is_full() {
     let last = *swarm.audience.last().unwrap();
     let is_queued = |(_, event): &(_, Event)| matches!(event, Event::State(State::Queued { .. }));
     assert!(!swarm.is_playing(last) && swarm.hosts[&last].events.iter().any(is_queued));
+}
+
+#[test]
+fn a_viewer_with_no_peers_that_has_gone_to_the_wrong_origin_comes_back() {
+    let mut swarm = pair_with(0, |_| {});
+    let viewer = swarm.join_with_no_peers();
+    swarm.gather(0);
+    // While the origin is out of its reach, the standby's answers claim that it is the active one.
+    swarm.meddler = Some(Box::new(move |it| match it.payload() {
+        _ if (it.from, it.to) == (ORIGIN, viewer) => vec![],
+        Some(TrackerMessage::EdgeResponse(response)) => {
+            let claim = TrackerMessage::EdgeResponse(EdgeResponse { is_active: true, ..response });
+            vec![Datagram::send_unconnected(it.from, it.to, &claim)]
+        }
+        _ => vec![it],
+    }));
+    swarm.run(TimeDelta::secs(12));
+    swarm.meddler = None;
+    swarm.run(TimeDelta::secs(10));
+    assert_all_follow(&swarm, ORIGIN);
 }

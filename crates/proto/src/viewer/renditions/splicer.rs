@@ -2,6 +2,8 @@
 //!
 //! Renditions share the origin's clock, and their keyframes are dated almost alike. So order across
 //! a switch is by date, and the new rendition begins at its first keyframe after the last play.
+//!
+//! Two origins' dates may differ by any amount, so across a takeover a keyframe is also known by its name.
 
 use std::collections::VecDeque;
 
@@ -11,6 +13,10 @@ use crate::{Epoch, Generation, GenerationId, Instant, Manifest, TimeDelta};
 
 /// A date this long after a keyframe is not taken for it, whatever the skew and the clock's error.
 const CLEAR: TimeDelta = TimeDelta::millis(450);
+
+/// A keyframe is remembered by name for this long. In a looped video it comes again by right, and
+/// an origin leaves out only the names that recur within half a minute.
+const NAME_MEMORY: TimeDelta = TimeDelta::secs(20);
 
 /// A point in the broadcast that is the same in every rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +55,8 @@ pub(crate) struct Splicer {
     last: Option<LastPlay>,
     /// The latest keyframe played.
     keyframe: Option<Position>,
+    /// The [`Manifest::picture_id`]s of the latest keyframes played, oldest first, and when each was.
+    names: VecDeque<(u32, Instant)>,
     cut: Option<Cut>,
 }
 
@@ -81,7 +89,14 @@ impl Splicer {
             let date = now - *delay - generation.manifest().feed_lag();
             position.0 != last.position.0 && date < cut.frontier
         });
+        let is_repeat = is_repeat || self.was_played_in_another_run(now, generation.manifest());
         generation.manifest().keyframe && follows && !is_repeat && now + HANDOVER <= *deadline
+    }
+
+    fn was_played_in_another_run(&self, now: Instant, manifest: &Manifest) -> bool {
+        let is_it = |&(id, at): &_| manifest.picture_id() == Some(id) && now - at < NAME_MEMORY;
+        self.last.is_some_and(|last| last.position.0 != manifest.id.epoch.run())
+            && self.names.iter().any(is_it)
     }
 
     /// What comes from now on is of another rendition. `at` is the keyframe that the old one had reached.
@@ -96,6 +111,11 @@ impl Splicer {
     /// Passes an event on, unless it is a play or a skip from before the new rendition begins.
     #[inline]
     pub fn pass(&mut self, now: Instant, event: Event, out: &mut VecDeque<Event>) {
+        if let Event::Play { generation, .. } = &event
+            && self.was_played_in_another_run(now, generation.manifest())
+        {
+            self.cut(None, Instant::LONG_AGO);
+        }
         // Only at the very keyframe that the old rendition reached is an earlier date known to be skew.
         let reached = self.cut.and_then(|cut| cut.at);
         let skew = |it: &Generation| {
@@ -121,6 +141,8 @@ impl Splicer {
                 }
                 if generation.manifest().keyframe {
                     self.keyframe = Some(position);
+                    self.names.retain(|&(_, at)| now - at < NAME_MEMORY);
+                    self.names.extend(generation.manifest().picture_id().map(|id| (id, now)));
                 }
                 self.last =
                     Some(LastPlay { expected: id.next(), position, at: now, delay: *delay });

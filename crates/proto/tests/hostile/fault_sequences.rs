@@ -1,0 +1,166 @@
+//! Drawn sequences of faults at two origins, with viewers arriving throughout. See journal 347.
+//!
+//! `SEQUENCES=A..B` runs other seeds than the usual.
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use swarmcast_proto::{Event, State, TimeDelta};
+
+use crate::failover::active;
+use crate::rig::*;
+
+/// This long after the last fault, one origin broadcasts, and everyone plays or knows why not.
+const RECOVERY: TimeDelta = TimeDelta::secs(20);
+/// Viewers' delay bound leaves this much room for a feed that lags.
+const LONGEST_LAG_MS: i64 = 2_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    /// It comes back with an empty disk, and with its clock and its ladder drawn afresh.
+    Killed,
+    Paused,
+    CutOff,
+    /// The two origins cannot hear each other.
+    Parted,
+    DiskHung,
+    FeedLost,
+}
+
+const FAULTS: [Fault; 6] =
+    [Fault::Killed, Fault::Paused, Fault::CutOff, Fault::Parted, Fault::DiskHung, Fault::FeedLost];
+
+struct Sequence {
+    swarm: Swarm,
+    rng: ChaCha8Rng,
+    /// Each origin's present fault.
+    faults: Rc<RefCell<[Option<Fault>; 2]>>,
+    /// How much later than the camera each gets the video.
+    lags: [TimeDelta; 2],
+}
+
+const ORIGINS: [SocketAddr; 2] = [ORIGIN, STANDBY];
+
+impl Sequence {
+    fn new(seed: u64) -> Self {
+        let (mut swarm, mut rng) = (Swarm::default(), ChaCha8Rng::seed_from_u64(seed));
+        swarm.has_standby = true;
+        swarm.max_delay = Some(MAX_DELAY - TimeDelta::millis(LONGEST_LAG_MS));
+        let faults = Rc::new(RefCell::new([None; 2]));
+        let present = faults.clone();
+        swarm.meddler = Some(Box::new(move |it| {
+            let is_lost = |(fault, origin): (&Option<Fault>, SocketAddr)| match fault {
+                Some(Fault::CutOff) => [it.from, it.to].contains(&origin),
+                Some(Fault::Parted) => ORIGINS.contains(&it.from) && ORIGINS.contains(&it.to),
+                _ => false,
+            };
+            if present.borrow().iter().zip(ORIGINS).any(is_lost) { vec![] } else { vec![it] }
+        }));
+        let mut lags = [TimeDelta::ZERO; 2];
+        if rng.random() {
+            lags[rng.random_range(0..2)] = TimeDelta::millis(rng.random_range(0..LONGEST_LAG_MS));
+        }
+        let mut sequence = Self { swarm, rng, faults, lags };
+        (0..2).for_each(|nth| sequence.start(nth));
+        sequence
+    }
+
+    fn start(&mut self, nth: usize) {
+        let wall_clock = WALL_CLOCK + self.rng.random_range(0..120);
+        self.swarm.start_origin(ORIGINS[nth], None, wall_clock);
+        let (studio, lag) = (self.swarm.origin_at(ORIGINS[nth]).1, self.lags[nth]);
+        studio.ladder = [6, 3][..self.rng.random_range(0..=2)].into();
+        studio.path = Some(Box::new(move |filmed| Some(filmed + lag)));
+    }
+
+    /// Ends an origin's fault, and begins the `next`.
+    fn set_fault(&mut self, nth: usize, next: Option<Fault>) {
+        println!("{:?}: {next:?} at {}", self.swarm.now, ORIGINS[nth]);
+        self.faults.borrow_mut()[nth] = next;
+        if !self.swarm.hosts.contains_key(&ORIGINS[nth]) {
+            self.start(nth);
+        }
+        self.swarm.host(ORIGINS[nth]).paused = matches!(next, Some(Fault::Paused));
+        let studio = self.swarm.origin_at(ORIGINS[nth]).1;
+        studio.disk_stalled = matches!(next, Some(Fault::DiskHung));
+        studio.camera_off = matches!(next, Some(Fault::FeedLost));
+        if matches!(next, Some(Fault::Killed)) {
+            self.swarm.hosts.remove(&ORIGINS[nth]);
+        }
+    }
+
+    fn bring_viewer(&mut self) {
+        let range = 200 + self.swarm.audience.len() as u16;
+        let uses_peers = self.rng.random_bool(0.6);
+        self.swarm.http = swarmcast_proto::edge::HttpSources::Origin;
+        let viewer = self.swarm.join_at(address(range, 1, 5000), ORIGIN);
+        let pinned = *[None, None, Some(1), Some(2)].choose(&mut self.rng).unwrap();
+        self.swarm.viewer(viewer).set_uses_peers(uses_peers);
+        self.swarm.viewer(viewer).pin_rendition(pinned);
+        println!("{:?}: {viewer} comes; peers: {uses_peers}, pinned: {pinned:?}", self.swarm.now);
+    }
+
+    fn play(&mut self) {
+        println!("the feeds lag by {:?}", self.lags);
+        (0..2).for_each(|_| self.bring_viewer());
+        self.swarm.run(TimeDelta::secs(8));
+        for _ in 0..8 {
+            let fault = FAULTS.choose(&mut self.rng).copied().filter(|_| self.rng.random_bool(0.7));
+            let nth = self.rng.random_range(0..2);
+            self.set_fault(nth, fault);
+            if self.rng.random_bool(0.4) {
+                self.bring_viewer();
+            }
+            let longest_ms = *[1_500, 5_000, 12_000].choose(&mut self.rng).unwrap();
+            self.swarm.run(TimeDelta::millis(self.rng.random_range(100..longest_ms)));
+        }
+        (0..2).for_each(|nth| self.set_fault(nth, None));
+        let swarm = &mut self.swarm;
+        swarm.run(RECOVERY);
+        // The origin with more renditions takes over once it trusts its feed, which may be just now.
+        if !dark_viewers(swarm).is_empty() && swarm.newest().id().seq < 70 {
+            swarm.run(TimeDelta::secs(10));
+        }
+        assert_eq!((active(swarm).len(), dark_viewers(swarm)), (1, vec![]));
+        assert!(swarm.audience.iter().any(|&viewer| swarm.is_playing(viewer)), "nobody plays");
+        assert_nothing_repeated(swarm);
+    }
+}
+
+/// Those who neither play, nor have been told that there is no room.
+fn dark_viewers(swarm: &Swarm) -> Vec<SocketAddr> {
+    let is_told = |viewer: &SocketAddr| {
+        let mut events = swarm.hosts[viewer].events.iter().map(|(_, event)| event);
+        let state = events.rfind(|it| matches!(it, Event::State(_)));
+        matches!(state, Some(Event::State(State::Queued { .. } | State::Refused(_))))
+    };
+    swarm.audience.iter().copied().filter(|it| !swarm.is_playing(*it) && !is_told(it)).collect()
+}
+
+/// The rig checks this only where the epochs are of different origins.
+fn assert_nothing_repeated(swarm: &Swarm) {
+    for viewer in &swarm.audience {
+        let played = Vec::from_iter(swarm.hosts[viewer].played().map(|(_, id)| id));
+        for pair in played.windows(2).filter(|pair| pair[0].epoch != pair[1].epoch) {
+            let [last, next] = [0, 1].map(|nth| &swarm.promises.durable[&pair[nth]]);
+            assert!(filmed_until(last) < filmed_at(next), "{viewer} saw {} again", next.id());
+        }
+    }
+}
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "the seeds may come from the environment")]
+fn after_any_sequence_of_faults_the_picture_comes_back_and_no_frame_is_repeated() {
+    let seeds = std::env::var("SEQUENCES").unwrap_or("0..40".into());
+    let (from, to) = seeds.split_once("..").unwrap();
+    let fails = |&seed: &u64| {
+        println!("seed {seed}");
+        std::panic::catch_unwind(|| Sequence::new(seed).play()).is_err()
+    };
+    let failed: Vec<_> = (from.parse().unwrap()..to.parse().unwrap()).filter(fails).collect();
+    assert_eq!(failed, [0_u64; 0]);
+}
