@@ -277,6 +277,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [345. The encoder, after a pause of the origin](345-an-encoder-after-the-origins-pause.md)
 - [346. A rendition that has gone](346-a-rendition-that-has-gone.md)
 - [347. Drawn sequences of faults](347-sequences-of-faults.md)
+- [348. Everyone hears of the end](348-everyone-hears-of-the-end.md)
+- [349. Two slow disks](349-two-slow-disks.md)
 
 ## Bugs of 0.3: the player
 

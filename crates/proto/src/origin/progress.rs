@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use crate::params::FailoverParams;
-use crate::{Epoch, Instant, Manifest, TimeDelta};
+use crate::{Epoch, GenerationId, Instant, Manifest, TimeDelta};
 
 /// How much faster than ours the other origin's clock may run.
 const CLOCK_TOLERANCE: f64 = 1.001;
@@ -39,6 +39,10 @@ pub(super) struct FeedHistory {
     partner: Option<(Epoch, u64)>,
     /// When that count last rose.
     partner_advanced: Instant,
+    /// The generation that our own log is busy with, and since when.
+    recording: Option<(GenerationId, Instant)>,
+    /// The longest that our log has taken, short of hanging. The other may take as long.
+    slowest_write: TimeDelta,
 }
 
 impl FeedHistory {
@@ -54,6 +58,8 @@ impl FeedHistory {
             frames: 0,
             partner: None,
             partner_advanced: Instant::LONG_AGO,
+            recording: None,
+            slowest_write: TimeDelta::ZERO,
         }
     }
 
@@ -85,6 +91,21 @@ impl FeedHistory {
     /// that the feed is bursty.
     pub fn on_blocked(&mut self, now: Instant) {
         self.is_broken |= now - self.last_input > self.params.max_lag;
+    }
+
+    /// Notes the oldest generation that our log is busy with.
+    pub fn on_recording(&mut self, now: Instant, id: Option<GenerationId>) {
+        if self.recording.map(|(id, _)| id) != id {
+            let took = self.recording.map(|(_, since)| now - since);
+            let took = took.filter(|&it| it < self.params.longest_write).unwrap_or_default();
+            self.slowest_write = self.slowest_write.max(took);
+            self.recording = id.map(|id| (id, now));
+        }
+    }
+
+    /// How far the other may fall behind. A slow write also holds up those that wait for it.
+    fn bearable_lag(&self) -> TimeDelta {
+        self.params.max_lag.max(self.slowest_write.scaled(1.5)) + self.jitter()
     }
 
     fn frame_rate(&self) -> f64 {
@@ -130,7 +151,7 @@ impl FeedHistory {
     /// before our latest. So a feed that is only delayed, by any constant time, is never behind.
     pub fn partner_behind(&self) -> Option<Instant> {
         let (_, durable) = self.partner?;
-        let due_by = self.last_input - self.params.max_lag - self.jitter();
+        let due_by = self.last_input - self.bearable_lag();
         let old_enough = self.samples.partition_point(|it| it.time <= due_by);
         let due = self.samples.get(old_enough.checked_sub(1)?)?;
         let frame_rate = self.frame_rate();

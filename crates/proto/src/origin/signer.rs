@@ -141,6 +141,11 @@ impl Signer {
         self.inputs.iter_mut().for_each(|it| it.segmenter.named = named);
     }
 
+    /// The oldest generation that the log is busy with.
+    pub fn being_recorded(&self) -> Option<GenerationId> {
+        self.recording.front().map(|(generation, _)| generation.id())
+    }
+
     /// A passive origin whose disk is still busy with what it last signed could publish nothing.
     pub fn is_blocked(&self) -> bool {
         self.is_passive && !self.recording.is_empty()
@@ -175,9 +180,9 @@ impl Signer {
         }
     }
 
-    /// When the input ended, if it has and all of it is durable.
-    pub fn finished(&self) -> Option<Instant> {
-        self.ended.filter(|_| self.unrecorded.is_empty() && self.recording.is_empty())
+    /// Whether the input has ended, and all of it is durable.
+    pub fn is_finished(&self) -> bool {
+        self.ended.is_some() && self.unrecorded.is_empty() && self.recording.is_empty()
     }
 
     pub fn poll_record(&mut self) -> Option<Generation> {

@@ -119,6 +119,7 @@ impl Tracker {
                     handler.note_lease_sample(header, load);
                 }
                 self.note_rendition(from, header);
+                self.tell_of_end(from, header, net);
                 return true;
             }
             Ok(None) => return false,
@@ -127,6 +128,12 @@ impl Tracker {
         };
         self.send_unconnected(from, &reply, net);
         false
+    }
+
+    fn tell_of_end(&mut self, to: SocketAddr, header: &RequestHeader, net: &mut impl Net) {
+        if let Some(news) = self.ending.news(header.token, header.rendition) {
+            self.send_unconnected(to, &news, net);
+        }
     }
 
     /// A viewer may be in several renditions' swarms, and counts as watching the one on its screen.
@@ -161,6 +168,7 @@ impl Tracker {
                     let request = Request { priority, ..request };
                     let answer = self.answer(&request, &payload, net);
                     self.note_rendition(from, &header);
+                    self.tell_of_end(from, &header, net);
                     answer.map(|it| {
                         TrackerMessage::PeerResponse(PeerResponse {
                             swarms: self.swarm_loads_for(header.rendition),
@@ -179,6 +187,7 @@ impl Tracker {
         if let Some(reason) = ViewerRefusal::of(reply.as_ref()) {
             net.log(Diagnostic::ViewerRefused { viewer: from, reason });
         }
+        reply.iter().for_each(|reply| self.ending.on_reply(now, reply));
         let bytes = reply.map_or(0, |reply| self.send_unconnected(from, &reply, net));
         self.shedder.attribute(from, priority, bytes, 0);
     }

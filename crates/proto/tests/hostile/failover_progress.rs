@@ -164,3 +164,18 @@ fn the_broadcast_ends_when_both_inputs_run_out_in_either_order() {
         }
     }
 }
+
+#[test]
+fn two_origins_with_equally_slow_disks_change_places_once_at_most() {
+    let mut swarm = pair_with(2, |_| {});
+    for _ in 0..5 {
+        for (is_stalled, time_ms) in [(true, 2_400), (false, 30_300)] {
+            [ORIGIN, STANDBY]
+                .iter()
+                .for_each(|&at| swarm.origin_at(at).1.disk_stalled = is_stalled);
+            swarm.run(TimeDelta::millis(time_ms));
+        }
+    }
+    swarm.assert_all_play();
+    assert!(swarm.audience.iter().all(|&viewer| epochs(&swarm, viewer).len() <= 2));
+}

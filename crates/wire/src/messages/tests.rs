@@ -254,6 +254,8 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
         (any::<u64>(), manifest()).prop_map(|(cookie, manifest)| {
             TrackerMessage::StaleEpoch { cookie, manifest: Box::new(manifest) }
         }),
+        (any::<u64>(), manifest())
+            .prop_map(|(token, it)| TrackerMessage::Ended(token, Box::new(it))),
         call(),
         edge_request(),
         edge_response(),

@@ -1,0 +1,92 @@
+//! Everyone hears that the broadcast has ended, and nobody hears so falsely.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::{Event, Rate, State, TimeDelta};
+
+use crate::failover_progress::{ended, finish};
+use crate::rig::*;
+
+/// Runs until the origin would exit, takes it away, and leaves viewers time to finish.
+fn run_to_the_end(swarm: &mut Swarm) {
+    let (ended, mut now) = (swarm.now, swarm.now);
+    while !swarm.origin().0.role.is_done(now) {
+        assert!(now - ended < TimeDelta::secs(65), "the origin does not exit");
+        swarm.run(TimeDelta::millis(10));
+        now = swarm.now;
+    }
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(MAX_DELAY);
+}
+
+#[test]
+fn those_who_wait_for_a_place_hear_of_the_end() {
+    let takers: fn(&mut Swarm) -> SocketAddr = |swarm| {
+        let viewer = swarm.join();
+        swarm.viewer(viewer).set_max_upload(Some(Rate::ZERO));
+        viewer
+    };
+    for join in [takers, Swarm::join_with_no_peers] {
+        let mut swarm = Swarm::playing(0);
+        for _ in 0..10 {
+            join(&mut swarm);
+            swarm.run(TimeDelta::secs(4));
+        }
+        assert!(swarm.audience.iter().any(|viewer| swarm.hosts[viewer].played().count() == 0));
+        finish(&mut swarm, ORIGIN);
+        run_to_the_end(&mut swarm);
+        assert_eq!(ended(&swarm), 10);
+    }
+}
+
+#[test]
+fn a_viewer_that_comes_back_after_the_end_reports_what_it_missed() {
+    let mut swarm = Swarm::playing(3);
+    let away = swarm.audience[2];
+    swarm.host(away).paused = true;
+    swarm.run(TimeDelta::secs(10));
+    finish(&mut swarm, ORIGIN);
+    swarm.run(TimeDelta::millis(7_400));
+    swarm.host(away).socket.clear();
+    swarm.host(away).paused = false;
+    run_to_the_end(&mut swarm);
+    assert_eq!(ended(&swarm), 3);
+    let last = swarm.newest().id();
+    let is_gap = |(_, it): &(_, Event)| matches!(it, Event::Skip { until, .. } if *until == last);
+    assert!(swarm.hosts[&away].events.iter().any(is_gap));
+}
+
+#[test]
+fn a_disk_that_stalls_at_the_end_does_not_lose_it() {
+    let mut swarm = Swarm::playing(3);
+    swarm.origin().1.disk_stalled = true;
+    finish(&mut swarm, ORIGIN);
+    swarm.run(TimeDelta::secs(9));
+    swarm.origin().1.disk_stalled = false;
+    swarm.run(TimeDelta::millis(16));
+    run_to_the_end(&mut swarm);
+    assert_eq!(ended(&swarm), 3);
+}
+
+#[test]
+fn the_end_of_an_earlier_broadcast_ends_nothing() {
+    let mut swarm = Swarm::playing(0);
+    finish(&mut swarm, ORIGIN);
+    swarm.run(TimeDelta::secs(1));
+    let last = Box::new(swarm.newest().manifest().clone());
+    assert!(last.last);
+    swarm.start_origin(ORIGIN, Some(last.id.epoch), WALL_CLOCK);
+    swarm.origin().1.camera_off = true;
+    swarm.meddler = Some(Box::new(move |it| {
+        let token = it.payload().and_then(|it| it.token());
+        let replay = token.map(|token| TrackerMessage::Ended(token, last.clone()));
+        let replay = replay.map(|replay| Datagram::send_unconnected(it.from, it.to, &replay));
+        replay.into_iter().chain([it]).collect()
+    }));
+    swarm.join();
+    swarm.run(TimeDelta::secs(20));
+    swarm.origin().1.camera_off = false;
+    swarm.gather(0);
+    assert!(!swarm.honest_events().any(|it| *it == Event::State(State::Ended)));
+}
