@@ -83,6 +83,7 @@ fn a_ticket_from_a_common_jwt_library_is_good() {
 fn a_ticket_must_be_for_this_stream_at_this_time() {
     for (payload, decision) in [
         (r#"{"aud":["other","STREAM"],"exp":1800000001.5,"nbf":1800000030}"#, Ok(())),
+        (r#"{"aud":"STREAM","exp":1800003600,"sub":1234}"#, Ok(())),
         (r#"{"aud":"STREAM","exp":1800000000}"#, Err(Denial::Expired)),
         (r#"{"aud":"STREAM","exp":-1}"#, Err(Denial::Expired)),
         (r#"{"aud":"STREAM","exp":1800003600,"nbf":1800000600}"#, Err(Denial::Invalid)),

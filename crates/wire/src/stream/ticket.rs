@@ -77,7 +77,7 @@ struct Payload {
     #[serde(skip_serializing)]
     nbf: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    sub: Option<String>,
+    sub: Option<serde_json::Value>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     swarmcast_relay: bool,
 }
@@ -117,7 +117,7 @@ impl Ticket {
             aud: Audience::One(hex::encode(stream.0)),
             exp: claims.expires_s.into(),
             nbf: None,
-            sub: claims.subject.clone(),
+            sub: claims.subject.clone().map(Into::into),
             swarmcast_relay: claims.relay,
         };
         let payload = serde_json::to_vec(&payload).map_err(|_| MalformedTicket)?;
@@ -148,7 +148,10 @@ impl Ticket {
                 && (signer == *stream || !payload.swarmcast_relay);
             good.then_some(Claims {
                 expires_s: payload.exp.as_f64()? as u64,
-                subject: payload.sub,
+                // JWT wants a string, but shops put their order numbers there as they are.
+                subject: payload
+                    .sub
+                    .map(|it| it.as_str().map_or_else(|| it.to_string(), Into::into)),
                 relay: payload.swarmcast_relay,
             })
         };
