@@ -105,6 +105,19 @@ fn a_certificate_is_renewed_on_air_though_the_authority_is_down_at_first() {
 }
 
 #[test]
+fn restarts_place_no_more_failing_orders_than_an_authority_allows() {
+    Internet::run(0, |internet| {
+        let world = World::new(internet, 90 * DAY_S);
+        let asks = || {
+            let origin = world.origin(pebble::FORBIDDEN_NAME);
+            origin.wait_to_say("Warning (no_certificate)");
+            origin.said().contains("Asking ca.test")
+        };
+        assert_eq!([(); 6].map(|()| asks()), [true, true, true, true, true, false]);
+    });
+}
+
+#[test]
 fn a_refusal_is_explained_and_the_broadcast_goes_on_without_browsers() {
     Internet::run(0, |internet| {
         let world = World::new(internet, 90 * DAY_S);

@@ -4,6 +4,7 @@
 //! the operator is warned, and the authority is asked again later.
 
 mod order;
+mod ration;
 mod store;
 
 use std::path::PathBuf;
@@ -14,11 +15,12 @@ use std::{io, thread};
 pub use hyper::Uri;
 use parking_lot::Mutex;
 
+use self::ration::Ration;
 use self::store::Store;
-use crate::Egress;
 use crate::gateway::Tls;
 use crate::monitor::Warning;
 use crate::validity::Validity;
+use crate::{Egress, clock};
 
 /// The wait after a failure doubles from the first of these to the second. Let's Encrypt allows a
 /// name five failed validations at once, and five more in each hour.
@@ -74,6 +76,7 @@ struct Renewer {
 impl Renewer {
     async fn run(self, mut current: Option<Validity>) {
         let mut backoff = RETRY.0;
+        self.wait_for_ration(current).await;
         loop {
             while let Some(wait) = current.and_then(|it| it.until_renewal(SystemTime::now())) {
                 tokio::time::sleep(wait.min(CALENDAR_INTERVAL)).await;
@@ -94,6 +97,23 @@ impl Renewer {
         }
     }
 
+    /// An origin that keeps failing is started again and again, and each start would ask at once.
+    async fn wait_for_ration(&self, current: Option<Validity>) {
+        let wait = self.store.ration().wait(clock::wall());
+        if wait.is_zero() {
+            return;
+        }
+        let text = format!(
+            "Asking for a certificate for {} has failed as often as an authority allows. \
+             The next attempt is in {} s.",
+            self.config.domain,
+            wait.as_secs()
+        );
+        let code = if current.is_some() { "certificate_not_renewed" } else { "no_certificate" };
+        *self.warning.lock() = Some(Warning { code, text });
+        tokio::time::sleep(wait).await;
+    }
+
     async fn renew(&self) -> Result<Validity, order::Failure> {
         let AcmeConfig { domain, directory, .. } = &self.config;
         let authority = directory.host().unwrap_or_default();
@@ -101,8 +121,11 @@ impl Renewer {
             "Asking {authority} for a certificate for {domain}, under its terms of service."
         );
         let account_key = self.store.account_key().map_err(order::Failure::Storage)?;
+        // Counted first, in case we do not live to see it fail. A disk that fails must not stop the order.
+        let _ = self.store.save_ration(self.store.ration().after_attempt(clock::wall()));
         let order = order::place(&self.config, account_key, &self.tls, &self.egress);
         let pem = tokio::time::timeout(ORDER_TIMEOUT, order).await.map_err(io::Error::from)??;
+        let _ = self.store.save_ration(Ration::default());
         if let Err(error) = self.store.save_certificate(pem.as_bytes()) {
             tracing::warn!("The certificate cannot be saved, so a restart will ask again: {error}");
         }
@@ -136,7 +159,7 @@ impl Renewer {
         // The reason is a stranger's text, which must not reach a terminal as commands.
         let reason = failure.to_string().replace(char::is_control, " ");
         let text = format!(
-            "{effect}: {reason}. {remedy} It will be tried again, and at once after a restart."
+            "{effect}: {reason}. {remedy} It will be tried again, and sooner after a restart."
         );
         Warning { code, text }
     }

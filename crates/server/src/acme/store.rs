@@ -4,12 +4,14 @@ use std::fs::{self, DirBuilder};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use instant_acme::Key;
 use tempfile::NamedTempFile;
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
 
 use super::AcmeConfig;
+use super::ration::Ration;
 
 const ACCOUNT_KEY: &str = "account.der";
 
@@ -17,12 +19,13 @@ pub(super) struct Store {
     /// Each authority has its own, so that a certificate from a rehearsal is not served for real.
     folder: PathBuf,
     certificate: String,
+    ration: String,
 }
 
 impl Store {
     pub fn new(AcmeConfig { domain, directory, folder }: &AcmeConfig) -> Self {
         let folder = folder.join(directory.host().unwrap_or_default());
-        Self { folder, certificate: format!("{domain}.pem") }
+        Self { folder, certificate: format!("{domain}.pem"), ration: format!("{domain}.attempts") }
     }
 
     /// The chain and its key. They share a file, so that a crash cannot leave a mismatched pair.
@@ -32,6 +35,15 @@ impl Store {
 
     pub fn save_certificate(&self, pem: &[u8]) -> io::Result<()> {
         self.replace(&self.certificate, pem)
+    }
+
+    pub fn ration(&self) -> Ration {
+        let text = fs::read_to_string(self.folder.join(&self.ration)).unwrap_or_default();
+        Ration { forgotten: Duration::from_secs(text.parse().unwrap_or(0)) }
+    }
+
+    pub fn save_ration(&self, ration: Ration) -> io::Result<()> {
+        self.replace(&self.ration, ration.forgotten.as_secs().to_string().as_bytes())
     }
 
     /// The stored key, or else a new one.
