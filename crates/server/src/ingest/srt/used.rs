@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -15,6 +16,7 @@ type Fingerprint = [u8; 8];
 
 /// A recorded handshake is refused until this many genuine ones have followed it.
 const MAX_FINGERPRINTS: usize = 1 << 16;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Clones share them, as must all the ports that have one passphrase. The default has no file.
 #[derive(Clone, Default)]
@@ -36,9 +38,16 @@ impl UsedHandshakes {
 
         // On a thread of its own, since a disk that hangs or is full must not keep the encoder out.
         let (to_disk, unsaved) = mpsc::channel::<Fingerprint>();
-        thread::spawn(move || {
-            unsaved.iter().try_for_each(|it| file.write_all(&it).and_then(|()| file.sync_data()))
-        });
+        let mut len = size_of_val(saved) as u64;
+        let append = move |fingerprint: &Fingerprint| {
+            // A write that failed may have left part of itself.
+            file.set_len(len)?;
+            file.write_all(fingerprint)?;
+            file.sync_data()?;
+            len += fingerprint.len() as u64;
+            Ok(())
+        };
+        thread::spawn(move || save(&unsaved, append));
         let fingerprints = Arc::new(Mutex::new(latest.iter().copied().collect()));
         Ok(Self { fingerprints, to_disk: Some(to_disk) })
     }
@@ -58,11 +67,42 @@ impl UsedHandshakes {
     }
 }
 
+/// Each is tried until it is saved, since one that is not could be replayed after a restart.
+fn save(
+    unsaved: &mpsc::Receiver<Fingerprint>,
+    mut append: impl FnMut(&Fingerprint) -> io::Result<()>,
+) {
+    for fingerprint in unsaved {
+        if let Err(error) = append(&fingerprint) {
+            tracing::warn!("An SRT handshake cannot be saved yet: {error}.");
+            while append(&fingerprint).is_err() {
+                thread::sleep(RETRY_INTERVAL);
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn a_write_that_fails_loses_neither_its_handshake_nor_the_next() {
+        let (to_disk, unsaved) = mpsc::channel();
+        [1, 2].into_iter().for_each(|it| to_disk.send([it; 8]).unwrap());
+        drop(to_disk);
+        let (mut saved, mut is_full) = (Vec::new(), true);
+        save(&unsaved, |fingerprint| {
+            if std::mem::take(&mut is_full) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            saved.push(fingerprint[0]);
+            Ok(())
+        });
+        assert_eq!(saved, [1, 2]);
+    }
 
     #[test]
     fn they_are_refused_after_a_restart_even_if_the_last_write_was_torn() {
