@@ -46,6 +46,19 @@ fn configure(rig: &Rig) {
     }
 }
 
+/// A unit fails to start if the file that a credential names is not there.
+#[test]
+fn a_unit_loads_a_credential_only_if_it_reads_it() {
+    let read = |name: &str| {
+        fs::read_to_string(format!("{}/../../deploy/systemd/{name}", env!("CARGO_MANIFEST_DIR")))
+    };
+    for role in ["origin", "relay", "tracker"] {
+        let parts = [&format!("swarmcast-{role}.service"), "swarmcast-.service.d/shared.conf"];
+        let unit = parts.map(|name| read(name).unwrap()).concat();
+        assert_eq!(unit.contains("LoadCredential=config:"), unit.contains("%d/config"), "{role}");
+    }
+}
+
 #[test]
 fn the_units_and_manifests_start_their_servers_which_leave_cleanly_on_sigterm() {
     let (_turn, rig) = (take_turn(), Rig::new());
