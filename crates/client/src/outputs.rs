@@ -146,3 +146,15 @@ impl Sink for VideoSink {
         Ok(bytes.is_empty() || gate.call(|| write(bytes)).transpose()?.is_some())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn video_is_not_handed_over_after_its_deadline() {
+        let mut sink = VideoSink(Box::new(|_| Err(io::ErrorKind::Other.into())), Arc::default());
+        assert!(!sink.offer(b"late", Instant::LONG_AGO).unwrap());
+        assert!(sink.offer(b"in time", Instant::NEVER).is_err(), "it was not called");
+    }
+}

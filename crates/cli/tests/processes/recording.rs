@@ -153,6 +153,19 @@ fn verify_and_export_tell_of_a_run_that_is_missing_or_cut_short() {
     }
 }
 
+/// The count in a number is the time in seconds, so only its random part keeps such starts apart.
+#[test]
+fn two_starts_on_empty_disks_never_share_a_number() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    let [first, second] = [(); 2].map(|()| {
+        record(&rig, &clip, "--key key");
+        let number = rig.logged().pop_first().unwrap().0;
+        fs::remove_dir_all(rig.path("data")).unwrap();
+        number.split('-').nth(1).unwrap().to_owned()
+    });
+    assert_ne!(first, second);
+}
+
 #[test]
 fn a_start_neither_deletes_nor_hides_a_damaged_last_record() {
     let (rig, clip) = (Rig::new(), clip(1));

@@ -161,6 +161,14 @@ mod tests {
     }
 
     #[test]
+    fn the_cores_deadline_reaches_the_write() {
+        let (generation, deadline) =
+            (generations("K").remove(0), clock::now() + TimeDelta::secs(7));
+        let event = swarmcast_proto::Event::Play { generation, delay: TimeDelta::ZERO, deadline };
+        assert_eq!(run(PlayerCommand::of(event, clock::now()), &[]).1, [deadline]);
+    }
+
+    #[test]
     fn a_player_that_misses_one_generation_rejoins_only_at_a_fresh_keyframe() {
         let commands = generations("KppKpKp").into_iter().map(play);
         let (outcomes, deadlines) = run(commands, &[true, false, false]);

@@ -83,3 +83,21 @@ impl Part {
         (all.len() == self.seqs.len() || all.last()?.manifest().last).then_some(all)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Params;
+    use crate::fixtures::{EPOCH, MAX_DELAY, NEXT_EPOCH, at, generation, key};
+
+    #[test]
+    fn a_signed_generation_with_another_number_is_refused() {
+        let receiver = Receiver::new(&Params::DEFAULT.repair, MAX_DELAY, at(0));
+        let part = Part { epoch: EPOCH, seqs: 4..5, range: None, is_blocks: false, cost: 0 };
+        let is_taken = |(epoch, seq)| {
+            let body = generation(epoch, seq, 1_000).to_record();
+            part.verify(&body, &receiver, &key().stream()).is_some()
+        };
+        assert_eq!([(EPOCH, 4), (EPOCH, 5), (NEXT_EPOCH, 4)].map(is_taken), [true, false, false]);
+    }
+}
