@@ -38,7 +38,7 @@ demo-hls: web
 # The tests come last, and the browsers have the machine to themselves.
 test:
 	@scripts/setup.sh chromium ffmpeg firefox kotlin linters namespaces nginx players prometheus \
-		pebble recent-ffmpeg routers shaka-packager web windows
+		pebble recent-ffmpeg routers shaka-packager strace web windows
 	$(MAKE) --jobs --output-sync lint web-lint licences bindings test-programs
 	$(MAKE) --jobs --output-sync --keep-going --assume-old=bindings live-test simulated-test
 	$(MAKE) --assume-old=browser-rig browser-test

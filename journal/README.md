@@ -245,6 +245,18 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [258. `check` asks each server who it is](258-check-asks-each-server-who-it-is.md)
 - [259. The origin looks up its own name again](259-the-origin-looks-up-its-name-again.md)
 - [260. An expired certificate is warned of](260-an-expired-certificate-is-warned-of.md)
+- [261. A new cap is judged by the whole stream](261-a-cap-is-judged-by-the-whole-stream.md)
+- [262. Ready means that video moves](262-ready-means-that-video-moves.md)
+- [263. A standby tries its disk](263-a-standby-tries-its-disk.md)
+- [264. Every queue is warned of](264-every-queue-is-warned-of.md)
+- [265. A stopped rendition has no share of a relay](265-a-stopped-rendition-has-no-share.md)
+- [266. An order number may be a number](266-an-order-number-may-be-a-number.md)
+- [267. SIGHUP does not stop a server](267-sighup-does-not-stop-a-server.md)
+- [268. Restarts remember failed orders](268-restarts-remember-failed-orders.md)
+- [269. Languages count in a ladder's declared rate](269-languages-count-in-a-ladders-rate.md)
+- [270. SRT handshakes are saved after a failed write](270-srt-handshakes-are-saved-after-a-failed-write.md)
+- [271. The origin's unit needs no other file](271-the-origins-unit-needs-no-other-file.md)
+- [272. Safeguards that no test noticed](272-safeguards-that-no-test-noticed.md)
 
 ## Bugs of 0.3: what strangers could do
 

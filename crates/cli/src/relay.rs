@@ -7,7 +7,7 @@ use swarmcast_node::bootstrap::{self, OriginNames};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, RELAY_CONNECTIONS};
 use swarmcast_proto::{
-    Event, Instant, Profile, Rate, State, StreamUrl, Ticket, Viewer, ViewerStats,
+    Event, Instant, Profile, Rate, State, StreamUrl, Ticket, TimeDelta, Viewer, ViewerStats,
 };
 use swarmcast_server::monitor::{Figure, Reading};
 
@@ -58,7 +58,7 @@ pub fn run(args: &Args) -> Result<()> {
     );
     config.profile = Profile::Relay;
     config.local.set_ip(args.advertise.unwrap_or(config.local.ip()));
-    let stop = Stop::on_signals()?;
+    let stop = Stop::for_server()?;
     let socket = WebRtc::new(socket, RELAY_CONNECTIONS, Some(args.cap))?;
     // All of a relay's cap is meant for the stream, so strangers get the minimum.
     socket.egress().set_stranger_budget(Rate::ZERO);
@@ -71,6 +71,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     ipv6.apply(&mut driver, port);
     let (mut state, mut sent) = (State::Connecting, Meter::default());
+    let mut supply = Supply { received: 0, rose: Instant::LONG_AGO };
     while !stop.is_asked() && state != State::Ended && state.remedy().is_none() {
         driver.turn(Instant::NEVER, |relay, now| {
             while let Some(event) = relay.poll_event() {
@@ -81,10 +82,14 @@ pub fn run(args: &Args) -> Result<()> {
             }
         })?;
         reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
-            reading(state, &driver.role().stats())
+            let stats = driver.role().stats();
+            supply.note(&stats);
+            reading(supply.has_stream(), &stats)
         });
         dns.follow(driver.role_mut());
-        status.update(|elapsed| describe(state, &driver, sent.read(driver.sent(), elapsed)));
+        status.update(|elapsed| {
+            describe(supply.has_stream(), &driver, sent.read(driver.sent(), elapsed))
+        });
     }
     driver.shut_down();
     if let Some(why) = state.remedy() {
@@ -95,11 +100,30 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn describe(state: State, driver: &Driver<Viewer, WebRtc>, out: Rate) -> String {
+/// Whether video is coming, in any rendition. Parents prove nothing, since relays can be each other's.
+struct Supply {
+    received: u64,
+    rose: Instant,
+}
+
+impl Supply {
+    fn note(&mut self, stats: &ViewerStats) {
+        if std::mem::replace(&mut self.received, stats.counters.received) < self.received {
+            self.rose = clock::now();
+        }
+    }
+
+    /// An input that follows HLS may pause for a whole segment.
+    fn has_stream(&self) -> bool {
+        clock::now() < self.rose + TimeDelta::secs(7)
+    }
+}
+
+fn describe(has_stream: bool, driver: &Driver<Viewer, WebRtc>, out: Rate) -> String {
     let stats = driver.role().stats();
     format!(
         "{}: out {} of {} to {} directly, sent {}",
-        reading(state, &stats).state,
+        reading(has_stream, &stats).state,
         megabits(out),
         megabits(stats.uplink),
         stats.children,
@@ -107,8 +131,7 @@ fn describe(state: State, driver: &Driver<Viewer, WebRtc>, out: Rate) -> String 
     )
 }
 
-fn reading(state: State, stats: &ViewerStats) -> Reading {
-    let ready = state == State::Live && stats.parents > 0;
+fn reading(ready: bool, stats: &ViewerStats) -> Reading {
     let figures = vec![
         Figure::new("children", "Neighbours that it sends to", stats.children as f64),
         Figure::new("parents", "Neighbours that it receives from", stats.parents as f64),

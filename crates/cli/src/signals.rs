@@ -24,6 +24,16 @@ impl Stop {
         Ok(Self(asked))
     }
 
+    /// The same for a server. One that has no terminal to lose takes SIGHUP for the request to
+    /// reload that it usually is, and carries on, since it follows its files anyway.
+    #[cfg(unix)]
+    pub fn for_server() -> io::Result<Self> {
+        if std::fs::File::open("/dev/tty").is_err() {
+            flag::register(signal_hook::consts::SIGHUP, Arc::default())?;
+        }
+        Self::on_signals()
+    }
+
     pub fn is_asked(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }

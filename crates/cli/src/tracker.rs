@@ -36,7 +36,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let mut socket = address::listen(args.listen)?;
     socket.answer_from_called_address()?;
-    let stop = Stop::on_signals()?;
+    let stop = Stop::for_server()?;
     let mut status = Status::start_as(args.log.log_format);
     let name = address::reachable(socket.local_addr()?).to_string();
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;

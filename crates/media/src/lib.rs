@@ -39,7 +39,9 @@ pub use exporter::{Exported, Exporter};
 pub use health::{InputHealth, InputWarning};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use keyframes::KeyframeReader;
-pub use mp4::{boxes::take_header as take_box_header, is_fragmented_mp4, picture_height};
+pub use mp4::{
+    boxes::take_header as take_box_header, is_fragmented_mp4, picture_height, sound_tracks,
+};
 pub use remuxer::{Format, Output, Remuxer};
 pub use splitter::{MediaTime, Piece, Splitter};
 

@@ -5,12 +5,15 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
 
-use swarmcast_proto::{Generation, GenerationId, Origin};
+use swarmcast_proto::{Generation, GenerationId, Instant, Origin, TimeDelta};
 
+use crate::clock;
 use crate::log::{Log, LogError};
 
 /// Generations that may await the disk at once: 10 MB at most.
 const BACKLOG: usize = 256;
+/// A generation that has waited this long for the disk has lost much of its time to reach viewers.
+const SLOW: TimeDelta = TimeDelta::secs(3);
 
 /// A step on a generation's way to being published.
 #[derive(Clone, Copy, Debug)]
@@ -25,7 +28,8 @@ pub enum Progress<'a> {
 pub struct Recorder {
     to_disk: Option<Sender<Generation>>,
     from_disk: Receiver<Result<GenerationId, LogError>>,
-    unconfirmed: VecDeque<Generation>,
+    /// Each with when it was handed to the disk.
+    unconfirmed: VecDeque<(Generation, Instant)>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -51,9 +55,12 @@ impl Recorder {
         mut observe: impl FnMut(Progress<'_>),
     ) -> Result<(), LogError> {
         while let Some(id) = self.poll_durable()? {
-            let durable =
-                self.unconfirmed.iter().position(|it| it.id() == id).map_or(0, |last| last + 1);
-            for generation in self.unconfirmed.drain(..durable) {
+            let durable = self
+                .unconfirmed
+                .iter()
+                .position(|(it, _)| it.id() == id)
+                .map_or(0, |last| last + 1);
+            for (generation, _) in self.unconfirmed.drain(..durable) {
                 observe(Progress::Durable(&generation));
             }
             origin.recorded(id);
@@ -62,7 +69,7 @@ impl Recorder {
             && let Some(generation) = origin.poll_record()
         {
             observe(Progress::Cut(&generation));
-            self.unconfirmed.push_back(generation.clone());
+            self.unconfirmed.push_back((generation.clone(), clock::now()));
             // If the thread has gone, the next exchange finds the reason.
             let _ = self.to_disk.as_ref().map(|disk| disk.send(generation));
         }
@@ -72,6 +79,12 @@ impl Recorder {
     /// Whether the disk is keeping up. While it is not, leave the input unread.
     pub fn has_room(&self) -> bool {
         self.unconfirmed.len() < BACKLOG
+    }
+
+    /// Whether the disk is holding the broadcast up.
+    pub fn is_slow(&self) -> bool {
+        !self.has_room()
+            || self.unconfirmed.front().is_some_and(|&(_, cut)| clock::now() - cut > SLOW)
     }
 
     fn poll_durable(&self) -> Result<Option<GenerationId>, LogError> {
@@ -113,7 +126,6 @@ fn record(
 mod tests {
     use std::path::Path;
 
-    use swarmcast_proto::Instant;
     use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
 
     use super::*;

@@ -5,6 +5,7 @@ use swarmcast_media::{Damage, KeyframeReader, picture_height};
 use swarmcast_node::{Driver, WebRtc, clock};
 use swarmcast_proto::{Heights, Instant, Origin, Rate, TimeDelta};
 use swarmcast_server::gateway::Objects;
+use swarmcast_server::log::DiskWatch;
 use swarmcast_server::monitor::ScreenTotals;
 use swarmcast_server::{Ingest, Input, Progress, Recorder};
 
@@ -30,6 +31,7 @@ pub struct Broadcast {
     /// `None` once the input has ended.
     ingest: Option<Ingest>,
     recorder: Recorder,
+    disk: DiskWatch,
     renewals: Renewals,
     objects: Objects,
     partner: Option<PartnerWatch>,
@@ -40,6 +42,7 @@ pub struct Broadcast {
     keyframes: KeyframeReader,
     declared_rates: DeclaredRates,
     next_sharing: Instant,
+    awaiting_leases: usize,
     read_bytes: u64,
     read: Meter,
     sent: Meter,
@@ -49,7 +52,7 @@ impl Broadcast {
     pub fn new(
         driver: Driver<Origin, WebRtc>,
         ingest: Ingest,
-        recorder: Recorder,
+        (recorder, disk): (Recorder, DiskWatch),
         (renewals, objects): (Renewals, Objects),
         reloader: Reloader,
     ) -> Self {
@@ -58,6 +61,7 @@ impl Broadcast {
             driver,
             ingest: Some(ingest),
             recorder,
+            disk,
             renewals,
             objects,
             partner: None,
@@ -67,6 +71,7 @@ impl Broadcast {
             heights: Heights::default(),
             keyframes: KeyframeReader::default(),
             declared_rates: DeclaredRates::default(),
+            awaiting_leases: 0,
             read_bytes: 0,
             read,
             sent,
@@ -112,13 +117,16 @@ impl Broadcast {
             }
             self.objects.follow(self.driver.role().objects());
             self.renewals.update(self.driver.socket_mut(), status);
-            self.reloader.update(&mut self.driver, status);
+            self.reloader.update(&mut self.driver, &self.declared_rates, status);
             self.partner.iter_mut().for_each(|it| it.update(self.driver.role_mut(), status));
             if let Some((hls, partner)) = self.objects.hls.as_ref().zip(self.partner.as_ref()) {
                 hls.refer_to(partner.broadcaster(self.driver.role()));
             }
             if reporter.is_due() {
                 let sample = self.driver.role_mut().poll_screens(clock::now());
+                self.awaiting_leases = self.driver.role_mut().awaiting_leases(clock::now());
+                self.disk.set_idle(!self.driver.role().is_active());
+                self.reloader.note_input(self.read_bytes);
                 let outrun = self.declared_rates.warning(self.driver.role_mut());
                 let (origin, sent) = (self.driver.role(), self.driver.sent());
                 reporter.update(
@@ -180,7 +188,8 @@ impl Broadcast {
                         let height = picture_height(&part.bytes).unwrap_or(0);
                         self.heights.0[usize::from(part.rendition)] = height;
                         origin.set_manifest_extensions(self.heights.to_extensions());
-                        let of_input = || self.ingest.as_ref()?.declared_rate(part.rendition);
+                        let of_input =
+                            || self.ingest.as_ref()?.declared_rate(part.rendition, &part.bytes);
                         let rate = self.reloader.bitrate(part.rendition).or_else(of_input);
                         self.declared_rates.set(origin, part.rendition, rate);
                     }
@@ -210,13 +219,15 @@ impl Broadcast {
     }
 
     fn flow(&self, input: Rate) -> Flow {
+        let is_passive = !self.driver.role().is_active();
         match self.ingest {
             None => Flow::Ending,
-            _ if !self.recorder.has_room() => Flow::SlowDisk,
+            _ if self.recorder.is_slow() => Flow::SlowDisk,
             _ if input == Rate::ZERO => Flow::NoInput,
-            _ if !self.driver.role().is_active() => Flow::StandingBy,
-            _ if self.driver.role().stats().published == 0 => Flow::NoKeyframe,
             _ if input > self.reloader.cap() => Flow::OverCap,
+            _ if is_passive && self.disk.fault().is_some() => Flow::CannotRecord,
+            _ if is_passive => Flow::StandingBy,
+            _ if self.driver.role().stats().published == 0 => Flow::NoKeyframe,
             _ => Flow::Live,
         }
     }
@@ -227,6 +238,8 @@ impl Broadcast {
             flow: self.flow(input),
             input,
             damage: self.damage,
+            disk_fault: self.disk.fault(),
+            awaiting_leases: self.awaiting_leases,
             renditions: self.driver.role().renditions(),
             input_warnings: self.ingest.iter().flat_map(Ingest::warnings).collect(),
             stats,
@@ -243,7 +256,7 @@ impl Broadcast {
             "{state}: {} watching, {:.0} queued, in {}, out {} to {} directly, {} generations, \
              sent {}{}",
             audience.watching,
-            audience.queued,
+            audience.queued.max(self.awaiting_leases as f64),
             megabits(read),
             megabits(self.sent.read(self.driver.sent(), elapsed)),
             stats.children,

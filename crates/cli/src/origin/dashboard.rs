@@ -62,6 +62,8 @@ pub enum Flow {
     NoInput,
     NoKeyframe,
     SlowDisk,
+    /// It stands by, and would not last if it took over.
+    CannotRecord,
     OverCap,
     Ending,
 }
@@ -74,6 +76,7 @@ impl Flow {
             Self::NoInput => "waiting for input",
             Self::NoKeyframe => "waiting for a keyframe",
             Self::SlowDisk => "waiting for the disk",
+            Self::CannotRecord => "standing by with a disk that cannot record",
             Self::OverCap => "the input is faster than --cap",
             Self::Ending => "ending",
         }
@@ -81,7 +84,7 @@ impl Flow {
 
     fn warning(self) -> Option<Warning> {
         let (code, text) = match self {
-            Self::Live | Self::StandingBy | Self::Ending => return None,
+            Self::Live | Self::StandingBy | Self::CannotRecord | Self::Ending => return None,
             Self::NoInput => ("no_input", "No video is coming in. Check the encoder."),
             Self::NoKeyframe => {
                 ("no_keyframe", "The input has no keyframes. Have the encoder make one every 2 s.")
@@ -102,6 +105,8 @@ pub struct Snapshot {
     pub flow: Flow,
     pub input: Rate,
     pub damage: Damage,
+    pub disk_fault: Option<String>,
+    pub awaiting_leases: usize,
     pub input_warnings: Vec<InputWarning>,
     pub stats: OriginStats,
     pub audience: SwarmStats,
@@ -111,7 +116,12 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn reading(&self) -> Reading {
-        let warnings = [self.flow.warning(), lateness(&self.audience), shortage(&self.audience)];
+        let warnings = [
+            self.flow.warning(),
+            self.disk_fault.as_deref().map(disk_warning),
+            lateness(&self.audience),
+            supply_warning(&self.audience, &self.renditions, self.awaiting_leases),
+        ];
         let is_ladder = self.renditions.len() > 1;
         let of_input = self.input_warnings.iter().cloned();
         let of_input = of_input.map(|InputWarning { code, text }| Warning { code, text });
@@ -120,6 +130,7 @@ impl Snapshot {
             screens: None,
             state: self.flow.name(),
             ready: matches!(self.flow, Flow::Live | Flow::StandingBy),
+            is_standing_by: self.flow == Flow::StandingBy,
             warnings: warnings.into_iter().flatten().chain(of_input).collect(),
             figures: self.figures(),
             renditions: self
@@ -143,7 +154,8 @@ impl Snapshot {
             Figure::new(
                 "queued_viewers",
                 "Viewers waiting to be admitted",
-                audience.queued.round(),
+                // One who has no UDP may wait in both queues.
+                audience.queued.round().max(self.awaiting_leases as f64),
             ),
             Figure::new("on_time_ratio", "Generations played, of those due", audience.on_time),
             time("delay_median_seconds", "How far behind the median viewer is", audience.delay_p50),
@@ -176,6 +188,33 @@ fn lateness(audience: &SwarmStats) -> Option<Warning> {
     let missed = 1.0 - audience.on_time.filter(|&share| share < PROMISED_ON_TIME)?;
     let text = format!("Viewers are missing {:.1}% of the video.", 100.0 * missed);
     Some(Warning { code: "late", text })
+}
+
+fn disk_warning(fault: &str) -> Warning {
+    let text = format!(
+        "The disk for --data is not fit to record on: {fault}. \
+         An origin stops as soon as it cannot record. Make room, or lower --retain."
+    );
+    Warning { code: "disk_unfit", text }
+}
+
+/// Upload that is spare in one rendition is no use to those who wait for another, nor the swarm's to
+/// those who can only fetch by HTTP. So each queue is judged by itself, and then the whole.
+fn supply_warning(
+    audience: &SwarmStats,
+    renditions: &[(Rendition, SwarmStats)],
+    awaiting_leases: usize,
+) -> Option<Warning> {
+    let queues = renditions.iter().filter(|(_, swarm)| swarm.queued.round() >= 1.0);
+    let longest = queues.max_by(|(_, a), (_, b)| a.queued.total_cmp(&b.queued));
+    let for_leases = (awaiting_leases > 0).then(|| Warning {
+        code: "supply_short",
+        text: format!(
+            "Upload has run short for viewers who can only fetch by HTTP, of whom {awaiting_leases} \
+             must wait. Raise --cap or --edge-budget, add an edge, or lower the bitrate."
+        ),
+    });
+    longest.and_then(|(_, swarm)| shortage(swarm)).or(for_leases).or_else(|| shortage(audience))
 }
 
 /// The sum allows nothing for the upload that those in the queue will bring, so it errs high.
@@ -236,6 +275,15 @@ mod tests {
         let lack = format!("{:.1} Mbit/s", 200.0 / QUEUE_LOAD - 100.0);
         assert_eq!(code, "supply_short");
         assert!(text.contains("50 viewers are waiting") && text.contains(&lack), "{text}");
+    }
+
+    #[test]
+    fn a_queue_is_announced_though_upload_is_spare_elsewhere() {
+        let rendition = |id, swarm| (Rendition { id, bitrate: Rate::kbps(2_000) }, swarm);
+        let all = SwarmStats { supply: Rate::kbps(200_000), ..swarm(50, 12.0) };
+        let ladder = [rendition(0, swarm(0, 0.0)), rendition(1, swarm(50, 12.0))];
+        assert_eq!(supply_warning(&all, &ladder, 0).unwrap().code, "supply_short");
+        assert_eq!(supply_warning(&swarm(0, 0.0), &ladder[..1], 0), None);
     }
 
     #[test]

@@ -15,6 +15,11 @@ impl DeclaredRates {
         origin.declare_rate(rendition, declared);
     }
 
+    /// Of all renditions, once these `bitrates` have taken the place of the first.
+    pub fn total_with(&self, bitrates: &[Rate]) -> Rate {
+        bitrates.iter().chain(self.0.iter().skip(bitrates.len()).flatten()).copied().sum()
+    }
+
     /// A warning about the first rendition whose input is well above its declared rate.
     pub fn warning(&self, origin: &mut Origin) -> Option<Warning> {
         let mut declared = (0..).zip(self.0).filter_map(|(id, rate)| Some((id, rate?)));

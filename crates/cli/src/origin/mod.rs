@@ -22,7 +22,7 @@ use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
 use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TimeDelta,
 };
-use swarmcast_server::log::{DataFolder, Log};
+use swarmcast_server::log::{DataFolder, DiskWatch, Log};
 use swarmcast_server::{Recorder, key_file};
 
 use crate::quantity::{parse_rate, parse_retention};
@@ -138,7 +138,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let (mut objects, nginx) =
         edge::prepare(&args.edge, &key, (&args.data, &link), is_proxied, &status)?;
     objects.status.is_standby = is_standby;
-    let stop = Stop::on_signals()?;
+    let stop = Stop::for_server()?;
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
     let started = clock::now();
     let config = OriginConfig {
@@ -175,6 +175,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }
     let recorder = Recorder::start(log, socket.beneath().waker());
+    let disk = (recorder, DiskWatch::start(args.data.clone(), args.retain));
     let (served, acme) = ((&link, Some(objects.clone())), args.domain.acme(&args.data));
     let renewals = args.browsers.open(&mut socket, &name, served, acme, &status)?;
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
@@ -182,7 +183,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     origin.set_when_full(args.when_full.into());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
-    Broadcast::new(driver, ingest, recorder, (renewals, objects), Reloader::start(settings, nginx))
+    Broadcast::new(driver, ingest, disk, (renewals, objects), Reloader::start(settings, nginx))
         .with_partner(partner_watch)
         .run(&stop, status, reporter)
 }

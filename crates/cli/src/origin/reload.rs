@@ -2,6 +2,7 @@
 //!
 //! The config file and the key files are read as they were at the start, so they are checked alike.
 
+use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
@@ -9,11 +10,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use clap::FromArgMatches;
-use swarmcast_node::{Driver, WebRtc};
-use swarmcast_proto::{IssuerKey, Origin, Rate};
+use swarmcast_node::{Driver, WebRtc, clock};
+use swarmcast_proto::{Instant, IssuerKey, Origin, Rate};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use super::Args;
+use super::declared_rates::DeclaredRates;
 use super::edge::NginxFile;
 use super::rtp::Rtp;
 use super::when_full::WhenFull;
@@ -27,6 +29,8 @@ const LIVE_OPTIONS: [&str; 6] =
     ["--cap=", "--when-full=", "--bitrate=", "--edge-budget=", "--ticket-issuer=", "--rtp="];
 /// Under this many times the stream's rate, an origin cannot get even one copy out.
 const LEAST_CAP_STREAMS: f64 = 1.5;
+/// The input's rate is taken over this many readings, which are a second apart.
+const INPUT_READINGS: usize = 30;
 
 #[derive(Clone, PartialEq)]
 pub struct Settings {
@@ -74,10 +78,31 @@ impl Settings {
     }
 }
 
+/// The count of bytes at each of the last readings, oldest first.
+#[derive(Default)]
+struct RecentInput(VecDeque<(Instant, u64)>);
+
+impl RecentInput {
+    fn note(&mut self, bytes: u64) {
+        self.0.push_back((clock::now(), bytes));
+        if self.0.len() > INPUT_READINGS {
+            self.0.pop_front();
+        }
+    }
+
+    fn rate(&self) -> Rate {
+        match self.0.front().zip(self.0.back()) {
+            Some((first, last)) if first.0 < last.0 => Rate::of(last.1 - first.1, last.0 - first.0),
+            _ => Rate::ZERO,
+        }
+    }
+}
+
 pub struct Reloader {
     current: Settings,
     changes: Receiver<Result<Settings, String>>,
     nginx: Option<NginxFile>,
+    input: RecentInput,
     /// Why what is in the files is not what is in force.
     warning: Option<Warning>,
 }
@@ -98,7 +123,12 @@ impl Reloader {
                 last = read;
             }
         });
-        Self { current, changes, nginx, warning: None }
+        Self { current, changes, nginx, input: RecentInput::default(), warning: None }
+    }
+
+    /// This many bytes have come in so far. Call it about once a second.
+    pub fn note_input(&mut self, bytes: u64) {
+        self.input.note(bytes);
     }
 
     pub fn cap(&self) -> Rate {
@@ -111,10 +141,16 @@ impl Reloader {
     }
 
     /// Applies all of a change, or none of it.
-    pub fn update(&mut self, driver: &mut Driver<Origin, WebRtc>, status: &Status) {
+    pub fn update(
+        &mut self,
+        driver: &mut Driver<Origin, WebRtc>,
+        declared: &DeclaredRates,
+        status: &Status,
+    ) {
         let Ok(change) = self.changes.try_recv() else { return };
-        let applied =
-            change.map_err(|it| anyhow!(it)).and_then(|it| self.apply(it, driver, status));
+        let applied = change
+            .map_err(|it| anyhow!(it))
+            .and_then(|it| self.apply(it, driver, declared, status));
         self.warning = applied.err().map(|error| Warning {
             code: "settings_refused",
             text: format!("The new settings are refused, and the old ones stay: {error}."),
@@ -125,13 +161,16 @@ impl Reloader {
         &mut self,
         new: Settings,
         driver: &mut Driver<Origin, WebRtc>,
+        declared: &DeclaredRates,
         status: &Status,
     ) -> Result<()> {
         if let Some(option) = self.current.fixed_change(&new) {
             bail!("`{option}` changes only at a restart");
         }
         if new.cap != self.current.cap {
-            let stream: Rate = driver.role().renditions().iter().map(|(it, _)| it.bitrate).sum();
+            // A standby publishes nothing, and a quiet passage says little of what is to come.
+            let published: Rate = driver.role().renditions().iter().map(|(it, _)| it.bitrate).sum();
+            let stream = published.max(self.input.rate()).max(declared.total_with(&new.bitrates));
             let least = stream.scaled(LEAST_CAP_STREAMS).min(self.current.cap);
             if new.cap < least {
                 bail!("this stream needs a cap of {} or more", megabits(least));

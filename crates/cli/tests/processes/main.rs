@@ -30,6 +30,8 @@ mod origin_faults;
 mod packages;
 mod playback;
 mod reach;
+#[cfg(target_os = "linux")]
+mod readiness;
 mod recording;
 mod rig;
 #[cfg(target_os = "linux")]

@@ -93,6 +93,33 @@ fn a_bad_change_is_refused_whole_and_a_good_one_clears_the_warning() {
 }
 
 #[test]
+fn a_cap_is_refused_under_the_declared_rate_and_by_a_standby_under_its_inputs() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let settings = |lines| configure(&rig, &format!("listen = '127.0.0.1:0'\n{lines}"));
+    settings("cap = '20Mbit'");
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let port = socket.local_addr().unwrap();
+    let mut origin = rig.origin(&format!("--config origin.toml --standby {port}"));
+    let _encoder = Encoder::start(&mut origin);
+    origin.wait_to_say("live:");
+    drop(socket);
+    let address = rig.link().parse::<StreamUrl>().unwrap().origin;
+    let flags = format!("--config origin.toml --listen {port} --standby-for {address}");
+    let mut standby = rig.spawn(&format!("origin --data other --key data/key {flags}"));
+    let _encoder = Encoder::start(&mut standby);
+    standby.wait_to_say("standing by:");
+
+    settings("cap = '50kbit'");
+    standby.wait_to_say("this stream needs a cap of");
+    origin.wait_to_say("this stream needs a cap of");
+    settings("cap = '20Mbit'");
+    origin.wait_to_say("The warning settings_refused has passed");
+    // The encoder's 2 Mbit/s are then a quiet passage.
+    settings("cap = '7Mbit'\nbitrate = '8Mbit'");
+    origin.wait_to_say("this stream needs a cap of 12");
+}
+
+#[test]
 fn who_gives_way_when_full_changes_on_air() {
     let rig = Rig::new();
     let fixed = "listen = '127.0.0.1:0'\ncap = '5Mbit'";

@@ -151,6 +151,17 @@ fn a_ladder_warns_that_it_loses_the_emsg_cues_of_a_file() {
 }
 
 #[test]
+fn a_ladders_declared_rate_allows_for_each_further_language() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    record(&rig, &format!("-t 8 -map 0 -map 1 -map 1 -map 1 {H264} -c:a aac"), "match.mkv");
+    let mut origin =
+        rig.spawn(&format!("{ORIGIN} --input match.mkv --ladder 250kbit --log-format json"));
+    origin.succeeds();
+    let declared = format!("\"declared_bytes_per_second\":{}", (250 + 2 * 64) * 125);
+    assert!(origin.said().contains(&declared));
+}
+
+#[test]
 fn every_language_of_a_file_reaches_a_native_player_with_or_without_a_ladder() {
     for ladder in ["", "--ladder 300kbit"] {
         let rig = Rig::new();

@@ -31,6 +31,11 @@ pub fn picture_height(keyframe: &[u8]) -> Option<u16> {
     }
 }
 
+/// How many sound tracks there are, if these bytes begin with an initialisation segment.
+pub fn sound_tracks(keyframe: &[u8]) -> usize {
+    Init::parse(keyframe.to_vec(), 0).map_or(0, |init| init.audio.len())
+}
+
 /// So many ticks, or nothing if they are negative.
 pub fn duration(ticks: i64) -> Duration {
     Duration::from_micros((ticks.max(0) as u64).saturating_mul(1_000_000) / TICKS_PER_S as u64)

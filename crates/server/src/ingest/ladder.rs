@@ -28,6 +28,11 @@ impl Rung {
     /// Any less leaves the picture too little beside the sound.
     pub const MIN_RATE: Rate = Rate::kbps(150);
 
+    /// Its rate with so many tracks of sound.
+    pub(super) fn rate_with(self, sound_tracks: usize) -> Rate {
+        self.rate + Rate::kbps(AUDIO_KBPS * sound_tracks.saturating_sub(1) as u64)
+    }
+
     /// With a height that suits the rate.
     pub fn at(rate: Rate) -> Self {
         let heights = [(4_000, 1080), (1_800, 720), (900, 480), (400, 360)];

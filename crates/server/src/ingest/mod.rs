@@ -291,9 +291,13 @@ impl Ingest {
     }
 
     /// The mean rate that a rendition's encoder is set to, sound included, if it has said.
-    pub fn declared_rate(&self, rendition: u8) -> Option<Rate> {
+    /// Its `keyframe` shows how many sound tracks it has.
+    pub fn declared_rate(&self, rendition: u8, keyframe: &[u8]) -> Option<Rate> {
         match &self.renditions {
-            Renditions::Ladder(rungs) => rungs.get(usize::from(rendition)).map(|rung| rung.rate),
+            Renditions::Ladder(rungs) => {
+                let rung = rungs.get(usize::from(rendition))?;
+                Some(rung.rate_with(swarmcast_media::sound_tracks(keyframe)))
+            }
             _ => self.operator.declared_rate(rendition.into()),
         }
     }

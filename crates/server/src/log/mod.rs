@@ -8,6 +8,7 @@ mod disk;
 mod frame;
 mod replay;
 mod segments;
+mod watch;
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -18,6 +19,7 @@ use swarmcast_proto::{Epoch, Generation, StreamKey};
 use disk::{Disk, Folder};
 pub use replay::{Finding, Flaw, replay};
 use segments::{Recovered, Segments};
+pub use watch::DiskWatch;
 
 /// About two hours at 2 Mbit/s.
 pub const DEFAULT_RETENTION_BYTES: u64 = 2_000_000_000;
@@ -35,7 +37,8 @@ pub enum LogError {
     Unusable(PathBuf, io::Error),
     /// The records are intact, but not this stream's.
     #[error(
-        "the log in {0} was signed with another key; use that key, or choose another data folder"
+        "the log in {0} was signed with another key, or is from release 0.1; \
+         use that key, or choose another data folder"
     )]
     OtherKey(PathBuf),
     /// A write or a sync failed.

@@ -12,6 +12,9 @@ pub struct Reading {
     pub state: &'static str,
     /// It is doing its job, and not waiting for something.
     pub ready: bool,
+    /// Its job is to wait until the other origin fails, so it has no stream to serve.
+    #[serde(skip)]
+    pub is_standing_by: bool,
     /// What its operator should know.
     pub warnings: Vec<Warning>,
     /// In JSON, each is a member under its name.

@@ -105,7 +105,7 @@ pub(super) fn current(history: &History, now: Instant) -> Result<Arc<Entry>, (St
 
 fn health(history: Arc<History>, must_be_ready: bool) -> Response {
     let answer = current(&history, clock::now()).map(|entry| {
-        let well = entry.reading.ready || !must_be_ready;
+        let well = (entry.reading.ready && !entry.reading.is_standing_by) || !must_be_ready;
         let status = if well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
         (status, format!("{}\n", entry.reading.state))
     });

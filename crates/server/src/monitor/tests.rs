@@ -26,6 +26,7 @@ fn reading(viewers: f64) -> Reading {
         drops: Default::default(),
         state: "live",
         ready: true,
+        is_standing_by: false,
         warnings: vec![Warning { code: "supply_short", text: "Add relays.".into() }],
         figures: vec![
             Figure::new("viewers", "Watching", viewers),
