@@ -17,8 +17,9 @@ One ration is for the prefix that would get the checks: 12 at once, and one in 8
 **What it cost.** A browser whose TCP and UDP leave by different /24s, as behind an office's HTTP proxy, can no longer call a browser whose NAT lets in only replies. It can still call apps, servers and open browsers, and can be called.
 An attacker can use up one browser's ration for one prefix, and so keep neighbours from introducing peers there. Trackers still can.
 
-**What is left.** A rationed candidate still draws about 17 times its offer's bytes. By arithmetic, one browser sends one prefix 34 kB at first and then 3 kbit/s, but an attacker may reach many browsers.
-A page cannot make a browser send fewer checks, and both ends must send before either has proof. Dropping these candidates would end links by IPv6 and through neighbours.
-Padding each such offer to a third of its checks, about 1 kB for each candidate, would close the gap. That changes the wire and what a join costs, and was not tried.
+**What is left.** A rationed call still draws 14 kB, since a browser checks one candidate as busily as four. We had guessed a quarter of that.
+With a forged source, one offer had a gain of 77, and forty drew 168 kB, which is the ration. After that one browser sends one prefix 14 kbit/s by arithmetic, where it sent 400 to 600. But an attacker may reach many browsers, and its own prefix has no ration.
+A page cannot make a browser send fewer checks, and both ends must send before either has proof. Dropping these candidates would end links by IPv6 and through neighbours, and padding each such offer to a third of its checks would take 5 kB.
+`audit/cases/security/forged_offer_aims_a_few_checks.py` shows what is left.
 
 **Tests.** Those in `webrtc/check_quota.rs`, which include an office, both versions of IP and a proxy, and `web/test/lan.test.js`. `audit/cases/security/browser_checks_a_third_party.py` shows it with the real program.

@@ -1,6 +1,6 @@
 //! Which public addresses a browser may send ICE checks to. See journal 282.
 //!
-//! A browser sends about 3 kB to each candidate that never answers, and a peer can name anyone's.
+//! A browser sends about 14 kB to candidates that never answer, and a peer can name anyone's.
 //! So a candidate is taken on trust only if a tracker has seen the peer in its prefix. Honest peers
 //! have others too: in the other version of IP, or passed on by a neighbour. Those are rationed,
 //! and a call that succeeds gives its ration back.
