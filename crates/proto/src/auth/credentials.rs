@@ -98,10 +98,15 @@ impl Credentials {
         self.pass_in_use().is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))
     }
 
-    /// A proof of our pass for the tracker that gave us `cookie`, if the stream is paid for or we
+    /// A proof of our pass for the origin that gave us `cookie`, if the stream is paid for or we
     /// are a relay.
     pub fn show_tracker(&self, cookie: u64) -> Option<Box<CredentialProof>> {
         Some(self.show(self.pass_in_use()?, Challenge::Tracker(cookie)))
+    }
+
+    /// The same for a separate tracker.
+    pub fn show_separate_tracker(&self, cookie: u64) -> Option<Box<CredentialProof>> {
+        Some(self.show(self.pass_in_use()?, Challenge::SeparateTracker(cookie)))
     }
 
     /// A proof of our pass for the parent with this key, if it needs one.

@@ -61,12 +61,23 @@ impl CredentialVerifier {
         shown: &CredentialProof,
         challenge: Challenge,
     ) -> Result<(), Denial> {
+        self.inspect_any(now, shown, &[challenge])
+    }
+
+    /// The same, where the holder may have signed any of `challenges`.
+    fn inspect_any(
+        &self,
+        now: Instant,
+        shown: &CredentialProof,
+        challenges: &[Challenge],
+    ) -> Result<(), Denial> {
         let CredentialProof { pass, proof } = shown;
         if pass.expires_s <= self.unix_s(now) {
             return Err(Denial::Expired);
         }
         let holder = StreamKey(pass.holder);
-        let good = self.is_genuine(pass) && holder.verify(&challenge.signed_bytes(), proof);
+        let good = self.is_genuine(pass)
+            && challenges.iter().any(|it| holder.verify(&it.signed_bytes(), proof));
         good.then_some(()).ok_or(Denial::Invalid)
     }
 }

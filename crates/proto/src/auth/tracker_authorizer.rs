@@ -66,7 +66,10 @@ impl TrackerAuthorizer {
             return Some(Ok(peer.relay));
         }
         self.checks.take(now, from)?;
-        if let Err(why) = self.verifier.inspect(now, shown, Challenge::Tracker(cookie)) {
+        // Release 0.3 shows a pass to a separate tracker as it does to an origin.
+        let challenges = [Challenge::SeparateTracker(cookie), Challenge::Tracker(cookie)];
+        let challenges = &challenges[usize::from(self.issuer.is_some())..];
+        if let Err(why) = self.verifier.inspect_any(now, shown, challenges) {
             return Some(unproven(why));
         }
         self.checks.note_good(from, &shown.pass.holder);

@@ -52,8 +52,11 @@ wire_struct! {
 /// sees the proof cannot replay it elsewhere.
 #[derive(Clone, Copy, Debug)]
 pub enum Challenge {
-    /// The tracker that gave the holder's address this cookie.
+    /// The origin that gave the holder's address this cookie.
     Tracker(u64),
+    /// The separate tracker that did. It could hand on an origin's cookie for its own address, so
+    /// no origin accepts this.
+    SeparateTracker(u64),
     /// The parent with this key.
     Parent(PeerKey),
     /// Any child of the relay that has this connection key. The proof is valid only on a connection
@@ -86,6 +89,9 @@ impl Challenge {
         match self {
             Self::Tracker(cookie) => {
                 to.bytes(b"swarmcast shown to tracker").bytes(&cookie.to_be_bytes())
+            }
+            Self::SeparateTracker(cookie) => {
+                to.bytes(b"swarmcast shown to separate tracker").bytes(&cookie.to_be_bytes())
             }
             Self::Parent(key) => to.bytes(b"swarmcast shown to supplier").bytes(&key.0),
             Self::Relay(key) => to.bytes(b"swarmcast shown by relay").bytes(&key.0),

@@ -195,7 +195,11 @@ impl TrackerClient {
         let Server { address, cookie, .. } = self.servers[index];
         let needs_pass = !matches!(request, TrackerMessage::CredentialRequest(..));
         let credentials = self.credentials.as_ref().filter(|_| needs_pass);
-        let request = match credentials.and_then(|it| it.show_tracker(cookie)) {
+        let shown = credentials.and_then(|it| match index < self.first_origin() {
+            true => it.show_separate_tracker(cookie),
+            false => it.show_tracker(cookie),
+        });
+        let request = match shown {
             Some(shown) => TrackerMessage::WithCredential(shown, Box::new(request)),
             None => request,
         };
