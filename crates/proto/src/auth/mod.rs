@@ -27,12 +27,20 @@ pub struct TicketPolicy {
     pub issuers: Vec<IssuerKey>,
 }
 
-/// Whether `shown` proves that the node with this connection `key` is a relay. Expiry is not
-/// checked, because a viewer of a free stream has no trusted date. So a relay whose ticket has
-/// expired is still believed.
-pub(crate) fn proves_relay(shown: &CredentialProof, key: PeerKey, stream: StreamKey) -> bool {
-    let verifier = CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) };
-    shown.pass.relay && verifier.inspect(Instant::ZERO, shown, Challenge::Relay(key)).is_ok()
+/// Whether `shown` proves that the node with this connection `key` is a relay. Expiry is checked by
+/// `dated`, which only a viewer of a paid stream has: on a free one, nothing signed gives the date.
+pub(crate) fn proves_relay(
+    now: Instant,
+    shown: &CredentialProof,
+    (key, stream): (PeerKey, StreamKey),
+    dated: Option<CredentialVerifier>,
+) -> Result<(), Denial> {
+    let (verifier, now) = match dated {
+        Some(verifier) => (verifier, now),
+        None => (CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) }, Instant::ZERO),
+    };
+    shown.pass.relay.then_some(()).ok_or(Denial::Invalid)?;
+    verifier.inspect(now, shown, Challenge::Relay(key))
 }
 
 /// Checks passes, by a wall clock that is set now and then, and otherwise runs on with the monotonic clock.
