@@ -180,3 +180,15 @@ fn a_paid_stream_plays_for_tickets_from_the_origin_or_its_shop_and_for_nobody_el
     }
     assert!(paying.iter().all(|viewer| !viewer.process.said().contains("ticket=")));
 }
+
+#[test]
+fn other_users_of_the_machine_cannot_read_the_log() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let rig = Rig::new();
+    let log = rig.path("data/log");
+    std::fs::create_dir_all(&log).unwrap();
+    std::fs::set_permissions(&log, std::fs::Permissions::from_mode(0o755)).unwrap();
+    let _origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --require-tickets");
+    assert_eq!(log.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}

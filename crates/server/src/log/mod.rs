@@ -12,6 +12,7 @@ mod watch;
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use swarmcast_proto::{Epoch, Generation, StreamKey};
@@ -63,6 +64,7 @@ impl DataFolder {
     pub fn lock(path: &Path) -> Result<Self, LogError> {
         let unusable = |error| LogError::Unusable(path.to_owned(), error);
         create_durably(&segments_in(path)).map_err(unusable)?;
+        keep_private(&segments_in(path)).map_err(unusable)?;
         let lock = File::create(path.join("lock")).map_err(unusable)?;
         match lock.try_lock() {
             Ok(()) => Ok(Self { path: path.to_owned(), _lock: lock }),
@@ -131,6 +133,27 @@ impl Log {
 
 fn segments_in(data: &Path) -> PathBuf {
     data.join("log")
+}
+
+/// Shuts out the machine's other users, since the log holds a stream that may be paid for. A folder
+/// that only its owner and group can read was set so on purpose, and is left alone.
+fn keep_private(folder: &Path) -> io::Result<()> {
+    let mode = folder.metadata()?.permissions().mode();
+    if mode & 0o007 == 0 {
+        return Ok(());
+    }
+    match fs::set_permissions(folder, fs::Permissions::from_mode(mode & !0o077)) {
+        // The folder is another's, or its disk has no modes. Neither is a reason to stay off the air.
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported
+            ) =>
+        {
+            Ok(())
+        }
+        outcome => outcome,
+    }
 }
 
 /// A synced file is still lost in a power cut if the name of a folder above it is not synced.
