@@ -4,8 +4,11 @@
 //! Whether the stream is paid for can change when the origin restarts. Its signed time says which,
 //! and a pass that was given on other terms is replaced. See journal 314.
 
-use super::CredentialVerifier;
-use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest};
+use super::{CredentialVerifier, seal};
+use crate::wire::{
+    Challenge, Credential, CredentialProof, CredentialRequest, RequestHeader, SignedTime,
+    TrackerMessage,
+};
 use crate::{Instant, PeerKey, SigningKey, StreamKey, Ticket, TimeDelta};
 
 /// How often a relay proves to its children that it is one.
@@ -20,6 +23,8 @@ pub(crate) struct Credentials {
     is_paid: Option<bool>,
     /// The origin has refused our ticket, but its stream is free.
     goes_without: bool,
+    /// The origin has signed that it is of a release that cannot open a sealed ticket.
+    is_origin_old: bool,
     /// Its clock is set from the pass's time of issue, so the viewer's own wall clock plays no
     /// part.
     verifier: CredentialVerifier,
@@ -31,8 +36,8 @@ impl Credentials {
         let verifier = CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) };
         let key = SigningKey::from_bytes(secret);
         let next_relay_proof = Instant::LONG_AGO;
-        let (pass, is_paid, goes_without) = Default::default();
-        Self { ticket, key, pass, is_paid, goes_without, verifier, next_relay_proof }
+        let (pass, is_paid, goes_without, is_origin_old) = Default::default();
+        Self { ticket, key, pass, is_paid, goes_without, is_origin_old, verifier, next_relay_proof }
     }
 
     /// Whether we have yet to get a pass on the stream's present terms.
@@ -40,8 +45,19 @@ impl Credentials {
         !self.goes_without && self.pass.as_ref().is_none_or(|pass| Some(pass.paid) != self.is_paid)
     }
 
-    /// What to send to the origin, while we want a pass.
-    pub fn credential_request(&self) -> Option<CredentialRequest> {
+    /// What to send to the origin whose cookie is in `header`, while we want a pass.
+    pub fn request(&self, header: RequestHeader) -> Option<TrackerMessage> {
+        let request = self.credential_request()?;
+        if self.is_origin_old {
+            return Some(TrackerMessage::CredentialRequest(header, Box::new(request)));
+        }
+        let sealed = seal::seal(&request.ticket, &self.key, &self.verifier.stream, header.cookie)?;
+        // That is of no use here, and the longest ticket needs the room for its tag.
+        let header = RequestHeader { ipv6_address: None, ..header };
+        Some(TrackerMessage::SealedRequest(header, Box::new(sealed)))
+    }
+
+    pub(super) fn credential_request(&self) -> Option<CredentialRequest> {
         let holder = self.key.stream().0;
         self.wants_pass().then(|| CredentialRequest { holder, ticket: self.ticket.clone() })
     }
@@ -61,8 +77,9 @@ impl Credentials {
     }
 
     /// Follows a fresh signed time. It has the origin's wall clock if, and only if, the stream is paid for.
-    pub fn on_time(&mut self, now: Instant, wall_clock: Option<u64>) {
-        self.is_paid = Some(wall_clock.is_some());
+    pub fn on_time(&mut self, now: Instant, time: &SignedTime) {
+        let wall_clock = time.wall_clock();
+        (self.is_paid, self.is_origin_old) = (Some(wall_clock.is_some()), !time.opens_seals());
         if let Some(unix_s) = wall_clock {
             (self.verifier.wall_clock, self.goes_without) = ((unix_s, now), false);
         }

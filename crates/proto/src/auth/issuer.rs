@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 
-use super::{CredentialVerifier, TicketPolicy};
-use crate::wire::{Credential, CredentialRequest, Denial};
+use super::{CredentialVerifier, TicketPolicy, seal};
+use crate::wire::{Credential, CredentialRequest, Denial, SealedRequest};
 use crate::{Instant, SigningKey};
 
 /// A ticket works from this many networks: enough for one person's home and phone, and too few for
@@ -66,6 +66,11 @@ impl CredentialIssuer {
         };
         pass.signature = self.key.sign(&pass.signed_bytes(stream));
         Ok(pass)
+    }
+
+    /// The request, if its holder sealed it to our key with this `cookie`.
+    pub(super) fn open(&self, sealed: &SealedRequest, cookie: u64) -> Option<CredentialRequest> {
+        seal::open(sealed, &self.key, cookie)
     }
 
     pub(super) fn forget_expired(&mut self, unix_s: u64) {

@@ -7,6 +7,7 @@ mod check_budget;
 mod credentials;
 mod issuer;
 mod peer_authorizer;
+mod seal;
 #[cfg(test)]
 mod tests;
 mod tracker_authorizer;

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 
 use super::check_budget::CheckBudget;
 use super::{CredentialIssuer, CredentialVerifier};
-use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
+use crate::wire::{
+    Challenge, Credential, CredentialProof, CredentialRequest, Denial, SealedRequest,
+};
 use crate::{Instant, TimeDelta};
 
 /// The most callers remembered. Once the table is full, a new pass is checked each time that it is
@@ -88,8 +90,32 @@ impl TrackerAuthorizer {
         from: SocketAddr,
         credential_request: &CredentialRequest,
     ) -> Option<Result<Credential, Denial>> {
-        let issuer = self.issuer.as_mut()?;
+        self.issuer.as_ref()?;
         self.checks.take(now, from)?;
+        self.issue(now, from, credential_request)
+    }
+
+    /// The same for a ticket that is sealed with the caller's `cookie`. `None` too if it does not open.
+    pub fn exchange_sealed(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        cookie: u64,
+        sealed: &SealedRequest,
+    ) -> Option<Result<Credential, Denial>> {
+        let issuer = self.issuer.as_ref()?;
+        self.checks.take(now, from)?;
+        let credential_request = issuer.open(sealed, cookie)?;
+        self.issue(now, from, &credential_request)
+    }
+
+    fn issue(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        credential_request: &CredentialRequest,
+    ) -> Option<Result<Credential, Denial>> {
+        let issuer = self.issuer.as_mut()?;
         let outcome = issuer.exchange(now, from.ip(), credential_request, &self.verifier);
         Some(outcome.inspect(|pass| {
             self.checks.note_good(from, credential_request.ticket.as_str().as_bytes());

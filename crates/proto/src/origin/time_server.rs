@@ -51,6 +51,7 @@ impl TimeServer {
             extensions: rtp_policy.add_to(Default::default()),
             signature: [0; 64],
         };
+        signed.set_opens_seals();
         if config.tickets.required {
             signed.set_wall_clock(unix_s);
         }

@@ -60,7 +60,8 @@ impl Tracker {
         };
         let (TrackerMessage::PeerRequest(header, _)
         | TrackerMessage::Announce(header, _)
-        | TrackerMessage::CredentialRequest(header, _)) = payload
+        | TrackerMessage::CredentialRequest(header, _)
+        | TrackerMessage::SealedRequest(header, _)) = payload
         else {
             return;
         };
@@ -70,9 +71,10 @@ impl Tracker {
         let proof = self.cookies.check(now, from, header.cookie);
         let is_ours = |it: &ProvenAddress| self.cookies.check(now, it.address, it.cookie).is_ok();
         let header = RequestHeader { ipv6_address: header.ipv6_address.filter(is_ours), ..header };
-        // A pass is bound to a cookie, so one who shows a pass needs that whatever its transport proves.
+        // A pass or a sealed ticket is bound to a cookie, so it needs that whatever its transport proves.
+        let needs_cookie = shown.is_some() || matches!(payload, TrackerMessage::SealedRequest(..));
         let client = ClientProfile::of(from);
-        let is_proven = proof.is_ok() || (client.is_proven && shown.is_none());
+        let is_proven = proof.is_ok() || (client.is_proven && !needs_cookie);
         let Some(priority) = self.shedder.admit(now, from, is_proven) else {
             return net.log(overloaded);
         };
@@ -154,14 +156,19 @@ impl Tracker {
     ) {
         let Request { now, from, header, priority, .. } = request;
         let denied = |why| TrackerMessage::Denied(header.token, why);
+        let pass_or_denial = |outcome: Result<_, _>| {
+            outcome.map_or_else(denied, |pass| {
+                TrackerMessage::Credential(header.token, Box::new(pass))
+            })
+        };
         let reply = match payload {
             TrackerMessage::CredentialRequest(_, credential_request) => {
-                self.authorizer.exchange(now, from, &credential_request).map(|outcome| {
-                    outcome.map_or_else(denied, |pass| {
-                        TrackerMessage::Credential(header.token, Box::new(pass))
-                    })
-                })
+                self.authorizer.exchange(now, from, &credential_request).map(pass_or_denial)
             }
+            TrackerMessage::SealedRequest(_, sealed) => self
+                .authorizer
+                .exchange_sealed(now, from, header.cookie, &sealed)
+                .map(pass_or_denial),
             _ => match self.authorizer.admit(now, from, header.cookie, shown) {
                 Some(Ok(relay)) => {
                     let priority = if relay { Priority::Relay } else { priority };

@@ -3,9 +3,9 @@
 //! The portable crate took a third of a busy origin's time (`journal/32-cost.md`).
 
 #[cfg(not(target_family = "wasm"))]
-pub(super) use assembly::{open, seal};
+pub use assembly::{open, seal};
 #[cfg(target_family = "wasm")]
-pub(super) use portable::{open, seal};
+pub use portable::{open, seal};
 
 type Key = [u8; 32];
 type Nonce = [u8; 12];
@@ -25,12 +25,14 @@ mod assembly {
         LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, key).expect("the key has 32 bytes"))
     }
 
+    /// Encrypts `body` in place, and returns a tag that covers `header` too.
     pub fn seal(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8]) -> Tag {
         let nonce = aead::Nonce::assume_unique_for_key(nonce);
         let tag = cipher(key).seal_in_place_separate_tag(nonce, Aad::from(header), body);
         tag.expect(SHORT).as_ref().try_into().expect("a tag has 16 bytes")
     }
 
+    /// Decrypts `body` in place, and returns whether `tag` is right.
     pub fn open(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8], tag: Tag) -> bool {
         let (nonce, header) = (aead::Nonce::assume_unique_for_key(nonce), Aad::from(header));
         cipher(key).open_in_place_separate_tag(nonce, header, tag.into(), body, 0..).is_ok()
@@ -43,11 +45,13 @@ mod portable {
 
     use super::{Key, Nonce, SHORT, Tag};
 
+    /// Encrypts `body` in place, and returns a tag that covers `header` too.
     pub fn seal(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8]) -> Tag {
         let cipher = ChaCha20Poly1305::new(key.into());
         cipher.encrypt_inout_detached(&nonce.into(), header, body.into()).expect(SHORT).into()
     }
 
+    /// Decrypts `body` in place, and returns whether `tag` is right.
     pub fn open(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8], tag: Tag) -> bool {
         let cipher = ChaCha20Poly1305::new(key.into());
         cipher.decrypt_inout_detached(&nonce.into(), header, body.into(), &tag.into()).is_ok()

@@ -3,7 +3,7 @@
 //! A [`Node`] wraps a [`Role`](crate::Role). Its driver hands it datagrams and the time, and sends
 //! what it leaves in an [`Outbox`].
 
-mod aead;
+pub mod aead;
 mod cipher;
 mod egress;
 mod endpoint;

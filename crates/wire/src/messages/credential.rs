@@ -16,6 +16,21 @@ wire_struct! {
 }
 
 wire_struct! {
+    /// A [`CredentialRequest`] that only the origin can read.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct SealedRequest {
+        /// An Ed25519 public key that the viewer has just made.
+        pub holder: [u8; 32],
+        /// The ticket.
+        pub ticket: SealedTicket,
+    }
+}
+
+/// An encrypted ticket, and its tag.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SealedTicket(pub Vec<u8>);
+
+wire_struct! {
     /// A pass: the origin's signed statement that the holder of a key has a valid ticket. It is of
     /// no use without that key.
     #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +87,17 @@ impl Field<'_> for Ticket {
 
     fn write(&self, to: &mut Message) {
         to.sized(|to| _ = to.bytes(self.as_str().as_bytes()));
+    }
+}
+
+/// A length, then an encrypted ticket and its 16-byte tag.
+impl Field<'_> for SealedTicket {
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.sized().filter(|it| it.len() <= Ticket::MAX_LEN + 16).map(|it| Self(it.to_vec()))
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.sized(|to| _ = to.bytes(&self.0));
     }
 }
 

@@ -279,6 +279,12 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                 Box::new(CredentialRequest { holder, ticket }),
             )
         }),
+        (header(), any::<[u8; 32]>(), prop::collection::vec(any::<u8>(), 0..80)).prop_map(
+            |(header, holder, ticket)| {
+                let ticket = SealedTicket(ticket);
+                TrackerMessage::SealedRequest(header, Box::new(SealedRequest { holder, ticket }))
+            }
+        ),
         (shown(), prop_oneof![call(), edge_request()])
             .prop_map(|(shown, call)| TrackerMessage::WithCredential(shown, Box::new(call))),
     ]

@@ -43,6 +43,12 @@ impl SigningKey {
         self.0.sign(message).to_bytes()
     }
 
+    /// The secret that it shares with the owner of `other`, by X25519. `None` if that is no key.
+    pub fn agree(&self, other: &StreamKey) -> Option<[u8; 32]> {
+        let other = ed25519_dalek::VerifyingKey::from_bytes(&other.0).ok()?;
+        Some(other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+    }
+
     /// The public half.
     pub fn stream(&self) -> StreamKey {
         StreamKey(self.0.verifying_key().to_bytes())

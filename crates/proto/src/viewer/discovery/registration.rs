@@ -382,9 +382,7 @@ impl Registration {
         let back_off = TimeDelta::millis(100) * i64::from(self.unanswered.min(5));
         (self.asked, self.next_ask) = (now, now + timeout.max(back_off));
 
-        let credential_request =
-            trackers.credentials.as_ref().and_then(|it| it.credential_request());
-        if credential_request.is_some() && self.current < trackers.first_origin() {
+        if !trackers.may_call_origin() && self.current < trackers.first_origin() {
             // Either origin can give a pass, and the one that we take for active may be gone.
             let origins = self.entries.len() - trackers.first_origin();
             self.current = trackers.active() - usize::from(self.unanswered / 3) % origins;
@@ -395,11 +393,12 @@ impl Registration {
         self.asked_as = header.reach.nat;
         // Some will be gone, full or out of reach.
         let count = (need.parents + need.parents / 6 + usize::from(need.urgent)) as u8;
-        let request = match credential_request {
-            Some(request) => TrackerMessage::CredentialRequest(header, Box::new(request)),
-            None => TrackerMessage::PeerRequest(header, count),
-        };
-        trackers.send(self.current, request, net);
+        let request = trackers.credentials.as_ref().and_then(|it| it.request(header));
+        trackers.send(
+            self.current,
+            request.unwrap_or(TrackerMessage::PeerRequest(header, count)),
+            net,
+        );
     }
 
     /// Announces to each tracker whose turn has come, or whose idea of our `room` is far out.

@@ -107,7 +107,7 @@ impl Host {
     pub fn take_time(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) -> bool {
         let is_taken = self.clock.on_time(now, time, stream);
         if let Some(credentials) = self.trackers.credentials.as_mut().filter(|_| is_taken) {
-            credentials.on_time(now, time.wall_clock());
+            credentials.on_time(now, time);
         }
         is_taken
     }
