@@ -12,4 +12,4 @@ unless several keys have been: otherwise a black hole could escape by changing i
 
 **What is left.** Slanderers from three prefixes can still discredit a viewer, by reports of their own.
 
-**Test.** `one_neighbour_cannot_have_honest_viewers_discredit_an_honest_browser`, in `hostile`. The rig has no WebRTC, so the test stands in for the signalling.
+**Test.** `neighbours_cannot_have_honest_viewers_discredit_an_honest_browser`, in `hostile`. The rig has no WebRTC, so the test stands in for the signalling.
