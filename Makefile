@@ -213,7 +213,7 @@ audit: $(if $(ATTACKS),,web)
 PROFILE ?= debug
 .PHONY: cases programs
 cases: web programs
-	@scripts/setup.sh chromium ffmpeg firefox namespaces nginx pebble players routers strace
+	@scripts/setup.sh chromium faketime ffmpeg firefox namespaces nginx pebble players routers strace
 	python3 -B audit/run_cases.py target/$(PROFILE)/swarmcast $(JOBS:%=--jobs %) $(CASES)
 
 # make promises [SEED=1] [RUNS="churn crowd ..."] [JOBS=n] [PROFILE=release]: checks audit/promises/PROMISES.md on real processes.

@@ -10,4 +10,4 @@ It does not delete old segments to make room, since only retention may remove wh
 
 **What it cost.** On a standby, one write of 4 kB and one sync every 2 s. An origin that cannot record still stops, as it must.
 
-**Tests.** `a_standby_whose_disk_has_filled_is_not_ready`.
+**Tests.** `a_standby_whose_disk_has_filled_is_not_ready`, and `audit/cases/storage/standby_with_a_full_disk_looks_well.py`.

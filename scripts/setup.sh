@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, chromium, cross, docs, emulators, kotlin,
+# c++, chromium, cross, docs, emulators, faketime, kotlin,
 # ffmpeg, firefox, licences, linters, make, namespaces, nginx, obs, pebble, players, prometheus,
 # recent-ffmpeg, routers, shaka-packager, strace, web, windows.
 set -euo pipefail
@@ -90,6 +90,7 @@ if wants c++ && ! has c++; then packages+=(g++); fi
 if wants make && ! has make; then packages+=(make); fi
 if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
 if (wants recent-ffmpeg || wants shaka-packager) && ! python3 -m pip --version &>/dev/null; then packages+=(python3-pip); fi
+if wants faketime && ! has faketime; then packages+=(faketime); fi
 if wants strace && ! has strace; then packages+=(strace); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants firefox && ! has firefox-esr; then packages+=(firefox-esr); fi
