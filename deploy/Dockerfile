@@ -19,7 +19,9 @@ ENTRYPOINT ["swarmcast"]
 
 FROM slim
 USER root
-RUN apt-get update && apt-get install -y --no-install-recommends ffmpeg && rm -rf /var/lib/apt/lists/*
+RUN apt-get update && apt-get install -y --no-install-recommends ffmpeg libcap2-bin && rm -rf /var/lib/apt/lists/*
+# On the host's network, --domain needs this to listen on port 443.
+RUN setcap cap_net_bind_service=ep /usr/local/bin/swarmcast
 USER 65532:65532
 VOLUME /data
 CMD ["origin", "--config=/data/swarmcast.toml", "--data=/data"]

@@ -257,6 +257,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [270. SRT handshakes are saved after a failed write](270-srt-handshakes-are-saved-after-a-failed-write.md)
 - [271. The origin's unit needs no other file](271-the-origins-unit-needs-no-other-file.md)
 - [272. Safeguards that no test noticed](272-safeguards-that-no-test-noticed.md)
+- [273. The origin's image may listen on port 443](273-the-image-may-listen-on-443.md)
 
 ## Bugs of 0.3: what strangers could do
 

@@ -46,6 +46,12 @@ fn configure(rig: &Rig) {
     }
 }
 
+#[test]
+fn the_origins_image_lets_its_user_listen_on_port_443() {
+    let granted = arguments_in("Dockerfile", "RUN setcap ");
+    assert_eq!(granted, "cap_net_bind_service=ep /usr/local/bin/swarmcast");
+}
+
 /// A unit fails to start if the file that a credential names is not there.
 #[test]
 fn a_unit_loads_a_credential_only_if_it_reads_it() {

@@ -71,7 +71,9 @@ fn check_room(data: &Path, retention_bytes: u64) -> io::Result<()> {
     let held: u64 = Folder::new(&segments_in(data)).list()?.iter().map(|&(_, len)| len).sum();
     match held.saturating_add(free) >= retention_bytes {
         true => Ok(()),
-        false => Err(io::Error::other(format!("it has only {} MB of free space", free / 1_000_000))),
+        false => {
+            Err(io::Error::other(format!("it has only {} MB of free space", free / 1_000_000)))
+        }
     }
 }
 
