@@ -296,6 +296,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [347. Drawn sequences of faults](347-sequences-of-faults.md)
 - [348. Everyone hears of the end](348-everyone-hears-of-the-end.md)
 - [349. Two slow disks](349-two-slow-disks.md)
+- [350. Frozen for 7 s more, after a slow uplink](350-after-a-slow-uplink.md)
 
 ## Bugs of 0.3: the player
 

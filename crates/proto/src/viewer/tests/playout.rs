@@ -359,3 +359,15 @@ fn after_a_skip_a_tab_waits_for_nothing_before_a_keyframe_that_it_has() {
     assert!(keyframe < cinema.ingested(222) + MAX_DELAY);
     assert_eq!(cinema.skips(), [(222..223, SkipReason::Late), (238..239, SkipReason::Late)]);
 }
+
+#[test]
+fn after_a_long_run_of_skips_a_fresh_keyframe_is_played_without_waiting_for_what_was_lost() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run_well(5);
+    let (first_lost, recovery) = (cinema.signed, cinema.now + TimeDelta::secs(20));
+    let is_lost = |seq| seq >= first_lost && at(0) + PERIOD * i64::from(seq) < recovery;
+    cinema.run(TimeDelta::secs(30), |seq| (!is_lost(seq)).then_some(LAG));
+    let (resumed, _) = cinema.plays().find(|&(_, id)| id.seq >= first_lost).unwrap();
+    assert!(resumed - recovery < TimeDelta::secs(3), "{:?}", resumed - recovery);
+    cinema.skips();
+}
