@@ -11,4 +11,4 @@ those who queue leave the standby alone. The pause stops growing at 4 s, and a c
 
 **The cost.** Such a newcomer waits about 1.5 s longer than one who finds the primary active. Before a broadcast, each viewer who waits for a lease asks the standby too, every 4 s.
 
-**The tests** are the first two in `crates/proto/tests/hostile/no_peers.rs`, and `audit/cases/storage/no_peers_newcomer_never_finds_standby.py`.
+**The tests** are the first two in `crates/proto/tests/hostile/no_peers.rs`, one in `web/test/standby.test.js`, and `audit/cases/storage/no_peers_newcomer_never_finds_standby.py`.

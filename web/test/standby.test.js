@@ -63,6 +63,15 @@ test("when the origin's link goes dead, pictures move again and newcomers get in
   for (const { host } of [primary, standby]) assert((await host.traffic()).peak <= 10e6 / 8);
 });
 
+test("a page that allows no peers finds a standby that took over before it came", async (t) => {
+  const stage = new Stage(t);
+  const { primary, standby, url } = await pair(stage);
+  await expectMotion(await stage.visit(url));
+  await primary.host.setCut(true);
+  while (takeovers(standby) === 0) await sleep(100, undefined, { signal: t.signal });
+  await expectMotion(await stage.visit(url.replace("/#", "/?peers=none#")));
+});
+
 test("when the two origins cannot hear each other, they change places at most once", async (t) => {
   const stage = new Stage(t);
   const { primary, standby, url } = await pair(stage);
