@@ -6,6 +6,6 @@
 
 **The fix.** The time base is 90 kHz. x264 is told to share out its bits by timestamps, without which that alone multiplies the bitrate.
 
-**The cost.** x264 then needs the next picture's time before it codes this one, so by its documentation a ladder is one frame later. That was not measured.
+**The cost.** x264 then needs the next picture's time before it codes this one, so a ladder is about one frame later. A viewer was 1.1 s behind, against 1.0 to 1.1 s before, on a busy machine.
 
 **The tests.** `a_ladder_keeps_every_picture_and_its_bitrate_when_the_frame_rate_rises`, and `audit/cases/media/ladder_keeps_first_frame_rate.py`.

@@ -52,7 +52,7 @@ pub struct Piece {
     /// When each frame of the leading track that begins in it is to be shown.
     pub frames: Vec<MediaTime>,
     /// The sound tracks of which a frame begins in it, by numbers of no other meaning. Those of
-    /// MP4 are left out, since a decoder knows them without hearing them.
+    /// MP4 are left out, since a decoder knows them from `start`.
     pub sounds: Vec<u16>,
     /// It is FLV in which no picture has come yet.
     pub lacks_picture: bool,
@@ -277,6 +277,7 @@ struct Mp4Splitter {
     since: Option<Instant>,
     /// The initialisation segment of the last chunk.
     init: Vec<u8>,
+    heard: mp4::HeardTracks,
     events: Vec<TimedEvent>,
 }
 
@@ -287,12 +288,16 @@ impl Mp4Splitter {
         while let Some(unit) = self.framer.next_unit() {
             let came = self.since.take().unwrap_or(now_came);
             let (Unit::Chunk(chunk), Some(init)) = (unit, &self.framer.init) else { continue };
-            let has_new_tracks = self.init != init.bytes;
-            self.init.clone_from(&init.bytes);
+            let is_new_init = self.init != init.bytes;
+            if is_new_init {
+                (self.init, self.heard) = (init.bytes.clone(), mp4::HeardTracks::default());
+            }
+            self.heard.note(&chunk, init);
             self.events.extend(chunk.events());
             let leading = chunk.samples.iter().filter(|it| it.kind == init.leading_kind());
             let times = leading.map(|it| (it.dts, it.pts)).collect();
-            let start = chunk.keyframe.then(|| init.bytes.clone());
+            let (start, needs_another) = chunk.keyframe.then(|| self.heard.start(init)).unzip();
+            let has_new_tracks = is_new_init || needs_another == Some(true);
             let (bytes, sounds) = (chunk.bytes, Vec::new());
             pieces.push(Unchecked { came, bytes, start, times, sounds, has_new_tracks });
         }

@@ -187,18 +187,23 @@ fn every_language_of_a_file_reaches_a_native_player_with_or_without_a_ladder() {
 fn a_ladder_does_not_hold_the_picture_back_for_sound_that_has_stopped() {
     let rig = Rig::new();
     record(&rig, &format!("-t 6 {H264} -af atrim=end=1.5 -c:a aac"), "match.ts");
+    assert_plays_while_the_pipe_is_open(&rig, "match.ts");
+}
+
+/// ffmpeg gives up what it holds at the end of its input, which would hide that it had waited.
+fn assert_plays_while_the_pipe_is_open(rig: &Rig, file: &str) {
     let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
     let viewers = rig.viewers(1);
     origin.wait_to_say("to 1 directly");
-    // The pipe stays open, since ffmpeg gives up what it holds at the end.
     let pipe = origin.child.stdin.as_mut().unwrap();
-    pipe.write_all(&fs::read(rig.path("match.ts")).unwrap()).unwrap();
+    pipe.write_all(&fs::read(rig.path(file)).unwrap()).unwrap();
     wait_until("four seconds have been played", || frames_in(&viewers[0].output(), PICTURE) > 100);
 }
 
 #[test]
 fn a_ladder_takes_up_sound_that_begins_late() {
-    for container in ["mpegts", "flv"] {
+    let fragments = "mp4 -movflags frag_keyframe+empty_moov+frag_discont -frag_duration 100000";
+    for container in ["mpegts", "flv", fragments] {
         let rig = Rig::new();
         record(&rig, &format!("-t 60 {H264} -af atrim=start=4 -c:a aac"), "match.mkv");
         let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
@@ -232,4 +237,25 @@ fn a_file_whose_aac_cannot_be_packaged_is_carried() {
     record(&rig, &format!("-t 2 {H264} -c:a aac -aac_pce 1"), "match.mp4");
     rig.spawn(&format!("{ORIGIN} --input match.mp4")).succeeds();
     assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 50);
+}
+
+#[test]
+fn a_ladder_does_not_wait_for_sound_that_fragmented_mp4_only_declares() {
+    let rig = Rig::new();
+    record(&rig, &format!("-t 10 {H264} -af atrim=start=9 -c:a aac"), "match.mkv");
+    let mux = "-t 6 -c copy -movflags frag_keyframe+empty_moov -frag_duration 100000";
+    let mut muxer = ffmpeg(&format!("-i {} {mux}", rig.path("match.mkv").display()));
+    Process::spawn(muxer.arg(rig.path("match.mp4"))).succeeds();
+    assert_plays_while_the_pipe_is_open(&rig, "match.mp4");
+}
+
+#[test]
+fn a_ladder_takes_up_sound_that_begins_late_in_a_file_of_mpeg_ts() {
+    let rig = Rig::new();
+    let late = "-map 0 -map 1 -map 1 -filter:a:1 atrim=start=12";
+    record(&rig, &format!("-t 60 {late} {H264} -c:a aac"), "match.ts");
+    let origin = rig.spawn(&format!("{ORIGIN} --input match.ts --ladder 300kbit"));
+    origin.wait_to_say("Watch with");
+    let viewers = rig.viewers(1);
+    wait_until("there is a second sound", || frames_in(&viewers[0].output(), SOUND + 1) > 10);
 }

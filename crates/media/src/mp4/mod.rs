@@ -3,6 +3,7 @@
 pub mod boxes;
 mod chunk;
 mod framer;
+mod heard;
 mod init;
 mod shift;
 mod silence;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 pub use chunk::{Chunk, Sample};
 pub use framer::{Framer, Unit};
+pub use heard::HeardTracks;
 pub use init::{Codec, Init, Kind, Track};
 pub use shift::shifted;
 pub use write::{AudioTrack, TrackRun, write_chunk, write_init};

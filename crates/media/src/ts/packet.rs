@@ -15,7 +15,8 @@ pub const AAC_STREAM: u8 = 0x0f;
 const PRIVATE_STREAM: u8 = 0x06;
 pub(super) const SCTE35_STREAM: u8 = 0x86;
 pub(super) const SCTE35_TABLE: u8 = 0xfc;
-pub(crate) const SYNC: u8 = 0x47;
+/// Every packet begins with it.
+pub const SYNC: u8 = 0x47;
 
 pub(super) const HAS_ADAPTATION: u8 = 0x20;
 pub(super) const HAS_PAYLOAD: u8 = 0x10;

@@ -1,12 +1,15 @@
 //! A recording in any container.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::thread;
 
-use swarmcast_media::{InputError, is_fragmented_mp4, take_box_header, ts};
+use swarmcast_media::{
+    InputError, InputReader, TsHandling, is_fragmented_mp4, take_box_header, ts,
+};
 use swarmcast_proto::TimeDelta;
 
 use super::ffmpeg::Ffmpeg;
@@ -39,6 +42,44 @@ impl Recording {
     pub fn at(path: &Path) -> io::Result<Self> {
         let name = path.to_str().ok_or_else(|| io::Error::other("its name is not UTF-8"))?;
         Ok(Self::Named(name.into()))
+    }
+
+    /// Its bytes in real time, as an encoder would send them, if it is MPEG-TS with sound that
+    /// begins late. One ffmpeg that read it all would leave that sound out.
+    pub fn as_live(
+        &self,
+        ladder: &[Rung],
+        operator: &Operator,
+    ) -> Result<Option<impl Source + use<>>, IngestError> {
+        let mut input = match self {
+            Self::Named(name) => File::open(name)?,
+            Self::Open(file) => file.try_clone()?,
+        };
+        let mut sample = [0; 4 * ts::PACKET_BYTES];
+        let is_ts = input.read_exact_at(&mut sample, 0).is_ok()
+            && sample.chunks(ts::PACKET_BYTES).all(|packet| packet[0] == ts::SYNC);
+        if !is_ts || !self.convert(TimeDelta::ZERO, ladder, operator)?.misses_sound() {
+            return Ok(None);
+        }
+        input.rewind()?;
+        let (mut reader, began) = (InputReader::new(TsHandling::Carry), clock::now());
+        let reads = PipeReader { input, timestamper: IngestTimestamper::since(began) };
+        let parts = reads.map(Some).chain([None]).flat_map(move |read| {
+            let parts = match read {
+                Some(read) => read.map(|(came, bytes)| reader.push(came, &bytes)),
+                None => Ok(reader.finish()),
+            };
+            match parts.and_then(|it| it.map_err(io::Error::other)) {
+                Ok(parts) => parts.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        });
+        Ok(Some(parts.map(move |part| {
+            let part = part?;
+            let due = began + TimeDelta::micros(part.start.as_micros() as i64);
+            thread::sleep(clock::until(due));
+            Ok((due, part.bytes))
+        })))
     }
 
     /// MPEG-TS that ffmpeg makes of it, `from` that far in.

@@ -25,7 +25,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::task::Waker;
 use std::time::Duration;
 
-use swarmcast_media::{Damage, InputError, InputHealth, InputWarning, Part};
+use swarmcast_media::{Damage, InputError, InputHealth, InputWarning, Part, TsHandling};
 use swarmcast_proto::{Instant, Rate};
 
 use self::file::Recording;
@@ -136,6 +136,9 @@ impl IngestBuilder {
             (true, []) => sender.read(PipeReader { input, timestamper }, ts, Pacing::File),
             (true, _) => {
                 let recording = Recording::Open(input);
+                if let Some(live) = recording.as_live(&sender.ladder, &sender.operator)? {
+                    return sender.read_live(Box::new(live), ts);
+                }
                 let output = sender.start_recording(&recording)?;
                 sender.read_recording(&recording, output)
             }
@@ -149,6 +152,10 @@ impl IngestBuilder {
             sender.run(move |sender| sender.read(input, sender.pipe_handling(), Pacing::File));
         } else {
             let recording = Recording::at(path)?;
+            if let Some(live) = recording.as_live(&sender.ladder, &sender.operator)? {
+                sender.run(move |sender| sender.read_live(Box::new(live), TsHandling::Package));
+                return Ok(());
+            }
             let output = sender.start_recording(&recording)?;
             sender.run(move |sender| sender.read_recording(&recording, output));
         }

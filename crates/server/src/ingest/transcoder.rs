@@ -237,7 +237,7 @@ impl Feeder {
             READ_PIPE.split(' ').chain(SOUND_ALONE.split(' ').filter(|_| first.lacks_picture));
         let (stdin, mut ffmpeg) =
             Ffmpeg::spawn(options, Stdio::piped(), &self.ladder, &self.operator)?;
-        ffmpeg.are_cues_bypassed = true;
+        ffmpeg.is_live = true;
         let (stdin, process) = (stdin.expect("it was piped"), ffmpeg.process.clone());
         let (pipe, queued) = mpsc::sync_channel(QUEUE);
         let arrivals = Arc::new(Mutex::new(Arrivals::since(first.came)));

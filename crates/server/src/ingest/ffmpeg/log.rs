@@ -13,6 +13,8 @@ pub struct Track {
     pub kind: Kind,
     /// ffmpeg's name for it.
     pub codec: String,
+    /// It is sound that had not begun when ffmpeg stopped looking, and so is left out.
+    pub is_unheard: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +42,7 @@ impl Track {
             language: language.map(Into::into),
             kind,
             codec: details.split([' ', ',']).next()?.into(),
+            is_unheard: details.contains(", 0 channels"),
         })
     }
 }

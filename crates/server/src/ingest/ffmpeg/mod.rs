@@ -46,8 +46,8 @@ pub fn require(feature: &str) -> Result<(), IngestError> {
 /// killed when this is dropped. If we die, its pipes break, and it exits by itself.
 pub struct Ffmpeg {
     pub process: Process,
-    /// The input's SCTE-35 reaches viewers by another way.
-    pub are_cues_bypassed: bool,
+    /// Its input's SCTE-35 reaches viewers by another way, and sound that begins late by another ffmpeg.
+    pub is_live: bool,
     /// What else of the input it loses, without listing that as a track.
     pub unlisted_loss: Option<&'static str>,
     output: PipeReader<ChildStdout>,
@@ -86,7 +86,7 @@ impl Ffmpeg {
             stdin,
             Self {
                 process,
-                are_cues_bypassed: false,
+                is_live: false,
                 unlisted_loss: None,
                 output,
                 log,
@@ -95,6 +95,11 @@ impl Ffmpeg {
                 operator,
             },
         ))
+    }
+
+    /// Whether it is leaving out sound that begins later than it has looked.
+    pub fn misses_sound(&self) -> bool {
+        self.log.tracks().iter().any(|it| it.is_unheard)
     }
 
     fn read(&mut self) -> Result<Option<TimestampedBytes>, IngestError> {
@@ -128,8 +133,8 @@ impl Ffmpeg {
             return Err(IngestError::Uncarriable(track.to_string()));
         }
         let is_kept = |track: &&Track| match track.kind {
-            Kind::Audio => !is_lost(track),
-            Kind::Data => self.are_cues_bypassed && !self.is_copy && track.codec == "scte_35",
+            Kind::Audio => !is_lost(track) && (self.is_live || !track.is_unheard),
+            Kind::Data => self.is_live && !self.is_copy && track.codec == "scte_35",
             Kind::Video | Kind::Subtitles => needed.contains(track),
         };
         Ok(tracks.iter().filter(|it| !is_kept(it)).map(Track::to_string).collect())
