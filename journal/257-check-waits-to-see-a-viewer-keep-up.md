@@ -6,6 +6,7 @@
 
 **The fix.** The trial is cut into rounds of 3 s, each of which ends only as video comes. It passes at the first round that has no gap, and whose least delay is within 150 ms of the least in the round before.
 So a first burst and a buffer that settles are allowed for, and a viewer that keeps falling behind is not. With no such round in 19 s it fails. The trial over TCP port 443 is judged alike.
+[Entry 276](276-check-judges-by-the-end-of-its-trial.md) made this stricter.
 
 **What it cost.** A sound broadcast takes 6 s to check, and not 3. A line that falls behind by under 5% still passes.
 

@@ -1,13 +1,14 @@
 //! Whether a viewer keeps up with the stream.
 //!
 //! A viewer on too slow a line plays without a gap for many seconds, while it falls behind. So its
-//! play is cut into rounds, and it keeps up if it gets as near to the origin in one as in the one before.
+//! play is cut into rounds. It keeps up if, after a whole round, it is as near to the origin as it got
+//! in the round before that.
 
 use std::time::Duration;
 
 /// Long enough for parents to have shown what kind of NAT this is, and for a first burst to be spent.
 const ROUND: Duration = Duration::from_secs(3);
-/// More than the least delay of a sound stream varies by, and 5% of a round.
+/// More than the least delay of a sound stream varies by.
 const TOLERANCE: Duration = Duration::from_millis(150);
 
 /// Times are from the start of the trial.
@@ -18,7 +19,8 @@ pub struct Pace {
     /// It has played a whole round with no gap, and without falling behind.
     pub keeps_up: bool,
     round: Option<Round>,
-    least_delay_before: Option<Duration>,
+    /// The last two rounds that have ended, the older first.
+    ended: [Option<Round>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -36,10 +38,11 @@ impl Pace {
         let round = self.round.get_or_insert(new);
         round.least_delay = round.least_delay.min(delay);
         if now >= round.began + ROUND {
-            let before = self.least_delay_before.replace(round.least_delay);
+            self.ended = [self.ended[1], Some(std::mem::replace(round, new))];
+        }
+        if let [Some(before), Some(whole)] = self.ended {
             self.keeps_up |=
-                !round.has_gap && before.is_some_and(|it| round.least_delay <= it + TOLERANCE);
-            *round = new;
+                !whole.has_gap && !round.has_gap && delay <= before.least_delay + TOLERANCE;
         }
     }
 
@@ -75,5 +78,11 @@ mod tests {
         assert!(!keeps_up(0.15, false, |now| Some(0.3 + now / 10.0)));
         assert!(!keeps_up(0.15, true, |_| Some(8.0)));
         assert!(!keeps_up(0.15, false, |now| (now < 5.0).then_some(0.3)));
+    }
+
+    /// As on a line that allows a first burst of a megabyte, or as a busy scene begins.
+    #[test]
+    fn nor_does_falling_behind_from_the_fourth_second_on() {
+        assert!(!keeps_up(0.15, false, |now| Some(0.3 + (now - 3.5).max(0.0) * 0.7)));
     }
 }
