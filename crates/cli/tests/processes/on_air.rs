@@ -1,9 +1,11 @@
 //! Changing a running origin's settings, and replacing servers one at a time.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::Stdio;
 use std::thread;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use ed25519_dalek::pkcs8::EncodePublicKey;
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
@@ -64,6 +66,37 @@ fn the_cap_changes_on_air_and_no_second_on_the_wire_exceeds_it() {
         assert!(before <= 5.0 && between <= 20.0 && after <= 6.0);
         assert!(between > 6.0, "the higher cap was never used");
     });
+}
+
+/// The core knows nothing of pages, so only the socket's own limit holds them to the cap.
+#[test]
+fn a_page_is_sent_within_the_cap_of_an_origin_or_a_tracker() {
+    let rig = Rig::new();
+    let mut noise = vec![0; 300_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut noise);
+    fs::create_dir(rig.path("page")).unwrap();
+    for (name, bytes) in
+        [("index.html", &[][..]), ("swarmcast.js", &[]), ("swarmcast.wasm", &noise)]
+    {
+        fs::write(rig.path("page").join(name), bytes).unwrap();
+    }
+    let assert_within_cap = |address: &str| {
+        let (began, mut stream) = (Instant::now(), TcpStream::connect(address).unwrap());
+        stream.write_all(b"GET /swarmcast.wasm HTTP/1.1\r\nHost: a\r\n\r\n").unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        // Two seconds' worth cannot all be sent in one.
+        stream.read_exact(&mut vec![0; 250_000]).unwrap();
+        assert!(began.elapsed() > Duration::from_secs(1), "{address} is not held to 1 Mbit/s");
+    };
+    let origin = rig.origin("--listen 127.0.0.1:0 --cap 1Mbit --page page");
+    origin.wait_to_say("Watch in a browser");
+    assert_within_cap(&rig.address());
+
+    // No other test's connection holds a TCP port at this address.
+    let tracker = rig.spawn("tracker data/link --listen 127.0.0.77:0 --cap 1Mbit --page page");
+    tracker.wait_to_say("Watch in a browser");
+    let said = tracker.said();
+    assert_within_cap(said.split("Tracking on ").nth(1).unwrap().lines().next().unwrap());
 }
 
 #[test]
