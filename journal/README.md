@@ -258,6 +258,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [271. The origin's unit needs no other file](271-the-origins-unit-needs-no-other-file.md)
 - [272. Safeguards that no test noticed](272-safeguards-that-no-test-noticed.md)
 - [273. The origin's image may listen on port 443](273-the-image-may-listen-on-443.md)
+- [274. An export holds all that it replaces](274-an-export-holds-all-that-it-replaces.md)
+- [275. Three more states of a log](275-three-more-states-of-a-log.md)
+- [276. `check` judges by the end of its trial](276-check-judges-by-the-end-of-its-trial.md)
+- [277. `watch` keeps an earlier recording](277-watch-keeps-an-earlier-recording.md)
 
 ## Bugs of 0.3: what strangers could do
 

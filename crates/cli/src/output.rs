@@ -1,12 +1,12 @@
 //! Opening the files that a command is told to write.
 
-use std::fs::File;
-use std::io::{self, IsTerminal};
+use std::fs::{self, File};
+use std::io::{self, IsTerminal, Write};
 #[cfg(unix)]
 use std::os::fd::AsFd;
 #[cfg(windows)]
 use std::os::windows::io::AsHandle;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use swarmcast_media::Format;
@@ -28,10 +28,41 @@ pub fn open(path: &Path) -> Result<File> {
     Ok(file)
 }
 
-/// Creates the file that `flag` names.
+/// Creates the file that `flag` names. One that is there already is kept under another name.
 pub fn create(path: &Path, flag: &str) -> Result<File> {
-    File::create(path)
+    set_aside(path)
+        .and_then(|()| File::create(path))
         .map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
+}
+
+/// Whether `path` stands for something that the program's caller has opened.
+pub fn is_descriptor(path: &Path) -> bool {
+    ["-", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"].iter().any(|it| path.starts_with(it))
+}
+
+/// Renames `match.ts` to the first of `match.ts.1`, `match.ts.2` and so on that is free, since
+/// what a viewer recorded before it was restarted cannot be fetched again.
+fn set_aside(path: &Path) -> io::Result<()> {
+    if is_descriptor(path) || !path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
+        return Ok(());
+    }
+    let old = if path.is_symlink() { path.canonicalize()? } else { path.into() };
+    let numbered = |number: u32| {
+        let mut name = old.clone().into_os_string();
+        name.push(format!(".{number}"));
+        PathBuf::from(name)
+    };
+    let free = (1..).map(numbered).find(|it| it.symlink_metadata().is_err());
+    let free = free.expect("the numbers do not end");
+    // A file that has been made read-only is refused.
+    let permissions = File::options().write(true).open(&old)?.metadata()?.permissions();
+    fs::rename(&old, &free).map_err(|error| {
+        io::Error::new(error.kind(), format!("it is not empty, and cannot be renamed: {error}"))
+    })?;
+    let _ = writeln!(io::stderr(), "What was in {} is now in {}.", path.display(), free.display());
+    // Some disks have no modes.
+    let _ = File::create(&old)?.set_permissions(permissions);
+    Ok(())
 }
 
 /// `--format`: what to make of a stream that the swarm carries as CMAF.

@@ -1,7 +1,8 @@
-//! Where `export` writes. No file is replaced until its successor is whole and synced.
+//! Where `export` writes. A file is replaced only by one that is whole and synced, and that begins
+//! with all of it, since an earlier export may be the only copy of its video.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -31,15 +32,12 @@ pub struct Files {
 struct Draft {
     place: PathBuf,
     file: NamedTempFile,
-    /// Something would be lost by putting it there.
-    replaces_video: bool,
 }
 
 impl Destination {
     /// For an export of the folder `data`.
     pub fn open(path: &Path, data: &Path) -> Result<Self> {
-        let is_descriptor = ["-", "/dev/stdout", "/dev/fd", "/proc"].map(|it| path.starts_with(it));
-        if is_descriptor.contains(&true) || path.metadata().is_ok_and(|it| !it.is_file()) {
+        if output::is_descriptor(path) || path.metadata().is_ok_and(|it| !it.is_file()) {
             return Ok(Self::Stream(output::open(path)?, 0));
         }
         Ok(Self::Files(Files { asked: path.into(), data: data.canonicalize()?, drafts: vec![] }))
@@ -59,9 +57,8 @@ impl Destination {
         Ok(file.write_all(&exported.bytes)?)
     }
 
-    /// Puts the files in their places, and returns the names of those after the first. A recording
-    /// that `lacks_video` replaces nothing, since an earlier export may be the only copy of that.
-    pub fn finish(self, lacks_video: bool) -> Result<Vec<PathBuf>> {
+    /// Puts the files in their places, and returns the names of those after the first.
+    pub fn finish(self) -> Result<Vec<PathBuf>> {
         let drafts = match self {
             Self::Stream(_, files) => {
                 ensure!(
@@ -75,8 +72,8 @@ impl Destination {
         };
         for draft in &drafts {
             ensure!(
-                !(lacks_video && draft.replaces_video),
-                "the log has lost video that {} may hold; choose another --output, or delete that file",
+                draft.loses_nothing()?,
+                "{} holds video that this export lacks; choose another --output, or delete that file",
                 draft.place.display()
             );
             draft.file.as_file().sync_all()?;
@@ -132,7 +129,25 @@ impl Draft {
             .suffix(".part")
             .permissions(permissions.unwrap_or(Permissions::from_mode(0o666)))
             .tempfile_in(folder_of(&place))?;
-        Ok(Self { place, file, replaces_video: !start.is_empty() })
+        Ok(Self { place, file })
+    }
+
+    /// Whether it begins with all that is now in its place.
+    fn loses_nothing(&self) -> io::Result<bool> {
+        let mut old = match File::open(&self.place) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
+            old => BufReader::new(old?),
+        };
+        let (mut new, mut same_span) = (self.file.reopen()?, Vec::new());
+        while let len @ 1.. = old.fill_buf()?.len() {
+            same_span.clear();
+            (&mut new).take(len as u64).read_to_end(&mut same_span)?;
+            if old.buffer() != same_span {
+                return Ok(false);
+            }
+            old.consume(len);
+        }
+        Ok(true)
     }
 
     fn put_in_place(self) -> io::Result<PathBuf> {

@@ -3,6 +3,7 @@
 mod destination;
 mod runs;
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 
@@ -18,6 +19,7 @@ use crate::{link_file, output};
 
 const BEGINNING_GONE: &str =
     "The beginning of the log has gone, as happens once it reaches --retain.";
+const OVERTAKEN: &str = "Part of the log was deleted for --retain before it could be read.";
 
 #[derive(clap::Args)]
 pub struct VerifyArgs {
@@ -75,6 +77,8 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
                 writeln!(out, "The log ends in part of a record, as after a crash or a cut copy.")?
             }
             Finding::BeginningGone => writeln!(out, "{BEGINNING_GONE}")?,
+            Finding::Overtaken => writeln!(out, "{OVERTAKEN}")?,
+            Finding::Misnumbered(generation) => runs.push(&generation),
         }
         Ok(())
     })?;
@@ -98,10 +102,10 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     let mut destination = Destination::open(&args.output, &args.data)?;
     let mut exporter = Exporter::new(output::format(args.format, &args.output));
     let (mut last, mut runs, mut is_empty) = (None, Runs::default(), true);
-    let (mut is_flawed, mut is_beginning_gone) = (false, false);
+    let (mut is_flawed, mut losses) = (false, BTreeSet::new());
     replay(&args.data, &stream, |finding| -> Result<()> {
         match finding {
-            Finding::Intact(generation) => {
+            Finding::Intact(generation) | Finding::Misnumbered(generation) => {
                 runs.push(&generation);
                 if generation.id().epoch.rendition == args.rendition
                     && is_playable_after(last, &generation)
@@ -114,7 +118,8 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
                 }
             }
             Finding::Flawed { .. } => is_flawed = true,
-            Finding::BeginningGone => is_beginning_gone = true,
+            Finding::BeginningGone => _ = losses.insert(BEGINNING_GONE),
+            Finding::Overtaken => _ = losses.insert(OVERTAKEN),
             Finding::Unfinished => {}
         }
         Ok(())
@@ -125,12 +130,10 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         args.data.display()
     );
     let mut said = io::stderr().lock();
-    for path in destination.finish(is_flawed || is_beginning_gone)? {
+    for path in destination.finish()? {
         writeln!(said, "The encoder's settings changed, so it goes on in {}.", path.display())?;
     }
-    if is_beginning_gone {
-        writeln!(said, "{BEGINNING_GONE}")?;
-    }
+    losses.iter().try_for_each(|loss| writeln!(said, "{loss}"))?;
     if !runs.is_one_whole() {
         runs.describe().try_for_each(|run| writeln!(said, "{run}"))?;
     }

@@ -237,3 +237,73 @@ fn an_export_as_mp4_has_one_timeline_and_goes_on_in_another_file_if_it_must() {
     let piped = rig.command("export data --format mp4").output().unwrap();
     assert!(String::from_utf8_lossy(&piped.stderr).contains("--output") && !piped.status.success());
 }
+
+#[test]
+fn an_export_replaces_only_a_file_that_it_holds_the_whole_of() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    record(&rig, &clip, "");
+    rig.output_of("export data --output final.ts");
+    record(&rig, &clip, "--retain 4MB");
+    // The zeros that a power cut can leave at the end have taken nothing away.
+    let mut newest = fs::File::options().append(true).open(rig.segments().remove(1)).unwrap();
+    newest.write_all(&[0; 4_096]).unwrap();
+    rig.output_of("export data --output final.ts");
+    assert!(fs::read(rig.path("final.ts")).unwrap() == clip.repeat(2));
+
+    // A log that has lost its last run shows no flaw.
+    fs::remove_file(rig.segments().remove(1)).unwrap();
+    rig.spawn("export data --output final.ts").fails_with("choose another --output");
+    assert!(fs::read(rig.path("final.ts")).unwrap() == clip.repeat(2));
+}
+
+#[test]
+fn the_second_part_of_an_export_does_not_replace_another_video_of_that_name() {
+    let (rig, other) = (Rig::new(), clip(2));
+    let remux = format!("-i {} -c copy -f mpegts -", Footage::shoot(&rig, 1).path.display());
+    record(&rig, &ffmpeg(&remux).stdout(Stdio::piped()).output().unwrap().stdout, "--repackage");
+    record(&rig, &clip(1), "");
+    fs::write(rig.path("match-2.ts"), &other).unwrap();
+    rig.spawn("export data --output match.mp4").fails_with("match-2.ts");
+    assert!(fs::read(rig.path("match-2.ts")).unwrap() == other);
+    (0..2).for_each(|_| drop(rig.output_of("export data --output aired.mp4")));
+}
+
+/// A link that leads to itself fails as a file does whose entry lies in a bad sector.
+#[test]
+fn a_segment_whose_length_cannot_be_read_stops_neither_an_export_nor_a_start() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    record(&rig, &clip, "");
+    let unreadable = rig.path("data/log/000000000001.seg");
+    std::os::unix::fs::symlink(&unreadable, &unreadable).unwrap();
+    assert!(rig.output_of("export data") == clip);
+    assert!(record(&rig, &clip, "").said().contains("cannot be read"));
+    assert!(rig.output_of("export data") == clip.repeat(2) && unreadable.is_symlink());
+    rig.spawn("verify data").fails_with("has flaws");
+}
+
+/// As when a start could not read the run before it, and its clock was behind.
+#[test]
+fn a_run_that_is_numbered_below_the_one_before_it_is_exported_and_a_repeated_one_is_not() {
+    let (rig, clips) = (Rig::new(), [clip(1), clip(2)]);
+    clips.iter().for_each(|clip| drop(record(&rig, clip, "")));
+    let segment = |number: u8| rig.path(format!("data/log/{number:012}.seg"));
+    fs::copy(segment(0), segment(3)).unwrap();
+    fs::rename(segment(0), segment(2)).unwrap();
+    rig.spawn("verify data").fails_with("has flaws");
+    assert!(rig.output_of("export data") == [&clips[1][..], &clips[0]].concat());
+}
+
+#[test]
+fn watching_again_keeps_the_files_of_the_time_before() {
+    let rig = Rig::new();
+    drop(rig.origin("--listen 127.0.0.1:0 --cap 1Mbit"));
+    for (take, kept) in [("first", "1"), ("second", "2")] {
+        ["match.ts", "events"].iter().for_each(|name| fs::write(rig.path(name), take).unwrap());
+        let flags = "--output match.ts --events events --http 127.0.0.1:0 --no-port-mapping";
+        rig.spawn(&format!("watch data/link {flags}")).wait_to_say("stream.ts");
+        for name in ["match.ts", "events"] {
+            assert_eq!(fs::read_to_string(rig.path(format!("{name}.{kept}"))).unwrap(), take);
+        }
+        assert!(fs::read(rig.path("match.ts")).unwrap().is_empty());
+    }
+}

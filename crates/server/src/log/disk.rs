@@ -57,10 +57,10 @@ impl Disk for Folder {
             let path = entry?.path();
             let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
             if let Some(number) = number.filter(|&number| self.path_of(number) == path) {
-                match path.metadata() {
+                match len_of(&path) {
                     // A running origin has just retired it.
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    metadata => segments.push((number, metadata?.len())),
+                    len => segments.push((number, len?)),
                 }
             }
         }
@@ -74,7 +74,7 @@ impl Disk for Folder {
             Err(error) if !is_missing_or_forbidden(&error) => {
                 let file = File::open(&path).ok();
                 let read_at = |block: &mut _, at| file.as_ref()?.read_exact_at(block, at).ok();
-                Ok(read_by_blocks(path.metadata()?.len() as usize, read_at))
+                Ok(read_by_blocks(len_of(&path)? as usize, read_at))
             }
             outcome => outcome.map_err(|error| {
                 io::Error::new(error.kind(), format!("{}: {error}", path.display()))
@@ -110,6 +110,14 @@ impl Disk for Folder {
 
     fn sync_names(&mut self) -> io::Result<()> {
         File::open(&self.path)?.sync_all()
+    }
+}
+
+/// A file whose very length cannot be read counts as one block of damage.
+fn len_of(path: &Path) -> io::Result<u64> {
+    match path.metadata() {
+        Err(error) if !is_missing_or_forbidden(&error) => Ok(BLOCK_BYTES as u64),
+        metadata => Ok(metadata?.len()),
     }
 }
 

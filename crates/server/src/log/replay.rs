@@ -1,5 +1,6 @@
 //! Reads a log from end to end, checking everything. It is safe beside a running origin.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -15,6 +16,9 @@ use super::{LogError, segments_in};
 pub enum Finding {
     /// A generation that the origin signed, numbered above all before it in its rendition.
     Intact(Generation),
+    /// One that the origin signed and that has not come before, but is [out of order](Flaw::OutOfOrder).
+    /// A start numbers its run so if it cannot read the last one, and its clock is behind.
+    Misnumbered(Generation),
     /// Something that should not be.
     Flawed {
         /// The segment.
@@ -28,6 +32,8 @@ pub enum Finding {
     Unfinished,
     /// The log does not begin with its first segment, as after retention.
     BeginningGone,
+    /// Retention has deleted what came next, since the reading began.
+    Overtaken,
 }
 
 /// What can be wrong with a log.
@@ -72,10 +78,17 @@ pub fn replay<E: From<LogError>>(
     let disk = Folder::new(&segments_in(data));
     let segments = disk.list().map_err(unusable)?;
     let (mut previous, mut previous_number) = ([None; MAX_RENDITIONS], None);
+    let mut highest_of_epoch = BTreeMap::new();
     for (index, &(number, _)) in segments.iter().enumerate() {
         let bytes = match disk.read(number) {
-            // Retention has overtaken us.
-            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                // Retention deletes the oldest first. Any other loss is a hole.
+                if previous_number.is_some_and(|it| !disk.path_of(it).exists()) {
+                    (previous, previous_number) = ([None; MAX_RENDITIONS], Some(number));
+                    visit(Finding::Overtaken)?;
+                }
+                continue;
+            }
             bytes => bytes.map_err(unusable)?,
         };
         let flawed_at = |offset, flaw| Finding::Flawed { file: disk.path_of(number), offset, flaw };
@@ -95,15 +108,22 @@ pub fn replay<E: From<LogError>>(
             match piece {
                 Piece::Torn(_) if is_newest => visit(Finding::Unfinished)?,
                 Piece::Torn(len) | Piece::Damaged(len) => visit(flawed(Flaw::Damaged(len)))?,
-                Piece::Record(record) => match check(record, stream, &previous) {
-                    Err(flaw) => visit(flawed(flaw))?,
-                    Ok(generation) => {
+                Piece::Record(record) => match Generation::from_record(record, stream) {
+                    None => visit(flawed(Flaw::Unsigned))?,
+                    Some(generation) => {
                         let id = generation.id();
                         let previous = &mut previous[usize::from(id.epoch.rendition)];
-                        if previous.replace(id).is_some_and(|previous| !follows(previous, id)) {
-                            visit(flawed(Flaw::Gap(id)))?;
+                        let is_new = Some(&id.seq) > highest_of_epoch.get(&id.epoch);
+                        is_new.then(|| highest_of_epoch.insert(id.epoch, id.seq));
+                        if *previous >= Some(id) {
+                            visit(flawed(Flaw::OutOfOrder(id)))?;
+                            is_new.then(|| visit(Finding::Misnumbered(generation))).transpose()?;
+                        } else {
+                            if previous.replace(id).is_some_and(|it| !follows(it, id)) {
+                                visit(flawed(Flaw::Gap(id)))?;
+                            }
+                            visit(Finding::Intact(generation))?;
                         }
-                        visit(Finding::Intact(generation))?;
                     }
                 },
             }
@@ -113,18 +133,38 @@ pub fn replay<E: From<LogError>>(
     Ok(())
 }
 
-fn check(
-    record: &[u8],
-    stream: &StreamKey,
-    previous: &[Option<GenerationId>],
-) -> Result<Generation, Flaw> {
-    let generation = Generation::from_record(record, stream).ok_or(Flaw::Unsigned)?;
-    if previous[usize::from(generation.id().epoch.rendition)] >= Some(generation.id()) {
-        return Err(Flaw::OutOfOrder(generation.id()));
-    }
-    Ok(generation)
-}
-
 fn follows(previous: GenerationId, id: GenerationId) -> bool {
     id.seq == if id.epoch == previous.epoch { previous.seq + 1 } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::frame::frame;
+    use crate::samples::{generations, key};
+
+    /// How many flaws are found in four segments, if those `removed` go while the first is read.
+    fn flaws(removed: &[u64]) -> usize {
+        let data = tempfile::tempdir().unwrap();
+        let (mut disk, mut flaws) = (Folder::new(&segments_in(data.path())), 0);
+        std::fs::create_dir(segments_in(data.path())).unwrap();
+        for (number, generation) in (0..).zip(generations("KKKK")) {
+            disk.create(number)
+                .and_then(|()| disk.append(&frame(&generation.to_record())))
+                .unwrap();
+        }
+        let visit = |finding| {
+            removed.iter().for_each(|&number| disk.remove(number).unwrap());
+            flaws += usize::from(matches!(finding, Finding::Flawed { .. }));
+            Ok::<_, LogError>(())
+        };
+        replay(data.path(), &key().stream(), visit).unwrap();
+        flaws
+    }
+
+    #[test]
+    fn retention_that_overtakes_a_reader_is_no_flaw_but_a_hole_is() {
+        assert_eq!(flaws(&[0, 1]), 0);
+        assert_ne!(flaws(&[1]), 0);
+    }
 }
