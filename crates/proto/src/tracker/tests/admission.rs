@@ -171,6 +171,17 @@ fn a_crowd_in_one_prefix_gets_the_room_that_there_is_and_no_more() {
 }
 
 #[test]
+fn two_weak_neighbours_are_no_crowd_and_keep_no_third_out_of_a_storm() {
+    let mut swarm = Swarm::loaded(0.85, false);
+    // So many have just come that no room shows on the median uplink.
+    (10_000..20_000).for_each(|host| swarm.admission.on_admitted(prefix(host), &header(0, 0)));
+    for _ in 0..2 {
+        swarm.totals.add(prefix(NEWCOMER), Claims { viewers: 1, ..Claims::default() });
+    }
+    assert!(swarm.admits(header(0, 0)));
+}
+
+#[test]
 fn a_shortage_that_lasts_sheds_the_newest_weak_viewers_first() {
     let mut swarm = Swarm::loaded(1.5, true);
     swarm.wait(PARAMS.shed_patience - TimeDelta::secs(1));
