@@ -10,7 +10,9 @@ fn simulate_case(name: &str, seed: u64) -> Report {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../audit/cases").join(name);
     let folder = path.parent().unwrap().display();
     let text = std::fs::read_to_string(&path).unwrap();
-    simulate_seed(seed, &text.replace("frames = '", &format!("frames = '{folder}/")))
+    let frames = |quote| (format!("frames = {quote}"), format!("frames = {quote}{folder}/"));
+    let text = ["'", "\""].map(frames).iter().fold(text, |text, (old, new)| text.replace(old, new));
+    simulate_seed(seed, &text)
 }
 
 /// In each of `seeds`, the `group` plays at least this share of its generations.
@@ -87,4 +89,9 @@ fn a_swarm_that_fills_before_the_rate_is_known_neither_starves_nor_sheds() {
         at_least(&report, "on_time", 0.99).unwrap();
         within(&report, "viewers.shed", 0.0..=0.0).unwrap();
     }
+}
+
+#[test]
+fn the_origin_books_no_more_than_it_can_send_in_a_busy_scene() {
+    assert_on_time("viewer/overbooked_origin_starves_dependants.toml", &[1, 2], "symmetric", 0.99);
 }

@@ -130,7 +130,12 @@ impl Seeder {
         signer: &Signer,
         net: &mut impl Net,
     ) {
-        self.sender.set_uplink(capacity + self.discount, pace, self.cache.contract());
+        // Pushes that a busy scene delays are dropped. A child with peers makes that up, but no other can.
+        let least_price = self.cache.bitrate().scaled(self.params.own_least_price);
+        let has_dependants = self.sender.has_dependants(now);
+        let price =
+            self.cache.contract().max(if has_dependants { least_price } else { Rate::ZERO });
+        self.sender.set_uplink(capacity + self.discount, pace, price);
         // A large audience waits for the origin's pushes, and only one viewer for a repair. See journal 107.
         self.sender.scheduler.pushes_first =
             self.audience.viewers * self.params.child_share >= self.slots() as f64;
