@@ -161,6 +161,15 @@ fn when_the_cap_is_lowered_just_enough_of_the_newest_go_though_there_has_been_a_
 }
 
 #[test]
+fn when_the_edges_budget_is_lowered_the_newest_go_and_the_rest_miss_no_renewal() {
+    let mut rig = Rig::full(Some(BUDGET));
+    rig.server.budget = Some(BUDGET.scaled(0.5));
+    for _ in 0..60 {
+        assert_eq!(rig.run(1, [QUEUE, 4..9, 0..4]), [0, 1, 2, 3]);
+    }
+}
+
+#[test]
 fn when_the_stream_outgrows_the_leases_the_newest_go_and_the_rest_are_whole() {
     for budget in [Some(BUDGET), None] {
         let mut rig = Rig::full(budget);
