@@ -328,6 +328,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [405. Leases that were too small to be of use](405-part-of-a-stream.md)
 - [406. The dashboard went blank between renewals](406-between-renewals.md)
 - [407. Strong newcomers with nobody to probe](407-nobody-to-probe.md)
+- [408. Two neighbours were a crowd](408-two-neighbours.md)
+- [409. A quiet passage foretells a busy one](409-a-lull.md)
+- [410. The origin booked more than it could send](410-an-overbooked-origin.md)
 
 ## Bugs of 0.3: video input
 
