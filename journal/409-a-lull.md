@@ -5,9 +5,9 @@
 **The cause.** The [reserve](240-room-for-a-busy-scene.md) came only from busy passages that had been seen, and from the swing between keyframes. A steady lull shows neither.
 
 **The fix.** A declared rate is a mean, so a passage far below it will be made up for. Once one has been more than 45% below, admission keeps three times the rest of that shortfall spare, up to the usual 30%.
-It is forgotten by a tenth in ten minutes. The homes now play 100% (one run).
+It is forgotten by a tenth in ten minutes. The homes now play 100% and 99.2% (two runs).
 
-**The cost.** After a still picture, a swarm that is short of upload queues more. In that run 20 of the crowd got in, where 31 to 34 had.
+**The cost.** After a still picture, a swarm that is short of upload queues more. In those runs 20 and 19 of the crowd got in, where 31 to 34 had.
 
 **What is left.** A first busy scene with no lull before it is still not foreseen, nor is one of more than 30%.
 
