@@ -12,7 +12,7 @@ In one run with the limit, 12 pulses of 365,000 SYNs a second drew at most 127 r
 
 **What it cost.** The units now run a script as root, and take half a second longer to report that they have started. The `.deb` recommends nftables and iproute2.
 
-**What is left.** A server that is started by hand or in a container has no such limit unless the script is run for it. The rule follows the cap that was in the config file at the start, so run the script again after changing the cap on air.
+**What is left.** A server that is started by hand or in a container has no such limit unless the script is run for it. At first the rule did not [follow a cap that was changed on air](292-the-kernels-limit-follows-the-cap.md).
 The script has been tried in network namespaces, and the units have not been run under systemd.
 
 **Tests.** `the_units_limit_holds_a_pulse_of_syns_that_nothing_else_has_noticed`. `audit/cases/security/syn_pulses_exceed_the_cap.py` now installs the limit, and shows it with the real program.

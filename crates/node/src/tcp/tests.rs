@@ -343,6 +343,12 @@ fn room_is_kept_for_one_reply_on_every_open_connection() {
 }
 
 #[cfg(target_os = "linux")]
+fn limit_replies(arguments: &[&str]) {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/swarmcast-limit-replies");
+    assert!(std::process::Command::new(script).args(arguments).status().unwrap().success());
+}
+
+#[cfg(target_os = "linux")]
 #[test]
 fn the_units_limit_holds_a_pulse_of_syns_that_nothing_else_has_noticed() {
     const SYNS: usize = 500;
@@ -355,10 +361,6 @@ fn the_units_limit_holds_a_pulse_of_syns_that_nothing_else_has_noticed() {
     let config = std::env::temp_dir().join(format!("swarmcast-limit-{}", address.port()));
     std::fs::write(&config, "[relay]\ncap = '1Gbit'\n[origin]\n#cap = '1Gbit'\ncap = \"0.12Mbit\"")
         .unwrap();
-    let limit = |arguments: &[&str]| {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/swarmcast-limit-replies");
-        assert!(std::process::Command::new(script).args(arguments).status().unwrap().success());
-    };
     let answered = || {
         let call = |_: &usize| {
             let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();
@@ -368,11 +370,42 @@ fn the_units_limit_holds_a_pulse_of_syns_that_nothing_else_has_noticed() {
         };
         (0..SYNS).filter(call).count()
     };
-    limit(&["origin", &std::process::id().to_string(), config.to_str().unwrap()]);
+    limit_replies(&["origin", &std::process::id().to_string(), config.to_str().unwrap()]);
     std::fs::remove_file(config).unwrap();
     let (began, count) = (clock::now(), answered());
     let allowed = 12.0 + 101.0 * (clock::now() - began).as_secs_f64();
     assert!((1..=allowed as usize).contains(&count), "{count} of {allowed}");
-    limit(&["origin"]);
+    limit_replies(&["origin"]);
     assert!(answered() > SYNS / 2);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_units_limit_follows_the_cap_and_takes_nothing_from_the_servers_name() {
+    if !is_sealed("the_units_limit_follows_the_cap_and_takes_nothing_from_the_servers_name") {
+        return;
+    }
+    let listener = std::net::TcpListener::bind("0.0.0.0:0").unwrap();
+    let (pid, port) = (std::process::id().to_string(), listener.local_addr().unwrap().port());
+    // A list of sockets with their owners would then have a line with this word where the address should be.
+    std::fs::write("/proc/self/comm", "\n1 2 3 ssh ").unwrap();
+    let config = std::env::temp_dir().join(format!("swarmcast-follow-{pid}-{port}"));
+    let set_cap = |cap| std::fs::write(&config, format!("[origin]\ncap = '{cap}'")).unwrap();
+    let comes_to_have = |per_sec: u32| {
+        let rule = format!("tcp sport {port} meta length <= 80 limit rate over {per_sec}/second");
+        (0..600).any(|_| {
+            thread::sleep(10 * TICK);
+            let mut list = std::process::Command::new("sh");
+            list.args(["-c", r#"PATH="$PATH:/usr/sbin:/sbin" nft list ruleset"#]);
+            String::from_utf8_lossy(&list.output().unwrap().stdout).contains(&rule)
+        })
+    };
+    set_cap("12Mbit");
+    limit_replies(&["origin", &pid, config.to_str().unwrap(), "follow"]);
+    assert!(comes_to_have(10_001));
+    for (cap, per_sec) in [("120Mbit", 100_001), ("6Mbit", 5_001)] {
+        set_cap(cap);
+        assert!(comes_to_have(per_sec), "{cap}");
+    }
+    std::fs::remove_file(config).unwrap();
 }
