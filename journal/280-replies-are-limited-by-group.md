@@ -23,7 +23,7 @@ Attaching a filter took 15 µs, so the kernel would go on answering for 40 ms wh
 In one run of the same attack afterwards, the fullest second held 79% of the cap, viewers played 100%, and the standby stayed put.
 
 **What it cost.** Honest callers with no lease who share a prefix with an attacker are muted with it. So is an office that closes hundreds of connections in the same instant: 2,500 at a cap of 12 Mbit/s earn about 20 s, by arithmetic.
-Four or more prefixes can keep all strangers muted much of the time. The first tick of a flood is still answered at whatever rate it comes.
+Four or more prefixes could keep all strangers muted much of the time, until [291](291-a-few-prefixes-silenced-everyone.md). The first tick of a flood is still answered at whatever rate it comes.
 
 **Tests.** Those in `egress/replies.rs`, which include an office and a storm, `a_prefix_that_draws_too_many_replies_has_its_unused_connections_muted_too`, and `no_debt_stops_a_heartbeat_or_stops_the_stream_for_over_a_second`.
 `audit/cases/security/strays_in_turn_stop_the_broadcast.py` and `strays_force_a_takeover.py` show it with the real program.

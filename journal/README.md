@@ -275,6 +275,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [286. A limit in the kernel](286-a-limit-in-the-kernel.md)
 - [287. What goes to an HLS upstream is counted](287-the-upstream-is-counted.md)
 - [290. A constant rate needs no reserve](290-a-constant-rate-needs-no-reserve.md)
+- [291. A few prefixes could have everyone silenced](291-a-few-prefixes-silenced-everyone.md)
+- [292. The kernel's limit follows the cap](292-the-kernels-limit-follows-the-cap.md)
 - [320. A neighbour framed a browser](320-framing-a-browser.md)
 
 ## Bugs of 0.3: tickets and passes

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import random
 import socket
 import struct
 import time
@@ -153,8 +154,8 @@ def strays_on_a_full_port(target):
     return wire.evidence(wire.spray(4))
 
 
-def in_turn(target, sources, per_connection):
-    """Opens 2,600 WebSockets, and sends so many segments on each in turn."""
+def open_websockets(target, sources):
+    """Opens 2,600. Returns a wire that reads their replies, a sender and a stray segment for each, and their sockets."""
     wires, held = [Wire(dataclasses.replace(target, source=it), target.origin[1]) for it in sources], []
     reader = wires[0].raw
     for wire in wires[1:]:
@@ -176,7 +177,13 @@ def in_turn(target, sources, per_connection):
         sender.bind((wire.target.source, 0))
         strays += [(sender, it) for it in wire.strays.values()]
     understood(len(strays) > 1_000, f"it opened only {len(strays)} connections")
-    began, first = time.time(), wires[0]
+    return wires[0], strays, held
+
+
+def in_turn(target, sources, per_connection):
+    """Sends so many segments on each WebSocket in turn."""
+    first, strays, _held = open_websockets(target, sources)
+    began = time.time()
     while target.time_left():
         for _ in range(min(200, int((time.time() - began) * RATE) - first.sent)):
             sender, stray = strays[first.sent // per_connection % len(strays)]
@@ -203,3 +210,17 @@ def strays_two_at_a_time(target):
 def strays_in_turn_from_many_prefixes(target):
     "The same for 4 ms each, from 200 prefixes, so that each prefix is new too."
     return in_turn(target, target.addresses, 120)
+
+
+@attack(prefixes=8)
+def strays_from_eight_prefixes(target):
+    "One on every WebSocket at once, again and again, which is too few for any of eight prefixes to stand out."
+    wire, strays, _held = open_websockets(target, target.addresses)
+    random.Random(1).shuffle(strays)
+    while target.time_left():
+        for sender, stray in strays:
+            sender.sendto(stray, (target.origin[0], 0))
+        wire.sent += len(strays)
+        time.sleep(0.05)
+        wire.read()
+    return wire.evidence(len(strays))

@@ -15,6 +15,9 @@ const MIN_BURST_BYTES: f64 = 6_000.0;
 /// What this many silenced prefixes draw is not held against everyone else.
 const FEW_PREFIXES: usize = 3;
 const LONGEST_SILENCE: TimeDelta = TimeDelta::secs(60);
+/// When everyone is silenced, each prefix stays so until its own part is paid off, at this share of
+/// the cap. Otherwise a few that each keep to their limit could have everyone silenced for good.
+const BLAME_REPAYMENT: f64 = 0.0025;
 
 struct Terms {
     /// What a group may draw, as a share of the strangers' budget. Honest callers stay below it,
@@ -39,18 +42,24 @@ const EVERYONE: Terms =
 pub(super) struct Caller {
     pub prefix: Option<IpPrefix>,
     pub has_allowance: bool,
+    /// It is the edge, or in an encoder's prefix. The broadcast depends on those, so only their own
+    /// replies can have them silenced.
+    pub is_essential: bool,
 }
 
 struct Group {
     bucket: TokenBucket,
     drew_at: Instant,
     silent_until: Instant,
+    /// The bytes that it has drawn in about the last second, and has not been blamed for.
+    recent: f64,
 }
 
 impl Default for Group {
     fn default() -> Self {
         let never = Instant::LONG_AGO;
-        Self { bucket: TokenBucket::empty(0.0, 0.0, never), drew_at: never, silent_until: never }
+        let bucket = TokenBucket::empty(0.0, 0.0, never);
+        Self { bucket, drew_at: never, silent_until: never, recent: 0.0 }
     }
 }
 
@@ -63,16 +72,31 @@ impl Group {
         if self.is_forgotten(now) {
             self.bucket.add(burst);
         }
+        self.recent = self.recent_at(now) + bytes as f64;
         self.drew_at = now;
         self.bucket.take(now, bytes);
         let excess = self.bucket.debt(now) * burst;
         if excess > 0.0 {
             self.bucket.add(excess);
-            let time = TimeDelta::from_secs_f64(excess / (cap * terms.repayment).max(1.0));
-            let until = (self.silent_until.max(now) + time).max(now + terms.shortest_silence);
-            self.silent_until = until.min(now + LONGEST_SILENCE);
+            self.repay(now, excess, cap * terms.repayment);
+            self.silent_until = self.silent_until.max(now + terms.shortest_silence);
         }
         now < self.silent_until
+    }
+
+    fn recent_at(&self, now: Instant) -> f64 {
+        self.recent * (-(now - self.drew_at).as_secs_f64().max(0.0)).exp()
+    }
+
+    fn blame(&mut self, now: Instant, cap: Rate) {
+        self.repay(now, self.recent_at(now), cap.as_bytes_per_sec() as f64 * BLAME_REPAYMENT);
+        self.recent = 0.0;
+    }
+
+    /// Lengthens its silence by the time that `bytes` take at `per_sec`.
+    fn repay(&mut self, now: Instant, bytes: f64, per_sec: f64) {
+        let time = TimeDelta::from_secs_f64(bytes / per_sec.max(1.0));
+        self.silent_until = (self.silent_until.max(now) + time).min(now + LONGEST_SILENCE);
     }
 
     fn is_forgotten(&self, now: Instant) -> bool {
@@ -109,12 +133,25 @@ impl ReplyLimits {
             }
         }
         let everyone = &mut self.everyone[usize::from(caller.has_allowance)];
-        self.alarms += u64::from(everyone.draw(now, bytes, &EVERYONE, limits));
+        let was_silent = now < everyone.silent_until;
+        if !everyone.draw(now, bytes, &EVERYONE, limits) {
+            return;
+        }
+        self.alarms += 1;
+        if !was_silent {
+            let is_among =
+                |it: &Caller| it.has_allowance == caller.has_allowance && !it.is_essential;
+            let groups = self.prefixes.iter_mut().filter(|(it, _)| is_among(it));
+            groups.for_each(|(_, group)| group.blame(now, limits.0));
+        } else if !caller.is_essential {
+            self.prefixes.entry(caller).or_default().blame(now, limits.0);
+        }
     }
 
     pub fn is_silenced(&self, now: Instant, caller: Caller) -> bool {
         let everyone = &self.everyone[usize::from(caller.has_allowance)];
-        self.prefixes.get(&caller).into_iter().chain([everyone]).any(|it| now < it.silent_until)
+        let everyone = Some(everyone).filter(|_| !caller.is_essential);
+        self.prefixes.get(&caller).into_iter().chain(everyone).any(|it| now < it.silent_until)
     }
 }
 
@@ -128,7 +165,7 @@ mod tests {
 
     fn stranger(number: usize) -> Caller {
         let address = ([64, (number >> 8) as u8, number as u8, 1], 1).into();
-        Caller { prefix: IpPrefix::of(address), has_allowance: false }
+        Caller { prefix: IpPrefix::of(address), has_allowance: false, is_essential: false }
     }
 
     /// So many prefixes take turns to draw so many replies in each tick, unless they are silenced.
@@ -164,6 +201,26 @@ mod tests {
         for (prefixes, replies) in [(8, 300), (1_000, 100), (1_000, 300), (1_000, 3_000)] {
             let (share, silenced) = run(prefixes, replies, holder);
             assert!(share < 1.0 && silenced == 0, "{prefixes}, {replies}: {share}, {silenced}");
+        }
+    }
+
+    #[test]
+    fn a_few_prefixes_that_each_keep_to_their_limit_silence_others_only_now_and_then() {
+        for has_allowance in [false, true] {
+            let caller = |number| Caller { has_allowance, ..stranger(number) };
+            for (prefixes, replies) in [(2, 17), (4, 17), (4, 400), (8, 17), (8, 400)] {
+                let (mut limits, mut silenced) = (ReplyLimits::default(), 0);
+                for tick in 0..SECONDS * 100 {
+                    let now = Instant::ZERO + TimeDelta::millis(10 * tick);
+                    let mut callers = Vec::from_iter((1..=prefixes).map(caller));
+                    callers.retain(|&it| !limits.is_silenced(now, it));
+                    for it in callers {
+                        limits.draw(now, it, replies * 72, (CAP, BUDGET));
+                    }
+                    silenced += i64::from(limits.is_silenced(now, caller(0)));
+                }
+                assert!(silenced < SECONDS * 20, "{prefixes}, {replies}: {silenced} ticks");
+            }
         }
     }
 

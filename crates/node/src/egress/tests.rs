@@ -121,3 +121,23 @@ fn a_light_prefix_gets_through_a_flood_of_its_class_while_the_tracker_replies_in
     }
     assert_eq!(refused, 0);
 }
+
+#[test]
+fn no_flood_from_other_prefixes_has_the_edge_or_a_returning_encoder_muted() {
+    let (egress, rate) = (Egress::new(Some(Rate::kbps(12_000))), Rate::kbps(100));
+    let address = |prefix: u8| SocketAddr::from(([64, 0, prefix, 1], 1));
+    egress.note_encoder(address(100));
+    egress.set_edge_allowance(rate);
+    egress.set_leases((0..20).map(|prefix| (address(prefix), rate)));
+    let now = clock::now();
+    let account = |class, prefix| Account::new(class, address(prefix));
+    for (class, prefix) in (0..20).flat_map(|it| [(Class::Signalling, it), (Class::Leased, it)]) {
+        egress.note_replies(now, account(class, prefix), 100_000);
+    }
+    assert!(egress.is_silenced(now, account(Class::Signalling, 99)));
+    for essential in [account(Class::Signalling, 100), account(Class::Edge, 101)] {
+        assert!(!egress.is_silenced(now, essential));
+        egress.note_replies(now, essential, 100_000);
+        assert!(egress.is_silenced(now, essential), "its own replies still count");
+    }
+}

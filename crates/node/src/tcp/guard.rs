@@ -106,6 +106,11 @@ impl ListenerGuard {
         meter
     }
 
+    /// Says that `peer` has proved the key, so that others' floods do not have it muted next time.
+    pub fn on_encoder(&self, peer: SocketAddr) {
+        self.shared.egress.note_encoder(peer);
+    }
+
     /// Call it after accepting, and every 10 ms.
     pub fn tick(&self) {
         self.shared.egress.filters().tick(clock::now(), self.filter_index, &self.shared);

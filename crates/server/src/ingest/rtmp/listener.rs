@@ -106,6 +106,7 @@ impl Listener {
                     Ok(()) if !connection.session.is_publishing() => {}
                     Ok(()) => {
                         connection.meter.settle_for_encoder(&connection.stream);
+                        self.guard.on_encoder(connection.peer);
                         self.last_publisher = Some(Source::of(connection.peer));
                         return self.pending.remove(index);
                     }
