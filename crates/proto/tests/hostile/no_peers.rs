@@ -1,5 +1,9 @@
 //! Viewers who have no parent to tell them of a takeover, or to tell an origin of a later epoch.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use swarmcast_proto::edge::HttpSources;
 use swarmcast_proto::wire::{EdgeResponse, TrackerMessage};
 use swarmcast_proto::{Claims, Epoch, Event, Manifest, State, Ticket, TimeDelta};
 
@@ -136,4 +140,42 @@ fn a_viewer_with_no_peers_that_has_gone_to_the_wrong_origin_comes_back() {
     swarm.meddler = None;
     swarm.run(TimeDelta::secs(10));
     assert_all_follow(&swarm, ORIGIN);
+}
+
+/// It can reach no peers, but goes on asking the origins for some.
+#[test]
+fn a_viewer_on_a_lease_that_learns_of_a_takeover_from_an_answer_about_peers_asks_for_another() {
+    for offset_ms in (0..2_000).step_by(250) {
+        let mut swarm = pair_with(0, |swarm| swarm.http = HttpSources::Origin);
+        let viewer = swarm.join();
+        let hides_leases = Rc::new(Cell::new(false));
+        let (hides, has_heard) = (hides_leases.clone(), Rc::new(Cell::new(false)));
+        let heard = has_heard.clone();
+        swarm.meddler = Some(Box::new(move |it| match it.payload() {
+            None if !it.bytes.is_empty() && [it.from, it.to].contains(&viewer) => vec![],
+            Some(TrackerMessage::EdgeResponse(_)) if hides.get() && !heard.get() => vec![],
+            Some(TrackerMessage::PeerResponse(answer)) if it.from == STANDBY => {
+                heard.set(heard.get() || !answer.is_passive);
+                vec![it]
+            }
+            _ => vec![it],
+        }));
+        swarm.run(TimeDelta::secs(20) + TimeDelta::millis(offset_ms));
+        swarm.assert_all_play();
+        swarm.hosts.remove(&ORIGIN);
+        hides_leases.set(true);
+        let lost = swarm.now;
+        while !has_heard.get() {
+            assert!(swarm.now - lost < TimeDelta::secs(30), "it never asked for peers");
+            swarm.run(TimeDelta::millis(10));
+        }
+        // Until its fetches have been silent for 1.2 s, it has no reason to give up its lease.
+        let told = swarm.now.max(lost + TimeDelta::millis(1_200));
+        swarm.run(TimeDelta::secs(10));
+        let first = swarm.hosts[&viewer].events.iter().find(
+            |(_, event)| matches!(event, Event::Fetch(fetch) if fetch.name.epoch.is_standby()),
+        );
+        let waited = first.unwrap().0 - told;
+        assert!(waited < TimeDelta::secs(1), "lost at {offset_ms} ms, it waited {waited:?}");
+    }
 }

@@ -120,6 +120,11 @@ impl TrackerClient {
         self.servers.len() - 1
     }
 
+    /// If there are two origins, whether the active one is the standby.
+    pub fn uses_standby(&self) -> Option<bool> {
+        self.uses_standby
+    }
+
     /// The index of the other origin, if there is one.
     pub fn passive(&self) -> Option<usize> {
         self.uses_standby.map(|_| self.active() - 1)
