@@ -304,6 +304,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [348. Everyone hears of the end](348-everyone-hears-of-the-end.md)
 - [349. Two slow disks](349-two-slow-disks.md)
 - [350. Frozen for 7 s more, after a slow uplink](350-after-a-slow-uplink.md)
+- [351. A takeover that an answer about peers told of](351-a-takeover-told-by-a-tracker.md)
+- [352. A heartbeat's other fields](352-a-heartbeats-other-fields.md)
 
 ## Bugs of 0.3: the player
 

@@ -99,6 +99,7 @@ mod tests {
             has_input: true,
             is_unwatched: false,
             keyframe: None,
+            full_mac: None,
         });
         queue.send(now, to, &[5; 1_200]);
         assert_eq!(queue.queued.len(), 0);

@@ -10,12 +10,12 @@
 use std::net::SocketAddr;
 
 use super::feed_lag::FeedLag;
+use super::heartbeat_key::{self, HeartbeatKey};
 use super::progress::{FeedHistory, RelayedProgress};
 use super::standstills::Standstills;
 use crate::params::FailoverParams;
 use crate::tuning::SKEW;
-use crate::wire::format::Field;
-use crate::wire::{Heartbeat, Message};
+use crate::wire::Heartbeat;
 use crate::{Epoch, Instant, Manifest, SigningKey, TimeDelta};
 
 /// The other origin of a broadcast.
@@ -39,7 +39,7 @@ pub(super) struct FrameCounts {
 pub(super) struct Failover {
     params: &'static FailoverParams,
     pub partner: Partner,
-    key: [u8; 32],
+    key: HeartbeatKey,
     /// Our stamps count from this, so that an echo of another run is never taken for a recent one.
     stamp_offset: u64,
     partner_stamp: u64,
@@ -91,7 +91,7 @@ impl Failover {
         Self {
             params,
             partner,
-            key: blake3::derive_key("swarmcast heartbeats", &key.sign(b"heartbeats")),
+            key: HeartbeatKey::new(key),
             stamp_offset: random,
             partner_stamp: 0,
             reply_to: None,
@@ -118,15 +118,7 @@ impl Failover {
     }
 
     fn stamp(&self, now: Instant) -> u64 {
-        self.stamp_offset.wrapping_add(now.as_micros() as u64)
-    }
-
-    fn mac(&self, heartbeat: &Heartbeat) -> blake3::Hash {
-        let mut bytes = Message::default();
-        Heartbeat { mac: [0; 16], ..*heartbeat }.write(&mut bytes);
-        let mut mac: [u8; 32] = blake3::keyed_hash(&self.key, &bytes).into();
-        mac[16..].fill(0);
-        mac.into()
+        heartbeat_key::marked(self.stamp_offset.wrapping_add(now.as_micros() as u64))
     }
 
     /// The heartbeat to send, if one is due.
@@ -142,7 +134,7 @@ impl Failover {
         self.note_standstill(now);
         self.next_heartbeat = now + self.params.heartbeat_interval;
         self.feed.sample(now, frames.accepted);
-        let heartbeat = Heartbeat {
+        Some(self.key.sign(Heartbeat {
             epoch,
             is_active: self.is_active,
             stamp: self.stamp(now),
@@ -152,8 +144,8 @@ impl Failover {
             has_input: !self.input_ended && self.feed.has_input(now),
             is_unwatched: self.is_unwatched,
             keyframe: self.lag.report(|came| self.stamp(came)),
-        };
-        Some(Heartbeat { mac: *self.mac(&heartbeat).as_bytes().first_chunk()?, ..heartbeat })
+            full_mac: None,
+        }))
     }
 
     /// Where to send a heartbeat. A new address gets one for each that it sent, so a replay gains nothing.
@@ -260,9 +252,7 @@ impl Failover {
         heartbeat: &Heartbeat,
         ours: Epoch,
     ) -> Option<Epoch> {
-        let mut claimed = [0; 32];
-        claimed[..16].copy_from_slice(&heartbeat.mac);
-        if self.mac(heartbeat) != claimed
+        if !self.key.is_genuine(heartbeat)
             || heartbeat.epoch.is_standby() == self.partner.we_are_standby
         {
             return None;

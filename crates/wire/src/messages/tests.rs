@@ -248,6 +248,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                     has_input,
                     is_unwatched: echo & 2 > 0,
                     keyframe: (echo & 4 > 0).then_some(KeyframeReport { hash: echo, stamp }),
+                    full_mac: (echo & 8 > 0).then_some(mac),
                 })
             }
         ),
