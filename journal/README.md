@@ -262,6 +262,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [275. Three more states of a log](275-three-more-states-of-a-log.md)
 - [276. `check` judges by the end of its trial](276-check-judges-by-the-end-of-its-trial.md)
 - [277. `watch` keeps an earlier recording](277-watch-keeps-an-earlier-recording.md)
+- [278. A new cap allows for the busiest passage](278-a-cap-allows-for-the-busiest-passage.md)
 
 ## Bugs of 0.3: what strangers could do
 

@@ -78,23 +78,33 @@ impl Settings {
     }
 }
 
-/// The count of bytes at each of the last readings, oldest first.
 #[derive(Default)]
-struct RecentInput(VecDeque<(Instant, u64)>);
+struct InputRate {
+    /// The count of bytes at each of the last readings, oldest first.
+    readings: VecDeque<(Instant, u64)>,
+    /// The highest rate over any full set of readings.
+    busiest: Rate,
+}
 
-impl RecentInput {
-    fn note(&mut self, bytes: u64) {
-        self.0.push_back((clock::now(), bytes));
-        if self.0.len() > INPUT_READINGS {
-            self.0.pop_front();
+impl InputRate {
+    fn note(&mut self, now: Instant, bytes: u64) {
+        self.readings.push_back((now, bytes));
+        if self.readings.len() > INPUT_READINGS {
+            self.readings.pop_front();
+            self.busiest = self.busiest.max(self.recent());
         }
     }
 
-    fn rate(&self) -> Rate {
-        match self.0.front().zip(self.0.back()) {
+    fn recent(&self) -> Rate {
+        match self.readings.front().zip(self.readings.back()) {
             Some((first, last)) if first.0 < last.0 => Rate::of(last.1 - first.1, last.0 - first.0),
             _ => Rate::ZERO,
         }
+    }
+
+    /// What a cap must allow for. With no rate `declared`, the busiest passage so far may return.
+    fn expected(&self, declared: Rate) -> Rate {
+        self.recent().max(if declared == Rate::ZERO { self.busiest } else { declared })
     }
 }
 
@@ -102,7 +112,7 @@ pub struct Reloader {
     current: Settings,
     changes: Receiver<Result<Settings, String>>,
     nginx: Option<NginxFile>,
-    input: RecentInput,
+    input: InputRate,
     /// Why what is in the files is not what is in force.
     warning: Option<Warning>,
 }
@@ -123,12 +133,12 @@ impl Reloader {
                 last = read;
             }
         });
-        Self { current, changes, nginx, input: RecentInput::default(), warning: None }
+        Self { current, changes, nginx, input: InputRate::default(), warning: None }
     }
 
     /// This many bytes have come in so far. Call it about once a second.
     pub fn note_input(&mut self, bytes: u64) {
-        self.input.note(bytes);
+        self.input.note(clock::now(), bytes);
     }
 
     pub fn cap(&self) -> Rate {
@@ -170,7 +180,7 @@ impl Reloader {
         if new.cap != self.current.cap {
             // A standby publishes nothing, and a quiet passage says little of what is to come.
             let published: Rate = driver.role().renditions().iter().map(|(it, _)| it.bitrate).sum();
-            let stream = published.max(self.input.rate()).max(declared.total_with(&new.bitrates));
+            let stream = published.max(self.input.expected(declared.total_with(&new.bitrates)));
             let least = stream.scaled(LEAST_CAP_STREAMS).min(self.current.cap);
             if new.cap < least {
                 bail!("this stream needs a cap of {} or more", megabits(least));
@@ -208,5 +218,24 @@ impl Reloader {
         let softens = self.current.when_full == WhenFull::Soften;
         reading.figures.push(Figure::new("softens_when_full", help, f64::from(softens)));
         reading.warnings.extend(self.warning.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::TimeDelta;
+
+    use super::*;
+
+    #[test]
+    fn a_busy_passage_counts_through_a_long_quiet_one_unless_a_rate_is_declared() {
+        let (mut input, mut now, mut bytes) = (InputRate::default(), Instant::ZERO, 0);
+        for second in 0..600 {
+            bytes += if second < 60 { 250_000 } else { 25_000 };
+            now += TimeDelta::secs(1);
+            input.note(now, bytes);
+        }
+        assert_eq!(input.expected(Rate::ZERO), Rate::kbps(2_000));
+        assert_eq!(input.expected(Rate::kbps(500)), Rate::kbps(500));
     }
 }
