@@ -13,7 +13,7 @@ Filling the gap with silence at the origin would have no seam. But it needs a si
 
 **The cost.** Each change needs a new source. So the picture stops until a keyframe when the sound goes, and jumps ahead by what was in hand when it comes back.
 
-**What remains.** In MPEG-TS, sound that is listed as private data, as Opus is, is not recognised. Its loss still stops the picture, which is then [taken off the screen](373-the-age-of-the-frame-on-screen.md).
+**Later.** This missed Opus in MPEG-TS, and harmed hidden tabs and streams with a second sound track. [All three are fixed](382-a-hidden-tab-that-fell-silent.md).
 
 **The tests.** `a_browser_is_not_kept_waiting_for_sound_that_has_stopped`, `sound_that_is_declared_but_has_stopped_is_named`, "the picture goes on while the sound is away…" in `web/test/screen.test.js`,
 and in `audit/cases`, `browser/lost_track_freezes_picture.mjs` and `media/browsers_freeze_while_sound_is_absent.py`.

@@ -7,6 +7,9 @@ import { packetsOf, pidOf, readTimestamps, unitStart } from "./ts-packets.js";
 const SILENCE_S = 1;
 /** MP3 in two versions, AAC in two framings, AC-3 and E-AC-3. */
 const SOUND_TYPES = [0x03, 0x04, 0x0f, 0x11, 0x81, 0x87];
+/** Opus is listed as private data, with a descriptor that names it. */
+const PRIVATE_DATA = 0x06;
+const OPUS_DESCRIPTOR = "\x05\x04Opus";
 /** A private type, which mpegts.js ignores. It does not check a table's CRC. */
 const IGNORED_TYPE = 0xff;
 const PROGRAM_MAP = 0x02;
@@ -19,8 +22,15 @@ function* streamEntries(packet) {
   if (table?.[0] !== PROGRAM_MAP || (table[1] & 0xf0) !== 0xb0) return;
   const length = (at) => ((table[at] & 0x0f) << 8) | table[at + 1];
   const end = Math.min(3 + length(1) - CRC_BYTES, table.length);
-  for (let at = 12 + length(10); at + 5 <= end; at += 5 + length(at + 3)) yield table.subarray(at);
+  for (let at = 12 + length(10), next; at + 5 <= end; at = next) {
+    next = at + 5 + length(at + 3);
+    yield table.subarray(at, next);
+  }
 }
+
+const isSound = (entry) =>
+  SOUND_TYPES.includes(entry[0]) ||
+  (entry[0] === PRIVATE_DATA && String.fromCharCode(...entry).includes(OPUS_DESCRIPTOR));
 
 export class SilenceFilter {
   /** For each sound track's PID, the seconds of picture since its last packet. */
@@ -32,14 +42,21 @@ export class SilenceFilter {
   /** Edits the tables in a generation's `bytes`. Returns whether they now list other tracks than before. */
   apply(bytes, keyframe) {
     const before = String(this.#leftOut);
-    const hasStopped = (pid) => this.#silences.get(pid) > SILENCE_S;
-    if (keyframe) this.#leftOut = [...this.#silences.keys()].filter(hasStopped);
+    if (keyframe) this.#leftOut = [...this.#stoppedInTheWay()];
     for (const packet of packetsOf(bytes)) {
       this.#notePacket(packet);
       const entries = [...streamEntries(packet)];
       if (entries.length > 0) this.#editMap(entries);
     }
     return String(this.#leftOut) !== before;
+  }
+
+  /** mpegts.js plays the first sound that is listed, so those after the first that goes on do not matter. */
+  *#stoppedInTheWay() {
+    for (const [pid, silence] of this.#silences) {
+      if (silence <= SILENCE_S) return;
+      yield pid;
+    }
   }
 
   #notePacket(packet) {
@@ -54,7 +71,7 @@ export class SilenceFilter {
   }
 
   #editMap(entries) {
-    const sounds = entries.filter(([type]) => SOUND_TYPES.includes(type));
+    const sounds = entries.filter(isSound);
     // An entry has its PID where a packet does.
     this.#silences = new Map(sounds.map(pidOf).map((pid) => [pid, this.#silences.get(pid) ?? 0]));
     for (const entry of sounds) if (this.#leftOut.includes(pidOf(entry))) entry[0] = IGNORED_TYPE;

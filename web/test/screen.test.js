@@ -86,6 +86,26 @@ for (const [container, flags] of Object.entries(CONTAINERS)) {
       await expectMotion(page);
     });
 
+    test("a hidden tab that the browser pauses for lack of sound plays when the sound is back", async (t) => {
+      const { page, feed } = await watch(t, flags);
+      feed.keeps = (packet) => pidOf(packet) !== AUDIO_PID;
+      await page.waitForFunction(() => video.readyState > 2 && !video.webkitAudioDecodedByteCount);
+      // What the page sees of that. A tab with no window is never hidden.
+      await page.evaluate(() => {
+        Object.defineProperty(document, "hidden", { value: true });
+        video.pause();
+      });
+      await until(page, ({ state }) => state === "paused");
+      feed.keeps = undefined;
+      await page.waitForFunction(() => !video.paused && video.webkitAudioDecodedByteCount > 0);
+
+      // A pause with sound is the viewer's, by a key on the keyboard, and outlasts a change of tracks.
+      await page.evaluate(() => video.pause());
+      feed.keeps = (packet) => pidOf(packet) !== AUDIO_PID;
+      const { played } = await read(page);
+      assert.equal((await until(page, (it) => it.played > played + 60)).state, "paused");
+    });
+
     test("a picture that has stopped is removed, though the sound goes on coming", async (t) => {
       const { page, feed } = await watch(t, flags);
       await page.evaluate(() => video.requestPictureInPicture());

@@ -1,0 +1,44 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { SilenceFilter } from "../src/ts-silence.js";
+
+const [VIDEO, FIRST, SECOND] = [0x40, 0x41, 0x42];
+const aac = (pid) => [0x0f, 0xe0, pid, 0xf0, 0];
+const privateData = (pid, name) => [0x06, 0xe0, pid, 0xf0, 6, 0x05, 4, ...Buffer.from(name)];
+
+function packet(pid, payload = []) {
+  const bytes = Buffer.alloc(188, 0xff);
+  bytes.set([0x47, payload.length > 0 ? 0x40 : 0, pid, 0x10, ...payload]);
+  return bytes;
+}
+
+function picture(seconds) {
+  const ticks = 90_000 * seconds;
+  const pts = [0x21, ticks >> 22, (ticks >> 14) | 1, ticks >> 7, (ticks << 1) | 1];
+  return packet(VIDEO, [0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, ...pts]);
+}
+
+/** Each of `groups` lists the PIDs that are heard in 2 s of picture. Says which keyframes need a new source. */
+function restarts(entries, groups) {
+  const filter = new SilenceFilter();
+  const header = [0, 0x02, 0xb0, 13 + entries.length, 0, 1, 0xc1, 0, 0, 0xe0, VIDEO, 0xf0, 0];
+  const marks = groups.map((pids, nth) => {
+    const sound = pids.map((pid) => packet(pid));
+    const media = [0, 0.5, 1, 1.5].flatMap((it) => [picture(2 * nth + it), ...sound]);
+    return filter.apply(Buffer.concat([packet(0x20, [...header, ...entries]), ...media]), true);
+  });
+  return marks.map((it) => (it ? "R" : "-")).join("");
+}
+
+test("a second sound track that comes and goes does not restart those who hear the first", () => {
+  const [entries, both] = [aac(FIRST).concat(aac(SECOND)), [FIRST, SECOND]];
+  assert.equal(restarts(entries, [both, [FIRST], both, [FIRST], both]), "-----");
+  assert.equal(restarts(entries, [both, [SECOND], both, both]), "--RR");
+  assert.equal(restarts(entries, [both, [], both, both]), "--RR");
+});
+
+test("Opus that stops is left out, and other private data is not", () => {
+  const groups = [[FIRST], [], [FIRST], [FIRST]];
+  assert.equal(restarts(privateData(FIRST, "Opus"), groups), "--RR");
+  assert.equal(restarts(privateData(FIRST, "KLVA"), groups), "----");
+});
