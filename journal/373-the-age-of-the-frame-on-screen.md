@@ -20,7 +20,7 @@ The core handed over good video on time, and the page could still show an old pi
 - A frame is dated by its own timestamp (`ingest-times.js`), and never by how much the browser has buffered.
 - The frame is the one that the browser last painted (`screen-times.js`). Out of sight it need paint none, and the playhead stands in for it.
 - A gain of the wall clock on the page's counts as sleep (`clock.js`).
-- The hiding is an animation that has yet to begin, and that the player keeps putting off (`expiry.js`). The compositor runs it when no script can.
+- The hiding is [an animation](383-an-animation-that-never-ran.md) whose end the player keeps putting off (`expiry.js`). The compositor runs it when no script can.
 - A source that has shown nothing is as old as its first generation. That bounds the tab that has never been seen.
 
 A paused picture stays, since the viewer asked for it, and an empty element's own controls have no play button. It is dropped as play resumes.

@@ -1,7 +1,6 @@
 // Hides a video element at a set time, even if the page's scripts are held up then.
-// It is an animation that has yet to begin, which the browser's compositor runs by itself.
+// It is an animation of one step, which the browser's compositor runs by itself.
 
-const FOR_EVER_MS = 1e9;
 /** Each change costs a new animation, so a time is put off only by this share of what is left of it. */
 const LEAST_CHANGE = 0.2;
 const ROUNDING_MS = 100;
@@ -22,9 +21,9 @@ export class Expiry {
     if (wanted > left - ROUNDING_MS && wanted <= left * (1 + LEAST_CHANGE)) return;
     this.cancel();
     this.#due = now + wanted;
-    // It stays at its first value. Chromium's compositor takes no animation whose values are all alike.
-    const timing = { delay: wanted, duration: FOR_EVER_MS, easing: "step-end" };
-    this.#animation = this.#video.animate({ opacity: [0, 1] }, timing);
+    // Until its end it leaves the site's own opacity. With a `delay` in its place, Chromium would wait for a script.
+    const timing = { duration: wanted, easing: "step-end", fill: "forwards" };
+    this.#animation = this.#video.animate({ opacity: 0 }, timing);
     // It would otherwise count from the next paint, and a hidden page has none.
     this.#animation.startTime = now;
   }

@@ -1,8 +1,10 @@
 // What is on the screen of a site's own video element, with no style or handler to help.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Origin, scratchFolder } from "./rig/broadcast.js";
 import { read, until } from "./rig/browser.js";
 import { TS_PACKET, VIDEO_PID, loadClip, playClip } from "./rig/clip.js";
@@ -147,6 +149,39 @@ test("the origin's own limit holds, with no script having to run then", async (t
   await expectMotion(page);
   feed.keeps = () => false;
   assert((await page.evaluate(delayWhenLastShown)) < 6);
+});
+
+test("the screen itself loses its picture while the page's thread is held", async (t) => {
+  const { page } = await watch(t);
+  // A screenshot would wait for the thread, but these frames come from the compositor.
+  const screen = await page.context().newCDPSession(page);
+  let latest;
+  screen.on("Page.screencastFrame", ({ data, sessionId }) => {
+    screen.send("Page.screencastFrameAck", { sessionId }).catch(() => {});
+    latest = Buffer.from(data, "base64");
+  });
+  const showsPicture = () => {
+    const args = "-v error -i - -s 40x30 -pix_fmt rgb24 -f rawvideo -".split(" ");
+    const pixels = execFileSync("ffmpeg", args, { input: latest });
+    return pixels.some((red, at) => at % 3 === 0 && red - pixels[at + 1] > 150);
+  };
+  await screen.send("Page.startScreencast");
+  await until(page, () => latest && showsPicture());
+  // A request that waits holds the thread for just as long as it takes.
+  const request = new Promise((resolve) => page.route("**/hold", resolve));
+  const held = page.evaluate(() => {
+    const xhr = new XMLHttpRequest();
+    xhr.open("GET", "hold", false);
+    xhr.send();
+  });
+  const route = await request;
+  const began = Date.now();
+  while (showsPicture() && Date.now() - began < 60_000) await sleep(200);
+  const isLeft = showsPicture();
+  await route.fulfill({ body: "" });
+  await held;
+  assert(!isLeft, "the picture stayed");
+  await until(page, () => showsPicture());
 });
 
 test("a seek back is undone, and a source that never opens is not fed for ever", async (t) => {
