@@ -105,10 +105,18 @@ def order_increases_from_a_keyframe(record):
     return none_of(faults, f"{len(watches)} viewers")
 
 
+def said_late(watch):
+    """A viewer that we stop just after a write cannot tell that it was in time. Only our own reading judges that one."""
+    was_stopped_after = lambda play: any(abs(start - play.last_byte) < 0.5 for start, _ in watch.absences)
+    return [f"{watch.name} wrote {it.number} late" for it in watch.plays if it.is_said_late and not was_stopped_after(it)]
+
+
 def nothing_plays_late(record):
     known = record.generations()
     delays = sorted(play.last_byte - known[play.number].entered for play in plays(record))
-    return delays[-1] <= MAX_DELAY_S, f"median {delays[len(delays) // 2]:.2f} s, worst {delays[-1]:.3f} s"
+    faults = [fault for watch in record.watches for fault in said_late(watch)]
+    held, evidence = none_of(faults, f"median {delays[len(delays) // 2]:.2f} s, worst {delays[-1]:.3f} s")
+    return held and delays[-1] <= MAX_DELAY_S, evidence
 
 
 def viewers_decode_under_churn(record):

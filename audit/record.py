@@ -13,6 +13,8 @@ from pathlib import Path
 
 MANIFEST, RECORD_HEADER = 125, 20
 HAS_EXTENSIONS = 0x10
+# The events whose bytes are in the output.
+WRITTEN = ("played", "late")
 SYSCALL = re.compile(r"([\d.]+) (\w+)\(\d+<([^>]*\.seg)>.* = (\d+)[^<]*<([\d.]+)>")
 
 
@@ -47,6 +49,7 @@ class Play:
     content: str
     first_byte: float
     last_byte: float
+    is_said_late: bool = False
 
 
 @dataclass
@@ -148,13 +151,13 @@ def watch_of(viewer):
     ends = list(itertools.accumulate(map(len, chunks)))
     whole_lines = events.read_text().split("\n")[:-1] if events.exists() else []
     for event in map(json.loads, whole_lines):
-        if event["event"] != "played":
+        if event["event"] not in WRITTEN:
             skips.append(event["generation"])
             continue
         start, at = at, at + event["bytes"]
         if start < at <= len(data):
             first, last = (viewer.reads[bisect.bisect(ends, byte)][0] for byte in (start, at - 1))
-            plays.append(Play(event["generation"], event["hash"], fingerprint(data[start:at]), first, last))
+            plays.append(Play(event["generation"], event["hash"], fingerprint(data[start:at]), first, last, event["event"] == "late"))
     return Watch(
         viewer.folder.name, viewer.role, viewer.started, viewer.stopped, viewer.absences,
         plays, skips, len(data) - at, viewer.process.returncode, was_told_to_wait(viewer),

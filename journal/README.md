@@ -322,6 +322,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [379. The library's callbacks](379-the-librarys-callbacks.md)
 - [380. Firefox, and a server that is down](380-firefox-and-a-server-that-is-down.md)
 - [381. A crashed core, and a repeated cue](381-a-crashed-core-and-a-repeated-cue.md)
+- [382. A hidden tab that fell silent](382-a-hidden-tab-that-fell-silent.md)
+- [383. An animation that never ran](383-an-animation-that-never-ran.md)
+- [384. Checks that know a late write](384-checks-that-know-a-late-write.md)
 
 ## Bugs of 0.3: admission and places
 

@@ -184,7 +184,7 @@ def share_not_skipped(viewers, since):
     events = [json.loads(line) for viewer in viewers for line in (viewer.folder / "events").read_text().splitlines()]
     kinds = [it["event"] for it in events if it["unix_ms"] >= since * 1000]
     have_ended = all("has ended" in (viewer.folder / "said").read_text() for viewer in viewers)
-    return have_ended * kinds.count("played") / max(1, kinds.count("played") + kinds.count("skipped"))
+    return have_ended * kinds.count("played") / max(1, kinds.count("played") + kinds.count("skipped") + kinds.count("late"))
 
 
 def main(name, program, folder):

@@ -5,7 +5,7 @@ import itertools
 import json
 from dataclasses import dataclass
 
-from record import Play, fingerprint
+from record import WRITTEN, Play, fingerprint
 
 LAST_BOXES = (b"moov", b"mdat")
 
@@ -38,12 +38,13 @@ def samples_hash(chunk):
 def plays_of(viewer, known):
     """Its plays, dated by when we read them, what else it told us of, and how many bytes nobody signed."""
     events = [json.loads(it) for it in (viewer.folder / "events").read_text().split("\n")[:-1]]
-    said = {it["generation"]: it["hash"] for it in events if it["event"] == "played"}
-    told = [it["generation"] for it in events if it["event"] != "played"]
+    said = {it["generation"]: it["hash"] for it in events if it["event"] in WRITTEN}
+    late = {it["generation"] for it in events if it["event"] == "late"}
+    told = [it["generation"] for it in events if it["event"] not in WRITTEN]
     output, ends = b"".join(it for _, it in viewer.reads), list(itertools.accumulate(len(it) for _, it in viewer.reads))
     written = [(fingerprint(output[a:b]), b - a, viewer.reads[bisect.bisect(ends, b - 1)][0]) for a, b in chunks_in(output)]
     plays, unwritten, nth, explained = [], [], 0, 0
-    for number in [it["generation"] for it in events if it["event"] == "played"]:
+    for number in [it["generation"] for it in events if it["event"] in WRITTEN]:
         times, content = [], known[number].content if number in known else "unknown"
         for chunk in known[number].chunks if number in known else []:
             if nth < len(written) and written[nth][0] == chunk.content:
@@ -56,7 +57,7 @@ def plays_of(viewer, known):
         if times or content != known[number].content:
             times = times or [plays[-1].last_byte if plays else viewer.started]
             spanned = {number, *(known[number].chunks[0].numbers if known[number].chunks else [])}
-            plays += [Play(it, said[it], content, times[0], times[-1 if it == number else 0]) for it, content in unwritten if it in spanned]
+            plays += [Play(it, said[it], content, times[0], times[-1 if it == number else 0], it in late) for it, content in unwritten if it in spanned]
             told += [it for it, _ in unwritten if it not in spanned]
             unwritten = []
     return plays, told, len(output) - explained

@@ -96,6 +96,7 @@ impl Viewer {
     /// `output` must be just what it says it played: the tape's bytes, in order and on time.
     #[track_caller]
     pub fn assert_kept_its_promises(&self, mut output: &[u8], tape: &Tape) {
+        assert!(!self.has_reported("late"), "a write ended beyond the limit on delay");
         let played = self.played();
         assert_eq!(played[0].keyframe, Some(true));
         assert!(played.is_sorted_by(|a, b| a.generation < b.generation), "out of order");
