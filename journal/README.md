@@ -288,6 +288,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [318. An expired relay was believed](318-an-expired-relay.md)
 - [319. A log that any local user could read](319-a-log-that-anyone-could-read.md)
 - [317. A ticket crossed in the clear](317-a-ticket-in-the-clear.md)
+- [322. A listener used up a sealed ticket](322-a-listener-used-up-a-sealed-ticket.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

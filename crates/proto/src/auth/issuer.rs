@@ -15,7 +15,13 @@ const MAX_TICKETS: usize = 1 << 21;
 
 struct Uses {
     expires_s: u64,
-    networks: Vec<u64>,
+    networks: Vec<Use>,
+}
+
+struct Use {
+    network: u64,
+    /// How the key of the last holder there begins.
+    holder: [u8; 8],
 }
 
 pub(crate) struct CredentialIssuer {
@@ -53,7 +59,7 @@ impl CredentialIssuer {
             let hash = blake3::hash(ticket.as_str().as_bytes());
             let id = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
             let unused = Uses { expires_s: claims.expires_s, networks: Vec::new() };
-            self.uses.entry(id).or_insert(unused).add(network_of(from))?;
+            self.uses.entry(id).or_insert(unused).add(network_of(from), holder)?;
         }
         let mut pass = Credential {
             holder: *holder,
@@ -79,13 +85,18 @@ impl CredentialIssuer {
 }
 
 impl Uses {
-    fn add(&mut self, network: u64) -> Result<(), Denial> {
-        if !self.networks.contains(&network) {
-            if self.networks.len() == NETWORKS_PER_TICKET {
-                return Err(Denial::Shared);
-            }
-            self.networks.push(network);
+    /// A holder counts once, wherever its requests come from. Its pass works from anywhere, and a
+    /// listener can have it seal the ticket for any number of the listener's addresses. See journal 322.
+    fn add(&mut self, network: u64, holder: &[u8; 32]) -> Result<(), Denial> {
+        let holder = *holder.first_chunk().expect("a key has 32 bytes");
+        if self.networks.iter().any(|it| it.holder == holder) {
+            return Ok(());
         }
+        self.networks.retain(|it| it.network != network);
+        if self.networks.len() == NETWORKS_PER_TICKET {
+            return Err(Denial::Shared);
+        }
+        self.networks.push(Use { network, holder });
         Ok(())
     }
 }

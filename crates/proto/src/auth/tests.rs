@@ -119,9 +119,12 @@ fn only_the_origins_own_key_can_name_a_relay() {
 
 #[test]
 fn one_ticket_works_from_five_networks_however_often_it_is_used_there() {
-    let (mut gate, credential_request) = (gate(), credentials(7).credential_request().unwrap());
-    let mut from =
-        |number| gate.exchange(START, host(number), &credential_request).unwrap().map(|_| ());
+    // Each viewer makes its own key.
+    let (mut gate, mut viewers) = (gate(), (7..).map(credentials));
+    let mut from = |number| {
+        let request = viewers.next().unwrap().credential_request().unwrap();
+        gate.exchange(START, host(number), &request).unwrap().map(|_| ())
+    };
     assert!([1, 2, 3, 4, 5, 1, 5].into_iter().all(|number| from(number).is_ok()));
     assert_eq!(from(6), Err(Denial::Shared));
 }
