@@ -294,6 +294,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 - [310. One late answer stalled every later pull](310-one-late-answer.md)
 - [312. A clock that stood still](312-a-clock-that-stood-still.md)
+- [323. What a frozen viewer holds](323-what-a-frozen-viewer-holds.md)
 - [313. A step down that played and then stalled](313-a-step-down-that-stalls.md)
 - [340. A newcomer with no peers looks for the standby](340-a-newcomer-looks-for-the-standby.md)
 - [341. Telling an origin of a later epoch, with no parent](341-telling-an-origin-of-a-later-epoch.md)

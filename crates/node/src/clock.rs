@@ -1,5 +1,6 @@
 //! The clocks that drivers read.
 
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use swarmcast_proto::{Instant, TimeDelta};
@@ -47,6 +48,13 @@ pub fn wall_at(moment: Instant) -> Duration {
             return wall.saturating_sub(Duration::from_micros(since_us as u64));
         }
     }
+}
+
+/// How far the wall clock is ahead of [`now`]. It is a range, since the two cannot be read at once.
+pub fn wall_lead() -> Range<TimeDelta> {
+    let (before, wall, after) = (now(), wall(), now());
+    let wall = Instant::ZERO + TimeDelta::micros(wall.as_micros() as i64);
+    wall - after..wall - before
 }
 
 /// The Unix seconds for a server to count on from. Rounded up, or it would honour expired tickets.

@@ -106,6 +106,9 @@ pub trait Role {
     /// The driver has had work waiting for this long: it was running, or waiting for a processor.
     fn on_busy(&mut self, _time: TimeDelta) {}
 
+    /// More time may have passed than `now` has counted, as when a virtual machine has been paused.
+    fn on_time_lost(&mut self) {}
+
     /// The time named by [`Self::next_timer`] has come. Calling it early or late is harmless.
     fn on_timer(&mut self, now: Instant, net: &mut impl Net);
 

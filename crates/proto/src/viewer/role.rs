@@ -141,6 +141,12 @@ impl Role for Viewer {
         self.host.uplink.on_busy(time);
     }
 
+    fn on_time_lost(&mut self) {
+        // An answer that is waiting in the socket was signed before the loss.
+        self.host.clock.retry_now();
+        self.for_each(Subscription::on_time_lost);
+    }
+
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         self.report_screen(now);
         let credentials = self.host.trackers.credentials.as_mut();
