@@ -289,6 +289,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [319. A log that any local user could read](319-a-log-that-anyone-could-read.md)
 - [317. A ticket crossed in the clear](317-a-ticket-in-the-clear.md)
 - [322. A listener used up a sealed ticket](322-a-listener-used-up-a-sealed-ticket.md)
+- [324. The edge behind a reverse proxy, and old releases](324-the-edge-behind-a-proxy.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

@@ -55,11 +55,6 @@ fn parse_network(text: &str) -> Result<IpNet, &'static str> {
 }
 
 impl Args {
-    /// Whether a reverse proxy is named, and no certificate.
-    pub fn leaves_tls_to_a_proxy(&self) -> bool {
-        !self.trusted_proxies.is_empty() && self.tls_cert.is_none()
-    }
-
     /// Opens a gateway on the socket's port number. Viewers know this host as `name`.
     /// With `acme`, it gets its own certificate.
     pub fn open(

@@ -178,6 +178,10 @@ fn check_candidates(check: Check, link: &StreamUrl, candidates: &[SocketAddr]) -
 fn check_link(check: Check, link: &StreamUrl, status: Option<Status>) -> Finding {
     const REMEDY: &str = "Start it again with the link that is now in the origin's data folder.";
     match status {
+        None if link.paid => check.fail(
+            "it seems to be of release 0.3, which refuses the passes of newer viewers",
+            "Upgrade it. Until then those viewers ask the origin.",
+        ),
         None => check.warn("it does not say which stream it tracks", "Upgrade it."),
         Some(it) if !is_of(link, &it.stream) => check.fail("it tracks another stream", REMEDY),
         Some(it) if it.paid != Some(link.paid) => {
@@ -194,4 +198,21 @@ fn check_state(check: Check, status: &Status) -> Finding {
         _ => "Its dashboard and its log say what to do.",
     };
     check.fail(&status.state, remedy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::finding::Outcome;
+    use super::*;
+
+    #[test]
+    fn a_tracker_of_release_0_3_fails_only_a_paid_stream() {
+        let link: StreamUrl =
+            format!("swarmcast://{}@a.test:7350", "01".repeat(32)).parse().unwrap();
+        let fails = |paid| {
+            let link = StreamUrl { paid, ..link.clone() };
+            check_link(Check("tracker", "link"), &link, None).outcome == Outcome::Failed
+        };
+        assert_eq!([false, true].map(fails), [false, true]);
+    }
 }

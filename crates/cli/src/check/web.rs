@@ -83,7 +83,7 @@ pub fn check_edge(link: &StreamUrl) -> Vec<Finding> {
             Ok(reply) if reply.status >= 500 => check(what).fail(
                 format!("{edge} cannot reach the {what}: it answers {}", reply.status),
                 format!(
-                    "Let the cache connect to the {what}'s TCP port. Reload it if that has moved."
+                    "Let the cache connect to the {what}'s TCP port. Reload it if that has moved. It fetches by HTTPS, so the {what} must be newer than 0.3, and a proxy before it must show edge-certificate.pem."
                 ),
             ),
             Ok(reply) => check(what)

@@ -138,6 +138,7 @@ impl Broadcast {
                             self.snapshot(input.read(self.read_bytes, elapsed)).reading();
                         screens::read(&screen_totals, &sample, &mut reading);
                         edge.read(elapsed, origin, sent, &mut reading);
+                        edge.read_old_key(elapsed, &self.objects, &mut reading);
                         self.partner.iter().for_each(|it| it.read(origin, &mut reading));
                         self.reloader.read(&mut reading);
                         self.declared_rates.read(&mut reading);

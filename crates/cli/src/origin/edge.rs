@@ -16,10 +16,12 @@ use crate::status::{Meter, Status};
 
 const KEY_FILE: &str = "edge-key";
 const AUTHORITY_FILE: &str = "edge-trust.pem";
-/// Where Debian and nginx's own image keep the public authorities.
-const PUBLIC_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
+/// A reverse proxy in front of the origin shows this to the edge.
+const CERTIFICATE_FILE: &str = "edge-certificate.pem";
 const NGINX_FILE: &str = "edge-nginx.conf";
 const NGINX_TEMPLATE: &str = include_str!("../../../../deploy/nginx/edge.conf");
+/// An edge that few viewers need may ask only now and then.
+const OLD_KEY_WARNING: TimeDelta = TimeDelta::secs(30);
 /// Of the requests that ten seconds of the budget allow, nginx takes this share at once. Viewers all
 /// ask for an object as soon as it is made, and this is two objects' time: one may be lent to a
 /// single address, and the other is still there for everyone else.
@@ -41,13 +43,11 @@ pub struct Args {
     pub hls: bool,
 }
 
-/// Writes what a cache needs to know, if an edge is named. If the origin `is_proxied`, the cache meets
-/// a reverse proxy's certificate and not ours.
+/// Writes what a cache needs to know, if an edge is named.
 pub fn prepare(
     args: &Args,
     key: &SigningKey,
     (folder, link): (&Path, &StreamUrl),
-    is_proxied: bool,
     status: &Status,
 ) -> Result<(Objects, Option<NginxFile>)> {
     // They follow from the stream's key, so a standby or a restart needs no change at the cache.
@@ -63,12 +63,14 @@ pub fn prepare(
         secret: secret.clone(),
         key_prefix: object_key_prefix(key),
         serves_hls: args.hls,
-        authority: (!is_proxied).then(|| authority.clone()),
+        authority: authority.clone(),
     });
     let mut objects = Objects::new(&secret);
+    objects.look_out_for(&hex::encode(&derive("swarmcast edge key")[..16]));
     if let Some((nginx, budget)) = nginx.as_ref().zip(args.edge_budget) {
         write_secret(&folder.join(KEY_FILE), &format!("{secret}\n"))?;
         write_secret(&authority, &certificate.authority)?;
+        write_secret(&folder.join(CERTIFICATE_FILE), &certificate.pair)?;
         objects.edge_certificate = Some(certificate);
         status.note(nginx.write(budget)?);
     }
@@ -91,8 +93,8 @@ pub struct NginxFile {
     secret: String,
     key_prefix: u32,
     serves_hls: bool,
-    /// The file by which nginx knows the origin, unless a reverse proxy stands between them.
-    authority: Option<PathBuf>,
+    /// The file by which nginx knows the origin.
+    authority: PathBuf,
 }
 
 impl NginxFile {
@@ -101,10 +103,8 @@ impl NginxFile {
         let Self { path, url, .. } = self;
         write_secret(path, &nginx_config(self, budget))?;
         let (budget, path) = (megabits(budget), path.display());
-        let with = self.authority.as_ref().map(|_| format!(" with {AUTHORITY_FILE}"));
-        let with = with.unwrap_or_default();
         Ok(format!(
-            "Viewers will draw at most {budget} from {url}. For nginx there, use {path}{with}"
+            "Viewers will draw at most {budget} from {url}. For nginx there, use {path} with {AUTHORITY_FILE}"
         ))
     }
 
@@ -149,15 +149,9 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
             .join("\n    "),
     };
     let standby = link.standby.as_ref().unwrap_or(&link.origin);
-    let name_of = |server: &str| match trusted {
-        Some(_) => EdgeCertificate::NAME.to_owned(),
-        None => server.rsplit_once(':').map_or(server, |(host, _port)| host).to_owned(),
-    };
-    let trusted = trusted.as_deref().unwrap_or(Path::new(PUBLIC_AUTHORITIES));
     let values = [
         ("trusted", trusted.display().to_string().replace('\\', "\\\\").replace('"', "\\\"")),
-        ("origin_name", name_of(&link.origin)),
-        ("standby_name", name_of(standby)),
+        ("origin_name", EdgeCertificate::NAME.into()),
         ("hls_servers", hls_servers),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
@@ -187,9 +181,27 @@ pub struct EdgeMeter {
     sent: Meter,
     /// In bytes a second, by purpose.
     rates: [f64; Purpose::ALL.len()],
+    requests_with_old_key: u64,
+    /// How much longer the last of them is warned of.
+    old_key_warning: TimeDelta,
 }
 
 impl EdgeMeter {
+    /// Warns of an edge that has not been set up anew since release 0.3.
+    pub fn read_old_key(&mut self, elapsed: TimeDelta, objects: &Objects, reading: &mut Reading) {
+        let requests = objects.requests_with_old_key();
+        self.old_key_warning = match std::mem::replace(&mut self.requests_with_old_key, requests) {
+            before if before < requests => OLD_KEY_WARNING,
+            _ => (self.old_key_warning - elapsed).max(TimeDelta::ZERO),
+        };
+        reading.warnings.extend((self.old_key_warning > TimeDelta::ZERO).then(|| Warning {
+            code: "edge_outdated",
+            text: format!(
+                "The edge still has the key of release 0.3, so it is served as a stranger, and may be fetching in the clear. Give it the new {NGINX_FILE} and {AUTHORITY_FILE}."
+            ),
+        }));
+    }
+
     /// Adds the edge's figures and warning to `reading`. The origin has `sent` this much in all.
     pub fn read(&mut self, elapsed: TimeDelta, origin: &Origin, sent: u64, reading: &mut Reading) {
         let [edge, own] = [Server::Edge, Server::Origin].map(|server| origin.edge_stats(server));

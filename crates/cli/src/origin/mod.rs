@@ -134,9 +134,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let ingest =
         input::start(&args.input, &args.data, is_standby, host, stdin, &mut socket, &status)?;
 
-    let is_proxied = args.browsers.leaves_tls_to_a_proxy() && args.domain.public_name().is_none();
-    let (mut objects, nginx) =
-        edge::prepare(&args.edge, &key, (&args.data, &link), is_proxied, &status)?;
+    let (mut objects, nginx) = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
     objects.status.is_standby = is_standby;
     let stop = Stop::for_server()?;
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
@@ -13,6 +14,9 @@ use crate::rig::*;
 const FLAGS: &str = "--listen 127.0.0.1:0 --cap 12Mbit --edge http://edge.test --edge-budget 1Gbit";
 /// nginx passes this on without a lease, and the origin has no such object.
 const OBJECT: &str = "/edge/0-0000000000000000/0/0-0000000000000000.bin";
+
+/// Nothing listens there.
+const STANDBY: &str = "127.0.0.2:9";
 
 fn address(rig: &Rig) -> String {
     rig.address().split('?').next().unwrap().to_owned()
@@ -36,30 +40,43 @@ fn wiretap(server: String) -> (SocketAddr, Receiver<Vec<u8>>) {
     (address, heard)
 }
 
-/// Has the edge of `rig`'s origin fetch from `server`. Returns its answer, and what crossed the network.
-fn fetch_from(rig: &Rig, server: String) -> (String, String) {
-    let (edge, (tap, heard)) = (Rig::new(), wiretap(server));
-    let folder = edge.path("").display().to_string();
-    let site = fs::read_to_string(rig.path("data/edge-nginx.conf"))
-        .unwrap()
-        .replace(&address(rig), &tap.to_string())
-        .replace("listen 80;", &format!("listen unix:{folder}/edge;"))
-        .replace("127.0.0.1:7359", &format!("unix:{folder}/lender"))
-        .replace("/var/lib/nginx", &folder)
-        .replace("/var/log/nginx", &folder);
+/// Runs `site` in the folder of `rig`, until it listens on the socket that is named `socket` there.
+fn nginx(rig: &Rig, site: &str, socket: &str) -> Process {
     let kinds = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let paths = kinds.map(|kind| format!("{kind}_temp_path {kind};")).concat();
     let config = format!(
         "daemon off; master_process off; pid pid; events {{}} http {{ {paths} access_log off;\n{site}}}"
     );
-    fs::write(edge.path("conf"), config).unwrap();
-    let arguments = ["-e", "stderr", "-p", &folder, "-c", "conf"];
-    let _nginx = Process::spawn(Command::new("nginx").args(arguments));
-    wait_until("nginx listens", || UnixStream::connect(edge.path("edge")).is_ok());
+    fs::write(rig.path("conf"), config).unwrap();
+    let arguments = ["-e", "stderr", "-c", "conf", "-p"];
+    let nginx = Process::spawn(Command::new("nginx").args(arguments).arg(rig.path("")));
+    wait_until("nginx listens", || UnixStream::connect(rig.path(socket)).is_ok());
+    nginx
+}
 
+/// What the edge of `rig`'s origin answers for `path`, when it finds these servers at the two origins' addresses.
+fn answer_of_edge(rig: &Rig, path: &str, [origin, standby]: [&str; 2]) -> String {
+    let edge = Rig::new();
+    let folder = edge.path("").display().to_string();
+    let site = fs::read_to_string(rig.path("data/edge-nginx.conf"))
+        .unwrap()
+        .replace(&address(rig), origin)
+        .replace(STANDBY, standby)
+        .replace("listen 80;", &format!("listen unix:{folder}/edge;"))
+        .replace("127.0.0.1:7359", &format!("unix:{folder}/lender"))
+        .replace("/var/lib/nginx", &folder)
+        .replace("/var/log/nginx", &folder);
+    let _nginx = nginx(&edge, &site, "edge");
     let (mut viewer, mut answer) = (UnixStream::connect(edge.path("edge")).unwrap(), String::new());
-    write!(viewer, "GET {OBJECT} HTTP/1.0\r\n\r\n").unwrap();
+    write!(viewer, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
     viewer.read_to_string(&mut answer).unwrap();
+    answer
+}
+
+/// Has the edge of `rig`'s origin fetch from `server`. Returns its answer, and what crossed the network.
+fn fetch_from(rig: &Rig, server: String) -> (String, String) {
+    let (tap, heard) = wiretap(server);
+    let answer = answer_of_edge(rig, OBJECT, [&tap.to_string(), STANDBY]);
     let heard: Vec<_> = heard.try_iter().flatten().collect();
     (answer, String::from_utf8_lossy(&heard).into_owned())
 }
@@ -81,4 +98,62 @@ fn an_edge_tells_its_key_to_the_origin_and_to_nobody_on_the_way_or_in_its_place(
 
     let (answer, _) = fetch_from(&rig, address(&impostor));
     assert!(answer.starts_with("HTTP/1.1 502"), "{answer}");
+}
+
+/// The shipped proxy, with its block for the edge of `rig`'s origin. It passes requests on to `server`.
+/// Returns its address, and what must be kept while it runs.
+fn proxy(rig: &Rig, server: &str) -> (String, (Process, Rig)) {
+    let proxy = Rig::new();
+    let request = "req -x509 -newkey ed25519 -nodes -subj /CN=live.test -keyout privkey.pem -out fullchain.pem";
+    let mut openssl = Command::new("openssl");
+    Process::spawn(openssl.args(request.split(' ')).current_dir(proxy.path(""))).succeeds();
+    let socket = format!("unix:{}", proxy.path("port").display());
+    let shipped = include_str!("../../../../deploy/nginx/proxy.conf");
+    let (for_viewers, for_edge) = shipped.split_once("#server").unwrap();
+    let site = format!("{for_viewers}server{}", for_edge.replace("\n#", "\n"))
+        .replace("listen 443", &format!("listen {socket}"))
+        .replace("/etc/letsencrypt/live/live.example.org/", "")
+        .replace("/var/lib/swarmcast", &rig.path("data").display().to_string())
+        .replace("127.0.0.1:7350", server);
+    (socket, (nginx(&proxy, &site, "port"), proxy))
+}
+
+#[test]
+fn an_edge_fetches_through_the_shipped_proxy_whatever_certificate_that_shows_to_viewers() {
+    for naming in ["--trusted-proxy 127.0.0.1", ""] {
+        let rig = Rig::new();
+        let _origin = rig.origin(&format!("{FLAGS} {naming}"));
+        let (proxy, _running) = proxy(&rig, &address(&rig));
+        let answer = answer_of_edge(&rig, OBJECT, [&proxy, STANDBY]);
+        assert!(answer.contains(r#""edge_key":true"#), "{answer}");
+    }
+}
+
+#[test]
+fn an_edge_finds_the_playlist_when_the_first_of_two_proxies_has_lost_its_origin() {
+    let rig = Rig::new();
+    let mut origin =
+        rig.origin(&format!("{FLAGS} --hls --trusted-proxy 127.0.0.1 --standby {STANDBY}"));
+    let _encoder = Encoder::start(&mut origin);
+    let [(dead, _first), (live, _second)] = [STANDBY, &address(&rig)].map(|it| proxy(&rig, it));
+    // Each try has a new nginx, which begins with the first.
+    wait_until("the edge has a playlist", || {
+        answer_of_edge(&rig, "/hls/stream.m3u8", [&dead, &live]).contains("#EXTM3U")
+    });
+}
+
+#[test]
+fn the_origin_warns_of_an_edge_that_still_has_the_key_of_release_0_3() {
+    let rig = Rig::new();
+    fs::create_dir(rig.path("data")).unwrap();
+    fs::write(rig.path("data/key"), "01".repeat(32)).unwrap();
+    fs::set_permissions(rig.path("data/key"), fs::Permissions::from_mode(0o600)).unwrap();
+    let origin = rig.origin(FLAGS);
+    // This is what that release wrote to `edge-key`.
+    let request = format!(
+        "GET {OBJECT} HTTP/1.0\r\nSwarmcast-Edge-Key: 1ad47a03114efd463d5f6f56bdd7ac5f\r\n\r\n"
+    );
+    let mut edge = TcpStream::connect(address(&rig)).unwrap();
+    edge.write_all(request.as_bytes()).unwrap();
+    origin.wait_to_say("The edge still has the key of release 0.3");
 }

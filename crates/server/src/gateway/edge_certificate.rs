@@ -16,7 +16,7 @@ pub struct EdgeCertificate {
     /// good if a later release encodes the certificate differently.
     pub authority: String,
     /// The certificate and its key, in PEM.
-    pub(super) pair: String,
+    pub pair: String,
 }
 
 impl EdgeCertificate {
