@@ -18,6 +18,7 @@ A writer may have dropped video, or stood still with us, without its timestamps 
 Live input is also parsed once more.
 
 **What is left.** A backlog that never shrinks cannot be told from an encoder with that much delay, and is played after those 3 or 15 s.
+So is one that shrinks by under 0.3 s in 3 s: see [journal 446](446-a-stall-before-the-writer-began.md).
 
 **The tests** are in `crates/server/src/ingest/backlog.rs`, and `an_rtmp_encoder_is_not_dropped_for_the_origins_own_pause` among the tests of the program.
 In `audit/cases/media` they are `rtmp_encoder_hangs_after_origin_pause.py` and `paused_origin_dates_backlog_as_fresh.py`.

@@ -361,6 +361,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [443. Edit lists were ignored](443-edit-lists.md)
 - [444. Cues were not restamped, and a repeated one was told only once](444-two-faults-of-cues.md)
 - [445. Lost packets were not counted, and a ladder stalled at RTMP's wrap](445-lost-packets-and-a-wrap.md)
+- [446. A stall before the writer began was taken for a backlog](446-a-stall-before-the-writer-began.md)
+- [447. A damaged program map was followed](447-a-damaged-program-map.md)
+- [448. A paused HTTP player was cut off](448-a-paused-http-player.md)
 
 ## Bugs of 0.3: the build and the tests
 

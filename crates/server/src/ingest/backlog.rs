@@ -28,14 +28,19 @@ pub fn date_backlogs(input: impl Source) -> impl Source {
         let (came, bytes) = read?;
         let date = dater.date(clock::now(), came);
         // Whoever reads on reports what is wrong with the input.
-        match splitter.as_mut().map(|it| it.push(came, &bytes)) {
-            Some(Ok(pieces)) => {
-                pieces.iter().flat_map(|it| &it.frames).for_each(|&it| dater.on_frame(it));
-            }
-            _ => (splitter, dater) = Default::default(),
+        match splitter.as_mut().and_then(|it| frames_in(it, came, &bytes)) {
+            Some(frames) => frames.into_iter().for_each(|it| dater.on_frame(it)),
+            None => (splitter, dater) = Default::default(),
         }
         Ok((date, bytes))
     })
+}
+
+fn frames_in(splitter: &mut Splitter, came: Instant, bytes: &[u8]) -> Option<Vec<MediaTime>> {
+    let pieces = splitter.push(came, bytes).ok()?;
+    // It would keep them for as long as the encoder stays.
+    splitter.take_events();
+    Some(pieces.into_iter().flat_map(|it| it.frames).collect())
 }
 
 #[derive(Default)]
@@ -92,6 +97,8 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
+    use swarmcast_media::ts::samples::{H264, VIDEO_PID, pes, tables, time_signal};
+
     use super::*;
 
     /// A stream runs for 2 s, and we stand still for 20 s. Then `arrival` gives each frame's time of
@@ -117,6 +124,16 @@ mod tests {
                 assert!((made - 100..made + 400).contains(&date), "{made} is dated {date}");
             }
         }
+    }
+
+    #[test]
+    fn the_inputs_cues_do_not_pile_up() {
+        let frame = pes(VIDEO_PID, true, Some((0, 0)), &[]);
+        let once = [tables(&[(H264, VIDEO_PID)]), frame, time_signal(Some(0), 0)].concat();
+        let [mut plain, mut ours] = [(); 2].map(|()| Splitter::default());
+        plain.push(Instant::ZERO, &once.repeat(9)).unwrap();
+        frames_in(&mut ours, Instant::ZERO, &once.repeat(9)).unwrap();
+        assert!(!plain.take_events().is_empty() && ours.take_events().is_empty());
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub struct IngestTimestamper {
     seen_empty: Instant,
     /// Since when every look has found it empty, with no stall.
     dry_since: Option<Instant>,
+    /// Some look has found input. Until then, no writer can have been held up by a full pipe.
+    has_delivered: bool,
     /// The sum of all pauses between deliveries.
     pauses: TimeDelta,
     /// For each stall that is not over, oldest first: `seen_empty` and `pauses` as it began.
@@ -41,8 +43,8 @@ pub struct IngestTimestamper {
 impl IngestTimestamper {
     /// For an input that was empty, or did not exist, at `moment`.
     pub fn since(moment: Instant) -> Self {
-        let (pauses, stalls) = (TimeDelta::ZERO, VecDeque::new());
-        Self { looked: moment, seen_empty: moment, dry_since: None, pauses, stalls }
+        let (pauses, stalls, has_delivered) = (TimeDelta::ZERO, VecDeque::new(), false);
+        Self { looked: moment, seen_empty: moment, dry_since: None, has_delivered, pauses, stalls }
     }
 
     /// For an input that is older than we are. What it holds already may have lain there since
@@ -77,9 +79,12 @@ impl IngestTimestamper {
                 self.stalls.push_back((self.seen_empty, self.pauses));
             }
         }
+        self.has_delivered |= found;
         if !found {
             self.seen_empty = before;
-            if before - *self.dry_since.get_or_insert(after) >= IDLE {
+            // One that has yet to begin may still have stood still with us, and need a moment to wake.
+            let idle = if self.has_delivered { IDLE } else { STALL };
+            if before - *self.dry_since.get_or_insert(after) >= idle {
                 self.stalls.clear();
             }
         } else if let Some(dry_since) = self.dry_since.take() {
@@ -154,6 +159,13 @@ mod tests {
         let mut watcher = Watcher::new();
         watcher.look_after(10_000, false);
         assert_eq!(watcher.delivery_after(4_000), 13_990);
+    }
+
+    #[test]
+    fn a_stall_did_not_hold_up_a_writer_that_had_yet_to_begin() {
+        let mut watcher = Watcher::new();
+        watcher.look_after(500, false);
+        assert_eq!(watcher.delivery_after(1_800), 2_290);
     }
 
     #[test]
