@@ -101,6 +101,39 @@ fn a_new_program_map_is_followed_with_nothing_lost() {
     }
 }
 
+/// The tables, with a bit of the map flipped so many bytes before the end of its checksum.
+fn damaged_tables(from_end: usize) -> Vec<u8> {
+    let mut tables = tables(USUAL);
+    let section = Packet(tables.last_chunk().unwrap()).payload();
+    let at = tables.len() - section.len() + 4 + usize::from(section[3]) - from_end;
+    tables[at] ^= 0x20;
+    tables
+}
+
+#[test]
+fn a_damaged_program_map_changes_nothing() {
+    let expected = contents(&ordinary(USUAL, 0..40));
+    // The picture's type and PID, and then the sound's.
+    for from_end in [18, 16, 11, 9] {
+        for at in [15, 20] {
+            let mut rest = ordinary(USUAL, at..40);
+            let replaced = if at % GOP == 0 { 2 * PACKET_BYTES } else { 0 };
+            rest.splice(..replaced, damaged_tables(from_end));
+            let input = [ordinary(USUAL, 0..at), rest].concat();
+            assert!(contents(&input) == expected, "{from_end} at {at}");
+            let pieces = Splitter::default().push(at_ms(0), &input).unwrap();
+            assert_eq!(pieces.iter().filter(|it| it.is_discontinuity).count(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_muxer_whose_checksums_are_all_wrong_is_believed() {
+    let gop = |n| [damaged_tables(1), ordinary(USUAL, n..n + GOP).split_off(2 * PACKET_BYTES)];
+    let input = [0, 10, 20].map(gop).as_flattened().concat();
+    assert!(contents(&input) == contents(&ordinary(USUAL, 0..30)));
+}
+
 #[test]
 fn a_stream_is_carried_untouched_while_its_codecs_cannot_be_packaged() {
     let (hevc, ac3) = (0x24, 0x81);

@@ -203,6 +203,12 @@ impl<'a> Packet<'a> {
         section.get(8..end_before_crc.min(section.len())).filter(|_| section[0] == table_id)
     }
 
+    /// The table that begins here, with its checksum, unless it goes on in the next packet.
+    pub(super) fn whole_section(self) -> Option<&'a [u8]> {
+        let section = self.section()?;
+        section.get(..3 + length_at(section.get(1..3)?))
+    }
+
     fn section(self) -> Option<&'a [u8]> {
         let (&pointer, rest) = self.payload().split_first().filter(|_| self.starts_unit())?;
         rest.get(usize::from(pointer)..)

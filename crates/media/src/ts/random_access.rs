@@ -6,6 +6,7 @@ use std::mem;
 
 use super::Chunk;
 use super::packet::{PAT_PID, Packet, Track};
+use super::program::TableCheck;
 
 /// Half a second, the longest gap between tables that DVB allows, at 16 Mbit/s.
 const LONGEST_HOLD_BYTES: usize = 1_000_000;
@@ -14,6 +15,7 @@ const KEYFRAMES_TO_REGAIN_TRUST: u8 = 8;
 
 #[derive(Default)]
 pub(super) struct RandomAccessDetector {
+    check: TableCheck,
     map_pid: Option<u16>,
     track: Option<Track>,
     hold: Hold,
@@ -44,6 +46,7 @@ impl RandomAccessDetector {
         let pid = packet.pid();
         if pid == PAT_PID
             && let Some(map_pid) = packet.program_map_pid()
+            && !self.check.is_damaged(packet)
         {
             // A keyframe may come before the next PMT, and would then need the tables that are held.
             if self.has_tables() && self.map_pid == Some(map_pid) {
@@ -54,6 +57,7 @@ impl RandomAccessDetector {
             }
         } else if Some(pid) == self.map_pid
             && let Some(track) = packet.leading_track()
+            && !self.check.is_damaged(packet)
         {
             self.track = Some(track);
             if let Some((at, place)) = self.next_association {

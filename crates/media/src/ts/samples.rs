@@ -21,8 +21,13 @@ fn packet(pid: u16, starts_unit: bool, adaptation: &[u8], payload: &[u8]) -> Vec
 }
 
 fn table(pid: u16, table_id: u8, body: &[u8]) -> Vec<u8> {
-    let header = [0, table_id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1, 0, 0];
-    packet(pid, true, &[], &[&header, body, &[0; 4]].concat())
+    let section = [&[table_id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1, 0, 0], body].concat();
+    packet(
+        pid,
+        true,
+        &[],
+        &[&[0], &section[..], &super::mux::crc32(&section).to_be_bytes()].concat(),
+    )
 }
 
 /// A PAT that lists the network's table first, and a PMT with these streams.
