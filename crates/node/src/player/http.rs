@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::fd::AsFd;
 use socket2::SockRef;
 use swarmcast_media::Format;
+use swarmcast_media::ts::{PACKET_BYTES, SYNC};
 use swarmcast_proto::{Instant, Rendition, TimeDelta};
 
 use super::request::{Method, Request, Resource, refuse};
@@ -25,6 +26,8 @@ const MAX_CONNECTIONS: usize = 32;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Left alone, the kernel would store megabytes of ageing video for a player that has stopped.
 const SEND_BUFFER_BYTES: usize = 128 << 10;
+/// A socket that has any room has a third of its buffer free, and so takes this much at once.
+const MAX_WRITE_BYTES: usize = 256 * PACKET_BYTES;
 /// The longest run since a keyframe that is kept for newcomers. It must fit in their queues.
 const MAX_RECENT: usize = 128;
 /// A player that asks for the playlist before there is one, or while the stream has stalled, is kept
@@ -272,6 +275,8 @@ fn serve_stream(
     drop(audience);
 
     response.begin(request, format)?;
+    // A player may pause for as long as it likes, even in the middle of a large chunk of MP4.
+    response.stream.set_write_timeout(None)?;
     let mut started = false;
     writer.run(format, &mut response, |outcome| match outcome {
         Outcome::Played { .. } => started = true,
@@ -310,9 +315,20 @@ impl Response {
 
 impl Sink for Response {
     fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool> {
-        let framed = self.frame(bytes);
-        let room = wait_for_room(self.stream.as_fd(), framed.len(), deadline)?;
-        Ok(room && (bytes.is_empty() || write_by(&mut self.stream, &framed, deadline)?))
+        if bytes.is_empty() {
+            return wait_for_room(self.stream.as_fd(), 0, deadline);
+        }
+        // One frame of CMAF can be many generations, and more than the socket holds. As MPEG-TS it
+        // can be given up between packets, just as a frame that is carried in MPEG-TS can.
+        let most = if bytes[0] == SYNC { MAX_WRITE_BYTES } else { usize::MAX };
+        for piece in bytes.chunks(most) {
+            let framed = self.frame(piece);
+            let room = wait_for_room(self.stream.as_fd(), framed.len(), deadline)?;
+            if !room || !write_by(&mut self.stream, &framed, deadline)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 
@@ -386,6 +402,21 @@ mod tests {
             let other = head(line, "https://club.example.evil.test");
             assert!(other.starts_with("403") && !other.contains("Access-Control"));
         }
+    }
+
+    #[test]
+    fn a_large_keyframe_for_a_paused_player_is_given_up_at_its_deadline_between_packets() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut player = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (stream, _) = listener.accept().unwrap();
+        SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES).unwrap();
+        // A write that would have waited for the player now fails instead.
+        stream.set_nonblocking(true).unwrap();
+        let mut response = Response { stream, chunked: false };
+        let keyframe = vec![0x47; 100_000 * PACKET_BYTES];
+        assert!(!response.offer(&keyframe, clock::now() + TimeDelta::millis(200)).unwrap());
+        drop(response);
+        assert_eq!(player.read_to_end(&mut Vec::new()).unwrap() % PACKET_BYTES, 0);
     }
 
     #[test]

@@ -44,6 +44,7 @@ pub fn write_by(
 /// The way to a player.
 pub trait Sink {
     /// Writes all of `bytes` by `deadline` and returns `true`, or writes none of them.
+    /// Of MPEG-TS that is longer than any generation, it may have written the first packets.
     fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool>;
 }
 
