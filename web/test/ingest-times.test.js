@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Clock } from "../src/clock.js";
 import { IngestTimes } from "../src/ingest-times.js";
+import { ScreenTimes } from "../src/screen-times.js";
 
 test("the last picture before an outage does not grow young when video comes again", () => {
   const times = new IngestTimes();
@@ -14,6 +15,21 @@ test("the last picture before an outage does not grow young when video comes aga
   assert.equal(times.at(20), 100.5);
   assert.equal(times.at(20.001), 100.5);
   assert.equal(times.at(20.5), 110);
+});
+
+test("nor does it grow young during a seek past the outage, since it is still on the screen", () => {
+  globalThis.IntersectionObserver = class {
+    observe() {}
+  };
+  const video = { readyState: 4, HAVE_CURRENT_DATA: 2, buffered: [], ownerDocument: {} };
+  const times = new ScreenTimes(video, () => {}, new AbortController().signal);
+  const shown = (currentTime, seeking) => {
+    Object.assign(video, { currentTime, seeking });
+    return times.read().shown;
+  };
+  times.append(100.5, { lastFrame: 20 });
+  times.append(110, { lastFrame: 20.5 });
+  assert.deepEqual([shown(20, false), shown(20.5, true), shown(20.5, false)], [100.5, 100.5, 110]);
 });
 
 test("a short skip does not make the picture before it seem newer", () => {
