@@ -328,6 +328,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [382. A hidden tab that fell silent](382-a-hidden-tab-that-fell-silent.md)
 - [383. An animation that never ran](383-an-animation-that-never-ran.md)
 - [384. Checks that know a late write](384-checks-that-know-a-late-write.md)
+- [385. Old pictures that remain](385-old-pictures-that-remain.md)
 
 ## Bugs of 0.3: admission and places
 

@@ -241,3 +241,17 @@ export const REPORTING = `<script>(${probe})();
 
 export const show = (it, origin) =>
   `state ${it.state}, ${it.frame === undefined ? "no picture" : `frame ${it.frame} on ${it.on}, ${origin.age(it.frame, it.at).toFixed(1)} s old`}, reported delay ${it.delay?.toFixed(1)} s`;
+
+/** Chromium on a screen of its own. `showsPicture()` looks for the clip's colours there, and needs nothing of the browser. */
+export async function desktop() {
+  spawn("Xvfb", [":9", "-nolock", "-nolisten", "unix", "-screen", "0", "800x600x24"], { stdio: "ignore" });
+  await sleep(1500);
+  const browser = await chromium({ headless: false, args: ["--on-desktop"], env: { ...process.env, DISPLAY: ":9", HOME: SCRATCH, TMPDIR: SCRATCH } });
+  function showsPicture() {
+    const args = "-v error -f x11grab -i :9 -frames:v 1 -s 200x150 -pix_fmt rgb24 -f rawvideo -";
+    const pixels = execFileSync("ffmpeg", args.split(" "));
+    const isVivid = (rgb) => Math.max(...rgb) - Math.min(...rgb) > 120;
+    return Array.from({ length: 200 * 150 }, (_, nth) => pixels.subarray(3 * nth, 3 * nth + 3)).filter(isVivid).length > 300;
+  }
+  return { browser, showsPicture };
+}
