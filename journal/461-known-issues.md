@@ -22,7 +22,7 @@ They cannot all be fixed at once, and a failing test for each would keep `make t
 - **Python exits with 1 after an exception,** which is also how a script says that its bug is there. The runner gives no verdict if there is a traceback.
 - **The rigs threw their programs' logs away,** so a panic could pass for the bug. They now print any panic. In the browsers' rig that covers only the origin.
 - **The attacks' rig worked out whether promises 1 and 2 had held, and did nothing with the answer.** It now ends the script with no verdict. The scripts in `promises/` do the same for wrong bytes, disorder, and a play before its sync.
-- **A thread of `check_promises` once died** with `Bad file descriptor`, and the run was judged on what had been recorded until then. We did not find the cause. Any such error now fails the run.
+- **A thread of `check_promises` once died** with `Bad file descriptor`, and the run was judged on what had been recorded until then. Any such error now fails the run. It happened again on seed 8, in `cross_traffic`: that run alone held its sockets, so Python closed them when it returned, while the thread was still reading. The stage now holds whatever it reads.
 
 ## What did not reproduce
 
