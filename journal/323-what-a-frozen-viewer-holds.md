@@ -16,4 +16,5 @@ no buffer to go on with through a loss or a pause of the origin. And the machine
 
 So a viewer whose wall clock stands still too, or is set right only later, plays what it holds late. The same goes for what an origin made just before such a pause.
 
-**Tests.** `a_viewer_whose_wall_clock_shows_that_it_stood_still_plays_nothing_late`, in `hostile`, and `the_role_is_told_once_when_the_wall_clock_jumps_ahead`. We have not paused a real virtual machine.
+**Tests.** `a_viewer_whose_wall_clock_shows_that_it_stood_still_plays_nothing_late`, in `hostile`, and `the_role_is_told_once_when_the_wall_clock_jumps_ahead`.
+`a_viewer_whose_clocks_all_stood_still_plays_nothing_late` is marked as a known issue. We have not paused a real virtual machine.
