@@ -307,3 +307,15 @@ fn watching_again_keeps_the_files_of_the_time_before() {
         assert!(fs::read(rig.path("match.ts")).unwrap().is_empty());
     }
 }
+
+/// Nothing records how far a log has come, so such a copy looks like that of an origin that was killed.
+#[test]
+#[should_panic = "known issue"]
+fn verify_fails_a_log_that_has_lost_its_newest_file() {
+    let rig = Rig::new();
+    record(&rig, &clip(2), "--retain 1MB");
+    fs::remove_file(rig.segments().pop().unwrap()).unwrap();
+    let verify = rig.command("verify data").output().unwrap();
+    assert!(String::from_utf8_lossy(&verify.stdout).contains("stops before the end"));
+    assert!(!verify.status.success(), "known issue: it says so, but exits with 0");
+}
