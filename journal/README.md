@@ -343,6 +343,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [408. Two neighbours were a crowd](408-two-neighbours.md)
 - [409. A quiet passage foretells a busy one](409-a-lull.md)
 - [410. The origin booked more than it could send](410-an-overbooked-origin.md)
+- [415. New browsers took the lanes of those who were watching](415-newcomers-took-the-seeding.md)
 
 ## Bugs of 0.3: video input
 

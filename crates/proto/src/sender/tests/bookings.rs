@@ -96,3 +96,25 @@ fn a_child_that_is_sent_away_is_told_why() {
     });
     assert!(reasons.eq([(0, CloseReason::WrongRendition), (1, CloseReason::ParentLeaving)]));
 }
+
+/// The lanes of three browsers that watch from an origin with room for just them, once `newcomers`
+/// with ample uplinks have come. None has another source, and only the third can upload.
+fn watchers_lanes(newcomers: u16) -> Vec<u8> {
+    let mut rig = Rig::new(120, &[]);
+    (rig.net.to_tabs, rig.sender.children.allocator.of_origin) = (true, true);
+    rig.sender.set_seeding(60.0, 5.0);
+    for child in 0..3 + newcomers {
+        rig.join(34, child >= 3);
+        let upload_lanes = if child < 2 { 0 } else { 100 };
+        rig.report(child, |it| (it.shortfall, it.upload_lanes) = (34, upload_lanes));
+    }
+    rig.run(SECOND * 3);
+    rig.sender.children.iter().take(3).map(|child| child.lanes.count()).collect()
+}
+
+#[test]
+fn new_browsers_are_not_seeded_with_lanes_that_those_who_are_watching_depend_on() {
+    assert_eq!(watchers_lanes(0), [34; 3]);
+    let kept = watchers_lanes(2);
+    assert!(kept.iter().all(|&lanes| lanes >= 28), "{kept:?}");
+}
