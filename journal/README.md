@@ -344,6 +344,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [409. A quiet passage foretells a busy one](409-a-lull.md)
 - [410. The origin booked more than it could send](410-an-overbooked-origin.md)
 - [415. New browsers took the lanes of those who were watching](415-newcomers-took-the-seeding.md)
+- [416. A hiccup's backlog was cleared too slowly](416-a-backlog-that-ends.md)
 
 ## Bugs of 0.3: video input
 

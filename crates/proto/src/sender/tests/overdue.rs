@@ -1,14 +1,21 @@
 //! Late pulls, which go ahead of pushes, and where they do not.
 
 use super::rig::*;
-use crate::TimeDelta;
+use crate::fixtures::full_generation;
 use crate::tuning::{REPAIR, TICK};
 use crate::wire::Nat;
+use crate::{Lanes, TimeDelta};
 
 /// On an uplink that pushes all but fill, the shares of it that go to `pullers` children that keep
 /// pulling what is `behind` so many generations, and to pushes.
 fn shares_when_full(pullers: u16, behind: u32) -> (f32, f32) {
+    shares_when_full_after(pullers, behind, |_| {})
+}
+
+/// The same, where something happens `first`.
+fn shares_when_full_after(pullers: u16, behind: u32, first: impl FnOnce(&mut Rig)) -> (f32, f32) {
     let mut rig = Rig::new(20, &[4, 4, 4, 4, 3]);
+    first(&mut rig);
     let mut warming_up = 0;
     for seq in 1..=120 {
         if seq == 21 {
@@ -39,6 +46,27 @@ fn a_late_child_is_served_ahead_of_pushes_which_keep_most_of_the_uplink() {
 fn however_many_children_are_late_pushes_keep_most_of_the_uplink() {
     let (overdue, pushes) = shares_when_full(5, 18);
     assert!(overdue > 0.3 && pushes > 0.6, "{overdue} {pushes}");
+}
+
+/// No manifest comes for two seconds, and then one does.
+fn gap(rig: &mut Rig) {
+    rig.run(SECOND * 2);
+    rig.sender.pass_on(rig.now, full_generation(0).manifest(), Lanes::NONE, &mut rig.net);
+}
+
+#[test]
+fn after_a_gap_in_the_stream_late_children_get_more_but_only_for_a_while() {
+    let (usual, _) = shares_when_full(5, 18);
+    let (overdue, pushes) = shares_when_full_after(5, 18, gap);
+    assert!(overdue > usual + 0.04 && pushes > 0.5, "{usual} {overdue} {pushes}");
+}
+
+#[test]
+fn after_a_gap_a_child_of_the_origin_serves_late_pulls_first_too() {
+    assert!(overtakes(|rig| {
+        rig.sender.on_intake(0, 0, crate::tuning::ASSUMED_BITRATE, 8);
+        gap(rig);
+    }));
 }
 
 /// Whether a large pull of a generation three seconds old overtakes one of the newest.
