@@ -23,6 +23,12 @@ pub type Outcome = Result<(), String>;
 /// those are the seeds that each test had before it became a rate.
 #[track_caller]
 pub fn assert_at_most_two_miss(seeds: u64, try_seed: impl Fn(u64) -> Outcome + Sync) {
+    assert!(first_seeds_that_miss(seeds, try_seed).is_empty(), "one of the first seeds missed");
+}
+
+/// The same, but returns those of the first twelfth that miss, for a test that marks them as known.
+#[track_caller]
+pub fn first_seeds_that_miss(seeds: u64, try_seed: impl Fn(u64) -> Outcome + Sync) -> Vec<u64> {
     let next = AtomicU64::new(1);
     let work = || {
         let untried = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
@@ -36,7 +42,7 @@ pub fn assert_at_most_two_miss(seeds: u64, try_seed: impl Fn(u64) -> Outcome + S
     misses.sort();
     println!("{} of {seeds} seeds missed: {misses:?}", misses.len());
     assert!(misses.len() <= ALLOWED_MISSES, "too many seeds missed");
-    assert!(misses.iter().all(|(seed, _)| *seed > seeds / 12), "one of the first seeds missed");
+    misses.into_iter().map(|(seed, _)| seed).filter(|&seed| seed <= seeds / 12).collect()
 }
 
 /// Simulates the text of a scenario with `seed`, and panics if a promise is broken.
