@@ -1,6 +1,7 @@
 // Feeds a video element CMAF chunks, straight through Media Source Extensions.
 
 import { mediaSourceClass } from "./media-source.js";
+import { RecoveryPoints } from "./recovery-points.js";
 
 /** Once this much has been shown and is still held, the older half goes. In seconds. */
 const MAX_BEHIND_S = 30;
@@ -16,6 +17,7 @@ export class Mp4Source {
   #url;
   #buffer;
   #type;
+  #recoveryPoints = new RecoveryPoints();
   /** What is to be done to the buffer, which takes one operation at a time. */
   #waiting = [];
   /** Where on the element's timeline the first and the latest frame are, but for an edit list. */
@@ -48,6 +50,7 @@ export class Mp4Source {
   appendInit({ bytes, type }) {
     const isNewType = type !== this.#type;
     this.#type = type;
+    this.#recoveryPoints.readInit(bytes);
     this.#enqueue((buffer) => {
       buffer.abort();
       if (isNewType) buffer.changeType?.(type);
@@ -62,6 +65,8 @@ export class Mp4Source {
   append(bytes, offset, isSplice, firstFrame, lastFrame) {
     this.firstFrame ??= firstFrame;
     this.lastFrame = lastFrame ?? this.lastFrame;
+    if (isSplice) this.#recoveryPoints.restart();
+    this.#recoveryPoints.applyToChunk(bytes);
     this.#enqueue((buffer) => {
       if (isSplice) buffer.abort();
       if (buffer.timestampOffset !== offset) buffer.timestampOffset = offset;

@@ -12,10 +12,10 @@ export function* packetsOf(bytes) {
 
 export const pidOf = (packet) => ((packet[1] & 0x1f) << 8) | packet[2];
 
+export const payloadOf = (packet) => packet.subarray(packet[3] & 0x20 ? 5 + packet[4] : 4);
+
 /** The payload, if a PES packet or a table starts in it. */
-export function unitStart(packet) {
-  return packet[1] & 0x40 ? packet.subarray(packet[3] & 0x20 ? 5 + packet[4] : 4) : undefined;
-}
+export const unitStart = (packet) => (packet[1] & 0x40 ? payloadOf(packet) : undefined);
 
 const readSeconds = ([a, b, c, d, e]) =>
   ((a & 0x0e) * 2 ** 29 + ((b << 22) | ((c >> 1) << 15) | (d << 7) | (e >> 1))) / TICKS_PER_S;

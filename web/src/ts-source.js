@@ -1,5 +1,6 @@
 // Feeds a video element MPEG-TS, by way of mpegts.js.
 
+import { RecoveryPoints } from "./recovery-points.js";
 import { packetsOf, readTimestamps } from "./ts-packets.js";
 
 let mpegts;
@@ -16,6 +17,7 @@ export class TsSource {
   #waiting = [];
   #loader;
   #offset = 0;
+  #recoveryPoints = new RecoveryPoints();
   /** The first decoding time and the latest presentation time, of "audio" and of "video". */
   #spans = {};
 
@@ -64,6 +66,7 @@ export class TsSource {
       const span = (this.#spans[kind] ??= { first: dts, latest: pts });
       span.latest = Math.max(span.latest, pts);
     }
+    this.#recoveryPoints.applyToTs(bytes);
     this.#waiting.push(bytes);
     queueMicrotask(() => this.#flush());
   }
