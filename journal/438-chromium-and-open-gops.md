@@ -14,7 +14,7 @@ So Chromium does take a recovery point for a keyframe. It fails at the next refe
 A decoder that has just started has none, and `ffmpeg -err_detect explode` fails on the same bytes with "mmco: unref short failure". With intra refresh no picture stands alone, and Chromium discards them all.
 Leaving out the leading B-frames did not help. Nor did doubling the access unit delimiter, in the hope that Chromium would then believe the container.
 
-**What was done.** After 4.5 s of keyframes that are not IDR pictures, the dashboard raises `unplayable_codec`, and names the remedies: closed GOPs, or `--ladder`. **The bug is still open.**
+**What was done.** After 4.5 s of keyframes that are not IDR pictures, the dashboard raises `unplayable_codec`, and names the remedies: closed GOPs, or `--ladder`. The bug stayed open.
 For open GOPs, one fix is left to try: the player could remove those commands from the slice headers of the first GOP that it decodes.
 
-**The tests.** `keyframes_that_are_not_idr_pictures_are_named_in_either_container`. `audit/cases/media/browsers_never_start_on_open_gops.py` still fails.
+**The tests.** `keyframes_that_are_not_idr_pictures_are_named_in_either_container`. `audit/cases/media/browsers_never_start_on_open_gops.py` failed until [journal 449](449-starting-with-no-idr-picture.md).

@@ -13,5 +13,6 @@ The same change had a leak. Its own parser of the input kept every cue and `emsg
 
 **What is left.** A backlog is believed unless it shrinks by 0.3 s in every 3 s. On a link with under 10% to spare, or in a hard scene that fills the link, old video is therefore still dated as new.
 Waiting longer would only move that threshold, and would keep viewers waiting as long for every encoder that stood still with the origin.
+`a_backlog_on_a_link_with_little_to_spare_is_not_dated_as_new` is expected to fail.
 
 **The tests.** `a_stall_did_not_hold_up_a_writer_that_had_yet_to_begin` and `the_inputs_cues_do_not_pile_up`, in `crates/server/src/ingest`.

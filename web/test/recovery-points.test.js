@@ -6,6 +6,7 @@ import { RecoveryPoints } from "../src/recovery-points.js";
 import { DIST, Origin, scratchFolder } from "./rig/broadcast.js";
 import { open, until } from "./rig/browser.js";
 import { clipPath } from "./rig/clip.js";
+import { knownIssue } from "./rig/known-issue.js";
 import { Stage } from "./rig/stage.js";
 
 const ffmpeg = (command, input) =>
@@ -80,6 +81,17 @@ for (const [name, { format, cuts, apply }] of Object.entries(CONTAINERS)) {
     }
   });
 }
+
+test("open GOPs in CAVLC decode from any keyframe with no error", () => {
+  const { format, cuts, apply } = CONTAINERS["MPEG-TS"];
+  const later = cuts(ffmpeg(`${SOURCE} ${x264(`${OPEN_GOPS}:cabac=0`)} -f ${format} -`)).slice(
+    1,
+    5,
+  );
+  later.forEach(apply);
+  const upset = later.map(decode).filter((it) => it.isUpset);
+  knownIssue(() => assert.equal(upset.length, 0));
+});
 
 describe("Chromium starts on a stream that has no IDR picture", () => {
   for (const [params, flags] of [

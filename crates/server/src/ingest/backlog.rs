@@ -127,6 +127,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn a_backlog_on_a_link_with_little_to_spare_is_not_dated_as_new() {
+        let dates = dates(|made| Some(22_000 + (made - 2_000) * 100 / 105));
+        let is_true = |&(made, now, date): &(i64, i64, i64)| now < 22_300 || date < made + 400;
+        assert!(dates.iter().all(is_true), "known issue: it is believed after 3 s");
+    }
+
+    #[test]
     fn the_inputs_cues_do_not_pile_up() {
         let frame = pes(VIDEO_PID, true, Some((0, 0)), &[]);
         let once = [tables(&[(H264, VIDEO_PID)]), frame, time_signal(Some(0), 0)].concat();
