@@ -123,24 +123,33 @@ fn an_offer_has_a_node_punch_public_addresses_only() {
     assert!(reaches(&sent, HOME) && sent.iter().all(|(to, _)| *to != private));
 }
 
+/// Whether the node tells its private address to a tab at `home`, whose offer comes `via` that host.
+fn is_private_address_told(home: SocketAddr, via: u8) -> bool {
+    let mut node = node_that_has_written_to(&[via]);
+    let mut policy = LanPolicy { trackers: vec![host(TRACKER)], ..Default::default() };
+    policy.home.note(host(NODE));
+    node.set_lan(([192, 168, 1, 7], 7000).into(), policy);
+    let (tab, (_, offer)) =
+        (tab_address(&[1; 16], home.ip()), call(host(NODE), via, &[host(NODE)]));
+    let sent = provoke(&mut node, via, &passed_on(tab, &offer));
+    assert!(reaches(&sent, via), "the offer is answered");
+    sent.iter().any(|(_, it)| String::from_utf8_lossy(it).contains("192.168.1.7"))
+}
+
 #[test]
 fn a_private_address_is_told_only_to_a_tab_that_a_tracker_has_seen_in_our_prefix() {
     const NEIGHBOUR: u8 = 5;
-    let private = ([192, 168, 1, 7], 7000).into();
-    let is_told = |tabs_home: u8, via: u8| {
-        let mut node = node_that_has_written_to(&[via]);
-        let mut policy = LanPolicy { trackers: vec![host(TRACKER)], ..Default::default() };
-        policy.home.note(host(NODE));
-        node.set_lan(private, policy);
-        let (tab, (_, offer)) =
-            (tab_address(&[1; 16], host(tabs_home).ip()), call(host(NODE), via, &[host(NODE)]));
-        let sent = provoke(&mut node, via, &passed_on(tab, &offer));
-        assert!(reaches(&sent, via), "the offer is answered");
-        sent.iter().any(|(_, it)| String::from_utf8_lossy(it).contains("192.168.1.7"))
-    };
+    let is_told = |tabs_home, via| is_private_address_told(host(tabs_home), via);
     assert!(is_told(NODE, TRACKER));
     assert!(!is_told(HOME, TRACKER), "an outsider claims our public address as a candidate");
     assert!(!is_told(NODE, NEIGHBOUR), "an outsider makes up a tab in our prefix");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_private_address_is_not_told_to_another_customer_of_our_carrier() {
+    let is_told = is_private_address_told(([64, 0, NODE, 200], 7000).into(), TRACKER);
+    assert!(!is_told, "known issue: a tab's address holds only its /24");
 }
 
 #[test]

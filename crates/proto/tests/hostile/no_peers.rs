@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use swarmcast_proto::edge::HttpSources;
-use swarmcast_proto::wire::{EdgeResponse, TrackerMessage};
-use swarmcast_proto::{Claims, Epoch, Event, Manifest, State, Ticket, TimeDelta};
+use swarmcast_proto::wire::{EdgeResponse, Server, TrackerMessage};
+use swarmcast_proto::{Claims, Epoch, Event, Manifest, Rate, State, Ticket, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, pair_with};
 use crate::rig::*;
@@ -58,6 +58,38 @@ fn viewers_with_no_peers_return_to_an_origin_that_never_heard_of_the_standbys_ep
     in_force.set(false);
     swarm.run(TimeDelta::secs(9));
     assert_all_follow(&swarm, ORIGIN);
+}
+
+/// What the origins have granted on an edge with this `budget`, to a crowd that has no other path.
+/// If they are parted, half of the crowd can reach only the one, and half only the other.
+fn granted_on_the_edge(budget: Rate, are_parted: bool) -> Rate {
+    let mut swarm = pair_with(0, |swarm| swarm.http = HttpSources::Edge);
+    for at in [ORIGIN, STANDBY] {
+        swarm.origin_at(at).0.role.set_edge_budget(Some(budget));
+    }
+    let crowd: Vec<_> = (200..240).map(|range| address(range, 1, 5000)).collect();
+    let standbys_side = [&crowd[20..], &[STANDBY]].concat();
+    cut(&mut swarm, move |from, to| {
+        are_parted && standbys_side.contains(&from) != standbys_side.contains(&to)
+    });
+    swarm.run(TimeDelta::secs(10));
+    for viewer in crowd {
+        swarm.join_at(viewer, ORIGIN);
+        swarm.viewer(viewer).set_uses_peers(false);
+    }
+    swarm.run(TimeDelta::secs(60));
+    assert_eq!(active(&swarm).len(), 1 + usize::from(are_parted));
+    let granted = |at| swarm.origin_at(at).0.role.edge_stats(Server::Edge).granted;
+    [ORIGIN, STANDBY].into_iter().map(granted).sum()
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn two_origins_that_are_parted_grant_no_more_than_the_edges_budget_between_them() {
+    let budget = Rate::kbps(20_000);
+    let [together, parted] = [false, true].map(|it| granted_on_the_edge(budget, it));
+    assert!(budget.scaled(0.5) < together && together <= budget, "{together:?}");
+    assert!(parted <= budget, "known issue: {parted:?}, against {together:?} when together");
 }
 
 /// A lone origin, with one viewer who has no peers.

@@ -199,6 +199,28 @@ fn only_encrypted_packets_from_the_last_encoder_are_published() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn a_packet_that_was_altered_on_its_way_is_not_published() {
+    let mut rig = Rig::new();
+    let encoder = rig.connect(host(1), 1);
+    assert_eq!(rig.publish(&encoder, &[0]), [0]);
+    // In counter mode, flipping bits of the ciphertext flips the same bits of the video.
+    let mut altered = encoder.data(1, 1);
+    altered[16] ^= 0x40;
+    let published = payloads(&rig.send(encoder.address, &altered));
+    assert_eq!(published, [0_u8; 0], "known issue: SRT does not authenticate packets");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_recorded_handshake_is_refused_by_an_origin_that_has_lost_its_disk() {
+    Rig::new().connect(host(1), 1);
+    let recorded = extensions(&key_message(PASSPHRASE, 1, 1));
+    let is_accepted = Rig::new().call(host(2), 5, &recorded).contains(&Event::Connected(host(2)));
+    assert!(!is_accepted, "known issue: the handshake has no challenge");
+}
+
+#[test]
 fn new_keys_are_taken_only_under_the_passphrase() {
     let mut rig = Rig::new();
     let mut encoder = rig.connect(host(1), 1);
