@@ -13,6 +13,8 @@ use swarmcast_media::Format;
 
 /// A file that discards what is written to it.
 pub const NOWHERE: &str = if cfg!(windows) { "NUL" } else { "/dev/null" };
+/// As many as Linux follows, since links can form a ring.
+const MAX_LINKS: usize = 40;
 
 /// Opens an `--output`, which must not be a screen.
 pub fn open(path: &Path) -> Result<File> {
@@ -30,20 +32,31 @@ pub fn open(path: &Path) -> Result<File> {
 
 /// Creates the file that `flag` names. One that is there already is kept under another name.
 pub fn create(path: &Path, flag: &str) -> Result<File> {
-    set_aside(path)
-        .and_then(|()| File::create(path))
-        .map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
+    let file = if is_descriptor(path) {
+        // Linux opens it anew, and would empty a file that the caller had opened with `>>`.
+        File::options().create(true).append(true).open(path)
+    } else {
+        set_aside(path).and_then(|()| File::create(path))
+    };
+    file.map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
 }
 
 /// Whether `path` stands for something that the program's caller has opened.
 pub fn is_descriptor(path: &Path) -> bool {
-    ["-", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"].iter().any(|it| path.starts_with(it))
+    let names = ["-", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
+    follow_links(path).any(|path| names.iter().any(|it| path.starts_with(it)))
+}
+
+/// `path`, and then each name that a symbolic link leads on to. The last need not exist.
+pub fn follow_links(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    std::iter::successors(Some(path.into()), next).take(MAX_LINKS + 1)
 }
 
 /// Renames `match.ts` to the first of `match.ts.1`, `match.ts.2` and so on that is free, since
 /// what a viewer recorded before it was restarted cannot be fetched again.
 fn set_aside(path: &Path) -> io::Result<()> {
-    if is_descriptor(path) || !path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
+    if !path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
         return Ok(());
     }
     let old = if path.is_symlink() { path.canonicalize()? } else { path.into() };

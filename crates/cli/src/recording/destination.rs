@@ -160,7 +160,7 @@ impl Draft {
 /// The path with no symbolic link in it. The file need not exist.
 fn resolve(path: &Path) -> io::Result<PathBuf> {
     path.canonicalize().or_else(|error| {
-        let path = std::path::absolute(path)?;
+        let path = std::path::absolute(output::follow_links(path).last().unwrap_or_default())?;
         Ok(fs::canonicalize(folder_of(&path))?.join(path.file_name().ok_or(error)?))
     })
 }

@@ -308,6 +308,37 @@ fn watching_again_keeps_the_files_of_the_time_before() {
     }
 }
 
+/// As with `--output /dev/stdout >> season.ts`. Containers often link a file's name to `/dev/stdout`.
+#[test]
+fn a_file_that_the_caller_opened_is_added_to_and_never_emptied() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    record(&rig, &clip, "");
+    std::os::unix::fs::symlink("/dev/stdout", rig.path("linked")).unwrap();
+    let season = rig.path("season.ts");
+    let append = || fs::File::options().append(true).open(&season).unwrap();
+    for name in ["/dev/stdout", "/dev/fd/1", "linked"] {
+        fs::write(&season, "earlier").unwrap();
+        let watch = format!("watch data/link --output {name} --http 127.0.0.1:0 --no-port-mapping");
+        Process::spawn(rig.command(&watch).stdout(append())).wait_to_say("stream.ts");
+        assert_eq!(fs::read_to_string(&season).unwrap(), "earlier", "{name}");
+        let export = format!("export data --output {name}");
+        Process::spawn(rig.command(&export).stdout(append())).succeeds();
+        assert!(fs::read(&season).unwrap() == [b"earlier", &clip[..]].concat(), "{name}");
+    }
+}
+
+#[test]
+fn an_export_follows_a_link_to_a_file_that_is_not_there_yet() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    record(&rig, &clip, "");
+    std::os::unix::fs::symlink("archive/final.ts", rig.path("final.ts")).unwrap();
+    rig.spawn("export data --output final.ts").fails_with("check --output");
+    fs::create_dir(rig.path("archive")).unwrap();
+    rig.output_of("export data --output final.ts");
+    assert!(fs::read(rig.path("archive/final.ts")).unwrap() == clip);
+    assert!(rig.path("final.ts").is_symlink());
+}
+
 /// Nothing records how far a log has come, so such a copy looks like that of an origin that was killed.
 #[test]
 #[should_panic = "known issue"]
