@@ -1,7 +1,7 @@
 //! The running origin: input in, through the log, out to the swarm.
 
 use anyhow::Result;
-use swarmcast_media::{Damage, KeyframeReader, picture_height};
+use swarmcast_media::{Damage, picture_height};
 use swarmcast_node::{Driver, WebRtc, clock};
 use swarmcast_proto::{Heights, Instant, Origin, Rate, TimeDelta};
 use swarmcast_server::gateway::Objects;
@@ -38,8 +38,6 @@ pub struct Broadcast {
     reloader: Reloader,
     damage: Damage,
     heights: Heights,
-    /// Follows the first rendition, for a partner's sake.
-    keyframes: KeyframeReader,
     declared_rates: DeclaredRates,
     next_sharing: Instant,
     awaiting_leases: usize,
@@ -69,7 +67,6 @@ impl Broadcast {
             damage,
             next_sharing: Instant::LONG_AGO,
             heights: Heights::default(),
-            keyframes: KeyframeReader::default(),
             declared_rates: DeclaredRates::default(),
             awaiting_leases: 0,
             read_bytes: 0,
@@ -194,9 +191,8 @@ impl Broadcast {
                         let rate = self.reloader.bitrate(part.rendition).or_else(of_input);
                         self.declared_rates.set(origin, part.rendition, rate);
                     }
-                    if part.rendition == 0
-                        && self.partner.is_some()
-                        && let Some((came, picture)) = self.keyframes.push(&part)
+                    if let Some(ingest) = self.ingest.as_mut().filter(|_| self.partner.is_some())
+                        && let Some((came, picture)) = ingest.source_keyframe(&part)
                     {
                         origin.identify_keyframe(came, &picture);
                     }

@@ -3,12 +3,17 @@
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::task::Waker;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use swarmcast_node::clock;
+use swarmcast_proto::Rate;
+use swarmcast_server::{Ingest, IngestTimestamper, Input, Renditions, Rung};
 
 use crate::rig::*;
 
@@ -111,6 +116,29 @@ fn an_rtmp_encoder_is_not_dropped_for_the_origins_own_pause() {
     origin.signal(Signal::CONT);
     watch_on(&viewers, 20);
     assert!(!origin.said().contains("The encoder has gone"));
+}
+
+/// Two origins compare these, and their two ladders would make different pictures.
+#[test]
+fn a_ladder_names_its_keyframes_by_the_encoders_own_pictures() {
+    let (_turn, clip) = (take_turn(), clip(3));
+    let first_keyframe = |renditions| {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let mut builder = Ingest::builder(renditions, Waker::noop().clone()).unwrap();
+        builder.read(OwnedFd::from(reader).into(), IngestTimestamper::since(clock::now()));
+        let (mut ingest, clip) = (builder.build(), clip.clone());
+        thread::spawn(move || writer.write_all(&clip));
+        let mut found = None;
+        loop {
+            match ingest.poll().unwrap() {
+                Some(Input::Media(part)) => found = found.or(ingest.source_keyframe(&part)),
+                Some(Input::End) => return found.expect("it has keyframes").1,
+                None => thread::sleep(Duration::from_millis(1)),
+            }
+        }
+    };
+    let ladder = Renditions::Ladder(vec![Rung::at(Rate::kbps(300))]);
+    assert!(first_keyframe(ladder) == first_keyframe(Renditions::Tracks));
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod operator;
 mod rtmp;
 mod sender;
 mod source;
+mod source_keyframes;
 mod srt;
 mod subtitles;
 mod timestamper;
@@ -25,7 +26,9 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::task::Waker;
 use std::time::Duration;
 
-use swarmcast_media::{Damage, InputError, InputHealth, InputWarning, Part, TsHandling};
+use swarmcast_media::{
+    Damage, InputError, InputHealth, InputWarning, KeyframeReader, Part, TsHandling,
+};
 use swarmcast_proto::{Instant, Rate};
 
 use self::file::Recording;
@@ -33,7 +36,7 @@ pub use self::ladder::Rung;
 use self::operator::Operator;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::sender::{IngestSender, Pacing, Report};
-use self::source::{PipeReader, Source};
+use self::source::{PipeReader, Source, TimestampedBytes};
 pub use self::srt::{Event as SrtEvent, Listener as SrtListener, UsedHandshakes};
 use self::subtitles::Subtitles;
 pub use self::timestamper::IngestTimestamper;
@@ -43,6 +46,8 @@ use crate::{Egress, clock};
 const READ_BYTES: usize = 8 << 10;
 /// Reads that may await the network thread. Beyond them, the writer is made to wait.
 const QUEUE: usize = 256;
+/// The same for a ladder's source keyframes. Beyond them, they are dropped.
+const KEYFRAME_QUEUE: usize = 16;
 
 /// What the inputs have yielded.
 #[derive(Debug, PartialEq, Eq)]
@@ -108,6 +113,7 @@ pub struct IngestBuilder {
     subtitles: Subtitles,
     repackages: bool,
     reports: SyncSender<Report>,
+    source_keyframes: SyncSender<TimestampedBytes>,
     waker: Waker,
 }
 
@@ -216,6 +222,7 @@ impl IngestBuilder {
                 vec![]
             },
             reports: self.reports.clone(),
+            source_keyframes: self.source_keyframes.clone(),
             operator: self.ingest.operator.clone(),
             waker: self.waker.clone(),
             damage: Damage::default(),
@@ -232,6 +239,9 @@ impl IngestBuilder {
 pub struct Ingest {
     renditions: Renditions,
     reports: Receiver<Report>,
+    source_keyframes: Receiver<TimestampedBytes>,
+    /// Follows the first rendition, if that is the encoder's own.
+    keyframes: KeyframeReader,
     operator: Operator,
     earliest: Instant,
     /// How many inputs have not ended.
@@ -247,9 +257,12 @@ impl Ingest {
             ffmpeg::require("libx264")?;
         }
         let (reports, receiver) = mpsc::sync_channel(QUEUE);
+        let (source_keyframes, tapped) = mpsc::sync_channel(KEYFRAME_QUEUE);
         let ingest = Self {
             renditions,
             reports: receiver,
+            source_keyframes: tapped,
+            keyframes: KeyframeReader::default(),
             operator: Operator::default(),
             earliest: clock::now(),
             open: 0,
@@ -261,6 +274,7 @@ impl Ingest {
             subtitles: Subtitles::default(),
             repackages: false,
             reports,
+            source_keyframes,
             waker,
         })
     }
@@ -294,6 +308,16 @@ impl Ingest {
             if self.open == 0 {
                 return Ok(Some(Input::End));
             }
+        }
+    }
+
+    /// The date and the start of the picture of the next of the encoder's keyframes, if that has come
+    /// by `part`. Call it with every part, or with none.
+    pub fn source_keyframe(&mut self, part: &Part) -> Option<(Instant, Vec<u8>)> {
+        match self.renditions {
+            Renditions::Ladder(_) => self.source_keyframes.try_recv().ok(),
+            _ if part.rendition == 0 => self.keyframes.push(part),
+            _ => None,
         }
     }
 

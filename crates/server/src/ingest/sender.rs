@@ -13,6 +13,7 @@ use super::backlog::date_backlogs;
 use super::file::Recording;
 use super::operator::Operator;
 use super::source::{Source, TimestampedBytes};
+use super::source_keyframes::tap_keyframes;
 use super::subtitles::Subtitles;
 use super::{IngestError, Rung, Session, transcoder};
 use crate::clock;
@@ -41,6 +42,7 @@ pub struct IngestSender {
     pub is_one_of_several: bool,
     pub ladder: Vec<Rung>,
     pub reports: SyncSender<Report>,
+    pub source_keyframes: SyncSender<TimestampedBytes>,
     pub operator: Operator,
     pub waker: Waker,
     pub damage: Damage,
@@ -102,8 +104,13 @@ impl IngestSender {
             }
         }
         let input = replay.into_iter().map(Ok).chain(input);
-        // With no ladder, packaging has failed once already.
-        let ts = if self.ladder.is_empty() { TsHandling::Carry } else { TsHandling::Package };
+        let (input, ts): (Box<dyn Source>, _) = match self.ladder.is_empty() {
+            // Packaging has failed once already.
+            true => (Box::new(input), TsHandling::Carry),
+            false => {
+                (Box::new(tap_keyframes(input, self.source_keyframes.clone())), TsHandling::Package)
+            }
+        };
         let (outputs, events) =
             transcoder::start(input, self.ladder.clone(), self.operator.clone());
         self.bypassed = Some(events);
