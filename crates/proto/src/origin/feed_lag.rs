@@ -36,9 +36,11 @@ impl FeedLag {
     /// Returns a name for the picture, unless it is one that recurs.
     pub fn on_keyframe(&mut self, came: Instant, picture: &[u8]) -> Option<u32> {
         let hash = u64::from_be_bytes(*blake3::hash(picture).as_bytes().first_chunk().unwrap());
-        self.own.retain(|it| came - it.came <= self.history);
-        self.partners.retain(|it| came - it.came <= self.history * 2);
-        let is_new = self.own.iter().all(|it| it.hash != hash);
+        // If we forgot a loop's last round before the other's, we would seem to lag by the whole loop.
+        for list in [&mut self.own, &mut self.partners] {
+            list.retain(|it| came - it.came <= self.history * 2);
+        }
+        let is_new = self.own.iter().all(|it| it.hash != hash || came - it.came > self.history);
         push(&mut self.own, Keyframe { hash, came });
         is_new.then_some((hash >> 32) as u32)
     }
@@ -92,4 +94,25 @@ fn push(list: &mut VecDeque<Keyframe>, keyframe: Keyframe) {
         list.pop_front();
     }
     list.push_back(keyframe);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loop_that_is_just_longer_than_any_lag_is_not_taken_for_one() {
+        let [mut ours, mut other] = [(); 2].map(|()| FeedLag::new(TimeDelta::secs(30)));
+        let stamp = |time: Instant| time.as_micros() as u64;
+        // It is 30 s of video at 29.97 frames a second, and the other gets it 0.1 s after us.
+        for nth in 0..100 {
+            let (came, picture) =
+                (Instant::ZERO + TimeDelta::millis(2_002) * nth, [(nth % 15) as u8]);
+            ours.on_keyframe(came, &picture);
+            assert_eq!(ours.get(), TimeDelta::ZERO, "at keyframe {nth}");
+            let later = came + TimeDelta::millis(100);
+            other.on_keyframe(later, &picture);
+            ours.on_report(later, stamp(later), other.report(stamp).unwrap());
+        }
+    }
 }
