@@ -1,6 +1,9 @@
-//! Telling those who get no video that the broadcast has ended. See journal 348.
+//! Telling those who get no video that the broadcast has ended. See journals 348 and 354.
 
-use crate::wire::{AdmissionDecision, EdgeDecision, TrackerMessage};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use crate::wire::{AdmissionDecision, EdgeDecision, RequestHeader, TrackerMessage};
 use crate::{Instant, Manifest, TimeDelta};
 
 /// One who has been refused a lease is heard from again within this long, whatever it was told.
@@ -10,20 +13,51 @@ const LONGEST_WAIT: TimeDelta = TimeDelta::secs(60);
 /// Time for a request that is lost once, and for learning the time.
 const MARGIN: TimeDelta = TimeDelta::secs(3);
 
+/// A viewer that waits takes turns among up to this many servers: two origins and two trackers.
+const MOST_SERVERS: i64 = 4;
+/// No more than this many are told unasked. The rest hear when they next call.
+const MOST_WAITERS: usize = 2_048;
+/// Each is told this often, against loss.
+const NOTICES: u8 = 3;
+/// That comes to about 300 kbit/s.
+const NOTICES_PER_TICK: usize = 20;
+
+/// One who has been turned away.
+struct Waiter {
+    token: u64,
+    rendition: u8,
+    /// By then it will have called again, if it is still there.
+    expires: Instant,
+    told: u8,
+}
+
 pub(crate) struct Ending {
     /// The last manifest of each rendition, once the origin has published them.
     pub manifests: Vec<Manifest>,
     /// By then, all who were turned away before the end will have asked again.
-    pub all_told: Instant,
+    all_told: Instant,
+    waiters: BTreeMap<SocketAddr, Waiter>,
+    next_sweep: Instant,
 }
 
 impl Ending {
     pub fn new() -> Self {
-        Self { manifests: Vec::new(), all_told: Instant::LONG_AGO }
+        let (all_told, next_sweep) = (Instant::LONG_AGO, Instant::LONG_AGO);
+        Self { manifests: Vec::new(), all_told, waiters: BTreeMap::new(), next_sweep }
+    }
+
+    /// Whether all who were turned away before the end have had their chance to hear of it.
+    pub fn has_told_all(&self, now: Instant) -> bool {
+        now >= self.all_told && self.waiters.is_empty()
     }
 
     /// Notes a `reply` that is being sent. Nobody who comes after the end can keep the origin waiting.
-    pub fn on_reply(&mut self, now: Instant, reply: &TrackerMessage) {
+    pub fn on_reply(
+        &mut self,
+        now: Instant,
+        (to, asked): (SocketAddr, &RequestHeader),
+        reply: &TrackerMessage,
+    ) {
         use AdmissionDecision::{Full, NoPath, Queued, Shed};
         let wait = match reply {
             _ if !self.manifests.is_empty() => return,
@@ -36,6 +70,36 @@ impl Ending {
             _ => return,
         };
         self.all_told = self.all_told.max(now + wait + MARGIN);
+        self.sweep(now);
+        if self.waiters.len() < MOST_WAITERS || self.waiters.contains_key(&to) {
+            let RequestHeader { token, rendition, .. } = *asked;
+            let expires = now + (wait + MARGIN) * MOST_SERVERS;
+            self.waiters.insert(to, Waiter { token, rendition, expires, told: 0 });
+        }
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + MARGIN;
+            self.waiters.retain(|_, it| now < it.expires);
+        }
+    }
+
+    /// What to send unasked in this tick. A viewer's next call may be a minute away, and go elsewhere.
+    pub fn poll_notices(&mut self, now: Instant) -> Vec<(SocketAddr, TrackerMessage)> {
+        self.sweep(now);
+        if self.manifests.is_empty() {
+            return Vec::new();
+        }
+        let round = self.waiters.values().map(|it| it.told).min();
+        let due = self.waiters.iter_mut().filter(|(_, it)| Some(it.told) == round);
+        let due = Vec::from_iter(due.take(NOTICES_PER_TICK).map(|(&to, it)| {
+            it.told += 1;
+            (to, it.token, it.rendition)
+        }));
+        self.waiters.retain(|_, it| it.told < NOTICES);
+        let notice = |(to, token, rendition)| Some((to, self.news(token, rendition)?));
+        due.into_iter().filter_map(notice).collect()
     }
 
     /// The news for a viewer of `rendition`, if there is any.

@@ -194,7 +194,7 @@ impl Tracker {
         if let Some(reason) = ViewerRefusal::of(reply.as_ref()) {
             net.log(Diagnostic::ViewerRefused { viewer: from, reason });
         }
-        reply.iter().for_each(|reply| self.ending.on_reply(now, reply));
+        reply.iter().for_each(|reply| self.ending.on_reply(now, (from, &header), reply));
         let bytes = reply.map_or(0, |reply| self.send_unconnected(from, &reply, net));
         self.shedder.attribute(from, priority, bytes, 0);
     }

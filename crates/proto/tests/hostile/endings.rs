@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Event, Rate, State, TimeDelta};
 
+use crate::failover::cut;
 use crate::failover_progress::{ended, finish};
 use crate::rig::*;
 
@@ -89,4 +90,45 @@ fn the_end_of_an_earlier_broadcast_ends_nothing() {
     swarm.origin().1.camera_off = false;
     swarm.gather(0);
     assert!(!swarm.honest_events().any(|it| *it == Event::State(State::Ended)));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_viewer_that_is_cut_off_until_the_origin_has_gone_ends_too() {
+    let mut swarm = Swarm::playing(1);
+    let viewer = swarm.audience[0];
+    let in_force = cut(&mut swarm, move |from, _| from == viewer);
+    finish(&mut swarm, ORIGIN);
+    run_to_the_end(&mut swarm);
+    in_force.set(false);
+    swarm.run(TimeDelta::secs(120));
+    assert_eq!(ended(&swarm), 1, "known issue: it is still waiting");
+}
+
+#[test]
+fn a_long_queue_hears_of_the_end_at_once_even_if_it_takes_turns_with_a_separate_tracker() {
+    for has_tracker in [false, true] {
+        let mut swarm = Swarm::playing(0);
+        if has_tracker {
+            swarm.start_tracker(Rate::kbps(2_000));
+        }
+        for _ in 0..40 {
+            let viewer = swarm.join();
+            swarm.viewer(viewer).set_max_upload(Some(Rate::ZERO));
+            swarm.run(TimeDelta::millis(200));
+        }
+        swarm.run(TimeDelta::secs(40));
+        let waiting = swarm.audience.iter().filter(|it| swarm.hosts[it].played().count() == 0);
+        assert!(waiting.count() >= 20);
+        finish(&mut swarm, ORIGIN);
+        let (limit, mut now) = (swarm.now + MAX_DELAY + TimeDelta::secs(1), swarm.now);
+        while now < limit {
+            if swarm.hosts.contains_key(&ORIGIN) && swarm.origin().0.role.is_done(now) {
+                swarm.hosts.remove(&ORIGIN);
+            }
+            swarm.run(TimeDelta::millis(10));
+            now = swarm.now;
+        }
+        assert_eq!(ended(&swarm), 40, "with a tracker: {has_tracker}");
+    }
 }
