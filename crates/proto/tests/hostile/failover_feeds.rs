@@ -83,9 +83,17 @@ fn a_standby_that_has_never_heard_the_origin_repeats_no_keyframe_that_was_played
     }
 }
 
-/// A known issue: nothing tells the origins that their pictures are the same.
+/// Runs until everyone plays from the standby. Returns how often video was played again.
+fn repeats_at_takeover(swarm: &mut Swarm) -> usize {
+    swarm.promises.repeats = Some(0);
+    swarm.run(TimeDelta::secs(15));
+    assert_all_follow(swarm, STANDBY);
+    swarm.promises.repeats.unwrap()
+}
+
+/// Nothing tells the origins that their pictures are the same.
 #[test]
-#[should_panic = "is out of order"]
+#[should_panic = "known issue"]
 fn a_standby_whose_own_encoder_lags_repeats_nothing() {
     let (mut swarm, lag) = (pair_with(3, |_| {}), TimeDelta::millis(2_500));
     let studio = swarm.origin_at(STANDBY).1;
@@ -93,5 +101,46 @@ fn a_standby_whose_own_encoder_lags_repeats_nothing() {
     studio.path = Some(Box::new(move |it| Some(it + lag)));
     swarm.run(TimeDelta::secs(9));
     swarm.hosts.remove(&ORIGIN);
-    swarm.run(TimeDelta::secs(8));
+    assert_eq!(repeats_at_takeover(&mut swarm), 0, "known issue: video was played twice");
+}
+
+/// Nobody knows the lag, and the newcomer has not played the keyframe at which the standby begins.
+#[test]
+#[should_panic = "known issue"]
+fn a_lagging_standby_that_has_never_heard_the_origin_takes_no_newcomer_back_in_time() {
+    let (mut swarm, lag) = (pair_with(0, |_| {}), TimeDelta::secs(4));
+    cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+    swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
+    swarm.origin_at(STANDBY).1.path = Some(Box::new(move |filmed| Some(filmed + lag)));
+    swarm.run(TimeDelta::millis(3_500));
+    swarm.join();
+    swarm.run(TimeDelta::secs(2));
+    swarm.assert_all_play();
+    swarm.hosts.remove(&ORIGIN);
+    assert_eq!(repeats_at_takeover(&mut swarm), 0, "known issue: older video followed newer");
+}
+
+/// The origin's feed loses a keyframe, and this much `before` it, just as the two are parted.
+fn repeats_after_a_lost_keyframe(before: TimeDelta) -> usize {
+    let mut swarm = pair_with(3, |_| {});
+    let past_keyframe = TimeDelta::micros(swarm.now.as_micros() % KEYFRAME_INTERVAL.as_micros());
+    let keyframe = swarm.now - past_keyframe + KEYFRAME_INTERVAL * 2;
+    let lost = keyframe - before..=keyframe;
+    swarm.origin().1.path = Some(Box::new(move |it| (!lost.contains(&it)).then_some(it)));
+    swarm.run(keyframe - TimeDelta::millis(300) - swarm.now);
+    cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+    repeats_at_takeover(&mut swarm)
+}
+
+#[test]
+fn a_keyframe_that_was_lost_in_a_gap_of_the_origins_feed_takes_no_viewer_back() {
+    assert_eq!([400, 700].map(TimeDelta::millis).map(repeats_after_a_lost_keyframe), [0, 0]);
+}
+
+/// The dates show no gap, so viewers take a keyframe just before what they last played for the next.
+#[test]
+#[should_panic = "known issue"]
+fn a_keyframe_that_is_all_that_the_origins_feed_lost_takes_no_viewer_back() {
+    let repeats = repeats_after_a_lost_keyframe(TimeDelta::ZERO);
+    assert_eq!(repeats, 0, "known issue: video was played twice");
 }
