@@ -311,6 +311,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [350. Frozen for 7 s more, after a slow uplink](350-after-a-slow-uplink.md)
 - [351. A takeover that an answer about peers told of](351-a-takeover-told-by-a-tracker.md)
 - [352. A heartbeat's other fields](352-a-heartbeats-other-fields.md)
+- [353. A lagging ladder, and a loop of half a minute](353-a-lagging-ladder.md)
+- [354. Telling the queue of the end, unasked](354-telling-the-queue-unasked.md)
+- [355. More drawn sequences](355-more-drawn-sequences.md)
 
 ## Bugs of 0.3: the player
 

@@ -211,3 +211,24 @@ fn a_viewer_on_a_lease_that_learns_of_a_takeover_from_an_answer_about_peers_asks
         assert!(waited < TimeDelta::secs(1), "lost at {offset_ms} ms, it waited {waited:?}");
     }
 }
+
+/// An object can be fetched only once it is whole, and only from the origin that made it.
+#[test]
+#[should_panic = "known issue"]
+fn a_viewer_with_no_peers_gets_all_that_others_do_of_an_origin_that_is_lost() {
+    let losses = (0..600).step_by(150).map(|offset_ms| {
+        let mut swarm = pair_with(1, |_| {});
+        swarm.join_with_no_peers();
+        swarm.gather(0);
+        swarm.run(TimeDelta::millis(offset_ms));
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::secs(10));
+        assert_all_follow(&swarm, STANDBY);
+        let [with_peers, with_none] = [0, 1].map(|nth| {
+            let mut played = swarm.hosts[&swarm.audience[nth]].played();
+            played.rfind(|(_, id)| !id.epoch.is_standby()).unwrap().1.seq
+        });
+        with_peers.saturating_sub(with_none)
+    });
+    assert_eq!(losses.max(), Some(0), "known issue: it lost the last generations");
+}
