@@ -185,6 +185,45 @@ fn a_tabs_signal_is_passed_on_only_to_someone_that_the_node_is_in_touch_with() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn one_forged_request_does_not_have_signals_passed_on_to_its_victim() {
+    let [control, forged] = [false, true].map(|is_forged| {
+        let mut node = node_that_has_written_to(&[TRACKER]);
+        if is_forged {
+            // A tracker answers any request with a cookie, which the victim never returns.
+            provoke(&mut node, VICTIM, &[4]);
+            node.send(std::iter::once(Transmit::new(host(VICTIM), &[4])));
+            node.beneath().sent.clear();
+        }
+        let (_, offer) = call(host(VICTIM), NODE, &[]);
+        node.signalling.on_signal(Instant::ZERO, tab(), &offer, |_| false);
+        reaches(&provoke(&mut node, HOME, &[]), VICTIM)
+    });
+    assert!(!control);
+    assert!(!forged, "known issue: an address that never proved itself is sent signals");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn false_offers_by_way_of_many_prefixes_leave_a_place_for_a_real_tab() {
+    // The node has eight places.
+    let [control, attacked] = [7, 8].map(|liars| {
+        let liars: Vec<u8> = (100..100 + liars).collect();
+        let mut node = node_that_has_written_to(&[&liars[..], &[TRACKER]].concat());
+        let mut is_answered = |tab, via| {
+            let (_, offer) = call(host(NODE), via, &[]);
+            reaches(&provoke(&mut node, via, &passed_on(tab, &offer)), via)
+        };
+        for liar in liars {
+            is_answered(tab_address(&[liar; 16], host(liar).ip()), liar);
+        }
+        is_answered(tab(), TRACKER)
+    });
+    assert!(control);
+    assert!(attacked, "known issue: offers that lead nowhere hold every place");
+}
+
+#[test]
 fn what_would_break_the_cap_is_dropped_whatever_the_node_beneath_allows() {
     let (cap, began) = (Rate::kbps(1_000), clock::now());
     let mut node = WebRtc::new(FakeSocket::default(), 8, Some(cap)).unwrap();

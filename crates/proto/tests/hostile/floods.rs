@@ -169,6 +169,61 @@ fn a_flood_that_repeats_itself_like_a_real_caller_slows_joins_but_leaves_viewers
     });
 }
 
+/// How many of six newcomers, who upload less than they take, play within `patience`, while `attack` is called every millisecond.
+fn joins_within(
+    swarm: &mut Swarm,
+    patience: TimeDelta,
+    mut attack: impl FnMut(&mut Swarm),
+) -> usize {
+    swarm.run_with(TimeDelta::secs(3), &mut attack);
+    let newcomers = [(); 6].map(|()| swarm.join());
+    newcomers.iter().for_each(|&it| swarm.viewer(it).set_max_upload(Some(Rate::kbps(500))));
+    swarm.run_with(patience, |swarm| {
+        attack(swarm);
+        swarm.strays.clear();
+    });
+    newcomers.into_iter().filter(|&it| swarm.is_playing(it)).count()
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_forged_flood_that_repeats_itself_delays_joins_no_more_than_one_that_does_not() {
+    let [once, twice] = [1, 2].map(|copies| {
+        let (mut swarm, mut rng) = (Swarm::playing(8), ChaCha8Rng::seed_from_u64(1));
+        joins_within(&mut swarm, TimeDelta::secs(10), |swarm| {
+            for _ in 0..8 * FLOOD_PER_MS / copies {
+                let request = ask(RequestHeader::default());
+                let forged = Datagram::send_unconnected(anywhere(&mut rng), ORIGIN, &request);
+                (0..copies).for_each(|_| swarm.inject(forged.clone()));
+            }
+        })
+    });
+    assert_eq!(once, 6);
+    assert_eq!(twice, 6, "known issue: newcomers are kept out");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn invented_viewers_in_many_ranges_keep_no_newcomer_out_of_a_swarm_with_room() {
+    let [control, attacked] = [0, 300].map(|ranges| {
+        let mut swarm = Swarm::playing(8);
+        let liars = (0..ranges).map(|range| address(1_000 + range, 1, 1));
+        let mut liars = proven(&mut swarm, ORIGIN, liars).into_iter().cycle();
+        joins_within(&mut swarm, TimeDelta::secs(20), |swarm| {
+            if swarm.now.as_micros() % 10_000 == 0
+                && let Some((from, header)) = liars.next()
+            {
+                let header = RequestHeader { upload_lanes: Some(0), admitted: true, ..header };
+                let announcement = Announcement { key: PeerKey([4; 32]), room: 0, defaulter: None };
+                let advert = TrackerMessage::Announce(header, announcement);
+                swarm.inject(Datagram::send_unconnected(from, ORIGIN, &advert));
+            }
+        })
+    });
+    assert_eq!(control, 6);
+    assert_eq!(attacked, 6, "known issue: newcomers queue behind viewers who do not exist");
+}
+
 #[test]
 fn joins_go_on_through_50_000_requests_a_second_from_a_range_that_returns_its_cookies() {
     let mut swarm = Swarm::playing(8);
