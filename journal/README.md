@@ -349,6 +349,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [410. The origin booked more than it could send](410-an-overbooked-origin.md)
 - [415. New browsers took the lanes of those who were watching](415-newcomers-took-the-seeding.md)
 - [416. A hiccup's backlog was cleared too slowly](416-a-backlog-that-ends.md)
+- [425. Places lapsed while the encoder was away](425-an-outage-of-the-encoder.md)
+- [426. Two more faults of a lowered cap](426-more-on-a-lowered-cap.md)
+- [427. A restart on an empty disk gave the leases to the queue](427-places-on-an-empty-disk.md)
 
 ## Bugs of 0.3: video input
 

@@ -38,6 +38,12 @@ fn a_restart_gives_no_lease_to_the_queue() {
 }
 
 #[test]
+fn nor_does_a_restart_on_an_empty_disk() {
+    let name = "swarm/scenarios/new_disk_gives_leases_to_the_queue.toml";
+    assert_on_time(name, &[11, 12], "offices", 0.97);
+}
+
+#[test]
 fn nor_does_a_short_cut() {
     assert_on_time("swarm/scenarios/cut_viewer_loses_its_lease.toml", &[15], "offices", 0.99);
 }

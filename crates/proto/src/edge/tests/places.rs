@@ -85,7 +85,7 @@ impl Rig {
                 (self.seq..self.seq + 10)
                     .for_each(|seq| self.server.push(&generation(epoch, seq, 100), price));
             }
-            self.seq += 10;
+            self.seq += if self.rates.is_empty() { 0 } else { 10 };
             let spare = self.own_room.less(self.server.own_leased());
             self.server.tick(self.now, spare, spare);
             while let Some((_, notice)) = self.server.poll_notice() {
@@ -126,6 +126,17 @@ fn a_place_is_kept_through_a_cut_and_goes_to_the_queue_in_the_end() {
 }
 
 #[test]
+fn a_place_is_kept_through_a_long_outage_of_the_encoder_for_those_who_wait() {
+    for budget in [Some(BUDGET), None] {
+        let mut rig = Rig::full(budget);
+        rig.rates.clear();
+        assert!(rig.run(120, [QUEUE, 1..9]).is_empty());
+        rig.rates.push(BITRATE);
+        assert!(rig.run(3, [QUEUE, 1..9]).into_iter().eq((1..9).chain([QUEUE.start])));
+    }
+}
+
+#[test]
 fn a_place_is_kept_through_a_step_down() {
     let mut rig = Rig::full(Some(BUDGET));
     rig.rates.push(BITRATE.scaled(0.5));
@@ -140,7 +151,8 @@ fn a_place_is_kept_through_a_step_down() {
 
 #[test]
 fn a_place_that_is_forged_or_borrowed_lets_nobody_in() {
-    let mut rig = Rig::full(Some(BUDGET));
+    // A tenth lease would fit as a renewal, but not as a newcomer's.
+    let mut rig = Rig::full(Some(BUDGET.scaled(1.06)));
     let borrowed = EdgeRequest { holder: 1, ..rig.request(0, Some(Purpose::NoPath)) };
     assert!(!rig.send(200, 0, borrowed));
     rig.restart();
@@ -158,6 +170,40 @@ fn when_the_cap_is_lowered_just_enough_of_the_newest_go_though_there_has_been_a_
     rig.server.on_cap_lowered(rig.now, rig.own_room);
     assert_eq!(rig.server.own_leases().count(), 4);
     assert_eq!(rig.run(5, [QUEUE, 5..9, 0..5]), [0, 1, 2, 3]);
+}
+
+#[test]
+fn when_the_cap_is_lowered_a_long_way_those_who_stay_miss_no_renewal() {
+    let mut rig = Rig::full(None);
+    rig.own_room = Rate::kbps(5_000);
+    rig.server.on_cap_lowered(rig.now, rig.own_room);
+    for second in 0..60 {
+        assert_eq!(rig.run(1, [QUEUE, 2..9, 0..2]), [0, 1], "second {second}");
+    }
+}
+
+#[test]
+fn leases_that_were_all_taken_on_one_place_do_not_outlast_a_lowered_cap() {
+    let mut rig = Rig::full(Some(BUDGET));
+    rig.own_room = Rate::kbps(22_000);
+    rig.run(1, [INSIDE]);
+    let request = EdgeRequest { server: Server::Origin, ..rig.request(0, Some(Purpose::NoPath)) };
+    for holder in 1..7 {
+        assert!(rig.send(200 + holder, 0, EdgeRequest { holder: holder.into(), ..request }));
+    }
+    rig.server.on_cap_lowered(rig.now, Rate::kbps(7_500));
+    assert_eq!(rig.server.own_leases().count(), 3);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_place_that_lapsed_long_ago_takes_no_viewers_lease_after_a_restart() {
+    let mut rig = Rig::full(Some(BUDGET));
+    let watching = 100..109;
+    assert!(rig.run(120, [QUEUE]).into_iter().eq(watching.clone()));
+    rig.restart();
+    let granted = rig.run(30, [INSIDE, QUEUE]);
+    assert!(granted.iter().copied().eq(watching), "known issue: the leases went to {granted:?}");
 }
 
 #[test]
