@@ -21,3 +21,8 @@ All those leases had its seniority, and were counted as one when the cap fell, s
 **The cost.** A viewer that is changing rendition just as the cap falls counts twice, so one more may be queued than need be.
 
 **Test.** `leases_that_were_all_taken_on_one_place_do_not_outlast_a_lowered_cap`.
+
+## Why only one stays
+
+After `storage/lowered_cap_starves_lease_holders.py` lowers the cap to 5 Mbit/s, one viewer of a stream of 1.1 Mbit/s is left. An origin that has had that cap from the start also serves one.
+Four would fit in the bare cap, but a part is kept for joins, and a copy for a swarm's first viewer, even while there is no swarm.

@@ -352,6 +352,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [425. Places lapsed while the encoder was away](425-an-outage-of-the-encoder.md)
 - [426. Two more faults of a lowered cap](426-more-on-a-lowered-cap.md)
 - [427. A restart on an empty disk gave the leases to the queue](427-places-on-an-empty-disk.md)
+- [428. A still picture, with no declared rate](428-a-still-picture-with-no-declared-rate.md)
 
 ## Bugs of 0.3: video input
 
