@@ -279,6 +279,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [290. A constant rate needs no reserve](290-a-constant-rate-needs-no-reserve.md)
 - [291. A few prefixes could have everyone silenced](291-a-few-prefixes-silenced-everyone.md)
 - [292. The kernel's limit follows the cap](292-the-kernels-limit-follows-the-cap.md)
+- [293. Squatters scared a viewer's children away](293-squatters-scared-children-away.md)
 - [320. A neighbour framed a browser](320-framing-a-browser.md)
 
 ## Bugs of 0.3: tickets and passes

@@ -34,7 +34,7 @@ wire_struct! {
         pub granted: u8 as Bits<6>,
         /// The most lanes that the parent would let this child book.
         pub limit: u8 as Bits<6>,
-        /// The share of the parent's uplink that is booked, in percent.
+        /// The share of the parent's uplink that is booked, in percent, less what a crowded prefix would give up for this child.
         pub load: u8,
         /// How many packets this child could pull now.
         pub pull_credit: u8,
