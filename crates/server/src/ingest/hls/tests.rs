@@ -89,6 +89,16 @@ fn an_advertiser_cannot_take_the_name_of_a_segment_of_the_match() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn nor_can_an_advertiser_whom_the_matchs_own_host_serves() {
+    let mut follower = Follower::new();
+    assert_eq!(follower.see(0, &segments("N.ts", 0..2)), ["1.ts"]);
+    let names = follower.see(4, &(segments("N.ts", 0..2) + "#EXTINF:4,\n9.ts?advertisement=1\n"));
+    assert_eq!(names.len(), 1);
+    assert_ne!(names, ["9.ts"], "known issue: it has the name of a later segment");
+}
+
+#[test]
 fn an_advertiser_cannot_put_the_origins_token_into_the_names_of_the_match() {
     let ads = segments("https://ads.example/ad?n=N", 0..2);
     assert_eq!(Follower::new().see(0, &(ads + "#EXTINF:4,\n2.ts?token=secret\n")), ["2.ts"]);
