@@ -51,7 +51,7 @@ pub struct ExportArgs {
 pub fn verify(args: &VerifyArgs) -> Result<()> {
     let mut out = io::stdout().lock();
     let (mut generations, mut bytes, mut flaws) = (0_u64, 0, 0_u64);
-    let mut runs = Runs::default();
+    let (mut runs, mut is_end_known) = (Runs::default(), true);
     replay(&args.data, &link_file::read(&args.data)?.stream, |finding| -> Result<()> {
         match finding {
             Finding::Intact(generation) => {
@@ -79,12 +79,18 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
             Finding::BeginningGone => writeln!(out, "{BEGINNING_GONE}")?,
             Finding::Overtaken => writeln!(out, "{OVERTAKEN}")?,
             Finding::Misnumbered(generation) => runs.push(&generation),
+            Finding::EndUnknown => is_end_known = false,
         }
         Ok(())
     })?;
     runs.describe().try_for_each(|run| writeln!(out, "{run}"))?;
     writeln!(out, "{generations} generations ({}) are intact.", megabytes(bytes))?;
     ensure!(flaws == 0, "the log has flaws ({flaws}); `swarmcast export` saves what is intact");
+    ensure!(
+        is_end_known || runs.reach_the_end(),
+        "the end of the log may be missing: it stops before the broadcast does, and there is no \
+         log.ends to say how far it went; copy that file too, unless release 0.3 wrote the log"
+    );
     Ok(())
 }
 
@@ -120,7 +126,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
             Finding::Flawed { .. } => is_flawed = true,
             Finding::BeginningGone => _ = losses.insert(BEGINNING_GONE),
             Finding::Overtaken => _ = losses.insert(OVERTAKEN),
-            Finding::Unfinished => {}
+            Finding::Unfinished | Finding::EndUnknown => {}
         }
         Ok(())
     })?;

@@ -1,5 +1,5 @@
-//! The runs of the origin that a log holds. Nothing in a log shows that the end of a run has been
-//! cut off, or that a standby broadcast between two runs, so its reader is told where each one stops.
+//! The runs of the origin that a log holds. Nothing in a log shows that a standby broadcast
+//! between two runs, so its reader is told where each one stops.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -22,6 +22,11 @@ impl Runs {
     /// Whether they are one run, which goes on to the end of the broadcast.
     pub fn is_one_whole(&self) -> bool {
         matches!(&self.0[..], [(_, last)] if last.last)
+    }
+
+    /// Whether the last of them goes on to the end of the broadcast.
+    pub fn reach_the_end(&self) -> bool {
+        self.0.last().is_some_and(|(_, last)| last.last)
     }
 
     /// A sentence for each.

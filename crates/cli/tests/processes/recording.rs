@@ -138,14 +138,18 @@ fn verify_and_export_tell_of_a_run_that_is_missing_or_cut_short() {
     (0..3).for_each(|_| drop(record(&rig, &clip, "")));
     let segments = rig.segments();
     let warning = || String::from_utf8(rig.command("export data").output().unwrap().stderr);
+    let whole = fs::read(&segments[2]).unwrap();
     fs::File::options().write(true).open(&segments[2]).unwrap().set_len(100_000).unwrap();
-    let listing = String::from_utf8(rig.output_of("verify data")).unwrap();
+    rig.spawn("verify data").fails_with("has flaws");
+    let listing = String::from_utf8(rig.command("verify data").output().unwrap().stdout).unwrap();
     for said in [listing, warning().unwrap()] {
         assert_eq!(
             ["ends with the end", "stops before"].map(|it| said.matches(it).count()),
             [2, 1]
         );
     }
+    fs::write(&segments[2], whole).unwrap();
+    rig.output_of("verify data");
     for lose in [|path| fs::write(path, ""), fs::remove_file] {
         lose(&segments[1]).unwrap();
         rig.spawn("verify data").fails_with("has flaws");
@@ -339,14 +343,46 @@ fn an_export_follows_a_link_to_a_file_that_is_not_there_yet() {
     assert!(rig.path("final.ts").is_symlink());
 }
 
-/// Nothing records how far a log has come, so such a copy looks like that of an origin that was killed.
 #[test]
-#[should_panic = "known issue"]
 fn verify_fails_a_log_that_has_lost_its_newest_file() {
     let rig = Rig::new();
     record(&rig, &clip(2), "--retain 1MB");
     fs::remove_file(rig.segments().pop().unwrap()).unwrap();
     let verify = rig.command("verify data").output().unwrap();
     assert!(String::from_utf8_lossy(&verify.stdout).contains("stops before the end"));
-    assert!(!verify.status.success(), "known issue: it says so, but exits with 0");
+    assert!(!verify.status.success());
+
+    record(&rig, &clip(1), "");
+    rig.spawn("verify data").fails_with("has flaws");
+}
+
+#[test]
+fn verify_tells_a_run_that_was_killed_from_one_that_was_cut_between_two_records() {
+    let rig = Rig::new();
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit");
+    origin.child.stdin.as_mut().unwrap().write_all(&clip(2)).unwrap();
+    wait_until("some of it is recorded", || rig.logged().len() > 3);
+    let segment = rig.segments().remove(0);
+    let early = fs::read(&segment).unwrap();
+    // Twice, so that the note is newer than those bytes.
+    for _ in 0..2 {
+        let recorded = rig.logged().len();
+        origin.child.stdin.as_mut().unwrap().write_all(&clip(2)).unwrap();
+        let noted = fs::read(rig.path("data/log.ends")).unwrap();
+        wait_until("more is recorded", || {
+            rig.logged().len() > recorded && fs::read(rig.path("data/log.ends")).unwrap() != noted
+        });
+    }
+    drop(origin);
+    rig.output_of("verify data");
+
+    let ends = rig.path("data/log.ends");
+    fs::rename(&ends, rig.path("aside")).unwrap();
+    rig.spawn("verify data").fails_with("copy that file too");
+    fs::rename(rig.path("aside"), &ends).unwrap();
+
+    fs::write(&segment, early).unwrap();
+    rig.spawn("verify data").fails_with("has flaws");
+    record(&rig, &clip(1), "");
+    rig.spawn("verify data").fails_with("has flaws");
 }

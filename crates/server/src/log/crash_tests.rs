@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::rc::Rc;
 
 use super::disk::Disk;
+use super::ends::Ends;
 use super::frame::{Piece, frame, pieces};
 use super::segments::Segments;
 
@@ -23,6 +24,8 @@ struct State {
     files: BTreeMap<u64, (Vec<u8>, usize)>,
     durable_names: BTreeSet<u64>,
     open: u64,
+    /// Every note survives a crash, which is when one could say too much.
+    ends: Ends,
     /// The step after this many fails, once. A failed append writes half its bytes.
     steps_left: Option<usize>,
 }
@@ -146,6 +149,17 @@ impl Disk for Model {
     fn sync_names(&mut self) -> io::Result<()> {
         self.step(|state| state.durable_names = state.files.keys().copied().collect())
     }
+
+    fn ends(&self) -> Option<Ends> {
+        Some(self.0.borrow().ends.clone())
+    }
+
+    fn note_end(&mut self, segment: u64, len: u64) {
+        let state = &mut *self.0.borrow_mut();
+        let is_durable = state.durable_names.contains(&segment) && state.open == segment;
+        assert!(is_durable && state.open_file().1 as u64 == len, "noted before it was durable");
+        state.ends.insert(segment, len);
+    }
 }
 
 fn record(number: u8) -> Vec<u8> {
@@ -226,12 +240,26 @@ fn a_last_record_torn_at_any_byte_is_cut_off() {
     let last_len = frame(&record(2)).len();
     for lost in 1..last_len {
         let mut disk = whole.after_crash(Fate::Kept);
+        // A write that never finished was never noted.
+        disk.0.borrow_mut().ends.clear();
         disk.truncate(0, whole.list().unwrap()[0].1 - lost as u64).unwrap();
         let (_, recovered) = Segments::recover(disk.clone(), AMPLE).unwrap();
         assert_eq!(recovered.discarded_bytes, (last_len - lost) as u64);
         run(&disk, AMPLE, 9..10);
         assert_eq!(disk.contents(), (vec![0, 1, 9], 0));
     }
+}
+
+#[test]
+fn a_start_does_not_hide_that_confirmed_records_were_cut_off() {
+    let mut disk = Model::default();
+    run(&disk, AMPLE, 0..3);
+    disk.truncate(0, disk.list().unwrap()[0].1 - 1).unwrap();
+    run(&disk, AMPLE, 9..10);
+    assert_eq!(disk.contents(), (vec![0, 1, 9], 1));
+    disk.remove(1).unwrap();
+    run(&disk, AMPLE, 10..11);
+    assert!(disk.0.borrow().files.keys().eq(&[0, 2]));
 }
 
 #[test]

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use super::ends::{Ends, EndsFile};
+
 /// The least that a failing disk loses at once, since Linux reads by pages.
 const BLOCK_BYTES: usize = 4_096;
 
@@ -26,18 +28,23 @@ pub trait Disk {
     fn remove(&mut self, segment: u64) -> io::Result<()>;
     /// Makes creations and deletions durable.
     fn sync_names(&mut self) -> io::Result<()>;
+    /// Where each run is known to have stopped, unless that has been lost.
+    fn ends(&self) -> Option<Ends>;
+    /// Notes how far this run is durable. The note itself may be lost.
+    fn note_end(&mut self, segment: u64, len: u64);
 }
 
 /// The real thing.
 pub struct Folder {
     path: PathBuf,
     open: Option<File>,
+    ends: EndsFile,
 }
 
 impl Folder {
     /// The segments in `path`.
     pub fn new(path: &Path) -> Self {
-        Self { path: path.to_owned(), open: None }
+        Self { path: path.to_owned(), open: None, ends: EndsFile::beside(path) }
     }
 
     /// The file that holds a segment.
@@ -111,6 +118,15 @@ impl Disk for Folder {
     fn sync_names(&mut self) -> io::Result<()> {
         File::open(&self.path)?.sync_all()
     }
+
+    fn ends(&self) -> Option<Ends> {
+        self.ends.read()
+    }
+
+    fn note_end(&mut self, segment: u64, len: u64) {
+        // An older note is still true, so a failure is no reason to stop publishing.
+        let _ = self.ends.write(segment, len);
+    }
 }
 
 /// A file whose very length cannot be read counts as one block of damage.
@@ -148,7 +164,7 @@ mod tests {
     #[test]
     fn syncing_a_segment_reaches_the_kernel_and_reports_its_refusal() {
         let segment = File::options().append(true).open(UNSYNCABLE).unwrap();
-        let mut folder = Folder { path: PathBuf::new(), open: Some(segment) };
+        let mut folder = Folder { open: Some(segment), ..Folder::new(Path::new("")) };
         folder.append(b"a record").unwrap();
         assert_eq!(folder.sync().map_err(|error| error.kind()), REFUSED);
     }

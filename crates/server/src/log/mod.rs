@@ -5,6 +5,7 @@
 #[cfg(test)]
 mod crash_tests;
 mod disk;
+mod ends;
 mod frame;
 mod replay;
 mod segments;
@@ -18,6 +19,7 @@ use std::path::{Path, PathBuf};
 use swarmcast_proto::{Epoch, Generation, StreamKey};
 
 use disk::{Disk, Folder};
+use ends::EndsFile;
 pub use replay::{Finding, Flaw, replay};
 use segments::{Recovered, Segments};
 pub use watch::DiskWatch;
@@ -95,6 +97,8 @@ impl Log {
         stream: &StreamKey,
         retention_bytes: u64,
     ) -> Result<Self, LogError> {
+        // It is there already, or else `verify` will say that it is not. Neither stops a broadcast.
+        let _ = EndsFile::beside(&segments_in(&folder.path)).create();
         let disk = Folder::new(&segments_in(&folder.path));
         let (segments, found) = Segments::recover(disk, retention_bytes.max(LEAST_RETENTION_BYTES))
             .map_err(|error| LogError::Unusable(folder.path.clone(), error))?;

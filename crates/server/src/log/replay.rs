@@ -34,6 +34,8 @@ pub enum Finding {
     BeginningGone,
     /// Retention has deleted what came next, since the reading began.
     Overtaken,
+    /// Nothing says how far the log went: `log.ends` is missing, as from a log of release 0.3.
+    EndUnknown,
 }
 
 /// What can be wrong with a log.
@@ -51,6 +53,8 @@ pub enum Flaw {
     MissingSegments(u64),
     /// The segment is empty, though a later one was begun.
     Emptied,
+    /// The origin recorded more than the log now holds, from here on.
+    CutShort,
 }
 
 impl fmt::Display for Flaw {
@@ -64,6 +68,7 @@ impl fmt::Display for Flaw {
                 write!(f, "files are missing before this one ({count})")
             }
             Self::Emptied => write!(f, "the file is empty, and what it held is missing"),
+            Self::CutShort => write!(f, "what the origin recorded from here on is missing"),
         }
     }
 }
@@ -76,7 +81,13 @@ pub fn replay<E: From<LogError>>(
 ) -> Result<(), E> {
     let unusable = |error: io::Error| LogError::Unusable(data.to_owned(), error);
     let disk = Folder::new(&segments_in(data));
+    // Read first, so that a running origin cannot have come further than the listing.
+    let ends = disk.ends();
     let segments = disk.list().map_err(unusable)?;
+    if ends.is_none() {
+        visit(Finding::EndUnknown)?;
+    }
+    let ends = ends.unwrap_or_default();
     let (mut previous, mut previous_number) = ([None; MAX_RENDITIONS], None);
     let mut highest_of_epoch = BTreeMap::new();
     for (index, &(number, _)) in segments.iter().enumerate() {
@@ -99,7 +110,8 @@ pub fn replay<E: From<LogError>>(
             Some(count @ 1..) => visit(flawed_at(0, Flaw::MissingSegments(count)))?,
             _ => {}
         }
-        if bytes.is_empty() && !is_newest {
+        let is_emptied = bytes.is_empty() && !is_newest;
+        if is_emptied {
             visit(flawed_at(0, Flaw::Emptied))?;
         }
         let mut offset = 0;
@@ -129,6 +141,14 @@ pub fn replay<E: From<LogError>>(
             }
             offset += piece.span();
         }
+        if !is_emptied && ends.get(&number).is_some_and(|&end| end > offset as u64) {
+            visit(flawed_at(offset, Flaw::CutShort))?;
+        }
+    }
+    let newest = segments.last().map(|&(number, _)| number);
+    if let Some(&last) = ends.keys().next_back().filter(|&&last| Some(last) > newest) {
+        let file = disk.path_of(newest.map_or(last, |number| number + 1));
+        visit(Finding::Flawed { file, offset: 0, flaw: Flaw::CutShort })?;
     }
     Ok(())
 }

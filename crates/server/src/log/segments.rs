@@ -30,6 +30,8 @@ pub struct Segments<D> {
     held: VecDeque<(u64, u64)>,
     /// The segment with the newest intact record, which tells the next run which epoch to exceed.
     spared: u64,
+    /// The least number for a new segment. To use that of a lost one again would hide the loss.
+    least_number: u64,
     state: State,
 }
 
@@ -47,10 +49,14 @@ impl<D: Disk> Segments<D> {
     /// it may have been confirmed, and a repaired disk or another release may read it.
     pub fn recover(mut disk: D, retention_bytes: u64) -> io::Result<(Self, Recovered)> {
         let mut held = VecDeque::from(disk.list()?);
-        let mut recovered = Recovered::default();
+        let (mut recovered, ends) = (Recovered::default(), disk.ends().unwrap_or_default());
+        let least_number = ends.last_key_value().map_or(0, |(number, _)| number.saturating_add(1));
         if let Some((number, _)) = held.pop_back() {
             let bytes = disk.read(number)?;
-            recovered.discarded_bytes = torn_bytes(&bytes);
+            // Part of a record that was confirmed is no unfinished write.
+            if ends.get(&number).is_none_or(|&end| end <= bytes.len() as u64) {
+                recovered.discarded_bytes = torn_bytes(&bytes);
+            }
             let kept = bytes.len() as u64 - recovered.discarded_bytes;
             if last_record(&bytes).0.is_some() {
                 // Synced even if whole: the last run may have been killed between write and sync.
@@ -72,7 +78,10 @@ impl<D: Disk> Segments<D> {
                 break;
             }
         }
-        Ok((Self { disk, retention_bytes, held, spared, state: State::Fresh }, recovered))
+        Ok((
+            Self { disk, retention_bytes, held, spared, least_number, state: State::Fresh },
+            recovered,
+        ))
     }
 
     /// Appends `records`, and returns once they are durable. After one failure it always fails.
@@ -80,7 +89,11 @@ impl<D: Disk> Segments<D> {
         if self.state == State::Failed {
             return Err(io::Error::other("an earlier write failed"));
         }
-        self.write(records).inspect_err(|_| self.state = State::Failed)
+        self.write(records).inspect_err(|_| self.state = State::Failed)?;
+        if let (State::Writing, Some(&(number, len))) = (self.state, self.held.back()) {
+            self.disk.note_end(number, len);
+        }
+        Ok(())
     }
 
     fn write(&mut self, records: impl Iterator<Item = Vec<u8>>) -> io::Result<()> {
@@ -115,6 +128,7 @@ impl<D: Disk> Segments<D> {
             needed -= len;
         }
         let number = self.held.back().map_or(0, |&(number, _)| number.saturating_add(1));
+        let number = number.max(self.least_number);
         self.disk.create(number)?;
         self.disk.sync_names()?;
         self.held.push_back((number, 0));

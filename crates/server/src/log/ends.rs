@@ -1,0 +1,61 @@
+//! How far each run of the origin has recorded. Without that, a log that has lost its end would look
+//! like the log of an origin that was killed there.
+//!
+//! Each run has one slot in the file, which it overwrites after every sync of the log: a framed record
+//! of a segment's number and its length, both u64 LE. The slots are not synced. After a power cut they
+//! may therefore say less than the log holds, but never more.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use super::frame::{HEADER_BYTES, Piece, frame, pieces};
+
+const SLOT_BYTES: usize = HEADER_BYTES + 16;
+
+/// The least length of each segment in which a run stopped, by the segment's number.
+pub type Ends = BTreeMap<u64, u64>;
+
+/// The file `log.ends`, beside the folder `log`.
+pub struct EndsFile {
+    path: PathBuf,
+    /// The open file, and the offset of this run's slot.
+    slot: Option<(File, u64)>,
+}
+
+impl EndsFile {
+    pub fn beside(segments: &Path) -> Self {
+        Self { path: segments.with_extension("ends"), slot: None }
+    }
+
+    /// Makes the file if it is missing, so that no crash leaves a log without one.
+    pub fn create(&self) -> io::Result<()> {
+        File::create_new(&self.path)?;
+        File::open(std::path::absolute(&self.path)?.with_file_name(""))?.sync_all()
+    }
+
+    /// What its intact slots say, unless the file cannot be read.
+    pub fn read(&self) -> Option<Ends> {
+        let end_in = |slot| {
+            let Piece::Record(record) = pieces(slot).next()? else { return None };
+            let (segment, len) = record.split_first_chunk()?;
+            Some((u64::from_le_bytes(*segment), u64::from_le_bytes(len.try_into().ok()?)))
+        };
+        let bytes = fs::read(&self.path).ok()?;
+        Some(bytes.chunks(SLOT_BYTES).filter_map(end_in).collect())
+    }
+
+    pub fn write(&mut self, segment: u64, len: u64) -> io::Result<()> {
+        let (file, offset) = match &self.slot {
+            Some(slot) => slot,
+            None => {
+                let file = File::options().write(true).open(&self.path)?;
+                let offset = file.metadata()?.len().next_multiple_of(SLOT_BYTES as u64);
+                self.slot.insert((file, offset))
+            }
+        };
+        file.write_all_at(&frame(&[segment, len].map(u64::to_le_bytes).concat()), *offset)
+    }
+}
