@@ -265,6 +265,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [278. A new cap allows for the busiest passage](278-a-cap-allows-for-the-busiest-passage.md)
 - [480. A file that the caller opened was emptied](480-a-file-that-the-caller-opened.md)
 - [640. A log that had lost its end passed `verify`](640-a-log-that-lost-its-end.md)
+- [641. Two writers of one file, and `--events -`](641-two-writers-of-one-file.md)
 
 ## Bugs of 0.3: what strangers could do
 

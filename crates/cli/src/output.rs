@@ -19,10 +19,6 @@ const MAX_LINKS: usize = 40;
 /// Opens an `--output`, which must not be a screen.
 pub fn open(path: &Path) -> Result<File> {
     let file = match path.to_str() {
-        #[cfg(unix)]
-        Some("-") => io::stdout().as_fd().try_clone_to_owned()?.into(),
-        #[cfg(windows)]
-        Some("-") => io::stdout().as_handle().try_clone_to_owned()?.into(),
         Some(NOWHERE) => File::options().write(true).open(NOWHERE)?,
         _ => create(path, "--output")?,
     };
@@ -32,13 +28,31 @@ pub fn open(path: &Path) -> Result<File> {
 
 /// Creates the file that `flag` names. One that is there already is kept under another name.
 pub fn create(path: &Path, flag: &str) -> Result<File> {
-    let file = if is_descriptor(path) {
+    let file = if path == Path::new("-") {
+        standard_output()
+    } else if is_descriptor(path) {
         // Linux opens it anew, and would empty a file that the caller had opened with `>>`.
         File::options().create(true).append(true).open(path)
     } else {
-        set_aside(path).and_then(|()| File::create(path))
+        set_aside(path).and_then(|()| File::create(path)).inspect(mark_in_use)
     };
     file.map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
+}
+
+fn standard_output() -> io::Result<File> {
+    #[cfg(unix)]
+    return Ok(io::stdout().as_fd().try_clone_to_owned()?.into());
+    #[cfg(windows)]
+    return Ok(io::stdout().as_handle().try_clone_to_owned()?.into());
+}
+
+/// Keeps `export` from replacing a file that is still being written. On Windows, which has no
+/// `export`, a lock would also keep players from reading it.
+fn mark_in_use(file: &File) {
+    if cfg!(unix) && file.metadata().is_ok_and(|it| it.is_file()) {
+        // Some disks have no locks.
+        let _ = file.try_lock();
+    }
 }
 
 /// Whether `path` stands for something that the program's caller has opened.
@@ -65,11 +79,18 @@ fn set_aside(path: &Path) -> io::Result<()> {
         name.push(format!(".{number}"));
         PathBuf::from(name)
     };
-    let free = (1..).map(numbered).find(|it| it.symlink_metadata().is_err());
-    let free = free.expect("the numbers do not end");
     // A file that has been made read-only is refused.
     let permissions = File::options().write(true).open(&old)?.metadata()?.permissions();
-    fs::rename(&old, &free).map_err(|error| {
+    // The name is taken first, since a rename would replace what another viewer has just put there.
+    let take = |name: PathBuf| match File::create_new(&name) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => None,
+        taken => Some(taken.map(|_| name)),
+    };
+    let rename = |free: PathBuf| {
+        fs::rename(&old, &free).inspect_err(|_| _ = fs::remove_file(&free)).map(|()| free)
+    };
+    let free = (1..).map(numbered).find_map(take).expect("the numbers do not end");
+    let free = free.and_then(rename).map_err(|error| {
         io::Error::new(error.kind(), format!("it is not empty, and cannot be renamed: {error}"))
     })?;
     let _ = writeln!(io::stderr(), "What was in {} is now in {}.", path.display(), free.display());

@@ -1,12 +1,12 @@
 //! Where `export` writes. A file is replaced only by one that is whole and synced, and that begins
 //! with all of it, since an earlier export may be the only copy of its video.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_media::{Container, Exported};
 use tempfile::NamedTempFile;
 
@@ -32,6 +32,8 @@ pub struct Files {
 struct Draft {
     place: PathBuf,
     file: NamedTempFile,
+    /// What was in its place when that was checked. The lock on it keeps it there.
+    old: Option<File>,
 }
 
 impl Destination {
@@ -59,7 +61,7 @@ impl Destination {
 
     /// Puts the files in their places, and returns the names of those after the first.
     pub fn finish(self) -> Result<Vec<PathBuf>> {
-        let drafts = match self {
+        let mut drafts = match self {
             Self::Stream(_, files) => {
                 ensure!(
                     files <= 1,
@@ -70,7 +72,8 @@ impl Destination {
             }
             Self::Files(files) => files.drafts,
         };
-        for draft in &drafts {
+        for draft in &mut drafts {
+            draft.lock_old()?;
             ensure!(
                 draft.loses_nothing()?,
                 "{} holds video that this export lacks; choose another --output, or delete that file",
@@ -80,7 +83,7 @@ impl Destination {
         }
         let mut places = drafts.into_iter().map(Draft::put_in_place);
         places.next().transpose()?;
-        Ok(places.collect::<io::Result<_>>()?)
+        places.collect()
     }
 }
 
@@ -129,15 +132,26 @@ impl Draft {
             .suffix(".part")
             .permissions(permissions.unwrap_or(Permissions::from_mode(0o666)))
             .tempfile_in(folder_of(&place))?;
-        Ok(Self { place, file })
+        Ok(Self { place, file, old: None })
+    }
+
+    /// Keeps other exports from its place, from before what is there is compared until it is replaced.
+    fn lock_old(&mut self) -> Result<()> {
+        let old = match File::options().read(true).write(true).open(&self.place) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            old => old?,
+        };
+        // Some disks have no locks.
+        let is_held = matches!(old.try_lock(), Err(TryLockError::WouldBlock));
+        let is_replaced = old.metadata()?.ino() != self.place.metadata()?.ino();
+        ensure!(!is_held && !is_replaced, in_use(&self.place));
+        self.old = Some(old);
+        Ok(())
     }
 
     /// Whether it begins with all that is now in its place.
     fn loses_nothing(&self) -> io::Result<bool> {
-        let mut old = match File::open(&self.place) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
-            old => BufReader::new(old?),
-        };
+        let Some(mut old) = self.old.as_ref().map(BufReader::new) else { return Ok(true) };
         let (mut new, mut same_span) = (self.file.reopen()?, Vec::new());
         while let len @ 1.. = old.fill_buf()?.len() {
             same_span.clear();
@@ -150,11 +164,23 @@ impl Draft {
         Ok(true)
     }
 
-    fn put_in_place(self) -> io::Result<PathBuf> {
-        self.file.persist(&self.place)?;
+    fn put_in_place(self) -> Result<PathBuf> {
+        let placed = match self.old {
+            Some(_) => self.file.persist(&self.place),
+            None => match self.file.persist_noclobber(&self.place) {
+                Err(_) if self.place.exists() => bail!(in_use(&self.place)),
+                // Some disks cannot rename on that condition.
+                placed => placed.or_else(|refused| refused.file.persist(&self.place)),
+            },
+        };
+        placed.map_err(io::Error::from)?;
         File::open(folder_of(&self.place))?.sync_all()?;
         Ok(self.place)
     }
+}
+
+fn in_use(place: &Path) -> String {
+    format!("another program is writing {}; try again, or choose another --output", place.display())
 }
 
 /// The path with no symbolic link in it. The file need not exist.
@@ -167,4 +193,30 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
 
 fn folder_of(absolute: &Path) -> &Path {
     absolute.parent().unwrap_or(absolute)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_export_does_not_replace_one_that_finished_since_it_compared() {
+        for earlier in [None, Some("G")] {
+            let folder = tempfile::tempdir().unwrap();
+            let place = folder.path().join("match.ts");
+            earlier.inspect(|bytes| fs::write(&place, bytes).unwrap());
+            let draft = |bytes: &str| {
+                let mut draft = Draft::new(&place, Path::new("/data")).unwrap();
+                draft.file.write_all(bytes.as_bytes()).unwrap();
+                draft
+            };
+            let (mut short, long) = (draft("Goal"), draft("Goal, and another"));
+            short.lock_old().unwrap();
+            assert!(short.loses_nothing().unwrap());
+            let files = Files { asked: place.clone(), data: "/data".into(), drafts: vec![long] };
+            let is_long_saved = Destination::Files(files).finish().is_ok();
+            assert_ne!(short.put_in_place().is_ok(), is_long_saved);
+            assert_eq!(fs::read_to_string(&place).unwrap() != "Goal", is_long_saved);
+        }
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use swarmcast_node::clock;
 use swarmcast_node::player::{self, Access, HttpServer, PlayerCommand, Queue};
 use swarmcast_proto::{Rendition, TimeDelta};
@@ -29,7 +29,7 @@ pub struct Args {
     /// is never changed [default: ts, or mp4 for a FILE.mp4]
     #[arg(long)]
     format: Option<output::FormatChoice>,
-    /// Write a line of JSON here for each generation played or skipped
+    /// Write a line of JSON here for each generation played or skipped; - is standard output
     #[arg(long, value_name = "FILE")]
     events: Option<PathBuf>,
     /// Where players can fetch the stream [default: 127.0.0.1:7380, or any free port]
@@ -57,6 +57,12 @@ pub struct Players {
 
 impl Players {
     pub fn start(args: &Args) -> Result<Self> {
+        ensure!(
+            args.events.is_none()
+                || args.events != args.output
+                || args.events == Some(output::NOWHERE.into()),
+            "--events and --output name the same place, which would spoil the video; change one"
+        );
         let listener = listen(args)?;
         let http_address = listener.local_addr()?;
         // With no `--output`, generations are still played, so that they are reported alike.

@@ -386,3 +386,30 @@ fn verify_tells_a_run_that_was_killed_from_one_that_was_cut_between_two_records(
     record(&rig, &clip(1), "");
     rig.spawn("verify data").fails_with("has flaws");
 }
+
+#[test]
+fn an_export_does_not_replace_a_file_that_a_viewer_is_writing() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    record(&rig, &clip, "");
+    let viewer =
+        rig.spawn("watch data/link --output match.ts --http 127.0.0.1:0 --no-port-mapping");
+    viewer.wait_to_say("stream.ts");
+    rig.spawn("export data --output match.ts").fails_with("another program is writing");
+    drop(viewer);
+    rig.output_of("export data --output match.ts");
+}
+
+#[test]
+fn events_can_go_to_standard_output_but_not_into_the_video() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit");
+    let _encoder = Encoder::start(&mut origin);
+    let watch = "watch data/link --events - --http 127.0.0.1:0 --no-port-mapping";
+    let said = rig.path("said");
+    let _viewer = Process::spawn(rig.command(watch).stdout(fs::File::create(&said).unwrap()));
+    wait_until("an event is printed", || {
+        assert!(!rig.path("-").exists());
+        fs::read_to_string(&said).unwrap().contains("\"event\":")
+    });
+    rig.spawn(&format!("{watch} --output -")).fails_with("change one");
+}
