@@ -15,7 +15,8 @@
 | Nothing is handed to a library's callback after its deadline | `video_is_not_handed_over_after_its_deadline` |
 | Each start draws a fresh seed | `two_starts_on_empty_disks_never_share_a_number` |
 | An origin and a tracker give their cap to their socket | `a_page_is_sent_within_the_cap_of_an_origin_or_a_tracker` |
+| So does a relay | `a_relays_metrics_are_sent_within_its_cap` |
 
 **What it cost.** `make test` now needs `strace`, to hang a disk and to see what is synced.
 
-**Tests.** Those above. A relay serves no page, and no test shows that it gives its cap to its socket.
+**Tests.** Those above.

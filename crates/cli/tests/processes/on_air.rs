@@ -99,6 +99,34 @@ fn a_page_is_sent_within_the_cap_of_an_origin_or_a_tracker() {
     assert_within_cap(said.split("Tracking on ").nth(1).unwrap().lines().next().unwrap());
 }
 
+/// Nor does the core know of metrics. Those that are served on every address count against the cap.
+#[test]
+fn a_relays_metrics_are_sent_within_its_cap() {
+    const CAP_BYTES_PER_S: f64 = 25_000.0;
+    let rig = Rig::new();
+    let _origin = rig.origin("--listen 127.0.0.1:0 --cap 1Mbit");
+    fs::write(rig.path("relay-link"), rig.output_of("ticket --data data --relay")).unwrap();
+    let relay =
+        rig.spawn("relay relay-link --listen 127.0.0.1:0 --cap 200kbit --metrics 0.0.0.0:0");
+    relay.wait_to_say("/metrics");
+    let said = relay.said();
+    let port = said.split("http://0.0.0.0:").nth(1).unwrap().split('/').next().unwrap();
+    let (began, mut received) = (Instant::now(), Vec::new());
+    while received.is_empty() || began.elapsed().as_secs() < 4 {
+        assert!(began.elapsed().as_secs() < 90, "it never answered");
+        let address = format!("127.0.0.1:{port}").parse().unwrap();
+        // To hold its cap, it may refuse a call or keep it waiting.
+        let _ =
+            TcpStream::connect_timeout(&address, Duration::from_secs(2)).and_then(|mut stream| {
+                stream.set_read_timeout(Some(Duration::from_secs(2)))?;
+                stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: a\r\n\r\n")?;
+                stream.read_to_end(&mut received)
+            });
+        let allowed = CAP_BYTES_PER_S * began.elapsed().as_secs_f64().ceil();
+        assert!(received.len() as f64 <= allowed, "{} bytes of {allowed}", received.len());
+    }
+}
+
 #[test]
 fn a_bad_change_is_refused_whole_and_a_good_one_clears_the_warning() {
     let rig = Rig::new();
