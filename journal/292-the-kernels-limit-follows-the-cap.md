@@ -10,6 +10,6 @@ Sockets are matched by inode, and only digits are passed on. The config file is 
 
 **What it cost.** A root shell stays beside the origin. A config file that is a symbolic link gets no limit, and the log says so.
 
-**What is left.** The limit lags a change by about a second. It follows the cap in the file even if the origin refuses the file for another mistake. The units have still not been run under systemd.
+**What is left.** The limit lags a change by about a second. It also [followed a cap that the origin had refused](642-the-kernel-followed-a-refused-cap.md). The units have still not been run under systemd.
 
 **Tests.** `the_units_limit_follows_the_cap_and_takes_nothing_from_the_servers_name`.

@@ -266,6 +266,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [480. A file that the caller opened was emptied](480-a-file-that-the-caller-opened.md)
 - [640. A log that had lost its end passed `verify`](640-a-log-that-lost-its-end.md)
 - [641. Two writers of one file, and `--events -`](641-two-writers-of-one-file.md)
+- [642. The kernel's limit followed a cap that was refused](642-the-kernel-followed-a-refused-cap.md)
 
 ## Bugs of 0.3: what strangers could do
 

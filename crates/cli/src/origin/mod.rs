@@ -1,6 +1,7 @@
 //! `swarmcast origin`: its flags, and everything that is settled before the first byte is read.
 
 mod broadcast;
+mod cap_file;
 mod dashboard;
 mod declared_rates;
 mod domain;
@@ -120,6 +121,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let key = obtain_key(args, &folder)?;
     let stream = key.stream();
     let log = Log::open(folder, &stream, args.retain)?;
+    let cap_file = cap_file::CapFile::start(&args.data, args.cap);
     let mut socket = listen(args)?;
     socket.answer_from_called_address()?;
     let name = own_name(args, socket.local_addr()?);
@@ -181,7 +183,8 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     origin.set_when_full(args.when_full.into());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
-    Broadcast::new(driver, ingest, disk, (renewals, objects), Reloader::start(settings, nginx))
+    let reloader = Reloader::start(settings, nginx, cap_file);
+    Broadcast::new(driver, ingest, disk, (renewals, objects), reloader)
         .with_partner(partner_watch)
         .run(&stop, status, reporter)
 }

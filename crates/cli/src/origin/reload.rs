@@ -15,6 +15,7 @@ use swarmcast_proto::{Instant, IssuerKey, Origin, Rate};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use super::Args;
+use super::cap_file::CapFile;
 use super::declared_rates::DeclaredRates;
 use super::edge::NginxFile;
 use super::rtp::Rtp;
@@ -112,6 +113,7 @@ pub struct Reloader {
     current: Settings,
     changes: Receiver<Result<Settings, String>>,
     nginx: Option<NginxFile>,
+    cap_file: CapFile,
     input: InputRate,
     /// Why what is in the files is not what is in force.
     warning: Option<Warning>,
@@ -119,7 +121,7 @@ pub struct Reloader {
 
 impl Reloader {
     /// Reads on a thread of its own, because a disk can stall.
-    pub fn start(current: Settings, nginx: Option<NginxFile>) -> Self {
+    pub fn start(current: Settings, nginx: Option<NginxFile>, cap_file: CapFile) -> Self {
         let (sender, changes) = mpsc::channel();
         let (mut sent, mut last) = (Ok(current.clone()), Ok(current.clone()));
         thread::spawn(move || {
@@ -133,7 +135,7 @@ impl Reloader {
                 last = read;
             }
         });
-        Self { current, changes, nginx, input: InputRate::default(), warning: None }
+        Self { current, changes, nginx, cap_file, input: InputRate::default(), warning: None }
     }
 
     /// This many bytes have come in so far. Call it about once a second.
@@ -189,6 +191,7 @@ impl Reloader {
             driver.socket_mut().set_cap(of_socket);
             driver.set_cap(new.cap);
             driver.role_mut().set_cap(new.cap);
+            self.cap_file.set(new.cap);
             status.note(format!("The cap is now {}.", megabits(new.cap)));
         }
         if new.when_full != self.current.when_full {

@@ -85,3 +85,26 @@ fn the_units_and_manifests_start_their_servers_which_leave_cleanly_on_sigterm() 
     }
     assert!(!rig.logged().is_empty());
 }
+
+/// With a limit for 12 kbit/s, the kernel would drop nearly every handshake and acknowledgement.
+#[test]
+fn the_kernels_limit_is_given_only_caps_that_the_origin_has_accepted() {
+    let rig = Rig::new();
+    fs::create_dir(rig.path("data")).unwrap();
+    let configure = |cap: &str| {
+        let settings = "listen = '127.0.0.1:0'\ninput = '-'\nbitrate = '2Mbit'";
+        let config = format!("[origin]\n{settings}\ncap = \"{cap}\"\n");
+        fs::write(rig.path("data/swarmcast.toml"), config).unwrap();
+    };
+    let followed = arguments_in("systemd/swarmcast-origin.service", "$MAINPID %S/swarmcast/");
+    let followed = rig.path("data").join(followed.split(' ').next().unwrap());
+    let is_given = |cap| fs::read_to_string(&followed).unwrap().contains(&format!("\"{cap}\""));
+    configure("9000kbit");
+    let origin = unit(&rig, "origin");
+    origin.wait_to_say("Watch with");
+    configure("12kbit");
+    origin.wait_to_say("this stream needs a cap of");
+    assert!(is_given("9000kbit"));
+    configure("12000kbit");
+    wait_until("the new cap is passed on", || is_given("12000kbit"));
+}
