@@ -284,6 +284,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [292. The kernel's limit follows the cap](292-the-kernels-limit-follows-the-cap.md)
 - [293. Squatters scared a viewer's children away](293-squatters-scared-children-away.md)
 - [320. A neighbour framed a browser](320-framing-a-browser.md)
+- [560. UDP input signed forged packets](560-udp-input.md)
+- [561. Someone on the encoder's path](561-the-encoders-path.md)
 
 ## Bugs of 0.3: tickets and passes
 

@@ -59,7 +59,7 @@ class NumberedBroadcast:
         bars = f"color=s={BITS * 32}x128:r={FPS},geq=lum='16+219*mod(floor({number}/pow(2,floor(X/32))),2)':cb=128:cr=128"
         encode = f"ffmpeg -v error -f lavfi -i {bars} -t {seconds} -c:v libx264 -preset veryfast -tune zerolatency -g {FPS} -f mpegts -"
         self.tape, self.sent, self.reads = subprocess.run(encode.split(), stdout=subprocess.PIPE, check=True).stdout, [], []
-        self.origin = site.origin(site.host(), *LADDER, source="udp://0.0.0.0:5000")
+        self.origin = site.origin(site.host(), *LADDER, "--trust-input-network", source="udp://0.0.0.0:5000")
         watch = site.program, "watch", self.origin.read("link"), "--no-port-mapping", "--quality", "best", "--output", "-"
         self.viewer = subprocess.Popen([*site.host().enter, *watch], stdout=subprocess.PIPE, stderr=site.path("viewer.log").open("w"), bufsize=0)
         in_background(self.send), in_background(self.read)

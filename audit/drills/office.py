@@ -77,7 +77,7 @@ class Office:
             network.run(*desk.enter, "nft", "-f", "-", script=NO_MDNS)
 
         self.tape = film(TAPE_S, KBPS, 144)
-        origin = site.origin(server, source=f"udp://0.0.0.0:{Feed.port(0)}", cap=cap)
+        origin = site.origin(server, "--trust-input-network", source=f"udp://0.0.0.0:{Feed.port(0)}", cap=cap)
         serve_page(BUNDLE, site.folder / "site", origin.read("link"))
         in_background(lambda: Feed([self.tape], [server.address]).roll(time.time()))
         self.apps, self.tabs = [], []

@@ -5,6 +5,7 @@ import random
 import sched
 import shutil
 import signal
+import subprocess
 import time
 from dataclasses import dataclass
 
@@ -169,6 +170,9 @@ class Match(Broadcast):
         for rendition in range(len(self.renditions)):
             flags += ["--input", f"udp://0.0.0.0:{Feed.port(rendition)}"]
         program = (self.programs.ours, self.programs.other)[side]
+        # An older release has no such flag, and needs none.
+        usage = subprocess.check_output([program, "origin", "--help"], text=True)
+        flags += ["--trust-input-network"] * ("--trust-input-network" in usage)
         folder = self.folder / f"origin{len(self.origins)}"
         self.pair[side] = Origin(program, self.studios[side], CAP_KBPS, folder, disk, data, flags)
         self.pair[side].side = side

@@ -56,7 +56,11 @@ pub struct Args {
     /// "-standby" [default: a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,
-    /// Take udp://, which has no key, only from this address; repeat it for more [default: from anyone]
+    /// Let udp:// listen beyond loopback. It has no key and a sender's address can be forged, so
+    /// whoever can get a datagram to it can have video signed
+    #[arg(long)]
+    trust_input_network: bool,
+    /// Take udp:// only from this address; repeat it for more [default: from anyone]
     #[arg(long, value_name = "IP")]
     input_from: Vec<IpAddr>,
     /// End the broadcast once the encoder or HLS stream has been away this long [default: wait for it]
@@ -76,6 +80,14 @@ enum Source {
     Path(PathBuf),
     Encoder(Scheme, SocketAddr),
     Hls(Url),
+}
+
+impl Source {
+    /// Whether another machine can send to it with no key. A private address is no safer than a
+    /// public one, since a cloud's NAT passes the internet's datagrams on to it.
+    fn takes_forgeries(&self) -> bool {
+        matches!(self, Self::Encoder(Scheme::Udp, it) if !it.ip().to_canonical().is_loopback())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,6 +199,11 @@ fn renditions(args: &Args) -> Result<Renditions> {
     );
     let has_udp = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Udp, _)));
     ensure!(has_udp || args.input_from.is_empty(), "--input-from is for udp://; check --input");
+    ensure!(
+        args.trust_input_network || !args.input.iter().any(Source::takes_forgeries),
+        "udp:// beyond loopback would sign video from anyone who forges the encoder's address; \
+         use srt://, or add --trust-input-network if no stranger can get a datagram to that port"
+    );
     ensure!(
         args.input.len().max(args.ladder.len()) <= MAX_RENDITIONS,
         "there can be {MAX_RENDITIONS} renditions at most; check --input and --ladder"

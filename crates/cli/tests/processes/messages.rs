@@ -16,7 +16,10 @@ fn a_viewer_says_nothing_of_its_port_before_anyone_has_answered() {
 fn encoders_are_sent_to_the_advertised_host() {
     for (flags, start) in [
         ("--input rtmp://0.0.0.0:0 --advertise live.example.org:9", "rtmp://live.example.org:"),
-        ("--input udp://0.0.0.0:0 --advertise 2001:db8::1", "udp://[2001:db8::1]:"),
+        (
+            "--input udp://0.0.0.0:0 --trust-input-network --advertise 2001:db8::1",
+            "udp://[2001:db8::1]:",
+        ),
         ("--input udp://127.0.0.1:0 --advertise live.example.org", "udp://127.0.0.1:"),
     ] {
         let (_origin, url) = listening(&Rig::new(), flags);

@@ -270,8 +270,8 @@ fn both_origins_are_replaced_in_turn_and_no_viewer_waits_3_s() {
         let pairing =
             ["data --standby 11.2.0.2:7350", "other --standby-for 11.1.0.2:7350 --key data/key"];
         let start = |nth: usize| {
-            let flags =
-                format!("origin --cap 12Mbit --input udp://0.0.0.0:5000 --data {}", pairing[nth]);
+            let input = "--input udp://0.0.0.0:5000 --trust-input-network";
+            let flags = format!("origin --cap 12Mbit {input} --data {}", pairing[nth]);
             let origin = Process::spawn(&mut hosts[nth].adopt(&rig.command(&flags)));
             origin.wait_to_say("Watch with");
             origin
