@@ -247,10 +247,13 @@ impl Listener {
     /// An encoder changes its key every 16 million packets or so.
     fn on_new_keys(&mut self, now: Instant, message: &[u8]) {
         let Some(keys) = Keys::unwrap(message, &self.passphrase) else { return };
-        self.used.insert(keys.fingerprint());
-        if let Some(publisher) = &mut self.publisher {
-            publisher.keys.update(keys);
+        let Some(publisher) = &mut self.publisher else { return };
+        // With an earlier connection's keys, a recording of its packets would be published.
+        let fingerprint = keys.fingerprint();
+        if fingerprint != publisher.keys.fingerprint() && !self.used.insert(fingerprint) {
+            return;
         }
+        publisher.keys.update(keys);
         self.send_to_publisher(now, &Control::new(packet::KEY_RESPONSE, message.to_vec()));
     }
 

@@ -235,6 +235,18 @@ fn new_keys_are_taken_only_under_the_passphrase() {
 }
 
 #[test]
+fn the_keys_of_an_earlier_connection_are_not_taken_as_new_keys() {
+    let mut rig = Rig::new();
+    let (_, encoder) = (rig.connect(host(1), 1), rig.connect(host(2), 2));
+    for (draw, is_taken) in [(1, false), (2, true)] {
+        let request = Control::new(packet::KEY_REQUEST, key_message(PASSPHRASE, draw, 1));
+        let replies = rig.send(encoder.address, &request.encode(0, encoder.listener_id));
+        assert_eq!(bodies_sent(&replies, packet::KEY_RESPONSE).len(), usize::from(is_taken));
+        assert_eq!(rig.publish(&encoder, &[draw - 1]), [draw - 1]);
+    }
+}
+
+#[test]
 fn lost_packets_are_asked_for_and_skipped_only_after_the_latency() {
     let mut rig = Rig::new();
     let encoder = rig.connect(host(1), 1);
