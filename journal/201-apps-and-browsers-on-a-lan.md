@@ -37,5 +37,5 @@ The four copies are what the origin seeds any swarm with. They do not include th
 ## What is left
 
 - A tracker can still aim a browser's checks at a high port on a private IPv4 address. A page does not know its own subnet, so it cannot keep to that as an app does.
-- A browser's address holds only its /24, so a stranger behind the same carrier's NAT can learn an app's private address.
+- A browser's address holds only its /24, so a stranger behind the same carrier's NAT can learn an app's private address. [Entry 563](563-the-same-address.md) narrows that to one address.
 - The simulator offers the private address whoever passes the signal on, so it is kinder than the real driver.

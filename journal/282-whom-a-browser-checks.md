@@ -20,6 +20,6 @@ An attacker can use up one browser's ration for one prefix, and so keep neighbou
 **What is left.** A rationed call still draws 14 kB, since a browser checks one candidate as busily as four. We had guessed a quarter of that.
 With a forged source, one offer had a gain of 77, and forty drew 168 kB, which is the ration. After that one browser sends one prefix 14 kbit/s by arithmetic, where it sent 400 to 600. But an attacker may reach many browsers, and its own prefix has no ration.
 A page cannot make a browser send fewer checks, and both ends must send before either has proof. Dropping these candidates would end links by IPv6 and through neighbours, and padding each such offer to a third of its checks would take 5 kB.
-`audit/cases/security/forged_offer_aims_a_few_checks.py` shows what is left.
+[Entry 562](562-a-cookie-for-offers.md) later stopped offers with a forged source.
 
 **Tests.** Those in `webrtc/check_quota.rs`, which include an office, both versions of IP and a proxy, and `web/test/lan.test.js`. `audit/cases/security/browser_checks_a_third_party.py` shows it with the real program.

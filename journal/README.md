@@ -286,6 +286,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [320. A neighbour framed a browser](320-framing-a-browser.md)
 - [560. UDP input signed forged packets](560-udp-input.md)
 - [561. Someone on the encoder's path](561-the-encoders-path.md)
+- [562. A cookie for offers](562-a-cookie-for-offers.md)
+- [563. A private address stays behind its own public one](563-the-same-address.md)
 
 ## Bugs of 0.3: tickets and passes
 

@@ -25,6 +25,8 @@ def signals_in_others_names(target):
     "One address with no ticket sends 5,000 signals a second to 100 browsers in as many prefixes, whose WebSockets must carry them."
     load, victims, caller = Load(target), [], Caller(target)
     request = caller.request(PEER_REQUEST, b"\0")
+    # Signals are taken only from an address that has returned a cookie.
+    caller.udp.send(request)
 
     async def cookie_for(tab):
         tab.writer.write(frames([request]))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An offer that no tracker can vouch for still makes a browser send a bystander a ration of checks, at a gain.
+"""An offer with a forged source made a browser send a bystander a ration of checks, at a gain.
 
 A real Chromium watches a free stream. A stranger forges the bystander's address, as an app's, on a request and then on an
 offer. The control is what the bystander gets from the browser before that. Forty more offers show the ration.

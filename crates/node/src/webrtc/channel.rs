@@ -94,7 +94,7 @@ pub(super) struct Channel {
     /// Where the tab's checks have come from. These could be forged.
     pub checked: CheckedPaths,
     /// Where its first DTLS record came from. The handshake proves this address, so it never moves.
-    path: Option<SocketAddr>,
+    pub path: Option<SocketAddr>,
     /// Made only then, so that an offer alone costs little.
     dtls: Option<Box<Dtls>>,
     is_handshaking: bool,

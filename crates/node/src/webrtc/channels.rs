@@ -53,6 +53,11 @@ impl Channels {
         self.all.is_empty()
     }
 
+    /// The real address at the other end of the channel to `tab`.
+    pub fn path(&self, tab: SocketAddr) -> Option<SocketAddr> {
+        self.all.get(&tab)?.path
+    }
+
     pub fn send(&mut self, now: Instant, tab: SocketAddr, datagram: &[u8], queue: &mut SendQueue) {
         let Some(channel) = self.all.get_mut(&tab) else { return };
         if is_message(datagram) && channel.used.replace(now).is_none() {

@@ -5,6 +5,7 @@
 
 mod channel;
 mod channels;
+mod offer_cookies;
 mod recent_peers;
 mod sctp;
 mod send_queue;
@@ -19,17 +20,19 @@ mod unproven;
 mod unused;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
 use swarmcast_proto::webrtc::{
-    Description, LanPolicy, Signalling, Step, is_signal, is_tab, may_go_by_http,
+    Description, LanPolicy, Signalling, Step, hide_private_candidates, is_signal, is_tab,
+    may_go_by_http,
 };
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use self::channels::Channels;
+use self::offer_cookies::{OfferCookies, Verdict};
 use self::recent_peers::RecentPeers;
 use self::send_queue::SendQueue;
 use self::signal_quota::SignalQuota;
@@ -53,8 +56,8 @@ pub trait TabSockets: Send {
     /// What tabs have sent since the last call.
     fn take_incoming(&self) -> Vec<(SocketAddr, Vec<u8>)>;
 
-    /// Whether this tab has one.
-    fn is_open(&self, tab: SocketAddr) -> bool;
+    /// Where this tab's socket comes from, if it has one.
+    fn caller(&self, tab: SocketAddr) -> Option<IpAddr>;
 
     /// Queues a datagram for a tab, if there is room. Returns whether the tab has a socket.
     fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool;
@@ -69,6 +72,7 @@ pub struct WebRtc<S = Udp> {
     /// What only an origin or a tracker has.
     gateway: Option<(Box<dyn TabSockets>, StunServer)>,
     recent_peers: RecentPeers,
+    offer_cookies: OfferCookies,
     signal_quota: SignalQuota,
     /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
@@ -89,6 +93,7 @@ impl<S: Socket> WebRtc<S> {
             signalling: Signalling::new(max_channels),
             gateway: None,
             recent_peers: RecentPeers::default(),
+            offer_cookies: OfferCookies::new()?,
             signal_quota: SignalQuota::default(),
             introductions: Vec::new(),
             lan: None,
@@ -154,10 +159,39 @@ impl<S: Socket> WebRtc<S> {
         }
     }
 
+    /// The signal to act on in a `datagram` that has come by UDP, if there is one.
+    fn on_udp_signal(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) -> Option<Vec<u8>> {
+        match self.offer_cookies.on_receive(now, from, datagram) {
+            Verdict::Accept(signal) => return Some(signal),
+            Verdict::Challenge(reply) => self.queue.send_control(now, from, &reply),
+            Verdict::Repeat(offer) => self.queue.send(now, from, &offer),
+            Verdict::Ignore => {}
+        }
+        None
+    }
+
+    /// What to pass on in place of `signal`, between these `ends`. Only a tracker is trusted with
+    /// private addresses, and only it knows where a tab really is.
+    fn vet_relayed(&self, ends: [SocketAddr; 2], signal: Vec<u8>) -> Option<Vec<u8>> {
+        let Some((sockets, _)) = &self.gateway else { return Some(signal) };
+        let [from, to] = ends.map(|end| match is_tab(end) {
+            true => sockets.caller(end).or_else(|| Some(self.channels.path(end)?.ip())),
+            false => Some(end.ip()),
+        });
+        // A tab that has neither a socket nor a channel has gone.
+        Some(hide_private_candidates(signal, [from?, to?]))
+    }
+
     /// Sends by whichever way reaches `to`. A tab that has a WebSocket may have lost its channel.
     fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
         if !is_tab(to) {
-            return self.queue.send(now, to, datagram);
+            let with_cookie = self.offer_cookies.on_send(now, to, datagram);
+            return self.queue.send(now, to, with_cookie.as_deref().unwrap_or(datagram));
         }
         let is_open = self.signalling.is_open(to);
         let sockets = self.gateway.as_ref().filter(|_| may_go_by_http(datagram));
@@ -180,7 +214,7 @@ impl<S: Socket> WebRtc<S> {
         bytes: usize,
     ) -> bool {
         // What goes by WebSocket is paid for when it is written, by whoever receives it.
-        if self.gateway.as_ref().is_some_and(|(sockets, _)| sockets.is_open(to)) {
+        if self.gateway.as_ref().is_some_and(|(sockets, _)| sockets.caller(to).is_some()) {
             return from == to || self.signal_quota.take(now, from, to);
         }
         let class = if is_tab(from) { Class::Signalling } else { Class::Channel };
@@ -203,13 +237,27 @@ impl<S: Socket> WebRtc<S> {
                 Step::AddSpare | Step::DropSpare => unreachable!("only a tab gathers"),
                 Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.queue),
                 Step::Relay(to, _) if !is_tab(to) && !self.recent_peers.contains(to) => {}
-                Step::Send(to, datagram) | Step::Relay(to, datagram) => {
-                    let bytes = Transmit::new(to, &datagram).ip_len();
-                    if stranger.is_none_or(|from| self.admit_signal(now, from, to, bytes)) {
-                        self.route(now, to, &datagram);
+                Step::Relay(to, signal) => {
+                    if let Some(signal) = stranger.and_then(|it| self.vet_relayed([it, to], signal))
+                    {
+                        self.send_signal(now, stranger, to, &signal);
                     }
                 }
+                Step::Send(to, datagram) => self.send_signal(now, stranger, to, &datagram),
             }
+        }
+    }
+
+    fn send_signal(
+        &mut self,
+        now: Instant,
+        stranger: Option<SocketAddr>,
+        to: SocketAddr,
+        datagram: &[u8],
+    ) {
+        let bytes = Transmit::new(to, datagram).ip_len();
+        if stranger.is_none_or(|from| self.admit_signal(now, from, to, bytes)) {
+            self.route(now, to, datagram);
         }
     }
 }
@@ -236,7 +284,9 @@ impl<S: Socket> Socket for WebRtc<S> {
                     let parts = (&mut self.signalling, &mut self.queue);
                     self.channels.on_record(now, from, &datagram, parts, &mut arrivals);
                 }
-                _ if self.recent_peers.contains(from) => arrivals.push((from, datagram)),
+                _ if is_signal(&datagram) && self.recent_peers.contains(from) => {
+                    arrivals.extend(self.on_udp_signal(now, from, &datagram).map(|it| (from, it)));
+                }
                 _ => {}
             }
         }
@@ -260,7 +310,7 @@ impl<S: Socket> Socket for WebRtc<S> {
         for transmit in datagrams {
             // Neighbours send short messages often, so the long ones need not pay for this.
             if transmit.datagram.len() < 1_000 && !is_tab(transmit.to) {
-                self.recent_peers.add(now, transmit.to);
+                self.recent_peers.on_send(now, transmit.to, transmit.datagram);
             }
             if !is_tab(transmit.to) && unconnected_payload(transmit.datagram).is_some() {
                 tracker_bytes += transmit.ip_len();

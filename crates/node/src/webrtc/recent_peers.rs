@@ -1,9 +1,12 @@
-//! The addresses that a node has sent to lately. It relays signalling only to them, so it is no open relay.
+//! The proven addresses that a node has sent to lately. It relays signalling only to and from them,
+//! so it is no open relay.
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashSet;
+use swarmcast_proto::connection::{is_message, unconnected_payload};
+use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Instant, TimeDelta};
 
 /// An address is remembered for one to two of these. Announcements are at most this far apart.
@@ -24,7 +27,12 @@ pub(super) struct RecentPeers {
 }
 
 impl RecentPeers {
-    pub fn add(&mut self, now: Instant, address: SocketAddr) {
+    /// The node is sending `datagram` to `address`. Handshakes and cookies go to anyone, so they do not count.
+    pub fn on_send(&mut self, now: Instant, address: SocketAddr, datagram: &[u8]) {
+        let is_for_a_caller = |payload| !TrackerMessage::is_reply_to_anyone(payload);
+        if !is_message(datagram) && !unconnected_payload(datagram).is_some_and(is_for_a_caller) {
+            return;
+        }
         let is_over = now >= self.period_ends || self.recent.len() + self.pending.len() >= MOST;
         if is_over || self.pending.len() == BATCH {
             self.pending.drain(..).for_each(|hash| _ = self.recent.insert(hash));

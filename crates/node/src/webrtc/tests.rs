@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use bytecodec::EncodeExt;
+use parking_lot::Mutex;
 use stun_codec::rfc5389::attributes::{MessageIntegrity, Username};
 use stun_codec::rfc5389::{Attribute, methods};
 use stun_codec::{Message, MessageClass, MessageEncoder, TransactionId};
+use swarmcast_proto::connection::unconnected_datagram;
 use swarmcast_proto::webrtc::{Description, tab_address};
+use swarmcast_proto::wire::{TrackerMessage, Versions};
 
 use super::*;
 
@@ -123,17 +126,27 @@ fn an_offer_has_a_node_punch_public_addresses_only() {
     assert!(reaches(&sent, HOME) && sent.iter().all(|(to, _)| *to != private));
 }
 
-/// Whether the node tells its private address to a tab at `home`, whose offer comes `via` that host.
-fn is_private_address_told(home: SocketAddr, via: u8) -> bool {
+/// An app with a private address, which is in touch with the host `via`.
+fn app_on_a_lan(via: u8) -> WebRtc<FakeSocket> {
     let mut node = node_that_has_written_to(&[via]);
     let mut policy = LanPolicy { trackers: vec![host(TRACKER)], ..Default::default() };
     policy.home.note(host(NODE));
     node.set_lan(([192, 168, 1, 7], 7000).into(), policy);
+    node
+}
+
+fn names_the_lan(signal: &[u8]) -> bool {
+    String::from_utf8_lossy(signal).contains("192.168.1.7")
+}
+
+/// Whether the node tells its private address to a tab at `home`, whose offer comes `via` that host.
+fn is_private_address_told(home: SocketAddr, via: u8) -> bool {
+    let mut node = app_on_a_lan(via);
     let (tab, (_, offer)) =
         (tab_address(&[1; 16], home.ip()), call(host(NODE), via, &[host(NODE)]));
     let sent = provoke(&mut node, via, &passed_on(tab, &offer));
     assert!(reaches(&sent, via), "the offer is answered");
-    sent.iter().any(|(_, it)| String::from_utf8_lossy(it).contains("192.168.1.7"))
+    sent.iter().any(|(_, it)| names_the_lan(it))
 }
 
 #[test]
@@ -145,11 +158,90 @@ fn a_private_address_is_told_only_to_a_tab_that_a_tracker_has_seen_in_our_prefix
     assert!(!is_told(NODE, NEIGHBOUR), "an outsider makes up a tab in our prefix");
 }
 
+/// The WebSocket of one tab.
+#[derive(Clone)]
+struct FakeTab {
+    caller: IpAddr,
+    sent: Arc<Mutex<Datagrams>>,
+    received: Arc<Mutex<Vec<Vec<u8>>>>,
+}
+
+impl FakeTab {
+    /// One at `caller`, and the tracker that it is connected to, which knows the app at `NODE`.
+    fn with_tracker(caller: IpAddr) -> (Self, WebRtc<FakeSocket>) {
+        let tab = Self { caller, sent: Arc::default(), received: Arc::default() };
+        let mut tracker = node_that_has_written_to(&[NODE]);
+        tracker.accept_tabs(tab.clone());
+        (tab, tracker)
+    }
+
+    fn address(&self) -> SocketAddr {
+        tab_address(&[1; 16], self.caller)
+    }
+}
+
+impl TabSockets for FakeTab {
+    fn take_incoming(&self) -> Datagrams {
+        std::mem::take(&mut self.sent.lock())
+    }
+
+    fn caller(&self, tab: SocketAddr) -> Option<IpAddr> {
+        (tab == self.address()).then_some(self.caller)
+    }
+
+    fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool {
+        self.caller(tab).inspect(|_| self.received.lock().push(datagram.into())).is_some()
+    }
+}
+
 #[test]
-#[should_panic = "known issue"]
 fn a_private_address_is_not_told_to_another_customer_of_our_carrier() {
-    let is_told = is_private_address_told(([64, 0, NODE, 200], 7000).into(), TRACKER);
-    assert!(!is_told, "known issue: a tab's address holds only its /24");
+    let is_told = |last_byte: u8| {
+        let (tab, mut tracker) = FakeTab::with_tracker([64, 0, NODE, last_byte].into());
+        let mut app = app_on_a_lan(TRACKER);
+        tab.sent.lock().push((tab.address(), call(host(NODE), TRACKER, &[host(NODE)]).1));
+        let (_, offer) = provoke(&mut tracker, HOME, &[]).remove(0);
+        let sent = provoke(&mut app, TRACKER, &offer);
+        let (_, answer) = sent.iter().find(|(to, _)| *to == host(TRACKER)).unwrap();
+        provoke(&mut tracker, NODE, answer);
+        let answer = tab.received.lock().pop().expect("the offer is answered");
+        names_the_lan(&answer)
+    };
+    assert!(is_told(1), "a colleague behind our own address needs it");
+    assert!(!is_told(200));
+}
+
+#[test]
+fn an_offer_by_udp_is_passed_on_only_once_its_sender_has_proved_its_address() {
+    let (tab, mut tracker) = FakeTab::with_tracker(host(HOME).ip());
+    let mut app = node_that_has_written_to(&[TRACKER]);
+    let mut offer_to = |peer| {
+        app.introduce(peer, host(TRACKER));
+        app.send(std::iter::once(Transmit::new(peer, &[6])));
+        app.beneath().sent.remove(0).1
+    };
+    // An office's browsers are called together, and the first offers all go without a cookie.
+    let others = (2..8).map(|secret| tab_address(&[secret; 16], host(HOME).ip()));
+    let offer = offer_to(tab.address());
+    others.for_each(|peer| _ = offer_to(peer));
+
+    // This is all that a forger can do, even in the name of an app that the tracker knows.
+    let [(to, challenge)] = &provoke(&mut tracker, NODE, &offer)[..] else { panic!("no cookie") };
+    assert!(*to == host(NODE) && challenge.len() < offer.len() && tab.received.lock().is_empty());
+
+    let (_, with_cookie) = provoke(&mut app, TRACKER, challenge).remove(0);
+    assert_eq!(provoke(&mut app, TRACKER, challenge), [], "one repeat for each cookie");
+    tracker.send(std::iter::once(Transmit::new(host(VICTIM), &[4])));
+    provoke(&mut tracker, VICTIM, &with_cookie);
+    assert!(tab.received.lock().is_empty(), "a cookie is good for one address");
+    provoke(&mut tracker, NODE, &with_cookie);
+    assert_eq!(tab.received.lock().len(), 1);
+
+    app.signalling.hang_up(tab.address());
+    app.introduce(tab.address(), host(TRACKER));
+    app.send(std::iter::once(Transmit::new(tab.address(), &[6])));
+    provoke(&mut tracker, NODE, &app.beneath().sent.remove(0).1);
+    assert_eq!(tab.received.lock().len(), 2, "the next offer takes no extra round trip");
 }
 
 #[test]
@@ -174,33 +266,36 @@ fn a_tab_cannot_move_its_channel_to_an_address_that_it_has_forged() {
     }
 }
 
+/// Whether `node` passes a tab's `signal` on `to` that host.
+fn is_passed_on(node: &mut WebRtc<FakeSocket>, signal: &[u8], to: u8) -> bool {
+    node.signalling.on_signal(Instant::ZERO, tab(), signal, |_| false);
+    node.take_steps(clock::now(), Some(tab()));
+    reaches(&provoke(node, HOME, &[]), to)
+}
+
 #[test]
 fn a_tabs_signal_is_passed_on_only_to_someone_that_the_node_is_in_touch_with() {
-    for (to, is_passed_on) in [(TRACKER, true), (VICTIM, false)] {
+    for (to, is_known) in [(TRACKER, true), (VICTIM, false)] {
         let mut node = node_that_has_written_to(&[TRACKER]);
         let (_, offer) = call(host(to), NODE, &[]);
-        node.signalling.on_signal(Instant::ZERO, tab(), &offer, |_| false);
-        assert_eq!(reaches(&provoke(&mut node, HOME, &[]), to), is_passed_on);
+        assert_eq!(is_passed_on(&mut node, &offer, to), is_known);
     }
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn one_forged_request_does_not_have_signals_passed_on_to_its_victim() {
-    let [control, forged] = [false, true].map(|is_forged| {
+    let cookie = TrackerMessage::Cookie { token: 1, cookie: 1, reflexive_address: host(VICTIM) };
+    let refusal = TrackerMessage::UnsupportedVersion { token: 1, versions: Versions::SUPPORTED };
+    let [cookie, refusal] = [cookie, refusal].map(|it| unconnected_datagram(&it.write()));
+    // Those, the signed time, a punch, and the first three packets of a handshake.
+    for reply in [&cookie[..], &refusal, &[4, 1], &[5], &[6], &[7], &[8]] {
         let mut node = node_that_has_written_to(&[TRACKER]);
-        if is_forged {
-            // A tracker answers any request with a cookie, which the victim never returns.
-            provoke(&mut node, VICTIM, &[4]);
-            node.send(std::iter::once(Transmit::new(host(VICTIM), &[4])));
-            node.beneath().sent.clear();
-        }
+        provoke(&mut node, VICTIM, &[4]);
+        node.send(std::iter::once(Transmit::new(host(VICTIM), reply)));
+        node.beneath().sent.clear();
         let (_, offer) = call(host(VICTIM), NODE, &[]);
-        node.signalling.on_signal(Instant::ZERO, tab(), &offer, |_| false);
-        reaches(&provoke(&mut node, HOME, &[]), VICTIM)
-    });
-    assert!(!control);
-    assert!(!forged, "known issue: an address that never proved itself is sent signals");
+        assert!(!is_passed_on(&mut node, &offer, VICTIM), "{reply:?}");
+    }
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl CheckQuota {
             return;
         }
         let (is_by_tracker, seen_in) = (policy.trackers.contains(&via), IpPrefix::of(peer));
-        // An offer that reached a tracker by UDP may have had a forged source.
+        // An offer that reached a tracker of 0.3 by UDP may have had a forged source.
         let is_proven = is_by_tracker && (is_tab(peer) || !is_offer);
         let source = Party::Source(Principal::of(if is_by_tracker { peer } else { via }));
         let mut has_version = [false; 2];
@@ -211,6 +211,18 @@ mod tests {
         }
         assert!(checked <= 12 + 80 / 8, "{checked} in 80 s");
         assert_eq!(browser.checks(tab(BYSTANDER), TRACKER, true, &[BYSTANDER]), 1);
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn neither_a_neighbour_nor_a_caller_by_ipv6_can_have_a_bystander_checked() {
+        let checked = [(tab(BYSTANDER), NEIGHBOUR), (tab(IPV6), TRACKER)]
+            .map(|(peer, via)| Browser::default().checks(peer, via, true, &[BYSTANDER]));
+        assert_eq!(
+            checked,
+            [0, 0],
+            "known issue: nobody can vouch for these, so they are rationed"
+        );
     }
 
     #[test]

@@ -6,6 +6,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use super::Candidate;
+use super::signal::Signal;
 use crate::prefix::{HomePrefixes, is_public};
 
 /// Lower ports are where a router's or a printer's services listen.
@@ -46,6 +47,26 @@ impl LanPolicy {
             || is_public(address)
             || (is_on_a_lan && candidate.port >= LOWEST_PORT && self.is_neighbour(peer, via))
     }
+}
+
+/// The signal that a tracker passes on in place of `datagram`, between two `ends` whose real
+/// addresses it has seen. It has no private candidates, unless those two may be on one LAN.
+///
+/// The ends themselves know only each other's prefix, which a carrier's customers share.
+pub fn hide_private_candidates(datagram: Vec<u8>, ends: [IpAddr; 2]) -> Vec<u8> {
+    let is_apart = match ends.map(|it| it.to_canonical()) {
+        [IpAddr::V6(one), IpAddr::V6(other)] => one.segments()[..4] != other.segments()[..4],
+        [one, other] => one != other,
+    };
+    let is_public = |ip| is_public(SocketAddr::new(ip, 0));
+    if is_apart
+        && ends.into_iter().all(is_public)
+        && let Some(mut signal) = Signal::parse(&datagram)
+    {
+        signal.description.candidates.retain(|it| it.host.parse().ok().is_none_or(is_public));
+        return signal.write();
+    }
+    datagram
 }
 
 #[cfg(test)]

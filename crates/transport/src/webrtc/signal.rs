@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use swarmcast_wire::format::{Message, Reader};
 
 /// The last first byte that RFC 7983 leaves free.
-const SIGNAL: u8 = 15;
+pub(super) const SIGNAL: u8 = 15;
 /// RTP streams travel as a candidate with this prefix and port 0. Nodes from before RTP pass it on
 /// unchanged, and their browsers ignore it.
 const RTP_PREFIX: &str = "rtp:";
