@@ -26,6 +26,12 @@ def film(seconds, kbps=1900):
     return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE).stdout
 
 
+def write_all(pipe, data):
+    """A signal can cut short a write that waits for room, as when the origin is paused."""
+    while data:
+        data = data[pipe.write(data) :]
+
+
 class Encoder:
     """Hands each frame to the origin of the moment. Like a camera, it does not wait for one."""
 
@@ -40,7 +46,7 @@ class Encoder:
             time.sleep(max(0, began + number / FPS - time.time()))
             self.frames.append((start, time.time()))
             try:
-                self.pipe.write(self.tape[start:end])
+                write_all(self.pipe, self.tape[start:end])
             except BrokenPipeError:
                 pass
         self.pipe.close()

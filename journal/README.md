@@ -392,3 +392,4 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [462. Undoing what was eased](462-undoing-what-was-eased.md)
 - [463. Why Firefox's tests fail on a busy machine](463-firefox-on-a-busy-machine.md)
 - [321. The page outgrew its limit](321-the-page-outgrew-its-limit.md)
+- [680. The audit's encoder dropped the end of a frame](680-the-audits-encoder-dropped-bytes.md)

@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 import network
-from actors import Encoder, Viewer, film, in_background
+from actors import Encoder, Viewer, film, in_background, write_all
 from checks import SHARE, within_limit
 
 from . import Broken, Stale, Target, browser, clock, load, nginx, plays, rtmp, set_cap, srt, understood
@@ -118,10 +118,10 @@ class Tee(list):
     outage = (0, 0)
 
     def write(self, data):
-        if self.outage[0] < time.time() < self.outage[1]:
-            return
-        for pipe in self:
-            pipe.write(data)
+        if not self.outage[0] < time.time() < self.outage[1]:
+            for pipe in self:
+                write_all(pipe, data)
+        return len(data)
 
     def close(self):
         for pipe in self:
