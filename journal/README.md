@@ -384,6 +384,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [447. A damaged program map was followed](447-a-damaged-program-map.md)
 - [448. A paused HTTP player was cut off](448-a-paused-http-player.md)
 - [449. Starting Chromium with no IDR picture](449-starting-with-no-idr-picture.md)
+- [621. An advertiser on the match's own host could take a name](621-an-advertiser-on-the-same-host.md)
 
 ## Bugs of 0.3: the build and the tests
 

@@ -6,6 +6,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 use url::{Origin, Url};
 
 use super::playlist::{Entry, Playlist};
+use super::queries::Queries;
 
 /// How many entries are remembered, to know a stale copy of the playlist by.
 const REMEMBERED: usize = 256;
@@ -25,6 +26,7 @@ pub struct Cursor {
     seen: VecDeque<(u64, String)>,
     /// When the playlist last had the newest of those.
     confirmed: Instant,
+    queries: Queries,
 }
 
 /// What a playlist has added.
@@ -42,7 +44,8 @@ impl Cursor {
     pub fn new(input: &Url, track: &Url) -> Self {
         let root = input.path().rfind('/').map_or("", |slash| &input.path()[..=slash]).into();
         let own_hosts = [input.origin(), track.origin()];
-        Self { root, own_hosts, seen: VecDeque::new(), confirmed: Instant::LONG_AGO }
+        let (seen, queries) = Default::default();
+        Self { root, own_hosts, seen, confirmed: Instant::LONG_AGO, queries }
     }
 
     /// The same playlist has new addresses, as [`Self::new`] takes them.
@@ -53,7 +56,9 @@ impl Cursor {
 
     /// Moves on to the end of `playlist`. At first, and after a jump, only its last entry is new.
     pub fn advance(&mut self, now: Instant, playlist: &Playlist) -> News {
-        let names = self.names(&playlist.entries);
+        // To follow a playlist, its entries must be told apart whether or not they are carried.
+        let is_usual = self.queries.judge(now, &playlist.entries);
+        let names = self.names(&playlist.entries, &vec![true; is_usual.len()]);
         let keys: Vec<_> = playlist.entries.iter().map(|it| it.sequence).zip(names).collect();
         let Some(newest) = keys.last() else { return News::default() };
         let patience = TimeDelta::micros(playlist.target.as_micros() as i64).scaled(STALE_TARGETS);
@@ -71,9 +76,11 @@ impl Cursor {
         self.seen.drain(..self.seen.len().saturating_sub(REMEMBERED));
 
         let (mut entries, mut behind_s) = (Vec::new(), 0.0);
-        for ((_, name), entry) in new.iter().zip(&playlist.entries[first_new..]).rev() {
-            if behind_s <= MAX_BEHIND_S {
-                entries.insert(0, (name.clone(), entry.clone()));
+        let names = self.names(&playlist.entries, &is_usual);
+        let listed = names.into_iter().zip(&playlist.entries).zip(is_usual);
+        for ((name, entry), is_usual) in listed.skip(first_new).rev() {
+            if is_usual && behind_s <= MAX_BEHIND_S {
+                entries.insert(0, (name, entry.clone()));
             }
             behind_s += entry.duration.as_secs_f64();
         }
@@ -82,9 +89,9 @@ impl Cursor {
 
     /// A name leaves out the root and the query, which is where viewers' tokens go, and a host of
     /// the broadcaster's own. Any other host stays, since an advertiser can choose any path there.
-    /// The query stays only where a host's entries cannot be told apart without it.
+    /// The query stays only where a host's usual entries cannot be told apart without it.
     /// `web/src/hls/names.js` must agree with this.
-    fn names(&self, entries: &[Entry]) -> Vec<String> {
+    fn names(&self, entries: &[Entry], is_usual: &[bool]) -> Vec<String> {
         let host = |entry: &Entry| match entry.url.origin() {
             origin if self.own_hosts.contains(&origin) => String::new(),
             // No path has a space, so none can pass for a host.
@@ -101,8 +108,9 @@ impl Cursor {
         if entries.len() == 1 && entries[0].url.query().is_some() {
             return Vec::new();
         }
+        let usual = entries.iter().zip(is_usual).filter_map(|(it, usual)| usual.then_some(it));
         let mut bare = BTreeSet::new();
-        let repeats = entries.iter().filter(|entry| !bare.insert(name(entry, false)));
+        let repeats = usual.filter(|entry| !bare.insert(name(entry, false)));
         let needing_query: BTreeSet<_> = repeats.map(host).collect();
         entries.iter().map(|entry| name(entry, needing_query.contains(&host(entry)))).collect()
     }

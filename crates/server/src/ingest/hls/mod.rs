@@ -11,6 +11,7 @@ mod allowance;
 mod cursor;
 mod plan;
 mod playlist;
+mod queries;
 mod resolver;
 #[cfg(test)]
 mod tests;

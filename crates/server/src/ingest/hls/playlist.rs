@@ -75,6 +75,8 @@ pub struct Entry {
     pub range: Option<Range<u64>>,
     /// How long it plays for.
     pub duration: Duration,
+    /// `EXT-X-DISCONTINUITY` comes before it.
+    pub follows_break: bool,
 }
 
 impl Playlist {
@@ -113,6 +115,8 @@ struct Parser<'a> {
     inherited: &'a Variables,
     playlist: Playlist,
     upcoming: Upcoming,
+    /// There has been a discontinuity since the last entry.
+    has_break: bool,
     /// Where the last byte ranges of a segment and of a part ended. A range with no offset follows on.
     segment_end: u64,
     part_end: u64,
@@ -121,7 +125,7 @@ struct Parser<'a> {
 impl<'a> Parser<'a> {
     fn new(url: &'a Url, inherited: &'a Variables) -> Self {
         let (playlist, upcoming) = Default::default();
-        Self { url, inherited, playlist, upcoming, segment_end: 0, part_end: 0 }
+        Self { url, inherited, playlist, upcoming, has_break: false, segment_end: 0, part_end: 0 }
     }
 
     fn on_tag(&mut self, tag: &Tag) {
@@ -133,6 +137,7 @@ impl<'a> Parser<'a> {
             Tag::MediaSequence(tag) => playlist.next = (tag.media_sequence(), 0),
             Tag::Endlist(_) => playlist.has_ended = true,
             Tag::Inf(tag) => upcoming.duration = Some(seconds(tag.duration())),
+            Tag::Discontinuity(_) => self.has_break = true,
             Tag::Gap(_) => upcoming.is_gap = true,
             Tag::Byterange(tag) => {
                 upcoming.range = Some(range(&mut self.segment_end, tag.length(), tag.offset()));
@@ -184,7 +189,8 @@ impl<'a> Parser<'a> {
     fn add_entry(&mut self, uri: &str, range: Option<Range<u64>>, duration: Duration) {
         let is_empty = range.as_ref().is_some_and(Range::is_empty);
         let Some(url) = self.resolve(uri).filter(|_| !is_empty) else { return };
-        self.playlist.entries.push(Entry { sequence: self.playlist.next.0, url, range, duration });
+        let (sequence, follows_break) = (self.playlist.next.0, std::mem::take(&mut self.has_break));
+        self.playlist.entries.push(Entry { sequence, url, range, duration, follows_break });
         if self.playlist.entries.len() >= 2 * KEPT_ENTRIES {
             self.forget_old_entries();
         }

@@ -88,14 +88,52 @@ fn an_advertiser_cannot_take_the_name_of_a_segment_of_the_match() {
     }
 }
 
+const BREAK: &str = "#EXT-X-DISCONTINUITY\n";
+
+#[test]
+fn nor_can_an_advertiser_whom_the_matchs_own_host_serves() {
+    for (usual, before, advertisement) in [
+        ("N.ts", "", "9.ts?advertisement=1"),
+        ("N.ts?token=a", BREAK, "9.ts"),
+        ("N.ts?token=N", BREAK, "9.ts?token=2&advertisement=1"),
+        ("N.ts?token=N&from=match", BREAK, "9.ts?token=2&from=advertiser"),
+        ("N.ts?token=secret", BREAK, "1.ts?advertisement=1"),
+    ] {
+        let (mut follower, mut text) = (Follower::new(), segments(usual, 0..2));
+        assert_eq!(follower.see(0, &text), ["1.ts"]);
+        text += &format!("{before}#EXTINF:4,\n{advertisement}\n");
+        assert!(follower.see(4, &text).iter().all(|it| it == "jump"), "{advertisement}");
+        text += &format!("{BREAK}#EXTINF:4,\n{}\n", usual.replace('N', "3"));
+        assert_eq!(follower.see(8, &text), ["3.ts"], "after {advertisement}");
+    }
+}
+
+#[test]
+fn advertisements_that_fill_the_playlist_are_not_taken_for_the_match() {
+    let mut follower = Follower::new();
+    follower.see(0, &segments("N.ts?from=match", 0..3));
+    for n in 3..100 {
+        let names = follower.see(4 * n as i64, &segments("N.ts?from=advertiser", n..n + 3));
+        assert!(names.iter().all(|it| it == "jump"));
+    }
+    assert_eq!(follower.see(700, &segments("N.ts?from=new", 170..173)), ["jump", "172.ts"]);
+}
+
+#[test]
+fn tokens_may_change_with_each_segment_or_request_and_across_a_break() {
+    let mut follower = Follower::new();
+    follower.see(0, &segments("N.ts?session=a&signature=N", 0..3));
+    assert_eq!(follower.see(4, &segments("N.ts?session=b&signature=N", 1..4)), ["3.ts"]);
+    let text = segments("N.ts?session=c&signature=N", 2..4) + BREAK;
+    assert_eq!(follower.see(8, &(text + "#EXTINF:4,\n4.ts?signature=4&session=d\n")), ["4.ts"]);
+    assert_eq!(follower.see(12, &segments("N.ts?other=kind", 3..6)), ["5.ts"]);
+}
+
 #[test]
 #[should_panic = "known issue"]
-fn nor_can_an_advertiser_whom_the_matchs_own_host_serves() {
-    let mut follower = Follower::new();
-    assert_eq!(follower.see(0, &segments("N.ts", 0..2)), ["1.ts"]);
-    let names = follower.see(4, &(segments("N.ts", 0..2) + "#EXTINF:4,\n9.ts?advertisement=1\n"));
-    assert_eq!(names.len(), 1);
-    assert_ne!(names, ["9.ts"], "known issue: it has the name of a later segment");
+fn an_origin_that_begins_amid_advertisements_gives_them_none_of_the_matchs_names() {
+    let names = Follower::new().see(0, &segments("N.ts?advertisement=1", 8..10));
+    assert_ne!(names, ["9.ts"], "known issue: it looks just like a match with a token");
 }
 
 #[test]
