@@ -385,6 +385,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [448. A paused HTTP player was cut off](448-a-paused-http-player.md)
 - [449. Starting Chromium with no IDR picture](449-starting-with-no-idr-picture.md)
 - [621. An advertiser on the match's own host could take a name](621-an-advertiser-on-the-same-host.md)
+- [622. Sound was lost at a change of layout](622-a-change-of-layout.md)
+- [623. Repackaged B-frames with no timestamp had wrong times](623-untimed-b-frames.md)
 
 ## Bugs of 0.3: the build and the tests
 

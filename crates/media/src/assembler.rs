@@ -146,19 +146,20 @@ impl Assembler {
             let [first_frame_s, last_frame_s] =
                 [times.clone().min(), times.max()].map(|it| it.map(seconds));
             let captions = self.captions_in(&chunk, offset);
-            let events = Vec::from_iter(chunk.events().map(|event| {
+            let events = chunk.events().filter(|it| it.scheme != TimedEvent::ADTS);
+            let events = Vec::from_iter(events.map(|event| {
                 let time = MediaTime::from_ticks(event.time.ticks().saturating_add(offset));
                 Segment::Event(TimedEvent { time, ..event })
             }));
-            let (Chunk { bytes, keyframe, .. }, is_seamless) = (chunk, self.is_seamless);
-            segments.push(Segment::Chunk {
+            let (Chunk { bytes, keyframe, samples, .. }, is_seamless) = (chunk, self.is_seamless);
+            segments.extend((!samples.is_empty()).then_some(Segment::Chunk {
                 bytes,
                 keyframe,
                 offset_s: seconds(offset),
                 is_seamless,
                 first_frame_s,
                 last_frame_s,
-            });
+            }));
             segments.extend(captions.into_iter().chain(events));
         }
         segments

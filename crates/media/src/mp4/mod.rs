@@ -16,7 +16,7 @@ pub use framer::{Framer, Unit};
 pub use heard::HeardTracks;
 pub use init::{Codec, Init, Kind, Track};
 pub use shift::shifted;
-pub use write::{AudioTrack, TrackRun, write_chunk, write_init};
+pub use write::{AudioTrack, TrackRun, audio_id, write_chunk, write_init};
 
 use crate::frame::TICKS_PER_S;
 

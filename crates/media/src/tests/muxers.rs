@@ -194,6 +194,29 @@ fn reordered_pictures_with_no_timestamp_are_carried_and_not_guessed_at() {
 }
 
 #[test]
+fn repackaged_b_frames_with_no_timestamp_are_shown_at_their_own_times() {
+    let shown = |n: u64| n - n % GOP + [0, 3, 1, 2, 6, 4, 5, 9, 7, 8][(n % GOP) as usize];
+    let times = |n: u64| (at(shown(n) + 2).unwrap().0, at(n).unwrap().1);
+    let coded = |n: u64| {
+        // The order count has four bits, and follows a frame number of 0 and an IDR picture's id.
+        let count = (2 * (shown(n) % GOP) % 16) as u8;
+        let start = match n % GOP {
+            0 => [PARAMETER_SETS, &[0, 0, 0, 1, 0x65, 0x88, 0x84, 0x3f]].concat(),
+            _ => vec![0, 0, 0, 1, if shown(n) > n { 0x41 } else { 0x01 }, 0x9a, count << 1 | 1],
+        };
+        [start, vec![7; 400]].concat()
+    };
+    for every in [2, 3, 5, 7, 10, 20] {
+        let stamp = |n: u64| (n.is_multiple_of(every) || n == 59).then(|| times(n));
+        let input = muxed(USUAL, 0..60, |n| pes(VIDEO_PID, n % GOP == 0, stamp(n), &coded(n)));
+        let ts = as_ts(&read(TsHandling::Repackage, vec![input]).unwrap()).concat();
+        let video = ts.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == VIDEO_PID);
+        let got = Vec::from_iter(video.filter_map(Packet::dts_and_pts).map(|it| it.1 as u64));
+        assert_eq!(got, Vec::from_iter((0..60).map(|n| times(n).0)), "stamped every {every}");
+    }
+}
+
+#[test]
 fn a_stream_whose_first_decoding_time_is_just_below_zero_keeps_its_first_pictures() {
     let input = muxed(USUAL, 0..20, |n| {
         let dts = ((1 << 33) + 1_920 * n - 3_840) % (1 << 33);
@@ -330,6 +353,53 @@ fn sound_that_is_lost_at_a_change_of_layout_is_reported() {
     let mut reader = InputReader::new(TsHandling::Package);
     reader.push(at_ms(0), &reads.concat()).unwrap();
     assert!(reader.dropped_tracks()[0].contains("layout"));
+}
+
+/// The sound is in 5.1 from frame 13 to 37, and at another rate from 152. There is no picture from 40.
+fn changing_sound() -> (Vec<Vec<u8>>, Vec<Part>) {
+    let sound = |n: u64| {
+        let record: &[u8] = match n {
+            13..37 => b"\x11\xb0",
+            152.. => b"\x12\x10",
+            _ => AAC_RECORD,
+        };
+        aac::Config::parse(record).unwrap().adts(&[n as u8; 20]).unwrap()
+    };
+    let frame = |n: u64| {
+        let picture =
+            pes(VIDEO_PID, n.is_multiple_of(GOP), at(n), &coded(n)).repeat((n < 40).into());
+        [tables(USUAL), picture, pes(AUDIO_PID, false, at(n), &sound(n))].concat()
+    };
+    ((0..200).map(sound).collect(), packaged(&Vec::from_iter((0..200).flat_map(frame))))
+}
+
+#[test]
+fn sound_that_changes_its_layout_or_rate_between_keyframes_is_whole_in_mpeg_ts() {
+    let (sent, parts) = changing_sound();
+    let ts = as_ts(&parts).concat();
+    let sound = ts.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == AUDIO_PID);
+    let got = Vec::from_iter(sound.clone().map(|it| it.payload()[14..].to_vec()));
+    assert!(got.len() > 190 && sent.starts_with(&got), "{} frames", got.len());
+    let times = sound.filter_map(Packet::dts_and_pts).map(|it| it.1 as u64);
+    assert!((0..).zip(times).all(|(n, pts)| pts.abs_diff(at(n).unwrap().0) < 1_200));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_browser_is_given_sound_that_changes_its_layout_between_keyframes() {
+    let (mut browser, mut given) = (Assembler::for_browser(), Vec::new());
+    for part in changing_sound().1 {
+        browser.push_bytes(&part.bytes, part.keyframe, true);
+        for segment in browser.segments() {
+            let (Segment::Init { bytes, .. } | Segment::Chunk { bytes, .. }) = segment else {
+                panic!("a page is told of sound as an event")
+            };
+            given.extend(bytes);
+        }
+    }
+    let has = |n| samples(&given, Kind::Audio).iter().any(|it| it.2 == [n; 20]);
+    assert!(has(12) && has(20));
+    assert!(has(13), "known issue: it is silent up to the keyframe");
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod continuity;
 mod demux;
 mod framer;
 mod mux;
+mod order;
 mod packet;
 mod pcr;
 mod pictures;

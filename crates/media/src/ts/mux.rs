@@ -93,7 +93,11 @@ impl Muxer {
             track.map_or(0, |it| it.edit_ticks - init.tracks[0].edit_ticks)
         };
         samples.sort_by_key(|sample| sample.dts + lag(sample.track_id));
+        let mut boxed = chunk.events().filter(|it| it.scheme == TimedEvent::ADTS).peekable();
         for Sample { track_id, kind, dts, pts, keyframe, data, .. } in samples {
+            while let Some(frame) = boxed.next_if(|it| it.time.ticks() < *dts) {
+                self.write_boxed_sound(&frame, &audio, offset, out);
+            }
             let (data, pts) = (&chunk.bytes[data.clone()], pts + offset + lag(*track_id));
             if *kind == Kind::Video {
                 self.make_room_to_reorder(pts - (dts + offset), *keyframe);
@@ -111,10 +115,24 @@ impl Muxer {
                 self.packetise(Stream::Audio(nth), Vec::new(), &pes(0xc0, pts, pts, &frame), out);
             }
         }
+        boxed.for_each(|frame| self.write_boxed_sound(&frame, &audio, offset, out));
         for cue in cues {
             let time = cue.time.ticks().saturating_add(offset);
             let Some(section) = scte35::retimed(cue.data, time) else { continue };
             self.packetise(Stream::Cues, Vec::new(), &section_payload(&section), out);
+        }
+    }
+
+    fn write_boxed_sound(
+        &mut self,
+        frame: &TimedEvent,
+        audio: &[Track],
+        offset: i64,
+        out: &mut Vec<u8>,
+    ) {
+        if let Some(nth) = audio.iter().position(|track| frame.value.parse() == Ok(track.id)) {
+            let pts = frame.time.ticks().saturating_add(offset);
+            self.packetise(Stream::Audio(nth), Vec::new(), &pes(0xc0, pts, pts, &frame.data), out);
         }
     }
 

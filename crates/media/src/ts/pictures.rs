@@ -7,6 +7,7 @@ use std::mem;
 
 use swarmcast_proto::Instant;
 
+use super::order::{PictureOrder, Place};
 use crate::frame::{Elementary, Frame, millis};
 use crate::h264;
 
@@ -49,8 +50,11 @@ pub(super) struct PictureReader {
     /// Of the last picture given out. `None` until a keyframe.
     last: Option<Times>,
     /// The pictures since then, which the next timestamp will place.
-    untimed: Vec<Frame>,
-    /// Pictures with no timestamp have come in a stream that reorders, so they may be shown out of turn.
+    untimed: Vec<(Frame, Option<Place>)>,
+    order: PictureOrder,
+    /// A picture has been shown later than it was decoded.
+    reorders: bool,
+    /// Pictures with no timestamp have come in a stream that reorders, so their times are not the encoder's own.
     pub has_guessed_order: bool,
 }
 
@@ -76,7 +80,7 @@ impl PictureReader {
 
     pub fn finish(&mut self, out: &mut Vec<Elementary>) {
         self.open.take().into_iter().for_each(|open| self.close(open, out));
-        self.place_untimed(None, out);
+        self.place_untimed(None, None, out);
     }
 
     /// The sound has reached `dts`. If that is long after the last picture, the packager will soon
@@ -113,10 +117,14 @@ impl PictureReader {
         let Heading { came, random_access, times } = picture.heading;
         let units = h264::split_annex_b(&picture.bytes);
         let keyframe = h264::is_keyframe(&units, random_access);
-        if times.is_some() {
-            self.place_untimed(times, out);
-        }
         let config = h264::Config::from_units(&units);
+        self.order.fields = config.as_ref().map_or(self.order.fields, h264::Config::order_fields);
+        let place = self.order.place(&units);
+        if let Some(Times { dts, composition_offset }) = times {
+            self.reorders |= composition_offset != 0;
+            self.place_untimed(times, place, out);
+            place.into_iter().for_each(|it| self.order.note(it, dts, composition_offset));
+        }
         out.extend(config.map(|it| Elementary::VideoConfig(self.track, it)));
         let known = times.or(self.last).filter(|_| keyframe || self.last.is_some());
         let Some(Times { dts, composition_offset }) = known.filter(|_| picture.has_slice) else {
@@ -128,22 +136,34 @@ impl PictureReader {
             self.last = times;
             return out.push(Elementary::Video(self.track, frame));
         }
-        self.has_guessed_order |= composition_offset != 0;
-        self.untimed.push(frame);
-        let bytes: usize = self.untimed.iter().map(|it| it.data.len()).sum();
+        self.has_guessed_order |= self.reorders;
+        self.untimed.push((frame, place));
+        let bytes: usize = self.untimed.iter().map(|(it, _)| it.data.len()).sum();
         if self.untimed.len() >= MAX_UNTIMED_PICTURES || bytes > MAX_HELD_BYTES {
-            self.place_untimed(None, out);
+            self.place_untimed(None, None, out);
         }
     }
 
-    /// Spaces them evenly up to the `next` picture.
-    fn place_untimed(&mut self, next: Option<Times>, out: &mut Vec<Elementary>) {
+    /// Spaces them evenly up to the `next` picture, which has this `place` in the order of showing.
+    fn place_untimed(
+        &mut self,
+        next: Option<Times>,
+        place: Option<Place>,
+        out: &mut Vec<Elementary>,
+    ) {
         let Some(last) = &mut self.last else { return };
         let (since, steps) = (last.dts, self.untimed.len() as i64 + 1);
         let span = next.map(|it| it.dts - since).filter(|it| (1..=MAX_UNTIMED_TICKS).contains(it));
-        for (nth, frame) in (1..).zip(self.untimed.drain(..)) {
+        let shown =
+            next.filter(|_| span.is_some()).map(|it| it.dts + i64::from(it.composition_offset));
+        let (next, step) = (place.zip(shown), span.map_or(USUAL_STEP_TICKS, |span| span / steps));
+        next.into_iter().for_each(|(place, pts)| self.order.measure(place, pts));
+        for (nth, (frame, place)) in (1..).zip(self.untimed.drain(..)) {
             last.dts = since + span.map_or(nth * USUAL_STEP_TICKS, |span| nth * span / steps);
-            out.push(Elementary::Video(self.track, Frame { dts: last.dts, ..frame }));
+            let (dts, place) = (last.dts, place.filter(|_| self.reorders));
+            let offset = place.and_then(|it| self.order.composition_offset(it, dts, step, next));
+            let composition_offset = offset.unwrap_or(frame.composition_offset);
+            out.push(Elementary::Video(self.track, Frame { dts, composition_offset, ..frame }));
         }
     }
 }
