@@ -22,5 +22,6 @@ With the real player, Chromium and Firefox each joined both kinds of stream, as 
 **The cost.** With intra refresh the first pictures are incomplete, for most of one refresh. The page is about 3 kB larger, and looks at the start of every NAL unit.
 
 **What is left.** Encrypted video is not touched. Nor are slices in CAVLC, in which the whole picture would have to be shifted. So the dashboard still warns.
+[Journal 624](624-more-streams-with-no-idr-picture.md) takes up both.
 
 **The tests** are in `web/test/recovery-points.test.js`, and `audit/cases/media/browsers_never_start_on_open_gops.py` now passes.

@@ -387,6 +387,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [621. An advertiser on the match's own host could take a name](621-an-advertiser-on-the-same-host.md)
 - [622. Sound was lost at a change of layout](622-a-change-of-layout.md)
 - [623. Repackaged B-frames with no timestamp had wrong times](623-untimed-b-frames.md)
+- [624. Starting Chromium on CAVLC and on encrypted video](624-more-streams-with-no-idr-picture.md)
 
 ## Bugs of 0.3: the build and the tests
 

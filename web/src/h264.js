@@ -11,8 +11,8 @@ class Bits {
   text = "";
   at = 8;
 
-  constructor(unit) {
-    unit.subarray(0, MAX_BYTES).forEach((byte, nth) => {
+  constructor(unit, length = MAX_BYTES) {
+    unit.subarray(0, length).forEach((byte, nth) => {
       const isEscape = byte === 3 && unit[nth - 1] === 0 && unit[nth - 2] === 0;
       if (!isEscape) this.text += byte.toString(2).padStart(8, "0");
     });
@@ -115,7 +115,8 @@ function skipPrediction(bits, type, picture, sequence) {
  * A slice of a reference picture that is not an IDR picture, given the parameter sets by their ids.
  * It has a `frameNumber` below `period`, and `isField`. If it can be rewritten, `forgets` is how many
  * pictures back each one is that it has the decoder forget, `length` is that of its header in bytes,
- * and `headerWith(forgets)` makes another.
+ * and `headerWith(forgets)` makes another. With CAVLC the coded picture follows with no padding and must
+ * move too, so the slice `isAllHeader`.
  */
 export function readSlice(unit, sequences, pictures) {
   const bits = new Bits(unit);
@@ -125,8 +126,6 @@ export function readSlice(unit, sequences, pictures) {
   const frameNumber = bits.fixed(sequence.frameNumberBits);
   const isField = sequence.mayBeField && bits.fixed() === 1;
   const slice = { frameNumber, period: 2 ** sequence.frameNumberBits, isField };
-  // With CAVLC the coded picture follows with no padding, so all of it would have to be shifted.
-  if (!picture.isCabac) return slice;
   bits.fixed((isField ? 1 : 0) + (sequence.orderBits ?? 0));
   const bottom = picture.hasBottomOrder && !isField ? 1 : 0;
   bits.skipNumbers(sequence.hasOrderDeltas ? 1 + bottom : sequence.orderBits ? bottom : 0);
@@ -140,12 +139,21 @@ export function readSlice(unit, sequences, pictures) {
     forgets.push(bits.number() + 1);
   }
   const commandsEnd = bits.at;
+  const startWith = (kept) => {
+    const commands = kept.map((it) => coded(FORGET_SHORT_TERM) + coded(it - 1)).join("");
+    return before + (commands ? `1${commands}${coded(0)}` : 0);
+  };
+  if (!picture.isCabac) {
+    const headerWith = (kept) => {
+      const { text } = new Bits(unit, unit.length);
+      const rest = text.slice(commandsEnd, text.lastIndexOf("1") + 1);
+      return bytesOf(`${startWith(kept)}${rest}0000000`);
+    };
+    return { ...slice, forgets, length: unit.length, headerWith, isAllHeader: true };
+  }
   bits.skipNumbers(type === P || type === B ? 2 : 1);
   if (picture.hasDeblocking && bits.number() !== 1) bits.skipNumbers(2);
   const after = bits.text.slice(commandsEnd, bits.at);
-  const headerWith = (kept) => {
-    const commands = kept.map((it) => coded(FORGET_SHORT_TERM) + coded(it - 1)).join("");
-    return bytesOf(`${before}${commands ? `1${commands}${coded(0)}` : 0}${after}1111111`);
-  };
+  const headerWith = (kept) => bytesOf(`${startWith(kept)}${after}1111111`);
   return { ...slice, forgets, length: headerWith(forgets).length, headerWith };
 }

@@ -1,4 +1,4 @@
-// Lets a browser start on H.264 keyframes that are not IDR pictures. See journal 449.
+// Lets a browser start on H.264 keyframes that are not IDR pictures. See journals 449 and 624.
 //
 // With open GOPs, the pictures after such a keyframe tell the decoder to forget some from before it.
 // Chromium gives up if it never had them, so those commands are taken out. With intra refresh, it
@@ -6,27 +6,21 @@
 // No coded picture changes, and every change is made in place.
 
 import { readPicture, readSequence, readSlice } from "./h264.js";
-import { packetsOf, payloadOf, pidOf, readTimestamps } from "./ts-packets.js";
+import { boxesAt, numberIn, sizeField, subsamplesIn, subtract } from "./mp4-boxes.js";
+import { PACKET_BYTES, packetsOf, payloadOf, pidOf, readTimestamps } from "./ts-packets.js";
 
 const [SLICE, IDR, SEI, SPS, PPS] = [1, 5, 6, 7, 8];
 const RECOVERY_POINT = 6;
 /** A recovery point's first byte, if it needs no more frames. */
 const RECOVERS_AT_ONCE = 0b1000_0100;
-
-const numberIn = (bytes, at, length) =>
-  bytes.subarray(at, at + length).reduce((sum, it) => 256 * sum + it, 0);
+/** No more than this waits for the end of a slice. */
+const MAX_HELD_BYTES = 2 << 20;
 
 /** Where the contents of a box with this name first begin, or 3 if there is none. */
 const placeOf = (bytes, name) => new TextDecoder("latin1").decode(bytes).indexOf(name) + 4;
 
-/** The contents of the boxes that are named by this path. */
-function* boxesAt(bytes, [name, ...rest]) {
-  for (let at = 0, length; (length = numberIn(bytes, at, 4)) >= 8; at += length) {
-    if (String.fromCharCode(...bytes.subarray(at + 4, at + 8)) !== name) continue;
-    const contents = bytes.subarray(at + 8, at + length);
-    yield* rest.length > 0 ? boxesAt(contents, rest) : [contents];
-  }
-}
+/** Whether a unit with this first byte is a slice of a reference picture that is not an IDR picture. */
+const isReference = (first) => (first & 0x9f) === SLICE && first !== SLICE;
 
 function recoverAtOnce(sei) {
   let at = 1;
@@ -46,6 +40,8 @@ export class RecoveryPoints {
   #sequences = new Map();
   #pictures = new Map();
   #videoPid;
+  #held;
+  #isEncrypted = false;
   /** The number of the `first` frame, and how many have come `since`, while older ones may be named. */
   #start = {};
 
@@ -54,12 +50,13 @@ export class RecoveryPoints {
     this.#start = {};
   }
 
-  /** Takes an initialisation segment. Encrypted video is left alone. */
+  /** Takes an initialisation segment. */
   readInit(bytes) {
     this.restart();
     this.#sequences.clear();
     let at = placeOf(bytes, "avcC");
-    if (at < 4 || placeOf(bytes, "encv") > 3 || (bytes[at + 4] & 3) !== 3) return;
+    this.#isEncrypted = placeOf(bytes, "encv") > 3;
+    if (at < 4 || (bytes[at + 4] & 3) !== 3) return;
     at += 5;
     for (const mask of [0x1f, 0xff]) {
       for (let left = bytes[at++] & mask; left > 0; left--) {
@@ -71,21 +68,54 @@ export class RecoveryPoints {
   /** Takes a `moof` and its `mdat`. A run of sound does not begin with a length that fits in those. */
   applyToChunk(bytes) {
     if (this.#sequences.size === 0) return;
-    for (const run of boxesAt(bytes, ["moof", "traf", "trun"])) {
-      let at = run[3] & 1 ? numberIn(run, 8, 4) : bytes.length;
-      for (let end; (end = at + 4 + numberIn(bytes, at, 4)) <= bytes.length; at = end) {
-        const unit = bytes.subarray(at + 4, end);
-        if (unit.length === 0) break;
-        const { header, saved } = this.#take(unit) ?? {};
-        if (!header) continue;
-        unit.copyWithin(0, saved).set(header);
-        unit.fill(0, unit.length - saved);
-      }
+    for (const track of boxesAt(bytes, ["moof", "traf"])) {
+      const runs = [...boxesAt(track, ["trun"])].filter((run) => run[3] & 1);
+      const data = runs.map((run) => bytes.subarray(numberIn(run, 8, 4)));
+      if (!this.#isEncrypted) data.forEach((it) => this.#applyToRun(it));
+      else if (runs.length === 1) this.#applyToEncrypted(data[0], track);
     }
   }
 
-  /** Takes whole packets. A header that goes on in the next call is left as it is. */
-  applyToTs(bytes) {
+  #applyToRun(bytes) {
+    for (let at = 0, end; (end = at + 4 + numberIn(bytes, at, 4)) <= bytes.length; at = end) {
+      const unit = bytes.subarray(at + 4, end);
+      if (unit.length === 0) break;
+      const { header, saved } = this.#take(unit) ?? {};
+      if (!header) continue;
+      unit.copyWithin(0, saved).set(header);
+      unit.fill(0, unit.length - saved);
+    }
+  }
+
+  /** Only what is in the clear is read. Zeros cannot follow what is not, so the sample is shortened instead. */
+  #applyToEncrypted(bytes, track) {
+    const subsamples = subsamplesIn(...boxesAt(track, ["senc"]));
+    const lengthOf = ({ clear, hidden }) => numberIn(clear, 0, 2) + hidden;
+    const runEnd = subsamples.reduce((sum, it) => sum + lengthOf(it), 0);
+    if (runEnd > bytes.length) return;
+    let [at, start] = [0, 0];
+    for (const subsample of subsamples) {
+      const { clear, sample } = subsample;
+      for (let end; at < (end = start + numberIn(clear, 0, 2)); at += 4 + numberIn(bytes, at, 4)) {
+        const unit = bytes.subarray(at + 4, Math.min(at + 4 + numberIn(bytes, at, 4), end));
+        const { header, saved, isAllHeader } = this.#take(unit) ?? {};
+        const size = header && !isAllHeader && sizeField(track, sample);
+        if (!size) continue;
+        bytes.copyWithin(at + 4, at + 4 + saved, runEnd).set(header, at + 4);
+        for (const field of [bytes.subarray(at, at + 4), clear, size]) subtract(field, saved);
+      }
+      start += lengthOf(subsample);
+    }
+  }
+
+  /**
+   * Takes whole packets, and returns those that are ready. A slice in CAVLC that may have to change is held
+   * until it is whole. In CABAC, a header that goes on in the next call is left as it is.
+   */
+  applyToTs(arrived) {
+    const bytes = this.#held ? new Uint8Array(this.#held.length + arrived.length) : arrived;
+    if (this.#held) bytes.set(this.#held);
+    if (this.#held) bytes.set(arrived, this.#held.length);
     const payloads = [];
     for (const packet of packetsOf(bytes)) {
       if (readTimestamps(packet)?.kind === "video") this.#videoPid ??= pidOf(packet);
@@ -101,13 +131,28 @@ export class RecoveryPoints {
     for (let at = video.indexOf(1); at >= 0; at = video.indexOf(1, at + 1)) {
       if (video[at - 1] === 0 && video[at - 2] === 0) starts.push(at + 1);
     }
+    let ready = bytes.length;
     starts.forEach((at, nth) => {
+      if (nth + 1 === starts.length && bytes.length < MAX_HELD_BYTES && this.#needsEnd(video[at])) {
+        const { byteOffset } = payloads[places.findIndex((it) => it > at - 3) - 1];
+        ready = PACKET_BYTES * Math.floor((byteOffset - bytes.byteOffset) / PACKET_BYTES);
+        return;
+      }
       const end = nth + 1 < starts.length ? starts[nth + 1] - 3 : places.at(-1);
       const { header, saved } = this.#take(video.subarray(at, end)) ?? {};
       // The unit's end may not have come, so the spare bytes go before its start code.
       if (header) video.set([...Array(saved + 2).fill(0), 1, ...header], at - 3);
     });
     payloads.forEach((it, nth) => it.set(video.subarray(places[nth], places[nth + 1])));
+    this.#held = ready < bytes.length ? bytes.slice(ready) : undefined;
+    return this.#held ? bytes.slice(0, ready) : bytes;
+  }
+
+  /** Whether a unit with this first byte may have to be changed from end to end. */
+  #needsEnd(first) {
+    const hasCavlc =
+      this.#sequences.size > 0 && [...this.#pictures.values()].some((it) => !it.isCabac);
+    return this.#start && hasCavlc && isReference(first);
   }
 
   /** For a slice that needs another `header`, returns that and how many bytes are `saved` by it. */
@@ -122,8 +167,7 @@ export class RecoveryPoints {
       if (this.#sequences.size === 0) return undefined;
       if (type === SEI) recoverAtOnce(unit);
       if (type === IDR) this.#start = undefined;
-      const isReference = type === SLICE && unit[0] !== SLICE;
-      if (isReference && this.#start) return this.#takeSlice(unit);
+      if (isReference(unit[0]) && this.#start) return this.#takeSlice(unit);
     } catch (error) {
       if (!(error instanceof RangeError)) throw error;
     }
@@ -140,7 +184,7 @@ export class RecoveryPoints {
     if (!this.#start || kept?.length === slice.forgets?.length) return undefined;
     const header = slice.headerWith(kept);
     return header.length <= slice.length
-      ? { header, saved: slice.length - header.length }
+      ? { header, saved: slice.length - header.length, isAllHeader: slice.isAllHeader }
       : undefined;
   }
 }

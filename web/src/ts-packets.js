@@ -1,6 +1,6 @@
 // Reads the little that the page needs from MPEG-TS packets.
 
-const PACKET_BYTES = 188;
+export const PACKET_BYTES = 188;
 const TICKS_PER_S = 90_000;
 
 /** Views of the whole packets in `bytes`. */

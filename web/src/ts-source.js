@@ -59,14 +59,15 @@ export class TsSource {
     return (video ?? audio)?.latest - base;
   }
 
-  append(bytes) {
+  append(arrived) {
+    const bytes = this.#recoveryPoints.applyToTs(arrived);
+    if (bytes.length === 0) return;
     for (const packet of packetsOf(bytes)) {
       const { kind, dts, pts } = readTimestamps(packet) ?? {};
       if (!kind) continue;
       const span = (this.#spans[kind] ??= { first: dts, latest: pts });
       span.latest = Math.max(span.latest, pts);
     }
-    this.#recoveryPoints.applyToTs(bytes);
     this.#waiting.push(bytes);
     queueMicrotask(() => this.#flush());
   }

@@ -1,11 +1,13 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { describe, test } from "node:test";
 import { RecoveryPoints } from "../src/recovery-points.js";
 import { DIST, Origin, scratchFolder } from "./rig/broadcast.js";
 import { open, until } from "./rig/browser.js";
-import { clipPath } from "./rig/clip.js";
+import { RECENT_FFMPEG, clipPath } from "./rig/clip.js";
+import { SHAKA } from "./rig/hls/packagers.js";
 import { knownIssue } from "./rig/known-issue.js";
 import { Stage } from "./rig/stage.js";
 
@@ -18,9 +20,9 @@ const SOURCE = "-f lavfi -i testsrc2=size=320x180 -f lavfi -i sine -t 6 -c:a aac
 const OPEN_GOPS = "open-gop=1:b-adapt=0";
 
 /** Each picture's checksum, and whether the decoder was told to forget one that it never had. */
-function decode(input) {
-  const command = "-v error -threads 1 -i - -an -vsync passthrough -f framemd5 -";
-  const { stdout, stderr } = spawnSync("ffmpeg", command.split(" "), { input, encoding: "utf8" });
+function decode(input, options = "") {
+  const command = `-v error -threads 1 ${options} -i - -an -vsync passthrough -f framemd5 -`;
+  const { stdout, stderr } = spawnSync("ffmpeg", command.split(/ +/), { input, encoding: "utf8" });
   return { pictures: stdout.match(/\w{32}$/gm), isUpset: /mmco|exceeds max/.test(stderr) };
 }
 
@@ -56,10 +58,16 @@ const chunksOf = (bytes) => placesOf(bytes, "6d6f6f66000000106d666864", 1).map((
 
 for (const [name, { format, cuts, apply }] of Object.entries(CONTAINERS)) {
   test(`open GOPs in ${name} decode exactly from any keyframe, with no error`, () => {
-    for (const more of ["", ":ref=4:weightp=2", ":slices=3:cqm=jvt", ":tff=1"]) {
+    for (const more of [
+      "",
+      ":ref=4:weightp=2",
+      ":slices=3:cqm=jvt",
+      ":tff=1",
+      ":cabac=0:slices=2",
+    ]) {
       const whole = ffmpeg(`${SOURCE} ${x264(OPEN_GOPS + more)} -f ${format} -`);
       const [{ pictures }, later] = [decode(whole), cuts(whole).slice(1, 5)];
-      assert(later.map(decode).some((it) => it.isUpset));
+      assert(later.some((it) => decode(it).isUpset));
       for (const bytes of later) {
         apply(bytes);
         const after = decode(bytes);
@@ -82,15 +90,80 @@ for (const [name, { format, cuts, apply }] of Object.entries(CONTAINERS)) {
   });
 }
 
-test("open GOPs in CAVLC decode from any keyframe with no error", () => {
+test("a slice in CAVLC is changed whole, wherever a generation ends", () => {
   const { format, cuts, apply } = CONTAINERS["MPEG-TS"];
-  const later = cuts(ffmpeg(`${SOURCE} ${x264(`${OPEN_GOPS}:cabac=0`)} -f ${format} -`)).slice(
-    1,
-    5,
+  const cut = cuts(ffmpeg(`${SOURCE} ${x264(`${OPEN_GOPS}:cabac=0`)} -f ${format} -`))[1];
+  const expected = Buffer.from(cut);
+  apply(expected);
+  assert(!expected.equals(cut));
+  for (const length of [188, 7 * 188, 40 * 188]) {
+    const [points, ready] = [new RecoveryPoints(), []];
+    // The parameter sets are read from the first generation, which has the keyframe's start.
+    for (let [at, end] = [0, 20 * 188]; at < cut.length; [at, end] = [end, end + length])
+      ready.push(points.applyToTs(new Uint8Array(cut.subarray(at, end))));
+    assert(Buffer.concat(ready).equals(expected), `in pieces of ${length}`);
+  }
+});
+
+const KEY = "00112233445566778899aabbccddeeff";
+const decrypt = (bytes) => decode(bytes, `-decryption_key ${KEY}`);
+
+/** Video in CMAF from Shaka Packager, which leaves slice headers in the clear. */
+function encrypted(params, scheme) {
+  const cwd = mkdtempSync(`${tmpdir()}/encrypted-`);
+  try {
+    ffmpeg(`${SOURCE} ${x264(params)} ${cwd}/clear.mp4`);
+    const command = `in=clear.mp4,stream=video,output=out.mp4 --segment_duration 1 --clear_lead 0
+      --enable_raw_key_encryption --keys key_id=${KEY}:key=${KEY} --protection_scheme ${scheme}`;
+    execFileSync(SHAKA, command.split(/\s+/), { cwd, stdio: "ignore" });
+    const whole = readFileSync(`${cwd}/out.mp4`);
+    const index = whole.indexOf("sidx") - 4;
+    return Buffer.concat([whole.subarray(0, index), whole.subarray(chunksOf(whole)[0])]);
+  } finally {
+    rmSync(cwd, { recursive: true });
+  }
+}
+
+test("encrypted open GOPs decode exactly from any keyframe, with no error", () => {
+  for (const scheme of ["cenc", "cbcs"]) {
+    const whole = encrypted(`${OPEN_GOPS}:slices=2`, scheme);
+    const [{ pictures }, later] = [decrypt(whole), CONTAINERS.CMAF.cuts(whole).slice(1, 5)];
+    assert(pictures.length === 150 && later.some((it) => decrypt(it).isUpset));
+    for (const bytes of later) {
+      CONTAINERS.CMAF.apply(bytes);
+      const after = decrypt(bytes);
+      assert.deepEqual(after, { pictures: pictures.slice(-after.pictures.length), isUpset: false });
+    }
+  }
+});
+
+test("encrypted intra refresh has one byte changed at each keyframe, and no picture", () => {
+  const before = encrypted("intra-refresh=1", "cenc");
+  const after = Buffer.from(before);
+  CONTAINERS.CMAF.apply(after);
+  const changed = after.filter((byte, at) => byte !== before[at]);
+  assert.equal(changed.length, chunksOf(before).length - 1);
+  assert.deepEqual(decrypt(after), decrypt(before));
+});
+
+test("open GOPs whose changes would touch encrypted bytes decode with no error", () => {
+  const { format, cuts, apply } = CONTAINERS.CMAF;
+  const hiddenHeaders = `-v error ${SOURCE} -an ${x264(OPEN_GOPS)} -encryption_scheme cenc-aes-ctr
+    -encryption_key ${KEY} -encryption_kid ${KEY} -f ${format} -`;
+  const upset = [
+    encrypted(`${OPEN_GOPS}:cabac=0`, "cenc"),
+    execFileSync(RECENT_FFMPEG, hiddenHeaders.split(/\s+/), { maxBuffer: 1e8 }),
+  ].map((whole) =>
+    cuts(whole)
+      .slice(1, 5)
+      .some((before) => {
+        const after = Buffer.from(before);
+        apply(after);
+        assert(after.equals(before));
+        return decrypt(after).isUpset;
+      }),
   );
-  later.forEach(apply);
-  const upset = later.map(decode).filter((it) => it.isUpset);
-  knownIssue(() => assert.equal(upset.length, 0));
+  knownIssue(() => assert.deepEqual(upset, [false, false]));
 });
 
 describe("Chromium starts on a stream that has no IDR picture", () => {

@@ -5,7 +5,7 @@ import { randomBytes } from "node:crypto";
 import { writeFileSync } from "node:fs";
 import { here } from "../network.js";
 
-const SHAKA = here("../../../target/tools/packager");
+export const SHAKA = here("../../../target/tools/packager");
 const FROM_STDIN = "-loglevel error -analyzeduration 200k -f mpegts -i -";
 const QUIET = { stdio: ["pipe", "ignore", "ignore"] };
 
