@@ -11,6 +11,7 @@ A second initialisation segment between keyframes was turned down. After one, Me
 
 **The cost.** About 60 bytes for each such frame. A viewer from 0.3 ignores the boxes.
 
-**What is left.** Browsers and MP4 output still lack that sound, and the dashboard says so. An MP4 file has one layout. A browser would need the sound in a source buffer of its own.
+**What is left.** Browsers and MP4 output still lack that sound, and the dashboard says so. An MP4 file has one layout. Chromium was given 5.1 frames under a stereo declaration, and the reverse, both raw and with their ADTS headers.
+All four ended in a decoding error. What is left to try is a source buffer for the sound alone, which could take a new declaration at any frame.
 
 **The tests.** `sound_that_changes_its_layout_or_rate_between_keyframes_is_whole_in_mpeg_ts`, and `audit/cases/media/sound_drops_at_change_of_layout.py`.

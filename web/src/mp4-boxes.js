@@ -50,3 +50,21 @@ export function sizeField(track, sample) {
   const isOwn = header[3] & 16 && numberIn(run, 4, 4) === 1;
   return isOwn ? field(header, 8 + bytesFor(header[3], [2, 8])) : undefined;
 }
+
+/** A copy of a chunk, in which the first sample of this encrypted `track` begins with `prefix`, in the clear. */
+export function prefixFirstSample(bytes, track, prefix) {
+  const [[run], [data]] = [boxesAt(track, ["trun"]), boxesAt(bytes, ["mdat"])];
+  const [{ clear }] = subsamplesIn(...boxesAt(track, ["senc"]));
+  const [start, size] = [numberIn(run, 8, 4), sizeField(track, 0)];
+  if (!size || !data || numberIn(clear, 0, 2) + prefix.length > 0xffff) return bytes;
+  const dataAt = data.byteOffset - bytes.byteOffset;
+  const offsets = [...boxesAt(bytes, ["moof", "traf", "trun"])].filter((it) => it[3] & 1);
+  const later = offsets.map((it) => it.subarray(8, 12)).filter((it) => numberIn(it, 0, 4) > start);
+  for (const field of [clear, size, bytes.subarray(dataAt - 8, dataAt - 4), ...later])
+    subtract(field, -prefix.length);
+  const longer = new Uint8Array(bytes.length + prefix.length);
+  longer.set(bytes.subarray(0, start));
+  longer.set(prefix, start);
+  longer.set(bytes.subarray(start), start + prefix.length);
+  return longer;
+}

@@ -66,11 +66,11 @@ export class Mp4Source {
     this.firstFrame ??= firstFrame;
     this.lastFrame = lastFrame ?? this.lastFrame;
     if (isSplice) this.#recoveryPoints.restart();
-    this.#recoveryPoints.applyToChunk(bytes);
+    const chunk = this.#recoveryPoints.applyToChunk(bytes);
     this.#enqueue((buffer) => {
       if (isSplice) buffer.abort();
       if (buffer.timestampOffset !== offset) buffer.timestampOffset = offset;
-      buffer.appendBuffer(bytes);
+      buffer.appendBuffer(chunk);
     });
   }
 

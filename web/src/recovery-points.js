@@ -3,16 +3,28 @@
 // With open GOPs, the pictures after such a keyframe tell the decoder to forget some from before it.
 // Chromium gives up if it never had them, so those commands are taken out. With intra refresh, it
 // discards keyframes that say they need time to become whole, so they are made to say that they do not.
-// No coded picture changes, and every change is made in place.
+// No coded picture changes, and but for encrypted keyframes every change is made in place.
 
 import { readPicture, readSequence, readSlice } from "./h264.js";
-import { boxesAt, numberIn, sizeField, subsamplesIn, subtract } from "./mp4-boxes.js";
+import {
+  boxesAt,
+  numberIn,
+  prefixFirstSample,
+  sizeField,
+  subsamplesIn,
+  subtract,
+} from "./mp4-boxes.js";
 import { PACKET_BYTES, packetsOf, payloadOf, pidOf, readTimestamps } from "./ts-packets.js";
 
 const [SLICE, IDR, SEI, SPS, PPS] = [1, 5, 6, 7, 8];
 const RECOVERY_POINT = 6;
 /** A recovery point's first byte, if it needs no more frames. */
 const RECOVERS_AT_ONCE = 0b1000_0100;
+/**
+ * A unit of filler and an invalid one, with their lengths. In encrypted video Chromium takes only IDR pictures
+ * for keyframes, unless it cannot parse a picture, when it believes the container. Its decoder skips both units.
+ */
+const UNPARSEABLE_UNITS = [0, 0, 0, 2, 12, 0x80, 0, 0, 0, 2, 0x9e, 0x80];
 /** No more than this waits for the end of a slice. */
 const MAX_HELD_BYTES = 2 << 20;
 
@@ -22,17 +34,20 @@ const placeOf = (bytes, name) => new TextDecoder("latin1").decode(bytes).indexOf
 /** Whether a unit with this first byte is a slice of a reference picture that is not an IDR picture. */
 const isReference = (first) => (first & 0x9f) === SLICE && first !== SLICE;
 
+/** Returns whether it has a recovery point. */
 function recoverAtOnce(sei) {
-  let at = 1;
+  let [at, hasOne] = [1, false];
   const take = () => (sei[at] === 255 ? sei[at++] + take() : sei[at++]);
   while (at + 2 < sei.length) {
     const [type, length] = [take(), take()];
+    hasOne ||= type === RECOVERY_POINT;
     if (type === RECOVERY_POINT && sei[at] < 0x80) sei[at] = RECOVERS_AT_ONCE;
     // A message's length does not count the bytes that escape it.
     for (let left = length; left > 0 && at < sei.length; left--, at++) {
       if (sei[at] === 3 && sei[at - 1] === 0 && sei[at - 2] === 0) at++;
     }
   }
+  return hasOne;
 }
 
 /** Follows what one decoder is given. */
@@ -44,10 +59,16 @@ export class RecoveryPoints {
   #isEncrypted = false;
   /** The number of the `first` frame, and how many have come `since`, while older ones may be named. */
   #start = {};
+  #hasHadIdr = false;
+  #isChromium;
+
+  constructor(userAgent = globalThis.navigator?.userAgent) {
+    this.#isChromium = /Chrome\//.test(userAgent);
+  }
 
   /** The decoder has nothing from before the next keyframe. */
   restart() {
-    this.#start = {};
+    [this.#start, this.#hasHadIdr] = [{}, false];
   }
 
   /** Takes an initialisation segment. */
@@ -65,15 +86,18 @@ export class RecoveryPoints {
     }
   }
 
-  /** Takes a `moof` and its `mdat`. A run of sound does not begin with a length that fits in those. */
+  /** Takes a `moof` and its `mdat`, and returns them changed. A run of sound does not begin with a length that fits in those. */
   applyToChunk(bytes) {
-    if (this.#sequences.size === 0) return;
+    if (this.#sequences.size === 0) return bytes;
+    let keyframe;
     for (const track of boxesAt(bytes, ["moof", "traf"])) {
       const runs = [...boxesAt(track, ["trun"])].filter((run) => run[3] & 1);
       const data = runs.map((run) => bytes.subarray(numberIn(run, 8, 4)));
       if (!this.#isEncrypted) data.forEach((it) => this.#applyToRun(it));
-      else if (runs.length === 1) this.#applyToEncrypted(data[0], track);
+      else if (runs.length === 1 && this.#applyToEncrypted(data[0], track)) keyframe = track;
     }
+    const isStuck = keyframe && this.#isChromium && !this.#hasHadIdr;
+    return isStuck ? prefixFirstSample(bytes, keyframe, UNPARSEABLE_UNITS) : bytes;
   }
 
   #applyToRun(bytes) {
@@ -87,18 +111,22 @@ export class RecoveryPoints {
     }
   }
 
-  /** Only what is in the clear is read. Zeros cannot follow what is not, so the sample is shortened instead. */
+  /**
+   * Only what is in the clear is read. Zeros cannot follow what is not, so the sample is shortened instead.
+   * Returns whether the first sample has a recovery point.
+   */
   #applyToEncrypted(bytes, track) {
     const subsamples = subsamplesIn(...boxesAt(track, ["senc"]));
     const lengthOf = ({ clear, hidden }) => numberIn(clear, 0, 2) + hidden;
     const runEnd = subsamples.reduce((sum, it) => sum + lengthOf(it), 0);
-    if (runEnd > bytes.length) return;
-    let [at, start] = [0, 0];
+    if (runEnd > bytes.length) return false;
+    let [at, start, beginsAtRecovery] = [0, 0, false];
     for (const subsample of subsamples) {
       const { clear, sample } = subsample;
       for (let end; at < (end = start + numberIn(clear, 0, 2)); at += 4 + numberIn(bytes, at, 4)) {
         const unit = bytes.subarray(at + 4, Math.min(at + 4 + numberIn(bytes, at, 4), end));
-        const { header, saved, isAllHeader } = this.#take(unit) ?? {};
+        const { header, saved, isAllHeader, isRecoveryPoint } = this.#take(unit) ?? {};
+        beginsAtRecovery ||= isRecoveryPoint && sample === 0;
         const size = header && !isAllHeader && sizeField(track, sample);
         if (!size) continue;
         bytes.copyWithin(at + 4, at + 4 + saved, runEnd).set(header, at + 4);
@@ -106,6 +134,7 @@ export class RecoveryPoints {
       }
       start += lengthOf(subsample);
     }
+    return beginsAtRecovery;
   }
 
   /**
@@ -165,8 +194,8 @@ export class RecoveryPoints {
       }
       // Until then it may be another codec.
       if (this.#sequences.size === 0) return undefined;
-      if (type === SEI) recoverAtOnce(unit);
-      if (type === IDR) this.#start = undefined;
+      if (type === SEI) return { isRecoveryPoint: recoverAtOnce(unit) };
+      if (type === IDR) [this.#start, this.#hasHadIdr] = [undefined, true];
       if (isReference(unit[0]) && this.#start) return this.#takeSlice(unit);
     } catch (error) {
       if (!(error instanceof RangeError)) throw error;

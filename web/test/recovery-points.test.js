@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { describe, test } from "node:test";
 import { RecoveryPoints } from "../src/recovery-points.js";
 import { DIST, Origin, scratchFolder } from "./rig/broadcast.js";
-import { open, until } from "./rig/browser.js";
+import { launch, newProfile, open, until } from "./rig/browser.js";
 import { RECENT_FFMPEG, clipPath } from "./rig/clip.js";
 import { SHAKA } from "./rig/hls/packagers.js";
 import { knownIssue } from "./rig/known-issue.js";
@@ -145,6 +145,59 @@ test("encrypted intra refresh has one byte changed at each keyframe, and no pict
   assert.equal(changed.length, chunksOf(before).length - 1);
   assert.deepEqual(decrypt(after), decrypt(before));
 });
+
+test("Chromium plays encrypted video from a keyframe that is not an IDR picture", async (t) => {
+  const stage = new Stage(t);
+  const folder = scratchFolder(stage.network);
+  writeFileSync(`${folder}/index.html`, "<video id=video muted></video>");
+  const site = await stage.site(folder);
+  const secure = [`--unsafely-treat-insecure-origin-as-secure=${site}`];
+  const profile = await newProfile(await launch(await stage.host(), secure));
+  for (const [params, scheme] of [
+    [OPEN_GOPS, "cenc"],
+    [OPEN_GOPS, "cbcs"],
+    ["intra-refresh=1", "cenc"],
+  ]) {
+    const [whole, page] = [encrypted(params, scheme), await open(profile, site)];
+    const points = new RecoveryPoints(await page.evaluate(() => navigator.userAgent));
+    const places = chunksOf(whole);
+    const init = whole.subarray(0, places[0]);
+    points.readInit(init);
+    const chunks = [1, 2].map((it) =>
+      points.applyToChunk(whole.subarray(places[it], places[it + 1])),
+    );
+    const parts = [init, ...chunks].map((it) => [...it]);
+    const key = Buffer.from(KEY, "hex").toString("base64url");
+    assert.equal(await page.evaluate(playToTheEnd, { parts, key }), "ended", `${params} ${scheme}`);
+  }
+});
+
+/** Runs in a page. */
+async function playToTheEnd({ parts, key }) {
+  const contentType = 'video/mp4; codecs="avc1.64000d"';
+  const next = (target, name) => new Promise((done) => target.addEventListener(name, done));
+  const json = (it) => new TextEncoder().encode(JSON.stringify(it));
+  const access = await navigator.requestMediaKeySystemAccess("org.w3.clearkey", [
+    { initDataTypes: ["keyids"], videoCapabilities: [{ contentType }] },
+  ]);
+  await video.setMediaKeys(await access.createMediaKeys());
+  const [session, source] = [video.mediaKeys.createSession(), new MediaSource()];
+  await session.generateRequest("keyids", json({ kids: [key] }));
+  await session.update(json({ keys: [{ kty: "oct", kid: key, k: key }] }));
+  video.src = URL.createObjectURL(source);
+  await next(source, "sourceopen");
+  const buffer = source.addSourceBuffer(contentType);
+  const outcome = Promise.race([next(video, "ended"), next(video, "error")]);
+  for (const part of parts) {
+    buffer.appendBuffer(Uint8Array.from(part));
+    await next(buffer, "updateend");
+  }
+  if (buffer.buffered.length === 0) return "nothing was buffered";
+  source.endOfStream();
+  video.currentTime = buffer.buffered.start(0);
+  video.play().catch(() => {});
+  return (await outcome).type;
+}
 
 test("open GOPs whose changes would touch encrypted bytes decode with no error", () => {
   const { format, cuts, apply } = CONTAINERS.CMAF;
