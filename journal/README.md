@@ -388,6 +388,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [622. Sound was lost at a change of layout](622-a-change-of-layout.md)
 - [623. Repackaged B-frames with no timestamp had wrong times](623-untimed-b-frames.md)
 - [624. Starting Chromium on CAVLC and on encrypted video](624-more-streams-with-no-idr-picture.md)
+- [620. The last frames over SRT were lost](620-the-last-frames-over-srt.md)
 
 ## Bugs of 0.3: the build and the tests
 

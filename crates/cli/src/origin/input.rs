@@ -271,7 +271,9 @@ impl Keys<'_> {
         };
         match scheme {
             Scheme::Srt => {
-                format!("Publish to srt://{to}?passphrase=KEY{} where {key}", self.srt_suffix())
+                // Without `linger`, libsrt discards what it has yet to send when the encoder ends.
+                let suffix = self.srt_suffix();
+                format!("Publish to srt://{to}?passphrase=KEY{suffix}&linger=2 where {key}")
             }
             Scheme::Rtmp => format!("Publish to rtmp://{to}/live/KEY where {key}"),
             Scheme::Udp if !self.args.input_from.is_empty() => {

@@ -73,7 +73,7 @@ fn srt_takes_only_its_passphrase_and_players_outlast_the_encoder() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let (origin, url) = listening(&rig, "--input srt://127.0.0.1:0");
     assert_refused(&rig, &origin, &url.replace("KEY", "not-the-passphrase"));
-    assert_refused(&rig, &origin, &url.replace("?passphrase=KEY", ""));
+    assert_refused(&rig, &origin, &url.replace("passphrase=KEY&", ""));
     assert_players_outlast_the_encoder(&rig, &origin, &url.replace("KEY", &stored_key(&rig)));
 
     assert!(!origin.said().contains(&stored_key(&rig)));
@@ -204,6 +204,24 @@ fn srt_needs_no_ffmpeg_and_loses_no_picture_to_lost_packets_or_a_change_of_key()
     let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
     screen.process.exit();
     assert!(screen.pictures().starts_with(&footage.pictures));
+}
+
+#[test]
+fn the_srt_address_that_is_given_out_loses_nothing_as_the_encoder_ends() {
+    let rig = Rig::new();
+    let footage = Footage::shoot(&rig, 1);
+    let flags = "--input srt://127.0.0.1:0 --input-key the-passphrase --end-after 0";
+    let (mut origin, url) = listening(&rig, flags);
+    // At this rate much of it is still unsent when ffmpeg has written the last.
+    let (tape, url) = (footage.path.display(), url.replace("KEY", "the-passphrase"));
+    let publisher = format!("-i {tape} -c copy -f mpegts {url}&maxbw=2000000");
+    Process::spawn(&mut ffmpeg(&publisher)).succeeds();
+    origin.succeeds();
+
+    rig.output_of("export data --output aired.ts");
+    let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
+    screen.process.exit();
+    assert!(screen.pictures() == footage.pictures);
 }
 
 #[test]

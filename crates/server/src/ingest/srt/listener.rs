@@ -146,7 +146,12 @@ impl Listener {
     /// Ends the publisher's connection, if there is one.
     pub fn disconnect(&mut self, now: Instant) {
         self.send_to_publisher(now, &Control::new(packet::SHUTDOWN, words(&[0])));
-        self.events.extend(self.publisher.take().map(|_| Event::Disconnected));
+        self.forget_publisher();
+    }
+
+    fn forget_publisher(&mut self) {
+        let Some(Publisher { receiver, .. }) = self.publisher.take() else { return };
+        self.events.extend(receiver.into_held().map(Event::Payload).chain([Event::Disconnected]));
     }
 
     fn on_handshake(&mut self, now: Instant, from: SocketAddr, request: Handshake) {
@@ -236,10 +241,7 @@ impl Listener {
             Kind::Control { control_type: packet::KEY_REQUEST, .. } => {
                 self.on_new_keys(now, packet.body);
             }
-            Kind::Control { control_type: packet::SHUTDOWN, .. } => {
-                self.publisher = None;
-                self.events.push_back(Event::Disconnected);
-            }
+            Kind::Control { control_type: packet::SHUTDOWN, .. } => self.forget_publisher(),
             Kind::Control { .. } => {}
         }
     }

@@ -87,6 +87,11 @@ impl Receiver {
         Some((came.min(later), bytes))
     }
 
+    /// The connection is over, so nothing that is missing will come. Returns all that waited for it.
+    pub fn into_held(self) -> impl Iterator<Item = TimestampedBytes> {
+        self.held.into_values().map(|(_, payload)| payload)
+    }
+
     /// A loss report or an acknowledgement, if one is due.
     pub fn poll_control(&mut self, now: Instant) -> Option<Control> {
         self.poll_nak(now).or_else(|| self.poll_ack(now))

@@ -281,3 +281,13 @@ fn a_flood_of_handshakes_is_answered_within_the_budget_and_an_encoder_still_conn
     assert!((1..300).contains(&checked), "{checked}");
     rig.connect(host(1), 1);
 }
+
+#[test]
+fn packets_that_wait_behind_a_lost_one_are_passed_on_when_the_encoder_leaves() {
+    let mut rig = Rig::new();
+    let encoder = rig.connect(host(1), 1);
+    assert_eq!(rig.publish(&encoder, &[0, 2, 3]), [0]);
+    let shutdown = Control::new(packet::SHUTDOWN, words(&[0])).encode(0, encoder.listener_id);
+    let events = rig.send(encoder.address, &shutdown);
+    assert_eq!((payloads(&events), events.last()), (vec![2, 3], Some(&Event::Disconnected)));
+}
