@@ -51,6 +51,8 @@ pub struct Piece {
     pub start: Option<Vec<u8>>,
     /// When each frame of the leading track that begins in it is to be shown.
     pub frames: Vec<MediaTime>,
+    /// For each of those, how many of its bytes a decoder needs for all that comes before that frame.
+    pub cuts: Vec<usize>,
     /// The sound tracks of which a frame begins in it, by numbers of no other meaning. Those of
     /// MP4 are left out, since a decoder knows them from `start`.
     pub sounds: Vec<u16>,
@@ -87,6 +89,7 @@ struct Unchecked {
     bytes: Vec<u8>,
     start: Option<Vec<u8>>,
     times: Vec<(i64, i64)>,
+    cuts: Vec<usize>,
     sounds: Vec<u16>,
     has_new_tracks: bool,
 }
@@ -135,6 +138,19 @@ impl Splitter {
         }
     }
 
+    /// Whether sound has begun in a track of MP4 that the last headers left out, as silent.
+    pub fn withholds_sound(&self) -> bool {
+        matches!(&self.state, State::Mp4(mp4) if mp4.heard.is_any_back())
+    }
+
+    /// For a new decoder of MP4 that is to begin at the last keyframe: headers with the sound that is
+    /// heard by now, and the ticks by which their edit list moves the picture.
+    pub fn restart_mp4(&mut self) -> Option<(Vec<u8>, i64)> {
+        let State::Mp4(mp4) = &mut self.state else { return None };
+        let init = mp4.framer.init.as_ref()?;
+        Some((mp4.heard.start(init).0, init.tracks.first()?.edit_ticks))
+    }
+
     /// Whether it is leaving out the further tracks of multitrack FLV, which few decoders know.
     pub fn drops_tracks(&self) -> bool {
         matches!(&self.state, State::Flv(flv) if flv.drops_tracks)
@@ -148,7 +164,7 @@ impl Splitter {
 
     fn check(
         &mut self,
-        Unchecked { came, bytes, start, times, sounds, has_new_tracks }: Unchecked,
+        Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks }: Unchecked,
     ) -> Piece {
         self.has_started |= start.is_some();
         let mut is_discontinuity = has_new_tracks;
@@ -158,7 +174,7 @@ impl Splitter {
         }
         let frames = times.into_iter().map(|(_, pts)| MediaTime(pts)).collect();
         let lacks_picture = matches!(&self.state, State::Flv(flv) if flv.last_picture.is_none());
-        Piece { came, bytes, start, frames, sounds, lacks_picture, is_discontinuity }
+        Piece { came, bytes, start, frames, cuts, sounds, lacks_picture, is_discontinuity }
     }
 }
 
@@ -195,14 +211,16 @@ impl TsSplitter {
                 map.and_then(TsTracks::listed_in).filter(|it| Some(it) != self.tracks.as_ref());
             let has_new_tracks = new.is_some();
             self.tracks = new.or(self.tracks.take());
-            let (mut times, mut sounds) = (Vec::new(), Vec::new());
-            for packet in bytes.as_chunks().0.iter().map(Packet).filter(|it| it.starts_pes()) {
+            let (mut times, mut cuts, mut sounds) = (Vec::new(), Vec::new(), Vec::new());
+            let packets = bytes.as_chunks().0.iter().map(Packet).enumerate();
+            for (nth, packet) in packets.filter(|(_, it)| it.starts_pes()) {
                 let (Some(tracks), pid) = (&self.tracks, packet.pid()) else { break };
                 times.extend(packet.dts_and_pts().filter(|_| pid == tracks.leading.1));
+                cuts.resize(times.len(), nth * ts::PACKET_BYTES);
                 sounds.extend(tracks.sounds.iter().map(|it| it.1).find(|&it| it == pid));
             }
             let start = keyframe.then(Vec::new);
-            pieces.push(Unchecked { came, bytes, start, times, sounds, has_new_tracks });
+            pieces.push(Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks });
         }
         pieces
     }
@@ -264,7 +282,16 @@ impl FlvSplitter {
                 }
             }
             bytes.extend(tag.whole);
-            pieces.push(Unchecked { came: tag.came, bytes, start, times, sounds, has_new_tracks });
+            let cuts = vec![0; times.len()];
+            pieces.push(Unchecked {
+                came: tag.came,
+                bytes,
+                start,
+                times,
+                cuts,
+                sounds,
+                has_new_tracks,
+            });
         });
         pieces
     }
@@ -295,11 +322,14 @@ impl Mp4Splitter {
             self.heard.note(&chunk, init);
             self.events.extend(chunk.events());
             let leading = chunk.samples.iter().filter(|it| it.kind == init.leading_kind());
+            let mut cuts = Vec::from_iter(leading.clone().map(|it| it.data.start));
+            cuts.first_mut().into_iter().for_each(|first| *first = 0);
             let times = leading.map(|it| (it.dts, it.pts)).collect();
             let (start, needs_another) = chunk.keyframe.then(|| self.heard.start(init)).unzip();
             let has_new_tracks = is_new_init || needs_another == Some(true);
-            let (bytes, sounds) = (chunk.bytes, Vec::new());
-            pieces.push(Unchecked { came, bytes, start, times, sounds, has_new_tracks });
+            let (mut bytes, sounds) = (chunk.bytes, Vec::new());
+            self.heard.remove_left_out(&mut bytes);
+            pieces.push(Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks });
         }
         self.since = self.since.or(Some(now_came)).filter(|_| !self.framer.is_empty());
         if self.init.is_empty() && self.framer.is_hopeless() {

@@ -216,6 +216,26 @@ fn a_ladder_takes_up_sound_that_begins_late() {
 }
 
 #[test]
+fn a_ladder_takes_up_late_sound_between_keyframes_and_loses_no_picture() {
+    let fragments = "mp4 -movflags frag_keyframe+empty_moov+frag_discont -frag_duration 100000";
+    for container in ["mpegts -pes_payload_size 0", "flv", fragments] {
+        // The sound begins 3.5 s before a keyframe. It has 43 frames a second.
+        let rig = Rig::new();
+        let video = format!("{H264} -g 100 -bf 2");
+        record(&rig, &format!("-t 10 {video} -af atrim=start=4.5 -c:a aac"), "match.mkv");
+        let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
+        let mux = format!("-c copy -max_interleave_delta 1 -f {container} -");
+        let mut encoder = ffmpeg(&format!("-re -i {} {mux}", rig.path("match.mkv").display()));
+        Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap())).succeeds();
+        drop(encoder);
+        origin.succeeds();
+        let aired = rig.output_of("export data");
+        let [pictures, sound] = [PICTURE, SOUND].map(|pid| frames_in(&aired, pid));
+        assert!(pictures == 250 && sound > 4 * 43, "{container}: {pictures} and {sound}");
+    }
+}
+
+#[test]
 fn a_ladder_keeps_every_picture_and_its_bitrate_when_the_frame_rate_rises() {
     let rig = Rig::new();
     let slate = "-vf noise=alls=60:allf=t,select=gte(t\\,2)+not(mod(n\\,5)) -vsync vfr";

@@ -99,7 +99,8 @@ impl Recording {
             Self::Named(name) => has_event_boxes(&File::open(name)?),
             Self::Open(file) => has_event_boxes(file),
         };
-        let (_, mut ffmpeg) = Ffmpeg::spawn(seek.chain(["-i", &url]), stdin, ladder, operator)?;
+        let (_, mut ffmpeg) =
+            Ffmpeg::spawn(seek.chain(["-i", &url]), stdin, ladder, None, operator)?;
         ffmpeg.unlisted_loss = has_events.then_some("a file's emsg cues, unless you pipe it in");
         Ok(ffmpeg)
     }

@@ -1,5 +1,7 @@
 //! The renditions that ffmpeg is to make from one input. See journal 111.
 
+use std::ops::RangeInclusive;
+
 use swarmcast_proto::Rate;
 
 /// Every rendition has the same sound, so that a switch cannot be heard. This is for each track of it.
@@ -41,12 +43,18 @@ impl Rung {
     }
 }
 
-/// ffmpeg's options for one output with a video track for each rung.
-pub(super) fn options(ladder: &[Rung]) -> String {
+/// ffmpeg's options for one output with a video track for each rung. The pictures at its start
+/// that are shown in the `skipped` ticks are decoded, and not encoded.
+pub(super) fn options(ladder: &[Rung], skipped: Option<RangeInclusive<i64>>) -> String {
+    let skip = skipped.map_or(String::new(), |ticks| {
+        // A millisecond allows for rounding. The same times may come round again after a wrap.
+        let [from, to] = [ticks.start() - 90, ticks.end() + 90].map(|it| it as f64 / 90_000.0);
+        format!("select='not(lt(n,1000)*between(t,{from:.4},{to:.4}))',")
+    });
     let tracks = ladder.iter().enumerate().map(|(n, Rung { height, rate })| {
         let kbps = (rate.as_bytes_per_sec() / 125).saturating_sub(AUDIO_KBPS + CONTAINER_KBPS);
         format!(
-            "-map 0:V:0 -filter:v:{n} scale=-2:'trunc(min({height},ih)/2)*2' \
+            "-map 0:V:0 -filter:v:{n} {skip}scale=-2:'trunc(min({height},ih)/2)*2' \
              -b:v:{n} {kbps}k -maxrate:v:{n} {kbps}k -bufsize:v:{n} {}k ",
             kbps / 2
         )

@@ -61,6 +61,7 @@ mod tests {
                 bytes: Vec::new(),
                 start: None,
                 frames: vec![MediaTime::from_ticks(9_000 * tenth)],
+                cuts: vec![0],
                 sounds: Vec::from_iter(tenths.contains(&tenth).then_some(7)),
                 lacks_picture: false,
                 is_discontinuity: false,

@@ -7,6 +7,7 @@ pub mod hls;
 mod ladder;
 mod late_sound;
 mod operator;
+mod replay;
 mod rtmp;
 mod sender;
 mod source;

@@ -2,10 +2,11 @@
 //!
 //! ffmpeg keeps the input's timestamps, so each frame that comes out is dated by when it went in.
 //! When ffmpeg falls behind, its input is dropped up to a fresh keyframe. When it dies or hangs,
-//! or sound begins that it has not heard, another takes over at the next keyframe.
+//! another takes over at the next keyframe. When sound begins that it has not heard, one does at once.
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::process::{ChildStdin, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
@@ -18,14 +19,17 @@ use swarmcast_proto::{Instant, TimeDelta};
 use super::ffmpeg::{Ffmpeg, Process};
 use super::late_sound::LateSound;
 use super::operator::Operator;
+use super::replay::{self, Replay};
 use super::source::{Source, TimestampedBytes};
 use super::{IngestError, Rung};
 use crate::clock;
 
-/// A stream with no sound is waited for a second, and not for up to 90. Timestamps pass unchanged,
+/// A stream with no sound is waited for a second, and not for up to 90.
+const PROBE_MICROS: i64 = 1_000_000;
+/// Timestamps pass unchanged,
 /// even near their wrap, but for an offset that keeps the first of the sound from being negative.
 /// Each thread of the decoder holds a frame back, so they are few.
-const READ_PIPE: &str = "-threads 4 -analyzeduration 1000000 -copyts -correct_ts_overflow 0 -i pipe:0 \
+const READ_PIPE: &str = "-threads 4 -copyts -correct_ts_overflow 0 -i pipe:0 \
     -mpegts_copyts 1 -avoid_negative_ts disabled -output_ts_offset 10";
 /// Sound alone gets the PID that it would have after a picture, so that players can follow if one begins.
 const SOUND_ALONE: &str = "-mpegts_start_pid 0x101";
@@ -59,7 +63,15 @@ pub fn start(
     let ((outputs, receiver), (events, bypassed)) =
         (mpsc::channel(), mpsc::sync_channel(MAX_EVENTS));
     thread::spawn(move || {
-        let mut feeder = Feeder { ladder, operator, outputs, events, run: None };
+        let mut feeder = Feeder {
+            ladder,
+            operator,
+            outputs,
+            events,
+            run: None,
+            splitter: Splitter::default(),
+            replay: None,
+        };
         let outcome = feeder.feed(input);
         feeder.finish_run();
         if let Err(error) = outcome {
@@ -170,6 +182,8 @@ struct Feeder {
     outputs: Sender<Result<Output, IngestError>>,
     events: SyncSender<TimedEvent>,
     run: Option<Run>,
+    splitter: Splitter,
+    replay: Option<Replay>,
 }
 
 /// The feeder's side of one ffmpeg.
@@ -189,20 +203,19 @@ impl Run {
 
 impl Feeder {
     fn feed(&mut self, input: impl Source) -> Result<(), IngestError> {
-        let mut splitter = Splitter::default();
         for read in input {
             let (came, bytes) = read?;
-            splitter.push(came, &bytes)?.into_iter().try_for_each(|piece| self.pass(piece))?;
-            for event in splitter.take_events() {
+            self.splitter.push(came, &bytes)?.into_iter().try_for_each(|piece| self.pass(piece))?;
+            for event in self.splitter.take_events() {
                 let time =
                     MediaTime::from_ticks(event.time.ticks().saturating_add(OUTPUT_OFFSET_TICKS));
                 let _ = self.events.try_send(TimedEvent { time, ..event });
             }
-            if splitter.drops_tracks() {
+            if self.splitter.drops_tracks() {
                 self.operator.warn_of_dropped("RTMP's further tracks");
             }
         }
-        splitter.finish()?.into_iter().try_for_each(|piece| self.pass(piece))
+        self.splitter.finish()?.into_iter().try_for_each(|piece| self.pass(piece))
     }
 
     fn pass(&mut self, mut piece: Piece) -> Result<(), IngestError> {
@@ -215,14 +228,21 @@ impl Feeder {
         if piece.is_discontinuity || misses_sound {
             self.finish_run();
         }
-        if let (None, Some(headers)) = (&self.run, &piece.start) {
+        let lead = if let (None, Some(headers)) = (&self.run, &piece.start) {
             if now - piece.came > MAX_WAIT {
                 self.operator.warn_of_backlog();
                 return Ok(());
             }
-            self.run = Some(self.spawn(&piece)?);
-            piece.bytes = [&headers[..], &piece.bytes].concat();
+            self.run = Some(self.spawn(&piece, None)?);
+            headers.clone()
+        } else {
+            self.take_over(now, &piece)?
+        };
+        // Without a ladder nothing is encoded, so no picture could be left out.
+        if !self.ladder.is_empty() {
+            Replay::note(&mut self.replay, &piece);
         }
+        piece.bytes.splice(..0, lead);
         self.run.iter_mut().for_each(|run| run.late_sound.note(&piece));
         if let Some(run) = &self.run
             && let Err(TrySendError::Full(_)) = run.pipe.try_send(piece)
@@ -232,11 +252,42 @@ impl Feeder {
         Ok(())
     }
 
-    fn spawn(&self, first: &Piece) -> Result<Run, IngestError> {
-        let options =
-            READ_PIPE.split(' ').chain(SOUND_ALONE.split(' ').filter(|_| first.lacks_picture));
+    /// If sound is being missed, and one ffmpeg can end within `piece`, has another go on from there.
+    /// Returns what that must be given first.
+    fn take_over(&mut self, now: Instant, piece: &Piece) -> Result<Vec<u8>, IngestError> {
+        let is_due = |run: &&Run| {
+            (run.misses_sound() || self.splitter.withholds_sound()) && now - piece.came < RESUME_AGE
+        };
+        let Some(run) = self.run.as_ref().filter(is_due) else { return Ok(Vec::new()) };
+        let cut = self.replay.as_ref().and_then(|it| it.cut_in(piece));
+        let Some(((len, shown), replay)) = cut.and_then(|cut| Some((cut, self.replay.take()?)))
+        else {
+            return Ok(Vec::new());
+        };
+        let (bytes, frames) = (piece.bytes[..len].into(), Vec::new());
+        let _ = run.pipe.try_send(Piece { bytes, frames, ..piece.clone() });
+        self.finish_run();
+        let (headers, shift) = self.splitter.restart_mp4().unwrap_or((replay.headers, 0));
+        self.run = Some(self.spawn(piece, Some(shown.start() + shift..=shown.end() + shift))?);
+        Ok([headers, replay.bytes].concat())
+    }
+
+    fn spawn(
+        &self,
+        first: &Piece,
+        skipped: Option<RangeInclusive<i64>>,
+    ) -> Result<Run, IngestError> {
+        let probe = match &skipped {
+            None => format!("-analyzeduration {PROBE_MICROS}"),
+            Some(ticks) => {
+                let micros = PROBE_MICROS + (ticks.end() - ticks.start()) * 100 / 9;
+                format!("-analyzeduration {micros} -probesize {}", 2 * replay::MAX_BYTES)
+            }
+        };
+        let sound_alone = SOUND_ALONE.split(' ').filter(|_| first.lacks_picture);
+        let options = probe.split(' ').chain(READ_PIPE.split(' ')).chain(sound_alone);
         let (stdin, mut ffmpeg) =
-            Ffmpeg::spawn(options, Stdio::piped(), &self.ladder, &self.operator)?;
+            Ffmpeg::spawn(options, Stdio::piped(), &self.ladder, skipped, &self.operator)?;
         ffmpeg.is_live = true;
         let (stdin, process) = (stdin.expect("it was piped"), ffmpeg.process.clone());
         let (pipe, queued) = mpsc::sync_channel(QUEUE);

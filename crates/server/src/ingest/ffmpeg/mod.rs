@@ -2,6 +2,7 @@
 
 mod log;
 
+use std::ops::RangeInclusive;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -60,13 +61,15 @@ pub struct Ffmpeg {
 
 impl Ffmpeg {
     /// Encodes `rungs` from what `input` names, or with none copies the first picture and all sound.
+    /// No picture is encoded that is shown in the `skipped` ticks.
     pub fn spawn<'a>(
         input: impl IntoIterator<Item = &'a str>,
         stdin: Stdio,
         rungs: &[Rung],
+        skipped: Option<RangeInclusive<i64>>,
         operator: &Operator,
     ) -> Result<(Option<ChildStdin>, Self), IngestError> {
-        let tracks = if rungs.is_empty() { COPY.into() } else { ladder::options(rungs) };
+        let tracks = if rungs.is_empty() { COPY.into() } else { ladder::options(rungs, skipped) };
         let mut command = Command::new("ffmpeg");
         command
             .args(LOGGING.split(' '))
