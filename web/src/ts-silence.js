@@ -32,7 +32,31 @@ const isSound = (entry) =>
   SOUND_TYPES.includes(entry[0]) ||
   (entry[0] === PRIVATE_DATA && String.fromCharCode(...entry).includes(OPUS_DESCRIPTOR));
 
+/** Picks out the packets of the first program, which is the one that mpegts.js plays. */
+class FirstProgram {
+  #mapPid;
+  #pids = [];
+
+  *packetsIn(bytes) {
+    for (const packet of packetsOf(bytes)) {
+      const pid = pidOf(packet);
+      if (pid === 0) this.#readAssociation(unitStart(packet));
+      const entries = pid === this.#mapPid ? [...streamEntries(packet)] : [];
+      if (entries.length > 0) this.#pids = entries.map(pidOf);
+      if (pid === (this.#mapPid ?? pid) || this.#pids.includes(pid)) yield packet;
+    }
+  }
+
+  #readAssociation(payload) {
+    const first = payload?.subarray(1 + payload[0] + 8);
+    // Number 0 stands for the network's own table.
+    const entry = first?.[0] === 0 && first[1] === 0 ? first.subarray(4) : first;
+    if (entry?.length >= 4) this.#mapPid = pidOf(entry.subarray(1));
+  }
+}
+
 export class SilenceFilter {
+  #program = new FirstProgram();
   /** For each sound track's PID, the seconds of picture since its last packet. */
   #silences = new Map();
   #lastPicture;
@@ -43,7 +67,7 @@ export class SilenceFilter {
   apply(bytes, keyframe) {
     const before = String(this.#leftOut);
     if (keyframe) this.#leftOut = [...this.#stoppedInTheWay()];
-    for (const packet of packetsOf(bytes)) {
+    for (const packet of this.#program.packetsIn(bytes)) {
       this.#notePacket(packet);
       const entries = [...streamEntries(packet)];
       if (entries.length > 0) this.#editMap(entries);

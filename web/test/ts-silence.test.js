@@ -42,3 +42,27 @@ test("Opus that stops is left out, and other private data is not", () => {
   assert.equal(restarts(privateData(FIRST, "Opus"), groups), "--RR");
   assert.equal(restarts(privateData(FIRST, "KLVA"), groups), "----");
 });
+
+test("only the first program counts, which is the one that is played", () => {
+  const [OTHER_VIDEO, OTHER_SOUND] = [0x50, 0x51];
+  const map = (video, sound) => [
+    ...[0, 0x02, 0xb0, 23, 0, 1, 0xc1, 0, 0, 0xe0, video, 0xf0, 0],
+    ...[0x1b, 0xe0, video, 0xf0, 0, ...aac(sound)],
+  ];
+  const programs = [0, 0, 0xe0, 0x10, 0, 1, 0xe0, 0x20, 0, 2, 0xe0, 0x21];
+  const tables = [
+    packet(0, [0, 0, 0xb0, 9 + programs.length, 0, 1, 0xc1, 0, 0, ...programs]),
+    packet(0x20, map(VIDEO, FIRST)),
+    packet(0x21, map(OTHER_VIDEO, OTHER_SOUND)),
+  ];
+  const filter = new SilenceFilter();
+  const marks = [true, true, false, true, true].map((isHeard, nth) => {
+    const media = [0, 0.5, 1, 1.5].flatMap((it) => {
+      const other = picture(1000 + 2 * nth + it).fill(OTHER_VIDEO, 2, 3);
+      const sound = isHeard ? [packet(FIRST)] : [];
+      return [...tables, ...sound, picture(2 * nth + it), other, packet(OTHER_SOUND)];
+    });
+    return filter.apply(Buffer.concat(media), true) ? "R" : "-";
+  });
+  assert.equal(marks.join(""), "---RR");
+});
