@@ -193,7 +193,7 @@ impl<S: Socket> WebRtc<S> {
             let with_cookie = self.offer_cookies.on_send(now, to, datagram);
             return self.queue.send(now, to, with_cookie.as_deref().unwrap_or(datagram));
         }
-        let is_open = self.signalling.is_open(to);
+        let is_open = self.signalling.takes_channel(now, to, datagram, None);
         let sockets = self.gateway.as_ref().filter(|_| may_go_by_http(datagram));
         if sockets.is_some_and(|(sockets, _)| sockets.send(to, datagram)) {
             return;

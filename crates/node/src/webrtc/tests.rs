@@ -299,7 +299,6 @@ fn one_forged_request_does_not_have_signals_passed_on_to_its_victim() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn false_offers_by_way_of_many_prefixes_leave_a_place_for_a_real_tab() {
     // The node has eight places.
     let [control, attacked] = [7, 8].map(|liars| {
@@ -315,7 +314,7 @@ fn false_offers_by_way_of_many_prefixes_leave_a_place_for_a_real_tab() {
         is_answered(tab(), TRACKER)
     });
     assert!(control);
-    assert!(attacked, "known issue: offers that lead nowhere hold every place");
+    assert!(attacked, "offers that lead nowhere hold every place");
 }
 
 #[test]

@@ -152,6 +152,62 @@ fn a_tab_does_not_wait_for_a_silent_channel_to_an_origin_that_may_have_restarted
     assert!(std::iter::from_fn(|| tab.poll()).any(|step| step == Step::HangUp(origin)));
 }
 
+/// Offers `node` a call from `peer` by way of `via`. Returns whether it is taken, and who is hung up on.
+fn offer(
+    node: &mut Signalling,
+    now: Instant,
+    (peer, via): (SocketAddr, SocketAddr),
+) -> (bool, Option<SocketAddr>) {
+    let description = description("secret".into());
+    let signal = Signal { leg: Leg::From(peer), is_answer: false, session: 1, description };
+    node.on_signal(now, via, &signal.write(), |_| true);
+    let steps: Vec<_> = std::iter::from_fn(|| node.poll()).collect();
+    let hung_up = |step: &Step| if let Step::HangUp(peer) = step { Some(*peer) } else { None };
+    (node.via(peer).is_some(), steps.iter().find_map(hung_up))
+}
+
+fn tab_in(prefix: u8, number: u8) -> SocketAddr {
+    tab_address(&[number; 16], [64, 0, prefix, 1].into())
+}
+
+#[test]
+fn a_flood_of_offers_neither_keeps_an_office_out_nor_displaces_its_calls() {
+    let (tracker, liar, now) = (crate::fixtures::address(1), tab_in(66, 0), Instant::ZERO);
+    // One liar calls through the tracker, and the other invents callers in many prefixes.
+    for is_go_between in [false, true] {
+        let false_call = |number| match is_go_between {
+            true => (tab_in(number, 1), liar),
+            false => (tab_in(66, number), tracker),
+        };
+        let mut node = Signalling::new(16);
+        assert!((100..116).all(|number| offer(&mut node, now, false_call(number)).0));
+        for desk in 0..7 {
+            assert!(offer(&mut node, now, (tab_in(1, desk), tracker)).0);
+            assert_eq!(offer(&mut node, now, false_call(120 + desk)), (false, None));
+        }
+        assert!((0..7).all(|desk| node.via(tab_in(1, desk)).is_some()));
+        node.connect(now, tab_in(2, 0), HELLO, Some(tracker));
+        assert!(node.via(tab_in(2, 0)).is_some(), "we can still call a parent");
+    }
+}
+
+#[test]
+fn a_storm_of_offers_displaces_no_channel_in_use_and_does_not_fight_over_the_last_places() {
+    let (tracker, now) = (crate::fixtures::address(1), Instant::ZERO);
+    for (is_used, is_taken) in [(true, false), (false, true)] {
+        let mut node = Signalling::new(16);
+        for number in 0..16 {
+            assert!(offer(&mut node, now, (tab_in(1, number), tracker)).0);
+        }
+        for peer in (0..12).map(|number| tab_in(1, number)) {
+            node.on_open(now, peer);
+            node.on_datagram(now, peer, &[9]);
+            node.takes_channel(now, peer, if is_used { &[9] } else { &[8] }, None);
+        }
+        assert_eq!(offer(&mut node, now, (tab_in(2, 0), tracker)).0, is_taken);
+    }
+}
+
 #[test]
 fn a_tab_is_in_the_prefix_of_its_real_address() {
     let prefix = |secret, ip: [u8; 4]| IpPrefix::of(tab_address(&[secret; 16], ip.into()));
