@@ -289,6 +289,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [562. A cookie for offers](562-a-cookie-for-offers.md)
 - [563. A private address stays behind its own public one](563-the-same-address.md)
 - [564. False offers held every place](564-false-offers-held-every-place.md)
+- [565. One address could take every handshake](565-handshakes-are-shared.md)
 
 ## Bugs of 0.3: tickets and passes
 

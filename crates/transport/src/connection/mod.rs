@@ -15,6 +15,7 @@ mod packet;
 mod replay;
 mod responder;
 mod secrets;
+mod shared_bucket;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -10,8 +10,8 @@ use super::egress::Egress;
 use super::outbox::ip_len;
 use super::packet::{Handshake, Init, Parameters, RESPONSE_LEN, RETRY_LEN, Token};
 use super::secrets::{Purpose, Secrets};
+use super::shared_bucket::SharedBucket;
 use super::table::{Connection, Slot, Table};
-use super::token_bucket::ExactTokenBucket;
 use crate::wire::Versions;
 use crate::{ConnectionId, Instant, Rate, TimeDelta, UDP_OVERHEAD};
 
@@ -47,9 +47,9 @@ pub(super) struct Responder {
     /// The most handshakes that are remembered, and that are answered in a second.
     limit: usize,
     /// New handshakes. Once it is half empty, only an Init with a valid cookie may take from it.
-    handshakes: ExactTokenBucket,
+    handshakes: SharedBucket,
     /// Bytes for Retries and repeated responses.
-    cheap_bytes: ExactTokenBucket,
+    cheap_bytes: SharedBucket,
 }
 
 impl Responder {
@@ -70,12 +70,12 @@ impl Responder {
         (self.handshakes, self.cheap_bytes) = Self::budgets(self.limit, Some(cap));
     }
 
-    fn budgets(limit: usize, cap: Option<Rate>) -> (ExactTokenBucket, ExactTokenBucket) {
+    fn budgets(limit: usize, cap: Option<Rate>) -> (SharedBucket, SharedBucket) {
         let budget = cap.map(|cap| cap.scaled(CAP_SHARE).max(LEAST_BUDGET).as_bytes_per_sec());
         let affordable =
             budget.map_or(u64::MAX, |bytes| bytes / (UDP_OVERHEAD + RESPONSE_LEN) as u64);
         let cheap_bytes = budget.unwrap_or(UNCAPPED_BUDGET.as_bytes_per_sec());
-        (ExactTokenBucket::full(affordable.min(limit as u64)), ExactTokenBucket::full(cheap_bytes))
+        (SharedBucket::full(affordable.min(limit as u64)), SharedBucket::full(cheap_bytes))
     }
 
     /// Returns whether an Init should go on to [`Self::answer`]. If not, it has been dropped, or
@@ -89,16 +89,16 @@ impl Responder {
     ) -> bool {
         let (now, purpose) = (egress.now, Purpose::Init(init.token));
         if let Some(answer) = self.responses.get(&(from, init.token)) {
-            if self.cheap_bytes.take(now, ip_len(from, RESPONSE_LEN)) {
+            if self.cheap_bytes.take(now, from, ip_len(from, RESPONSE_LEN)) {
                 Handshake::Response(init.token, answer).send(from, egress);
             }
             return false;
         }
         if self.handshakes.is_over_half_full(now) || secrets.proves(now, from, purpose, init.cookie)
         {
-            return self.handshakes.take(now, 1);
+            return self.handshakes.take(now, from, 1);
         }
-        if self.cheap_bytes.take(now, ip_len(from, RETRY_LEN)) {
+        if self.cheap_bytes.take(now, from, ip_len(from, RETRY_LEN)) {
             Handshake::Retry(init.token, secrets.cookie(now, from, purpose)).send(from, egress);
         }
         false

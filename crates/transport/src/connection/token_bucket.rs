@@ -31,6 +31,13 @@ impl ExactTokenBucket {
         left.is_some()
     }
 
+    /// The same, but only if that leaves this `share` of the bucket.
+    pub fn take_leaving(&mut self, now: Instant, tokens: usize, share: f32) -> bool {
+        self.refill(now);
+        let kept = (self.size as f32 * share) as u64;
+        self.level >= kept + tokens as u64 * SCALE && self.take(now, tokens)
+    }
+
     pub fn is_over_half_full(&mut self, now: Instant) -> bool {
         self.refill(now);
         self.level > self.size / 2

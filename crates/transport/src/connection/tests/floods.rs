@@ -133,6 +133,29 @@ fn cookies_do_not_buy_unbounded_handshakes() {
 }
 
 #[test]
+fn one_address_that_returns_its_cookies_cannot_keep_an_honest_dial_out() {
+    let (mut world, flooder) = (World::new(), ([64, 0, 66, 1], 1).into());
+    let mut plain = valid_hello(&mut world);
+    // Its hellos do not decrypt, so none is remembered and each costs a handshake.
+    plain[30] ^= 1;
+    (0..100).for_each(|_| world.inject(PARENT, flooder, &plain));
+    let mut with_cookie = plain.clone();
+    with_cookie[9..17].copy_from_slice(&world.intercept()[9..]);
+    for millis in 0..2_080 {
+        if millis == 2_000 {
+            world.connect();
+        }
+        for init in [&plain, &with_cookie].repeat(5) {
+            world.inject(PARENT, flooder, init);
+        }
+        world.run(TimeDelta::millis(1));
+    }
+    let replies: Vec<_> =
+        world.sent_to(world.address(VIEWER)).map(|sent| sent.bytes.len()).collect();
+    assert_eq!(replies, [RETRY_LEN, RESPONSE_LEN]);
+}
+
+#[test]
 fn a_hello_that_does_not_decrypt_leaves_nothing_behind() {
     let mut world = World::new();
     let mut init = valid_hello(&mut world);
