@@ -18,6 +18,7 @@ struct Lottery {
     children: Vec<(u16, u16)>,
     starved_share: f64,
     is_sending: bool,
+    top_up: u32,
     age: TimeDelta,
     now: Instant,
 }
@@ -34,6 +35,7 @@ impl Lottery {
             children: Vec::new(),
             starved_share: 0.0,
             is_sending: true,
+            top_up: 0,
             age: TimeDelta::secs(60),
             now: at(0),
         }
@@ -65,7 +67,7 @@ impl Lottery {
             room: 0,
             slots: SLOTS,
             is_sending: self.is_sending,
-            top_up: 0,
+            top_up: self.top_up,
         };
         let holders =
             self.children.iter().zip(0..).map(|(&(host, upload_lanes), conn)| SlotHolder {
@@ -145,4 +147,17 @@ fn a_full_origin_accepts_only_those_that_it_invited() {
 fn weak_viewers_alone_fill_every_slot() {
     let weak: Vec<_> = (0..SLOTS as u16).map(|host| (host, 5)).collect();
     assert_eq!(Lottery::new().run(1, &weak).len(), SLOTS);
+}
+
+#[test]
+fn one_prefix_that_says_it_lags_cannot_use_up_the_offer_of_top_ups() {
+    let mut lottery = Lottery { top_up: 40, ..Lottery::new() };
+    for _ in 0..2 {
+        lottery.tick();
+        let slots = &mut lottery.slots;
+        let to_one = (0..1_000).filter(|_| slots.take_top_up(prefix(66))).count();
+        assert_eq!(to_one, 10, "an office alone is still offered all of it");
+        assert_eq!(slots.top_up(), 32, "a whole stream is left for a viewer with no other path");
+        assert_eq!((100..200).filter(|&host| slots.take_top_up(prefix(host))).count(), 8);
+    }
 }

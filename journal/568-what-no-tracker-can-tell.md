@@ -1,0 +1,41 @@
+# 568. Attacks that look just like honest viewers
+
+Several attacks are still open because the attacker sends exactly what honest viewers would. For each we give two cases that a server cannot tell apart, and what we considered. This is reasoning: none of the options was built.
+
+## Slander from three prefixes
+
+In one case three honest children report a parent that sent them nothing. In the other, three liars report an honest parent. The tracker gets the same messages, and the parent says the same of itself.
+A tracker that keeps naming the second keeps naming the first, and [black holes then broke promise 3](215-trust.md) in 36 runs of 48. A parent cannot prove that it sent anything, since only the child could give a receipt.
+
+| Option | Why not |
+|---|---|
+| Count only witnesses that have been in the table for a while, or that the tracker named the parent to | It would pass the marked test, whose liars have just arrived. But the lab's slanderers are real viewers, and anyone can ask for parents until its victim is named. |
+| Let children vouch for a parent | Black holes would vouch for each other, so it moves the harm from one attack to the other. It needs a new message too. |
+| More witnesses | A black hole in a small swarm has few children to report it. |
+
+What a design can do is bound the harm. Liars discredit no more viewers than they have prefixes, for a minute at a time. The victim goes on watching, and keeps the children that it has.
+
+## Invented viewers in many prefixes
+
+In one case 300 people in 300 prefixes, who upload nothing, have been let in and are about to take the stream. In the other they are invented. To let more in breaks promise 4 in the first case.
+Waiting to see whether they take anything does not help: on a free stream the attacker can take it, or can say that its uplinks are full, and it has most of the votes. Each prefix is believed for one viewer's demand, which is what it could cost by simply watching.
+Only tickets make viewers cost something.
+
+The same holds for a liar's share of a small origin's top-ups, or of its streams for viewers with no other path. Only the child knows what its other parents bring it, and anyone can really put itself behind a strict NAT.
+
+## A forged flood that repeats itself
+
+Until it has a cookie, a newcomer is an address that sends a request and repeats it. A forger can send the same bytes at the same intervals. The origin can answer only so many within its cap, so newcomers get their share of the requests and no more.
+
+| Option | Why not |
+|---|---|
+| Count a repeat only after a pause | It would pass the marked test, whose copies come together. The forger would add the pause. |
+| Proof of work | What a phone can do in a second, a graphics card does thousands of times. |
+| Have newcomers repeat faster | It raises their share, but an honest storm would then be a flood of its own. |
+
+A forged SYN flood is the same: each SYN-ACK is inside the cap.
+
+## Pulses of SYNs, with no limit in the kernel
+
+The kernel answers a SYN before a program hears of it. The only thing that a program without privilege can put in its way is a socket filter, which keeps no state. It passes each SYN of a pulse as readily as a lone honest one, so the replies grow with the pulse.
+Dropping most SYNs at all times would only raise the rate that an attacker needs, and would make every browser wait seconds. [The limit that the units set](286-a-limit-in-the-kernel.md) needs root for that reason.
