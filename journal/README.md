@@ -292,6 +292,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [565. One address could take every handshake](565-handshakes-are-shared.md)
 - [567. One address could use up the offer of top-ups](567-the-offer-of-top-ups.md)
 - [568. Attacks that look just like honest viewers](568-what-no-tracker-can-tell.md)
+- [569. A browser answers every check](569-a-browser-answers-every-check.md)
 
 ## Bugs of 0.3: tickets and passes
 
