@@ -305,6 +305,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [317. A ticket crossed in the clear](317-a-ticket-in-the-clear.md)
 - [322. A listener used up a sealed ticket](322-a-listener-used-up-a-sealed-ticket.md)
 - [324. The edge behind a reverse proxy, and old releases](324-the-edge-behind-a-proxy.md)
+- [643. A separate tracker kept a viewer who had withdrawn consent](643-a-tracker-kept-a-withdrawn-viewer.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

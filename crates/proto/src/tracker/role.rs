@@ -206,6 +206,11 @@ impl Tracker {
         net: &mut impl Net,
     ) -> Option<PeerResponse> {
         let (now, rendition) = (request.now, request.header.rendition);
+        if request.header.no_peers && matches!(payload, TrackerMessage::Announce(..)) {
+            // It may still be listed in a rendition that it has left.
+            self.handlers.iter_mut().for_each(|it| it.table.remove(request.from));
+            self.panel.remove(request.from);
+        }
         let known = if self.bitrates.is_empty() { MAX_RENDITIONS } else { self.bitrates.len() };
         if usize::from(rendition) >= known {
             // The loads that go with this say that the rendition has stopped.

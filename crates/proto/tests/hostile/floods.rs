@@ -341,7 +341,6 @@ fn a_newcomer_cannot_jump_the_queue_by_saying_that_it_was_admitted() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_separate_tracker_stops_naming_a_viewer_who_has_withdrawn_consent() {
     let mut swarm = Swarm::default();
     let tracker = swarm.start_tracker(Rate::kbps(10_000));
@@ -364,5 +363,26 @@ fn a_separate_tracker_stops_naming_a_viewer_who_has_withdrawn_consent() {
     listed.iter().for_each(|&it| swarm.viewer(it).set_uses_peers(false));
     swarm.run(TimeDelta::secs(1));
     let still_listed = named(&mut swarm, 78).iter().filter(|it| listed.contains(it)).count();
-    assert_eq!(still_listed, 0, "known issue: it goes on giving out their addresses");
+    assert_eq!(still_listed, 0, "it goes on giving out their addresses");
+}
+
+#[test]
+fn a_withdrawal_is_repeated_until_it_is_heard_and_never_goes_to_a_tracker_that_was_not_used() {
+    let mut swarm = Swarm::default();
+    let tracker = swarm.start_tracker(Rate::kbps(10_000));
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.gather(4);
+    let (leaver, (sender, heard)) = (swarm.audience[0], std::sync::mpsc::channel());
+    let stranger = swarm.join_with_no_peers();
+    swarm.viewer(leaver).set_uses_peers(false);
+    let mut losses = 0..2;
+    swarm.meddler = Some(Box::new(move |it| {
+        if it.to != tracker || ![leaver, stranger].contains(&it.from) {
+            return vec![it];
+        }
+        sender.send(it.from).unwrap();
+        Vec::from_iter(losses.next().is_none().then_some(it))
+    }));
+    swarm.run(TimeDelta::secs(8));
+    assert_eq!(Vec::from_iter(heard.try_iter()), [leaver; 3]);
 }

@@ -32,6 +32,8 @@ const RELIABLE_REPLY_TIME: TimeDelta = TimeDelta::secs(1);
 /// How often a viewer that allows no peers reports to the origin, once it plays.
 const REPORT_INTERVAL: TimeDelta = TimeDelta::secs(10);
 
+/// A withdrawal of consent is sent to a tracker this many times, unless it is answered.
+const WITHDRAWALS: u8 = 10;
 /// A tracker would heed no more reports than this.
 const MAX_DEFAULTERS: usize = 3;
 
@@ -52,6 +54,8 @@ struct Entry {
     room: u16,
     /// The parents that have yet to be reported there, one in each announcement.
     defaulters: Vec<Defaulter>,
+    /// How many more times it is to be told that we allow no peers, and when next.
+    withdrawals: (u8, Instant),
 }
 
 impl Entry {
@@ -96,6 +100,7 @@ impl Registration {
             interval: TimeDelta::secs(2),
             room: 0,
             defaulters: Vec::new(),
+            withdrawals: (0, now),
         };
         Self {
             entries: trackers.servers.iter().map(entry).collect(),
@@ -163,9 +168,45 @@ impl Registration {
         entry.next_announce = entry.next_announce.min(entry.announced + ANNOUNCE_PAUSE);
     }
 
-    /// The origin has heard from a viewer that allows no peers. One that has yet to play asks again
-    /// sooner, since it may have come before the renditions did.
-    pub fn on_report_answered(&mut self, now: Instant, trackers: &TrackerClient, has_played: bool) {
+    /// We no longer allow peers. Every tracker that has heard from us must be told, and no other.
+    pub fn on_consent_withdrawn(&mut self, now: Instant, trackers: &TrackerClient) {
+        for server in trackers.servers.iter().filter(|it| it.cookie != 0) {
+            self.entries[server.id].withdrawals = (WITHDRAWALS, now);
+        }
+    }
+
+    /// Tells those that are due. The active origin hears it in every report.
+    pub fn withdraw(
+        &mut self,
+        now: Instant,
+        trackers: &TrackerClient,
+        header: RequestHeader,
+        net: &mut impl Net,
+    ) {
+        for index in 0..trackers.active() {
+            let (left, due) = &mut self.entry(trackers, index).withdrawals;
+            if *left > 0 && now >= *due {
+                (*left, *due) = (*left - 1, now + ANNOUNCE_PAUSE);
+                let header = self.header_for(trackers, index, header);
+                let nothing = Announcement { key: net.key(), room: 0, defaulter: None };
+                trackers.send(index, TrackerMessage::Announce(header, nothing), net);
+            }
+        }
+    }
+
+    /// The server at `from` has heard that we allow no peers. A viewer that has yet to play asks the
+    /// origin again sooner, since it may have come before the renditions did.
+    pub fn on_report_answered(
+        &mut self,
+        now: Instant,
+        trackers: &TrackerClient,
+        from: SocketAddr,
+        has_played: bool,
+    ) {
+        if let Some(index) = trackers.index_of(from).filter(|&it| it != trackers.active()) {
+            self.entry(trackers, index).withdrawals.0 = 0;
+            return;
+        }
         let pause = if has_played { REPORT_INTERVAL } else { REPORT_INTERVAL / 4 };
         self.entry(trackers, trackers.active()).next_announce = now + pause;
     }

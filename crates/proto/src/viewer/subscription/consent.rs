@@ -17,6 +17,7 @@ impl Subscription {
             self.mesh.join.handle(now, JoinEvent::Withdrew);
         } else {
             self.leave(now, Departure::NoConsent, now, net);
+            self.mesh.registration.on_consent_withdrawn(now, &host.trackers);
         }
         self.mesh.registration.qoe.end_wait(now);
         self.mesh.registration.call_origin_soon(&host.trackers);
@@ -28,6 +29,7 @@ impl Subscription {
             RequestHeader { distance: host.clock.rtt().as_4ms(), no_peers: true, ..self.header() };
         let registration = &mut self.mesh.registration;
         if host.trackers.may_call_origin() {
+            registration.withdraw(now, &host.trackers, header, net);
             registration.announce(now, &host.trackers, header, 0, net);
         } else {
             // Until it has a pass, this asks an origin for that and for nothing else.
