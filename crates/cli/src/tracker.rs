@@ -1,6 +1,9 @@
 //! `swarmcast tracker`.
 
 use std::net::SocketAddr;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
@@ -12,6 +15,8 @@ use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
 use crate::{address, browsers, link_file, log, reporter};
+
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,6 +43,7 @@ pub fn run(args: &Args) -> Result<()> {
     socket.answer_from_called_address()?;
     let stop = Stop::for_server()?;
     let mut status = Status::start_as(args.log.log_format);
+    let origins = find_origins(&args.link, socket.local_addr()?);
     let name = address::reachable(socket.local_addr()?).to_string();
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
@@ -57,8 +63,18 @@ pub fn run(args: &Args) -> Result<()> {
     let node = NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_connections: 0 };
     let mut driver = Driver::new(Tracker::new(config, started), node, socket);
     let (mut sent, mut calendar) = (Meter::default(), clock::Calendar::default());
+    let mut is_paid = args.link.paid;
     while !stop.is_asked() {
         driver.turn(Instant::NEVER, |_, _| {})?;
+        origins.try_iter().for_each(|found| driver.role_mut().set_origins(found));
+        if is_paid != driver.role().is_paid() {
+            is_paid = !is_paid;
+            renewals.public_status().inspect(|it| it.set_paid(is_paid));
+            status.note(match is_paid {
+                true => "The origin now asks for tickets, so this tracker does too.",
+                false => "The origin no longer asks for tickets, so nor does this tracker.",
+            });
+        }
         if let Some((now, unix_s)) = calendar.poll() {
             driver.role_mut().set_wall_clock(now, unix_s);
         }
@@ -78,6 +94,25 @@ pub fn run(args: &Args) -> Result<()> {
         });
     }
     Ok(())
+}
+
+/// Looks the origins up again and again, on a thread, since a resolver can stall.
+fn find_origins(link: &StreamUrl, bound: SocketAddr) -> Receiver<Vec<SocketAddr>> {
+    let names = Vec::from_iter([link.origin.clone()].into_iter().chain(link.standby.clone()));
+    let (sender, answers) = mpsc::channel();
+    thread::spawn(move || {
+        let mut found = vec![Vec::new(); names.len()];
+        loop {
+            for (index, name) in names.iter().enumerate() {
+                // A lookup that fails changes nothing.
+                let Ok(addresses) = address::resolve(name, Some(bound)) else { continue };
+                found[index] = addresses;
+                let Ok(()) = sender.send(found.concat()) else { return };
+            }
+            thread::sleep(LOOKUP_INTERVAL);
+        }
+    });
+    answers
 }
 
 fn reading(stats: TrackerStats) -> Reading {

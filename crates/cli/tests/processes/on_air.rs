@@ -128,6 +128,21 @@ fn a_relays_metrics_are_sent_within_its_cap() {
 }
 
 #[test]
+fn a_running_tracker_follows_the_origin_when_tickets_are_turned_on_and_off() {
+    let rig = Rig::new();
+    // No other test takes a port at this address while the origin is away.
+    let mut origin = rig.origin("--listen 127.0.0.78:0 --cap 5Mbit");
+    let address = rig.address();
+    let tracker = rig.spawn("tracker data/link --listen 127.0.0.79:0");
+    tracker.wait_to_say("Tracking on");
+    for (flag, news) in [("--require-tickets", "now asks for"), ("", "no longer asks for")] {
+        drop(origin);
+        origin = rig.origin(&format!("--listen {address} --cap 5Mbit {flag}"));
+        tracker.wait_to_say(news);
+    }
+}
+
+#[test]
 fn a_bad_change_is_refused_whole_and_a_good_one_clears_the_warning() {
     let rig = Rig::new();
     let fixed = "listen = '127.0.0.1:0'\nedge = 'http://127.0.0.1:9'";

@@ -40,6 +40,17 @@ impl TrackerAuthorizer {
         Self { verifier, paid, issuer: None, authorized, checks, next_sweep: now + MEMORY }
     }
 
+    pub fn is_paid(&self) -> bool {
+        self.paid
+    }
+
+    /// A pass that was accepted on other terms must be checked again.
+    pub fn set_paid(&mut self, paid: bool) {
+        if std::mem::replace(&mut self.paid, paid) != paid {
+            self.authorized.clear();
+        }
+    }
+
     /// Pays for checking some other signature from a caller that has proved its address, if the
     /// budget has room.
     pub fn may_check(&mut self, now: Instant, from: SocketAddr) -> bool {

@@ -56,6 +56,10 @@ impl Tracker {
     ) {
         let (shown, payload) = match payload {
             TrackerMessage::WithCredential(shown, inner) => (Some(shown), *inner),
+            TrackerMessage::TimeResponse(time) => {
+                let is_paid = self.terms.on_time(now, &time, &self.authorizer.verifier.stream);
+                return is_paid.into_iter().for_each(|it| self.authorizer.set_paid(it));
+            }
             bare => (None, bare),
         };
         let (TrackerMessage::PeerRequest(header, _)
@@ -287,13 +291,14 @@ impl Role for Tracker {
         self.shedder.note_overhead(bytes);
     }
 
-    fn on_timer(&mut self, now: Instant, _: &mut impl Net) {
+    fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         if now < self.next_tick {
             return;
         }
         self.next_tick = now + TICK;
         self.shedder.tick();
         self.authorizer.tick(now);
+        self.terms.tick(now, net);
         self.panel.tick(now);
         let load = self.shedder.load();
         self.handlers.iter_mut().for_each(|it| it.tick(now, load));

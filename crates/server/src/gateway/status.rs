@@ -3,6 +3,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use hyper::body::Bytes;
 use hyper::{StatusCode, header};
@@ -21,7 +22,7 @@ pub struct PublicStatus {
     body: Arc<Mutex<Bytes>>,
     candidates: Arc<Mutex<Vec<SocketAddr>>>,
     stream: String,
-    is_paid: bool,
+    is_paid: Arc<AtomicBool>,
     /// The origin was started with `--hls`.
     pub serves_hls: bool,
     /// The origin was started with `--standby-for`.
@@ -34,7 +35,7 @@ impl PublicStatus {
     /// For a server of the broadcast with this `link`.
     pub fn of(link: &StreamUrl) -> Self {
         let stream = hex::encode(&link.stream.0[..STREAM_BYTES]);
-        Self { stream, is_paid: link.paid, ..Self::default() }
+        Self { stream, is_paid: Arc::new(link.paid.into()), ..Self::default() }
     }
 
     /// Takes the state from `reading`, and whether the other origin is heard if there is one.
@@ -42,7 +43,7 @@ impl PublicStatus {
         let status = serde_json::json!({
             "state": reading.state,
             "stream": self.stream,
-            "paid": self.is_paid,
+            "paid": self.is_paid.load(Ordering::Relaxed),
             "ready": reading.ready,
             "hears_partner": hears_partner,
             "hls": self.serves_hls,
@@ -50,6 +51,11 @@ impl PublicStatus {
             "version": env!("CARGO_PKG_VERSION"),
         });
         *self.body.lock() = status.to_string().into();
+    }
+
+    /// Whether a tracker now asks for passes, which the next status will say.
+    pub fn set_paid(&self, is_paid: bool) {
+        self.is_paid.store(is_paid, Ordering::Relaxed);
     }
 
     /// The addresses that browsers are given, which the next status will have.

@@ -20,7 +20,7 @@ pub struct StreamUrl {
     pub standby: Option<String>,
     /// Trackers besides the origin's own, each as `host:port`.
     pub trackers: Vec<String>,
-    /// The stream needs tickets. This is how separate trackers know.
+    /// The stream needs tickets. Separate trackers go by this until they hear from the origin.
     pub paid: bool,
     /// An HTTP cache in front of the origin. An object's path is appended to it.
     pub edge: Option<String>,
