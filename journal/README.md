@@ -307,6 +307,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [324. The edge behind a reverse proxy, and old releases](324-the-edge-behind-a-proxy.md)
 - [643. A separate tracker kept a viewer who had withdrawn consent](643-a-tracker-kept-a-withdrawn-viewer.md)
 - [644. A separate tracker stayed free](644-a-tracker-stayed-free.md)
+- [645. An expired relay was believed on a free stream](645-an-expired-relay-on-a-free-stream.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

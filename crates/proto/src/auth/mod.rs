@@ -29,7 +29,7 @@ pub struct TicketPolicy {
 }
 
 /// Whether `shown` proves that the node with this connection `key` is a relay. Expiry is checked by
-/// `dated`, which only a viewer of a paid stream has: on a free one, nothing signed gives the date.
+/// `dated`, unless the origin is of a release that does not give the date.
 pub(crate) fn proves_relay(
     now: Instant,
     shown: &CredentialProof,

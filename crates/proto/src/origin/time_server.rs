@@ -55,6 +55,7 @@ impl TimeServer {
         if config.tickets.required {
             signed.set_wall_clock(unix_s);
         }
+        signed.set_date(unix_s);
         signed.signature = key.sign(&signed.signed_bytes(&key.stream()));
         (TrackerMessage::TimeResponse(signed), askers)
     }

@@ -21,6 +21,7 @@ use self::nat_filtering::FilterTest;
 use self::tracker_client::TrackerClient;
 use self::uplink::Uplink;
 use super::config::ViewerConfig;
+use crate::auth::CredentialVerifier;
 use crate::prefix::{HomePrefixes, is_ipv6, is_on_link, may_contact};
 use crate::wire::{Credential, Reach, SignedTime};
 use crate::{
@@ -39,6 +40,9 @@ pub(super) struct Host {
     pub clock: ClockSync,
     pub trackers: TrackerClient,
     pub latest_epoch: LatestEpoch,
+    /// What checks relays' passes by the origin's date. It is `None` until the origin has signed its
+    /// time, and has `None` in it if that gave no date.
+    pub calendar: Option<Option<CredentialVerifier>>,
     /// What its owner said that it may upload, which is all that a relay has to go by.
     max_upload: Option<Rate>,
 }
@@ -59,6 +63,7 @@ impl Host {
             clock: ClockSync::default(),
             trackers: TrackerClient::new(config, rng),
             latest_epoch: LatestEpoch::default(),
+            calendar: None,
             max_upload: config.max_upload,
         }
     }
@@ -106,8 +111,10 @@ impl Host {
     /// Takes a signed time. Returns whether the origin signed it in response to a request of ours.
     pub fn take_time(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) -> bool {
         let is_taken = self.clock.on_time(now, time, stream);
-        if let Some(credentials) = self.trackers.credentials.as_mut().filter(|_| is_taken) {
-            credentials.on_time(now, time);
+        if is_taken {
+            let dated = |unix_s| CredentialVerifier { stream: *stream, wall_clock: (unix_s, now) };
+            self.calendar = Some(time.date().map(dated));
+            self.trackers.credentials.iter_mut().for_each(|it| it.on_time(now, time));
         }
         is_taken
     }
