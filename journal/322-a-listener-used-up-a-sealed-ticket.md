@@ -11,7 +11,7 @@ Each run of a viewer makes a new holder, so a ticket that is published still wor
 
 **What it costs.** The origin keeps 8 more bytes for each address of a ticket.
 
-**What is left.** A listener that answers first can take one address each time that the buyer starts. It can also have the buyer sign its cookie, and so take a lease, or forge a refusal.
+**What is left.** A listener that answers first can take one address each time that the buyer starts. It could also [take a lease, or forge a refusal](646-a-listener-and-the-origins-replies.md).
 
 **Test.** `a_listener_who_answers_a_buyer_with_its_own_cookies_cannot_use_the_ticket_up`, in `hostile`.
 `one_ticket_works_from_five_networks_however_often_it_is_used_there` used one holder for all of its requests, and now has a new one for each, as real viewers do.

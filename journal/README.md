@@ -308,6 +308,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [643. A separate tracker kept a viewer who had withdrawn consent](643-a-tracker-kept-a-withdrawn-viewer.md)
 - [644. A separate tracker stayed free](644-a-tracker-stayed-free.md)
 - [645. An expired relay was believed on a free stream](645-an-expired-relay-on-a-free-stream.md)
+- [646. A listener could read, use and forge the origin's replies](646-a-listener-and-the-origins-replies.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

@@ -4,10 +4,10 @@
 //! Whether the stream is paid for can change when the origin restarts. Its signed time says which,
 //! and a pass that was given on other terms is replaced. See journal 314.
 
-use super::{CredentialVerifier, seal};
+use super::{CredentialVerifier, HolderKey, seal};
 use crate::wire::{
-    Challenge, Credential, CredentialProof, CredentialRequest, RequestHeader, SignedTime,
-    TrackerMessage,
+    Challenge, Credential, CredentialProof, CredentialRequest, RequestHeader, SealedReply,
+    SignedTime, TrackerMessage,
 };
 use crate::{Instant, PeerKey, SigningKey, StreamKey, Ticket, TimeDelta};
 
@@ -18,6 +18,7 @@ const RELAY_PROOF_INTERVAL: TimeDelta = TimeDelta::secs(1);
 pub(crate) struct Credentials {
     ticket: Ticket,
     key: SigningKey,
+    holder_key: Option<HolderKey>,
     pass: Option<Credential>,
     /// Whether the stream is paid for, by the last word that the origin signed.
     is_paid: Option<bool>,
@@ -35,9 +36,20 @@ impl Credentials {
     pub fn new(ticket: Ticket, stream: StreamKey, secret: &[u8; 32]) -> Self {
         let verifier = CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) };
         let key = SigningKey::from_bytes(secret);
+        let holder_key = HolderKey::agree(&key, &stream, &key.stream().0);
         let next_relay_proof = Instant::LONG_AGO;
         let (pass, is_paid, goes_without, is_origin_old) = Default::default();
-        Self { ticket, key, pass, is_paid, goes_without, is_origin_old, verifier, next_relay_proof }
+        Self {
+            ticket,
+            key,
+            holder_key,
+            pass,
+            is_paid,
+            goes_without,
+            is_origin_old,
+            verifier,
+            next_relay_proof,
+        }
     }
 
     /// Whether we have yet to get a pass on the stream's present terms.
@@ -113,6 +125,27 @@ impl Credentials {
     /// Whether the pass has expired and we need one.
     pub fn has_expired(&self, now: Instant) -> bool {
         self.pass_in_use().is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))
+    }
+
+    /// What adds a MAC to our requests to an origin, if our pass calls for one.
+    pub fn mac_key(&self) -> Option<HolderKey> {
+        self.holder_key.filter(|_| self.pass_in_use().is_some_and(Credential::is_sealed))
+    }
+
+    pub fn open(&self, sealed: &SealedReply) -> Option<TrackerMessage> {
+        self.holder_key?.open(sealed)
+    }
+
+    /// Whether an origin would have sealed `reply`, so that it is forged or out of date.
+    pub fn expects_sealed(&self, reply: &TrackerMessage) -> bool {
+        !self.is_origin_old
+            && match reply {
+                TrackerMessage::Denied(..) => true,
+                TrackerMessage::PeerResponse(_) | TrackerMessage::EdgeResponse(_) => {
+                    self.wants_pass() || (self.is_paid() && self.mac_key().is_some())
+                }
+                _ => false,
+            }
     }
 
     /// A proof of our pass for the origin that gave us `cookie`, if the stream is paid for or we

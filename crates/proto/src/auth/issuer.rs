@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 
-use super::{CredentialVerifier, TicketPolicy, seal};
-use crate::wire::{Credential, CredentialRequest, Denial, SealedRequest};
-use crate::{Instant, SigningKey};
+use super::{CredentialVerifier, HolderKey, TicketPolicy, seal};
+use crate::wire::{Credential, CredentialRequest, Denial, SealedRequest, SignedExtensions};
+use crate::{Instant, SigningKey, StreamKey};
 
 /// A ticket works from this many networks: enough for one person's home and phone, and too few for
 /// a ticket that has been published.
@@ -45,19 +45,27 @@ impl CredentialIssuer {
     }
 
     /// Checks a ticket and signs a pass for it. The viewer must already have proved that it is at
-    /// `from`.
+    /// `from`. One whose request `was_sealed` is of a release that can use a [`HolderKey`].
     pub(super) fn exchange(
         &mut self,
         now: Instant,
         from: IpAddr,
         CredentialRequest { holder, ticket }: &CredentialRequest,
+        was_sealed: bool,
         verifier: &CredentialVerifier,
     ) -> Result<Credential, Denial> {
         let (stream, issued_s) = (&verifier.stream, verifier.unix_s(now));
         let claims = ticket.check(stream, &self.policy.issuers, issued_s)?;
+        let hash = blake3::hash(ticket.as_str().as_bytes());
+        let id: [u8; 16] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let mut extensions = SignedExtensions::default();
+        if self.policy.required {
+            let sealed = was_sealed.then_some((Credential::SEALED_TAG, &[][..]));
+            for (tag, value) in [(Credential::TICKET_ID_TAG, &id[..8])].into_iter().chain(sealed) {
+                extensions = extensions.with(tag, value).expect("they are short");
+            }
+        }
         if !claims.relay && self.policy.required && self.uses.len() < MAX_TICKETS {
-            let hash = blake3::hash(ticket.as_str().as_bytes());
-            let id = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
             let unused = Uses { expires_s: claims.expires_s, networks: Vec::new() };
             self.uses.entry(id).or_insert(unused).add(network_of(from), holder)?;
         }
@@ -67,7 +75,7 @@ impl CredentialIssuer {
             expires_s: claims.expires_s,
             relay: claims.relay,
             paid: self.policy.required,
-            extensions: Default::default(),
+            extensions,
             signature: [0; 64],
         };
         pass.signature = self.key.sign(&pass.signed_bytes(stream));
@@ -77,6 +85,10 @@ impl CredentialIssuer {
     /// The request, if its holder sealed it to our key with this `cookie`.
     pub(super) fn open(&self, sealed: &SealedRequest, cookie: u64) -> Option<CredentialRequest> {
         seal::open(sealed, &self.key, cookie)
+    }
+
+    pub(super) fn key_with(&self, holder: &[u8; 32]) -> Option<HolderKey> {
+        HolderKey::agree(&self.key, &StreamKey(*holder), holder)
     }
 
     pub(super) fn forget_expired(&mut self, unix_s: u64) {

@@ -5,6 +5,7 @@
 
 mod check_budget;
 mod credentials;
+mod holder_key;
 mod issuer;
 mod peer_authorizer;
 mod seal;
@@ -13,6 +14,7 @@ mod tests;
 mod tracker_authorizer;
 
 pub(crate) use self::credentials::Credentials;
+pub(crate) use self::holder_key::HolderKey;
 pub(crate) use self::issuer::CredentialIssuer;
 pub(crate) use self::peer_authorizer::PeerAuthorizer;
 pub(crate) use self::tracker_authorizer::TrackerAuthorizer;

@@ -149,23 +149,24 @@ fn whoever_is_shown_a_pass_cannot_show_it_on() {
 #[test]
 fn a_tracker_admits_a_pass_only_from_its_holder_and_until_it_expires() {
     let (mut gate, shown) = (gate(), wallet_with_a_pass(7).show_tracker(11).unwrap());
-    assert_eq!(gate.admit(START, host(1), 11, Some(&shown)), Some(Ok(false)));
-    assert_eq!(gate.admit(START, host(1), 11, None), Some(Err(Denial::Missing)));
-    assert_eq!(gate.admit(START, host(2), 22, Some(&shown)), Some(Err(Denial::Invalid)));
+    assert_eq!(gate.admit(START, host(1), 11, Some(&shown), &[]), Some(Ok(false)));
+    assert_eq!(gate.admit(START, host(1), 11, None, &[]), Some(Err(Denial::Missing)));
+    assert_eq!(gate.admit(START, host(2), 22, Some(&shown), &[]), Some(Err(Denial::Invalid)));
     let promoted =
         CredentialProof { pass: Credential { relay: true, ..shown.pass.clone() }, ..*shown };
-    assert_eq!(gate.admit(START, host(3), 11, Some(&promoted)), Some(Err(Denial::Invalid)));
+    assert_eq!(gate.admit(START, host(3), 11, Some(&promoted), &[]), Some(Err(Denial::Invalid)));
     let later = START + TimeDelta::secs(3_600);
-    assert_eq!(gate.admit(later, host(1), 11, Some(&shown)), Some(Err(Denial::Expired)));
+    assert_eq!(gate.admit(later, host(1), 11, Some(&shown), &[]), Some(Err(Denial::Expired)));
 }
 
 #[test]
 fn a_flood_of_bad_passes_is_checked_only_so_fast_and_known_callers_are_not_held_up() {
     let (mut gate, shown) = (gate(), wallet_with_a_pass(7).show_tracker(11).unwrap());
-    gate.admit(START, host(1), 11, Some(&shown));
-    let checked = (0..10_000).filter_map(|_| gate.admit(START, host(2), 22, Some(&shown))).count();
+    gate.admit(START, host(1), 11, Some(&shown), &[]);
+    let checked =
+        (0..10_000).filter_map(|_| gate.admit(START, host(2), 22, Some(&shown), &[])).count();
     assert!((1..=300).contains(&checked), "{checked}");
-    assert_eq!(gate.admit(START, host(1), 11, Some(&shown)), Some(Ok(false)));
+    assert_eq!(gate.admit(START, host(1), 11, Some(&shown), &[]), Some(Ok(false)));
 }
 
 proptest! {

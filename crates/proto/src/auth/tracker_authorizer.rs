@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 
 use super::check_budget::CheckBudget;
-use super::{CredentialIssuer, CredentialVerifier};
+use super::{CredentialIssuer, CredentialVerifier, HolderKey};
 use crate::wire::{
     Challenge, Credential, CredentialProof, CredentialRequest, Denial, SealedRequest,
 };
@@ -17,11 +17,26 @@ const MAX_AUTHORIZED: usize = 1 << 20;
 /// requests.
 const MEMORY: TimeDelta = TimeDelta::secs(90);
 
+#[derive(Clone, Copy)]
 struct Authorized {
-    holder: [u8; 32],
+    /// How the signature of its pass begins.
+    pass_id: [u8; 32],
+    /// At an origin, if its pass is sealed.
+    key: Option<HolderKey>,
     expires_s: u64,
     relay: bool,
     seen: Instant,
+}
+
+impl Authorized {
+    fn new(now: Instant, pass: &Credential, key: Option<HolderKey>) -> Self {
+        let (key, Credential { expires_s, relay, .. }) = (key.filter(|_| pass.is_sealed()), pass);
+        Self { pass_id: id_of(pass), key, expires_s: *expires_s, relay: *relay, seen: now }
+    }
+}
+
+fn id_of(pass: &Credential) -> [u8; 32] {
+    *pass.signature.first_chunk().expect("a signature has 64 bytes")
 }
 
 pub(crate) struct TrackerAuthorizer {
@@ -30,6 +45,8 @@ pub(crate) struct TrackerAuthorizer {
     /// Only the origin's tracker has one.
     pub issuer: Option<CredentialIssuer>,
     authorized: HashMap<SocketAddr, Authorized>,
+    /// The caller that is being answered, and its key if its request was made with that.
+    caller: Option<(SocketAddr, Option<HolderKey>)>,
     checks: CheckBudget,
     next_sweep: Instant,
 }
@@ -37,7 +54,15 @@ pub(crate) struct TrackerAuthorizer {
 impl TrackerAuthorizer {
     pub fn new(verifier: CredentialVerifier, paid: bool, now: Instant) -> Self {
         let (authorized, checks) = (HashMap::new(), CheckBudget::new(now));
-        Self { verifier, paid, issuer: None, authorized, checks, next_sweep: now + MEMORY }
+        Self {
+            verifier,
+            paid,
+            issuer: None,
+            authorized,
+            caller: None,
+            checks,
+            next_sweep: now + MEMORY,
+        }
     }
 
     pub fn is_paid(&self) -> bool {
@@ -57,7 +82,7 @@ impl TrackerAuthorizer {
         self.checks.take(now, from).is_some()
     }
 
-    /// Checks a caller that has proved its address with `cookie`. `Ok` means that it may be
+    /// Checks a caller that has proved its address with `cookie`, in this `request`. `Ok` means that it may be
     /// answered, and says whether it is a relay. `None` means that the budget for checks is spent,
     /// and the caller will ask again.
     pub fn admit(
@@ -66,28 +91,63 @@ impl TrackerAuthorizer {
         from: SocketAddr,
         cookie: u64,
         shown: Option<&CredentialProof>,
+        request: &[u8],
     ) -> Option<Result<bool, Denial>> {
-        let unproven = |why| if self.paid { Err(why) } else { Ok(false) };
+        self.caller = Some((from, None));
         // The holder of a pass from when the stream was free would serve anyone.
-        let shown = shown.filter(|it| it.pass.paid || !self.paid);
-        let Some(shown) = shown else { return Some(unproven(Denial::Missing)) };
-        if let Some(peer) = self.authorized.get_mut(&from)
-            && peer.holder == shown.pass.holder
+        let checked = match shown.filter(|it| it.pass.paid || !self.paid) {
+            Some(shown) => self.check(now, from, cookie, shown)?,
+            None => Err(Denial::Missing),
+        };
+        let is_holders = |peer: Authorized| match peer.key {
+            Some(key) if !key.has_made(request) => Err(Denial::Invalid),
+            _ => Ok(peer),
+        };
+        Some(match checked.and_then(is_holders) {
+            Ok(peer) => {
+                self.caller = Some((from, peer.key));
+                self.remember(from, Authorized { seen: now, ..peer });
+                Ok(peer.relay)
+            }
+            Err(why) if self.paid => Err(why),
+            Err(_) => {
+                self.authorized.remove(&from);
+                Ok(false)
+            }
+        })
+    }
+
+    /// Checks a pass and its proof, unless that has been done for this address.
+    fn check(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        cookie: u64,
+        shown: &CredentialProof,
+    ) -> Option<Result<Authorized, Denial>> {
+        if let Some(&peer) = self.authorized.get(&from)
+            && peer.pass_id == id_of(&shown.pass)
             && peer.expires_s > self.verifier.unix_s(now)
         {
-            peer.seen = now;
-            return Some(Ok(peer.relay));
+            return Some(Ok(peer));
         }
         self.checks.take(now, from)?;
         // Release 0.3 shows a pass to a separate tracker as it does to an origin.
         let challenges = [Challenge::SeparateTracker(cookie), Challenge::Tracker(cookie)];
         let challenges = &challenges[usize::from(self.issuer.is_some())..];
-        if let Err(why) = self.verifier.inspect_any(now, shown, challenges) {
-            return Some(unproven(why));
+        Some(self.verifier.inspect_any(now, shown, challenges).map(|()| {
+            self.checks.note_good(from, &shown.pass.holder);
+            let issuer = self.issuer.as_ref().filter(|_| shown.pass.is_sealed());
+            Authorized::new(now, &shown.pass, issuer.and_then(|it| it.key_with(&shown.pass.holder)))
+        }))
+    }
+
+    /// What seals a message to this address, if anything is to.
+    pub fn key_for(&self, to: SocketAddr) -> Option<HolderKey> {
+        match self.caller {
+            Some((caller, key)) if caller == to => key,
+            _ => self.authorized.get(&to)?.key,
         }
-        self.checks.note_good(from, &shown.pass.holder);
-        self.remember(now, from, &shown.pass);
-        Some(Ok(shown.pass.relay))
     }
 
     pub fn is_authorized(&self, caller: SocketAddr) -> bool {
@@ -103,7 +163,7 @@ impl TrackerAuthorizer {
     ) -> Option<Result<Credential, Denial>> {
         self.issuer.as_ref()?;
         self.checks.take(now, from)?;
-        self.issue(now, from, credential_request)
+        self.issue(now, from, credential_request, None)
     }
 
     /// The same for a ticket that is sealed with the caller's `cookie`. `None` too if it does not open.
@@ -117,7 +177,8 @@ impl TrackerAuthorizer {
         let issuer = self.issuer.as_ref()?;
         self.checks.take(now, from)?;
         let credential_request = issuer.open(sealed, cookie)?;
-        self.issue(now, from, &credential_request)
+        let key = issuer.key_with(&sealed.holder);
+        self.issue(now, from, &credential_request, key)
     }
 
     fn issue(
@@ -125,19 +186,21 @@ impl TrackerAuthorizer {
         now: Instant,
         from: SocketAddr,
         credential_request: &CredentialRequest,
+        key: Option<HolderKey>,
     ) -> Option<Result<Credential, Denial>> {
         let issuer = self.issuer.as_mut()?;
-        let outcome = issuer.exchange(now, from.ip(), credential_request, &self.verifier);
+        self.caller = Some((from, key));
+        let outcome =
+            issuer.exchange(now, from.ip(), credential_request, key.is_some(), &self.verifier);
         Some(outcome.inspect(|pass| {
             self.checks.note_good(from, credential_request.ticket.as_str().as_bytes());
-            self.remember(now, from, pass);
+            self.remember(from, Authorized::new(now, pass, key));
         }))
     }
 
-    fn remember(&mut self, now: Instant, from: SocketAddr, pass: &Credential) {
-        if self.authorized.len() < MAX_AUTHORIZED {
-            let Credential { holder, expires_s, relay, .. } = *pass;
-            self.authorized.insert(from, Authorized { holder, expires_s, relay, seen: now });
+    fn remember(&mut self, from: SocketAddr, peer: Authorized) {
+        if self.authorized.len() < MAX_AUTHORIZED || self.authorized.contains_key(&from) {
+            self.authorized.insert(from, peer);
         }
     }
 

@@ -51,7 +51,7 @@ impl Tracker {
         &mut self,
         now: Instant,
         from: SocketAddr,
-        payload: TrackerMessage,
+        (payload, bytes): (TrackerMessage, &[u8]),
         net: &mut impl Net,
     ) {
         let (shown, payload) = match payload {
@@ -96,7 +96,7 @@ impl Tracker {
             let surveyed = header.screen.and_then(|it| self.survey.note(now, from, it));
             self.serve(
                 Request { now, from, header, priority, load, surveyed },
-                payload,
+                (payload, bytes),
                 shown.as_deref(),
                 net,
             );
@@ -110,28 +110,29 @@ impl Tracker {
         now: Instant,
         from: SocketAddr,
         header: &RequestHeader,
-        shown: Option<&CredentialProof>,
+        (shown, bytes): (Option<&CredentialProof>, &[u8]),
         net: &mut impl Net,
     ) -> bool {
         let (token, proof) = (header.token, self.cookies.check(now, from, header.cookie));
         let proof =
             if ClientProfile::of(from).is_proven && shown.is_none() { Ok(()) } else { proof };
         let Some(priority) = self.shedder.admit(now, from, proof.is_ok()) else { return false };
-        let reply = match proof.map(|()| self.authorizer.admit(now, from, header.cookie, shown)) {
-            Ok(Some(Ok(_))) => {
-                let (load, rendition) = (self.shedder.load(), usize::from(header.rendition));
-                let handler = self.handlers.get_mut(rendition);
-                if let Some(handler) = handler.filter(|_| priority == Priority::Proven) {
-                    handler.note_lease_sample(header, load);
+        let reply =
+            match proof.map(|()| self.authorizer.admit(now, from, header.cookie, shown, bytes)) {
+                Ok(Some(Ok(_))) => {
+                    let (load, rendition) = (self.shedder.load(), usize::from(header.rendition));
+                    let handler = self.handlers.get_mut(rendition);
+                    if let Some(handler) = handler.filter(|_| priority == Priority::Proven) {
+                        handler.note_lease_sample(header, load);
+                    }
+                    self.note_rendition(from, header);
+                    self.tell_of_end(from, header, net);
+                    return true;
                 }
-                self.note_rendition(from, header);
-                self.tell_of_end(from, header, net);
-                return true;
-            }
-            Ok(None) => return false,
-            Ok(Some(Err(why))) => TrackerMessage::Denied(token, why),
-            Err(cookie) => TrackerMessage::Cookie { token, cookie, reflexive_address: from },
-        };
+                Ok(None) => return false,
+                Ok(Some(Err(why))) => TrackerMessage::Denied(token, why),
+                Err(cookie) => TrackerMessage::Cookie { token, cookie, reflexive_address: from },
+            };
         self.send_unconnected(from, &reply, net);
         false
     }
@@ -154,7 +155,7 @@ impl Tracker {
     fn serve(
         &mut self,
         request: Request,
-        payload: TrackerMessage,
+        (payload, bytes): (TrackerMessage, &[u8]),
         shown: Option<&CredentialProof>,
         net: &mut impl Net,
     ) {
@@ -173,7 +174,7 @@ impl Tracker {
                 .authorizer
                 .exchange_sealed(now, from, header.cookie, &sealed)
                 .map(pass_or_denial),
-            _ => match self.authorizer.admit(now, from, header.cookie, shown) {
+            _ => match self.authorizer.admit(now, from, header.cookie, shown, bytes) {
                 Some(Ok(relay)) => {
                     let priority = if relay { Priority::Relay } else { priority };
                     let request = Request { priority, ..request };
@@ -281,9 +282,9 @@ impl Role for Tracker {
         net: &mut impl Net,
     ) {
         if !self.refuse_version(now, from, payload, net)
-            && let Some(payload) = inbound::tracker_message(payload, from, net)
+            && let Some(message) = inbound::tracker_message(payload, from, net)
         {
-            self.handle(now, from, payload, net);
+            self.handle(now, from, (message, payload), net);
         }
     }
 

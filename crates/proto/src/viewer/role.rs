@@ -16,6 +16,29 @@ impl Viewer {
         (all.nth(index).expect("it has just been counted"), host)
     }
 
+    /// Opens a sealed reply, and drops one in an origin's name that a listener could have made.
+    fn authenticate(&mut self, now: Instant, message: TrackerMessage) -> Option<TrackerMessage> {
+        let trackers = &self.host.trackers;
+        let is_denial = matches!(message, TrackerMessage::Denied(..));
+        let is_doubtful = match (&message, &trackers.credentials) {
+            (TrackerMessage::SealedReply(sealed), ours) => return ours.as_ref()?.open(sealed),
+            (_, Some(credentials)) => credentials.expects_sealed(&message),
+            (_, None) => is_denial && !self.host.is_paid,
+        };
+        let sender = |token| self.all().find_map(|it| it.sender_of(token, &self.host));
+        let sender = message.token().filter(|_| is_doubtful).and_then(sender);
+        if !sender.is_some_and(|it| trackers.is_any_origin(it)) {
+            return Some(message);
+        }
+        // If it is genuine, the terms or the date have changed, and the signed time will say so.
+        if is_denial {
+            self.host.clock.refresh(now)
+        } else {
+            self.host.clock.refresh_soon()
+        }
+        None
+    }
+
     /// Reads the loads in the origin's response. Returns whether that has sent a newcomer elsewhere.
     fn on_loads(&mut self, now: Instant, response: &PeerResponse, net: &mut impl Net) -> bool {
         let is_ours = |it: &Subscription| {
@@ -106,6 +129,7 @@ impl Role for Viewer {
         net: &mut impl Net,
     ) {
         let Some(message) = inbound::tracker_message(payload, from, net) else { return };
+        let Some(message) = self.authenticate(now, message) else { return };
         let is_good = match &message {
             TrackerMessage::PeerResponse(response) if self.on_loads(now, response, net) => {
                 return self.on_timer(now, net);

@@ -1,8 +1,8 @@
 //! Tickets and passes on the wire, as `docs/spec/tickets.md` specifies them.
 
-use crate::format::{Field, Message, Reader, SignedExtensions, wire_struct};
+use crate::format::{Field, Message, Millis, Reader, SignedExtensions, wire_struct};
 use crate::stream::keys::signed_bytes;
-use crate::{PeerKey, Signature, StreamKey, Ticket};
+use crate::{PeerKey, Signature, StreamKey, Ticket, TimeDelta};
 
 wire_struct! {
     /// A ticket, offered to the origin in exchange for a [`Credential`].
@@ -31,6 +31,34 @@ wire_struct! {
 pub struct SealedTicket(pub Vec<u8>);
 
 wire_struct! {
+    /// A `PeerResponse`, `EdgeResponse` or `Denied` that only one holder can read, and only an origin can make.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct SealedReply {
+        /// How soon the next request is expected, for whatever keeps a browser's socket open.
+        pub next_request_after: TimeDelta as Millis,
+        /// The nonce.
+        pub nonce: [u8; 12],
+        /// The reply.
+        pub message: Ciphertext,
+    }
+}
+
+/// An encrypted message, and its tag.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ciphertext(pub Vec<u8>);
+
+/// A length, then an encrypted message and its 16-byte tag.
+impl Field<'_> for Ciphertext {
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.sized().map(|it| Self(it.to_vec()))
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.sized(|to| _ = to.bytes(&self.0));
+    }
+}
+
+wire_struct! {
     /// A pass: the origin's signed statement that the holder of a key has a valid ticket. It is of
     /// no use without that key.
     #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +67,8 @@ wire_struct! {
         pub relay: bool,
         /// The stream needs tickets, so the holder must ask its own children for passes.
         pub paid: bool,
-        /// Signed fields that later versions add.
+        /// Signed fields. Tag 1 is 8 bytes that are the same in every pass for one ticket. Tag 2, which
+        /// is empty, says that the holder's requests to an origin have a MAC, and the replies are sealed.
         pub extensions: SignedExtensions,
         /// The holder's Ed25519 public key.
         pub holder: [u8; 32],
@@ -102,6 +131,22 @@ impl Field<'_> for SealedTicket {
 }
 
 impl Credential {
+    /// The extension that holds [`Self::ticket_id`].
+    pub const TICKET_ID_TAG: u8 = 1;
+    /// The empty extension of a pass that [is sealed](Self::is_sealed).
+    pub const SEALED_TAG: u8 = 2;
+
+    /// What passes for one ticket have in common. In release 0.3 each holder stands for itself.
+    pub fn ticket_id(&self) -> [u8; 8] {
+        let id = self.extensions.get(Self::TICKET_ID_TAG).and_then(|it| it.first_chunk());
+        *id.or(self.holder.first_chunk()).expect("a key has 32 bytes")
+    }
+
+    /// Whether its holder's requests to an origin have a MAC, and the replies are sealed.
+    pub fn is_sealed(&self) -> bool {
+        self.extensions.get(Self::SEALED_TAG).is_some()
+    }
+
     /// The bytes that the signature covers.
     pub fn signed_bytes(&self, stream: &StreamKey) -> Message {
         signed_bytes(b"swarmcast credential", stream, self)

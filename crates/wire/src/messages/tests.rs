@@ -286,6 +286,17 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                 TrackerMessage::SealedRequest(header, Box::new(SealedRequest { holder, ticket }))
             }
         ),
+        (any::<u16>(), any::<[u8; 12]>(), prop::collection::vec(any::<u8>(), 0..80)).prop_map(
+            |(wait_ms, nonce, message)| {
+                let (next_request_after, message) =
+                    (TimeDelta::millis(wait_ms.into()), Ciphertext(message));
+                TrackerMessage::SealedReply(Box::new(SealedReply {
+                    next_request_after,
+                    nonce,
+                    message,
+                }))
+            }
+        ),
         (shown(), prop_oneof![call(), edge_request()])
             .prop_map(|(shown, call)| TrackerMessage::WithCredential(shown, Box::new(call))),
     ]

@@ -10,7 +10,7 @@ fn ipv6(host: u16) -> SocketAddr {
 
 fn call(tracker: &mut Tracker, from: SocketAddr, message: TrackerMessage) -> Vec<TrackerMessage> {
     let mut net = Notepad::default();
-    tracker.handle(at(1), from, message, &mut net);
+    tracker.handle(at(1), from, (message, &[]), &mut net);
     net.payloads
 }
 

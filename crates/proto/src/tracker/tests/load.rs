@@ -85,7 +85,7 @@ impl Harness {
                 ..RequestHeader::default()
             };
             let ask = TrackerMessage::PeerRequest(header, PARENTS as u8);
-            self.tracker.handle(self.now, from, ask, &mut self.net);
+            self.tracker.handle(self.now, from, (ask, &[]), &mut self.net);
             // As a driver would report it: the TLS handshake.
             self.tracker.on_overhead(if is_tab(from) { 5_500 } else { 0 });
         }

@@ -48,7 +48,7 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
     tracker.handle(
         at(100),
         tab,
-        TrackerMessage::PeerRequest(RequestHeader::default(), 12),
+        (TrackerMessage::PeerRequest(RequestHeader::default(), 12), &[]),
         &mut net,
     );
     net.payloads

@@ -43,6 +43,8 @@ pub(super) struct Host {
     /// What checks relays' passes by the origin's date. It is `None` until the origin has signed its
     /// time, and has `None` in it if that gave no date.
     pub calendar: Option<Option<CredentialVerifier>>,
+    /// The origin's last signed time said that the stream is paid for.
+    pub is_paid: bool,
     /// What its owner said that it may upload, which is all that a relay has to go by.
     max_upload: Option<Rate>,
 }
@@ -64,6 +66,7 @@ impl Host {
             trackers: TrackerClient::new(config, rng),
             latest_epoch: LatestEpoch::default(),
             calendar: None,
+            is_paid: false,
             max_upload: config.max_upload,
         }
     }
@@ -113,7 +116,8 @@ impl Host {
         let is_taken = self.clock.on_time(now, time, stream);
         if is_taken {
             let dated = |unix_s| CredentialVerifier { stream: *stream, wall_clock: (unix_s, now) };
-            self.calendar = Some(time.date().map(dated));
+            (self.calendar, self.is_paid) =
+                (Some(time.date().map(dated)), time.wall_clock().is_some());
             self.trackers.credentials.iter_mut().for_each(|it| it.on_time(now, time));
         }
         is_taken

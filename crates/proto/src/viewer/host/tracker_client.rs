@@ -211,7 +211,10 @@ impl TrackerClient {
             Some(shown) => TrackerMessage::WithCredential(shown, Box::new(request)),
             None => request,
         };
-        net.send_unconnected(address, &request.write());
+        let mut payload = request.write();
+        let for_origin = credentials.filter(|_| index >= self.first_origin());
+        for_origin.and_then(|it| it.mac_key()).inspect(|key| key.add_mac(&mut payload));
+        net.send_unconnected(address, &payload);
     }
 }
 
