@@ -309,6 +309,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [644. A separate tracker stayed free](644-a-tracker-stayed-free.md)
 - [645. An expired relay was believed on a free stream](645-an-expired-relay-on-a-free-stream.md)
 - [646. A listener could read, use and forge the origin's replies](646-a-listener-and-the-origins-replies.md)
+- [647. One pass worked from any number of addresses](647-one-pass-from-many-addresses.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

@@ -9,7 +9,7 @@ use crate::{Instant, SigningKey, StreamKey};
 
 /// A ticket works from this many networks: enough for one person's home and phone, and too few for
 /// a ticket that has been published.
-const NETWORKS_PER_TICKET: usize = 5;
+pub(super) const NETWORKS_PER_TICKET: usize = 5;
 /// The most tickets whose use is tracked. Once the table is full, sharing is no longer detected.
 const MAX_TICKETS: usize = 1 << 21;
 
@@ -32,7 +32,7 @@ pub(crate) struct CredentialIssuer {
 }
 
 /// An IPv4 address, or the /64 within which an IPv6 host picks addresses at will.
-fn network_of(ip: IpAddr) -> u64 {
+pub(super) fn network_of(ip: IpAddr) -> u64 {
     match ip.to_canonical() {
         IpAddr::V4(ip) => ip.to_bits().into(),
         IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
@@ -97,7 +97,7 @@ impl CredentialIssuer {
 }
 
 impl Uses {
-    /// A holder counts once, wherever its requests come from. Its pass works from anywhere, and a
+    /// A holder counts once, wherever its requests come from. Where its pass is shown is counted apart, and a
     /// listener can have it seal the ticket for any number of the listener's addresses. See journal 322.
     fn add(&mut self, network: u64, holder: &[u8; 32]) -> Result<(), Denial> {
         let holder = *holder.first_chunk().expect("a key has 32 bytes");

@@ -12,6 +12,7 @@ mod seal;
 #[cfg(test)]
 mod tests;
 mod tracker_authorizer;
+mod whereabouts;
 
 pub(crate) use self::credentials::Credentials;
 pub(crate) use self::holder_key::HolderKey;

@@ -195,3 +195,17 @@ fn a_crowd_of_callers_without_a_pass_is_thinned_at_once_and_the_oldest_go_first(
     assert!((900..1_000).contains(&closed.len()));
     assert!(closed.iter().map(|conn| conn.0).eq(0..closed.len() as u16));
 }
+
+#[test]
+fn passes_that_one_buyer_fetches_for_friends_work_from_five_networks_at_a_time() {
+    let (mut gate, mut friends) = (gate(), (7..).map(wallet_with_a_pass));
+    let mut from = |number, seconds| {
+        let shown = friends.next().unwrap().show_tracker(11).unwrap();
+        gate.admit(START + TimeDelta::secs(seconds), host(number), 11, Some(&shown), &[]).unwrap()
+    };
+    assert!([2, 3, 4, 5, 6, 2].into_iter().all(|number| from(number, 0).is_ok()));
+    assert_eq!(from(7, 60), Err(Denial::Shared));
+    assert!([2, 3, 4, 5].into_iter().all(|number| from(number, 60).is_ok()));
+    // One has been gone for long enough, as a phone is from the network that it has left.
+    assert_eq!([from(7, 100), from(8, 100)], [Ok(false), Err(Denial::Shared)]);
+}

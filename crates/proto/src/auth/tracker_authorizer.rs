@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 
 use super::check_budget::CheckBudget;
+use super::whereabouts::Whereabouts;
 use super::{CredentialIssuer, CredentialVerifier, HolderKey};
 use crate::wire::{
     Challenge, Credential, CredentialProof, CredentialRequest, Denial, SealedRequest,
@@ -21,6 +22,7 @@ const MEMORY: TimeDelta = TimeDelta::secs(90);
 struct Authorized {
     /// How the signature of its pass begins.
     pass_id: [u8; 32],
+    ticket_id: [u8; 8],
     /// At an origin, if its pass is sealed.
     key: Option<HolderKey>,
     expires_s: u64,
@@ -31,7 +33,14 @@ struct Authorized {
 impl Authorized {
     fn new(now: Instant, pass: &Credential, key: Option<HolderKey>) -> Self {
         let (key, Credential { expires_s, relay, .. }) = (key.filter(|_| pass.is_sealed()), pass);
-        Self { pass_id: id_of(pass), key, expires_s: *expires_s, relay: *relay, seen: now }
+        Self {
+            pass_id: id_of(pass),
+            ticket_id: pass.ticket_id(),
+            key,
+            expires_s: *expires_s,
+            relay: *relay,
+            seen: now,
+        }
     }
 }
 
@@ -47,6 +56,7 @@ pub(crate) struct TrackerAuthorizer {
     authorized: HashMap<SocketAddr, Authorized>,
     /// The caller that is being answered, and its key if its request was made with that.
     caller: Option<(SocketAddr, Option<HolderKey>)>,
+    whereabouts: Whereabouts,
     checks: CheckBudget,
     next_sweep: Instant,
 }
@@ -60,6 +70,7 @@ impl TrackerAuthorizer {
             issuer: None,
             authorized,
             caller: None,
+            whereabouts: Whereabouts::default(),
             checks,
             next_sweep: now + MEMORY,
         }
@@ -99,11 +110,12 @@ impl TrackerAuthorizer {
             Some(shown) => self.check(now, from, cookie, shown)?,
             None => Err(Denial::Missing),
         };
-        let is_holders = |peer: Authorized| match peer.key {
+        let may_use = |peer: Authorized| match peer.key {
             Some(key) if !key.has_made(request) => Err(Denial::Invalid),
-            _ => Ok(peer),
+            _ if peer.relay || !self.paid => Ok(peer),
+            _ => self.whereabouts.note(peer.ticket_id, from.ip(), now, now - MEMORY).map(|()| peer),
         };
-        Some(match checked.and_then(is_holders) {
+        Some(match checked.and_then(may_use) {
             Ok(peer) => {
                 self.caller = Some((from, peer.key));
                 self.remember(from, Authorized { seen: now, ..peer });
@@ -208,6 +220,7 @@ impl TrackerAuthorizer {
         if now >= self.next_sweep {
             self.next_sweep = now + MEMORY;
             self.authorized.retain(|_, peer| now - peer.seen < MEMORY);
+            self.whereabouts.forget_before(now - MEMORY);
             if let Some(issuer) = &mut self.issuer {
                 issuer.forget_expired(self.verifier.unix_s(now));
             }
