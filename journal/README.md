@@ -310,6 +310,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [645. An expired relay was believed on a free stream](645-an-expired-relay-on-a-free-stream.md)
 - [646. A listener could read, use and forge the origin's replies](646-a-listener-and-the-origins-replies.md)
 - [647. One pass worked from any number of addresses](647-one-pass-from-many-addresses.md)
+- [648. Keys that outlast a ticket](648-keys-that-outlast-a-ticket.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

@@ -154,6 +154,13 @@ impl TrackerAuthorizer {
         }))
     }
 
+    /// For how long the pass of a caller is still good, on a paid stream.
+    pub fn time_left(&self, now: Instant, caller: SocketAddr) -> Option<TimeDelta> {
+        let expires_s = self.authorized.get(&caller).filter(|_| self.paid)?.expires_s;
+        let left_s = expires_s.saturating_sub(self.verifier.unix_s(now));
+        Some(TimeDelta::secs(left_s.min(u32::MAX.into()) as i64))
+    }
+
     /// What seals a message to this address, if anything is to.
     pub fn key_for(&self, to: SocketAddr) -> Option<HolderKey> {
         match self.caller {

@@ -19,6 +19,7 @@ use std::ops::Range;
 pub use self::leases::EdgeStats;
 pub use self::object::ObjectName;
 pub(crate) use self::server::{EdgeServer, Price};
+pub(crate) use self::store::withhold_next_key;
 pub use self::store::{Lookup, ObjectStore, object_key_prefix};
 use crate::TimeDelta;
 pub use crate::wire::{Purpose, Server};

@@ -98,7 +98,7 @@ wire_struct! {
         pub period: u32,
         /// That period's key.
         pub current: u64,
-        /// The next period's key.
+        /// The next period's key, or 0 if the viewer's ticket will have run out by then.
         pub next: u64,
     }
 }
@@ -110,7 +110,7 @@ impl ObjectKeys {
     /// The key in the name of object `number`, if it is one of these.
     pub fn of(&self, number: u32) -> Option<u64> {
         let index = (number / OBJECTS_PER_KEY).checked_sub(self.period)?;
-        [self.current, self.next].get(index as usize).copied()
+        [self.current, self.next].get(index as usize).copied().filter(|&key| key != 0)
     }
 }
 
