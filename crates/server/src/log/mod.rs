@@ -167,3 +167,20 @@ fn create_durably(folder: &Path) -> io::Result<()> {
     fs::create_dir_all(&folder)?;
     folder.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Release 0.1 framed its records as we do, and laid their manifests out otherwise.
+    #[test]
+    fn a_log_of_an_older_layout_is_left_alone_and_not_only_blamed_on_the_key() {
+        let data = tempfile::tempdir().unwrap();
+        let folder = DataFolder::lock(data.path()).unwrap();
+        let segment = Folder::new(&segments_in(data.path())).path_of(0);
+        fs::write(&segment, frame::frame(b"an older manifest")).unwrap();
+        let error = Log::open(folder, &crate::samples::key().stream(), 0).err().unwrap();
+        assert!(error.to_string().contains("release 0.1"), "{error}");
+        assert_eq!(fs::read(segment).unwrap(), frame::frame(b"an older manifest"));
+    }
+}
