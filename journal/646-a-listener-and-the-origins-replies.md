@@ -13,6 +13,7 @@ To sign the viewer's address would not have helped. A listener would give its ow
 
 **What it cost.** 10 bytes on each request of a paid stream, about 33 on each reply, and 12 on each pass. The origin does an X25519 for each pass that it checks, and keeps 33 more bytes for each caller. The time that takes was not measured.
 A viewer with no ticket may be told so at its second request, up to a second later. A paying browser's requests no longer get TCP's round trip written into them, and carry the one that it has measured.
+The lab's attackers rewrite their requests without the MAC, so on a paid stream the origin refuses them. No scenario has both.
 A standby must be upgraded with its origin, since the holders of new passes ignore its plain answers.
 
 **What is left.** A listener can still send a request on unchanged from its own address. That draws a lease which nobody can use, and it can replay an earlier reply.

@@ -17,6 +17,8 @@ pub fn verify(cache: &mut GenerationCache, generation: Generation) {
 pub struct Notepad {
     pub messages: Vec<(ConnectionId, Vec<u8>)>,
     pub payloads: Vec<wire::TrackerMessage>,
+    /// The same as they were sent, with any MAC, which parsing leaves out.
+    pub unparsed: Vec<Vec<u8>>,
     pub closed: Vec<ConnectionId>,
     /// Every connection leads to a tab.
     pub to_tabs: bool,
@@ -56,5 +58,6 @@ impl Net for Notepad {
 
     fn send_unconnected(&mut self, _: SocketAddr, payload: &[u8]) {
         self.payloads.extend(wire::TrackerMessage::parse(payload));
+        self.unparsed.push(payload.to_vec());
     }
 }
