@@ -23,9 +23,17 @@ export class Expiry {
     this.#due = now + wanted;
     // Until its end it leaves the site's own opacity. With a `delay` in its place, Chromium would wait for a script.
     const timing = { duration: wanted, easing: "step-end", fill: "forwards" };
-    this.#animation = this.#video.animate({ opacity: 0 }, timing);
+    this.#animation = this.#video.animate(this.#canFade() ? { opacity: 0 } : { scale: 0 }, timing);
     // It would otherwise count from the next paint, and a hidden page has none.
     this.#animation.startTime = now;
+  }
+
+  /** A site's `!important` opacity, or a transition of it that is under way, overrules any animation. */
+  #canFade() {
+    const trial = this.#video.animate({ opacity: 0 }, { fill: "forwards" });
+    const { opacity } = this.#video.ownerDocument.defaultView.getComputedStyle(this.#video);
+    trial.cancel();
+    return !(opacity > 0);
   }
 
   cancel() {

@@ -151,8 +151,7 @@ test("the origin's own limit holds, with no script having to run then", async (t
   assert((await page.evaluate(delayWhenLastShown)) < 6);
 });
 
-test("the screen itself loses its picture while the page's thread is held", async (t) => {
-  const { page } = await watch(t);
+async function expectBlankWhileHeld(page) {
   // A screenshot would wait for the thread, but these frames come from the compositor.
   const screen = await page.context().newCDPSession(page);
   let latest;
@@ -182,6 +181,19 @@ test("the screen itself loses its picture while the page's thread is held", asyn
   await held;
   assert(!isLeft, "the picture stayed");
   await until(page, () => showsPicture());
+}
+
+test("the screen itself loses its picture while the page's thread is held", async (t) => {
+  await expectBlankWhileHeld((await watch(t)).page);
+});
+
+test("so it does on a site whose style insists that the video is opaque", async (t) => {
+  const { page } = await watch(t);
+  await page.addStyleTag({ content: "video { opacity: 1 !important }" });
+  // The style counts from the next animation on.
+  await page.evaluate(() => (window.earlier = video.getAnimations()));
+  await page.waitForFunction(() => video.getAnimations().some((it) => !earlier.includes(it)));
+  await expectBlankWhileHeld(page);
 });
 
 test("a seek back is undone, and a source that never opens is not fed for ever", async (t) => {
