@@ -19,4 +19,4 @@ A standby must be upgraded with its origin, since the holders of new passes igno
 **What is left.** A listener can still send a request on unchanged from its own address. That draws a lease which nobody can use, and it can replay an earlier reply.
 What an app fetches by plain HTTP can be read, and the keys with it. A free stream has no holder key, so there a forged answer can still say that the swarm is full.
 
-**Tests.** The six whose names begin `a_listener_cannot` or `a_listener_who_sends`, and `a_viewer_is_told_what_is_wrong_with_its_ticket`, in `hostile`.
+**Tests.** Those whose names begin `a_listener_cannot` or `a_listener_who_sends`, of which the one about a full free stream is expected to fail, and `a_viewer_is_told_what_is_wrong_with_its_ticket`, in `hostile`.
