@@ -335,6 +335,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [353. A lagging ladder, and a loop of half a minute](353-a-lagging-ladder.md)
 - [354. Telling the queue of the end, unasked](354-telling-the-queue-unasked.md)
 - [355. More drawn sequences](355-more-drawn-sequences.md)
+- [580. A viewer heard of a takeover, and then waited](580-a-lease-from-the-standby.md)
 
 ## Bugs of 0.3: the player
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use swarmcast_proto::edge::HttpSources;
-use swarmcast_proto::wire::{EdgeResponse, Server, TrackerMessage};
+use swarmcast_proto::wire::{EdgeDecision, EdgeResponse, Server, TrackerMessage};
 use swarmcast_proto::{Claims, Epoch, Event, Manifest, Rate, State, Ticket, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, pair_with};
@@ -231,4 +231,31 @@ fn a_viewer_with_no_peers_gets_all_that_others_do_of_an_origin_that_is_lost() {
         with_peers.saturating_sub(with_none)
     });
     assert_eq!(losses.max(), Some(0), "known issue: it lost the last generations");
+}
+
+#[test]
+fn a_viewer_with_no_peers_asks_the_standby_for_a_lease_as_soon_as_it_hears_of_the_takeover() {
+    for offset_ms in (0..1_000).step_by(200) {
+        let mut swarm = pair_with(0, |_| {});
+        let viewer = swarm.join_with_no_peers();
+        swarm.gather(0);
+        swarm.run(TimeDelta::millis(offset_ms));
+        swarm.hosts.remove(&ORIGIN);
+        let is_granted = Rc::new(Cell::new(false));
+        let seen = is_granted.clone();
+        swarm.meddler = Some(Box::new(move |it| {
+            if let Some(TrackerMessage::EdgeResponse(response)) = it.payload() {
+                seen.set(seen.get() || matches!(response.decision, EdgeDecision::Granted(_)));
+            }
+            vec![it]
+        }));
+        let lost = swarm.now;
+        while !is_granted.get() {
+            assert!(swarm.now - lost < TimeDelta::secs(5), "the standby grants nothing");
+            swarm.run(TimeDelta::millis(1));
+        }
+        swarm.run(TimeDelta::millis(100));
+        let is_standbys = |(_, event): &(_, Event)| matches!(event, Event::Fetch(fetch) if fetch.name.epoch.is_standby());
+        assert!(swarm.hosts[&viewer].events.iter().any(is_standbys), "lost at {offset_ms} ms");
+    }
 }
