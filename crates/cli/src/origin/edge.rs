@@ -125,6 +125,16 @@ fn write_secret(path: &Path, text: &str) -> Result<()> {
         .with_context(|| path.display().to_string())
 }
 
+/// The lines that name the origins to nginx, in the order in which it is to ask them for HLS.
+fn hls_servers(origin: &str, standby: Option<&str>) -> String {
+    let server = |name, how| format!("server {name} max_conns=32 {how};");
+    let Some(standby) = standby else { return server(origin, "max_fails=0") };
+    // nginx has only two ranks, and takes turns within each. A great weight makes a third.
+    let second = server(standby, "max_fails=0 backup weight=1000000000");
+    [server(origin, "fail_timeout=60s"), second, server(origin, "max_fails=0 backup")]
+        .join("\n    ")
+}
+
 fn nginx_config(file: &NginxFile, budget: Rate) -> String {
     let NginxFile { url, link, secret, key_prefix, serves_hls, authority: trusted, .. } = file;
     let (scheme, rest) = url.split_once("://").unwrap_or_default();
@@ -139,20 +149,11 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
     let host = authority.strip_suffix(&format!(":{port}")).unwrap_or(authority);
     let if_https =
         |text: &str, otherwise: &str| if scheme == "https" { text } else { otherwise }.into();
-    let hls_servers = match &link.standby {
-        None => format!("server {} max_fails=0 max_conns=32;", link.origin),
-        Some(standby) => ["fail_timeout=60s", "max_fails=0 backup"]
-            .map(|how| {
-                [&link.origin, standby].map(|name| format!("server {name} max_conns=16 {how};"))
-            })
-            .concat()
-            .join("\n    "),
-    };
     let standby = link.standby.as_ref().unwrap_or(&link.origin);
     let values = [
         ("trusted", trusted.display().to_string().replace('\\', "\\\\").replace('"', "\\\"")),
         ("origin_name", EdgeCertificate::NAME.into()),
-        ("hls_servers", hls_servers),
+        ("hls_servers", hls_servers(&link.origin, link.standby.as_deref())),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("host", host.into()),
@@ -269,5 +270,15 @@ impl EdgeMeter {
                     .into(),
         });
         reading.warnings.extend(warning);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_edge_asks_the_first_origin_for_hls_first() {
+        let servers = super::hls_servers("first:1", Some("second:1"));
+        let asked_in_turn = Vec::from_iter(servers.lines().filter(|it| !it.contains("backup")));
+        assert!(matches!(asked_in_turn[..], [only] if only.contains("first:1")), "{servers}");
     }
 }
