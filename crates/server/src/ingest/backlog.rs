@@ -13,6 +13,8 @@ use crate::clock;
 const STALL: TimeDelta = TimeDelta::secs(1);
 /// Timestamps and arrivals differ by this much in a stream that comes in real time.
 const JITTER: TimeDelta = TimeDelta::millis(300);
+/// A stream that is less behind than it has ever been, by this much, is making up a backlog.
+const GAIN: TimeDelta = TimeDelta::millis(20);
 /// A stream that has come in real time for this long has no backlog. Its writer dropped video, or
 /// stood still with us, and its timestamps do not show that.
 const STEADY: TimeDelta = TimeDelta::secs(3);
@@ -86,7 +88,7 @@ impl BacklogDater {
 impl Backlog {
     fn is_over(&mut self, now: Instant) -> bool {
         let behind = now - self.due;
-        if behind + JITTER < self.best.0 {
+        if behind + GAIN < self.best.0 {
             self.best = (behind, now);
         }
         let (best, since) = self.best;
@@ -116,6 +118,12 @@ mod tests {
         frames.collect()
     }
 
+    /// Whether a backlog that comes at so many thousandths of real time is dated by when it was made.
+    fn is_dated_truly(speed: i64) -> bool {
+        let dates = dates(|made| Some(22_000 + (made - 2_000) * 1_000 / speed));
+        dates.iter().all(|&(made, now, date)| now < 22_300 || date < made + 400)
+    }
+
     #[test]
     fn a_backlog_is_dated_no_later_than_it_was_made_however_slowly_it_is_made_up() {
         for percent in [125, 200, 1_000, 100_000] {
@@ -127,11 +135,21 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue"]
     fn a_backlog_on_a_link_with_little_to_spare_is_not_dated_as_new() {
-        let dates = dates(|made| Some(22_000 + (made - 2_000) * 100 / 105));
-        let is_true = |&(made, now, date): &(i64, i64, i64)| now < 22_300 || date < made + 400;
-        assert!(dates.iter().all(is_true), "known issue: it is believed after 3 s");
+        assert_eq!([1_010, 1_050, 1_090].map(is_dated_truly), [true; 3]);
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn nor_is_one_on_a_link_with_next_to_nothing_to_spare() {
+        assert!(is_dated_truly(1_002), "known issue: it is believed after 3 s");
+    }
+
+    #[test]
+    fn jitter_does_not_keep_a_writer_that_stood_still_with_us_from_being_believed() {
+        let jitter = |made: i64| made * 7_919 % 997 % 35;
+        let dates = dates(|made| Some(20_000 + made + jitter(made)));
+        assert!(dates.iter().all(|&(_, now, date)| now < 26_000 || date == now));
     }
 
     #[test]
