@@ -338,6 +338,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [580. A viewer heard of a takeover, and then waited](580-a-lease-from-the-standby.md)
 - [585. The edge asks one origin first](585-one-playlist.md)
 - [584. A backlog that shrinks slowly](584-a-backlog-that-shrinks-slowly.md)
+- [586. Stalled downloads did not fit a lowered cap](586-stalled-downloads-and-a-lowered-cap.md)
 
 ## Bugs of 0.3: the player
 

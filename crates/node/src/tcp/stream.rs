@@ -214,6 +214,17 @@ impl Connection {
         counts.unacked == 0 && !counts.mute.is_muted()
     }
 
+    #[cfg(all(test, target_os = "linux"))]
+    pub(super) fn never_time_out(&self) {
+        SockRef::from(&self.stream).set_tcp_user_timeout(None).unwrap();
+    }
+
+    /// The IP bytes that the peer has not acknowledged, if all were written before `time`.
+    pub(super) fn unacked_since(&self, time: Instant) -> usize {
+        let counts = self.counts.lock();
+        if counts.last_write < time { counts.unacked } else { 0 }
+    }
+
     /// Pays for what the kernel has sent unasked. Returns whether the connection may stay open.
     pub(super) fn settle(&self, now: Instant) -> bool {
         let (info, mut counts) = (os::tcp_info((&self.stream).into()), self.counts.lock());
