@@ -339,6 +339,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [585. The edge asks one origin first](585-one-playlist.md)
 - [584. A backlog that shrinks slowly](584-a-backlog-that-shrinks-slowly.md)
 - [586. Stalled downloads did not fit a lowered cap](586-stalled-downloads-and-a-lowered-cap.md)
+- [587. `watch` with an earlier broadcast's link](587-an-earlier-broadcasts-link.md)
 
 ## Bugs of 0.3: the player
 

@@ -2,6 +2,7 @@
 
 mod finding;
 mod https_only;
+mod old_link;
 mod pace;
 mod servers;
 mod udp;
@@ -16,6 +17,7 @@ use anyhow::{Result, ensure};
 use swarmcast_proto::StreamUrl;
 
 use self::finding::{Finding, Outcome};
+pub use self::old_link::OldLink;
 use self::servers::Role;
 use crate::link_file;
 

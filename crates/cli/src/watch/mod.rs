@@ -82,7 +82,7 @@ pub fn run(args: &Args) -> Result<()> {
     })?;
     status.note(players.lock().directions());
 
-    let mut progress = Progress::default();
+    let mut progress = Progress::new(&args.link);
     while !client.wait_timeout(POLL_INTERVAL) && !stop.is_asked() && players.lock().is_open() {
         let renditions = client.renditions();
         let players_choice = players.lock().offer_renditions(&renditions);

@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use swarmcast_client::{Nat, Reach, Refusal, Rendition, State, Stats};
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{StreamUrl, TimeDelta};
 
 use super::players::Players;
+use crate::check::OldLink;
 use crate::quantity::{megabits, megabytes};
 use crate::status::Meter;
 
 /// Connecting for longer than this deserves a hint.
 const USUAL_CONNECT: TimeDelta = TimeDelta::secs(10);
 
-#[derive(Default)]
 pub struct Progress {
+    old_link: OldLink,
     /// For how long it has been connecting.
     connecting: TimeDelta,
     played: u64,
@@ -22,6 +23,11 @@ pub struct Progress {
 }
 
 impl Progress {
+    pub fn new(link: &StreamUrl) -> Self {
+        let (connecting, played, received, sent) = Default::default();
+        Self { old_link: OldLink::new(link), connecting, played, received, sent }
+    }
+
     pub fn describe(
         &mut self,
         stats: &Stats,
@@ -50,6 +56,11 @@ impl Progress {
 
     fn headline(&mut self, stats: &Stats, in_player: Duration) -> String {
         let has_played = std::mem::replace(&mut self.played, stats.played) < stats.played;
+        // An origin that queues us or turns us away has said why, and is spared the question.
+        let is_waiting = !has_played && matches!(stats.state, State::Connecting | State::Live);
+        if let Some(why) = self.old_link.poll(is_waiting) {
+            return why.into();
+        }
         match (stats.state, stats.delay.filter(|_| has_played)) {
             (State::Connecting, _) if self.connecting > USUAL_CONNECT => {
                 "still connecting (`swarmcast check LINK` says why)".into()

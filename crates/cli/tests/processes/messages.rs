@@ -34,3 +34,12 @@ fn the_origin_counts_its_whole_audience_apart_from_those_that_it_feeds() {
     let (_encoder, _viewers) = (Encoder::start(&mut origin), rig.viewers(8));
     origin.wait_to_say("live: 8 watching, 0 queued, in ");
 }
+
+#[test]
+fn a_viewer_with_an_earlier_broadcasts_link_says_so() {
+    let (old, new) = (Rig::new(), Rig::new());
+    drop(old.origin("--listen 127.0.0.1:0 --cap 12Mbit"));
+    let _origin = new.origin("--listen 127.0.0.1:0 --cap 12Mbit");
+    let viewer = Viewer::recording(&old.link().replace(&old.address(), &new.address()), "");
+    viewer.process.wait_to_say("its server now has another broadcast");
+}
