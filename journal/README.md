@@ -340,6 +340,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [584. A backlog that shrinks slowly](584-a-backlog-that-shrinks-slowly.md)
 - [586. Stalled downloads did not fit a lowered cap](586-stalled-downloads-and-a-lowered-cap.md)
 - [587. `watch` with an earlier broadcast's link](587-an-earlier-broadcasts-link.md)
+- [581. A keyframe that one feed lost](581-a-keyframe-that-was-due.md)
+- [582. A lag that nobody knows](582-a-lag-that-nobody-knows.md)
+- [583. An origin whose video reaches nobody](583-an-origin-that-reaches-nobody.md)
 
 ## Bugs of 0.3: the player
 

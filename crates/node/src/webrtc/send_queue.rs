@@ -100,6 +100,8 @@ mod tests {
             is_unwatched: false,
             keyframe: None,
             full_mac: None,
+            feeds_no_swarm: false,
+            is_deserted: false,
         });
         queue.send(now, to, &[5; 1_200]);
         assert_eq!(queue.queued.len(), 0);

@@ -2,13 +2,14 @@
 //!
 //! Safety needs no agreement, since each signs only in epochs of its own and viewers follow the
 //! highest. So this is only a failure detector: a passive origin takes over when nobody is
-//! broadcasting, or the other falls behind the feed, and an active one gives way as soon as it hears
-//! of a higher epoch. All the evidence is signed: heartbeats, and manifests that viewers relay.
+//! broadcasting, or the other falls behind the feed or reaches no viewers, and an active one gives way
+//! as soon as it hears of a higher epoch. The evidence is in heartbeats, and in manifests that viewers relay.
 //!
 //! The other's silence counts only while we are running, and are not cut off ourselves. See journal 342.
 
 use std::net::SocketAddr;
 
+use super::delivery::Delivery;
 use super::feed_lag::FeedLag;
 use super::heartbeat_key::{self, HeartbeatKey};
 use super::progress::{FeedHistory, RelayedProgress};
@@ -70,6 +71,7 @@ pub(super) struct Failover {
     pub input_ended: bool,
     pub feed: FeedHistory,
     pub lag: FeedLag,
+    pub delivery: Delivery,
     /// Heartbeats have shown it broadcasting since we became passive.
     hears_partner: bool,
     /// What we go by instead, if it was a viewer that told us of the partner's epoch.
@@ -110,6 +112,7 @@ impl Failover {
             input_ended: false,
             feed: FeedHistory::new(params),
             lag: FeedLag::new(params.history),
+            delivery: Delivery::new(params, now),
             hears_partner: false,
             relayed: None,
             next_poll: now,
@@ -145,6 +148,8 @@ impl Failover {
             is_unwatched: self.is_unwatched,
             keyframe: self.lag.report(|came| self.stamp(came)),
             full_mac: None,
+            feeds_no_swarm: self.delivery.feeds_no_swarm(),
+            is_deserted: self.delivery.is_deserted(now),
         }))
     }
 
@@ -278,6 +283,7 @@ impl Failover {
         }
         let report = (heartbeat.epoch, heartbeat.durable_frames);
         self.feed.on_partner(now, heartbeat.is_active.then_some(report));
+        self.delivery.on_heartbeat(now, heartbeat, !self.is_active && self.feed.has_input(now));
         self.is_unwatched &= heartbeat.is_active && heartbeat.has_input;
         let comes_first = match (self.is_unwatched, heartbeat.is_unwatched) {
             (true, false) => true,
@@ -307,11 +313,13 @@ impl Failover {
     pub fn give_way(&mut self, now: Instant) {
         (self.is_active, self.hears_partner, self.is_unwatched) = (false, false, false);
         self.partner_active = now + self.params.progress_timeout;
+        self.delivery.on_change(now, self.is_partner_alive(now) && self.delivery.feeds_no_swarm());
     }
 
     pub fn take_over(&mut self, now: Instant) {
         self.is_unwatched = now - self.heard > self.params.heartbeat_interval * 2;
         (self.is_active, self.relayed) = (true, None);
+        self.delivery.on_change(now, false);
     }
 
     /// If it is time to take over, the date from which the partner's input may not have gone out.
@@ -335,6 +343,7 @@ impl Failover {
         if self.standstills.awake_since(now, since) > patience {
             return Some(last_seen);
         }
-        self.feed.partner_behind().filter(|_| self.is_partner_alive(now))
+        let ailing = self.feed.partner_behind().or(self.delivery.overdue_since());
+        ailing.filter(|_| self.is_partner_alive(now))
     }
 }

@@ -82,6 +82,11 @@ impl FeedLag {
         latest.map_or(TimeDelta::ZERO, |(own, partners)| (own - partners).max(TimeDelta::ZERO))
     }
 
+    /// Whether the other has lately named no keyframe at all.
+    pub fn is_unknown(&self) -> bool {
+        self.partners.is_empty()
+    }
+
     /// From when on our keyframes are ones that the other had not had before `since`.
     pub fn own_date(&self, since: Instant) -> Instant {
         let had = self.matches().find(|&(_, partners)| partners < since);

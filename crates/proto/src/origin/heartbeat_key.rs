@@ -35,7 +35,9 @@ impl HeartbeatKey {
             Some((claimed, right)) => is_same(claimed, right),
             None => {
                 heartbeat.stamp != marked(heartbeat.stamp)
-                    && !heartbeat.is_unwatched
+                    && !(heartbeat.is_unwatched
+                        || heartbeat.feeds_no_swarm
+                        || heartbeat.is_deserted)
                     && heartbeat.keyframe.is_none()
             }
         };

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rand_chacha::ChaCha8Rng;
 
 use super::OriginConfig;
+use super::cadence::Cadence;
 use super::contract::Contract;
 use super::failover::FrameCounts;
 use super::segmenter::{Segment, Segmenter};
@@ -25,6 +26,7 @@ const KEPT_INPUT: TimeDelta = TimeDelta::secs(3);
 #[derive(Default)]
 struct Input {
     segmenter: Segmenter,
+    cadence: Cadence,
     contract: Contract,
     next_seq: u32,
     /// The date of the last keyframe that was signed.
@@ -40,6 +42,8 @@ pub(super) struct Signer {
     pub softens: bool,
     /// And this, from one takeover to the next. See [`Manifest::feed_lag`].
     pub feed_lag: TimeDelta,
+    /// And this. See [`Manifest::is_lag_unknown`].
+    pub is_lag_unknown: bool,
     key: SigningKey,
     params: &'static SeedingParams,
     catch_ups: u8,
@@ -51,6 +55,7 @@ pub(super) struct Signer {
     pub small_mtu: bool,
     /// It signs nothing, and keeps the last few seconds of input in case it must take over.
     is_passive: bool,
+    has_partner: bool,
     /// One for each rendition.
     inputs: Vec<Input>,
     pub frames: FrameCounts,
@@ -72,6 +77,7 @@ impl Signer {
             loads: Vec::new(),
             softens: false,
             feed_lag: TimeDelta::ZERO,
+            is_lag_unknown: false,
             key: config.key.clone(),
             params: &config.params.seeding,
             catch_ups: 0,
@@ -84,6 +90,7 @@ impl Signer {
             clock_began: now,
             small_mtu: false,
             is_passive: config.partner.is_some(),
+            has_partner: config.partner.is_some(),
             inputs: vec![Input::default()],
             frames: FrameCounts::default(),
             unrecorded: VecDeque::new(),
@@ -123,7 +130,10 @@ impl Signer {
             return;
         }
         self.input(rendition);
-        let segmenter = &mut self.inputs[index].segmenter;
+        let Input { segmenter, cadence, .. } = &mut self.inputs[index];
+        if self.has_partner && frames > 0 && cadence.misses_keyframe(came, keyframe) {
+            segmenter.on_missing_keyframe();
+        }
         if came < self.clock_began || self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
             segmenter.await_keyframe();
         } else {
@@ -172,6 +182,7 @@ impl Signer {
                     began: now,
                     keyframe: false,
                     picture_id: None,
+                    is_keyframe_missing: false,
                     small_mtu: false,
                     bytes: Vec::new(),
                 };
@@ -218,9 +229,15 @@ impl Signer {
         let (id, input) = (self.next(rendition), &mut self.inputs[usize::from(rendition)]);
         let bitrate = input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE);
         let mut fields = self.extensions.clone();
+        if cut.is_keyframe_missing {
+            fields = Manifest::with_missing_keyframe(&fields).unwrap_or(fields);
+        }
         if cut.keyframe {
             if let Some(id) = cut.picture_id {
                 fields = Manifest::with_picture_id(&fields, id).unwrap_or(fields);
+                if self.is_lag_unknown {
+                    fields = Manifest::with_unknown_lag(&fields).unwrap_or(fields);
+                }
             }
             if self.feed_lag > SKEW {
                 fields = Manifest::with_feed_lag(&fields, self.feed_lag).unwrap_or(fields);

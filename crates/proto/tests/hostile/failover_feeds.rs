@@ -1,6 +1,6 @@
 //! Two origins that get the same video at different times. The rig checks that none is played twice.
 
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, pair_with};
 use crate::failover_progress::{ended, finish};
@@ -106,7 +106,6 @@ fn a_standby_whose_own_encoder_lags_repeats_nothing() {
 
 /// Nobody knows the lag, and the newcomer has not played the keyframe at which the standby begins.
 #[test]
-#[should_panic = "known issue"]
 fn a_lagging_standby_that_has_never_heard_the_origin_takes_no_newcomer_back_in_time() {
     let (mut swarm, lag) = (pair_with(0, |_| {}), TimeDelta::secs(4));
     cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
@@ -117,16 +116,22 @@ fn a_lagging_standby_that_has_never_heard_the_origin_takes_no_newcomer_back_in_t
     swarm.run(TimeDelta::secs(2));
     swarm.assert_all_play();
     swarm.hosts.remove(&ORIGIN);
-    assert_eq!(repeats_at_takeover(&mut swarm), 0, "known issue: older video followed newer");
+    assert_eq!(repeats_at_takeover(&mut swarm), 0);
 }
 
-/// The origin's feed loses a keyframe, and this much `before` it, just as the two are parted.
-fn repeats_after_a_lost_keyframe(before: TimeDelta) -> usize {
+/// The origin's feed is to lose the keyframe whose time is returned, and this much `before` it.
+fn pair_that_will_lose_a_keyframe(before: TimeDelta) -> (Swarm, Instant) {
     let mut swarm = pair_with(3, |_| {});
     let past_keyframe = TimeDelta::micros(swarm.now.as_micros() % KEYFRAME_INTERVAL.as_micros());
     let keyframe = swarm.now - past_keyframe + KEYFRAME_INTERVAL * 2;
     let lost = keyframe - before..=keyframe;
     swarm.origin().1.path = Some(Box::new(move |it| (!lost.contains(&it)).then_some(it)));
+    (swarm, keyframe)
+}
+
+/// That happens just as the two are parted.
+fn repeats_after_a_lost_keyframe(before: TimeDelta) -> usize {
+    let (mut swarm, keyframe) = pair_that_will_lose_a_keyframe(before);
     swarm.run(keyframe - TimeDelta::millis(300) - swarm.now);
     cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
     repeats_at_takeover(&mut swarm)
@@ -137,10 +142,18 @@ fn a_keyframe_that_was_lost_in_a_gap_of_the_origins_feed_takes_no_viewer_back() 
     assert_eq!([400, 700].map(TimeDelta::millis).map(repeats_after_a_lost_keyframe), [0, 0]);
 }
 
-/// The dates show no gap, so viewers take a keyframe just before what they last played for the next.
+/// The dates show no gap, but a keyframe was due.
 #[test]
-#[should_panic = "known issue"]
 fn a_keyframe_that_is_all_that_the_origins_feed_lost_takes_no_viewer_back() {
-    let repeats = repeats_after_a_lost_keyframe(TimeDelta::ZERO);
-    assert_eq!(repeats, 0, "known issue: video was played twice");
+    assert_eq!(repeats_after_a_lost_keyframe(TimeDelta::ZERO), 0);
+}
+
+#[test]
+fn nor_does_it_if_the_origin_is_lost_just_afterwards() {
+    for after_ms in (20..400).step_by(45) {
+        let (mut swarm, keyframe) = pair_that_will_lose_a_keyframe(TimeDelta::ZERO);
+        swarm.run(keyframe + TimeDelta::millis(after_ms) - swarm.now);
+        swarm.hosts.remove(&ORIGIN);
+        assert_eq!(repeats_at_takeover(&mut swarm), 0, "lost {after_ms} ms after it");
+    }
 }

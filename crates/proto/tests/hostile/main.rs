@@ -3,6 +3,7 @@
 mod addresses;
 mod endings;
 mod failover;
+mod failover_delivery;
 mod failover_feeds;
 mod failover_progress;
 mod failover_silence;

@@ -249,6 +249,8 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                     is_unwatched: echo & 2 > 0,
                     keyframe: (echo & 4 > 0).then_some(KeyframeReport { hash: echo, stamp }),
                     full_mac: (echo & 8 > 0).then_some(mac),
+                    feeds_no_swarm: echo & 16 > 0,
+                    is_deserted: echo & 32 > 0,
                 })
             }
         ),

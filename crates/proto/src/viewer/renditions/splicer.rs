@@ -18,6 +18,9 @@ const CLEAR: TimeDelta = TimeDelta::millis(450);
 /// an origin leaves out only the names that recur within half a minute.
 const NAME_MEMORY: TimeDelta = TimeDelta::secs(20);
 
+/// An origin that could not measure how far its feed lags is taken to lag by up to this much.
+const UNKNOWN_LAG: TimeDelta = TimeDelta::secs(8);
+
 /// A point in the broadcast that is the same in every rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Position(Epoch, TimeDelta);
@@ -39,6 +42,8 @@ struct LastPlay {
     position: Position,
     at: Instant,
     delay: TimeDelta,
+    /// The date since which it has played with no gap, and so knows the keyframes by name.
+    named_since: Instant,
 }
 
 /// A switch that has yet to reach its keyframe.
@@ -89,14 +94,19 @@ impl Splicer {
             let date = now - *delay - generation.manifest().feed_lag();
             position.0 != last.position.0 && date < cut.frontier
         });
-        let is_repeat = is_repeat || self.was_played_in_another_run(now, generation.manifest());
+        let is_repeat = is_repeat || self.may_go_back(now, generation.manifest(), *delay);
         generation.manifest().keyframe && follows && !is_repeat && now + HANDOVER <= *deadline
     }
 
-    fn was_played_in_another_run(&self, now: Instant, manifest: &Manifest) -> bool {
+    /// Whether a keyframe of another run has been played, or may be older than all that we know by name.
+    fn may_go_back(&self, now: Instant, manifest: &Manifest, delay: TimeDelta) -> bool {
+        let run = manifest.id.epoch.run();
+        let Some(last) = self.last.filter(|last| last.position.0 != run) else { return false };
         let is_it = |&(id, at): &_| manifest.picture_id() == Some(id) && now - at < NAME_MEMORY;
-        self.last.is_some_and(|last| last.position.0 != manifest.id.epoch.run())
-            && self.names.iter().any(is_it)
+        let may_be_older = manifest.is_lag_unknown()
+            && last.position.0.is_standby() != run.is_standby()
+            && now - delay - UNKNOWN_LAG < last.named_since;
+        may_be_older || self.names.iter().any(is_it)
     }
 
     /// What comes from now on is of another rendition. `at` is the keyframe that the old one had reached.
@@ -111,8 +121,8 @@ impl Splicer {
     /// Passes an event on, unless it is a play or a skip from before the new rendition begins.
     #[inline]
     pub fn pass(&mut self, now: Instant, event: Event, out: &mut VecDeque<Event>) {
-        if let Event::Play { generation, .. } = &event
-            && self.was_played_in_another_run(now, generation.manifest())
+        if let Event::Play { generation, delay, .. } = &event
+            && self.may_go_back(now, generation.manifest(), *delay)
         {
             self.cut(None, Instant::LONG_AGO);
         }
@@ -144,8 +154,11 @@ impl Splicer {
                     self.names.retain(|&(_, at)| now - at < NAME_MEMORY);
                     self.names.extend(generation.manifest().picture_id().map(|id| (id, now)));
                 }
+                let (delay, date) = (*delay, now - *delay);
+                let unbroken = self.last.filter(|last| date - (last.at - last.delay) < CLEAR);
+                let named_since = unbroken.map_or(date, |last| last.named_since);
                 self.last =
-                    Some(LastPlay { expected: id.next(), position, at: now, delay: *delay });
+                    Some(LastPlay { expected: id.next(), position, at: now, delay, named_since });
             }
             _ => {}
         }

@@ -1,0 +1,117 @@
+//! An origin that makes its video in time, and whose partner hears it, but whose viewers get nothing.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::{Instant, Rate, TimeDelta};
+
+use crate::failover::{active, assert_all_follow, cut, pair_with};
+use crate::rig::*;
+
+/// Runs while each of the `slow` origins can send viewers no more than `rate`, through a queue that
+/// holds `depth`. Returns how often the active origin has changed.
+fn run_with_slow_uplinks(
+    swarm: &mut Swarm,
+    slow: &'static [SocketAddr],
+    (rate, depth): (Rate, TimeDelta),
+    span: TimeDelta,
+) -> usize {
+    let offered = Rc::new(Cell::new(Vec::new()));
+    let tap = offered.clone();
+    swarm.meddler = Some(Box::new(move |it| {
+        if !slow.contains(&it.from) || matches!(it.payload(), Some(TrackerMessage::Heartbeat(_))) {
+            return vec![it];
+        }
+        let mut all = tap.take();
+        all.push(it);
+        tap.set(all);
+        vec![]
+    }));
+    let mut queues: [VecDeque<(Instant, Datagram)>; 2] = Default::default();
+    let mut actives = vec![active(swarm)];
+    swarm.run_with(span, |swarm| {
+        for datagram in offered.take() {
+            let queue = &mut queues[usize::from(datagram.from == STANDBY)];
+            let free = queue.back().map_or(swarm.now, |&(leaves, _)| leaves);
+            if free - swarm.now < depth {
+                queue.push_back((free + rate.time_for(datagram.bytes.len() as u64), datagram));
+            }
+        }
+        for queue in &mut queues {
+            let due = queue.partition_point(|&(leaves, _)| leaves <= swarm.now);
+            queue.drain(..due).for_each(|(_, datagram)| swarm.inject(datagram));
+        }
+        actives.extend(Some(active(swarm)).filter(|it| it.len() == 1));
+        actives.dedup();
+    });
+    actives.len() - 1
+}
+
+#[test]
+fn an_origin_whose_uplink_cannot_carry_the_stream_is_replaced() {
+    for viewers in [2, 4, 12] {
+        for (kbps, depth_ms) in [(100, 100), (400, 100), (400, 2_000), (900, 300)] {
+            let mut swarm = pair_with(viewers, |_| {});
+            let line = (Rate::kbps(kbps), TimeDelta::millis(depth_ms));
+            let changes = run_with_slow_uplinks(&mut swarm, &[ORIGIN], line, TimeDelta::secs(14));
+            assert_eq!(changes, 1, "{viewers} viewers, and {line:?}");
+            assert_all_follow(&swarm, STANDBY);
+        }
+    }
+}
+
+#[test]
+fn one_whose_uplink_is_below_its_cap_but_enough_is_left_in_its_place() {
+    let mut swarm = pair_with(8, |_| {});
+    let line = (Rate::kbps(2_500), TimeDelta::millis(200));
+    assert_eq!(run_with_slow_uplinks(&mut swarm, &[ORIGIN], line, TimeDelta::secs(40)), 0);
+}
+
+#[test]
+fn two_origins_with_slow_uplinks_change_places_ever_more_seldom() {
+    let mut swarm = pair_with(4, |_| {});
+    let line = (Rate::kbps(600), TimeDelta::millis(100));
+    let changes = run_with_slow_uplinks(&mut swarm, &[ORIGIN, STANDBY], line, TimeDelta::secs(200));
+    assert!(changes <= 3, "{changes}");
+}
+
+#[test]
+fn an_origin_that_only_its_partner_can_reach_is_replaced() {
+    let joins = [(Swarm::join as fn(&mut _) -> _, 8), (Swarm::join_with_no_peers, 35)];
+    for (join, within_s) in joins {
+        let mut swarm = pair_with(0, |_| {});
+        join(&mut swarm);
+        swarm.gather(0);
+        cut(&mut swarm, |from, to| from == ORIGIN && to != STANDBY);
+        swarm.run(TimeDelta::secs(within_s));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+fn an_origin_with_no_audience_is_left_in_its_place_and_so_it_is_when_one_comes() {
+    for join in [Swarm::join, Swarm::join_with_no_peers] {
+        let mut swarm = pair_with(0, |_| {});
+        swarm.run(TimeDelta::secs(40));
+        join(&mut swarm);
+        swarm.run(TimeDelta::secs(60));
+        swarm.assert_undisturbed();
+        assert_all_follow(&swarm, ORIGIN);
+    }
+}
+
+/// The origin goes on granting leases, and has no child to tell it that nothing gets through.
+#[test]
+#[should_panic = "known issue"]
+fn an_origin_whose_objects_alone_do_not_get_out_is_replaced() {
+    let mut swarm = pair_with(0, |_| {});
+    swarm.join_with_no_peers();
+    swarm.gather(0);
+    let is_object = |it: &Datagram| it.from == ORIGIN && it.bytes.is_empty();
+    swarm.meddler = Some(Box::new(move |it| if is_object(&it) { vec![] } else { vec![it] }));
+    swarm.run(TimeDelta::secs(60));
+    assert_eq!(active(&swarm), [STANDBY], "known issue: the origin keeps its place");
+}
