@@ -343,6 +343,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [581. A keyframe that one feed lost](581-a-keyframe-that-was-due.md)
 - [582. A lag that nobody knows](582-a-lag-that-nobody-knows.md)
 - [583. An origin whose video reaches nobody](583-an-origin-that-reaches-nobody.md)
+- [588. Two encoders](588-two-encoders.md)
 
 ## Bugs of 0.3: the player
 

@@ -191,10 +191,13 @@ impl Broadcast {
                         let rate = self.reloader.bitrate(part.rendition).or_else(of_input);
                         self.declared_rates.set(origin, part.rendition, rate);
                     }
-                    if let Some(ingest) = self.ingest.as_mut().filter(|_| self.partner.is_some())
-                        && let Some((came, picture)) = ingest.source_keyframe(&part)
-                    {
-                        origin.identify_keyframe(came, &picture);
+                    if let Some(ingest) = self.ingest.as_mut().filter(|_| self.partner.is_some()) {
+                        if let Some((came, picture)) = ingest.source_keyframe(&part) {
+                            origin.identify_keyframe(came, &picture);
+                        }
+                        for bytes in ingest.frame_sizes(&part) {
+                            origin.note_frame_size(part.came, bytes);
+                        }
                     }
                     origin.ingest_frames(
                         clock::now(),

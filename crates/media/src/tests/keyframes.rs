@@ -31,3 +31,21 @@ fn a_keyframe_in_mpeg_ts_is_the_same_however_it_is_read() {
     assert_eq!(whole, in_pieces);
     assert!(whole.iter().map(|it| (it[4], it.len())).eq([(0x65, 909), (0x25, 909)]));
 }
+
+#[test]
+fn each_frames_size_is_read_in_either_container_and_a_keyframes_is_left_out() {
+    let sizes = |parts: &[Part]| {
+        let mut reader = crate::FrameSizeReader::default();
+        Vec::from_iter(parts.iter().flat_map(|part| reader.push(part)))
+    };
+    let packaged = sizes(&ENCODER.parts());
+    assert!(packaged.len() > 75);
+    assert!(packaged.iter().zip(0..).all(|(size, nth)| *size == (nth % 25 > 0).then_some(3_004)));
+
+    let tables = tables(&[(AAC, AUDIO_PID), (H264, VIDEO_PID)]);
+    let (sound, picture) = (frame(AUDIO_PID, false, 0), frame(VIDEO_PID, false, 0x41));
+    let interval = [tables, frame(VIDEO_PID, true, 0x65), picture.clone(), sound, picture].concat();
+    let carried = sizes(&read(TsHandling::Carry, vec![interval.repeat(2)]).unwrap());
+    let size = carried[1].filter(|it| (909..940).contains(it));
+    assert!(size.is_some() && carried == [None, size, size, None, size], "{carried:?}");
+}

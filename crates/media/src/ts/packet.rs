@@ -100,7 +100,7 @@ impl<'a> Packet<'a> {
         self.0[1] & 0x40 != 0
     }
 
-    fn starts_video_frame(self) -> bool {
+    pub(crate) fn starts_video_frame(self) -> bool {
         self.starts_unit() && matches!(self.payload(), [0, 0, 1, 0xe0..=0xef, ..])
     }
 

@@ -102,6 +102,7 @@ mod tests {
             full_mac: None,
             feeds_no_swarm: false,
             is_deserted: false,
+            sizes: None,
         });
         queue.send(now, to, &[5; 1_200]);
         assert_eq!(queue.queued.len(), 0);

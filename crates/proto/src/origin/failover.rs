@@ -81,6 +81,11 @@ pub(super) struct Failover {
     pub highest: Epoch,
 }
 
+/// Reads times on the clock of our heartbeats.
+fn stamper(offset: u64) -> impl Fn(Instant) -> u64 {
+    move |time| heartbeat_key::marked(offset.wrapping_add(time.as_micros() as u64))
+}
+
 impl Failover {
     /// Every origin with a partner starts passive, since the other may have taken over.
     pub fn new(
@@ -120,10 +125,6 @@ impl Failover {
         }
     }
 
-    fn stamp(&self, now: Instant) -> u64 {
-        heartbeat_key::marked(self.stamp_offset.wrapping_add(now.as_micros() as u64))
-    }
-
     /// The heartbeat to send, if one is due.
     pub fn poll_heartbeat(
         &mut self,
@@ -137,16 +138,18 @@ impl Failover {
         self.note_standstill(now);
         self.next_heartbeat = now + self.params.heartbeat_interval;
         self.feed.sample(now, frames.accepted);
+        let stamp = stamper(self.stamp_offset);
         Some(self.key.sign(Heartbeat {
             epoch,
             is_active: self.is_active,
-            stamp: self.stamp(now),
+            stamp: stamp(now),
             echo: self.partner_stamp,
             mac: [0; 16],
             durable_frames: frames.durable,
             has_input: !self.input_ended && self.feed.has_input(now),
             is_unwatched: self.is_unwatched,
-            keyframe: self.lag.report(|came| self.stamp(came)),
+            keyframe: self.lag.report(&stamp),
+            sizes: self.lag.report_sizes(&stamp),
             full_mac: None,
             feeds_no_swarm: self.delivery.feeds_no_swarm(),
             is_deserted: self.delivery.is_deserted(now),
@@ -262,7 +265,7 @@ impl Failover {
         {
             return None;
         }
-        let age = self.stamp(now).wrapping_sub(heartbeat.echo);
+        let age = stamper(self.stamp_offset)(now).wrapping_sub(heartbeat.echo);
         let is_fresh = age < self.params.timeout.as_micros() as u64;
         // A replay must not displace the stamp of a partner that is being heard.
         if is_fresh || now - self.heard > self.params.heartbeat_interval * 3 {
@@ -273,7 +276,7 @@ impl Failover {
         let sent_after = is_fresh.then(|| now - TimeDelta::micros(age as i64))?;
         self.note_hearing(now);
         (self.heard, self.had_news) = (now, now);
-        heartbeat.keyframe.into_iter().for_each(|it| self.lag.on_report(now, heartbeat.stamp, it));
+        self.lag.on_heartbeat(now, heartbeat);
         let latest =
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };
         *latest = sent_after.max(*latest);

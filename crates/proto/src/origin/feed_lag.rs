@@ -1,16 +1,21 @@
 //! How much later than the other origin we get the same video. See journal 344.
 //!
 //! Dates say when video reached an origin, so two origins' dates for one picture may be seconds
-//! apart. Each therefore names its keyframes by their content, and tells the other.
+//! apart. Each therefore names its keyframes by their content, and tells the other. With two encoders
+//! no name is the same, and [`FrameSizes`] is all that there is to go by.
 
 use std::collections::VecDeque;
 
+use super::frame_sizes::FrameSizes;
 use crate::tuning::SKEW;
-use crate::wire::KeyframeReport;
+use crate::wire::{Heartbeat, KeyframeReport, SizeReport};
 use crate::{Instant, TimeDelta};
 
 /// Bounds each list, whatever the interval between keyframes.
 const MOST_KEPT: usize = 512;
+/// Viewers take a keyframe for the next if it is dated up to 0.4 s before the start of their last
+/// generation. Another encoder's may be anywhere up to its end, so its lag is signed as this much more.
+const OTHER_PHASE: TimeDelta = TimeDelta::millis(650);
 
 #[derive(Clone, Copy)]
 struct Keyframe {
@@ -26,11 +31,13 @@ pub(super) struct FeedLag {
     partners: VecDeque<Keyframe>,
     /// What the last of those was made from.
     last_report: Option<KeyframeReport>,
+    pub sizes: FrameSizes,
 }
 
 impl FeedLag {
     pub fn new(history: TimeDelta) -> Self {
-        Self { history, own: VecDeque::new(), partners: VecDeque::new(), last_report: None }
+        let (own, partners, last_report, sizes) = Default::default();
+        Self { history, own, partners, last_report, sizes }
     }
 
     /// Returns a name for the picture, unless it is one that recurs.
@@ -50,10 +57,23 @@ impl FeedLag {
         self.own.back().map(|it| KeyframeReport { hash: it.hash, stamp: stamp(it.came) })
     }
 
-    /// The other's clock read `stamp` a moment ago, when this was its latest keyframe.
-    pub fn on_report(&mut self, now: Instant, stamp: u64, report: KeyframeReport) {
-        let age = stamp.wrapping_sub(report.stamp).min(u32::MAX.into());
-        let came = now - TimeDelta::micros(age as i64);
+    /// The same for our frames' sizes, if the other's latest keyframes are not ours. Its encoder may have changed.
+    pub fn report_sizes(&mut self, stamp: impl Fn(Instant) -> u64) -> Option<SizeReport> {
+        self.shares_none_of(3).then(|| self.sizes.report(stamp))?
+    }
+
+    /// Takes in what a fresh heartbeat says of the other's feed.
+    pub fn on_heartbeat(&mut self, now: Instant, heartbeat: &Heartbeat) {
+        let came = |stamp: u64| {
+            let age = heartbeat.stamp.wrapping_sub(stamp).min(u32::MAX.into());
+            now - TimeDelta::micros(age as i64)
+        };
+        heartbeat.keyframe.into_iter().for_each(|it| self.on_report(came(it.stamp), it));
+        heartbeat.sizes.iter().for_each(|it| self.sizes.on_report(now, came(it.stamp), it));
+    }
+
+    /// The other's latest keyframe `came` then, by our clock.
+    fn on_report(&mut self, came: Instant, report: KeyframeReport) {
         if self.last_report.replace(report) != Some(report) {
             push(&mut self.partners, Keyframe { hash: report.hash, came });
         } else if let Some(last) = self.partners.back_mut() {
@@ -76,10 +96,29 @@ impl FeedLag {
         both.filter(|&(own, partners)| own - partners <= self.history)
     }
 
-    /// Zero if we are level or ahead, or if the two have had no keyframe in common.
+    fn has_other_encoder(&self) -> bool {
+        self.shares_none_of(MOST_KEPT)
+    }
+
+    /// Whether both have had keyframes, and we have had none of the other's `latest`.
+    fn shares_none_of(&self, latest: usize) -> bool {
+        let is_ours = |it: &Keyframe| self.own.iter().any(|own| own.hash == it.hash);
+        !self.own.is_empty()
+            && !self.partners.is_empty()
+            && !self.partners.iter().rev().take(latest).any(is_ours)
+    }
+
+    /// Zero if we are level or ahead, or if nothing shows it.
     pub fn get(&self) -> TimeDelta {
-        let latest = self.matches().next();
-        latest.map_or(TimeDelta::ZERO, |(own, partners)| (own - partners).max(TimeDelta::ZERO))
+        let by_name = self.matches().next().map(|(own, partners)| own - partners);
+        // Frames come in chunks and are reordered, so that one is less exact.
+        let by_size = || self.sizes.lag.filter(|_| self.has_other_encoder()).map(|it| it + SKEW);
+        by_name.or_else(by_size).unwrap_or_default().max(TimeDelta::ZERO)
+    }
+
+    /// What viewers are to take off the dates of our keyframes.
+    pub fn to_sign(&self) -> TimeDelta {
+        self.get() + if self.has_other_encoder() { OTHER_PHASE } else { TimeDelta::ZERO }
     }
 
     /// Whether the other has lately named no keyframe at all.
@@ -117,7 +156,7 @@ mod tests {
             assert_eq!(ours.get(), TimeDelta::ZERO, "at keyframe {nth}");
             let later = came + TimeDelta::millis(100);
             other.on_keyframe(later, &picture);
-            ours.on_report(later, stamp(later), other.report(stamp).unwrap());
+            ours.on_report(later, other.report(stamp).unwrap());
         }
     }
 }

@@ -39,6 +39,7 @@ impl HeartbeatKey {
                         || heartbeat.feeds_no_swarm
                         || heartbeat.is_deserted)
                     && heartbeat.keyframe.is_none()
+                    && heartbeat.sizes.is_none()
             }
         };
         is_same(heartbeat.mac, signed.mac) && has_own_extensions

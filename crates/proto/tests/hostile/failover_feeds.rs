@@ -91,7 +91,29 @@ fn repeats_at_takeover(swarm: &mut Swarm) -> usize {
     swarm.promises.repeats.unwrap()
 }
 
-/// Nothing tells the origins that their pictures are the same.
+#[test]
+fn two_encoders_whose_frames_follow_the_picture_in_size_repeat_nothing() {
+    for (lag_ms, phase_ms) in [(0, 300), (600, 0), (1_200, 640), (2_500, 900), (4_000, 140)] {
+        for (offset_ms, is_lost) in (0..1_000).step_by(170).zip([true, false].into_iter().cycle()) {
+            let (mut swarm, lag) = (pair_with(2, |_| {}), TimeDelta::millis(lag_ms));
+            swarm.start_origin(STANDBY, None, WALL_CLOCK);
+            swarm.origin().1.varies_sizes = true;
+            let studio = swarm.origin_at(STANDBY).1;
+            (studio.has_own_encoder, studio.varies_sizes) = (true, true);
+            studio.keyframe_phase = TimeDelta::millis(phase_ms);
+            studio.path = Some(Box::new(move |it| Some(it + lag)));
+            swarm.run(TimeDelta::millis(14_000 + offset_ms));
+            match is_lost {
+                true => drop(swarm.hosts.remove(&ORIGIN)),
+                false => drop(cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY))),
+            }
+            let case = (lag_ms, offset_ms, is_lost);
+            assert_eq!(repeats_at_takeover(&mut swarm), 0, "{case:?}");
+        }
+    }
+}
+
+/// Every frame is of one size, so nothing tells the origins that their pictures are the same.
 #[test]
 #[should_panic = "known issue"]
 fn a_standby_whose_own_encoder_lags_repeats_nothing() {

@@ -28,7 +28,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use swarmcast_media::{
-    Damage, InputError, InputHealth, InputWarning, KeyframeReader, Part, TsHandling,
+    Damage, FrameSizeReader, InputError, InputHealth, InputWarning, KeyframeReader, Part,
+    TsHandling,
 };
 use swarmcast_proto::{Instant, Rate};
 
@@ -243,6 +244,7 @@ pub struct Ingest {
     source_keyframes: Receiver<TimestampedBytes>,
     /// Follows the first rendition, if that is the encoder's own.
     keyframes: KeyframeReader,
+    frame_sizes: FrameSizeReader,
     operator: Operator,
     earliest: Instant,
     /// How many inputs have not ended.
@@ -264,6 +266,7 @@ impl Ingest {
             reports: receiver,
             source_keyframes: tapped,
             keyframes: KeyframeReader::default(),
+            frame_sizes: FrameSizeReader::default(),
             operator: Operator::default(),
             earliest: clock::now(),
             open: 0,
@@ -320,6 +323,11 @@ impl Ingest {
             _ if part.rendition == 0 => self.keyframes.push(part),
             _ => None,
         }
+    }
+
+    /// The sizes of the first rendition's frames that `part` completes. A keyframe's is left out.
+    pub fn frame_sizes(&mut self, part: &Part) -> Vec<Option<usize>> {
+        if part.rendition == 0 { self.frame_sizes.push(part) } else { Vec::new() }
     }
 
     /// The mean rate that a rendition's encoder is set to, sound included, if it has said.

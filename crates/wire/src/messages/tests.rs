@@ -251,6 +251,11 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                     full_mac: (echo & 8 > 0).then_some(mac),
                     feeds_no_swarm: echo & 16 > 0,
                     is_deserted: echo & 32 > 0,
+                    sizes: (echo & 64 > 0).then_some(SizeReport {
+                        count: echo as u16,
+                        stamp,
+                        sizes: mac,
+                    }),
                 })
             }
         ),
