@@ -344,6 +344,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [582. A lag that nobody knows](582-a-lag-that-nobody-knows.md)
 - [583. An origin whose video reaches nobody](583-an-origin-that-reaches-nobody.md)
 - [588. Two encoders](588-two-encoders.md)
+- [589. Frozen machines in drawn sequences, and three faults that stay](589-frozen-machines-and-what-is-left.md)
 
 ## Bugs of 0.3: the player
 

@@ -29,6 +29,8 @@ enum Fault {
     Parted,
     DiskHung,
     FeedLost,
+    /// Its machine stands still, and its clock too. What is sent to it meanwhile is lost.
+    Frozen,
 }
 
 const FAULTS: [Fault; 6] =
@@ -41,12 +43,14 @@ struct Sequence {
     faults: Rc<RefCell<[Option<Fault>; 2]>>,
     /// How much later than the camera each gets the video.
     lags: [TimeDelta; 2],
+    /// Origins are frozen in place of being paused, and so now and then is the first viewer.
+    freezes: bool,
 }
 
 const ORIGINS: [SocketAddr; 2] = [ORIGIN, STANDBY];
 
 impl Sequence {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, freezes: bool) -> Self {
         let (mut swarm, mut rng) = (Swarm::default(), ChaCha8Rng::seed_from_u64(seed));
         swarm.has_standby = true;
         swarm.max_delay = Some(MAX_DELAY - TimeDelta::millis(LONGEST_LAG_MS));
@@ -64,7 +68,7 @@ impl Sequence {
         if rng.random() {
             lags[rng.random_range(0..2)] = TimeDelta::millis(rng.random_range(0..LONGEST_LAG_MS));
         }
-        let mut sequence = Self { swarm, rng, faults, lags };
+        let mut sequence = Self { swarm, rng, faults, lags, freezes };
         (0..2).for_each(|nth| sequence.start(nth));
         sequence
     }
@@ -84,7 +88,7 @@ impl Sequence {
         if !self.swarm.hosts.contains_key(&ORIGINS[nth]) {
             self.start(nth);
         }
-        self.swarm.host(ORIGINS[nth]).paused = matches!(next, Some(Fault::Paused));
+        self.swarm.host(ORIGINS[nth]).paused = matches!(next, Some(Fault::Paused | Fault::Frozen));
         let studio = self.swarm.origin_at(ORIGINS[nth]).1;
         studio.disk_stalled = matches!(next, Some(Fault::DiskHung));
         studio.camera_off = matches!(next, Some(Fault::FeedLost));
@@ -104,19 +108,43 @@ impl Sequence {
         println!("{:?}: {viewer} comes; peers: {uses_peers}, pinned: {pinned:?}", self.swarm.now);
     }
 
+    /// Runs for `span`, which the clocks of frozen machines do not count.
+    fn run(&mut self, span: TimeDelta) {
+        let faults = self.faults.borrow().into_iter().zip(ORIGINS);
+        let origins = faults.filter(|(fault, _)| matches!(fault, Some(Fault::Frozen)));
+        let viewer = (self.freezes && self.rng.random_bool(0.3)).then_some(self.swarm.audience[0]);
+        viewer.into_iter().for_each(|it| self.swarm.host(it).paused = true);
+        self.swarm.run(span);
+        for frozen in Vec::from_iter(origins.map(|(_, origin)| origin).chain(viewer)) {
+            self.swarm.promises.thawed = Some(self.swarm.now);
+            let host = self.swarm.host(frozen);
+            host.clock_lost += span;
+            host.socket.clear();
+            host.paused = viewer != Some(frozen);
+            if let Program::Origin(_, studio) = &mut host.program {
+                studio.lose_backlog();
+            }
+        }
+    }
+
     fn play(&mut self) {
         println!("the feeds lag by {:?}", self.lags);
         (0..2).for_each(|_| self.bring_viewer());
         self.swarm.run(TimeDelta::secs(8));
         for _ in 0..8 {
             let fault = FAULTS.choose(&mut self.rng).copied().filter(|_| self.rng.random_bool(0.7));
+            let fault = match fault {
+                Some(Fault::Paused) if self.freezes => Some(Fault::Frozen),
+                other => other,
+            };
             let nth = self.rng.random_range(0..2);
             self.set_fault(nth, fault);
             if self.rng.random_bool(0.4) {
                 self.bring_viewer();
             }
             let longest_ms = *[1_500, 5_000, 12_000].choose(&mut self.rng).unwrap();
-            self.swarm.run(TimeDelta::millis(self.rng.random_range(100..longest_ms)));
+            let span = TimeDelta::millis(self.rng.random_range(100..longest_ms));
+            self.run(span);
         }
         (0..2).for_each(|nth| self.set_fault(nth, None));
         let swarm = &mut self.swarm;
@@ -147,20 +175,34 @@ fn assert_nothing_repeated(swarm: &Swarm) {
         let played = Vec::from_iter(swarm.hosts[viewer].played().map(|(_, id)| id));
         for pair in played.windows(2).filter(|pair| pair[0].epoch != pair[1].epoch) {
             let [last, next] = [0, 1].map(|nth| &swarm.promises.durable[&pair[nth]]);
-            assert!(filmed_until(last) < filmed_at(next), "{viewer} saw {} again", next.id());
+            let is_excused = swarm.promises.is_from_before_a_freeze(next);
+            assert!(
+                is_excused || filmed_until(last) < filmed_at(next),
+                "{viewer} saw {} again",
+                next.id()
+            );
         }
     }
 }
 
-#[test]
 #[expect(clippy::disallowed_methods, reason = "the seeds may come from the environment")]
-fn after_any_sequence_of_faults_the_picture_comes_back_and_no_frame_is_repeated() {
-    let seeds = std::env::var("SEQUENCES").unwrap_or("0..40".into());
+fn assert_all_recover(usual_seeds: &str, freezes: bool) {
+    let seeds = std::env::var("SEQUENCES").unwrap_or(usual_seeds.into());
     let (from, to) = seeds.split_once("..").unwrap();
     let fails = |&seed: &u64| {
         println!("seed {seed}");
-        std::panic::catch_unwind(|| Sequence::new(seed).play()).is_err()
+        std::panic::catch_unwind(|| Sequence::new(seed, freezes).play()).is_err()
     };
     let failed: Vec<_> = (from.parse().unwrap()..to.parse().unwrap()).filter(fails).collect();
     assert_eq!(failed, [0_u64; 0]);
+}
+
+#[test]
+fn after_any_sequence_of_faults_the_picture_comes_back_and_no_frame_is_repeated() {
+    assert_all_recover("0..40", false);
+}
+
+#[test]
+fn so_it_does_if_machines_are_frozen_with_their_clocks() {
+    assert_all_recover("0..20", true);
 }
