@@ -415,6 +415,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [624. Starting Chromium on CAVLC and on encrypted video](624-more-streams-with-no-idr-picture.md)
 - [620. The last frames over SRT were lost](620-the-last-frames-over-srt.md)
 - [625. With a ladder, late sound was lost up to the next keyframe](625-late-sound-between-keyframes.md)
+- [628. A ladder lost pictures at RTMP's wrap](628-a-ladder-at-rtmps-wrap.md)
 
 ## Bugs of 0.3: the build and the tests
 

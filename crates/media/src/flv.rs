@@ -111,6 +111,19 @@ impl Tag<'_> {
         self.kind == VIDEO_TAG
     }
 
+    /// With so much added to the highest byte of its timestamp, which may wrap.
+    pub fn later_by(self, turns: u8) -> Self {
+        Self { dts: (self.dts + millis(i64::from(turns) << 24)) % millis(1 << 32), ..self }
+    }
+
+    /// The whole of it, with the timestamp that it has now.
+    pub fn to_bytes(self) -> Vec<u8> {
+        const HIGHEST_TIME_BYTE: usize = 7;
+        let mut bytes = self.whole.to_vec();
+        bytes[HIGHEST_TIME_BYTE] = (self.dts / millis(1 << 24)) as u8;
+        bytes
+    }
+
     /// A tag that is malformed is left out.
     pub fn demux(self, out: &mut Vec<Elementary>) {
         match self.kind {

@@ -19,6 +19,9 @@ const PROBE_TAGS: usize = 60;
 /// Its sound has stopped once the picture is this far ahead.
 const SILENCE_TICKS: i64 = millis(500);
 
+/// A minute before FLV's timestamps wrap.
+const NEAR_WRAP_TICKS: i64 = millis((1 << 32) - 60_000);
+
 /// A time on a stream's own clock, which wraps as that of MPEG-TS does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MediaTime(i64);
@@ -240,6 +243,8 @@ struct FlvSplitter {
     last_picture: Option<i64>,
     audio_tags: usize,
     drops_tracks: bool,
+    /// It is added to the highest byte of each timestamp, so that none wraps between two keyframes.
+    turns: u8,
 }
 
 impl FlvSplitter {
@@ -248,6 +253,11 @@ impl FlvSplitter {
         self.framer.push(came, bytes, |tag| {
             let (mut start, mut times, mut sounds) = (None, Vec::new(), Vec::new());
             let (mut bytes, mut has_new_tracks) = (Vec::new(), false);
+            let is_keyframe = matches!(tag.role(), flv::Role::Frame { keyframe: true, .. });
+            if tag.is_video() && is_keyframe && tag.later_by(self.turns).dts >= NEAR_WRAP_TICKS {
+                self.turns = self.turns.wrapping_add(1);
+            }
+            let tag = tag.later_by(self.turns);
             match tag.role() {
                 flv::Role::FurtherTrack => return self.drops_tracks = true,
                 flv::Role::Other => return,
@@ -281,7 +291,7 @@ impl FlvSplitter {
                     }
                 }
             }
-            bytes.extend(tag.whole);
+            bytes.extend(tag.to_bytes());
             let cuts = vec![0; times.len()];
             pieces.push(Unchecked {
                 came: tag.came,

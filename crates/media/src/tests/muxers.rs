@@ -275,12 +275,18 @@ fn a_transcoder_of_flv_is_told_of_sound_only_with_sound_and_of_a_picture_that_be
 }
 
 #[test]
-fn a_transcoder_of_flv_is_told_when_the_timestamps_wrap() {
-    let before = Encoder { first_ms: u32::MAX - 999, frames: 25, ..ENCODER }.flv().concat();
-    let after = ENCODER.video_tag(0, true, 3, |_| picture(0, 0, true));
-    let mut splitter = Splitter::default();
-    splitter.push(at_ms(0), &before).unwrap();
-    assert!(splitter.push(at_ms(0), &after).unwrap()[0].is_discontinuity);
+fn a_transcoder_of_flv_is_replaced_at_a_keyframe_and_never_meets_the_wrap() {
+    let frame = |n: u32| {
+        let ms = (u32::MAX - 70_499).wrapping_add(500 * n);
+        ENCODER.video_tag(ms, n.is_multiple_of(4), 3, |_| picture(0, 0, true))
+    };
+    let input = [flv::HEADER, &Vec::from_iter((0..200).flat_map(frame))].concat();
+    let pieces = Splitter::default().push(at_ms(0), &input).unwrap();
+    let time = |it: &Piece| u32::from_be_bytes([7, 4, 5, 6].map(|at| it.bytes[at]));
+    let runs = Vec::from_iter(pieces.chunk_by(|_, next| !next.is_discontinuity));
+    assert!(runs.len() == 2 && runs.iter().all(|run| run[0].start.is_some()));
+    assert!(runs.iter().all(|run| run.is_sorted_by_key(time)));
+    assert!(pieces.iter().all(|it| it.frames[0].ticks() == 90 * i64::from(time(it))));
 }
 
 #[test]
