@@ -11,3 +11,5 @@ Given a link to a file that was not there yet, `export` replaced the link, so th
 **What it cost.** A caller who wants the file emptied must do so itself, as `>` does.
 
 **Tests.** `a_file_that_the_caller_opened_is_added_to_and_never_emptied` and `an_export_follows_a_link_to_a_file_that_is_not_there_yet`.
+
+**Later.** Only a link in the last part of the name was followed. With `d` a link to `/dev/fd`, `--output d/1 >> season.ts` still renamed the file and then emptied it. The folder's real name now counts too, and the first test has that case.

@@ -58,7 +58,14 @@ fn mark_in_use(file: &File) {
 /// Whether `path` stands for something that the program's caller has opened.
 pub fn is_descriptor(path: &Path) -> bool {
     let names = ["-", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
-    follow_links(path).any(|path| names.iter().any(|it| path.starts_with(it)))
+    let is_named = |path: &Path| names.iter().any(|it| path.starts_with(it));
+    // The folder may be reached by a link too, or by a relative path.
+    let in_real_folder = |path: &Path| {
+        let path = std::path::absolute(path).ok()?;
+        Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+    };
+    follow_links(path)
+        .any(|it| is_named(&it) || in_real_folder(&it).is_some_and(|it| is_named(&it)))
 }
 
 /// `path`, and then each name that a symbolic link leads on to. The last need not exist.

@@ -318,9 +318,10 @@ fn a_file_that_the_caller_opened_is_added_to_and_never_emptied() {
     let (rig, clip) = (Rig::new(), clip(1));
     record(&rig, &clip, "");
     std::os::unix::fs::symlink("/dev/stdout", rig.path("linked")).unwrap();
+    std::os::unix::fs::symlink("/dev/fd", rig.path("descriptors")).unwrap();
     let season = rig.path("season.ts");
     let append = || fs::File::options().append(true).open(&season).unwrap();
-    for name in ["/dev/stdout", "/dev/fd/1", "linked"] {
+    for name in ["/dev/stdout", "/dev/fd/1", "linked", "descriptors/1"] {
         fs::write(&season, "earlier").unwrap();
         let watch = format!("watch data/link --output {name} --http 127.0.0.1:0 --no-port-mapping");
         Process::spawn(rig.command(&watch).stdout(append())).wait_to_say("stream.ts");
