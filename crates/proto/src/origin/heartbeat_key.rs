@@ -25,6 +25,8 @@ impl HeartbeatKey {
             (Heartbeat { mac: [0; 16], full_mac: None, ..heartbeat }, Message::default());
         blank.write(&mut bytes);
         let mac = self.mac(&bytes);
+        // Without this, `mac` would also be the `full_mac` of a heartbeat that had lost its extensions.
+        bytes.field(&mac);
         blank.write_extensions(&mut bytes);
         Heartbeat { mac, full_mac: Some(self.mac(&bytes)), ..heartbeat }
     }
@@ -53,4 +55,18 @@ impl HeartbeatKey {
 /// Compares in constant time, as hashes do.
 fn is_same(claimed: [u8; 16], right: [u8; 16]) -> bool {
     blake3::hash(&claimed) == blake3::hash(&right)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_mac_does_not_pass_for_the_second_once_every_extension_is_taken_off() {
+        let key = HeartbeatKey::new(&crate::fixtures::key());
+        let sent = key.sign(Heartbeat { durable_frames: 9, has_input: true, ..Default::default() });
+        assert!(key.is_genuine(&sent));
+        let full_mac = Some(sent.mac);
+        assert!(!key.is_genuine(&Heartbeat { mac: sent.mac, full_mac, ..Default::default() }));
+    }
 }
