@@ -366,6 +366,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [385. Old pictures that remain](385-old-pictures-that-remain.md)
 - [626. A second program hid the loss of sound, and two checks missed late writes](626-two-programs-and-late-writes.md)
 - [627. A site's own style kept an old picture on the screen](627-a-site-that-insists-on-opacity.md)
+- [602. A listener that throws](602-a-listener-that-throws.md)
 
 ## Bugs of 0.3: admission and places
 

@@ -4,10 +4,11 @@
 
 mod status;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_client::{Client, Error, Rate, Upload};
+use swarmcast_client::{Client, Error, Rate, State, Upload};
 
 pub use self::status::{ViewerState, ViewerStats};
 
@@ -58,7 +59,7 @@ impl From<Error> for SwarmcastError {
 /// Hears how a viewer stands.
 #[uniffi::export(with_foreign)]
 pub trait ViewerListener: Send + Sync {
-    /// It is called on the network's thread, so it must return at once, and must not throw.
+    /// It is called on the network's thread, so it must return at once. What it throws is ignored.
     fn on_state(&self, state: ViewerState);
 }
 
@@ -86,7 +87,7 @@ impl Viewer {
             .metered(options.metered)
             .upload_when_metered(options.upload_when_metered)
             .serve_locally()
-            .on_state(move |state| listener.iter().for_each(|it| it.on_state(state.into())))
+            .on_state(telling(listener))
             .start()?;
         Ok(Self {
             hls_url: client.hls_url().unwrap_or_default(),
@@ -153,10 +154,39 @@ impl Viewer {
     }
 }
 
+/// An exception in the listener comes here as a panic, which must not end the network's thread.
+fn telling(listener: Option<Arc<dyn ViewerListener>>) -> impl FnMut(State) + Send {
+    move |state| {
+        let tell = || listener.iter().for_each(|it| it.on_state(state.into()));
+        let _ = catch_unwind(AssertUnwindSafe(tell));
+    }
+}
+
 fn upload(max_kbps: Option<u32>) -> Upload {
     match max_kbps {
         None => Upload::Auto,
         Some(0) => Upload::Off,
         Some(kbps) => Upload::AtMost(Rate::kbps(kbps.into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Throwing(Mutex<u32>);
+
+    impl ViewerListener for Throwing {
+        fn on_state(&self, _: ViewerState) {
+            *self.0.lock() += 1;
+            panic!("as UniFFI does for an exception");
+        }
+    }
+
+    #[test]
+    fn a_listener_that_throws_stops_nothing_and_hears_the_next_state() {
+        let listener = Arc::new(Throwing(Mutex::new(0)));
+        [State::Live, State::Ended].into_iter().for_each(telling(Some(listener.clone())));
+        assert_eq!(*listener.0.lock(), 2);
     }
 }
