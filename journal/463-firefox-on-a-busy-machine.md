@@ -1,6 +1,6 @@
 # Why Firefox's tests fail on a busy machine
 
-**This is not fixed.** It is [a known issue](../README.md#known-issues).
+[Entry 604](604-a-wait-that-was-taken-for-a-queue.md) confirms the second cause, and fixes both.
 
 ## How it shows
 

@@ -7,6 +7,8 @@ whole uplink, and its own picture suffered with its children's.
 After a second that was over three quarters busy, the viewer offers 70% of what it sent. After any other, the limit grows by a quarter.
 Children are let go by the usual means, and playing is never limited.
 
+[Entry 604](604-a-wait-that-was-taken-for-a-queue.md) later made the cut wait for a second busy second, and the recovery quicker.
+
 **What "busy" means.** Processor time used would miss the usual case, which is a thread that wants little and is not given it. So a
 native driver counts the time that it runs, and any wait that overran its timeout by 10 ms. A page can see neither, and counts how
 late its timers fire.

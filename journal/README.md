@@ -424,5 +424,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [461. Known issues, and tests that are expected to fail](461-known-issues.md)
 - [462. Undoing what was eased](462-undoing-what-was-eased.md)
 - [463. Why Firefox's tests fail on a busy machine](463-firefox-on-a-busy-machine.md)
+- [604. A wait for a processor was taken for a queue](604-a-wait-that-was-taken-for-a-queue.md)
 - [321. The page outgrew its limit](321-the-page-outgrew-its-limit.md)
 - [680. The audit's encoder dropped the end of a frame](680-the-audits-encoder-dropped-bytes.md)

@@ -106,6 +106,10 @@ pub trait Role {
     /// The driver has had work waiting for this long: it was running, or waiting for a processor.
     fn on_busy(&mut self, _time: TimeDelta) {}
 
+    /// A timer has fired this late. It is for a driver that can see no more of its processor than that,
+    /// and whose packets wait for other threads too. It counts as [busy](Self::on_busy).
+    fn on_late_timer(&mut self, _lateness: TimeDelta) {}
+
     /// More time may have passed than `now` has counted, as when a virtual machine has been paused.
     fn on_time_lost(&mut self) {}
 

@@ -13,5 +13,6 @@ pub(crate) mod processor;
 pub(crate) mod receive_stats;
 pub(crate) mod sctp_model;
 mod send_history;
+mod timing_noise;
 pub(crate) mod uplink;
 pub(crate) mod vote;

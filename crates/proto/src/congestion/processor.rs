@@ -5,6 +5,8 @@ use crate::params::ProcessorParams;
 use crate::{Instant, Rate, TimeDelta};
 
 const PERIOD: TimeDelta = TimeDelta::secs(1);
+/// The limit grows by this factor after a period in which as many times the load would not have been too much.
+const IDLE_INCREASE: f64 = 3.0;
 
 /// A limit on upload, with multiplicative decrease and increase.
 pub(crate) struct ProcessorLimit {
@@ -12,12 +14,14 @@ pub(crate) struct ProcessorLimit {
     /// When the current period began, and the bytes sent until then.
     began: (Instant, u64),
     busy: TimeDelta,
+    /// How many periods in a row have been too busy.
+    overloads: u8,
     limit: Option<Rate>,
 }
 
 impl ProcessorLimit {
     pub fn new(params: &'static ProcessorParams, now: Instant) -> Self {
-        Self { params, began: (now, 0), busy: TimeDelta::ZERO, limit: None }
+        Self { params, began: (now, 0), busy: TimeDelta::ZERO, overloads: 0, limit: None }
     }
 
     pub fn limit(&self) -> Option<Rate> {
@@ -40,12 +44,20 @@ impl ProcessorLimit {
         let (_, before) = std::mem::replace(&mut self.began, (now, sent));
         let busy = std::mem::take(&mut self.busy);
         // A period that overran is a pause or a suspend, which says nothing about the load.
-        if busy > elapsed.scaled(self.params.max_busy) && elapsed < PERIOD * 2 {
-            let sending = Rate::of(sent - before, elapsed);
+        let is_overloaded = busy > elapsed.scaled(self.params.max_busy) && elapsed < PERIOD * 2;
+        self.overloads = if is_overloaded { self.overloads.saturating_add(1) } else { 0 };
+        // One busy period is often a first child's handshake, when next to nothing has been sent yet.
+        // So its cut waits for a second.
+        if self.overloads > 1 {
+            let owed = if self.overloads == 2 { self.params.decrease } else { 1.0 };
+            let sending = Rate::of(sent - before, elapsed).scaled(owed);
             self.limit = Some(sending.scaled(self.params.decrease).max(self.params.min_limit));
             return self.limit;
         }
-        let raised = self.limit.map(|limit| limit.scaled(self.params.increase));
+        // If the processor has much to spare, the load was not from forwarding.
+        let is_idle = busy < elapsed.scaled(self.params.max_busy / IDLE_INCREASE);
+        let increase = if is_idle { IDLE_INCREASE } else { self.params.increase };
+        let raised = self.limit.map(|it| if is_overloaded { it } else { it.scaled(increase) });
         self.limit = raised.filter(|&limit| limit < uplink);
         None
     }
@@ -74,5 +86,13 @@ mod tests {
         assert_eq!(limit_after(&[60; 5]), None);
         assert!(limit_after(&[95; 5]).unwrap() < UPLINK.scaled(0.2));
         assert_eq!(limit_after(&[[95; 10], [30; 10], [30; 10]].concat()), None);
+    }
+
+    #[test]
+    fn a_passing_load_does_not_hold_upload_down() {
+        assert_eq!(limit_after(&[10, 95]), None);
+        assert!(limit_after(&[95; 20]).unwrap() < Rate::kbps(40));
+        let recovered = limit_after(&[&[95; 20][..], &[10; 4]].concat());
+        assert!(recovered.is_none_or(|it| it > Rate::kbps(2_000)));
     }
 }

@@ -161,6 +161,10 @@ impl Role for Viewer {
         self.for_each(|it, host| it.on_tracker_connected(now, tracker, host));
     }
 
+    fn on_late_timer(&mut self, lateness: TimeDelta) {
+        self.host.uplink.on_late_timer(lateness);
+    }
+
     fn on_busy(&mut self, time: TimeDelta) {
         self.host.uplink.on_busy(time);
     }

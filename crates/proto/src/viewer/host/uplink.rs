@@ -180,6 +180,11 @@ impl Uplink {
         self.processor.on_busy(time);
     }
 
+    pub fn on_late_timer(&mut self, lateness: TimeDelta) {
+        self.estimator.on_late_timer(lateness);
+        self.on_busy(lateness);
+    }
+
     /// Any subscription may call it, and it acts once in a tick. The `loss` on the way in stands for
     /// the usual on the way out.
     pub fn tick(&mut self, now: Instant, loss: f32, net: &mut impl Net) {

@@ -456,3 +456,22 @@ fn a_server_whose_line_stays_slow_keeps_within_it() {
         Home::slowed_server(kbps).assert_knows_its_uplink(30);
     }
 }
+
+#[test]
+fn a_wait_for_a_processor_is_not_taken_for_a_queue_but_a_line_that_slows_is_followed() {
+    let mut home = Home::busy(10_000, 0.05);
+    let run = |home: &mut Home, waits: bool| {
+        home.known.on_late_timer(TimeDelta::millis(10));
+        if waits {
+            // Packets are held for a moment, after they have been stamped.
+            home.hiccup_ends = home.now + TimeDelta::millis(50);
+        }
+        home.run(1);
+        home.known.estimate().ratio(home.uplink.rate)
+    };
+    let least = (0..20).map(|second| run(&mut home, second % 2 == 0)).fold(1.0, f64::min);
+    assert!(least > 0.7, "{least} of the uplink");
+    home.uplink.rate = Rate::kbps(3_000);
+    let ratios = Vec::from_iter((0..15).map(|_| run(&mut home, false)));
+    assert!(ratios[4..].iter().all(|it| (0.6..1.3).contains(it)), "{ratios:?}");
+}
