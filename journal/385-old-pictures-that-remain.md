@@ -17,3 +17,5 @@ Release 0.3 showed such pictures, since it dated them by the end of the buffer. 
 
 Chromium and Firefox each played these for about 45 s, and neither emptied or hid its picture: `--max-delay 4` in both containers, B-frames, a keyframe every 10 s, Opus,
 and an element that the site hid for 22 s by `display`, `visibility` or its size, or moved out of view.
+
+**Later.** [The slide show](600-slides-and-sound-alone.md) and [Chromium's wait](601-chromium-and-a-server-that-is-down.md) are fixed. [Entry 603](603-old-pictures-that-no-page-can-remove.md) has more on the first three.

@@ -366,7 +366,11 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [385. Old pictures that remain](385-old-pictures-that-remain.md)
 - [626. A second program hid the loss of sound, and two checks missed late writes](626-two-programs-and-late-writes.md)
 - [627. A site's own style kept an old picture on the screen](627-a-site-that-insists-on-opacity.md)
+- [600. Slides, and sound with no picture](600-slides-and-sound-alone.md)
+- [601. Chromium, and a server that is down](601-chromium-and-a-server-that-is-down.md)
 - [602. A listener that throws](602-a-listener-that-throws.md)
+- [603. Old pictures that no program can remove](603-old-pictures-that-no-page-can-remove.md)
+- [605. Two tests of the screen that relied on luck](605-two-tests-that-relied-on-luck.md)
 
 ## Bugs of 0.3: admission and places
 

@@ -1,10 +1,16 @@
-// Takes a sound track that has stopped out of a transport stream's tables, until it is back.
-// A browser plays only what all of its tracks cover, so the picture would stand still meanwhile.
+// Takes a track that has stopped out of a transport stream's tables, until it is back.
+// A browser plays only what all of its tracks cover, so the other would stand still meanwhile.
 
 import { packetsOf, pidOf, readTimestamps, unitStart } from "./ts-packets.js";
 
 /** A track has stopped if there has been this much picture since its last packet. Muxers hold sound for up to 0.7 s. */
 const SILENCE_S = 1;
+/** The picture has stopped if there has been this much sound since it. With the swarm's delay, it is then about too old. */
+const STILL_S = 5;
+/** Slides that keep coming further apart than this are too old before their turn is over, and only break up the sound. */
+const SLIDE_S = 3.5;
+/** H.264 and H.265. */
+const PICTURE_TYPES = [0x1b, 0x24];
 /** MP3 in two versions, AAC in two framings, AC-3 and E-AC-3. */
 const SOUND_TYPES = [0x03, 0x04, 0x0f, 0x11, 0x81, 0x87];
 /** Opus is listed as private data, with a descriptor that names it. */
@@ -62,17 +68,30 @@ export class SilenceFilter {
   #lastPicture;
   /** The PIDs that are left out. They change only at a keyframe, where a source can begin. */
   #leftOut = [];
+  /** The seconds of sound since the last picture, and between that one and the one before. */
+  #stills = [0, 0];
+  #lastSound;
+  /** Sound needs no keyframe, so a source can then begin anywhere. */
+  isPictureLeftOut = false;
+
+  /** Whether this is the PID of the sound that is played. */
+  isPlayedSound(pid) {
+    return pid === [...this.#silences.keys()].find((it) => !this.#leftOut.includes(it));
+  }
 
   /** Edits the tables in a generation's `bytes`. Returns whether they now list other tracks than before. */
   apply(bytes, keyframe) {
-    const before = String(this.#leftOut);
+    const listing = () => String([this.isPictureLeftOut, this.#leftOut]);
+    const before = listing();
     if (keyframe) this.#leftOut = [...this.#stoppedInTheWay()];
+    if (keyframe) this.isPictureLeftOut = this.#stills.every((it) => it > SLIDE_S);
+    else this.isPictureLeftOut ||= this.#stills[0] > STILL_S;
     for (const packet of this.#program.packetsIn(bytes)) {
       this.#notePacket(packet);
       const entries = [...streamEntries(packet)];
       if (entries.length > 0) this.#editMap(entries);
     }
-    return String(this.#leftOut) !== before;
+    return listing() !== before;
   }
 
   /** mpegts.js plays the first sound that is listed, so those after the first that goes on do not matter. */
@@ -85,8 +104,14 @@ export class SilenceFilter {
 
   #notePacket(packet) {
     if (this.#silences.has(pidOf(packet))) this.#silences.set(pidOf(packet), 0);
-    const { kind, dts } = readTimestamps(packet) ?? {};
+    const isSound = this.#silences.has(pidOf(packet)) && this.isPlayedSound(pidOf(packet));
+    const { kind, dts } = readTimestamps(packet, isSound) ?? {};
+    if (kind && isSound) {
+      this.#stills[0] += dts > this.#lastSound ? Math.min(dts - this.#lastSound, SILENCE_S) : 0;
+      this.#lastSound = dts;
+    }
     if (kind !== "video") return;
+    this.#stills = [0, this.#stills[0]];
     const step = dts - this.#lastPicture;
     this.#lastPicture = dts;
     // A jump in the timestamps says nothing about the sound, so one step is never enough.
@@ -99,5 +124,9 @@ export class SilenceFilter {
     // An entry has its PID where a packet does.
     this.#silences = new Map(sounds.map(pidOf).map((pid) => [pid, this.#silences.get(pid) ?? 0]));
     for (const entry of sounds) if (this.#leftOut.includes(pidOf(entry))) entry[0] = IGNORED_TYPE;
+    const pictures = entries.filter(([type]) => PICTURE_TYPES.includes(type));
+    // Radio has no picture to miss.
+    if (pictures.length === 0) this.#stills = [0, 0];
+    if (this.isPictureLeftOut) pictures.forEach((entry) => (entry[0] = IGNORED_TYPE));
   }
 }

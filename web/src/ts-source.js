@@ -1,7 +1,8 @@
 // Feeds a video element MPEG-TS, by way of mpegts.js.
 
 import { RecoveryPoints } from "./recovery-points.js";
-import { packetsOf, readTimestamps } from "./ts-packets.js";
+import { packetsOf, pidOf, readTimestamps } from "./ts-packets.js";
+import { Slides } from "./ts-slides.js";
 
 let mpegts;
 
@@ -20,9 +21,12 @@ export class TsSource {
   #recoveryPoints = new RecoveryPoints();
   /** The first decoding time and the latest presentation time, of "audio" and of "video". */
   #spans = {};
+  #tracks;
+  #slides = new Slides();
 
-  /** `onError(isUnsupported)` is called if it can go no further. */
-  constructor(video, onError) {
+  /** `tracks` is the stream's `SilenceFilter`. `onError(isUnsupported)` is called if it can go no further. */
+  constructor(video, tracks, onError) {
+    this.#tracks = tracks;
     const attach = (loader) => {
       this.#loader = loader;
       queueMicrotask(() => this.#flush());
@@ -63,7 +67,10 @@ export class TsSource {
     const bytes = this.#recoveryPoints.applyToTs(arrived);
     if (bytes.length === 0) return;
     for (const packet of packetsOf(bytes)) {
-      const { kind, dts, pts } = readTimestamps(packet) ?? {};
+      const isSound = packet[1] & 0x40 && this.#tracks.isPlayedSound(pidOf(packet));
+      const { kind, dts, pts } = readTimestamps(packet, isSound) ?? {};
+      if (!isSound && this.#tracks.isPictureLeftOut) continue;
+      this.#slides.note(packet, kind, dts);
       if (!kind) continue;
       const span = (this.#spans[kind] ??= { first: dts, latest: pts });
       span.latest = Math.max(span.latest, pts);
@@ -77,10 +84,11 @@ export class TsSource {
   }
 
   #flush() {
-    while (this.#loader && this.#waiting.length > 0) {
-      const { buffer, length } = this.#waiting.shift();
+    const give = ({ buffer, length }) => {
       this.#offset += length;
-      this.#loader.onDataArrival(buffer, this.#offset - length, this.#offset);
-    }
+      this.#loader?.onDataArrival(buffer, this.#offset - length, this.#offset);
+    };
+    while (this.#loader && this.#waiting.length > 0) give(this.#waiting.shift());
+    if (this.#loader) this.#slides.release(this.#player, give);
   }
 }

@@ -5,12 +5,14 @@ import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isPadded, packetsOf, readTimestamps } from "../src/ts-packets.js";
 import { Origin, scratchFolder } from "./rig/broadcast.js";
 import { read, until } from "./rig/browser.js";
-import { TS_PACKET, VIDEO_PID, loadClip, playClip } from "./rig/clip.js";
+import { FRAMES_PER_S, TS_PACKET, VIDEO_PID, loadClip, playClip } from "./rig/clip.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
 const AUDIO_PID = VIDEO_PID + 1;
+const KEYFRAME_MS = 2000;
 const CONTAINERS = { "MPEG-TS": [], CMAF: ["--repackage"] };
 
 const pidOf = (packet) => packet.readUInt16BE(1) & 0x1fff;
@@ -51,7 +53,7 @@ async function expectEmptied(page, act) {
   await page.waitForFunction(() => events.emptied > 0);
 }
 
-/** Runs in the page. Resolves, once the element is empty, to the delay at which it was last seen to be shown. */
+/** Runs in the page. Resolves, once the element has no picture, to the delay at which it was last seen to be shown. */
 async function delayWhenLastShown() {
   const began = Date.now();
   for (let delay = 0; ; await new Promise((resolve) => setTimeout(resolve, 20))) {
@@ -59,10 +61,14 @@ async function delayWhenLastShown() {
     // Read first, and the style a paint later, since an animation moves only at a paint.
     const before = player.stats.delay;
     await new Promise(requestAnimationFrame).then(() => new Promise(requestAnimationFrame));
-    if (video.readyState === 0) return delay;
+    if (video.videoWidth === 0) return delay;
     if (getComputedStyle(video).opacity !== "0") delay = Math.min(before, player.stats.delay);
   }
 }
+
+/** Runs in the page. */
+const isSoundAlone = () =>
+  video.videoWidth === 0 && video.played.length && video.currentTime > video.played.start(0) + 2;
 
 for (const [container, flags] of Object.entries(CONTAINERS)) {
   describe(container, () => {
@@ -71,9 +77,10 @@ for (const [container, flags] of Object.entries(CONTAINERS)) {
       feed.keeps = (packet, nth) => pidOf(packet) !== VIDEO_PID || nth < 3 || nth > 9;
       await page.waitForFunction(() => events.error > 0);
       feed.keeps = undefined;
-      const { played } = await read(page);
+      const [{ played }, whole] = [await read(page), Date.now() + KEYFRAME_MS];
       await until(page, (it) => it.played > played + 30 && it.state === "live");
-      // A damaged frame's number may be misread.
+      // A damaged frame's number may be misread, up to the next keyframe.
+      await until(page, ({ delay }) => Date.now() - 1000 * delay > whole + 1000 && delay < 7);
       await page.evaluate(() => (sightings.length = 0));
       await expectMotion(page);
     });
@@ -108,18 +115,36 @@ for (const [container, flags] of Object.entries(CONTAINERS)) {
       assert.equal((await until(page, (it) => it.played > played + 60)).state, "paused");
     });
 
-    test("a picture that has stopped is removed, though the sound goes on coming", async (t) => {
+    test("a picture that has stopped is removed, and the sound goes on alone", async (t) => {
       const { page, feed } = await watch(t, flags);
       await page.evaluate(() => video.requestPictureInPicture());
       feed.keeps = (packet) => pidOf(packet) !== VIDEO_PID;
       assert((await page.evaluate(delayWhenLastShown)) < 8);
       await page.waitForFunction(() => !document.pictureInPictureElement);
       await until(page, ({ state, delay }) => state === "waiting" && delay > 8);
+      await page.waitForFunction(isSoundAlone);
       feed.keeps = undefined;
       await expectMotion(page);
     });
   });
 }
+
+test("a slide is shown though the next has not come", async (t) => {
+  const { page, feed } = await watch(t);
+  const ptsOf = (frame) => [...packetsOf(frame)].map((it) => readTimestamps(it)).find(Boolean).pts;
+  const start = ptsOf(loadClip(120)[0]);
+  // Only keyframes are kept. After the third that ends in padding there is a second of sound, and then nothing.
+  let [frame, slides, last] = [undefined, 0, Infinity];
+  feed.keeps = (packet) => {
+    const { kind, pts } = readTimestamps(packet) ?? {};
+    if (kind === "video") frame = Math.round((pts - start) * FRAMES_PER_S);
+    if (pidOf(packet) !== VIDEO_PID) return !(frame > last + FRAMES_PER_S);
+    if (frame % ((FRAMES_PER_S * KEYFRAME_MS) / 1000) > 0 || frame > last) return false;
+    if (frame > 0 && isPadded(packet) && (slides += 1) === 3) last = frame;
+    return true;
+  };
+  await until(page, ({ sightings }) => sightings.at(-1).frame === last);
+});
 
 test("what is in hand is dropped after a sleep, and when the frames lag their clock", async (t) => {
   const { page } = await watch(t);
@@ -147,8 +172,10 @@ test("the origin's own limit holds, with no script having to run then", async (t
   };
   await page.waitForFunction(isHiddenLater);
   await expectMotion(page);
+  await page.evaluate(() => video.requestPictureInPicture());
   feed.keeps = () => false;
   assert((await page.evaluate(delayWhenLastShown)) < 6);
+  await page.waitForFunction(() => video.readyState === 0 && !document.pictureInPictureElement);
 });
 
 async function expectBlankWhileHeld(page) {
@@ -159,13 +186,22 @@ async function expectBlankWhileHeld(page) {
     screen.send("Page.screencastFrameAck", { sessionId }).catch(() => {});
     latest = Buffer.from(data, "base64");
   });
-  const showsPicture = () => {
+  const showsPicture = async () => {
+    // Frames are dropped while earlier ones await their acknowledgement, and the last may be the one that matters.
+    screen.send("Page.stopScreencast").catch(() => {});
+    screen.send("Page.startScreencast").catch(() => {});
+    await sleep(300);
+    if (!latest) return false;
     const args = "-v error -i - -s 40x30 -pix_fmt rgb24 -f rawvideo -".split(" ");
     const pixels = execFileSync("ffmpeg", args, { input: latest });
     return pixels.some((red, at) => at % 3 === 0 && red - pixels[at + 1] > 150);
   };
-  await screen.send("Page.startScreencast");
-  await until(page, () => latest && showsPicture());
+  const comesToShow = async (wanted) => {
+    for (const began = Date.now(); Date.now() - began < 60_000;) {
+      if ((await showsPicture()) === wanted) return true;
+    }
+  };
+  assert(await comesToShow(true));
   // A request that waits holds the thread for just as long as it takes.
   const request = new Promise((resolve) => page.route("**/hold", resolve));
   const held = page.evaluate(() => {
@@ -174,13 +210,11 @@ async function expectBlankWhileHeld(page) {
     xhr.send();
   });
   const route = await request;
-  const began = Date.now();
-  while (showsPicture() && Date.now() - began < 60_000) await sleep(200);
-  const isLeft = showsPicture();
+  const isLeft = !(await comesToShow(false));
   await route.fulfill({ body: "" });
   await held;
   assert(!isLeft, "the picture stayed");
-  await until(page, () => showsPicture());
+  assert(await comesToShow(true));
 }
 
 test("the screen itself loses its picture while the page's thread is held", async (t) => {

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { SilenceFilter } from "../src/ts-silence.js";
+import { knownIssue } from "./rig/known-issue.js";
 
 const [VIDEO, FIRST, SECOND] = [0x40, 0x41, 0x42];
 const aac = (pid) => [0x0f, 0xe0, pid, 0xf0, 0];
@@ -12,20 +13,26 @@ function packet(pid, payload = []) {
   return bytes;
 }
 
-function picture(seconds) {
+function frame(pid, streamId, seconds) {
   const ticks = 90_000 * seconds;
   const pts = [0x21, ticks >> 22, (ticks >> 14) | 1, ticks >> 7, (ticks << 1) | 1];
-  return packet(VIDEO, [0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, ...pts]);
+  return packet(pid, [0, 0, 1, streamId, 0, 0, 0x80, 0x80, 5, ...pts]);
 }
+
+function mapOf(entries) {
+  const header = [0, 0x02, 0xb0, 13 + entries.length, 0, 1, 0xc1, 0, 0, 0xe0, VIDEO, 0xf0, 0];
+  return packet(0x20, [...header, ...entries]);
+}
+
+const picture = (seconds) => frame(VIDEO, 0xe0, seconds);
 
 /** Each of `groups` lists the PIDs that are heard in 2 s of picture. Says which keyframes need a new source. */
 function restarts(entries, groups) {
   const filter = new SilenceFilter();
-  const header = [0, 0x02, 0xb0, 13 + entries.length, 0, 1, 0xc1, 0, 0, 0xe0, VIDEO, 0xf0, 0];
   const marks = groups.map((pids, nth) => {
     const sound = pids.map((pid) => packet(pid));
     const media = [0, 0.5, 1, 1.5].flatMap((it) => [picture(2 * nth + it), ...sound]);
-    return filter.apply(Buffer.concat([packet(0x20, [...header, ...entries]), ...media]), true);
+    return filter.apply(Buffer.concat([mapOf(entries), ...media]), true);
   });
   return marks.map((it) => (it ? "R" : "-")).join("");
 }
@@ -65,4 +72,39 @@ test("only the first program counts, which is the one that is played", () => {
     return filter.apply(Buffer.concat(media), true) ? "R" : "-";
   });
   assert.equal(marks.join(""), "---RR");
+});
+
+/** For each second of sound, whether the picture is listed. `pictures` has a K for a keyframe, and a p for another. */
+function listed(sound, streamId, pictures) {
+  const [filter, entries] = [new SilenceFilter(), [0x1b, 0xe0, VIDEO, 0xf0, 0, ...sound]];
+  const marks = [...pictures].map((kind, second) => {
+    const media = [...(kind === " " ? [] : [picture(second)]), frame(FIRST, streamId, second)];
+    const bytes = Buffer.concat([mapOf(entries), ...media]);
+    filter.apply(bytes, kind === "K");
+    return bytes[17] === 0x1b ? "+" : "-";
+  });
+  return marks.join("");
+}
+
+test("a picture that has stopped is left out until a keyframe, and slides that are too far apart stay out", () => {
+  for (const sound of [
+    [aac(FIRST), 0xc0],
+    [privateData(FIRST, "Opus"), 0xbd],
+  ]) {
+    assert.equal(listed(...sound, "K  K  K    K"), "++++++++++++");
+    assert.equal(listed(...sound, "Kp        pKp"), "+++++++----++");
+    assert.equal(listed(...sound, "K       K       K  K"), "+++++++-++++++-----+");
+  }
+});
+
+test("a stream that has only sound is never restarted", () => {
+  const [filter, map] = [new SilenceFilter(), mapOf(aac(FIRST))];
+  for (let second = 0; second < 20; second++) {
+    assert(!filter.apply(Buffer.concat([map, frame(FIRST, 0xc0, second)]), second % 2 === 0));
+  }
+});
+
+test("slides that are 5 s apart are shown", () => {
+  const marks = listed(aac(FIRST), 0xc0, "K    K    K    K    ");
+  knownIssue(() => assert(!marks.includes("-")));
 });

@@ -1,5 +1,5 @@
-// MPEG-TS with sound and one picture in 2 s. A browser can show a picture only once the next two have come,
-// so it is too old before its turn is over, and the player empties the element again and again.
+// MPEG-TS with sound and one picture in 2 s. If a browser is given a picture only once the next two have come,
+// it is too old before its turn is over, and the player empties the element again and again.
 // Control: the same at five pictures a second.
 import { spawn } from "node:child_process";
 import { LIBRARY, Origin, SCRATCH, chromium, finish, sh, site, sleep } from "./rig.mjs";

@@ -35,7 +35,7 @@ pub struct Framer {
     /// The `emsg` boxes for the next chunk.
     event_boxes: Vec<u8>,
     /// With this, all but the video and the audio track of this index are removed, from the next keyframe on.
-    /// So is that track, while it has stopped.
+    /// So is either of those, while it has stopped.
     pub only_audio: Option<usize>,
     silence: Silence,
     pub damage: Damage,
@@ -116,10 +116,11 @@ impl Framer {
     }
 
     fn chunk(&mut self, bytes: Vec<u8>) -> Option<Chunk> {
-        let (init, event_boxes) = (self.init.as_ref()?, std::mem::take(&mut self.event_boxes));
+        let (init, event_boxes) = (self.init.as_mut()?, std::mem::take(&mut self.event_boxes));
         let mut chunk = Chunk { event_boxes, ..Chunk::parse(bytes, init)? };
         if self.only_audio.is_some() {
             self.silence.note(&chunk);
+            chunk.keyframe |= self.silence.leave_out_stopped_picture(init, &chunk);
             init.remove_other_runs(&mut chunk.bytes);
         }
         Some(chunk)

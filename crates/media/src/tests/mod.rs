@@ -39,7 +39,7 @@ fn tag(kind: u8, ms: u32, body: &[&[u8]]) -> Vec<u8> {
 }
 
 fn picture(track: u8, number: u32, keyframe: bool) -> Vec<u8> {
-    let unit = [if keyframe { 0x65 } else { 0x41 }, 0x80 | track, 1 + number as u8];
+    let unit = [if keyframe { 0x65 } else { 0x41 }, 0x80 | track, 1 + (number % 255) as u8];
     [&3_000_u32.to_be_bytes()[..], &unit, &[0xaa; 2_997]].concat()
 }
 

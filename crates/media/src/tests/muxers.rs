@@ -409,6 +409,34 @@ fn a_browser_is_given_sound_that_changes_its_layout_between_keyframes() {
 }
 
 #[test]
+fn a_slide_of_no_stated_length_does_not_wait_for_the_next() {
+    let slide = |n: u64| {
+        let mut bytes = pes(VIDEO_PID, true, at(n), &coded(0));
+        let start = bytes.windows(4).position(|it| it == [0, 0, 1, 0xe0]).unwrap();
+        bytes[start + 4..][..2].fill(0);
+        bytes
+    };
+    let (mut reader, mut slides) = (InputReader::new(TsHandling::Package), 0);
+    for n in 0..1_000_u64 {
+        let now = at_ms(n as i64 * 64 / 3);
+        let input = muxed(USUAL, n..n + 1, |n| slide(n).repeat((n % 200 == 0).into()));
+        for part in reader.push(now, &input).unwrap() {
+            assert!(now - part.came < TimeDelta::secs(3));
+            slides += part.frames;
+        }
+    }
+    assert_eq!(slides, 5);
+
+    // What comes of it after such a pause is not lost.
+    let whole = slide(0);
+    let (start, rest) = whole.split_at(PACKET_BYTES);
+    let part =
+        |n| [(0, start), (40, rest)].iter().find(|it| it.0 == n).map_or(vec![], |it| it.1.into());
+    let input = muxed(USUAL, 0..200, part);
+    assert_eq!(contents(&input)[0][0].2, contents(&ordinary(USUAL, 0..1))[0][0].2);
+}
+
+#[test]
 fn a_still_picture_in_several_pes_packets_is_whole_when_the_sound_goes_on_without_it() {
     let (bytes, none) = (coded(0), Vec::new());
     let split =

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::frame::millis;
+use crate::mp4::{Chunk, Init};
 use crate::ts::{Packet, PcrStep, PcrTracker};
 
 /// Generations of 5 kB at most, which cut chunks anywhere. Each has whether it is a keyframe.
@@ -143,4 +144,47 @@ fn a_browser_is_not_kept_waiting_for_sound_that_has_stopped() {
     }
     // The timeline begins at 1 s, so the sound is away from 2.4 s to 5.4 s.
     assert_eq!(changes, [(true, 0.0), (false, 4.0), (true, 6.0)]);
+}
+
+/// Of 40 s of sound with only these pictures: each media type that a browser is given, and how many
+/// frames of sound it is given under it.
+fn sound_by_type(has_picture: impl Fn(usize) -> bool) -> Vec<(String, usize)> {
+    let encoder = Encoder { frames: 1_000, ..ENCODER };
+    let mut reads = encoder.flv();
+    let silent = Encoder { has_sound: false, ..encoder }.flv();
+    for (nth, picture) in silent.iter().enumerate().filter(|(nth, _)| !has_picture(*nth)) {
+        reads[nth].drain(..picture.len());
+    }
+    let (mut assembler, mut types, mut init) = (Assembler::for_browser(), vec![], None);
+    for (bytes, keyframe) in generations(&read(TsHandling::Package, reads).unwrap()) {
+        assembler.push_bytes(&bytes, keyframe, true);
+        for segment in assembler.segments() {
+            match segment {
+                Segment::Init { media_type, bytes, .. } => {
+                    types.push((media_type[..5].to_owned(), 0));
+                    init = Init::parse(bytes, 0);
+                }
+                Segment::Chunk { bytes, keyframe, .. } => {
+                    let samples = Chunk::parse(bytes, init.as_ref().unwrap()).unwrap().samples;
+                    let (_, count) = types.last_mut().unwrap();
+                    assert!(keyframe || *count > 0, "a source can begin with it");
+                    *count += samples.iter().filter(|it| it.kind == Kind::Audio).count();
+                }
+                Segment::Captions { .. } | Segment::Event(_) => {}
+            }
+        }
+    }
+    types
+}
+
+#[test]
+fn a_browser_is_not_kept_waiting_for_a_picture_that_has_stopped() {
+    let seconds = |has_picture: fn(usize) -> bool| {
+        let types = sound_by_type(has_picture).into_iter();
+        Vec::from_iter(types.map(|(kind, frames)| format!("{kind} {}", (frames + 23) / 47)))
+    };
+    assert_eq!(seconds(|n| !(50..520).contains(&n)), ["video 7", "audio 14", "video 19"]);
+    assert_eq!(seconds(|n| n < 75 || n % 75 == 0), ["video 40"], "slides are no stop");
+    let far_apart = seconds(|n| n % 175 == 0);
+    assert_eq!(far_apart, ["video 5", "audio 2", "video 5", "audio 28"]);
 }

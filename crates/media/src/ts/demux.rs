@@ -8,10 +8,15 @@ use super::packet::{
 use super::pictures::{Heading, MAX_HELD_BYTES, PictureReader, Times};
 use super::program::{MapFinder, program_map};
 use crate::aac;
-use crate::frame::{Elementary, Frame, Language, MAX_AUDIO_TRACKS, TICKS_PER_S};
+use crate::frame::{Elementary, Frame, Language, MAX_AUDIO_TRACKS, TICKS_PER_S, millis};
 
 /// An ADTS frame that straddles PES packets is no longer than this.
 const MAX_ADTS_BYTES: usize = 1 << 13;
+
+/// A video PES packet is taken to be over once this much sound has come since any of it did.
+const PES_PAUSE_TICKS: i64 = millis(500);
+/// The header of a PES packet with no length and no timestamp.
+const BARE_HEADER: [u8; 9] = [0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0];
 
 const UNLISTED: &str =
     "an MPEG-TS track that is not H.264, AAC or SCTE-35, or is not in the program map";
@@ -58,6 +63,8 @@ struct Pes {
     came: Instant,
     random_access: bool,
     bytes: Vec<u8>,
+    /// Where the first sound since its latest bytes ended.
+    paused_at: Option<i64>,
 }
 
 impl Program {
@@ -124,11 +131,13 @@ impl Demuxer {
             if packet.starts_unit() {
                 self.close(index, out);
                 let (random_access, bytes) = (packet.is_random_access(), Vec::new());
-                self.streams[index].open = Some(Pes { came, random_access, bytes });
+                self.streams[index].open =
+                    Some(Pes { came, random_access, bytes, paused_at: None });
             }
             let open = &mut self.streams[index].open;
             open.take_if(|pes| pes.bytes.len() > MAX_HELD_BYTES);
-            let Some(Pes { bytes, .. }) = open else { continue };
+            let Some(Pes { bytes, paused_at, .. }) = open else { continue };
+            paused_at.take_if(|_| !packet.payload().is_empty());
             bytes.extend_from_slice(packet.payload());
             // Video may leave its length out, and then ends only when the next frame begins.
             if let [_, _, _, _, high, low, rest @ ..] = &bytes[..]
@@ -167,7 +176,8 @@ impl Demuxer {
     }
 
     fn close(&mut self, index: usize, out: &mut Vec<Elementary>) -> Option<()> {
-        let Pes { came, random_access, bytes } = self.streams[index].open.take()?;
+        let Pes { came, random_access, bytes, .. } =
+            self.streams[index].open.take().filter(|it| it.bytes != BARE_HEADER)?;
         let &[0, 0, 1, _, _, _, _, flags, header_len] = bytes.first_chunk()? else { return None };
         let (header, payload) = bytes[9..].split_at_checked(header_len.into())?;
         let times = if flags & 0x80 == 0 { None } else { Some(self.times(flags, header)?) };
@@ -180,9 +190,28 @@ impl Demuxer {
             stream.split_audio(came, pts, payload, out);
             self.is_lossy |= matches!(out.last(), Some(Elementary::Unsupported));
             let dts = stream.next_audio?;
+            (0..self.streams.len()).for_each(|index| self.close_if_paused(index, came, dts, out));
             self.streams.iter_mut().for_each(|it| it.pictures.on_sound(dts, out));
         }
         Some(())
+    }
+
+    /// The sound has reached `dts`. A slide with no length must not wait for the next, or it would be too old.
+    fn close_if_paused(
+        &mut self,
+        index: usize,
+        came: Instant,
+        dts: i64,
+        out: &mut Vec<Elementary>,
+    ) {
+        let Stream { track, open: Some(open), .. } = &mut self.streams[index] else { return };
+        if track.is_video && dts - *open.paused_at.get_or_insert(dts) >= PES_PAUSE_TICKS {
+            self.close(index, out);
+            // If there is more of it after all, that goes on the same picture.
+            let rest =
+                Pes { came, random_access: false, bytes: BARE_HEADER.into(), paused_at: None };
+            self.streams[index].open = Some(rest);
+        }
     }
 
     /// The DTS is unwrapped first, since it may be just short of a wrap that the PTS has passed.
