@@ -209,3 +209,11 @@ fn passes_that_one_buyer_fetches_for_friends_work_from_five_networks_at_a_time()
     // One has been gone for long enough, as a phone is from the network that it has left.
     assert_eq!([from(7, 100), from(8, 100)], [Ok(false), Err(Denial::Shared)]);
 }
+
+/// A sealed pass would be refused for want of a MAC, whatever had been signed.
+#[test]
+fn an_origin_refuses_what_was_shown_to_a_separate_tracker_even_if_no_mac_is_due() {
+    let shown = wallet_with_a_pass(7).show_separate_tracker(11).unwrap();
+    assert!(!shown.pass.is_sealed());
+    assert_eq!(gate().admit(START, host(1), 11, Some(&shown), &[]), Some(Err(Denial::Invalid)));
+}
