@@ -22,3 +22,9 @@ A test of real browsers can still fail on a machine that stops them for seconds.
 The simulator has no late timers, so its results do not show it. Apps are as they were, but for the limit for the processor.
 
 **The tests** are `a_wait_for_a_processor_is_not_taken_for_a_queue_but_a_line_that_slows_is_followed` and `a_passing_load_does_not_hold_upload_down`.
+
+## Seen once, and not traced
+
+- **A Chromium stayed `full` for 90 s,** and **a browser in `reach.test.js` skipped 167 generations.** Both were on a busy machine, with an origin that can feed only one viewer, so a parent whose estimate had fallen would explain them.
+  Neither came back. The second had an app as a parent. An app still cuts its estimate on one late packet, even if it was its child that waited for a processor.
+- **A browser with no peers skipped in bursts** at 8 Mbit/s, on a very busy machine. At that rate, and a load of 150 on 32 cores, it skipped none of 2,732 generations in 90 s.

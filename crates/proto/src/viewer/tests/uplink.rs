@@ -115,8 +115,12 @@ impl Home {
 
     /// It has also been busy for ten seconds.
     fn busy(kbps: u64, loss: f64) -> Self {
+        Self::with_children(kbps, loss, CHILDREN)
+    }
+
+    fn with_children(kbps: u64, loss: f64, children: u16) -> Self {
         let mut home = Self::probed(kbps, loss);
-        for conn in (0..CHILDREN).map(ConnectionId) {
+        for conn in (0..children).map(ConnectionId) {
             let mut child = Parents::new(&crate::Params::DEFAULT, crate::LinkProfile::UDP);
             let contact = PeerAddress { address: address(0), key: PeerKey([0; 32]) };
             child.connect(
@@ -459,19 +463,28 @@ fn a_server_whose_line_stays_slow_keeps_within_it() {
 
 #[test]
 fn a_wait_for_a_processor_is_not_taken_for_a_queue_but_a_line_that_slows_is_followed() {
-    let mut home = Home::busy(10_000, 0.05);
-    let run = |home: &mut Home, waits: bool| {
-        home.known.on_late_timer(TimeDelta::millis(10));
-        if waits {
-            // Packets are held for a moment, after they have been stamped.
-            home.hiccup_ends = home.now + TimeDelta::millis(50);
-        }
-        home.run(1);
-        home.known.estimate().ratio(home.uplink.rate)
+    // One child takes a tenth of the uplink, and its packets are held for a moment every other second.
+    let least_after_waits = |lateness: TimeDelta| {
+        let mut home = Home::with_children(20_000, 0.0, 1);
+        let ratios = (0..20).map(|second| {
+            home.known.on_late_timer(lateness);
+            if second % 2 == 0 {
+                home.hiccup_ends = home.now + TimeDelta::millis(10);
+            }
+            home.run(1);
+            home.known.estimate().ratio(home.uplink.rate)
+        });
+        ratios.fold(1.0, f64::min)
     };
-    let least = (0..20).map(|second| run(&mut home, second % 2 == 0)).fold(1.0, f64::min);
-    assert!(least > 0.7, "{least} of the uplink");
+    let [prompt, late] = [0, 10].map(TimeDelta::millis).map(least_after_waits);
+    assert!(prompt < 0.3 && late > 0.7, "{prompt} and {late} of the uplink");
+
+    let mut home = Home::busy(10_000, 0.05);
     home.uplink.rate = Rate::kbps(3_000);
-    let ratios = Vec::from_iter((0..15).map(|_| run(&mut home, false)));
-    assert!(ratios[4..].iter().all(|it| (0.6..1.3).contains(it)), "{ratios:?}");
+    for second in 0..15 {
+        home.known.on_late_timer(TimeDelta::millis(10));
+        home.run(1);
+        let ratio = home.known.estimate().ratio(home.uplink.rate);
+        assert!(second < 4 || (0.6..1.3).contains(&ratio), "{ratio} after {second} s");
+    }
 }
