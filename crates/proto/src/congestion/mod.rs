@@ -11,6 +11,7 @@ pub(crate) mod probe;
 pub(crate) mod probe_receiver;
 pub(crate) mod processor;
 pub(crate) mod receive_stats;
+mod route_delay;
 pub(crate) mod sctp_model;
 mod send_history;
 mod timing_noise;
