@@ -21,7 +21,7 @@ A request that shows a place which is still kept counts as a renewal.
 
 **The cost.** The room of a viewer that crashes lies idle for 25 s longer. Quick starts are refused for 4 s after a restart or a takeover.
 
-**What is left.** A new run cannot tell a place of the last run from an older one. So someone who has saved places can jump the queue in a run's first 25 s, within its prefix's share.
+**What is left.** A new run cannot tell a place of the last run from an older one. So someone who has saved places can jump the queue in a run's first 25 s, within its prefix's share. [Entry 524](524-places-have-dates.md) fixes that.
 
 **Tests.** `edge/tests/places.rs`, and `a_restart_gives_no_lease_to_the_queue` and `nor_does_a_short_cut` in `simulated`.
 With real programs: `swarm/restart_gives_leases_to_the_queue.py` and `promises/takeover_drops_edge_viewers.py`. In the second, the longest standstill of the 12 is now 2.8 s (one run).

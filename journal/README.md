@@ -391,6 +391,14 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [426. Two more faults of a lowered cap](426-more-on-a-lowered-cap.md)
 - [427. A restart on an empty disk gave the leases to the queue](427-places-on-an-empty-disk.md)
 - [428. A still picture, with no declared rate](428-a-still-picture-with-no-declared-rate.md)
+- [520. Viewers behind symmetric NATs skipped in busy scenes](520-a-reserve-on-scarce-paths.md)
+- [521. Viewers behind symmetric NATs lost their places in a short cut](521-a-scarce-place-is-kept.md)
+- [522. A route that grew longer was taken for a queue](522-a-longer-route.md)
+- [523. Two parted origins each granted the edge's whole budget](523-two-origins-and-one-budget.md)
+- [524. Saved places took watchers' leases after a restart](524-places-have-dates.md)
+- [525. Leases that could not wait for the swarm's growth](525-urgent-leases.md)
+- [526. Viewers could not keep up with a distant edge](526-a-distant-edge.md)
+- [527. Leases were raised too late after a still picture](527-raising-a-lease.md)
 
 ## Bugs of 0.3: video input
 

@@ -48,6 +48,46 @@ fn nor_does_a_short_cut() {
     assert_on_time("swarm/scenarios/cut_viewer_loses_its_lease.toml", &[15], "offices", 0.99);
 }
 
+/// The mean `on_time` of the group `strict` over eight seeds. It is small, so one viewer weighs much in any one.
+fn strict_nats_on_time(name: &str) -> f64 {
+    let on_time = |seed| {
+        let report = simulate_case(name, seed);
+        at_least(&report, "groups.strict.viewers.peak_playing", 2.0).unwrap();
+        report.figure("groups.strict.on_time").flatten().unwrap()
+    };
+    (1..=8).map(on_time).sum::<f64>() / 8.0
+}
+
+#[test]
+fn viewers_behind_symmetric_nats_play_through_a_busy_scene() {
+    let on_time = strict_nats_on_time("swarm/scenarios/strict_nat_in_a_busy_scene.toml");
+    assert!(on_time >= 0.98, "{on_time}");
+}
+
+#[test]
+fn and_keep_their_places_through_a_short_cut() {
+    let on_time = strict_nats_on_time("swarm/scenarios/strict_nat_after_a_cut.toml");
+    assert!(on_time >= 0.97, "{on_time}");
+}
+
+#[test]
+fn the_first_viewer_with_no_udp_gets_in_at_six_times_the_bitrate_and_harms_nobody() {
+    let report = simulate_case("swarm/scenarios/first_viewer_with_no_udp.toml", 1);
+    at_least(&report, "groups.office.served", 0.9).and(at_least(&report, "on_time", 0.99)).unwrap();
+}
+
+#[test]
+fn an_origin_with_room_carries_those_who_have_only_the_edge_through_its_outage() {
+    let report = simulate_case("swarm/scenarios/offices_lose_the_edges_outage.toml", 1);
+    at_least(&report, "groups.offices.on_time", 0.99).unwrap();
+    at_least(&report, "groups.homes.on_time", 0.99).unwrap();
+}
+
+#[test]
+fn viewers_keep_up_with_a_distant_edge_over_lossy_tcp() {
+    assert_on_time("viewer/distant_edge_cannot_keep_up.toml", &[1], "offices", 0.99);
+}
+
 #[test]
 fn a_separate_tracker_keeps_a_reserve_for_busy_scenes() {
     assert_on_time("swarm/scenarios/tracker_ignores_the_reserve.toml", &[122], "early", 0.99);

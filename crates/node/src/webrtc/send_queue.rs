@@ -103,6 +103,7 @@ mod tests {
             feeds_no_swarm: false,
             is_deserted: false,
             sizes: None,
+            places_on_edge: 0,
         });
         queue.send(now, to, &[5; 1_200]);
         assert_eq!(queue.queued.len(), 0);

@@ -8,6 +8,7 @@ mod budget;
 pub mod head_start;
 mod leases;
 pub(crate) mod object;
+mod parting;
 mod places;
 mod server;
 mod store;

@@ -4,10 +4,20 @@
 //! origins of a pair have the same key, and so each can check what the other issued.
 
 use crate::wire::{Message, Place};
-use crate::{Epoch, Instant, SigningKey};
+use crate::{Epoch, Instant, SigningKey, TimeDelta};
 
 /// A seniority is an epoch's count, followed by a serial number of this many bits.
 const SERIAL_BITS: u32 = 26;
+
+/// What the date of another run's place says of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Age {
+    Recent,
+    /// It is old, but so may all be, after a long outage or by a clock that differs from ours.
+    Doubtful,
+    /// It had lapsed by the time that some other was issued.
+    Lapsed,
+}
 
 /// Issues places, and checks those that are shown.
 pub(super) struct Places {
@@ -15,6 +25,10 @@ pub(super) struct Places {
     /// The run that is being broadcast, and when its first object was made.
     run: Option<(Epoch, Instant)>,
     last_seniority: u64,
+    /// A reading of the wall clock in Unix seconds, and the instant at which it was taken.
+    pub wall_clock: (u64, Instant),
+    /// The latest date on any place of another run that has been shown.
+    latest_shown: u64,
     /// There is reason to think that another run came just before this one.
     pub follows_a_run: bool,
 }
@@ -22,7 +36,35 @@ pub(super) struct Places {
 impl Places {
     pub fn new(key: &SigningKey) -> Self {
         let key = blake3::derive_key("swarmcast places", &key.sign(b"places"));
-        Self { key, run: None, last_seniority: 0, follows_a_run: false }
+        let wall_clock = (0, Instant::ZERO);
+        Self {
+            key,
+            run: None,
+            last_seniority: 0,
+            wall_clock,
+            latest_shown: 0,
+            follows_a_run: false,
+        }
+    }
+
+    /// In Unix seconds.
+    pub fn date(&self, now: Instant) -> u64 {
+        let (unix_s, then) = self.wall_clock;
+        unix_s.saturating_add_signed((now - then).as_millis() / 1_000)
+    }
+
+    /// Takes in a genuine `place` of another run. Any place lapses within `life` of its issue.
+    pub fn age_of(&mut self, now: Instant, place: &Place, life: TimeDelta) -> Age {
+        let (date, life) = (self.date(now), life.as_millis() as u64 / 1_000);
+        // A date from a clock that was far ahead must not make all others lapse.
+        if place.date <= date + life {
+            self.latest_shown = self.latest_shown.max(place.date);
+        }
+        match place.date + life {
+            end if end >= date => Age::Recent,
+            end if end >= self.latest_shown => Age::Doubtful,
+            _ => Age::Lapsed,
+        }
     }
 
     /// `epoch` is being broadcast `now`.

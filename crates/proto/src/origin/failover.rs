@@ -17,7 +17,7 @@ use super::standstills::Standstills;
 use crate::params::FailoverParams;
 use crate::tuning::SKEW;
 use crate::wire::Heartbeat;
-use crate::{Epoch, Instant, Manifest, SigningKey, TimeDelta};
+use crate::{Epoch, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
 /// The other origin of a broadcast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +67,8 @@ pub(super) struct Failover {
     partner_passive: Instant,
     /// What the partner's latest heartbeat said of its feed.
     partner_has_input: bool,
+    /// See [`Heartbeat::places_on_edge`].
+    pub partners_places: Rate,
     /// Our input has run out for good.
     pub input_ended: bool,
     pub feed: FeedHistory,
@@ -114,6 +116,7 @@ impl Failover {
             partner_active: now,
             partner_passive: Instant::LONG_AGO,
             partner_has_input: false,
+            partners_places: Rate::ZERO,
             input_ended: false,
             feed: FeedHistory::new(params),
             lag: FeedLag::new(params.history),
@@ -131,6 +134,7 @@ impl Failover {
         now: Instant,
         epoch: Epoch,
         frames: FrameCounts,
+        places_on_edge: Rate,
     ) -> Option<Heartbeat> {
         if now < self.next_heartbeat {
             return None;
@@ -153,6 +157,7 @@ impl Failover {
             full_mac: None,
             feeds_no_swarm: self.delivery.feeds_no_swarm(),
             is_deserted: self.delivery.is_deserted(now),
+            places_on_edge: places_on_edge.as_bytes_per_sec(),
         }))
     }
 
@@ -281,6 +286,7 @@ impl Failover {
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };
         *latest = sent_after.max(*latest);
         self.partner_has_input = heartbeat.has_input;
+        self.partners_places = Rate::bytes_per_sec(heartbeat.places_on_edge);
         if heartbeat.is_active {
             (self.hears_partner, self.relayed) = (true, None);
         }

@@ -42,6 +42,7 @@ impl HeartbeatKey {
                         || heartbeat.is_deserted)
                     && heartbeat.keyframe.is_none()
                     && heartbeat.sizes.is_none()
+                    && heartbeat.places_on_edge == 0
             }
         };
         is_same(heartbeat.mac, signed.mac) && has_own_extensions

@@ -11,6 +11,8 @@ params! {
         edge_copies: f64 = 1.0,
         /// A swarm with upload to spare is seeded with this many copies, and more for a large audience.
         seed_copies: f64 = 3.5,
+        /// A small swarm keeps this many of them even from leases that are urgent (journal 525).
+        unlent_copies: f64 = 2.7,
         /// One more copy is seeded for every so many viewers, which keeps a large swarm shallow.
         viewers_per_copy: f64 = 200.0,
         /// The origin takes on whatever would load viewers' uplinks beyond this share.

@@ -1,4 +1,6 @@
-//! Chosen in journals 78 and 79.
+//! Chosen in journals 78, 79 and 520.
+
+use crate::TimeDelta;
 
 params! {
     /// Admitting and matching viewers who can reach only some others.
@@ -11,6 +13,14 @@ params! {
         least_load: f64 = 0.65,
         /// ...and at most this.
         most_load: f64 = 0.85,
+        /// Those loads must hold though the stream runs over its price by this share, or by as much as
+        /// is likely. In a busy scene such a class cannot borrow from the rest of the swarm.
+        least_excess: f64 = 0.3,
+        /// Beyond that it is admitted on this share of what the origin has for top-ups, which shrinks
+        /// in a busy scene.
+        direct_share: f64 = 0.5,
+        /// The room of one of its viewers is kept for this long after its announcement has run out.
+        absence: TimeDelta = TimeDelta::secs(12),
         /// A viewer is named parents that others need more with at least this weight, which keeps
         /// the classes in one mesh.
         least_weight: f32 = 0.03,

@@ -84,12 +84,11 @@ fn granted_on_the_edge(budget: Rate, are_parted: bool) -> Rate {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn two_origins_that_are_parted_grant_no_more_than_the_edges_budget_between_them() {
     let budget = Rate::kbps(20_000);
     let [together, parted] = [false, true].map(|it| granted_on_the_edge(budget, it));
     assert!(budget.scaled(0.5) < together && together <= budget, "{together:?}");
-    assert!(parted <= budget, "known issue: {parted:?}, against {together:?} when together");
+    assert!(parted <= budget, "{parted:?}, against {together:?} when together");
 }
 
 /// A lone origin, with one viewer who has no peers.

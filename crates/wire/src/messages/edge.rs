@@ -71,6 +71,8 @@ wire_struct! {
         pub rate: Rate as Bits<32>,
         /// The sum of the peak rates of all places on that server, which the next run keeps free.
         pub all_places: Rate as Bits<48>,
+        /// When it was issued, in Unix seconds by that origin's clock.
+        pub date: u64 as Bits<40>,
         /// Proves the rest, to either origin.
         pub tag: u64,
     }

@@ -201,7 +201,8 @@ fn call() -> impl Strategy<Value = TrackerMessage> {
 prop_compose! {
     fn place()([seniority, run, tag] in any::<[u64; 3]>(), rendition in any::<u8>(), rate in any::<u32>()) -> Place {
         let rate = Rate::bytes_per_sec(rate.into());
-        Place { seniority, run, server: Server::Origin, rendition, rate, all_places: rate + rate, tag }
+        let (all_places, date) = (rate + rate, tag >> 24);
+        Place { seniority, run, server: Server::Origin, rendition, rate, all_places, date, tag }
     }
 }
 
@@ -256,6 +257,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                         stamp,
                         sizes: mac,
                     }),
+                    places_on_edge: stamp >> 30,
                 })
             }
         ),

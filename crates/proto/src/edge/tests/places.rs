@@ -196,14 +196,27 @@ fn leases_that_were_all_taken_on_one_place_do_not_outlast_a_lowered_cap() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_place_that_lapsed_long_ago_takes_no_viewers_lease_after_a_restart() {
     let mut rig = Rig::full(Some(BUDGET));
     let watching = 100..109;
     assert!(rig.run(120, [QUEUE]).into_iter().eq(watching.clone()));
     rig.restart();
-    let granted = rig.run(30, [INSIDE, QUEUE]);
-    assert!(granted.iter().copied().eq(watching), "known issue: the leases went to {granted:?}");
+    for _ in 0..30 {
+        let granted = rig.run(1, [INSIDE, QUEUE]);
+        assert!(granted.iter().copied().eq(watching.clone()), "the leases went to {granted:?}");
+    }
+}
+
+#[test]
+fn nor_after_a_long_outage_or_by_a_wrong_clock_when_every_place_seems_old() {
+    for (outage, clock_error) in [(600, 0), (0, 3_600)] {
+        let mut rig = Rig::full(Some(BUDGET));
+        rig.run(120, [QUEUE]);
+        rig.now += TimeDelta::secs(outage);
+        rig.restart();
+        rig.server.set_wall_clock(at(0), clock_error);
+        assert!(rig.run(5, [INSIDE, 109..130, 100..109]).into_iter().eq(100..109));
+    }
 }
 
 #[test]
@@ -234,4 +247,41 @@ fn an_edge_is_a_source_only_while_its_viewers_say_that_it_works() {
     assert!(rig.server.fill_rate(rig.now) > BITRATE);
     rig.run(3, [INSIDE]);
     assert_eq!(rig.server.fill_rate(rig.now), Rate::ZERO);
+}
+
+/// Five have places when the origins are parted, of whom those that have `moved` go to the standby.
+/// Returns how many the first origin and the standby then serve, each with a queue of its own.
+fn served_after_a_parting(moved: Range<u16>) -> [usize; 2] {
+    let before = || {
+        let mut rig = Rig::full(Some(BUDGET));
+        let staying = 0..5;
+        rig.run(60, [staying]);
+        rig
+    };
+    let (mut first, mut standby) = (before(), before());
+    let places = first.server.places_on_edge();
+    first.server.follow_partner(first.now, false, Rate::ZERO);
+    standby.restart();
+    standby.server.follow_partner(standby.now, false, places);
+    [first.run(120, [moved.end..5, QUEUE]).len(), standby.run(120, [moved, 200..230]).len()]
+}
+
+#[test]
+fn parted_origins_each_keep_the_places_that_come_to_them_and_half_of_the_rest() {
+    for moved in [0, 2, 5] {
+        let [first, standby] = served_after_a_parting(0..moved);
+        let moved = usize::from(moved);
+        assert!(first > 5 - moved && standby > moved, "{first} and {standby}");
+        assert!(first + standby <= INSIDE.len(), "{first} and {standby}");
+    }
+}
+
+#[test]
+fn a_standby_that_takes_over_a_full_edge_fills_the_places_that_fall_free() {
+    let mut rig = Rig::full(Some(BUDGET));
+    let places = rig.server.places_on_edge();
+    rig.restart();
+    rig.server.follow_partner(rig.now, false, places);
+    assert!(rig.run(5, [QUEUE, INSIDE]).into_iter().eq(INSIDE));
+    assert!(rig.run(90, [QUEUE]).len() >= INSIDE.len() - 1);
 }

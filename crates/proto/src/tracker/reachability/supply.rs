@@ -35,6 +35,12 @@ impl Supply {
         self
     }
 
+    /// Adds the viewers of `other`, as children only.
+    pub fn with_demand_of(mut self, other: &Self) -> Self {
+        Reach::all().for_each(|class| self.add(class, other.viewers[class.index()], 0));
+        self
+    }
+
     pub fn viewers(&self) -> usize {
         self.viewers.iter().sum::<u32>() as usize
     }
@@ -47,9 +53,13 @@ impl Supply {
         Reach::all().filter(|&it| class.can_reach(it)).map(|it| self.upload[it.index()]).sum()
     }
 
+    /// In lanes, of `class` and those that reach no more than it does.
+    fn demand(&self, class: Reach) -> f64 {
+        self.viewers_where(|it| it.is_within(class)) * f64::from(LANES)
+    }
+
     fn load(&self, class: Reach) -> f64 {
-        let demand = self.viewers_where(|it| it.is_within(class)) * f64::from(LANES);
-        demand / self.upload_reached_by(class).max(1) as f64
+        self.demand(class) / self.upload_reached_by(class).max(1) as f64
     }
 
     /// Whether the swarm's total upload says little about what `class` can get.
@@ -68,13 +78,16 @@ impl Supply {
         Reach::all().filter(move |&it| reach.is_within(it) && self.is_scarce(it))
     }
 
-    /// Whether the upload that `reach` can get covers the demand on it, with a safety margin.
-    pub fn has_room(&self, reach: Reach, params: &ReachParams) -> bool {
-        self.scarce_sets(reach).all(|class| {
+    /// The lanes of demand that the upload which `reach` can get does not cover with a safety margin,
+    /// if the stream runs over its price by the share `excess`.
+    pub fn shortfall(&self, reach: Reach, params: &ReachParams, excess: f64) -> f64 {
+        let shortfalls = self.scarce_sets(reach).map(|class| {
             let uplinks = self.viewers_where(|it| class.can_reach(it)).max(1.0);
             let limit = 1.0 - params.safety_margin / uplinks.sqrt();
-            self.load(class) <= limit.max(params.least_load).min(params.most_load)
-        })
+            let limit = limit.max(params.least_load).min(params.most_load) / (1.0 + excess);
+            self.demand(class) - limit * self.upload_reached_by(class) as f64
+        });
+        shortfalls.fold(0.0, f64::max)
     }
 
     /// Whether it does not cover the demand at all.
@@ -139,6 +152,12 @@ mod tests {
     const SYMMETRIC: Reach = Reach::ipv4(Nat::Symmetric);
     const CONE_AND_IPV6: Reach = Reach { ipv6: true, ..CONE };
     const SYMMETRIC_AND_IPV6: Reach = Reach { ipv6: true, ..SYMMETRIC };
+
+    impl Supply {
+        fn has_room(&self, reach: Reach, params: &ReachParams) -> bool {
+            self.shortfall(reach, params, 0.0) == 0.0
+        }
+    }
 
     /// Each class with so many viewers, who each upload so many streams.
     fn supply(classes: &[(Reach, u32, u32)]) -> Supply {

@@ -60,6 +60,7 @@ impl Lottery {
     fn tick(&mut self) {
         self.now += TICK;
         let offer = OriginOffer {
+            for_top_ups: 0,
             excess: Default::default(),
             copies_at_edge: 0.0,
             key: PeerKey([1; 32]),

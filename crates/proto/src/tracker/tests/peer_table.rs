@@ -103,7 +103,7 @@ fn a_viewer_that_misses_its_advert_is_not_handed_out_and_is_then_forgotten() {
             .is_empty()
     );
     announce(&mut table, at(60_000), 5, member(), 30);
-    (0..60).for_each(|_| table.sweep(at(60_000)));
+    (0..60).for_each(|_| _ = table.sweep(at(60_000)));
     assert_eq!((table.totals().viewers, table.first_seen(address(5)).is_some()), (1, true));
 }
 

@@ -37,6 +37,11 @@ impl Health {
         self.fetch_time * 2
     }
 
+    /// Whether fetches take most of the [`PIPELINE`], so that it has no room to catch up.
+    pub fn needs_longer_pipeline(&self) -> bool {
+        self.fetch_time > PIPELINE.scaled(0.6)
+    }
+
     /// Whether too many in a row have been slower than the stream.
     pub fn is_slow(&self, counts_failures: bool) -> bool {
         self.slow.0.max(if counts_failures { self.failures } else { 0 }) >= SLOW_FETCHES
