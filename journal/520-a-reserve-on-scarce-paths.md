@@ -20,6 +20,6 @@ These are 12 seeds of `strict_nat_in_a_busy_scene.toml`, and the figures are tho
 | 30% | 0.6 | 1 | 0.995 | 0.472 |
 | 30% | 0.5 (shipped) | 0 | 0.999 | 0.464 |
 
-**The cost.** Where such viewers are many, fewer get in, even if the rate is constant. @COST
+**The cost.** Where such viewers are many, fewer get in, even if the rate is constant. In `few-open.toml`, whose rate is constant, their `served` fell from 0.896 to 0.656 on one seed, and they played everything either way.
 
 **Tests.** `viewers_behind_symmetric_nats_play_through_a_busy_scene` in `simulated`, and `promises/strict_nat_skips_in_busy_scene.py`.
