@@ -8,4 +8,6 @@
 
 **The cost.** The element's style is computed each time that the animation is replaced. A site that forces `scale` as well as `opacity` is not overruled.
 
-**The test.** "so it does on a site whose style insists that the video is opaque" in `web/test/screen.test.js`.
+**The test.** "an old picture is shrunk to nothing where a site's style forces its opacity" in `web/test/screen.test.js`.
+A first version read the compositor's frames. It failed without the fix and passed 5 times of 6 with it, on a very busy machine. The sixth run was stopped after 80 s, and was not traced.
+The same test with no such style had also failed once there, with the picture left on the screen. Replacing the animation just before the hold did not bring that about.

@@ -178,7 +178,8 @@ test("the origin's own limit holds, with no script having to run then", async (t
   await page.waitForFunction(() => video.readyState === 0 && !document.pictureInPictureElement);
 });
 
-async function expectBlankWhileHeld(page) {
+test("the screen itself loses its picture while the page's thread is held", async (t) => {
+  const { page } = await watch(t);
   // A screenshot would wait for the thread, but these frames come from the compositor.
   const screen = await page.context().newCDPSession(page);
   let latest;
@@ -215,19 +216,19 @@ async function expectBlankWhileHeld(page) {
   await held;
   assert(!isLeft, "the picture stayed");
   assert(await comesToShow(true));
-}
-
-test("the screen itself loses its picture while the page's thread is held", async (t) => {
-  await expectBlankWhileHeld((await watch(t)).page);
 });
 
-test("so it does on a site whose style insists that the video is opaque", async (t) => {
+test("an old picture is shrunk to nothing where a site's style forces its opacity", async (t) => {
   const { page } = await watch(t);
   await page.addStyleTag({ content: "video { opacity: 1 !important }" });
   // The style counts from the next animation on.
   await page.evaluate(() => (window.earlier = video.getAnimations()));
-  await page.waitForFunction(() => video.getAnimations().some((it) => !earlier.includes(it)));
-  await expectBlankWhileHeld(page);
+  const widthAtItsEnd = await page.waitForFunction(() => {
+    const next = video.getAnimations().find((it) => !earlier.includes(it));
+    next?.finish();
+    return next && [video.getBoundingClientRect().width];
+  });
+  assert.deepEqual(await widthAtItsEnd.jsonValue(), [0]);
 });
 
 test("a seek back is undone, and a source that never opens is not fed for ever", async (t) => {
