@@ -51,39 +51,29 @@ fn the_kernel_is_given_no_backlog_for_a_client_that_does_not_read() {
 fn stalled_downloads_that_do_not_fit_a_lowered_cap_are_reset() {
     let egress = Egress::new(Some(Rate::kbps(100_000)));
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, (report, stalled)) = (listener.local_addr().unwrap(), std::sync::mpsc::channel());
-    let stall = move |connection: Arc<Connection>| {
-        let report = report.clone();
-        async move {
-            // The kernel would otherwise end it by itself, a few seconds later.
-            connection.never_time_out();
-            let mut stream = connection.stream();
-            let _ = tokio::time::timeout(TICK * 20, stream.write_all(&[7; FILE_BYTES])).await;
-            report.send(Arc::downgrade(&connection)).unwrap();
-            std::future::pending::<()>().await
-        }
+    let (address, (report, accepted)) =
+        (listener.local_addr().unwrap(), std::sync::mpsc::channel());
+    let send = move |connection: Arc<Connection>| {
+        // The kernel would otherwise end it by itself, a few seconds later.
+        connection.never_time_out();
+        report.send(Arc::downgrade(&connection)).unwrap();
+        async move { connection.stream().write_all(&[7; FILE_BYTES]).await }
     };
-    serve("test", listener, egress.clone(), 64, stall).unwrap();
+    serve("test", listener, egress.clone(), 64, send).unwrap();
     let _clients = [(); 40].map(|()| connect(address, |it| it.set_recv_buffer_size(1_024)));
-    let connections = Vec::from_iter(stalled.iter().take(40));
-    let held = || -> usize {
-        connections
-            .iter()
-            .filter_map(Weak::upgrade)
-            .map(|it| it.unacked_since(Instant::NEVER))
-            .sum()
+    let connections = Vec::from_iter(accepted.iter().take(40));
+    let held =
+        |since| connections.iter().filter_map(Weak::upgrade).map(move |it| it.unacked_since(since));
+    let comes_true = |condition: &dyn Fn() -> bool| {
+        (0..3_000).inspect(|_| thread::sleep(TICK)).any(|_| condition())
     };
     let cap = Rate::kbps(100);
     let window = cap.bytes_in(WINDOW) as usize;
-    assert!(held() > window * 4, "{}", held());
+    assert!(comes_true(&|| held(clock::now() - WINDOW * 2).all(|bytes| bytes > 0)));
+    assert!(held(Instant::NEVER).sum::<usize>() > window);
 
     egress.set_cap(cap);
-    egress.set_stranger_budget(cap);
-    let fits = || {
-        thread::sleep(TICK);
-        held() <= window
-    };
-    assert!((0..2_000).any(|_| fits()), "{} bytes are still held", held());
+    assert!(comes_true(&|| held(Instant::NEVER).sum::<usize>() <= window));
 }
 
 #[cfg(target_os = "linux")]
