@@ -320,9 +320,14 @@ impl Failover {
 
     /// A higher epoch is in use.
     pub fn give_way(&mut self, now: Instant) {
+        self.note_standstill(now);
         (self.is_active, self.hears_partner, self.is_unwatched) = (false, false, false);
         self.partner_active = now + self.params.progress_timeout;
-        self.delivery.on_change(now, self.is_partner_alive(now) && self.delivery.feeds_no_swarm());
+        // An origin that has stood still, or has no feed, also loses its children, but not its place for that.
+        let patience = self.params.delivery_patience;
+        let was_running = self.standstills.awake_since(now, now - patience) > patience.scaled(0.9);
+        let was_well = was_running && self.feed.has_input(now) && self.is_partner_alive(now);
+        self.delivery.on_change(now, was_well && self.delivery.feeds_no_swarm());
     }
 
     pub fn take_over(&mut self, now: Instant) {

@@ -64,6 +64,20 @@ fn an_origin_whose_uplink_cannot_carry_the_stream_is_replaced() {
 }
 
 #[test]
+fn an_origin_that_once_lost_its_place_by_standing_still_is_no_more_patient_for_that() {
+    let mut swarm = pair_with(4, |_| {});
+    for is_paused in [true, false].repeat(6) {
+        swarm.host(ORIGIN).paused = is_paused;
+        swarm.run(TimeDelta::millis(if is_paused { 1_200 } else { 60 }));
+        swarm.host(ORIGIN).socket.retain(|(from, _)| *from == STANDBY);
+    }
+    swarm.run(TimeDelta::secs(15));
+    assert_all_follow(&swarm, STANDBY);
+    let line = (Rate::kbps(400), TimeDelta::millis(100));
+    assert_eq!(run_with_slow_uplinks(&mut swarm, &[STANDBY], line, TimeDelta::secs(8)), 1);
+}
+
+#[test]
 fn one_whose_uplink_is_below_its_cap_but_enough_is_left_in_its_place() {
     let mut swarm = pair_with(8, |_| {});
     let line = (Rate::kbps(2_500), TimeDelta::millis(200));
