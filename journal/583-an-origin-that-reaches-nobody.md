@@ -15,9 +15,10 @@ It takes over once that has been so for 3 s more than it has not. A line with a 
 
 Viewers may lie, and the two origins may share one slow line. So each such change makes both four times as patient, up to 13 minutes, until there has been none for an hour.
 
-The audit's `ailing` then still had no takeover. Looking for the reason, we found two faults. An origin that had lost its place by standing still counted that as such a change, and the line was being measured against a quiet passage.
+At first, an origin that had lost its place by standing still counted that as such a change, and the line was measured against a quiet passage.
 Now only an origin that was running and had a feed counts one, and copies are of the stream's usual rate.
-**That was not enough:** in one more run there was again no takeover, and apps played 12% of those 20 s. We have not found why.
+
+An origin of 0.3 sets neither flag, so it is not replaced for these reasons.
 
 **The cost.** Those who hold most of the origin's slots, or who are its only swarm, can have the two change places: after 3 s, 12 s, 48 s and so on. Each change loses up to a keyframe interval.
 A second real fault within the hour is borne for 12 s. An audience with no peers waits about 30 s for a takeover from an origin that it cannot reach.
