@@ -8,10 +8,10 @@ It is why `one_prefix_in_ten_that_lies_disturbs_nobody_and_keeps_nobody_out` sit
 **The cause.** A viewer cuts its estimate of its uplink when two thirds of its children's prefixes see a queue. The liars say that they are admitted, and ask for every parent. So they are most of the children of the first parents, while honest viewers are still queued.
 In one trace an uplink of 18 Mbit/s was taken for 0.9 after 2 s, and for 0.6 after 4 s. A cut is taken back over many seconds, even once the liars are outvoted.
 
-| Option, none of them built | Against it |
+| Option | Against it |
 |---|---|
 | Ignore a queue that is longer than the time since the packet was sent | It would stop the lab's liar, which echoes the newest stamp, and no other. |
-| Undo a cut when those who caused it are outvoted, and still complain | The most promising. But children who come during a real standing queue cannot see it either, so it needs trying beside competing uploads. |
+| Undo a cut when those who caused it are outvoted, and still complain | We built this one. No seed of the twelve missed, and the worst served 99.8%. But `when_every_uplink_fails_at_once_the_budget_holds_and_the_edge_carries_whom_it_can` then failed on four draws of four, and passed all four without it, so we took it out. We suspect that children who come during a real queue cannot see it, and outvote those who can. |
 | Cut nothing in the first seconds after a probe | A probe can be fooled by a shaper's burst, and the cut is what corrects it. |
 
 **Test.** `audit/cases/security/scenarios/early_liars_lower_uplinks.toml`.
