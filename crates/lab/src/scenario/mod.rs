@@ -156,6 +156,8 @@ pub struct Group {
     pub tcp_down: f64,
     /// Loss on this link, each way.
     pub extra_loss: f64,
+    /// A throttle slows the downlink, and not the uplink.
+    pub throttles_download: bool,
     /// The share of the group in each of the network's regions. They add up to 1.
     pub regions: Vec<f64>,
     /// What stands between a viewer and the network.

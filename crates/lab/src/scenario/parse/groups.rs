@@ -39,6 +39,8 @@ pub struct ViewersTable {
     tcp_down: Share,
     #[serde(default)]
     extra_loss: Share,
+    #[serde(default)]
+    throttles_download: bool,
     regions: Option<RegionShares>,
     nat: Option<Nat>,
     #[serde(default)]
@@ -76,6 +78,7 @@ impl ViewersTable {
             tcp_up: self.tcp_up.0,
             tcp_down: self.tcp_down.0,
             extra_loss: self.extra_loss.0,
+            throttles_download: self.throttles_download,
             regions: region_shares(self.regions, &scenario.network.regions)?,
             nat: self.nat.unwrap_or(Nat::None),
             ipv6: self.ipv6.0,
@@ -155,6 +158,7 @@ impl RelaysTable {
             tcp_up: 0.0,
             tcp_down: 0.0,
             extra_loss: 0.0,
+            throttles_download: false,
             regions: region_shares(self.regions, &scenario.network.regions)?,
             nat: Nat::None,
             ipv6: 0.0,
