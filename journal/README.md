@@ -400,6 +400,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [526. Viewers could not keep up with a distant edge](526-a-distant-edge.md)
 - [527. Leases were raised too late after a still picture](527-raising-a-lease.md)
 - [528. One network and the edge: three things that cannot all hold](528-one-network-and-the-edge.md)
+- [540. A step down could freeze the picture for seconds](540-a-step-down-that-froze.md)
 
 ## Bugs of 0.3: video input
 

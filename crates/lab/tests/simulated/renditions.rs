@@ -142,3 +142,34 @@ fn a_crowd_that_steps_down_together_seldom_skips_on_the_way() {
         within(&simulate_seed(seed, &swarmcast_lab::soak::scenario(seed)), "on_time", 0.99..=1.0)
     });
 }
+
+/// The seeds spread the fall over the time between two keyframes. See journal 540.
+#[test]
+fn the_picture_keeps_moving_whenever_a_downlink_falls_to_half_of_the_best_rendition() {
+    const SEEDS: u64 = 24;
+    for transport in ["udp", "webrtc"] {
+        assert_at_most_two_miss(SEEDS, |seed| {
+            let fall = 18.0 + 2.0 * seed as f64 / SEEDS as f64;
+            let scenario = format!(
+                "duration_s = 36
+                stream = {{ bitrate_kbps = 2000, renditions_kbps = [2000, 1000, 500], keyframe_share = 0.08 }}
+                origin = {{ cap_kbps = 20_000, region = 'here' }}
+                network = {{ loss = 0, regions = ['here'], rtt_ms = [[2]] }}
+                faults = [{{ kind = 'throttle', share = 1, factor = 0.1, during_s = [{fall}, {fall}] }}]
+                [[viewers]]
+                name = 'alone'
+                count = 1
+                join_s = [2, 3]
+                upload_kbps = [50_000, 50_000]
+                download_kbps = [10_000, 10_000]
+                throttles_download = true
+                buffer_ms = [240, 240]
+                access_ms = [1, 1]
+                nat = 'cone'
+                transport = '{transport}'"
+            );
+            // That is a second in all.
+            within(&simulate_seed(seed, &scenario), "stalled", 0.0..=0.03)
+        });
+    }
+}

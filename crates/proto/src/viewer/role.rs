@@ -172,6 +172,7 @@ impl Role for Viewer {
     fn on_time_lost(&mut self) {
         // An answer that is waiting in the socket was signed before the loss.
         self.host.clock.retry_now();
+        self.splicer.forget_remainder();
         self.for_each(Subscription::on_time_lost);
     }
 
@@ -193,6 +194,6 @@ impl Role for Viewer {
 
     #[inline]
     fn next_timer(&self) -> Instant {
-        self.all().map(Subscription::next_timer).fold(Instant::NEVER, Instant::min)
+        self.all().map(Subscription::next_timer).fold(self.splicer.next_timer(), Instant::min)
     }
 }

@@ -63,6 +63,8 @@ pub(crate) struct Splicer {
     /// The [`Manifest::picture_id`]s of the latest keyframes played, oldest first, and when each was.
     names: VecDeque<(u32, Instant)>,
     cut: Option<Cut>,
+    /// What a rendition that was left had in hand, when it was left, and the delay that it kept.
+    remainder: Option<(VecDeque<Event>, Instant, TimeDelta)>,
 }
 
 impl Splicer {
@@ -77,6 +79,11 @@ impl Splicer {
         let last = self.last?;
         let since_keyframe = self.keyframe.map_or(CLEAR, |keyframe| last.position.1 - keyframe.1);
         Some(last.at - last.delay + CLEAR - since_keyframe.clamp(TimeDelta::ZERO, CLEAR))
+    }
+
+    /// Whether what was played last was of this `rendition`.
+    pub fn has_played(&self, rendition: u8) -> bool {
+        self.last.is_some_and(|last| last.expected.epoch.rendition == rendition)
     }
 
     /// How far it has played.
@@ -118,6 +125,58 @@ impl Splicer {
         });
     }
 
+    /// Keeps the `plays` that the old rendition had in hand, to fill the wait for the new one at their
+    /// usual `delay`. They end before the first keyframe `since` which the new one may begin.
+    pub fn keep(
+        &mut self,
+        now: Instant,
+        (mut plays, delay): (VecDeque<Event>, TimeDelta),
+        since: Instant,
+    ) {
+        let is_kept = |event: &&Event| {
+            matches!(event, Event::Play { generation, delay, .. }
+                if !generation.manifest().keyframe || now - *delay + CLEAR < since)
+        };
+        plays.truncate(plays.iter().take_while(is_kept).count());
+        if !plays.is_empty() {
+            self.remainder = Some((plays, now, delay));
+        }
+    }
+
+    /// The clock has lost time, so the age of what was kept is unknown.
+    pub fn forget_remainder(&mut self) {
+        self.remainder = None;
+    }
+
+    /// When the next of the plays that were kept is due.
+    #[inline]
+    pub fn next_timer(&self) -> Instant {
+        match self.remainder.as_ref().map(|(plays, left, usual)| (plays.front(), *left + *usual)) {
+            Some((Some(Event::Play { delay, .. }), due)) => due - *delay,
+            _ => Instant::NEVER,
+        }
+    }
+
+    /// Passes on those of the plays that were kept which are due `by` then.
+    pub fn play_remainder(&mut self, now: Instant, by: Instant, out: &mut VecDeque<Event>) {
+        while self.next_timer() <= by
+            && let Some((plays, left, _)) = &mut self.remainder
+        {
+            match plays.pop_front() {
+                Some(Event::Play { generation, delay, deadline })
+                    if now + HANDOVER <= deadline
+                        && self.last.is_some_and(|it| it.expected == generation.id()) =>
+                {
+                    let play = Event::Play { generation, delay: delay + (now - *left), deadline };
+                    let cut = self.cut.take();
+                    self.record(now, play, out);
+                    self.cut = cut;
+                }
+                _ => self.remainder = None,
+            }
+        }
+    }
+
     /// Passes an event on, unless it is a play or a skip from before the new rendition begins.
     #[inline]
     pub fn pass(&mut self, now: Instant, event: Event, out: &mut VecDeque<Event>) {
@@ -139,6 +198,16 @@ impl Splicer {
                 return;
             }
             Event::Skip { .. } if self.cut.is_some() => return,
+            Event::Play { .. } => self.play_remainder(now, Instant::NEVER, out),
+            _ => {}
+        }
+        self.record(now, event, out);
+    }
+
+    /// Passes an event on, after the gap that it ends, if any.
+    #[inline]
+    fn record(&mut self, now: Instant, event: Event, out: &mut VecDeque<Event>) {
+        match &event {
             Event::Skip { until, .. } => self.last.iter_mut().for_each(|it| it.expected = *until),
             Event::Play { generation, delay, .. } => {
                 let (id, position) = (generation.id(), Position::of(generation.manifest()));
