@@ -401,6 +401,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [527. Leases were raised too late after a still picture](527-raising-a-lease.md)
 - [528. One network and the edge: three things that cannot all hold](528-one-network-and-the-edge.md)
 - [540. A step down could freeze the picture for seconds](540-a-step-down-that-froze.md)
+- [542. A slow server was blamed on the viewer's line](542-a-slow-server-is-not-a-slow-line.md)
 
 ## Bugs of 0.3: video input
 
