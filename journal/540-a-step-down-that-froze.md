@@ -19,7 +19,13 @@ The longest freeze of a lone viewer, in 100 simulated runs each:
 | With the first and the third fix | 0 | 1.2 | 0 | 1.9 |
 | **With all three** | 0 | 0.6 | 0 | 0.6 |
 
-REAL
+With real programs on a busy machine, and the fall at a random moment, the longest freezes were these. The worst one before had the same course as in the lab.
+
+| | Before: runs | Worst, s | After: runs | Worst, s |
+|---|---|---|---|---|
+| Chromium | 12 | 1.1 | 18 | 1.0 |
+| Firefox | 3 | 5.0 | 9 | 0.9 |
+| An app, with mpv | 3 | 1.4 | 9 | 1.3 |
 
 **What did not help.** Giving the new rendition the old one's estimate of the line made the worst freeze 1.4 s. Smaller bursts of pulls changed nothing. Starting from a newer keyframe lost more video and froze no less.
 

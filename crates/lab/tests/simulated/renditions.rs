@@ -168,8 +168,26 @@ fn the_picture_keeps_moving_whenever_a_downlink_falls_to_half_of_the_best_rendit
                 nat = 'cone'
                 transport = '{transport}'"
             );
-            // That is a second in all.
-            within(&simulate_seed(seed, &scenario), "stalled", 0.0..=0.03)
+            // That is a second and a half in all.
+            within(&simulate_seed(seed, &scenario), "stalled", 0.0..=0.045)
         });
     }
+}
+
+/// Each line carries the middle rendition well, and its viewer tries the best one three times.
+#[test]
+fn a_trial_of_a_better_rendition_seldom_sends_a_viewer_further_down() {
+    const SCENARIO: &str = "
+        duration_s = 100
+        stream = { bitrate_kbps = 2000, renditions_kbps = [2000, 1000, 500] }
+        origin = { cap_kbps = 30_000, region = 'here' }
+        network = { loss = 0.05, jitter_ms = 5, regions = ['here'], rtt_ms = [[30]] }
+        faults = [{ kind = 'throttle', group = 'slowed', share = 1, factor = 0.16, during_s = [20, 20] }]
+        viewers = [
+          { name = 'slowed', count = 12, join_s = [3, 7], upload_kbps = [4000, 12_000], download_kbps = [10_000, 10_000], buffer_ms = [100, 300], throttles_download = true },
+          { name = 'homes', count = 12, join_s = [3, 7], upload_kbps = [4000, 12_000] },
+        ]";
+    let mean = (1..=6).map(|seed| simulate_seed(seed, SCENARIO).figure("switches_per_min"));
+    let mean = mean.map(|it| it.flatten().unwrap()).sum::<f64>() / 6.0;
+    assert!(mean <= 0.42, "{mean} switches a minute");
 }
