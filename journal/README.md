@@ -404,6 +404,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [542. A slow server was blamed on the viewer's line](542-a-slow-server-is-not-a-slow-line.md)
 - [541. A trial of a better rendition sent its viewer further down](541-a-trial-that-sent-its-viewer-down.md)
 - [544. A crowd that stepped down could not start where it had left off](544-a-rescue-that-began-too-late.md)
+- [543. A crowd's cost in quality, and lines that barely suffice](543-two-faults-that-remain.md)
 
 ## Bugs of 0.3: video input
 
