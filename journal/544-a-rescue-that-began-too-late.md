@@ -18,4 +18,4 @@ These are the twelve hardest swarms of the soak, simulated with three draws each
 
 **Left.** The worst misses are a third as deep, but there are as many. In the one that we traced, the lowest rendition's own viewers also skipped while the crowd arrived.
 
-**Test.** `the_hardest_crowd_that_steps_down_together_starts_where_it_left_off`, in `simulated`.
+**Test.** `a_viewer_that_steps_down_from_far_behind_starts_at_the_keyframe_that_its_picture_needs`, in the core.

@@ -191,11 +191,3 @@ fn a_trial_of_a_better_rendition_seldom_sends_a_viewer_further_down() {
     let mean = mean.map(|it| it.flatten().unwrap()).sum::<f64>() / 6.0;
     assert!(mean <= 0.42, "{mean} switches a minute");
 }
-
-/// Its viewers are 4 to 5 s behind when they step down. See journal 544.
-#[test]
-fn the_hardest_crowd_that_steps_down_together_starts_where_it_left_off() {
-    let seed = 2_003_622;
-    let report = simulate_seed(seed, &swarmcast_lab::soak::scenario(seed));
-    assert_within(&report, "on_time", 0.98..=1.0);
-}

@@ -166,6 +166,17 @@ fn a_viewer_that_was_kept_waiting_starts_at_the_first_keyframe_after_it_asked() 
 }
 
 #[test]
+fn a_viewer_that_steps_down_from_far_behind_starts_at_the_keyframe_that_its_picture_needs() {
+    let first_played = |is_rescue| {
+        let mut cinema = Cinema { now: at(27_200), ..Cinema::asked_at(21_000) };
+        cinema.playout.is_rescue = is_rescue;
+        cinema.run_well(8);
+        cinema.first_played()
+    };
+    assert_eq!([first_played(true), first_played(false)], [220, 240]);
+}
+
+#[test]
 fn a_start_that_cannot_be_fetched_is_given_up_for_a_later_keyframe() {
     let mut cinema = Cinema::asked_at(21_000);
     cinema.run(TimeDelta::secs(5), |seq| (seq > 210).then_some(LAG));
