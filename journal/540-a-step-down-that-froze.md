@@ -9,7 +9,7 @@ The lab could not slow a downlink. Once it could, one run in five froze for over
 2. **The viewer could not repair that.** After saturation its budget fell to the stream's own rate, which pushes use up. So the keyframe waited for seconds while half of the line lay idle.
 3. **An app threw away the video that it had in hand** when it left the old rendition. That was about a second of the two that it keeps for just this case. A page was spared, since its player holds the video.
 
-**The fixes.** The origin tells a new child of its share at once, and the child books it at once. The budget is cut no lower than 80% of the line, which still drains the queue. An app plays what it has in hand while it joins the new rendition.
+**The fixes.** The origin tells a new child of its share at once. The budget is cut no lower than 80% of the line, which still drains the queue. An app plays what it has in hand while it joins the new rendition.
 
 The longest freeze of a lone viewer, in 100 simulated runs each:
 
@@ -17,7 +17,9 @@ The longest freeze of a lone viewer, in 100 simulated runs each:
 |---|---|---|---|---|
 | Before | 21 | 6.2 | 23 | 7.9 |
 | With the first and the third fix | 0 | 1.2 | 0 | 1.9 |
-| **With all three** | 0 | 0.6 | 0 | 0.6 |
+| With all three | 0 | 0.6 | 0 | 0.6 |
+
+In those runs and the real ones below, the child also booked its share at once, and not at its next tick. We left that out, since with it one test of takeovers failed. Without it, and with a floor of 90% for the budget, the worst was 0.9 s for both.
 
 With real programs on a busy machine, and the fall at a random moment, the longest freezes were these. The worst one before had the same course as in the lab.
 
