@@ -53,7 +53,6 @@ fn so_are_a_handful_on_data_channels() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn so_are_thirty_tabs_on_two_continents() {
     let try_seed = |seed, transport| {
         let report = few_tabs(seed, transport, 12_000, 200, 25);
@@ -63,7 +62,7 @@ fn so_are_thirty_tabs_on_two_continents() {
     assert_at_most_two_miss(24, |seed| try_seed(seed, "webrtc"));
     // Browsers fall back on the data channel, which carries only a few lanes.
     let missed = first_seeds_that_miss(24, |seed| try_seed(seed, "webrtc_channel"));
-    assert!(missed.is_empty(), "known issue: of the first seeds, {missed:?} missed");
+    assert!(missed.is_empty(), "of the first seeds, {missed:?} missed");
 }
 
 #[test]
