@@ -238,6 +238,7 @@ soak: build
 	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)
 	$(if $(FIRST),,target/release/swarmcast-lab soak --first 1000000 $(COUNT:%=--count %))
 	$(if $(FIRST),,target/release/swarmcast-lab soak --first 2000000 $(COUNT:%=--count %))
+	$(if $(FIRST),,target/release/swarmcast-lab soak --first 10000000 $(COUNT:%=--count %))
 
 # make everyday [FAMILIES="campus holes ..."] [FIRST=seed] [COUNT=seeds] [OPTIONS=--monotonic]
 .PHONY: everyday

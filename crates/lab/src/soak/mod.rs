@@ -1,5 +1,6 @@
 //! Simulates many small swarms under faults drawn at random, and holds each to the promises.
 
+mod crowd;
 mod mix;
 
 use std::num::NonZeroUsize;
@@ -7,20 +8,26 @@ use std::panic;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fmt, thread};
 
-pub use mix::scenario;
-
 use crate::report::Report;
 use crate::scenario::{Expectation, Scenario};
 use crate::sim;
 
 /// The share of frames that must be watchable again once the faults are over.
 const RECOVERED_SERVED: f64 = 0.9;
+/// Seeds from this one on draw a crowd that comes later, and judge promise 4.
+const FIRST_CROWD_SEED: u64 = 10_000_000;
+
+/// The scenario of `seed`, as the text of a file.
+pub fn scenario(seed: u64) -> String {
+    if seed >= FIRST_CROWD_SEED { crowd::scenario(seed) } else { mix::scenario(seed) }
+}
 
 /// Which seeds to try.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// The first seed. Those from 1000000 on add bursty streams, competing TCP, hiccups and origin
-    /// pauses, and those from 2000000 on renditions, an edge, a standby, browsers, more NATs and liars
+    /// pauses, and those from 2000000 on renditions, an edge, a standby, browsers, more NATs and liars.
+    /// Those from 10000000 on are run with and without a crowd, which must not harm earlier viewers
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub first: u64,
     /// How many seeds
@@ -72,14 +79,24 @@ pub fn run(options: &Options, report: impl Fn(&Failure) + Sync) -> u64 {
 
 fn try_seed(seed: u64) -> Result<(), Failure> {
     let text = scenario(seed);
-    let scenario: Scenario = text.parse().expect("a mix is a valid scenario");
     let expectations = Expectation::all_in(&text).expect("a mix has valid expectations");
-    let options = sim::Options { threads: NonZeroUsize::new(1), quiet: true, ..Default::default() };
-    let complaints = match panic::catch_unwind(|| sim::run(&scenario, &options)) {
-        Ok(report) => judge(&report.expect("there is no trace to fail"), &expectations),
-        Err(_) => vec!["a node panicked".into()],
-    };
+    let complaints = panic::catch_unwind(|| {
+        let report = simulate(&text);
+        let mut complaints = judge(&report, &expectations);
+        complaints.extend(match crowd::control(&text) {
+            Some(control) => crowd::harms(&report, &simulate(&control)),
+            None => Vec::from_iter(judge_recovery(&report)),
+        });
+        complaints
+    });
+    let complaints = complaints.unwrap_or_else(|_| vec!["a node panicked".into()]);
     if complaints.is_empty() { Ok(()) } else { Err(Failure { seed, complaints }) }
+}
+
+fn simulate(text: &str) -> Report {
+    let scenario: Scenario = text.parse().expect("a mix is a valid scenario");
+    let options = sim::Options { threads: NonZeroUsize::new(1), quiet: true, ..Default::default() };
+    sim::run(&scenario, &options).expect("there is no trace to fail")
 }
 
 fn judge(report: &Report, expectations: &[Expectation]) -> Vec<String> {
@@ -93,11 +110,13 @@ fn judge(report: &Report, expectations: &[Expectation]) -> Vec<String> {
             complaints.push(format!("{key} is {:.4}, not {bound}", figure.unwrap_or(f64::NAN)));
         }
     }
+    complaints
+}
+
+fn judge_recovery(report: &Report) -> Option<String> {
     let seconds = &report.series.0[mix::RECOVERED_S];
     let served =
         seconds.iter().filter_map(|second| second.served).sum::<f64>() / seconds.len() as f64;
-    if served < RECOVERED_SERVED {
-        complaints.push(format!("served only {served:.4} in seconds {:?}", mix::RECOVERED_S));
-    }
-    complaints
+    (served < RECOVERED_SERVED)
+        .then(|| format!("served only {served:.4} in seconds {:?}", mix::RECOVERED_S))
 }
