@@ -405,6 +405,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [541. A trial of a better rendition sent its viewer further down](541-a-trial-that-sent-its-viewer-down.md)
 - [544. A crowd that stepped down could not start where it had left off](544-a-rescue-that-began-too-late.md)
 - [543. A crowd's cost in quality, and lines that barely suffice](543-two-faults-that-remain.md)
+- [500. In a shortage, everyone lost the picture before anyone was queued](500-the-newest-go-first.md)
+- [501. In a long busy scene, parents stayed overbooked](501-a-long-scene-is-the-rate.md)
 - [502. The soak did not judge promise 4](502-judging-promise-4.md)
 
 ## Bugs of 0.3: video input

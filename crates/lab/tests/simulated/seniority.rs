@@ -141,3 +141,19 @@ fn a_swarm_that_fills_before_the_rate_is_known_neither_starves_nor_sheds() {
 fn the_origin_books_no_more_than_it_can_send_in_a_busy_scene() {
     assert_on_time("viewer/overbooked_origin_starves_dependants.toml", &[1, 2], "symmetric", 0.99);
 }
+
+/// Thirty come early, and a crowd that uploads little then fills the swarm.
+#[test]
+fn only_the_newest_lose_when_the_rate_doubles_in_a_full_swarm() {
+    assert_on_time("swarm/scenarios/rate_doubles_in_a_full_swarm.toml", &[1], "early", 0.99);
+}
+
+#[test]
+fn or_when_uplinks_fall() {
+    assert_on_time("swarm/scenarios/uplinks_fall_in_a_full_swarm.toml", &[15], "early", 0.99);
+}
+
+#[test]
+fn or_when_relays_die() {
+    assert_on_time("swarm/scenarios/relays_die_in_a_full_swarm.toml", &[1, 5], "early", 0.99);
+}

@@ -20,12 +20,17 @@ use crate::tuning::{LANES, MAX_LANES, THIN_BOOKING, TICK};
 use crate::wire::DownstreamBody;
 use crate::{Epoch, GenerationId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
 
+/// Viewers announce every 2 s, so the tracker's sums follow a new price by about this share in a tick.
+const REPORTING: f64 = 0.1;
+
 pub(super) struct Seeder {
     pub queue: PublishQueue,
     pub cache: GenerationCache,
     pub sender: Sender,
     pub mean_rate: MeanRate,
     pub published: u64,
+    /// The price by which the tracker's sums are counted. Viewers take seconds to report by a new one.
+    pub reported_price: Rate,
     params: &'static SeedingParams,
     audience: Reliance,
     /// The lanes that it would like to seed. It rises at once, and falls slowly.
@@ -66,6 +71,7 @@ impl Seeder {
             sender,
             mean_rate: MeanRate::default(),
             published: 0,
+            reported_price: Rate::ZERO,
             params: &params.seeding,
             audience: Reliance::default(),
             wanted: 0.0,
@@ -130,6 +136,10 @@ impl Seeder {
         signer: &Signer,
         net: &mut impl Net,
     ) {
+        let (old, new) = (self.reported_price, self.cache.contract());
+        let is_first = old == Rate::ZERO || self.published == 0;
+        self.reported_price =
+            if is_first { new } else { old.scaled(1.0 - REPORTING) + new.scaled(REPORTING) };
         // Pushes that a busy scene delays are dropped. A child with peers makes that up, but no other can.
         let least_price = self.cache.bitrate().scaled(self.params.own_least_price);
         let has_dependants = self.sender.has_dependants(now);

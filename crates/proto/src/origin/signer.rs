@@ -12,7 +12,7 @@ use super::segmenter::{Segment, Segmenter};
 use crate::params::SeedingParams;
 use crate::tuning::SKEW;
 use crate::webrtc::RtpPolicy;
-use crate::wire::{SignedExtensions, SwarmLoad};
+use crate::wire::{Cutoff, SignedExtensions, SwarmLoad};
 use crate::{Epoch, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
 /// A run steps past a later epoch only this often, so that two origins with one key cannot
@@ -31,6 +31,8 @@ struct Input {
     next_seq: u32,
     /// The date of the last keyframe that was signed.
     keyframe: Option<Instant>,
+    /// Signed with every generation, while its swarm is short. Its age is as of this time.
+    cutoff: Option<(Cutoff, Instant)>,
 }
 
 pub(super) struct Signer {
@@ -108,6 +110,10 @@ impl Signer {
 
     pub fn contract(&mut self, rendition: u8) -> &mut Contract {
         &mut self.input(rendition).contract
+    }
+
+    pub fn set_cutoff(&mut self, now: Instant, rendition: u8, cutoff: Option<Cutoff>) {
+        self.input(rendition).cutoff = cutoff.map(|it| (it, now));
     }
 
     /// The number of a rendition's next generation.
@@ -218,6 +224,7 @@ impl Signer {
                 // A passive origin's tracker admits viewers too, so it must know the stream as well.
                 let Input { segmenter, contract, .. } = &mut self.inputs[index];
                 contract.note(&segment, segmenter.bitrate(now).min(Manifest::MAX_BITRATE));
+                contract.note_scene(now, segmenter.scene_rate(now), self.params);
                 if !self.is_passive {
                     self.sign(now, index as u8, segment);
                 }
@@ -248,9 +255,14 @@ impl Signer {
             if self.softens {
                 fields = Manifest::with_softening(&fields).unwrap_or(fields);
             }
-            let contract = input.contract.rate(self.params);
+            let contract = input.contract.lane_price(self.params);
             fields = Manifest::with_contract(&fields, contract).unwrap_or(fields);
             fields = SwarmLoad::add_all(&self.loads, fields);
+        }
+        if let Some((cutoff, as_of)) = input.cutoff {
+            let age_ms =
+                cutoff.age_ms.saturating_add_signed((cut.began - as_of).as_millis() as i32);
+            fields = Cutoff { age_ms, ..cutoff }.add_to(fields);
         }
         let manifest = Manifest {
             id,
@@ -308,6 +320,13 @@ impl Signer {
         self.is_passive = false;
         self.sign_segments(now);
         true
+    }
+
+    /// See [`Segmenter::scene_rate`].
+    pub fn scene_rate(&self, now: Instant, rendition: u8) -> Rate {
+        self.inputs
+            .get(usize::from(rendition))
+            .map_or(Rate::ZERO, |it| it.segmenter.scene_rate(now))
     }
 
     /// The recent rate of a rendition's input, if it has any.

@@ -241,6 +241,10 @@ impl Tracker {
             TrackerMessage::PeerRequest(_, count) => count.into(),
             _ => return None,
         };
+        // A browser that had stopped announcing, and has been shed, must no longer be counted.
+        if !request.header.admitted && self.handlers.len() == 1 {
+            self.panel.remove(request.from);
+        }
         let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count);
         let (mut punch_bytes, mut signalling_bytes) = (0, 0);
         for (parent, route) in parents {

@@ -3,6 +3,7 @@ use crate::params::AdmissionParams;
 use crate::prefix::Principal;
 use crate::tracker::admission::{Admission, OwnUpload};
 use crate::tracker::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
+use crate::tracker::shortage::{Member, Shortage};
 use crate::tuning::{LANES, TICK};
 use crate::wire::RequestHeader;
 use crate::{Instant, TimeDelta};
@@ -16,6 +17,7 @@ const CROWD: u16 = 9_001;
 
 struct Swarm {
     admission: Admission,
+    shortage: Shortage,
     totals: PrefixTotals,
     own: OwnUpload,
     now: Instant,
@@ -34,6 +36,7 @@ impl Swarm {
         let own = OwnUpload { capacity: LANES.into(), ..OwnUpload::default() };
         Self {
             admission: Admission::new(PARAMS),
+            shortage: Shortage::new(PARAMS),
             totals: PrefixTotals::new(PARAMS),
             own,
 
@@ -70,7 +73,16 @@ impl Swarm {
         let end = self.now + span;
         while self.now < end {
             self.totals.tick(self.now);
-            self.admission.tick(self.now, &self.totals, self.own, TimeDelta::secs(2));
+            self.admission.tick(self.now, self.own, TimeDelta::secs(2));
+            // In each second of the last ten minutes, as many were let in who upload nothing. They are half of all.
+            let (now, weight) = (self.now, 10.0 * f64::from(VIEWERS) / 600.0 / 2.0);
+            let member = |age_s| Member {
+                admitted: now - TimeDelta::secs(age_s),
+                upload_lanes: 0,
+                weight,
+                believed_share: 1.0,
+            };
+            self.shortage.tick(now, &self.totals, self.own, false, (0..600).map(member));
             self.now += TICK;
         }
     }
@@ -89,7 +101,12 @@ impl Swarm {
     }
 
     fn sheds(&self, header: RequestHeader) -> bool {
-        self.admission.sheds(prefix(0), &header, &self.totals)
+        self.shortage.sheds(self.now, prefix(0), &header, &self.totals)
+    }
+
+    /// The share of its viewers that the cutoff covers.
+    fn beyond_capacity(&self) -> f64 {
+        self.shortage.cutoff(self.now).map_or(0.0, |it| f64::from(it.age_ms) / 600e3 / 2.0)
     }
 }
 
@@ -148,6 +165,7 @@ fn invented_viewers_who_starve_turn_nobody_away_and_get_nobody_shed() {
     let mut swarm = Swarm::loaded(0.8, false).with_sybils(STARVING);
     swarm.wait(TimeDelta::secs(20));
     assert!(swarm.admits(header(0, 0)) && !swarm.sheds(header(0, 1)));
+    assert_eq!(swarm.beyond_capacity(), 0.0);
 }
 
 #[test]
@@ -189,9 +207,11 @@ fn a_shortage_that_lasts_sheds_the_newest_weak_viewers_first() {
     swarm.wait(TimeDelta::secs(2));
     assert!(swarm.sheds(header(0, 1)) && !swarm.sheds(header(0, 600)));
     swarm.wait(TimeDelta::secs(10));
-    assert!(swarm.sheds(header(0, 600)) && !swarm.sheds(header(3 * STREAM, 1)));
+    assert!(!swarm.sheds(header(0, 600)), "it reaches no further than it must");
+    assert!(swarm.sheds(header(0, 450)) && !swarm.sheds(header(3 * STREAM, 1)));
 
     swarm.totals = Swarm::loaded(PARAMS.usable_share, true).totals;
+    swarm.wait(TimeDelta::millis(400));
     assert!(!swarm.sheds(header(0, 1)), "it stops as soon as those who are left fit");
 }
 
@@ -208,4 +228,22 @@ fn only_a_tracker_that_knows_the_origins_upload_sheds() {
     let mut swarm = Swarm { own: OwnUpload::default(), ..Swarm::loaded(1.5, true) };
     swarm.wait(TimeDelta::secs(20));
     assert!(!swarm.sheds(header(0, 1)));
+}
+
+#[test]
+fn a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags() {
+    let mut swarm = Swarm::loaded(0.8, false);
+    swarm.own.present = 0.4;
+    swarm.wait(TimeDelta::secs(3));
+    assert_eq!(swarm.beyond_capacity(), 0.0, "it may yet pass");
+    swarm.wait(TimeDelta::secs(1));
+    assert!((swarm.beyond_capacity() - 0.2).abs() < 0.01, "{}", swarm.beyond_capacity());
+    assert!(!swarm.admits(header(0, 60)));
+    let cutoff = swarm.shortage.cutoff(swarm.now).unwrap();
+    assert!(cutoff.patience > TimeDelta::secs(2), "the sums may be wrong");
+    assert!(!cutoff.covers(TimeDelta::ZERO, 2 * STREAM));
+
+    swarm.own.present = 0.0;
+    swarm.wait(TimeDelta::millis(400));
+    assert_eq!(swarm.beyond_capacity(), 0.0);
 }

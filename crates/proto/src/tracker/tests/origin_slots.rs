@@ -62,6 +62,7 @@ impl Lottery {
         let offer = OriginOffer {
             for_top_ups: 0,
             excess: Default::default(),
+            present_excess: 0.0,
             copies_at_edge: 0.0,
             key: PeerKey([1; 32]),
             capacity: 128,

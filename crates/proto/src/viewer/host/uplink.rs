@@ -16,7 +16,7 @@ const UNMEASURED: Rate = Rate::kbps(300);
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
 /// A scene is busy above this multiple of its contract. Keyframes alone do not take it there.
-const BUSY_SCENE: f64 = 1.05;
+pub(in crate::viewer) const BUSY_SCENE: f64 = 1.05;
 
 pub(in crate::viewer) struct Uplink {
     params: &'static CongestionParams,
