@@ -9,7 +9,7 @@ The refusal is not sealed, so a viewer that only changes its network plays on fr
 
 **What it cost.** A table entry for each ticket in use. If five households watch on one ticket and one changes its address, it gets no new parents or lease from the origin for up to 90 s.
 A parent can tell that two children have the same ticket. A listener who answers faster than the origin, five times running, can hold all five addresses and keep a buyer who is just joining from that origin, for as long as it keeps that up.
-[No rule can tell it from a NAT](322-a-listener-used-up-a-sealed-ticket.md).
+[That has since been fixed](655-a-listener-held-a-tickets-addresses.md), for a buyer that stays on its network.
 
 **What is left.** A parent knows only its own children, so modified viewers who are told where parents are can all be fed. Binding a pass to one address would stop that, but a parent often sees an honest child at another address than the origin does:
 by IPv6, on its own LAN, behind a carrier's pool of addresses, or as a browser. We did not try it. `one_pass_is_fed_by_viewers_at_no_more_addresses_than_its_ticket_works_from` is expected to fail.

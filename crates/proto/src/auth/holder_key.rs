@@ -25,6 +25,11 @@ impl HolderKey {
         *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 
+    /// How a pass names its holder's home `network`, so that those who are shown it learn nothing.
+    pub(super) fn home_tag(&self, network: u64) -> [u8; 4] {
+        self.hash(3, &network.to_be_bytes())
+    }
+
     pub fn add_mac(&self, request: &mut Message) {
         let mac: [u8; 8] = self.hash(0, request);
         request.bytes(&TrackerMessage::MAC_HEADER).bytes(&mac);

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 
+use super::first_seen::FirstSeen;
 use super::{CredentialVerifier, HolderKey, TicketPolicy, seal};
 use crate::wire::{Credential, CredentialRequest, Denial, SealedRequest, SignedExtensions};
 use crate::{Instant, SigningKey, StreamKey};
@@ -29,6 +30,7 @@ pub(crate) struct CredentialIssuer {
     pub policy: TicketPolicy,
     /// Where each ticket has been used, by its hash.
     uses: HashMap<[u8; 16], Uses>,
+    first_seen: FirstSeen,
 }
 
 /// An IPv4 address, or the /64 within which an IPv6 host picks addresses at will.
@@ -41,33 +43,42 @@ pub(super) fn network_of(ip: IpAddr) -> u64 {
 
 impl CredentialIssuer {
     pub fn new(key: SigningKey, policy: TicketPolicy) -> Self {
-        Self { key, policy, uses: HashMap::new() }
+        Self { key, policy, uses: HashMap::new(), first_seen: FirstSeen::default() }
+    }
+
+    /// Notes a sealed request in the name of `holder`, whether or not its address is proved.
+    /// Returns the holder's home network.
+    pub fn note_caller(&mut self, holder: &[u8; 32], from: IpAddr) -> u64 {
+        let network = network_of(from);
+        if self.policy.required { self.first_seen.note(holder, network) } else { network }
     }
 
     /// Checks a ticket and signs a pass for it. The viewer must already have proved that it is at
-    /// `from`. One whose request `was_sealed` is of a release that can use a [`HolderKey`].
+    /// `from`. It has a `key` if its request was sealed.
     pub(super) fn exchange(
         &mut self,
         now: Instant,
         from: IpAddr,
         CredentialRequest { holder, ticket }: &CredentialRequest,
-        was_sealed: bool,
+        key: Option<HolderKey>,
         verifier: &CredentialVerifier,
     ) -> Result<Credential, Denial> {
         let (stream, issued_s) = (&verifier.stream, verifier.unix_s(now));
         let claims = ticket.check(stream, &self.policy.issuers, issued_s)?;
         let hash = blake3::hash(ticket.as_str().as_bytes());
         let id: [u8; 16] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let home = if key.is_some() { self.note_caller(holder, from) } else { network_of(from) };
         let mut extensions = SignedExtensions::default();
         if self.policy.required {
-            let sealed = was_sealed.then_some((Credential::SEALED_TAG, &[][..]));
+            let home_tag = key.map(|it| it.home_tag(home));
+            let sealed = home_tag.as_ref().map(|it| (Credential::SEALED_TAG, &it[..]));
             for (tag, value) in [(Credential::TICKET_ID_TAG, &id[..8])].into_iter().chain(sealed) {
                 extensions = extensions.with(tag, value).expect("they are short");
             }
         }
         if !claims.relay && self.policy.required && self.uses.len() < MAX_TICKETS {
             let unused = Uses { expires_s: claims.expires_s, networks: Vec::new() };
-            self.uses.entry(id).or_insert(unused).add(network_of(from), holder)?;
+            self.uses.entry(id).or_insert(unused).add(home, holder)?;
         }
         let mut pass = Credential {
             holder: *holder,

@@ -5,6 +5,7 @@
 
 mod check_budget;
 mod credentials;
+mod first_seen;
 mod holder_key;
 mod issuer;
 mod peer_authorizer;

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 
 use super::check_budget::CheckBudget;
-use super::whereabouts::Whereabouts;
+use super::issuer::network_of;
+use super::whereabouts::{Place, Whereabouts};
 use super::{CredentialIssuer, CredentialVerifier, HolderKey};
 use crate::wire::{
     Challenge, Credential, CredentialProof, CredentialRequest, Denial, SealedRequest,
@@ -25,15 +26,20 @@ struct Authorized {
     ticket_id: [u8; 8],
     /// At an origin, if its pass is sealed.
     key: Option<HolderKey>,
+    /// Its pass names this caller's network as its holder's home.
+    is_home: bool,
     expires_s: u64,
     relay: bool,
     seen: Instant,
 }
 
 impl Authorized {
-    fn new(now: Instant, pass: &Credential, key: Option<HolderKey>) -> Self {
+    fn new(now: Instant, from: SocketAddr, pass: &Credential, key: Option<HolderKey>) -> Self {
         let (key, Credential { expires_s, relay, .. }) = (key.filter(|_| pass.is_sealed()), pass);
+        let here = key.map(|it| it.home_tag(network_of(from.ip())));
         Self {
+            is_home: here
+                .is_some_and(|it| pass.extensions.get(Credential::SEALED_TAG) == Some(&it)),
             pass_id: id_of(pass),
             ticket_id: pass.ticket_id(),
             key,
@@ -113,7 +119,13 @@ impl TrackerAuthorizer {
         let may_use = |peer: Authorized| match peer.key {
             Some(key) if !key.has_made(request) => Err(Denial::Invalid),
             _ if peer.relay || !self.paid => Ok(peer),
-            _ => self.whereabouts.note(peer.ticket_id, from.ip(), now, now - MEMORY).map(|()| peer),
+            _ => {
+                // A listener could draw this refusal at any other address, and pass it on.
+                self.caller = Some((from, peer.key.filter(|_| peer.is_home)));
+                let place =
+                    Place { network: network_of(from.ip()), seen: now, is_home: peer.is_home };
+                self.whereabouts.note(peer.ticket_id, place, now - MEMORY).map(|()| peer)
+            }
         };
         Some(match checked.and_then(may_use) {
             Ok(peer) => {
@@ -150,7 +162,12 @@ impl TrackerAuthorizer {
         Some(self.verifier.inspect_any(now, shown, challenges).map(|()| {
             self.checks.note_good(from, &shown.pass.holder);
             let issuer = self.issuer.as_ref().filter(|_| shown.pass.is_sealed());
-            Authorized::new(now, &shown.pass, issuer.and_then(|it| it.key_with(&shown.pass.holder)))
+            Authorized::new(
+                now,
+                from,
+                &shown.pass,
+                issuer.and_then(|it| it.key_with(&shown.pass.holder)),
+            )
         }))
     }
 
@@ -209,11 +226,10 @@ impl TrackerAuthorizer {
     ) -> Option<Result<Credential, Denial>> {
         let issuer = self.issuer.as_mut()?;
         self.caller = Some((from, key));
-        let outcome =
-            issuer.exchange(now, from.ip(), credential_request, key.is_some(), &self.verifier);
+        let outcome = issuer.exchange(now, from.ip(), credential_request, key, &self.verifier);
         Some(outcome.inspect(|pass| {
             self.checks.note_good(from, credential_request.ticket.as_str().as_bytes());
-            self.remember(from, Authorized::new(now, pass, key));
+            self.remember(from, Authorized::new(now, from, pass, key));
         }))
     }
 

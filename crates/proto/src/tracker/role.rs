@@ -70,6 +70,11 @@ impl Tracker {
             return;
         };
 
+        if let (TrackerMessage::SealedRequest(_, sealed), Some(issuer)) =
+            (&payload, &mut self.authorizer.issuer)
+        {
+            issuer.note_caller(&sealed.holder, from.ip());
+        }
         let overloaded =
             Diagnostic::ViewerRefused { viewer: from, reason: ViewerRefusal::TrackerOverloaded };
         let proof = self.cookies.check(now, from, header.cookie);

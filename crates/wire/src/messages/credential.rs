@@ -67,8 +67,9 @@ wire_struct! {
         pub relay: bool,
         /// The stream needs tickets, so the holder must ask its own children for passes.
         pub paid: bool,
-        /// Signed fields. Tag 1 is 8 bytes that are the same in every pass for one ticket. Tag 2, which
-        /// is empty, says that the holder's requests to an origin have a MAC, and the replies are sealed.
+        /// Signed fields. Tag 1 is 8 bytes that are the same in every pass for one ticket. Tag 2 says
+        /// that the holder's requests to an origin have a MAC, and the replies are sealed. Its 4 bytes
+        /// stand for the network from which the holder was first heard.
         pub extensions: SignedExtensions,
         /// The holder's Ed25519 public key.
         pub holder: [u8; 32],
@@ -133,7 +134,7 @@ impl Field<'_> for SealedTicket {
 impl Credential {
     /// The extension that holds [`Self::ticket_id`].
     pub const TICKET_ID_TAG: u8 = 1;
-    /// The empty extension of a pass that [is sealed](Self::is_sealed).
+    /// The extension of a pass that [is sealed](Self::is_sealed).
     pub const SEALED_TAG: u8 = 2;
 
     /// What passes for one ticket have in common. In release 0.3 each holder stands for itself.
