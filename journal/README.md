@@ -312,6 +312,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [647. One pass worked from any number of addresses](647-one-pass-from-many-addresses.md)
 - [648. Keys that outlast a ticket](648-keys-that-outlast-a-ticket.md)
 - [655. A listener held all of a ticket's addresses](655-a-listener-held-a-tickets-addresses.md)
+- [656. A buyer on the move was taken for six](656-a-buyer-on-the-move.md)
 - [649. Jumping the queue, which is not fixed](649-jumping-the-queue.md)
 
 ## Bugs of 0.3: hangs and takeovers

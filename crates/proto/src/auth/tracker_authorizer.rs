@@ -122,8 +122,12 @@ impl TrackerAuthorizer {
             _ => {
                 // A listener could draw this refusal at any other address, and pass it on.
                 self.caller = Some((from, peer.key.filter(|_| peer.is_home)));
-                let place =
-                    Place { network: network_of(from.ip()), seen: now, is_home: peer.is_home };
+                let place = Place {
+                    network: network_of(from.ip()),
+                    seen: now,
+                    pass: *peer.pass_id.first_chunk().expect("it has 32 bytes"),
+                    is_home: peer.is_home,
+                };
                 self.whereabouts.note(peer.ticket_id, place, now - MEMORY).map(|()| peer)
             }
         };

@@ -4,17 +4,22 @@
 use std::collections::HashMap;
 
 use super::issuer::NETWORKS_PER_TICKET;
-use crate::Instant;
 use crate::wire::Denial;
+use crate::{Instant, TimeDelta};
 
 /// The most tickets that are followed. Once the table is full, sharing is no longer detected.
 const MAX_TICKETS: usize = 1 << 20;
+/// A pass that is shown at a new network has left one at which it has been silent for this long.
+/// No lease lasts as long.
+const MOVING_TIME: TimeDelta = TimeDelta::secs(30);
 
 /// A network from which a pass has come.
 #[derive(Clone, Copy)]
 pub(super) struct Place {
     pub network: u64,
     pub seen: Instant,
+    /// What identifies the last pass from there.
+    pub pass: [u8; 8],
     /// A holder was first heard from there, so it is not a listener's.
     pub is_home: bool,
 }
@@ -27,7 +32,7 @@ pub(super) struct Whereabouts {
 
 impl Whereabouts {
     /// Notes a pass that is shown, unless too many other networks have shown one `since` then.
-    /// A network that is nobody's home gives way to one that is.
+    /// One that this pass has left gives way, and so does one that is nobody's home to one that is.
     pub fn note(&mut self, ticket: [u8; 8], place: Place, since: Instant) -> Result<(), Denial> {
         if self.places.len() >= MAX_TICKETS && !self.places.contains_key(&ticket) {
             return Ok(());
@@ -37,8 +42,9 @@ impl Whereabouts {
         let same = places.iter().position(|it| it.network == place.network);
         let was_home = same.is_some_and(|index| places.remove(index).is_home);
         if places.len() == NETWORKS_PER_TICKET {
-            let away = places.iter().position(|it| place.is_home && !it.is_home);
-            places.remove(away.ok_or(Denial::Shared)?);
+            let is_left = |it: &Place| it.pass == place.pass && place.seen - it.seen > MOVING_TIME;
+            let away = || places.iter().position(|it| place.is_home && !it.is_home);
+            places.remove(places.iter().position(is_left).or_else(away).ok_or(Denial::Shared)?);
         }
         places.push(Place { is_home: place.is_home || was_home, ..place });
         Ok(())
