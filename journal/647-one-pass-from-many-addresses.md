@@ -12,6 +12,8 @@ A parent can tell that two children have the same ticket. A listener who answers
 [That has since been fixed](655-a-listener-held-a-tickets-addresses.md), for a buyer that stays on its network.
 
 **What is left.** A parent knows only its own children, so modified viewers who are told where parents are can all be fed. Binding a pass to one address would stop that, but a parent often sees an honest child at another address than the origin does:
-by IPv6, on its own LAN, behind a carrier's pool of addresses, or as a browser. We did not try it. `one_pass_is_fed_by_viewers_at_no_more_addresses_than_its_ticket_works_from` is expected to fail.
+by IPv6, on its own LAN, behind a carrier's pool of addresses, or as a browser.
+Nor would binding be enough. An honest viewer that moves must be given a pass for its new address, so friends could fetch theirs in turn and keep them, unless passes lasted only a minute or so.
+Then every viewer would need a signature from the origin each minute, and would lose its parents whenever it could not get one. We did not build it. `one_pass_is_fed_by_viewers_at_no_more_addresses_than_its_ticket_works_from` is expected to fail.
 
 **Tests.** `one_pass_works_from_no_more_addresses_than_its_ticket_does`, in `hostile`, and `passes_that_one_buyer_fetches_for_friends_work_from_five_networks_at_a_time`.
