@@ -172,7 +172,6 @@ impl Role for Viewer {
     fn on_time_lost(&mut self) {
         // An answer that is waiting in the socket was signed before the loss.
         self.host.clock.retry_now();
-        self.splicer.forget_remainder();
         self.for_each(Subscription::on_time_lost);
     }
 

@@ -192,13 +192,16 @@ impl Splicer {
             if is_that { SKEW } else { TimeDelta::ZERO }
         };
         match &event {
-            Event::Play { generation, .. }
-                if self.cut.is_some() && !self.can_begin_with(now, &event, skew(generation)) =>
-            {
-                return;
+            Event::Play { generation, .. } if self.cut.is_some() => {
+                // What was kept comes first, and may itself reach past this keyframe.
+                if self.can_begin_with(now, &event, skew(generation)) {
+                    self.play_remainder(now, Instant::NEVER, out);
+                }
+                if !self.can_begin_with(now, &event, skew(generation)) {
+                    return;
+                }
             }
             Event::Skip { .. } if self.cut.is_some() => return,
-            Event::Play { .. } => self.play_remainder(now, Instant::NEVER, out),
             _ => {}
         }
         self.record(now, event, out);
@@ -254,6 +257,23 @@ mod tests {
         splicer.cut(Some(Position::of(later.manifest())), Instant::LONG_AGO);
         splicer.pass(at(0), play(later), &mut out);
         assert!(matches!(out[1], Event::Skip { from, .. } if from == first.id().next()));
+    }
+
+    /// A second step down, or a rough reading of the clock, lets the new rendition start before `since`.
+    #[test]
+    fn a_new_rendition_that_starts_within_what_was_kept_repeats_none_of_it() {
+        let (mut splicer, mut out) = (Splicer::default(), VecDeque::new());
+        let old = |seq| play(generation(EPOCH, seq, 100));
+        let new = |seq| play(generation(Epoch { rendition: 1, ..EPOCH }, seq, 100));
+        splicer.pass(at(0), old(17), &mut out);
+        splicer.keep(at(0), ((18..25).map(old).collect(), TimeDelta::secs(2)), at(1_000));
+        splicer.cut(None, Instant::LONG_AGO);
+        (20..42).for_each(|seq| splicer.pass(at(0), new(seq), &mut out));
+        let played = out.iter().filter_map(|event| match event {
+            Event::Play { generation, .. } => Some(generation.id().seq),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(played), Vec::from_iter((17..25).chain(40..42)));
     }
 
     #[test]

@@ -54,6 +54,19 @@ fn it_allows_for_a_clock_that_runs_slow_by_100_parts_in_a_million() {
 }
 
 #[test]
+fn an_answer_that_shows_that_our_clock_stood_still_is_reported_once() {
+    let mut clock = ClockSync::default();
+    let losses =
+        [(0, 0), (1_000, 1_000), (2_000, 12_000), (3_000, 13_000)].map(|(ours, theirs)| {
+            clock.refresh(at(ours));
+            let nonce = ask(&mut clock, at(ours), EPOCH).unwrap();
+            deliver(&mut clock, at(ours + 20), &sign(&key(), at(theirs + 10), nonce));
+            clock.take_loss()
+        });
+    assert_eq!(losses, [false, false, true, false]);
+}
+
+#[test]
 fn only_the_origins_answer_to_our_own_nonce_is_believed() {
     let mut clock = ClockSync::default();
     let nonce = ask(&mut clock, at(0), EPOCH).unwrap();
