@@ -294,6 +294,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [568. Attacks that look just like honest viewers](568-what-no-tracker-can-tell.md)
 - [569. A browser answers every check](569-a-browser-answers-every-check.md)
 - [570. Liars who come first lower their parents' uplinks](570-liars-who-come-first.md)
+- [566. Two epochs with one tag](566-two-epochs-with-one-tag.md)
 
 ## Bugs of 0.3: tickets and passes
 

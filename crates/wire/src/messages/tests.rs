@@ -102,7 +102,7 @@ prop_compose! {
     ) -> ReceiverReport {
         let (lanes, wants) = (Lanes::from_bits(lanes), Wants { from: TruncatedSeq(from), except });
         let feedback = Feedback { stamp: Timestamp(stamp), queuing_delay, received, lost };
-        ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pass, pulls, ranks, shortfall: epoch % 3 * 11, rendition: epoch % 8 }
+        ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pass, pulls, ranks, shortfall: epoch % 3 * 11, epoch_check: newcomer.then_some(except), rendition: epoch % 8 }
     }
 }
 

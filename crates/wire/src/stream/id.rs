@@ -60,6 +60,11 @@ impl Epoch {
     pub fn tag(&self) -> u8 {
         (self.nonce as u8 ^ self.rendition << 5).max(u8::from(self.count > 0))
     }
+
+    /// More of the nonce, to tell apart two runs whose tags are the same by chance.
+    pub fn check(&self) -> u32 {
+        (self.nonce >> 8) as u32
+    }
 }
 
 wire_struct! {
