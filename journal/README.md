@@ -290,11 +290,11 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [563. A private address stays behind its own public one](563-the-same-address.md)
 - [564. False offers held every place](564-false-offers-held-every-place.md)
 - [565. One address could take every handshake](565-handshakes-are-shared.md)
+- [566. Two epochs with one tag](566-two-epochs-with-one-tag.md)
 - [567. One address could use up the offer of top-ups](567-the-offer-of-top-ups.md)
 - [568. Attacks that look just like honest viewers](568-what-no-tracker-can-tell.md)
 - [569. A browser answers every check](569-a-browser-answers-every-check.md)
 - [570. Liars who come first lower their parents' uplinks](570-liars-who-come-first.md)
-- [566. Two epochs with one tag](566-two-epochs-with-one-tag.md)
 
 ## Bugs of 0.3: tickets and passes
 

@@ -40,6 +40,8 @@ pub(super) struct PathSample {
     /// The whole uplink's delivery rate, if nothing was dropped.
     pub rate: Rate,
     pub queue: TimeDelta,
+    /// From the sending of its last packet to the report. No queue of ours was longer, seen or not.
+    pub round_trip: TimeDelta,
     pub packets: f64,
     /// The share of those that arrived.
     pub delivered: f64,
@@ -100,7 +102,8 @@ impl Path {
         let received = f64::from(std::mem::take(&mut self.received));
         let packets = received + f64::from(std::mem::take(&mut self.lost));
         let delivered = received / packets;
+        let (queue, round_trip) = (end.queue, now - end.sent);
         self.sample =
-            rate.map(|rate| PathSample { taken: now, rate, queue: end.queue, packets, delivered });
+            rate.map(|rate| PathSample { taken: now, rate, queue, round_trip, packets, delivered });
     }
 }
