@@ -14,7 +14,7 @@ With an address in the browser's own prefix, the same offer could aim it at its 
 The cookie is not the tracker's, because neighbours pass offers on too.
 
 **What it cost.** An app's first offers by way of each node take one more round trip to that node, and again after 30 s. The simulator does not model that.
-An app of 0.3 cannot show a cookie, so it cannot call a browser by way of a newer node. It still takes apps, relays and the origin as parents, and browsers can still call it.
+An app of 0.3 cannot show a cookie, so it cannot call a browser by way of a newer node. It still takes apps, relays and the origin as parents, and browsers can still call it. [Entry 571](571-an-app-with-no-cookie.md) has since let it call them by way of a tracker.
 
 **Tests.** `an_offer_by_udp_is_passed_on_only_once_its_sender_has_proved_its_address`, `one_forged_request_does_not_have_signals_passed_on_to_its_victim`, and `audit/cases/security/forged_offer_aims_a_few_checks.py`.
 

@@ -295,6 +295,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [568. Attacks that look just like honest viewers](568-what-no-tracker-can-tell.md)
 - [569. A browser answers every check](569-a-browser-answers-every-check.md)
 - [570. Liars who come first lower their parents' uplinks](570-liars-who-come-first.md)
+- [571. An app that can show no cookie](571-an-app-with-no-cookie.md)
+- [572. A browser's quota of signals](572-a-browsers-quota-of-signals.md)
 
 ## Bugs of 0.3: tickets and passes
 

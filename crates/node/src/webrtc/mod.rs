@@ -5,6 +5,7 @@
 
 mod channel;
 mod channels;
+mod named_tabs;
 mod offer_cookies;
 mod recent_peers;
 mod sctp;
@@ -26,12 +27,13 @@ use std::time::Duration;
 
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
 use swarmcast_proto::webrtc::{
-    Description, LanPolicy, Signalling, Step, hide_private_candidates, is_signal, is_tab,
-    may_go_by_http,
+    BareOffer, Description, LanPolicy, SignalKind, Signalling, Step, hide_private_candidates,
+    is_signal, is_tab, may_go_by_http,
 };
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use self::channels::Channels;
+use self::named_tabs::NamedTabs;
 use self::offer_cookies::{OfferCookies, Verdict};
 use self::recent_peers::RecentPeers;
 use self::send_queue::SendQueue;
@@ -73,6 +75,7 @@ pub struct WebRtc<S = Udp> {
     gateway: Option<(Box<dyn TabSockets>, StunServer)>,
     recent_peers: RecentPeers,
     offer_cookies: OfferCookies,
+    named_tabs: NamedTabs,
     signal_quota: SignalQuota,
     /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
@@ -94,6 +97,7 @@ impl<S: Socket> WebRtc<S> {
             gateway: None,
             recent_peers: RecentPeers::default(),
             offer_cookies: OfferCookies::new()?,
+            named_tabs: NamedTabs::default(),
             signal_quota: SignalQuota::default(),
             introductions: Vec::new(),
             lan: None,
@@ -167,8 +171,15 @@ impl<S: Socket> WebRtc<S> {
         datagram: &[u8],
     ) -> Option<Vec<u8>> {
         match self.offer_cookies.on_receive(now, from, datagram) {
-            Verdict::Accept(signal) => return Some(signal),
-            Verdict::Challenge(reply) => self.queue.send_control(now, from, &reply),
+            Verdict::Accept(signal) => {
+                BareOffer::parse(&signal).inspect(|offer| self.named_tabs.on_proven(from, offer));
+                return Some(signal);
+            }
+            Verdict::Challenge(reply) => {
+                self.queue.send_control(now, from, &reply);
+                let offer = BareOffer::parse(datagram)?;
+                return self.named_tabs.excuses(now, from, &offer).then_some(offer.signal);
+            }
             Verdict::Repeat(offer) => self.queue.send(now, from, &offer),
             Verdict::Ignore => {}
         }
@@ -211,12 +222,24 @@ impl<S: Socket> WebRtc<S> {
         now: Instant,
         from: SocketAddr,
         to: SocketAddr,
-        bytes: usize,
+        signal: &[u8],
     ) -> bool {
-        // What goes by WebSocket is paid for when it is written, by whoever receives it.
-        if self.gateway.as_ref().is_some_and(|(sockets, _)| sockets.caller(to).is_some()) {
-            return from == to || self.signal_quota.take(now, from, to);
+        let has_socket = |tab| self.gateway.as_ref().is_some_and(|it| it.0.caller(tab).is_some());
+        let kind = SignalKind::of(signal);
+        if let Some(SignalKind::Offer(session)) = kind.filter(|_| has_socket(from)) {
+            self.signal_quota.expect_answer(now, from, session);
         }
+        // What goes by WebSocket is paid for when it is written, by whoever receives it.
+        if has_socket(to) {
+            return match kind {
+                _ if from == to => true,
+                Some(SignalKind::Answer(session)) => {
+                    self.signal_quota.take_answer(now, to, session)
+                }
+                _ => self.signal_quota.take(now, from, to),
+            };
+        }
+        let bytes = Transmit::new(to, signal).ip_len();
         let class = if is_tab(from) { Class::Signalling } else { Class::Channel };
         self.queue.admit(now, Account::new(class, from), bytes)
     }
@@ -255,8 +278,7 @@ impl<S: Socket> WebRtc<S> {
         to: SocketAddr,
         datagram: &[u8],
     ) {
-        let bytes = Transmit::new(to, datagram).ip_len();
-        if stranger.is_none_or(|from| self.admit_signal(now, from, to, bytes)) {
+        if stranger.is_none_or(|from| self.admit_signal(now, from, to, datagram)) {
             self.route(now, to, datagram);
         }
     }
@@ -314,6 +336,9 @@ impl<S: Socket> Socket for WebRtc<S> {
             }
             if !is_tab(transmit.to) && unconnected_payload(transmit.datagram).is_some() {
                 tracker_bytes += transmit.ip_len();
+                if self.gateway.is_some() {
+                    self.named_tabs.on_send(now, transmit.to, transmit.datagram);
+                }
             }
             self.counted += transmit.ip_len() as u64;
             self.route(now, transmit.to, transmit.datagram);

@@ -9,7 +9,8 @@ use stun_codec::rfc5389::{Attribute, methods};
 use stun_codec::{Message, MessageClass, MessageEncoder, TransactionId};
 use swarmcast_proto::connection::unconnected_datagram;
 use swarmcast_proto::webrtc::{Description, tab_address};
-use swarmcast_proto::wire::{TrackerMessage, Versions};
+use swarmcast_proto::wire::{AdmissionDecision, PeerResponse, TrackerMessage, Versions};
+use swarmcast_proto::{PeerAddress, PeerKey};
 
 use super::*;
 
@@ -249,6 +250,71 @@ fn a_check_is_answered_only_if_it_knows_the_password() {
     let (mut node, Description { ufrag, password, .. }, _) = answered(&[]);
     assert_eq!(provoke(&mut node, HOME, &check(&ufrag, "a guess")), []);
     assert!(reaches(&provoke(&mut node, HOME, &check(&ufrag, &password)), HOME));
+}
+
+/// Has `tracker` name `tab` as a parent to the app at `NODE`.
+fn name(tracker: &mut WebRtc<FakeSocket>, tab: SocketAddr) {
+    let response = TrackerMessage::PeerResponse(PeerResponse {
+        token: 1,
+        retry_after: TimeDelta::ZERO,
+        decision: AdmissionDecision::Admitted,
+        relays: 0,
+        overloaded: false,
+        origin: None,
+        parents: vec![PeerAddress { address: tab, key: PeerKey([1; 32]) }],
+        swarms: Vec::new(),
+        is_passive: false,
+    });
+    let datagram = unconnected_datagram(&response.write());
+    tracker.send(std::iter::once(Transmit::new(host(NODE), &datagram)));
+}
+
+#[test]
+fn an_app_that_knows_of_no_cookies_can_call_a_tab_that_the_tracker_has_named_to_it() {
+    let (tab, mut tracker) = FakeTab::with_tracker(host(HOME).ip());
+    let (_, offer) = call(tab.address(), TRACKER, &[host(VICTIM)]);
+    let (_, bare) = call(tab.address(), TRACKER, &[]);
+    let start = clock::now();
+    let offer_at = |tracker: &mut WebRtc<FakeSocket>, millis| {
+        tracker.on_udp_signal(start + TimeDelta::millis(millis), host(NODE), &offer)
+    };
+    assert_eq!([0, 1_200].map(|it| offer_at(&mut tracker, it)), [None, None], "it was not named");
+
+    name(&mut tracker, tab.address());
+    assert_eq!([2_000, 2_001].map(|it| offer_at(&mut tracker, it)), [None, None]);
+    name(&mut tracker, tab.address());
+    assert_eq!(offer_at(&mut tracker, 3_200), Some(bare), "the repeat goes, with no candidates");
+
+    // A newer app shows its cookie at once, and then a forger cannot call in its name.
+    let mut app = OfferCookies::new().unwrap();
+    app.on_send(start, host(TRACKER), &offer);
+    let (_, challenge) = provoke(&mut tracker, NODE, &offer).pop().unwrap();
+    let Verdict::Repeat(shown) = app.on_receive(start, host(TRACKER), &challenge) else {
+        panic!("no cookie")
+    };
+    provoke(&mut tracker, NODE, &shown);
+    assert_eq!([4_000, 5_200].map(|it| offer_at(&mut tracker, it)), [None, None]);
+}
+
+#[test]
+fn answers_forged_in_many_viewers_names_keep_no_real_signal_from_a_tab() {
+    let (tab, mut tracker) = FakeTab::with_tracker(host(HOME).ip());
+    let mut app = node_that_has_written_to(&[TRACKER]);
+    tab.sent.lock().push((tab.address(), call(host(NODE), TRACKER, &[]).1));
+    let (_, offer) = provoke(&mut tracker, HOME, &[]).remove(0);
+    let (_, answer) = provoke(&mut app, TRACKER, &offer).remove(0);
+
+    // The session follows the first two bytes and the tab's address.
+    let mut forged = answer.clone();
+    forged[2 + 19] ^= 1;
+    for viewer in 10..210 {
+        tracker.send(std::iter::once(Transmit::new(host(viewer), &[4])));
+        provoke(&mut tracker, viewer, &forged);
+    }
+    assert!(!std::mem::take(&mut *tab.received.lock()).is_empty(), "they are understood");
+    provoke(&mut tracker, NODE, &answer);
+    assert_eq!(tab.received.lock().len(), 1, "its parent's answer");
+    assert!(tracker.signal_quota.take(clock::now(), host(NODE), tab.address()), "a child's offer");
 }
 
 #[test]

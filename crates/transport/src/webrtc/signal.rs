@@ -70,6 +70,23 @@ pub fn is_signal(datagram: &[u8]) -> bool {
     datagram.first() == Some(&SIGNAL)
 }
 
+/// Which half of a call a signal is, with the call's session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SignalKind {
+    /// The caller's.
+    Offer(u64),
+    /// The reply to that.
+    Answer(u64),
+}
+
+impl SignalKind {
+    /// `None` for any other datagram.
+    pub fn of(datagram: &[u8]) -> Option<Self> {
+        let Signal { is_answer, session, .. } = Signal::parse(datagram)?;
+        Some(if is_answer { Self::Answer(session) } else { Self::Offer(session) })
+    }
+}
+
 impl Description {
     /// A public and a private address in each version of IP.
     pub const MAX_CANDIDATES: usize = 4;
