@@ -1,12 +1,13 @@
-//! How many tickets and passes a tracker checks, and whose. See journal 183.
+//! How many tickets and passes a tracker checks, and whose. See journals 183 and 573.
 //!
 //! A signature costs a forger nothing to offer, and a tracker some time to check. So the more checks
 //! a prefix has had lately, the more it must leave for others. Only checks that were wasted, on
 //! something bad or something just seen, have a fixed limit: a crowd in one prefix wastes none.
 
 use std::collections::{HashMap, HashSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
+use crate::prefix::is_tab;
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, IpPrefix, TimeDelta};
 
@@ -16,6 +17,8 @@ const CHECKS_PER_SEC: f32 = 6_000.0;
 const BURST: f32 = CHECKS_PER_SEC / 20.0;
 /// The most that one prefix may waste at once. Counts halve each second, so it may go on at half of this.
 const WASTED_PER_PREFIX: f32 = 400.0;
+/// Beyond that, only its hosts that have wasted none lately have a check, and only up to this.
+const WASTED_BY_NEW_HOSTS: f32 = WASTED_PER_PREFIX * 2.0;
 /// The heaviest prefixes leave this share of the burst to lighter ones.
 const MOST_LEFT: f32 = 0.5;
 
@@ -29,15 +32,25 @@ struct Counts {
 pub(super) struct CheckBudget {
     bucket: TokenBucket,
     recent: HashMap<IpPrefix, Counts>,
+    /// The hosts that have wasted a check since the counts last halved.
+    wasters: HashSet<IpAddr>,
     /// Hashes of what has been found good since the counts last halved.
     seen: HashSet<blake3::Hash>,
     halved_at: Instant,
 }
 
+/// What tells a caller from others in its prefix. One machine has a whole /64.
+fn host_of(caller: SocketAddr) -> IpAddr {
+    match caller.ip().to_canonical() {
+        IpAddr::V6(ip) if !is_tab(caller) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    }
+}
+
 impl CheckBudget {
     pub fn new(now: Instant) -> Self {
-        let (recent, seen) = Default::default();
-        Self { bucket: TokenBucket::new(BURST, now), recent, seen, halved_at: now }
+        let (recent, wasters, seen) = Default::default();
+        Self { bucket: TokenBucket::new(BURST, now), recent, wasters, seen, halved_at: now }
     }
 
     /// Pays for a check, if `from` may have one. It counts as wasted until [`Self::note_good`].
@@ -45,6 +58,7 @@ impl CheckBudget {
         if now - self.halved_at >= TimeDelta::secs(1) {
             self.halved_at = now;
             self.seen.clear();
+            self.wasters.clear();
             self.recent.retain(|_, counts| {
                 *counts = Counts { all: counts.all / 2.0, wasted: counts.wasted / 2.0 };
                 counts.all >= 1.0
@@ -54,7 +68,11 @@ impl CheckBudget {
         let had = prefix.and_then(|it| self.recent.get(&it).copied()).unwrap_or_default();
         let left = BURST * (had.all / WASTED_PER_PREFIX).min(MOST_LEFT);
         let has_room = self.bucket.fill(now, CHECKS_PER_SEC, BURST) >= left + 1.0;
-        (has_room && had.wasted + 1.0 < WASTED_PER_PREFIX).then(|| {
+        let is_over = had.wasted + 1.0 >= WASTED_PER_PREFIX;
+        let is_new_host = || !self.wasters.contains(&host_of(from));
+        let may_waste = !is_over || (had.wasted + 1.0 < WASTED_BY_NEW_HOSTS && is_new_host());
+        (has_room && may_waste).then(|| {
+            self.wasters.insert(host_of(from));
             self.bucket.take(1.0);
             let counts = Counts { all: had.all + 1.0, wasted: had.wasted + 1.0 };
             self.recent.extend(prefix.map(|it| (it, counts)));
@@ -67,6 +85,7 @@ impl CheckBudget {
             && let Some(counts) = IpPrefix::of(from).and_then(|it| self.recent.get_mut(&it))
         {
             counts.wasted -= 1.0;
+            self.wasters.remove(&host_of(from));
         }
     }
 }
@@ -110,5 +129,36 @@ mod tests {
     #[test]
     fn showing_one_good_ticket_over_and_over_is_as_wasteful_as_forging() {
         assert!(matches!(checks_beside(1, |_| Some(0)), (..=602, 200)));
+    }
+
+    /// How many of 200 buyers have their tickets checked, while a `forger` in their prefix sends
+    /// 100,000 a second.
+    fn buyers_checked_beside(forger: impl Fn(i64) -> SocketAddr) -> usize {
+        let (mut budget, mut checked) = (CheckBudget::new(Instant::ZERO), 0);
+        for step in 0..400_000 {
+            let now = Instant::ZERO + TimeDelta::micros(10 * step);
+            budget.take(now, forger(step));
+            let buyer = ([64, 0, 1, 10 + (step / 2_000) as u8], 1).into();
+            if step % 2_000 == 1_999 && budget.take(now, buyer).is_some() {
+                budget.note_good(buyer, &step.to_be_bytes());
+                checked += 1;
+            }
+        }
+        checked
+    }
+
+    #[test]
+    fn a_forger_does_not_use_up_the_checks_of_its_carriers_other_addresses() {
+        let checked = buyers_checked_beside(|step| ([64, 0, 1, 1], step as u16).into());
+        assert!(checked >= 195, "{checked}");
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn nor_does_a_forger_with_hundreds_of_websockets() {
+        let tab = |step| crate::webrtc::tab_address(&u128::to_be_bytes(step), [64, 0, 1, 1].into());
+        let tabs: Vec<_> = (0..999).map(tab).collect();
+        let checked = buyers_checked_beside(|step| tabs[step as usize % tabs.len()]);
+        assert!(checked >= 195, "known issue: {checked} of 200 were checked");
     }
 }
