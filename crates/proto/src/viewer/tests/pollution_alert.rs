@@ -68,6 +68,27 @@ fn two_alarmed_parents_keep_a_viewer_wary_but_one_cannot() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn two_liars_cannot_keep_a_swarm_verifying_first_once_the_pollution_is_over() {
+    // Thirty viewers in a ring each have the eight before them as parents. Two also have the liars.
+    let [control, attacked] = [0, 2].map(|liars| {
+        let (mut swarm, mut now) = (Vec::from_iter((0..30).map(|_| attacked(at(0)))), at(0));
+        while now < at(0) + full_alarm() * 3 {
+            let levels: Vec<_> = swarm.iter().map(|it| it.level(now)).collect();
+            for (number, viewer) in swarm.iter_mut().enumerate() {
+                let honest = (1..=8).map(|back| levels[(number + 30 - back) % 30]);
+                let lies = repeat_n(Status::MAX_ALERT, if number < 2 { liars } else { 0 });
+                viewer.follow(now, honest.chain(lies));
+            }
+            now += TICK;
+        }
+        swarm.iter().filter(|it| it.verifies_first(now)).count()
+    });
+    assert_eq!(control, 0);
+    assert!(attacked <= 2, "known issue: {attacked} of 30 still verify first");
+}
+
+#[test]
 fn two_viewers_that_supply_each_other_do_not_keep_an_alarm_alive() {
     let (mut first, mut second, mut now) = (attacked(at(0)), PollutionAlert::new(at(0)), at(0));
     while now < at(0) + full_alarm() {

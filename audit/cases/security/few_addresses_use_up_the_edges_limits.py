@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""A few addresses that know an object's name use up nginx's limits, so that it refuses honest viewers.
+
+Anyone who has had a lease knows a name. The flooders ask for its headers, 100 times a second each, while an honest address
+asks for the object four times a second. The control has one flooder, and the fault four.
+
+    python3 few_addresses_use_up_the_edges_limits.py target/release/swarmcast      (needs nginx)
+"""
+import http.client, re, sys, threading, time
+from rig import *
+
+EDGE, HONEST, FLOODERS = "198.18.150.1", "198.18.201.1", [f"198.18.{210 + n}.1" for n in range(4)]
+
+
+def ask(source, method, path, per_second, seconds):
+    """Returns the statuses."""
+    edge, statuses, end = http.client.HTTPConnection(EDGE, 8080, 5, (source, 0)), [], time.time() + seconds
+    while time.time() < end:
+        edge.request(method, path)
+        reply = edge.getresponse()
+        reply.read(), statuses.append(reply.status), time.sleep(1 / per_second)
+    return statuses
+
+
+def flood(sources, path):
+    threads = [threading.Thread(target=ask, args=(source, "HEAD", path, 100, 11)) for source in sources]
+    [it.start() for it in threads], [it.join() for it in threads]
+
+
+def honest(path):
+    time.sleep(4)
+    statuses = ask(HONEST, "GET", path, 4, 6)
+    print(statuses.count(200) / len(statuses))
+
+
+run_job(globals())
+with Rig(sys.argv[1]) as rig:
+    for name, addresses in ("o", ORIGIN), ("x", " ".join(FLOODERS)), ("c", HONEST), ("n", "198.18.1.1"):
+        rig.host(name, addresses, loss=0)
+    rig.origin(12_000, "--edge", f"http://{EDGE}:8080", "--edge-budget", "50Mbit")
+    rig.nginx(EDGE)
+    with open(f"{rig.work}/nginx/conf") as conf:
+        log = re.search(r"access_log (/\S+)", conf.read())[1]
+    rig.feed(45)
+    rig.until(3), rig.watch("n", "--peers", "none"), rig.until(15)
+    rig.viewers["n"][1].kill()
+    names = re.findall(r" 200 \d+ \S+ (/edge/\S+)", open(log).read())
+    if not names:
+        print("the viewer fetched nothing from the edge")
+        sys.exit(2)
+    served = []
+    for count in 1, 4:
+        flooding = rig.job("x", "flood", FLOODERS[:count], names[-1])
+        served.append(rig.job("c", "honest", names[-1])())
+        flooding()
+        print(f"beside {count} flooders, {served[-1]:.0%} of an honest address's requests were served")
+sys.exit(2 if served[0] < 0.95 else int(served[1] < 0.95))
