@@ -1,6 +1,7 @@
 # 568. Attacks that look just like honest viewers
 
 Several attacks are still open because the attacker sends exactly what honest viewers would. For each we give two cases that a server cannot tell apart, and what we considered. This is reasoning: none of the options was built.
+A second reading found a design that is left to try for two of them, under "What could still be built".
 
 ## Slander from three prefixes
 
@@ -37,5 +38,15 @@ A forged SYN flood is the same: each SYN-ACK is inside the cap.
 
 ## Pulses of SYNs, with no limit in the kernel
 
-The kernel answers a SYN before a program hears of it. The only thing that a program without privilege can put in its way is a socket filter, which keeps no state. It passes each SYN of a pulse as readily as a lone honest one, so the replies grow with the pulse.
+The kernel answers a SYN before a program hears of it. The only thing that a program without privilege can put in its way is a classic socket filter, which keeps no state. One in eBPF could, but Debian lets only root load those. It passes each SYN of a pulse as readily as a lone honest one, so the replies grow with the pulse.
 Dropping most SYNs at all times would only raise the rate that an attacker needs, and would make every browser wait seconds. [The limit that the units set](286-a-limit-in-the-kernel.md) needs root for that reason.
+
+## What could still be built
+
+**Against slander, witnesses drawn by lot.** The two cases are alike only because the liars choose to be witnesses. A tracker that has had three reports could name the suspect to a few callers, drawn by lot among prefixes, and count only what those report.
+A black hole is still reported by them. Three liars are drawn only as often as any three prefixes, however often they ask. It needs no new message, and a black hole would waste a few more calls. It would not help in a swarm so small that the liars are most of its prefixes.
+
+**Against a forged flood, proof from elsewhere.** The argument holds only for a newcomer who has nothing but the origin's address. A separate tracker, which is outside the cap, could give a cookie that the origin accepts. A viewer that has been here before could keep a token, as in QUIC.
+On a paid stream, a first request could carry a MAC that only a ticket's holder can make. Each needs a change to the wire.
+
+We found no such way for invented viewers, top-ups or pulses of SYNs.
