@@ -20,7 +20,7 @@ const SILENCE: Duration = Duration::from_secs(3);
 const TAKEOVER_SILENCE: Duration = Duration::from_millis(500);
 
 const OPEN_WARNING: &str = "UDP has no key, so anyone who reaches the input's port can broadcast. \
-    Use srt://, or name the encoder with --input-from.";
+    Use srt://. --input-from keeps out other encoders, but not a forger.";
 
 pub fn listen(
     address: SocketAddr,
