@@ -38,6 +38,8 @@ On real programs the ten played 100% and 99.7% in two runs. With two relays of t
 They then wait, since admission keeps room for such a scene. Over the six, `served` fell from 0.897 to 0.882. So a shortage of under 8 s can now cost a place, which 0.2 ruled out. Waiting 8 s is what broke promise 4.
 In the first 20 s of their storms, on one seed, `rehearsal.toml` served 1.000 before and after, and `tabs.toml` 0.9445 and 0.9436. Neither shed anyone. Their join p99 went from 3.8 to 4.2 s, and from 8.3 to 8.4 s.
 
+[Journal 503](503-a-scene-that-buffers-absorb.md) takes back most of that cost.
+
 **What is left.** The sums are good to about a tenth, and the table shows both errors.
 - Where they are too low, a few earlier viewers are shed who could have stayed.
 - Where they are too high, too few go. In the promise check's `crowd` on seed 9, earlier viewers played 98.6%, for 88.7%. Much of that swarm's upload is behind symmetric NATs, which we suspect and have not shown to be the cause.

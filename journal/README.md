@@ -415,6 +415,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [500. In a shortage, everyone lost the picture before anyone was queued](500-the-newest-go-first.md)
 - [501. In a long busy scene, parents stayed overbooked](501-a-long-scene-is-the-rate.md)
 - [502. The soak did not judge promise 4](502-judging-promise-4.md)
+- [503. Viewers were shed for a scene that buffers could absorb](503-a-scene-that-buffers-absorb.md)
+- [504. Attacks on the cutoff](504-attacks-on-the-cutoff.md)
 - [545. Video held for a change of rendition could be repeated, or late](545-what-a-switch-holds.md)
 
 ## Bugs of 0.3: video input

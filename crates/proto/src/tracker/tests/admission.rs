@@ -234,9 +234,9 @@ fn only_a_tracker_that_knows_the_origins_upload_sheds() {
 fn a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags() {
     let mut swarm = Swarm::loaded(0.8, false);
     swarm.own.present = 0.4;
+    swarm.wait(TimeDelta::secs(10));
+    assert_eq!(swarm.beyond_capacity(), 0.0, "buffers can absorb it so far");
     swarm.wait(TimeDelta::secs(3));
-    assert_eq!(swarm.beyond_capacity(), 0.0, "it may yet pass");
-    swarm.wait(TimeDelta::secs(1));
     assert!((swarm.beyond_capacity() - 0.2).abs() < 0.01, "{}", swarm.beyond_capacity());
     assert!(!swarm.admits(header(0, 60)));
     let cutoff = swarm.shortage.cutoff(swarm.now).unwrap();
@@ -246,4 +246,73 @@ fn a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags() {
     swarm.own.present = 0.0;
     swarm.wait(TimeDelta::millis(400));
     assert_eq!(swarm.beyond_capacity(), 0.0);
+}
+
+#[test]
+fn a_doubled_rate_or_lost_upload_is_not_waited_out() {
+    let (mut doubled, mut halved) = (Swarm::loaded(0.8, false), Swarm::loaded(1.1, false));
+    doubled.own.present = 1.0;
+    for swarm in [&mut doubled, &mut halved] {
+        swarm.wait(TimeDelta::secs(3));
+        assert_eq!(swarm.beyond_capacity(), 0.0, "it may yet pass");
+        swarm.wait(TimeDelta::secs(1));
+        assert!(swarm.beyond_capacity() > 0.0);
+    }
+}
+
+#[test]
+fn a_keyframes_peak_puts_nobody_more_beyond_capacity() {
+    let mut swarm = Swarm::loaded(0.8, false);
+    swarm.own.present = 0.4;
+    swarm.wait(TimeDelta::secs(15));
+    let before = swarm.beyond_capacity();
+    swarm.own.present = 0.6;
+    swarm.wait(TimeDelta::secs(1));
+    assert!(swarm.beyond_capacity() < before + 0.01);
+    swarm.wait(TimeDelta::secs(2));
+    assert!(swarm.beyond_capacity() > before + 0.05, "a lasting rise does");
+}
+
+#[test]
+fn crowds_of_invented_viewers_do_not_cut_short_the_wait_for_a_scene_to_pass() {
+    let mut swarm = Swarm::loaded(0.8, false).with_sybils(STARVING);
+    for _ in 0..2 {
+        swarm.own.present = 0.0;
+        swarm.wait(TimeDelta::secs(30));
+        swarm.own.present = 0.4;
+        swarm.wait(TimeDelta::secs(3));
+        assert_eq!(swarm.beyond_capacity(), 0.0);
+        swarm.wait(TimeDelta::secs(12));
+        assert!(swarm.beyond_capacity() > 0.0);
+    }
+}
+
+/// Waiting that long would make earlier viewers skip. See journal 503.
+#[test]
+#[should_panic = "known issue"]
+fn nobody_is_shed_for_a_deep_shortage_of_under_8_s() {
+    let mut swarm = Swarm::loaded(0.8, false);
+    swarm.own.present = 1.0;
+    swarm.wait(TimeDelta::secs(7));
+    assert_eq!(swarm.beyond_capacity(), 0.0, "known issue: the newest are to go");
+}
+
+/// A tracker cannot tell them from viewers who were there first and do starve. See journal 504.
+#[test]
+#[should_panic = "known issue"]
+fn starving_liars_in_a_quarter_of_the_prefixes_get_nobody_shed() {
+    let mut swarm = Swarm::empty();
+    let capacity = (f64::from(LANES) / 0.8) as u32;
+    for host in 0..VIEWERS {
+        swarm.totals.add(prefix(host), Claims { viewers: 1, capacity, ..Claims::default() });
+    }
+    swarm.wait(TimeDelta::secs(5));
+    assert!(swarm.shortage.cutoff(swarm.now).is_none());
+    for host in VIEWERS..VIEWERS * 4 / 3 {
+        swarm.totals.add(prefix(host), Claims { viewers: 1, lagging: 1, ..Claims::default() });
+    }
+    swarm.wait(TimeDelta::secs(5));
+    let patience = swarm.shortage.cutoff(swarm.now).map(|it| it.patience);
+    let spares_the_healthy = patience.is_none_or(|it| it > TimeDelta::secs(2));
+    assert!(spares_the_healthy, "known issue: viewers go at a lag of {patience:?}");
 }

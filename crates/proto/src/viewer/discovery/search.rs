@@ -48,6 +48,8 @@ impl Mesh {
             self.registration.call_origin_soon(&host.trackers);
         }
         self.registration.is_child_of_passive = is_heard[1];
+        // Until it has played here, a tracker would take an old viewer for a starving one.
+        let age = if header.provisional { self.join.age(now) } else { self.join.seniority(now) };
         let header = RequestHeader {
             fed_by_origin: is_heard[0],
             lagging: header.lagging || self.lacks_lanes(now),
@@ -58,7 +60,7 @@ impl Mesh {
                 && self.join.is_admitted()
                 && self.registration.is_provisional(host.reach().nat),
             admitted: self.join.is_admitted(),
-            age_s: (self.join.age(now).as_millis() / 1_000).min(u16::MAX.into()) as u16,
+            age_s: (age.as_millis() / 1_000).min(u16::MAX.into()) as u16,
             ..header
         };
         if self.join.is_fed_by_edge() {
