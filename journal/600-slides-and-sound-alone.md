@@ -7,7 +7,7 @@ With `--repackage` and one picture in 3 s, even an app played almost nothing. An
 
 **The fixes.**
 
-- Once pictures come 0.5 s or more apart, the page hands each to the browser as soon as its last packet has come, which is known by its padding. It is said to last 6 s, and the next cuts it short (`web/src/ts-slides.js`).
+- Once pictures come 0.5 s or more apart, the page hands each to the browser as soon as its last packet has come, which is known by its padding. It is said to last 6 s, and the next cuts it short (`web/src/ts-slides.js`). That [suits only Chromium](607-motion-after-slides.md), and only with sound.
 - When it repackages, the origin takes a picture to be whole once 0.5 s of sound has come with no more of it.
 - After 5 s of sound with no picture, the page goes on with the sound alone, until a keyframe. That is the mirror of [leaving out the sound](374-when-the-sound-stops.md). The state is `waiting`, and a site's fallback does not start.
 

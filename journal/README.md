@@ -378,6 +378,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [602. A listener that throws](602-a-listener-that-throws.md)
 - [603. Old pictures that no program can remove](603-old-pictures-that-no-page-can-remove.md)
 - [605. Two tests of the screen that relied on luck](605-two-tests-that-relied-on-luck.md)
+- [607. Motion after slides](607-motion-after-slides.md)
+- [608. A seek into a slide](608-a-seek-into-a-slide.md)
 
 ## Bugs of 0.3: admission and places
 

@@ -37,4 +37,10 @@ export class IngestTimes {
     const mark = this.#marks.find((it) => it.position >= position - ROUNDING) ?? this.#marks.at(-1);
     return mark ? mark.time - Math.max(0, mark.position - position) : this.first;
   }
+
+  /** The earliest that the frame which covers `placed` can be. A slide may have begun long before. */
+  earliestAt(placed) {
+    const position = placed - (this.#shift ?? 0) + ROUNDING;
+    return this.#marks.findLast((it) => it.position <= position)?.time ?? this.at(placed);
+  }
 }

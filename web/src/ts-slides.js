@@ -7,8 +7,8 @@ import { isPadded, pidOf } from "./ts-packets.js";
 
 /** Pictures that are at least this many seconds apart are slides. */
 const SLIDE_STEP_S = 0.5;
-/** A slide is said to last this long, since only the next will tell. That one cuts it short. */
-const SLIDE_MS = 6000;
+/** Where the next picture can cut it short, a slide is said to last this many seconds. */
+const LONG_S = 6;
 
 /** A PES packet with nothing in it. The one before has no length, so it ends only when another begins. */
 function emptyPes(pid) {
@@ -21,21 +21,27 @@ function emptyPes(pid) {
 export class Slides {
   #pid;
   #dts;
-  #isSlide = false;
+  /** The seconds between the last two pictures, and the two before. */
+  #steps = [];
+  #isReordered = false;
   /** All of the latest picture has come, and mpegts.js has not been told. */
   #hasEnded = false;
+  /** Where the last slide was said to end, in milliseconds, until the next picture has been placed. */
+  #end;
 
-  /** Takes each packet, with its `kind` and `dts` if it begins a frame. */
-  note(packet, kind, dts) {
+  /** Takes each packet, with its `kind`, `dts` and `pts` if it begins a frame. */
+  note(packet, kind, dts, pts) {
     if (kind === "video" && pidOf(packet) === (this.#pid ??= pidOf(packet))) {
-      [this.#isSlide, this.#dts] = [dts - this.#dts >= SLIDE_STEP_S, dts];
+      if (dts > this.#dts) this.#steps = [dts - this.#dts, ...this.#steps.slice(0, 1)];
+      this.#dts = dts;
+      this.#isReordered ||= pts !== dts;
     }
     if (pidOf(packet) === this.#pid && packet[3] & 0x10) this.#hasEnded = isPadded(packet);
   }
 
   /** The `player` has had every packet so far, and `give(bytes)` gives it more. */
   release(player, give) {
-    if (!this.#isSlide) return;
+    if (!(this.#steps[0] >= SLIDE_STEP_S)) return;
     if (this.#hasEnded) give(emptyPes(this.#pid));
     this.#hasEnded = false;
     // No method of its own does this. The test of slide shows would notice if these names changed.
@@ -44,13 +50,33 @@ export class Slides {
     if (!remuxer?._dtsBaseInited) return;
     const track = demuxer.video_track_;
     const held = [remuxer._videoStashedLastSample, ...track.samples].filter(Boolean);
-    for (const sample of held) {
+    // Only the next can tell how long the last one lasts. Firefox shows it for as long as it is told,
+    // and with no sound to bound the buffer, play would run ahead of the stream.
+    const canBeCut = remuxer._audioMeta && navigator.userAgent.includes("Chrome/");
+    const guess = canBeCut ? LONG_S : Math.min(...this.#steps);
+    remuxer._remuxVideo = (...args) => {
+      this.#follow(track.samples[0]);
+      Object.getPrototypeOf(remuxer)._remuxVideo.apply(remuxer, args);
+    };
+    for (const [nth, sample] of held.entries()) {
       Object.assign(track, { samples: [sample], length: sample.length });
-      remuxer._videoMeta.refSampleDuration = SLIDE_MS;
       remuxer._videoStashedLastSample = null;
+      if (!held[nth + 1] && guess < SLIDE_STEP_S) return;
+      const end = held[nth + 1]?.dts ?? (sample.due ?? sample.dts) + Math.round(1000 * guess);
+      this.#follow(sample);
+      remuxer._videoMeta.refSampleDuration = end - sample.dts;
       remuxer._remuxVideo(track, true);
-      // Or it would move the next picture to the end of this one.
-      remuxer._videoNextDts = undefined;
+      // Or it would move all later pictures by as much as the guess was wrong.
+      [remuxer._videoNextDts, this.#end] = [undefined, end];
     }
+  }
+
+  /** If the guess was too short, the next picture begins early. A gap would stop a browser until a keyframe. */
+  #follow(sample) {
+    if (!sample) return;
+    const gap = sample.dts - this.#end;
+    this.#end = undefined;
+    if (gap > 0) [sample.due, sample.dts] = [sample.dts, sample.dts - gap];
+    if (gap > 0 && this.#isReordered) sample.cts += gap;
   }
 }

@@ -17,12 +17,20 @@ test("the last picture before an outage does not grow young when video comes aga
   assert.equal(times.at(20.5), 110);
 });
 
-test("nor does it grow young during a seek past the outage, since it is still on the screen", () => {
+/** A video element that keeps its `seekListener` and its `frameListener`, and the times of its screen. */
+function screen() {
   globalThis.IntersectionObserver = class {
     observe() {}
   };
-  const video = { readyState: 4, HAVE_CURRENT_DATA: 2, buffered: [], ownerDocument: {} };
-  const times = new ScreenTimes(video, () => {}, new AbortController().signal);
+  const video = { readyState: 4, HAVE_NOTHING: 0, HAVE_CURRENT_DATA: 2, buffered: [] };
+  video.ownerDocument = {};
+  video.addEventListener = (_, listener) => (video.seekListener = listener);
+  video.requestVideoFrameCallback = (listener) => (video.frameListener = listener);
+  return { video, times: new ScreenTimes(video, () => {}, new AbortController().signal) };
+}
+
+test("nor does it grow young during a seek past the outage, since it is still on the screen", () => {
+  const { video, times } = screen();
   const shown = (currentTime, seeking) => {
     Object.assign(video, { currentTime, seeking });
     return times.read().shown;
@@ -30,6 +38,18 @@ test("nor does it grow young during a seek past the outage, since it is still on
   times.append(100.5, { lastFrame: 20 });
   times.append(110, { lastFrame: 20.5 });
   assert.deepEqual([shown(20, false), shown(20.5, true), shown(20.5, false)], [100.5, 100.5, 110]);
+});
+
+test("a slide does not grow young by a seek into it, though Firefox then gives it the seek's time", () => {
+  const { video, times } = screen();
+  const painted = (mediaTime) => {
+    video.frameListener(0, { mediaTime });
+    return times.read().painted;
+  };
+  for (const lastFrame of [20, 23, 23.5]) times.append(80 + lastFrame, { lastFrame });
+  video.currentTime = 22.5;
+  video.seekListener?.();
+  assert.deepEqual([22.5, 23, 23.25].map(painted), [100, 103, 103.25]);
 });
 
 test("a short skip does not make the picture before it seem newer", () => {
