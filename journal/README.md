@@ -420,6 +420,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [503. Viewers were shed for a scene that buffers could absorb](503-a-scene-that-buffers-absorb.md)
 - [504. Attacks on the cutoff](504-attacks-on-the-cutoff.md)
 - [545. Video held for a change of rendition could be repeated, or late](545-what-a-switch-holds.md)
+- [606. A reserve that outlasted its minute](606-a-reserve-that-outlasted-its-minute.md)
 
 ## Bugs of 0.3: video input
 
