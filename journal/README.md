@@ -460,4 +460,5 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [463. Why Firefox's tests fail on a busy machine](463-firefox-on-a-busy-machine.md)
 - [604. A wait for a processor was taken for a queue](604-a-wait-that-was-taken-for-a-queue.md)
 - [321. The page outgrew its limit](321-the-page-outgrew-its-limit.md)
+- [609. A test that needed a lucky admission](609-a-test-that-needed-a-lucky-admission.md)
 - [680. The audit's encoder dropped the end of a frame](680-the-audits-encoder-dropped-bytes.md)

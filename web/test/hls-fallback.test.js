@@ -67,8 +67,12 @@ describe("a swarm that fails", { concurrency: true }, () => {
       const flags = ["--listen", `${host.ip}:7000`, "--seconds", 120, "--seed", seed];
       host.spawn(`${SWARMCAST}-lab`, ["attack", "pollute", origin.link, ...flags]);
     }
-    // Neither browser uploads, so the liars are all the peers that there are.
-    await inBothBrowsers(watch, { options: { maxUpload: 0 } }, async (viewer) => {
+    // The browsers cannot reach each other, so the liars are all the peers that there are. If they
+    // offered no upload, a swarm in such trouble would be right to keep them queued.
+    let first;
+    await inBothBrowsers(watch, {}, async (viewer) => {
+      if (first) await viewer.host.partFrom(first.host);
+      first ??= viewer;
       await viewer.until(({ received }) => received > 100_000);
       await expectUnharmed(viewer);
     });
