@@ -19,3 +19,5 @@ So is an advertisement that differs only in a value that has varied before, or i
 A player could, by comparing part of every segment with its CDN's copy. That would make each segment depend on the CDN, and needs `Range` requests, which sites may forbid.
 
 **The tests** are `nor_can_an_advertiser_whom_the_matchs_own_host_serves` and the three after it, in `crates/server/src/ingest/hls/tests.rs`.
+
+[Such entries are now carried, and players check them](632-a-player-checks-with-the-cdn.md).

@@ -10,11 +10,20 @@ import { Store } from "../src/hls/store.js";
 const SEGMENT = randomBytes(100_000);
 
 /** The swarm has brought `start` to `end` of a segment that is needed in `ahead` seconds. */
-function request({ start, end, ahead = 0, cdn = SEGMENT, hasRanges = true, joinedAt }) {
+function request({
+  start,
+  end,
+  ahead = 0,
+  cdn = SEGMENT,
+  hasRanges = true,
+  joinedAt,
+  name = "1.ts",
+  swarm = SEGMENT,
+}) {
   const [store, asked] = [new Store(), []];
   const bring = (offset, until) => {
-    const piece = { name: "1.ts", digest: "", total: SEGMENT.length, offset };
-    store.add({ ...piece, bytes: SEGMENT.subarray(offset, until) }, performance.now());
+    const piece = { name, digest: "", total: SEGMENT.length, offset };
+    store.add({ ...piece, bytes: swarm.subarray(offset, until) }, performance.now());
   };
   class Cdn {
     stats = { loading: {} };
@@ -78,6 +87,27 @@ test("a CDN that ignores ranges, or has other bytes, is never spliced with the s
   const cdn = randomBytes(SEGMENT.length);
   const other = request({ start: 0, end: 60_000, cdn });
   assert.deepEqual([await other.outcome, other.asked.slice(1)], [cdn, ["mismatch", "whole"]]);
+});
+
+const DOUBTFUL = { start: 0, end: SEGMENT.length, name: "1.ts?" };
+
+test("a segment that the origin fetched with a query is checked against a little of the CDN's", async () => {
+  const { outcome, asked, totals } = request(DOUBTFUL);
+  assert.deepEqual([await outcome, asked], [SEGMENT, [[98_976, 100_000]]]);
+  assert.deepEqual(totals, { swarm: 98_976, cdn: 1024 });
+});
+
+test("an advertisement that has taken the name of such a segment is not played", async () => {
+  const padded = () => Buffer.concat([randomBytes(90_000), Buffer.alloc(10_000, 0xff)]);
+  for (const [swarm, cdn, hasRanges] of [
+    [randomBytes(100_000), SEGMENT, true],
+    [randomBytes(100_000), SEGMENT, false],
+    [SEGMENT, randomBytes(99_500), true],
+    [padded(), padded(), true],
+  ]) {
+    const { outcome, asked } = request({ ...DOUBTFUL, swarm, cdn, hasRanges });
+    assert.deepEqual([await outcome, asked.slice(1)], [cdn, ["whole"]]);
+  }
 });
 
 test("a request that is waiting can be aborted", async () => {

@@ -71,10 +71,17 @@ test("the store knows what is missing, and never joins two objects of one name",
 test("names leave out the host and the viewer's tokens, as the origin's do", () => {
   const root = rootOf("https://cdn.example/token/live/master.m3u8?key=a/b");
   const names = (url, range) => namesOf({ url, ...range }, root);
-  assert.deepEqual(names("https://b.example/token/live/v/1.ts?key=a"), ["v/1.ts?key=a", "v/1.ts"]);
-  assert.deepEqual(names("https://cdn.example/a b/1.ts"), ["/a%20b/1.ts"]);
+  assert.deepEqual(names("https://b.example/token/live/v/1.ts?key=a"), [
+    "v/1.ts?key=a",
+    "v/1.ts",
+    "v/1.ts?",
+  ]);
+  assert.deepEqual(names("https://cdn.example/a b/1.ts"), ["/a%20b/1.ts", "/a%20b/1.ts?"]);
   const range = { rangeStart: 10, rangeEnd: 30 };
-  assert.deepEqual(names("https://cdn.example/token/live/2.mp4", range), ["2.mp4#10-30"]);
+  assert.deepEqual(names("https://cdn.example/token/live/2.mp4", range), [
+    "2.mp4#10-30",
+    "2.mp4?#10-30",
+  ]);
 });
 
 test("a segment on another host serves only those who ask that host for it", () => {

@@ -1,12 +1,24 @@
 // The fragment loader that hls.js is given. It answers from the swarm where it can, and leaves the
 // rest, down to the missing end of a segment, to the loader that the site had before.
 
+import { hidesQuery } from "./names.js";
+
 /** How often a waiting request is reconsidered. */
 const REVIEW_MS = 40;
 /** A range from the CDN includes this much of what the swarm brought, to show that the two agree. */
 const OVERLAP_BYTES = 256;
+/** The CDN is asked for this much of an object that may be other video. See journal 632. */
+const CHECKED_BYTES = 1024;
 /** With less of an object than this, asking for only the rest is not worth a second kind of request. */
 const LEAST_USEFUL_BYTES = 8192;
+
+/** Where the last stretch ends that is not mostly padding, which any two segments may have in common. */
+function endOfCodedData(bytes) {
+  const isPadding = (end) => new Set(bytes.subarray(end - CHECKED_BYTES, end)).size < 128;
+  let end = bytes.length;
+  while (end >= 2 * CHECKED_BYTES && isPadding(end)) end -= CHECKED_BYTES;
+  return end;
+}
 
 /** Dates a load that has just ended as though the CDN had taken this long. */
 function backdate(loading, latencyMs, transferMs) {
@@ -90,8 +102,10 @@ export function loaderClass(SiteLoader, shared) {
       const object = scheduler.find(this.#request);
       const missing = object?.missing;
       const held = object ? object.total - (missing.end - missing.start) : 0;
-      if (object && held === object.total) this.#deliver(object.take(), held);
-      else if (held >= LEAST_USEFUL_BYTES && shared.hasRanges) this.#loadRest(object, held);
+      const isWhole = object && held === object.total;
+      if (isWhole && !hidesQuery(object.name)) this.#deliver(object.take(), held);
+      else if ((isWhole || held >= LEAST_USEFUL_BYTES) && shared.hasRanges)
+        this.#loadRest(object, held);
       else this.#loadWhole();
     }
 
@@ -109,10 +123,13 @@ export function loaderClass(SiteLoader, shared) {
     }
 
     #loadRest(object, held) {
-      const start = Math.max(object.missing.start - OVERLAP_BYTES, 0);
-      const end = Math.min(object.missing.end + OVERLAP_BYTES, object.total);
+      const isWhole = held === object.total;
+      const overlapBytes = Math.min(isWhole ? CHECKED_BYTES : OVERLAP_BYTES, held);
+      const checked = isWhole && endOfCodedData(object.bytes);
+      const start = Math.max((isWhole ? checked : object.missing.start) - overlapBytes, 0);
+      const end = isWhole ? checked : Math.min(object.missing.end + overlapBytes, object.total);
       const [bytes, measure] = [object.take(), this.#beginDownload()];
-      const overlap = start > 0 ? start : end - OVERLAP_BYTES;
+      const overlap = start > 0 ? start : end - overlapBytes;
       const loadWhole = () => {
         this.#stopWaiting();
         this.#loadWhole();
@@ -122,25 +139,29 @@ export function loaderClass(SiteLoader, shared) {
         shared.hasRanges = false;
         loadWhole();
       };
+      // One advertisement is no reason to leave the swarm for good.
+      const refuse = () => {
+        if (!hidesQuery(object.name)) shared.onMismatch();
+        loadWhole();
+      };
       const onSuccess = ({ data }, stats) => {
         const rest = new Uint8Array(data);
         measure(stats, object.total);
-        const ours = bytes.subarray(overlap, overlap + OVERLAP_BYTES);
+        const ours = bytes.subarray(overlap, overlap + overlapBytes);
         const agrees = ours.every((byte, nth) => byte === rest[overlap - start + nth]);
-        if (rest.length !== end - start) return giveUpRanges();
-        if (!agrees) {
-          shared.onMismatch();
-          return loadWhole();
-        }
+        if (rest.length > end - start) return giveUpRanges();
+        if (!agrees || rest.length < end - start) return refuse();
         bytes.set(rest, start);
-        this.#deliver(bytes, held - OVERLAP_BYTES);
+        this.#deliver(bytes, held - overlapBytes);
       };
       const base = this.context.rangeStart ?? 0;
       const range = { rangeStart: base + start, rangeEnd: base + end };
       this.#ranged = new SiteLoader(this.#config);
       this.#ranged.load({ ...this.context, ...range }, this.#policy, {
         onSuccess,
-        onError: giveUpRanges,
+        // 416 says that the CDN's is shorter.
+        onError: ({ code } = {}) =>
+          (code === 416 ? refuse : code >= 500 ? loadWhole : giveUpRanges)(),
         onTimeout: loadWhole,
       });
     }

@@ -11,8 +11,12 @@ export function namesOf({ url, rangeStart, rangeEnd }, root) {
   const { pathname, search } = new URL(url);
   const path = pathname.startsWith(root) ? pathname.slice(root.length) : pathname;
   const range = rangeEnd ? `#${rangeStart}-${rangeEnd}` : "";
-  return search ? [path + search + range, path + range] : [path + range];
+  const exact = search ? [path + search + range] : [];
+  return [...exact, path + range, `${path}?${range}`];
 }
+
+/** Whether the origin fetched it with a query that it keeps to itself, which may have chosen other video. */
+export const hidesQuery = (name) => /^[^?]*\?(#|$)/.test(name);
 
 /** The same names, as the origin has them if `url` is not on a host of the broadcaster's playlists. */
 export const withHost = (names, url) => names.map((name) => `${new URL(url).origin} ${name}`);

@@ -6,8 +6,8 @@ const MAX_KEPT_BYTES = 96 << 20;
 
 /** One segment or part, of which the bytes from `start` to `end` have come. */
 export class StoredObject {
-  constructor({ digest, total, offset }) {
-    Object.assign(this, { digest, total, start: offset, end: offset });
+  constructor({ name, digest, total, offset }) {
+    Object.assign(this, { name, digest, total, start: offset, end: offset });
     /** It is `undefined` once the player has been given it. */
     this.bytes = new Uint8Array(total);
   }

@@ -56,9 +56,10 @@ impl Cursor {
 
     /// Moves on to the end of `playlist`. At first, and after a jump, only its last entry is new.
     pub fn advance(&mut self, now: Instant, playlist: &Playlist) -> News {
-        // To follow a playlist, its entries must be told apart whether or not they are carried.
+        // To follow a playlist, its entries must be told apart whatever their queries are.
         let is_usual = self.queries.judge(now, &playlist.entries);
         let names = self.names(&playlist.entries, &vec![true; is_usual.len()]);
+        let names = names.into_iter().map(|it| it.replacen('?', "", 1));
         let keys: Vec<_> = playlist.entries.iter().map(|it| it.sequence).zip(names).collect();
         let Some(newest) = keys.last() else { return News::default() };
         let patience = TimeDelta::micros(playlist.target.as_micros() as i64).scaled(STALE_TARGETS);
@@ -77,9 +78,8 @@ impl Cursor {
 
         let (mut entries, mut behind_s) = (Vec::new(), 0.0);
         let names = self.names(&playlist.entries, &is_usual);
-        let listed = names.into_iter().zip(&playlist.entries).zip(is_usual);
-        for ((name, entry), is_usual) in listed.skip(first_new).rev() {
-            if is_usual && behind_s <= MAX_BEHIND_S {
+        for (name, entry) in names.into_iter().zip(&playlist.entries).skip(first_new).rev() {
+            if behind_s <= MAX_BEHIND_S {
                 entries.insert(0, (name, entry.clone()));
             }
             behind_s += entry.duration.as_secs_f64();
@@ -90,6 +90,7 @@ impl Cursor {
     /// A name leaves out the root and the query, which is where viewers' tokens go, and a host of
     /// the broadcaster's own. Any other host stays, since an advertiser can choose any path there.
     /// The query stays only where a host's usual entries cannot be told apart without it.
+    /// A bare `?` stands for any other query, or an unusual lack of one. A player checks those with the CDN.
     /// `web/src/hls/names.js` must agree with this.
     fn names(&self, entries: &[Entry], is_usual: &[bool]) -> Vec<String> {
         let host = |entry: &Entry| match entry.url.origin() {
@@ -97,12 +98,11 @@ impl Cursor {
             // No path has a space, so none can pass for a host.
             origin => origin.ascii_serialization() + " ",
         };
-        let name = |entry: &Entry, keeps_query: bool| {
+        let name = |entry: &Entry, query: &str| {
             let path = entry.url.path();
-            let query = entry.url.query().filter(|_| keeps_query).map(|it| format!("?{it}"));
             let range = entry.range.as_ref().map(|it| format!("#{}-{}", it.start, it.end));
             let path = path.strip_prefix(&self.root).unwrap_or(path);
-            [&host(entry), path, &query.unwrap_or_default(), &range.unwrap_or_default()].concat()
+            [&host(entry), path, query, &range.unwrap_or_default()].concat()
         };
         // One entry alone cannot show that its path is enough.
         if entries.len() == 1 && entries[0].url.query().is_some() {
@@ -110,8 +110,13 @@ impl Cursor {
         }
         let usual = entries.iter().zip(is_usual).filter_map(|(it, usual)| usual.then_some(it));
         let mut bare = BTreeSet::new();
-        let repeats = usual.filter(|entry| !bare.insert(name(entry, false)));
+        let repeats = usual.filter(|entry| !bare.insert(name(entry, "")));
         let needing_query: BTreeSet<_> = repeats.map(host).collect();
-        entries.iter().map(|entry| name(entry, needing_query.contains(&host(entry)))).collect()
+        let query = |entry: &Entry, is_usual| match entry.url.query() {
+            None if is_usual => String::new(),
+            Some(query) if is_usual && needing_query.contains(&host(entry)) => format!("?{query}"),
+            _ => "?".into(),
+        };
+        entries.iter().zip(is_usual).map(|(it, &usual)| name(it, &query(it, usual))).collect()
     }
 }

@@ -1,7 +1,8 @@
 //! Tells the match's entries from others that their host serves under the same paths. See journal 621.
 //!
 //! Names leave out the query, since viewers' tokens are there. So an entry whose query might choose
-//! other video, such as `9.ts?advertisement=1`, must not be carried as `9.ts`.
+//! other video, such as `9.ts?advertisement=1`, must not be carried as `9.ts`. Nor must one that
+//! lacks the match's query. Both are called `9.ts?`, which a player checks. See journal 632.
 
 use std::collections::BTreeMap;
 
