@@ -15,3 +15,5 @@ In that case MPEG-TS and FLV now give 250 of 250 pictures, and 253 of about 258 
 **What is left.** The sound that is due before the first new picture is lost, as it is at any restart. Decoding over 4 s or 16 MB again could hold up the picture for everyone, so beyond that the sound still waits for a keyframe.
 
 **The test.** `a_ladder_takes_up_late_sound_between_keyframes_and_loses_no_picture`, in all three containers.
+
+See also [630](630-a-silent-track-in-mp4.md) and [631](631-sound-from-one-ffmpeg-to-the-next.md).

@@ -41,6 +41,7 @@ pub use frame_sizes::FrameSizeReader;
 pub use health::{InputHealth, InputWarning};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use keyframes::KeyframeReader;
+pub use mp4::Mp4Headers;
 pub use mp4::{
     boxes::take_header as take_box_header, is_fragmented_mp4, picture_height, sound_tracks,
 };

@@ -19,6 +19,10 @@ const PROBE_TAGS: usize = 60;
 /// Its sound has stopped once the picture is this far ahead.
 const SILENCE_TICKS: i64 = millis(500);
 
+/// No more of MP4 than this awaits a sound track's first frame.
+const MAX_HELD_CHUNKS: usize = 256;
+const MAX_HELD_BYTES: usize = 16 << 20;
+
 /// A minute before FLV's timestamps wrap.
 const NEAR_WRAP_TICKS: i64 = millis((1 << 32) - 60_000);
 
@@ -126,7 +130,8 @@ impl Splitter {
         let pieces = match &mut self.state {
             State::Unknown(start) if start.is_empty() => return Err(InputError::Empty),
             State::Ts(ts) => ts.reader.finish().map(|chunks| ts.accept(chunks))?,
-            State::Unknown(_) | State::Flv(_) | State::Mp4(_) => Vec::new(),
+            State::Mp4(mp4) => mem::take(&mut mp4.held),
+            State::Unknown(_) | State::Flv(_) => Vec::new(),
         };
         let pieces = pieces.into_iter().map(|piece| self.check(piece)).collect();
         self.has_started.then_some(pieces).ok_or(InputError::NoStart)
@@ -141,17 +146,11 @@ impl Splitter {
         }
     }
 
-    /// Whether sound has begun in a track of MP4 that the last headers left out, as silent.
-    pub fn withholds_sound(&self) -> bool {
-        matches!(&self.state, State::Mp4(mp4) if mp4.heard.is_any_back())
-    }
-
-    /// For a new decoder of MP4 that is to begin at the last keyframe: headers with the sound that is
-    /// heard by now, and the ticks by which their edit list moves the picture.
-    pub fn restart_mp4(&mut self) -> Option<(Vec<u8>, i64)> {
-        let State::Mp4(mp4) = &mut self.state else { return None };
-        let init = mp4.framer.init.as_ref()?;
-        Some((mp4.heard.start(init).0, init.tracks.first()?.edit_ticks))
+    /// For a decoder of MP4 that is to begin now: a piece's `start`, less the sound that is silent.
+    pub fn mp4_headers(&self, start: &[u8]) -> Option<mp4::Mp4Headers> {
+        let State::Mp4(mp4) = &self.state else { return None };
+        let init = mp4.framer.init.as_ref().filter(|it| it.bytes == start)?;
+        Some(mp4.heard.headers(init))
     }
 
     /// Whether it is leaving out the further tracks of multitrack FLV, which few decoders know.
@@ -315,6 +314,8 @@ struct Mp4Splitter {
     /// The initialisation segment of the last chunk.
     init: Vec<u8>,
     heard: mp4::HeardTracks,
+    /// The first chunks of that, until it is known which of its sound tracks are silent.
+    held: Vec<Unchecked>,
     events: Vec<TimedEvent>,
 }
 
@@ -327,6 +328,7 @@ impl Mp4Splitter {
             let (Unit::Chunk(chunk), Some(init)) = (unit, &self.framer.init) else { continue };
             let is_new_init = self.init != init.bytes;
             if is_new_init {
+                pieces.append(&mut self.held);
                 (self.init, self.heard) = (init.bytes.clone(), mp4::HeardTracks::default());
             }
             self.heard.note(&chunk, init);
@@ -335,11 +337,14 @@ impl Mp4Splitter {
             let mut cuts = Vec::from_iter(leading.clone().map(|it| it.data.start));
             cuts.first_mut().into_iter().for_each(|first| *first = 0);
             let times = leading.map(|it| (it.dts, it.pts)).collect();
-            let (start, needs_another) = chunk.keyframe.then(|| self.heard.start(init)).unzip();
-            let has_new_tracks = is_new_init || needs_another == Some(true);
-            let (mut bytes, sounds) = (chunk.bytes, Vec::new());
-            self.heard.remove_left_out(&mut bytes);
-            pieces.push(Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks });
+            let start = chunk.keyframe.then(|| init.bytes.clone());
+            let (bytes, sounds, has_new_tracks) = (chunk.bytes, Vec::new(), is_new_init);
+            self.held.push(Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks });
+            let held_bytes: usize = self.held.iter().map(|it| it.bytes.len()).sum();
+            let is_full = self.held.len() >= MAX_HELD_CHUNKS || held_bytes >= MAX_HELD_BYTES;
+            if is_full || !self.heard.is_undecided() {
+                pieces.append(&mut self.held);
+            }
         }
         self.since = self.since.or(Some(now_came)).filter(|_| !self.framer.is_empty());
         if self.init.is_empty() && self.framer.is_hopeless() {

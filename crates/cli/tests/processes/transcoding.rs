@@ -202,8 +202,7 @@ fn assert_plays_while_the_pipe_is_open(rig: &Rig, file: &str) {
 
 #[test]
 fn a_ladder_takes_up_sound_that_begins_late() {
-    let fragments = "mp4 -movflags frag_keyframe+empty_moov+frag_discont -frag_duration 100000";
-    for container in ["mpegts", "flv", fragments] {
+    for container in ["mpegts", "flv", FRAGMENTS] {
         let rig = Rig::new();
         record(&rig, &format!("-t 60 {H264} -af atrim=start=4 -c:a aac"), "match.mkv");
         let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
@@ -215,24 +214,46 @@ fn a_ladder_takes_up_sound_that_begins_late() {
     }
 }
 
+const FRAGMENTS: &str = "mp4 -movflags frag_keyframe+empty_moov+frag_discont -frag_duration 100000";
+
+/// Encodes 10 s with these `options`, and pipes that to a ladder in real time. Requires that all 250 pictures
+/// come out, and each track's sound. An encoder's start or end may add or take a frame of that.
+fn assert_ladder_is_whole(options: &str, container: &str) {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let source = "-f lavfi -i testsrc2=size=160x90 -f lavfi -i sine=r=48000 -t 10";
+    let file = rig.path("match.mkv");
+    Process::spawn(ffmpeg(&format!("{source} {H264} -bf 2 -c:a aac {options}")).arg(&file))
+        .succeeds();
+    let mux = format!("-i {} -map 0 -c copy -max_interleave_delta 1 -f", file.display());
+    let sent = ffmpeg(&format!("{mux} mpegts -pes_payload_size 0 -")).output().unwrap().stdout;
+
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
+    let mut encoder = ffmpeg(&format!("-re {mux} {container} -"));
+    Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap())).succeeds();
+    drop(encoder);
+    origin.succeeds();
+    let aired = rig.output_of("export data");
+    let [sent, aired] =
+        [sent, aired].map(|it| [PICTURE, SOUND, SOUND + 1].map(|pid| frames_in(&it, pid)));
+    let is_whole = sent.iter().zip(aired).all(|(sent, aired)| sent.abs_diff(aired) <= 2);
+    assert!(aired[0] == 250 && is_whole, "{container}: {aired:?} of {sent:?}");
+}
+
 #[test]
 fn a_ladder_takes_up_late_sound_between_keyframes_and_loses_no_picture() {
-    let fragments = "mp4 -movflags frag_keyframe+empty_moov+frag_discont -frag_duration 100000";
-    for container in ["mpegts -pes_payload_size 0", "flv", fragments] {
-        // The sound begins 3.5 s before a keyframe. It has 43 frames a second.
-        let rig = Rig::new();
-        let video = format!("{H264} -g 100 -bf 2");
-        record(&rig, &format!("-t 10 {video} -af atrim=start=4.5 -c:a aac"), "match.mkv");
-        let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
-        let mux = format!("-c copy -max_interleave_delta 1 -f {container} -");
-        let mut encoder = ffmpeg(&format!("-re -i {} {mux}", rig.path("match.mkv").display()));
-        Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap())).succeeds();
-        drop(encoder);
-        origin.succeeds();
-        let aired = rig.output_of("export data");
-        let [pictures, sound] = [PICTURE, SOUND].map(|pid| frames_in(&aired, pid));
-        assert!(pictures == 250 && sound > 4 * 43, "{container}: {pictures} and {sound}");
+    // The sound begins 3.5 s before a keyframe.
+    for container in ["mpegts -pes_payload_size 0", "flv", FRAGMENTS] {
+        assert_ladder_is_whole("-g 100 -af atrim=start=4.5", container);
     }
+}
+
+#[test]
+fn a_late_language_costs_a_ladder_nothing_of_the_first_nor_of_the_picture() {
+    let options = "-g 150 -map 0 -map 1 -map 1 -filter:a:1 atrim=start=7";
+    assert_ladder_is_whole(
+        options,
+        &FRAGMENTS.replace("frag_discont", "frag_discont+negative_cts_offsets"),
+    );
 }
 
 #[test]

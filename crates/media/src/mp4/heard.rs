@@ -1,5 +1,5 @@
 //! Keeps sound tracks that are silent from a transcoder that is about to start, since ffmpeg puts
-//! out no picture until every track that it knows of has begun. See journal 436.
+//! out no picture until every track that it knows of has begun. See journals 436 and 630.
 
 use std::collections::BTreeMap;
 
@@ -11,18 +11,13 @@ const SILENCE_TICKS: i64 = millis(1_000);
 
 /// The sound tracks of one initialisation segment, by id.
 #[derive(Default)]
-pub struct HeardTracks {
-    tracks: BTreeMap<u32, Heard>,
-    /// What the transcoder was last given, if that lacks a track.
-    reduced: Option<Init>,
-}
+pub struct HeardTracks(BTreeMap<u32, Heard>);
 
 #[derive(Default)]
 struct Heard {
     has_begun: bool,
     /// The ticks of picture since it was last heard.
     silent_for: i64,
-    is_left_out: bool,
 }
 
 impl HeardTracks {
@@ -31,7 +26,7 @@ impl HeardTracks {
         let sound = chunk.samples_of(&init.audio);
         let picture = chunk.span(Kind::Video).map_or(0, |it| (it.end - it.start).max(0));
         for track in &init.audio {
-            let heard = self.tracks.entry(track.id).or_default();
+            let heard = self.0.entry(track.id).or_default();
             heard.silent_for = heard.silent_for.saturating_add(picture);
             if sound.iter().any(|it| it.track_id == track.id) {
                 (heard.has_begun, heard.silent_for) = (true, 0);
@@ -39,34 +34,50 @@ impl HeardTracks {
         }
     }
 
-    /// At a keyframe: the segment less its silent tracks, and whether a transcoder that is running
-    /// must be replaced, because it may lack a track or be waiting for one.
-    pub fn start(&mut self, init: &Init) -> (Vec<u8>, bool) {
-        let mut needs_another = false;
-        for heard in self.tracks.values_mut() {
-            let is_silent = heard.silent_for > SILENCE_TICKS;
-            let was_left_out = std::mem::replace(&mut heard.is_left_out, is_silent);
-            needs_another |= was_left_out != is_silent && (was_left_out || !heard.has_begun);
-        }
+    /// Whether it is too early to tell if some track is silent.
+    pub fn is_undecided(&self) -> bool {
+        self.0.values().any(|it| !it.has_begun && it.silent_for <= SILENCE_TICKS)
+    }
+
+    /// The segment less its silent tracks.
+    pub fn headers(&self, init: &Init) -> Mp4Headers {
+        let is_silent = |id| self.0.get(&id).is_some_and(|it| it.silent_for > SILENCE_TICKS);
         let mut init = init.clone();
-        self.reduced = None;
-        if self.tracks.values().any(|it| it.is_left_out) {
+        let (silent, heard) = init.audio.drain(..).partition::<Vec<_>, _>(|it| is_silent(it.id));
+        if !silent.is_empty() {
             init.tracks.retain(|it| it.kind == Kind::Video);
-            let is_heard = |id| self.tracks.get(&id).is_some_and(|it| !it.is_left_out);
-            init.tracks.extend(init.audio.iter().filter(|it| is_heard(it.id)).cloned());
+            init.tracks.extend(heard);
             init.remove_other_tracks();
-            self.reduced = Some(init.clone());
+            init.audio = silent;
         }
-        (init.bytes, needs_another)
+        Mp4Headers(init)
+    }
+}
+
+/// The initialisation segment that one transcoder is given. Its `audio` is the tracks that it lacks.
+#[derive(Clone)]
+pub struct Mp4Headers(Init);
+
+impl Mp4Headers {
+    /// `ftyp` and `moov`.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0.bytes
     }
 
-    /// Whether a track that was left out has begun since.
-    pub fn is_any_back(&self) -> bool {
-        self.tracks.values().any(|it| it.is_left_out && it.silent_for <= SILENCE_TICKS)
+    /// The ticks by which its edit list moves the picture.
+    pub fn edit_ticks(&self) -> i64 {
+        self.0.tracks.first().map_or(0, |it| it.edit_ticks)
     }
 
-    /// ffmpeg takes the sound of a track that it was not told of for pictures, and gives up.
-    pub fn remove_left_out(&self, chunk: &mut [u8]) {
-        self.reduced.iter().for_each(|init| init.remove_other_runs(chunk));
+    /// Whether `chunk` has sound in a track that it lacks.
+    pub fn lacks_sound_of(&self, chunk: &[u8]) -> bool {
+        self.0.has_sound_in(chunk)
+    }
+
+    /// Removes any such sound, which ffmpeg would take for pictures, and give up.
+    pub fn withhold_from(&self, chunk: &mut [u8]) {
+        if !self.0.audio.is_empty() {
+            self.0.remove_other_runs(chunk);
+        }
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use chunk::{Chunk, Sample};
 pub use framer::{Framer, Unit};
-pub use heard::HeardTracks;
+pub use heard::{HeardTracks, Mp4Headers};
 pub use init::{Codec, Init, Kind, Track};
 pub use shift::shifted;
 pub use write::{AudioTrack, TrackRun, audio_id, write_chunk, write_init};

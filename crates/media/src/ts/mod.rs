@@ -4,6 +4,7 @@
 mod continuity;
 mod demux;
 mod framer;
+mod handover;
 mod mux;
 mod order;
 mod packet;
@@ -22,6 +23,7 @@ mod timestamped;
 
 pub(crate) use demux::{Demuxer, Program};
 use framer::Framer;
+pub use handover::SoundHandover;
 pub(crate) use mux::Muxer;
 pub(crate) use packet::count_video_frames;
 pub(crate) use packet::{H264_STREAM, may_be_sound};

@@ -14,7 +14,8 @@ const MAX_TICKS: i64 = 360_000;
 pub struct Replay {
     /// What a decoder needed first, at that keyframe.
     pub headers: Vec<u8>,
-    pub bytes: Vec<u8>,
+    pub pieces: Vec<Vec<u8>>,
+    len: usize,
     /// When the earliest and the latest of its pictures are shown.
     shown: RangeInclusive<i64>,
 }
@@ -25,18 +26,18 @@ impl Replay {
         if piece.is_discontinuity || piece.start.is_some() {
             *replay = piece.start.clone().zip(piece.frames.first()).map(|(headers, first)| Self {
                 headers,
-                bytes: Vec::new(),
+                pieces: Vec::new(),
+                len: 0,
                 shown: first.ticks()..=first.ticks(),
             });
         }
-        let Some(Self { bytes, shown, .. }) = replay else { return };
-        bytes.extend(&piece.bytes);
+        let Some(Self { pieces, len, shown, .. }) = replay else { return };
+        pieces.push(piece.bytes.clone());
+        *len += piece.bytes.len();
         for ticks in piece.frames.iter().map(|it| it.ticks()) {
             *shown = ticks.min(*shown.start())..=ticks.max(*shown.end());
         }
-        replay.take_if(|it| {
-            it.bytes.len() > MAX_BYTES || it.shown.end() - it.shown.start() > MAX_TICKS
-        });
+        replay.take_if(|it| it.len > MAX_BYTES || it.shown.end() - it.shown.start() > MAX_TICKS);
     }
 
     /// If one ffmpeg can end within `piece`: how many of its bytes that one needs, and when the pictures

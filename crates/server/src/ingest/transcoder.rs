@@ -11,9 +11,11 @@ use std::process::{ChildStdin, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
 use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use swarmcast_media::{MediaTime, Piece, Splitter, TimedEvent};
+use swarmcast_media::ts::SoundHandover;
+use swarmcast_media::{MediaTime, Mp4Headers, Piece, Splitter, TimedEvent};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::ffmpeg::{Ffmpeg, Process};
@@ -34,6 +36,8 @@ const READ_PIPE: &str = "-threads 4 -copyts -correct_ts_overflow 0 -i pipe:0 \
 /// Sound alone gets the PID that it would have after a picture, so that players can follow if one begins.
 const SOUND_ALONE: &str = "-mpegts_start_pid 0x101";
 const OUTPUT_OFFSET_TICKS: i64 = 10 * 90_000;
+/// ffmpeg shows MP4 with negative composition offsets later than it says, by less than this, 0.25 s.
+const MAX_SHIFT_TICKS: i64 = 22_500;
 /// Half a frame at 24 a second.
 const ROUNDING_TICKS: i64 = 1_875;
 /// ffmpeg may hold this much video, 1.5 s, while it waits for more: to probe, or to decode in parallel.
@@ -71,6 +75,7 @@ pub fn start(
             run: None,
             splitter: Splitter::default(),
             replay: None,
+            handover: Arc::default(),
         };
         let outcome = feeder.feed(input);
         feeder.finish_run();
@@ -91,11 +96,18 @@ struct Arrivals {
     unanswered: (usize, Option<Instant>),
     /// How many sound tracks come out, once any picture has.
     encoded_sounds: Option<usize>,
+    last_output: Option<MediaTime>,
 }
 
 impl Arrivals {
     fn since(earliest: Instant) -> Self {
-        Self { frames: VecDeque::new(), earliest, unanswered: (0, None), encoded_sounds: None }
+        Self {
+            frames: VecDeque::new(),
+            earliest,
+            unanswered: (0, None),
+            encoded_sounds: None,
+            last_output: None,
+        }
     }
 
     fn on_input(&mut self, came: Instant, frame: MediaTime) {
@@ -114,7 +126,7 @@ impl Arrivals {
             self.frames.pop_front();
         }
         self.earliest = self.frames.front().map_or(self.earliest, |&(_, came)| came);
-        self.unanswered = (0, None);
+        (self.unanswered, self.last_output) = ((0, None), Some(frame));
     }
 
     /// Notes that `frames` more have come for it.
@@ -141,6 +153,11 @@ pub struct Output {
     splitter: Splitter,
     pieces: VecDeque<Piece>,
     has_ended: bool,
+    handover: Arc<Mutex<SoundHandover>>,
+    /// Until its first piece: how many renditions it has, and whether it takes over between keyframes.
+    beginning: Option<(usize, bool)>,
+    /// Dropping this tells the feeder that all has been read.
+    _reader: Sender<()>,
     arrivals: Arc<Mutex<Arrivals>>,
 }
 
@@ -158,6 +175,11 @@ impl Output {
         let Some(Piece { bytes, start, frames, .. }) = self.pieces.pop_front() else {
             return Ok(None);
         };
+        let mut handover = self.handover.lock();
+        if let Some((renditions, takes_over)) = self.beginning.take() {
+            handover.begin(renditions, self.ffmpeg.sound_ids(), takes_over);
+        }
+        let bytes = handover.apply(&bytes);
         let mut arrivals = self.arrivals.lock();
         arrivals.encoded_sounds = self.splitter.listed_sounds();
         // Only at a keyframe is it certain that no bytes of an earlier frame come first.
@@ -184,6 +206,8 @@ struct Feeder {
     run: Option<Run>,
     splitter: Splitter,
     replay: Option<Replay>,
+    /// For the outputs, which are read one after another.
+    handover: Arc<Mutex<SoundHandover>>,
 }
 
 /// The feeder's side of one ffmpeg.
@@ -192,12 +216,31 @@ struct Run {
     /// To the thread that writes its pipe, so that the input is read and dated whatever ffmpeg does.
     pipe: SyncSender<Piece>,
     arrivals: Arc<Mutex<Arrivals>>,
+    until_read: Receiver<()>,
     late_sound: LateSound,
+    /// What it was told of MP4, and whether sound has since come in a track that this lacks.
+    mp4: Option<Mp4Headers>,
+    has_withheld: bool,
 }
 
 impl Run {
     fn misses_sound(&self) -> bool {
-        self.arrivals.lock().encoded_sounds.is_some_and(|it| self.late_sound.is_missed(it))
+        let encoded = self.arrivals.lock().encoded_sounds;
+        self.has_withheld || encoded.is_some_and(|it| self.late_sound.is_missed(it))
+    }
+
+    /// It has exited, and was given the pictures that are `shown` in these ticks. Returns their times by its own clock.
+    fn encoded(self, shown: RangeInclusive<i64>) -> RangeInclusive<i64> {
+        let _ = self.until_read.recv_timeout(Duration::from_secs(1));
+        let edit = self.mp4.as_ref().map_or(0, Mp4Headers::edit_ticks);
+        let expected = MediaTime::from_ticks(shown.end() + edit + OUTPUT_OFFSET_TICKS);
+        let error = self.arrivals.lock().last_output.map(|it| it.ticks_after(expected));
+        let error = error.filter(|it| it.abs() <= MAX_SHIFT_TICKS).unwrap_or(0);
+        shown.start() + edit - MAX_SHIFT_TICKS..=shown.end() + edit + error
+    }
+
+    fn withhold_from(&self, bytes: &mut [u8]) {
+        self.mp4.iter().for_each(|it| it.withhold_from(bytes));
     }
 }
 
@@ -223,27 +266,33 @@ impl Feeder {
         let is_over =
             |run: &mut Run| run.process.has_exited() || run.arrivals.lock().has_hung(now, frames);
         self.run.take_if(is_over).into_iter().for_each(|run| run.process.kill());
-        let misses_sound =
-            piece.start.is_some() && self.run.as_ref().is_some_and(Run::misses_sound);
-        if piece.is_discontinuity || misses_sound {
+        if piece.is_discontinuity {
             self.finish_run();
         }
-        let lead = if let (None, Some(headers)) = (&self.run, &piece.start) {
-            if now - piece.came > MAX_WAIT {
+        if let Some(Run { mp4: Some(headers), has_withheld, .. }) = &mut self.run {
+            *has_withheld |= headers.lacks_sound_of(&piece.bytes);
+        }
+        let mut lead = self.take_over(now, &piece)?;
+        if let Some(headers) = &piece.start {
+            if self.run.as_ref().is_some_and(Run::misses_sound) {
+                self.finish_run();
+            }
+            if self.run.is_none() && now - piece.came > MAX_WAIT {
                 self.operator.warn_of_backlog();
                 return Ok(());
+            } else if self.run.is_none() {
+                lead = self.start_run(&piece, headers, None)?;
             }
-            self.run = Some(self.spawn(&piece, None)?);
-            headers.clone()
-        } else {
-            self.take_over(now, &piece)?
-        };
+        }
         // Without a ladder nothing is encoded, so no picture could be left out.
         if !self.ladder.is_empty() {
             Replay::note(&mut self.replay, &piece);
         }
+        if let Some(run) = &mut self.run {
+            run.late_sound.note(&piece);
+            run.withhold_from(&mut piece.bytes);
+        }
         piece.bytes.splice(..0, lead);
-        self.run.iter_mut().for_each(|run| run.late_sound.note(&piece));
         if let Some(run) = &self.run
             && let Err(TrySendError::Full(_)) = run.pipe.try_send(piece)
         {
@@ -255,28 +304,36 @@ impl Feeder {
     /// If sound is being missed, and one ffmpeg can end within `piece`, has another go on from there.
     /// Returns what that must be given first.
     fn take_over(&mut self, now: Instant, piece: &Piece) -> Result<Vec<u8>, IngestError> {
-        let is_due = |run: &&Run| {
-            (run.misses_sound() || self.splitter.withholds_sound()) && now - piece.came < RESUME_AGE
-        };
+        let is_due = |run: &&Run| run.misses_sound() && now - piece.came < RESUME_AGE;
         let Some(run) = self.run.as_ref().filter(is_due) else { return Ok(Vec::new()) };
         let cut = self.replay.as_ref().and_then(|it| it.cut_in(piece));
         let Some(((len, shown), replay)) = cut.and_then(|cut| Some((cut, self.replay.take()?)))
         else {
             return Ok(Vec::new());
         };
-        let (bytes, frames) = (piece.bytes[..len].into(), Vec::new());
-        let _ = run.pipe.try_send(Piece { bytes, frames, ..piece.clone() });
-        self.finish_run();
-        let (headers, shift) = self.splitter.restart_mp4().unwrap_or((replay.headers, 0));
-        self.run = Some(self.spawn(piece, Some(shown.start() + shift..=shown.end() + shift))?);
-        Ok([headers, replay.bytes].concat())
+        let mut bytes = piece.bytes.clone();
+        run.withhold_from(&mut bytes);
+        bytes.truncate(len);
+        let _ = run.pipe.try_send(Piece { bytes, frames: Vec::new(), ..piece.clone() });
+        let skipped = self.finish_run().map(|run| run.encoded(shown));
+        let mut lead = self.start_run(piece, &replay.headers, skipped)?;
+        for mut bytes in replay.pieces {
+            self.run.iter().for_each(|run| run.withhold_from(&mut bytes));
+            lead.extend(bytes);
+        }
+        Ok(lead)
     }
 
-    fn spawn(
-        &self,
+    /// Starts an ffmpeg that encodes no picture in the `skipped` ticks. Returns the headers to give it.
+    fn start_run(
+        &mut self,
         first: &Piece,
+        headers: &[u8],
         skipped: Option<RangeInclusive<i64>>,
-    ) -> Result<Run, IngestError> {
+    ) -> Result<Vec<u8>, IngestError> {
+        let mp4 = self.splitter.mp4_headers(headers);
+        let headers = mp4.as_ref().map_or(headers, Mp4Headers::bytes).into();
+        let beginning = Some((self.ladder.len(), skipped.is_some()));
         let probe = match &skipped {
             None => format!("-analyzeduration {PROBE_MICROS}"),
             Some(ticks) => {
@@ -294,23 +351,30 @@ impl Feeder {
         let arrivals = Arc::new(Mutex::new(Arrivals::since(first.came)));
         let (shared, operator) = (arrivals.clone(), self.operator.clone());
         thread::spawn(move || write_fresh(queued, stdin, &shared, &operator));
+        let (reader, until_read) = mpsc::channel();
         let output = Output {
             ffmpeg,
             splitter: Splitter::default(),
             pieces: VecDeque::new(),
             has_ended: false,
+            handover: self.handover.clone(),
+            beginning,
+            _reader: reader,
             arrivals: arrivals.clone(),
         };
         self.outputs.send(Ok(output)).map_err(|_| io::Error::other("its reader has gone"))?;
-        Ok(Run { process, pipe, arrivals, late_sound: LateSound::default() })
+        let late_sound = LateSound::default();
+        self.run =
+            Some(Run { process, pipe, arrivals, until_read, late_sound, mp4, has_withheld: false });
+        Ok(headers)
     }
 
-    /// Lets ffmpeg put out what it holds.
-    fn finish_run(&mut self) {
-        if let Some(Run { process, pipe, .. }) = self.run.take() {
-            drop(pipe);
-            process.wait();
-        }
+    /// Closes ffmpeg's input, and lets it put out what it holds.
+    fn finish_run(&mut self) -> Option<Run> {
+        let mut run = self.run.take()?;
+        run.pipe = mpsc::sync_channel(0).0;
+        run.process.wait();
+        Some(run)
     }
 }
 

@@ -9,6 +9,8 @@ use std::thread::{self, JoinHandle};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Track {
     number: u32,
+    /// Its PID, or its id in MP4. Unlike its number, that is the same for every ffmpeg. FLV has none.
+    pub id: Option<u32>,
     language: Option<String>,
     pub kind: Kind,
     /// ffmpeg's name for it.
@@ -37,8 +39,10 @@ impl Track {
             _ => Kind::Data,
         };
         let language = label.split(['(', ')']).nth(1).filter(|&it| it != "und");
+        let id = label.split(['[', ']']).nth(1);
         Some(Self {
             number: label.split(['[', '(']).next()?.parse().ok()?,
+            id: id.and_then(|it| u32::from_str_radix(it.strip_prefix("0x")?, 16).ok()),
             language: language.map(Into::into),
             kind,
             codec: details.split([' ', ',']).next()?.into(),

@@ -105,6 +105,12 @@ impl Ffmpeg {
         self.log.tracks().iter().any(|it| it.is_unheard)
     }
 
+    /// An id for each track of sound that it encodes, in order.
+    pub fn sound_ids(&self) -> Vec<u32> {
+        let heard = self.log.tracks().iter().filter(|it| it.kind == Kind::Audio && !it.is_unheard);
+        (0..).zip(heard).map(|(nth, track)| track.id.unwrap_or(nth)).collect()
+    }
+
     fn read(&mut self) -> Result<Option<TimestampedBytes>, IngestError> {
         let Some(bytes) = self.output.next().transpose()? else {
             return match self.process.wait() {
