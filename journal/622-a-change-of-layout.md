@@ -15,3 +15,5 @@ A second initialisation segment between keyframes was turned down. After one, Me
 All four ended in a decoding error. What is left to try is a source buffer for the sound alone, which could take a new declaration at any frame.
 
 **The tests.** `sound_that_changes_its_layout_or_rate_between_keyframes_is_whole_in_mpeg_ts`, and `audit/cases/media/sound_drops_at_change_of_layout.py`.
+
+[Browsers now have that sound too](629-a-source-buffer-for-the-sound.md).

@@ -451,6 +451,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [620. The last frames over SRT were lost](620-the-last-frames-over-srt.md)
 - [625. With a ladder, late sound was lost up to the next keyframe](625-late-sound-between-keyframes.md)
 - [628. A ladder lost pictures at RTMP's wrap](628-a-ladder-at-rtmps-wrap.md)
+- [629. Browsers keep their sound through a change of layout](629-a-source-buffer-for-the-sound.md)
+- [630. A track that had not begun cost a ladder its first pictures](630-a-silent-track-in-mp4.md)
+- [631. A ladder lost five frames of every track as it took up late sound](631-sound-from-one-ffmpeg-to-the-next.md)
+- [632. A player checks a segment that was fetched with a query](632-a-player-checks-with-the-cdn.md)
 
 ## Bugs of 0.3: the build and the tests
 

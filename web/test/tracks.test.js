@@ -6,7 +6,7 @@ import { createWriteStream, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Origin, scratchFolder } from "./rig/broadcast.js";
-import { BARCODE_BITS, FRAMES_PER_S, playClip } from "./rig/clip.js";
+import { BARCODE_BITS, FRAMES_PER_S, clipPath, playClip } from "./rig/clip.js";
 import { OPENERS, reportingPage } from "./rig/reporting.js";
 import { Stage, expectMotion, expectState } from "./rig/stage.js";
 import { BREAK_S, PERIOD_FRAMES, TONES_HZ, loadTimedClip } from "./rig/timed.js";
@@ -190,3 +190,36 @@ test("tracks", { concurrency: true }, (t) =>
     }),
   ]),
 );
+
+/** AAC of this pitch and in so many channels, frame by frame. */
+function adtsFrames(hz, channels) {
+  const command = `-v error -f lavfi -i sine=${hz}:r=48000 -t 120 -ac ${channels} -aac_coder fast -f adts -`;
+  const [all, frames] = [execFileSync("ffmpeg", command.split(" "), { maxBuffer: 1e8 }), []];
+  for (let at = 0; at < all.length; at += frames.at(-1).length)
+    frames.push(all.subarray(at, at + ((all.readUInt32BE(at + 2) >> 5) & 0x1fff)));
+  return frames;
+}
+
+test("sound that is in 5.1 only between keyframes is heard", async (t) => {
+  const stage = new Stage(t);
+  const [stereo, surround] = [adtsFrames(500, 2), adtsFrames(2000, 6)];
+  const isSurround = (nth) => Math.abs((((nth * 1024) / 48000) % 2) - 1) < 0.5;
+  const input = Buffer.concat(stereo.map((it, nth) => (isSurround(nth) ? surround[nth] : it)));
+  const file = `${scratchFolder(stage.network)}/clip.ts`;
+  const mux = `-v fatal -i ${clipPath(120)} -f aac -i - -map 0:v -map 1 -c:a copy
+    -vf crop=iw:96:0:ih-96,scale=320:96 -c:v libx264 -preset ultrafast -g ${2 * FRAMES_PER_S}
+    -pes_payload_size 0 ${file}`;
+  execFileSync("ffmpeg", mux.split(/\s+/), { input });
+  const origin = await Origin.start(await stage.host(), undefined, ["--repackage"]);
+  const send = `-v fatal -re -i ${file} -c copy -pes_payload_size 0 -f mpegts -`;
+  origin.host.spawn("ffmpeg", send.split(" "), {
+    stdio: ["ignore", origin.process.stdin, "inherit"],
+  });
+
+  const page = await visit(stage, origin);
+  await page.evaluate(() => video.addEventListener("error", () => (window.hasFailed = true)));
+  await page.locator(".badge").click();
+  for (const hz of [2000, 500, 2000, 500]) await expectTone(page, hz);
+  await expectMotion(page);
+  assert.equal(await page.evaluate(() => window.hasFailed), undefined);
+});

@@ -34,7 +34,7 @@ pub enum Segment {
     },
     /// A whole chunk.
     Chunk {
-        /// `moof` and `mdat`.
+        /// `moof` and `mdat`. Or one ADTS frame, at time zero, of sound that is not as it was declared.
         bytes: Vec<u8>,
         /// Decoding can begin with it.
         keyframe: bool,
@@ -145,6 +145,19 @@ impl Assembler {
             let times = leading.map(|it| it.pts + offset);
             let [first_frame_s, last_frame_s] =
                 [times.clone().min(), times.max()].map(|it| it.map(seconds));
+            let usual_from = chunk.span(Kind::Audio).map_or(i64::MIN, |it| it.start);
+            let mut later_sound = Vec::new();
+            for (ticks, bytes) in chunk.boxed_sound(init.track(Kind::Audio).map_or(0, |it| it.id)) {
+                let list = if ticks < usual_from { &mut segments } else { &mut later_sound };
+                list.push(Segment::Chunk {
+                    bytes,
+                    keyframe: false,
+                    offset_s: seconds(ticks.saturating_add(offset)),
+                    is_seamless: true,
+                    first_frame_s: None,
+                    last_frame_s: None,
+                });
+            }
             let captions = self.captions_in(&chunk, offset);
             let events = chunk.events().filter(|it| it.scheme != TimedEvent::ADTS);
             let events = Vec::from_iter(events.map(|event| {
@@ -160,6 +173,7 @@ impl Assembler {
                 first_frame_s,
                 last_frame_s,
             }));
+            segments.append(&mut later_sound);
             segments.extend(captions.into_iter().chain(events));
         }
         segments

@@ -80,6 +80,14 @@ impl Chunk {
         boxes::all(&self.event_boxes, b"emsg").filter_map(|it| TimedEvent::parse(it, self.start()))
     }
 
+    /// The time and the ADTS frame of each of a track's [`TimedEvent::ADTS`].
+    pub fn boxed_sound(&self, track_id: u32) -> impl Iterator<Item = (i64, Vec<u8>)> {
+        let own = move |it: &TimedEvent| {
+            it.scheme == TimedEvent::ADTS && it.value.parse() == Ok(track_id)
+        };
+        self.events().filter(own).map(|it| (it.time.ticks(), it.data))
+    }
+
     /// How long it takes to play.
     pub fn duration(&self, init: &Init) -> Duration {
         let ticks = self.span(init.leading_kind()).map_or(0, |span| span.end - span.start);

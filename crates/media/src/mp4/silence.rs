@@ -54,7 +54,9 @@ impl Silence {
         let [sound, picture] =
             [&self.sound, &self.picture].map(|it| chunk.samples_of(it.as_slice()));
         let length = |run: &[Sample]| Some(run.last()?.end - run.first()?.dts);
-        if let Some(length) = length(&sound) {
+        let is_boxed =
+            self.sound.as_ref().is_some_and(|it| chunk.boxed_sound(it.id).next().is_some());
+        if let Some(length) = length(&sound).or(is_boxed.then_some(0)) {
             self.uncovered = -length;
         } else if let Some(length) = length(&picture).filter(|_| self.sound.is_some()) {
             self.uncovered = self.uncovered.saturating_add(length);

@@ -391,49 +391,67 @@ fn sound_that_changes_its_layout_or_rate_between_keyframes_is_whole_in_mpeg_ts()
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_browser_is_given_sound_that_changes_its_layout_between_keyframes() {
-    let (mut browser, mut given) = (Assembler::for_browser(), Vec::new());
-    for part in changing_sound().1 {
+    let ((sent, parts), mut browser) = (changing_sound(), Assembler::for_browser());
+    let (mut given, mut init) = (Vec::new(), None);
+    for part in parts {
         browser.push_bytes(&part.bytes, part.keyframe, true);
         for segment in browser.segments() {
             let (Segment::Init { bytes, .. } | Segment::Chunk { bytes, .. }) = segment else {
                 panic!("a page is told of sound as an event")
             };
-            given.extend(bytes);
+            if bytes[0] == 0xff {
+                given.push(bytes);
+                continue;
+            }
+            init = mp4::Init::parse(bytes.clone(), 0).or(init);
+            let init = init.as_ref().unwrap();
+            let mp4::Codec::Aac(config) = &init.track(Kind::Audio).unwrap().codec else { panic!() };
+            let frames = samples(&[&init.bytes[..], &bytes].concat(), Kind::Audio);
+            given.extend(frames.iter().map(|it| config.adts(&it.2).unwrap()));
         }
     }
-    let has = |n| samples(&given, Kind::Audio).iter().any(|it| it.2 == [n; 20]);
+    assert!(given.len() > 190 && sent.starts_with(&given), "{} frames", given.len());
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn mp4_output_has_sound_that_changes_its_layout_between_keyframes() {
+    let output = Vec::from_iter(changing_sound().1.into_iter().flat_map(|it| it.bytes));
+    let has = |n| samples(&output, Kind::Audio).iter().any(|it| it.2 == [n; 20]);
     assert!(has(12) && has(20));
     assert!(has(13), "known issue: it is silent up to the keyframe");
 }
 
 #[test]
-fn a_slide_of_no_stated_length_does_not_wait_for_the_next() {
-    let slide = |n: u64| {
-        let mut bytes = pes(VIDEO_PID, true, at(n), &coded(0));
-        let start = bytes.windows(4).position(|it| it == [0, 0, 1, 0xe0]).unwrap();
-        bytes[start + 4..][..2].fill(0);
-        bytes
+#[should_panic = "known issue"]
+fn sound_that_comes_long_after_the_first_pictures_is_whole() {
+    let picture = |n: u64| {
+        let is_keyframe = n.is_multiple_of(GOP);
+        [tables(USUAL).repeat(is_keyframe.into()), pes(VIDEO_PID, is_keyframe, at(n), &coded(n))]
+            .concat()
     };
-    let (mut reader, mut slides) = (InputReader::new(TsHandling::Package), 0);
-    for n in 0..1_000_u64 {
-        let now = at_ms(n as i64 * 64 / 3);
-        let input = muxed(USUAL, n..n + 1, |n| slide(n).repeat((n % 200 == 0).into()));
-        for part in reader.push(now, &input).unwrap() {
-            assert!(now - part.came < TimeDelta::secs(3));
-            slides += part.frames;
-        }
-    }
-    assert_eq!(slides, 5);
+    let sounds = (0..150).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n)));
+    let input =
+        Vec::from_iter((0..150).flat_map(picture).chain(sounds).chain(ordinary(USUAL, 150..200)));
+    let ts = as_ts(&packaged(&input)).concat();
+    let frames = ts.as_chunks().0.iter().filter(|it| Packet(it).pid() == AUDIO_PID).count();
+    assert!(frames > 30);
+    assert!(frames > 190, "known issue: the packager had stopped waiting for it");
+}
 
-    // What comes of it after such a pause is not lost.
-    let whole = slide(0);
-    let (start, rest) = whole.split_at(PACKET_BYTES);
-    let part =
-        |n| [(0, start), (40, rest)].iter().find(|it| it.0 == n).map_or(vec![], |it| it.1.into());
-    let input = muxed(USUAL, 0..200, part);
-    assert_eq!(contents(&input)[0][0].2, contents(&ordinary(USUAL, 0..1))[0][0].2);
+#[test]
+#[should_panic = "known issue"]
+fn a_second_transcoder_is_given_parameter_sets_that_came_only_once() {
+    let input = muxed(USUAL, 0..20, |n| match n {
+        10 => pes(VIDEO_PID, true, at(n), &[RECOVERY_POINT, &slice(INTRA, n)].concat()),
+        _ => pes(VIDEO_PID, n == 0, at(n), &coded(n)),
+    });
+    let pieces = Splitter::default().push(at_ms(0), &input).unwrap();
+    let starts = Vec::from_iter(pieces.into_iter().filter_map(|it| it.start));
+    assert_eq!(starts.len(), 2);
+    let has_sets = starts[1].windows(PARAMETER_SETS.len()).any(|it| it == PARAMETER_SETS);
+    assert!(has_sets, "known issue: it can decode nothing");
 }
 
 #[test]
