@@ -17,10 +17,4 @@ That gave 354 frames in MPEG-TS, FLV and MP4, one being the encoder's lead-in, a
 On a busy machine, decoding 10 s of 1080p at 50 pictures a second took 3.0 s, and 3.5 s of processor time. Input that waits for 3 s is dropped, so the sound would be bought with the picture.
 Not tried: encoding the sound in an ffmpeg of its own, which would need no picture decoded twice.
 
-Three more faults were found on the way. The first two were there before 625.
-
-- **Sound that comes over 2 s behind the first picture** is lost up to the next keyframe after it comes. MP4 in fragments of 4 s does that under a ladder, and lost its first 4 s of sound.
-  The packager has stopped waiting for the track by then. Not tried: waiting longer for one that ffmpeg has listed.
-- **MPEG-TS that has its parameter sets only at its start** cannot be decoded by a second ffmpeg, so the ladder's picture ends at any restart. Open GOPs that are copied out of Matroska are like that.
-  x264's `repeat-headers=1` is the remedy. Not tried: keeping the sets for the next ffmpeg.
-- **Intra refresh with B-frames** lost two pictures at a takeover, in both runs. It was not traced.
+**Intra refresh with B-frames** lost two pictures at a takeover, in both runs. It was not traced.

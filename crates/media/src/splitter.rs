@@ -185,6 +185,7 @@ struct TsSplitter {
     reader: ts::TimestampedReader,
     /// As at the last keyframe.
     tracks: Option<TsTracks>,
+    parameter_sets: ts::ParameterSetKeeper,
     cue_reader: ts::CueReader,
     events: Vec<TimedEvent>,
 }
@@ -221,7 +222,8 @@ impl TsSplitter {
                 cuts.resize(times.len(), nth * ts::PACKET_BYTES);
                 sounds.extend(tracks.sounds.iter().map(|it| it.1).find(|&it| it == pid));
             }
-            let start = keyframe.then(Vec::new);
+            let leading = self.tracks.as_ref().map_or((0, 0), |it| it.leading);
+            let start = self.parameter_sets.push(&bytes, keyframe, leading);
             pieces.push(Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks });
         }
         pieces

@@ -424,7 +424,6 @@ fn mp4_output_has_sound_that_changes_its_layout_between_keyframes() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn sound_that_comes_long_after_the_first_pictures_is_whole() {
     let picture = |n: u64| {
         let is_keyframe = n.is_multiple_of(GOP);
@@ -434,14 +433,12 @@ fn sound_that_comes_long_after_the_first_pictures_is_whole() {
     let sounds = (0..150).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n)));
     let input =
         Vec::from_iter((0..150).flat_map(picture).chain(sounds).chain(ordinary(USUAL, 150..200)));
-    let ts = as_ts(&packaged(&input)).concat();
+    let ts = as_ts(&read(TsHandling::Package, vec![input]).unwrap()).concat();
     let frames = ts.as_chunks().0.iter().filter(|it| Packet(it).pid() == AUDIO_PID).count();
-    assert!(frames > 30);
-    assert!(frames > 190, "known issue: the packager had stopped waiting for it");
+    assert!(frames > 190, "{frames}");
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_second_transcoder_is_given_parameter_sets_that_came_only_once() {
     let input = muxed(USUAL, 0..20, |n| match n {
         10 => pes(VIDEO_PID, true, at(n), &[RECOVERY_POINT, &slice(INTRA, n)].concat()),
@@ -451,7 +448,7 @@ fn a_second_transcoder_is_given_parameter_sets_that_came_only_once() {
     let starts = Vec::from_iter(pieces.into_iter().filter_map(|it| it.start));
     assert_eq!(starts.len(), 2);
     let has_sets = starts[1].windows(PARAMETER_SETS.len()).any(|it| it == PARAMETER_SETS);
-    assert!(has_sets, "known issue: it can decode nothing");
+    assert!(has_sets && starts[0].is_empty());
 }
 
 #[test]
