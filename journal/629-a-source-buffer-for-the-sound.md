@@ -17,7 +17,8 @@ If that took over a second, the player also took the track for one that had stop
 **The fix.** What the origin has packaged itself goes into two buffers. The page wraps each frame that came in an `emsg` box as a chunk, and declares it to the sound's buffer alone.
 An encoder's own CMAF has no such frames, and keeps one buffer. The wrapping was first written in Rust, which took the page to 401 kB.
 
-**The cost.** The page is 3 kB larger, and copies each chunk twice. The player starts afresh if one encoder's own CMAF follows another's video that the origin packaged. Only Chromium was given a change of layout. Firefox was run with the two buffers, and Safari was not.
+**The cost.** The page copies each chunk twice. It grew by about 1.2 kB, for which there was no room. So the crate `transport` is now built for size too, as [others are](321-the-page-outgrew-its-limit.md), which saved about 3 kB. What that costs in speed was not measured.
+The player starts afresh if one encoder's own CMAF follows another's video that the origin packaged. Only Chromium was given a change of layout. Firefox was run with the two buffers, and Safari was not.
 
 **What cannot be done.** MP4 output still lacks that sound. A fragmented MP4 declares all of its layouts before its first frame, when the later one is not known.
 A second declaration makes a second file, which must begin at a keyframe. MPEG-TS, which is the default, has it all.

@@ -7,6 +7,7 @@ That fix also left honest services to the CDN for ten minutes, when a session's 
 
 **The fix.** A name that leaves out a query keeps its `?`. So does the name of an entry that has none, where its host's entries usually have one. All entries are carried again.
 Before a player uses such an object, it asks the CDN for 1 kB of it, by the viewer's own address. It passes over padding, which any two segments may share. If the bytes differ, it loads the whole from the CDN.
+With hls.js in Chromium, and advertisements that differed only in a token's value, none was shown, and the swarm went on supplying the rest.
 
 **The cost.** Where the origin's segment addresses have a query, each segment or part takes one request to the CDN and its round trip.
 The swarm then saves nothing if the CDN refuses `Range`, or for players from 0.3, which do not know the names. Where they have no query, nothing changes.
