@@ -17,4 +17,4 @@ After a takeover from a dead origin, nearly all holders come to the standby, so 
 
 **Its limits.** A viewer that renews with both origins is counted by both. If the stream's rate rises during a parting, the places that each already has rise with it, within the whole budget.
 
-**Tests.** `two_origins_that_are_parted_grant_no_more_than_the_edges_budget_between_them` in `hostile`, and the last two in `edge/tests/places.rs`.
+**Tests.** `two_origins_that_are_parted_grant_no_more_than_the_edges_budget_between_them` in `hostile`, and those about a parting and a standby in `edge/tests/places.rs`.

@@ -27,8 +27,16 @@ impl Parting {
     }
 
     /// A lease of this `rate` has been granted on `place`, which was issued when `all` places came to so much.
-    pub fn on_granted(&mut self, place: &Place, rate: Rate, all: Rate) {
-        if place.date <= self.date && self.renewed.0.insert(place.seniority) {
+    pub fn on_granted(
+        &mut self,
+        now: Instant,
+        (place, is_theirs): (&Place, bool),
+        rate: Rate,
+        all: Rate,
+    ) {
+        // The other's clock may be ahead of ours, so its dates count only once its leases have run out.
+        let is_from_before = place.date <= self.date || (is_theirs && now < self.ours.1);
+        if is_from_before && self.renewed.0.insert(place.seniority) {
             self.renewed.1 = self.renewed.1 + rate;
             self.all = self.all.max(all);
         }

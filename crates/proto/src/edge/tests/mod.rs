@@ -180,11 +180,12 @@ fn whoever_was_let_in_can_renew_for_ever_however_many_newcomers_wait() {
 #[test]
 fn one_prefix_gets_a_third_of_the_budget_whatever_it_claims() {
     let all = granted(&mut leases(), at(0), 0..500, Purpose::Repair);
-    let mut leases = leases();
-    let sybil =
-        |token| Application { holder: (address(0), token), ..application(0, Purpose::Repair) };
-    let held = (0..500).filter_map(|token| leases.grant(at(0), sybil(token), BUDGET)).count();
-    assert!((all / 4..=all / 3 + 1).contains(&held), "{held} of {all}");
+    for purpose in Purpose::ALL {
+        let mut leases = leases();
+        let sybil = |token| Application { holder: (address(0), token), ..application(0, purpose) };
+        let held = (0..500).filter_map(|token| leases.grant(at(0), sybil(token), BUDGET)).count();
+        assert!((all / 4..=all / 3 + 1).contains(&held), "{purpose:?}: {held} of {all}");
+    }
 }
 
 /// Twenty viewers hold leases. A `cheat` acts a hundred times in each 100 ms, from so many `prefixes`.
@@ -236,21 +237,28 @@ fn a_prefix_that_is_refused_more_than_its_share_does_not_close_the_edge_to_other
 
 #[test]
 fn small_leases_that_are_raised_do_not_take_the_room_that_is_kept_for_renewals() {
-    let mut leases = leases();
-    let whole = |token| Application {
-        holder: (address(0), token),
-        renewal_slack: 2.0,
-        ..application(0, Purpose::NoPath)
-    };
-    for token in 0..500 {
-        let (purpose, rate, burst, kept) = (Purpose::Repair, BITRATE.scaled(0.1), 0, Rate::ZERO);
-        leases.grant(at(0), Application { purpose, rate, burst, kept, ..whole(token) }, BUDGET);
+    // One prefix may have a third of an edge, and most of the origin's own port.
+    let own_port = Headroom { for_anyone: BUDGET.scaled(10.0), for_promises: BUDGET.scaled(10.0) };
+    for (headroom, shares) in [(None, 0.2..1.0 / 3.0), (Some(own_port), 0.5..1.0)] {
+        let mut leases = leases();
+        leases.headroom = headroom;
+        let whole = |token| Application {
+            holder: (address(0), token),
+            renewal_slack: 2.0,
+            ..application(0, Purpose::NoPath)
+        };
+        for token in 0..500 {
+            let (purpose, rate, burst, kept) =
+                (Purpose::Repair, BITRATE.scaled(0.1), 0, Rate::ZERO);
+            leases.grant(at(0), Application { purpose, rate, burst, kept, ..whole(token) }, BUDGET);
+        }
+        for token in (0..500).cycle().take(1_500) {
+            leases.grant(at(0), whole(token), BUDGET);
+        }
+        let share = leases.sustained().ratio(BUDGET);
+        assert!(shares.contains(&share), "{share}");
+        assert!(granted(&mut leases, at(0), 1..100, Purpose::NoPath) >= 2);
     }
-    for token in (0..500).cycle().take(1_500) {
-        leases.grant(at(0), whole(token), BUDGET);
-    }
-    assert!(leases.sustained() > BUDGET.scaled(0.5) && leases.sustained() < BUDGET);
-    assert!(granted(&mut leases, at(0), 1..100, Purpose::NoPath) >= 2);
 }
 
 #[test]

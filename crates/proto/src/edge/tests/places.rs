@@ -1,6 +1,7 @@
 //! Who keeps a place, at a server whose viewers ask once a second and fetch nothing.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use crate::edge::{EdgeServer, Price, Purpose, Server};
@@ -13,6 +14,7 @@ use crate::{Epoch, Instant, Rate, TimeDelta};
 const BUDGET: Rate = Rate::kbps(30_000);
 const INSIDE: Range<u16> = 0..9;
 const QUEUE: Range<u16> = 100..130;
+const OFFICE: Range<u16> = 300..320;
 
 struct Rig {
     now: Instant,
@@ -23,8 +25,19 @@ struct Rig {
     rates: Vec<Rate>,
     /// What the cap has for leases on the origin's own port.
     own_room: Rate,
+    /// What it has besides for those that have been promised.
+    raises: Rate,
     /// What each viewer has been given.
     places: BTreeMap<u16, Place>,
+}
+
+/// The viewers in `OFFICE` share one address.
+fn address_of(viewer: u16) -> SocketAddr {
+    if OFFICE.contains(&viewer) {
+        (address(OFFICE.start).ip(), viewer).into()
+    } else {
+        address(viewer)
+    }
 }
 
 fn server(now: Instant, budget: Option<Rate>) -> EdgeServer {
@@ -34,13 +47,19 @@ fn server(now: Instant, budget: Option<Rate>) -> EdgeServer {
 }
 
 impl Rig {
+    fn empty(budget: Option<Rate>, own_room: Rate) -> Self {
+        let (now, rates, places) = (at(0), vec![BITRATE], BTreeMap::new());
+        let server = server(now, budget);
+        let mut rig =
+            Self { now, server, epoch: EPOCH, seq: 0, rates, own_room, raises: Rate::ZERO, places };
+        rig.run(1, []);
+        rig
+    }
+
     /// The viewers `INSIDE` have been let in, in that order, and there is room for no more.
     fn full(budget: Option<Rate>) -> Self {
         let own_room = if budget.is_some() { Rate::ZERO } else { Rate::kbps(22_000) };
-        let (now, rates, places) = (at(0), vec![BITRATE], BTreeMap::new());
-        let server = server(now, budget);
-        let mut rig = Self { now, server, epoch: EPOCH, seq: 0, rates, own_room, places };
-        rig.run(1, []);
+        let mut rig = Self::empty(budget, own_room);
         assert!(rig.run(10, [INSIDE, QUEUE]).into_iter().eq(INSIDE));
         rig
     }
@@ -60,7 +79,7 @@ impl Rig {
     }
 
     fn send(&mut self, viewer: u16, rendition: u8, request: EdgeRequest) -> bool {
-        let caller = (address(viewer), viewer.into());
+        let caller = (address_of(viewer), viewer.into());
         let reply = self.server.on_request(self.now, caller, rendition, request);
         if reply.revoked.is_some() {
             self.give_back(viewer);
@@ -87,7 +106,7 @@ impl Rig {
             }
             self.seq += if self.rates.is_empty() { 0 } else { 10 };
             let spare = self.own_room.less(self.server.own_leased());
-            self.server.tick(self.now, spare, spare);
+            self.server.tick(self.now, spare, spare + self.raises);
             while let Some((_, notice)) = self.server.poll_notice() {
                 self.give_back(notice.token as u16);
             }
@@ -277,11 +296,82 @@ fn parted_origins_each_keep_the_places_that_come_to_them_and_half_of_the_rest() 
 }
 
 #[test]
-fn a_standby_that_takes_over_a_full_edge_fills_the_places_that_fall_free() {
-    let mut rig = Rig::full(Some(BUDGET));
-    let places = rig.server.places_on_edge();
-    rig.restart();
-    rig.server.follow_partner(rig.now, false, places);
-    assert!(rig.run(5, [QUEUE, INSIDE]).into_iter().eq(INSIDE));
-    assert!(rig.run(90, [QUEUE]).len() >= INSIDE.len() - 1);
+fn a_standby_that_takes_over_a_full_edge_fills_the_places_that_fall_free_whatever_the_clocks_say() {
+    for (first_clock, standbys_clock) in [(0, 0), (3_600, 0), (0, 3_600)] {
+        let mut rig = Rig::full(Some(BUDGET));
+        rig.server.set_wall_clock(at(0), first_clock);
+        rig.run(1, [INSIDE]);
+        let places = rig.server.places_on_edge();
+        rig.restart();
+        rig.server.set_wall_clock(at(0), standbys_clock);
+        rig.server.follow_partner(rig.now, false, places);
+        assert!(rig.run(5, [QUEUE, INSIDE]).into_iter().eq(INSIDE));
+        assert!(rig.run(90, [QUEUE]).len() >= INSIDE.len() - 1);
+    }
+}
+
+/// The standby cannot tell that the other is dead, and not granting the rest.
+#[test]
+#[should_panic = "known issue"]
+fn an_origin_whose_partner_is_dead_uses_the_whole_of_its_edge() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    rig.server.follow_partner(rig.now, false, Rate::ZERO);
+    let served = rig.run(600, [INSIDE]).len();
+    assert!(served >= INSIDE.len() / 2, "{served}");
+    assert_eq!(served, INSIDE.len(), "known issue: half of the budget lies idle");
+}
+
+#[test]
+fn a_place_that_is_kept_is_not_given_away_as_the_first_lease() {
+    let mut rig = Rig::empty(None, Rate::ZERO);
+    rig.server.urgent_room = BITRATE.scaled(1.5);
+    rig.raises = BITRATE.scaled(1.5);
+    assert_eq!(rig.run(10, [0..1, QUEUE]), [0]);
+    // It is cut off for longer than its lease lasts, which leaves the room free again.
+    rig.server.urgent_room = BITRATE.scaled(1.5);
+    rig.run(25, [QUEUE]);
+    assert_eq!(rig.run(1, [QUEUE, 0..1]), [0]);
+}
+
+/// The share of `budget` that the places on the edge come to.
+fn share_of(rig: &Rig, budget: Rate) -> f64 {
+    rig.server.places_on_edge().ratio(budget)
+}
+
+#[test]
+fn an_office_behind_one_address_keeps_a_third_of_the_edge_and_others_get_the_rest() {
+    for budget in [0.8, 1.0, 3.0].map(|it| BUDGET.scaled(it)) {
+        let mut rig = Rig::empty(Some(budget), Rate::ZERO);
+        let inside = rig.run(60, [OFFICE]);
+        assert!((0.2..=1.0 / 3.0).contains(&share_of(&rig, budget)), "{inside:?}");
+        for _ in 0..60 {
+            let granted = rig.run(1, [QUEUE, OFFICE]);
+            assert!(granted.ends_with(&inside) && share_of(&rig, budget) > 0.8, "{granted:?}");
+        }
+    }
+}
+
+/// By the figures in `docs/broadcaster/offices.md`.
+#[test]
+fn a_whole_office_is_served_by_a_budget_of_three_times_its_need_or_by_the_cap() {
+    let need = Rate::kbps(3_300).scaled(OFFICE.len() as f64);
+    let cap = BITRATE.scaled(2.0 * OFFICE.len() as f64);
+    for (budget, own_room) in [(need.scaled(3.0), Rate::ZERO), (BUDGET, cap)] {
+        let mut rig = Rig::empty(Some(budget), own_room);
+        for _ in 0..60 {
+            assert!(rig.run(1, [OFFICE]).into_iter().eq(OFFICE), "{budget:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn an_office_has_no_more_than_a_third_of_the_edge_after_the_streams_rate_has_risen() {
+    let budget = BUDGET.scaled(3.0);
+    let mut rig = Rig::empty(Some(budget), Rate::ZERO);
+    let inside = rig.run(10, [OFFICE]);
+    rig.rates[0] = BITRATE.scaled(1.5);
+    assert_eq!(rig.run(60, [OFFICE]), inside);
+    let share = share_of(&rig, budget);
+    assert!(share <= 1.0 / 3.0, "known issue: it has {share}");
 }
