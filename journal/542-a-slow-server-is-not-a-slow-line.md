@@ -14,6 +14,6 @@ Leaving the swarm counts only against the rendition in which it happened, and fe
 **Left.** The browser is still sent down, and comes back after the 10 s that any move up waits for. When it decides, it has had no answer from the origin and no whole fetch, which is just what a thin line looks like.
 Journal 246 has what waiting longer costs those lines.
 
-A longer pipeline of fetches, added meanwhile, is enough for the first test below. So no test yet fails without the rule for the breaker alone.
+The first test below needs the rule for the breaker only with [the edges that were added to it later](530-a-slow-edge-and-a-lost-place.md).
 
 **Tests.** `a_viewer_behind_a_slow_edge_is_not_told_that_its_line_is_slow_and_resumes_with_the_edge` and `a_browser_that_a_moment_of_slowness_at_the_origin_sent_down_is_soon_back`, in the core.

@@ -421,6 +421,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [504. Attacks on the cutoff](504-attacks-on-the-cutoff.md)
 - [545. Video held for a change of rendition could be repeated, or late](545-what-a-switch-holds.md)
 - [606. A reserve that outlasted its minute](606-a-reserve-that-outlasted-its-minute.md)
+- [528. One network took most of the edge](528-one-network-and-the-edge.md)
+- [529. Two faults in the keeping of places](529-two-faults-in-the-keeping-of-places.md)
+- [530. A slow edge cost a viewer its place](530-a-slow-edge-and-a-lost-place.md)
 
 ## Bugs of 0.3: video input
 
