@@ -25,3 +25,6 @@ Of an edge with room for 56 viewers, one hoarder now leaves 35 places, and three
 **Tests.** `one_prefix_gets_a_third_of_the_budget_whatever_it_claims`, the three about an office in `edge/tests/places.rs`, `security/few_addresses_lease_the_whole_edge.py` and `promises/one_network_takes_the_edge.py`.
 
 `small_leases_that_are_raised_do_not_take_the_room_that_is_kept_for_renewals` required one prefix to hold over half of a budget. It now requires that on the origin's own port, and under a third on an edge.
+
+The `budget` family of `scripts/everyday.py` put up to 20 viewers behind one address, who needed up to half of the budget at the lowest rendition. With the third, four of its six small broadcasts were served only 85 to 97%, and those who got in played everything.
+It now spreads a small audience over about six offices, with the same budgets, viewers and limits, and all six hold.

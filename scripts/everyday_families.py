@@ -124,7 +124,9 @@ def upload_covers_lowest(cast):
 
 def edge_covers_offices_at_lowest(cast):
     share = cast.rng.choice([0.3, 0.5])
-    cast.others.append(Group("offices", share, dict(OFFICE)))
+    # One network gets at most a third of the budget, so even a small audience has several offices.
+    per_address = min(OFFICE["per_address"], math.ceil(share * cast.viewers / 6))
+    cast.others.append(Group("offices", share, OFFICE | dict(per_address=per_address)))
     cast.budget = (2.5 * share * cast.viewers + 10) * cast.renditions[-1]
     cast.origin["when_full"] = "soften"
     cast.expect["quality"] = 0.55
