@@ -35,3 +35,12 @@ Chromium draws that window from the video's own frames, so no style reaches it. 
 | Set `disablePictureInPicture` | It works, by taking the window from every viewer, for a fault that needs a site's script to hang for over 5 s. |
 
 None was built. The last is a complete remedy, and a site that wants it can put `disablepictureinpicture` on its own video element.
+
+### A later trial, which worked in part
+
+The window can be handed to a second video element, whose frames pass through a worker: `captureStream()`, a `MediaStreamTrackProcessor`, and a `MediaStreamTrackGenerator`.
+When no frame has come for a while, the worker writes black ones. In one run in Chromium, the window then had no picture 10 s into a hold of the page's thread.
+The black frames must be made from bytes. With frames from an `OffscreenCanvas`, the picture stayed.
+
+It is not in the player. The picture did not come back after the hold, presumably because the captured track ends when the element is emptied.
+The window's buttons would have to be passed on to the real element, the site would hear that the window had closed, and encrypted video cannot be captured.
