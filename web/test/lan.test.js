@@ -34,32 +34,31 @@ function noteDescriptions() {
   };
 }
 
-/** What a browser in a home is told, once one on the `attacker`'s host has offered it these `hosts`. */
-async function toldAfterPlanting(t, attacker, hosts) {
+/** What a browser in a home is told, once one in another home has offered it these `hosts`. */
+async function toldAfterPlanting(t, hosts) {
   const internet = await KernelInternet.start(new Stage(t).network, 0);
   const origin = await Origin.start(await internet.server(), loadClip(120), ["--page", DIST]);
-  const visit = async (host, script, argument) => {
-    const profile = await newProfile(await launch(host));
+  const visit = async (script, argument) => {
+    const profile = await newProfile(await launch(await internet.home("cone")));
     await profile.addInitScript(script, argument);
     return open(profile, `http://${origin.host.ip}:7350/`);
   };
-  const victim = await visit(await internet.home("cone"), noteDescriptions);
+  const victim = await visit(noteDescriptions);
   await expectMotion(victim);
-  await visit(await attacker(internet), plantCandidates, [...hosts, BAIT]);
+  await visit(plantCandidates, [...hosts, BAIT]);
 
   await victim.waitForFunction((bait) => window.told.offer.includes(bait), BAIT);
   return victim.evaluate(() => window.told);
 }
 
 test("a peer elsewhere cannot have a browser send checks into its LAN, or offer a bystander's address", async (t) => {
-  const attacker = (internet) => internet.home("cone");
-  const { offer, answer } = await toldAfterPlanting(t, attacker, [PRINTER, BYSTANDER]);
+  const { offer, answer } = await toldAfterPlanting(t, [PRINTER, BYSTANDER]);
   assert(!(offer + answer).includes(PRINTER));
   assert(!offer.includes(BYSTANDER));
 });
 
-// A tracker leaves in the private candidates of a caller that it sees at a private address.
-test("a browser refuses an address in its LAN by itself, if a tracker passes one on", async (t) => {
-  const { offer, answer } = await toldAfterPlanting(t, (internet) => internet.insider(), [PRINTER]);
-  assert(!(offer + answer).includes(PRINTER));
+// A tracker takes private addresses out by itself. It leaves names in, so only the browser refuses this.
+test("nor can it have a browser check a machine in its LAN by name", async (t) => {
+  const { offer, answer } = await toldAfterPlanting(t, ["printer.local"]);
+  assert(!(offer + answer).includes("printer.local"));
 });

@@ -74,16 +74,6 @@ export class KernelInternet {
     return Object.assign(host, { site: n });
   }
 
-  /** A machine that others see at a private address, as one on a server's own network is. */
-  async insider() {
-    const host = await this.server();
-    const n = host.site;
-    sh(host, `ip addr add 10.${n}.0.2 dev wan`);
-    sh(host, `ip route replace default via 11.${n}.0.1 src 10.${n}.0.2`);
-    sh(this.#backbone, `ip route add 10.${n}.0.2 via ${host.ip}`);
-    return host;
-  }
-
   /**
    * A computer behind a router, whose `nat` is a cone, a full cone or symmetric.
    * With `httpsOnly`, the router lets out nothing but TCP to port 443.
