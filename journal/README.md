@@ -424,6 +424,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [528. One network took most of the edge](528-one-network-and-the-edge.md)
 - [529. Two faults in the keeping of places](529-two-faults-in-the-keeping-of-places.md)
 - [530. A slow edge cost a viewer its place](530-a-slow-edge-and-a-lost-place.md)
+- [546. Two old faults behind tests that sit on their limits](546-two-faults-behind-red-tests.md)
 
 ## Bugs of 0.3: video input
 
