@@ -425,6 +425,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [529. Two faults in the keeping of places](529-two-faults-in-the-keeping-of-places.md)
 - [530. A slow edge cost a viewer its place](530-a-slow-edge-and-a-lost-place.md)
 - [546. Two old faults behind tests that sit on their limits](546-two-faults-behind-red-tests.md)
+- [547. A trial failed on a line with ample room](547-a-trial-on-an-ample-line.md)
 
 ## Bugs of 0.3: video input
 

@@ -143,35 +143,51 @@ fn a_crowd_that_steps_down_together_seldom_skips_on_the_way() {
     });
 }
 
-/// The seeds spread the fall over the time between two keyframes. See journal 540.
+/// A lone viewer's downlink falls from 10 to 1 Mbit/s. The seeds spread that over the time between
+/// two keyframes. `more` is added to the fault's keys.
+fn with_a_fall(seed: u64, transport: &str, duration_s: u32, more: &str) -> Report {
+    let fall = 18.0 + 2.0 * seed as f64 / FALL_SEEDS as f64;
+    let scenario = format!(
+        "duration_s = {duration_s}
+        stream = {{ bitrate_kbps = 2000, renditions_kbps = [2000, 1000, 500], keyframe_share = 0.08 }}
+        origin = {{ cap_kbps = 20_000, region = 'here' }}
+        network = {{ loss = 0, regions = ['here'], rtt_ms = [[2]] }}
+        faults = [{{ kind = 'throttle', share = 1, factor = 0.1, during_s = [{fall}, {fall}]{more} }}]
+        [[viewers]]
+        name = 'alone'
+        count = 1
+        join_s = [2, 3]
+        upload_kbps = [50_000, 50_000]
+        download_kbps = [10_000, 10_000]
+        throttles_download = true
+        buffer_ms = [240, 240]
+        access_ms = [1, 1]
+        nat = 'cone'
+        transport = '{transport}'"
+    );
+    simulate_seed(seed, &scenario)
+}
+
+const FALL_SEEDS: u64 = 24;
+
+/// See journal 540.
 #[test]
 fn the_picture_keeps_moving_whenever_a_downlink_falls_to_half_of_the_best_rendition() {
-    const SEEDS: u64 = 24;
     for transport in ["udp", "webrtc"] {
-        assert_at_most_two_miss(SEEDS, |seed| {
-            let fall = 18.0 + 2.0 * seed as f64 / SEEDS as f64;
-            let scenario = format!(
-                "duration_s = 36
-                stream = {{ bitrate_kbps = 2000, renditions_kbps = [2000, 1000, 500], keyframe_share = 0.08 }}
-                origin = {{ cap_kbps = 20_000, region = 'here' }}
-                network = {{ loss = 0, regions = ['here'], rtt_ms = [[2]] }}
-                faults = [{{ kind = 'throttle', share = 1, factor = 0.1, during_s = [{fall}, {fall}] }}]
-                [[viewers]]
-                name = 'alone'
-                count = 1
-                join_s = [2, 3]
-                upload_kbps = [50_000, 50_000]
-                download_kbps = [10_000, 10_000]
-                throttles_download = true
-                buffer_ms = [240, 240]
-                access_ms = [1, 1]
-                nat = 'cone'
-                transport = '{transport}'"
-            );
-            // That is a second and a half in all.
-            within(&simulate_seed(seed, &scenario), "stalled", 0.0..=0.045)
+        // That is a second and a half in all.
+        assert_at_most_two_miss(FALL_SEEDS, |seed| {
+            within(&with_a_fall(seed, transport, 36, ""), "stalled", 0.0..=0.045)
         });
     }
+}
+
+/// See journal 547.
+#[test]
+fn an_app_is_back_on_the_best_rendition_within_half_a_minute_of_its_downlinks_recovery() {
+    assert_at_most_two_miss(FALL_SEEDS, |seed| {
+        let report = with_a_fall(seed, "udp", 85, ", back_after_s = [17.5, 17.5]");
+        within(&report, "quality", 0.54..=1.0)
+    });
 }
 
 /// Each line carries the middle rendition well, and its viewer tries the best one three times.
