@@ -3,9 +3,7 @@
 **Frozen machines.** [The drawn sequences](347-sequences-of-faults.md) now also freeze origins and a viewer, together with their clocks. They still draw no browsers.
 In 4 of the first 20, video that an origin had made just before it froze was played over 8 s late. In 4 of another 460 it was played after newer video from the other origin.
 The origin's own clock says that it is new, and it signs that time for viewers.
-That is the origin's side of [journal 323](323-what-a-frozen-viewer-holds.md), and `a_newcomer_plays_nothing_from_before_the_origins_machine_stood_still` is expected to fail. So these sequences check the order and the delay only of what was filmed after the last freeze.
-
-If the origin's wall clock is put right as it wakes, it could begin a new epoch. We have not tried that. It would cost every viewer a skip whenever that clock is merely set forward.
+That is the origin's side of [journal 323](323-what-a-frozen-viewer-holds.md). [Journal 590](590-an-origin-that-was-frozen.md) has the fix.
 
 **A viewer that is cut off until the origin has exited** cannot be told of the end. Take two runs: in one the broadcast ended meanwhile, and in the other the origin crashed and will be back.
 The viewer hears nothing in both, so it ends in both or in neither, and ending in the second would lose the rest of the match. An origin that stayed longer would only move the limit.

@@ -352,6 +352,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [583. An origin whose video reaches nobody](583-an-origin-that-reaches-nobody.md)
 - [588. Two encoders](588-two-encoders.md)
 - [589. Frozen machines in drawn sequences, and three faults that stay](589-frozen-machines-and-what-is-left.md)
+- [590. An origin that was frozen](590-an-origin-that-was-frozen.md)
+- [591. A viewer that could not date its run](591-a-run-with-no-date.md)
 
 ## Bugs of 0.3: the player
 

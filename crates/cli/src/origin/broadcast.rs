@@ -3,7 +3,7 @@
 use anyhow::Result;
 use swarmcast_media::{Damage, picture_height};
 use swarmcast_node::{Driver, WebRtc, clock};
-use swarmcast_proto::{Heights, Instant, Origin, Rate, TimeDelta};
+use swarmcast_proto::{Heights, Instant, Origin, Rate, Role, TimeDelta};
 use swarmcast_server::gateway::Objects;
 use swarmcast_server::log::DiskWatch;
 use swarmcast_server::monitor::ScreenTotals;
@@ -104,6 +104,9 @@ impl Broadcast {
         let screen_totals = ScreenTotals::default();
         while !stop.is_asked() && !self.driver.role().is_done(clock::now()) {
             let more_waiting = self.take_input()?;
+            if self.ingest.as_ref().is_some_and(Ingest::take_leap) {
+                self.driver.role_mut().on_time_lost();
+            }
             self.exchange()?;
             let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
             self.driver.turn(latest, |_, _| {})?;

@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use super::delivery::Delivery;
 use super::feed_lag::FeedLag;
 use super::heartbeat_key::{self, HeartbeatKey};
+use super::other_clock::OtherClock;
 use super::progress::{FeedHistory, RelayedProgress};
 use super::standstills::Standstills;
 use crate::params::FailoverParams;
@@ -44,6 +45,9 @@ pub(super) struct Failover {
     /// Our stamps count from this, so that an echo of another run is never taken for a recent one.
     stamp_offset: u64,
     partner_stamp: u64,
+    partners_clock: OtherClock,
+    /// See [`Self::take_leap`].
+    has_leapt: bool,
     /// Where its last heartbeat came from, if that is not where we know it to be. It may have moved.
     reply_to: Option<SocketAddr>,
     next_heartbeat: Instant,
@@ -103,6 +107,8 @@ impl Failover {
             key: HeartbeatKey::new(key),
             stamp_offset: random,
             partner_stamp: 0,
+            partners_clock: OtherClock::default(),
+            has_leapt: false,
             reply_to: None,
             next_heartbeat: now,
             is_active: false,
@@ -170,6 +176,11 @@ impl Failover {
     pub fn poll_change(&mut self) -> Option<bool> {
         let was_active = std::mem::replace(&mut self.was_active, self.is_active);
         (was_active != self.is_active).then_some(self.is_active)
+    }
+
+    /// Whether the partner's clock has leapt ahead of ours since the last call.
+    pub fn take_leap(&mut self) -> bool {
+        std::mem::take(&mut self.has_leapt)
     }
 
     fn note_standstill(&mut self, now: Instant) {
@@ -281,6 +292,7 @@ impl Failover {
         let sent_after = is_fresh.then(|| now - TimeDelta::micros(age as i64))?;
         self.note_hearing(now);
         (self.heard, self.had_news) = (now, now);
+        self.has_leapt |= self.partners_clock.leaps(now, heartbeat.stamp as i64);
         self.lag.on_heartbeat(now, heartbeat);
         let latest =
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };

@@ -1,5 +1,6 @@
 //! Signing the time for viewers, so that they never need a wall clock.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use crate::webrtc::RtpPolicy;
@@ -8,20 +9,41 @@ use crate::{Epoch, Instant, OriginConfig, TimeDelta};
 
 /// How long a request waits for others to share its signature.
 const BATCH_TIME: TimeDelta = TimeDelta::millis(3);
+/// Those who were answered this shortly before we found that our clock had stood still are answered again...
+const CORRECTED_TIME: TimeDelta = TimeDelta::secs(1);
+/// ...but no more than this many.
+const MOST_CORRECTED: usize = 256;
 
 pub(super) struct TimeServer {
     askers: Vec<(SocketAddr, u64)>,
+    /// The latest askers who were told of no standstill, oldest first, and the time that they were told.
+    answered: VecDeque<((SocketAddr, u64), TimeDelta)>,
     due: Instant,
+    /// Our clock may have stood still since [`Self::note_time`] was last called.
+    pub has_lost_time: bool,
+    /// See [`SignedTime::true_since`].
+    true_since: Option<TimeDelta>,
 }
 
 impl TimeServer {
     pub fn new() -> Self {
-        Self { askers: Vec::new(), due: Instant::NEVER }
+        let (askers, answered) = Default::default();
+        Self { askers, answered, due: Instant::NEVER, has_lost_time: false, true_since: None }
+    }
+
+    /// The clock that dates generations reads `time`. Call it before each answer, and often.
+    pub fn note_time(&mut self, time: TimeDelta) {
+        if std::mem::take(&mut self.has_lost_time) {
+            self.true_since = Some(time);
+            let misled = self.answered.drain(..).filter(|&(_, told)| time - told < CORRECTED_TIME);
+            self.askers.extend(misled.map(|(asker, _)| asker));
+            self.due = if self.askers.is_empty() { Instant::NEVER } else { Instant::LONG_AGO };
+        }
     }
 
     pub fn ask(&mut self, now: Instant, from: SocketAddr, nonce: u64) {
         self.askers.push((from, nonce));
-        let full = self.askers.len() == SignedTime::MAX_NONCES;
+        let full = self.askers.len() >= SignedTime::MAX_NONCES;
         self.due = self.due.min(if full { now } else { now + BATCH_TIME });
     }
 
@@ -40,8 +62,12 @@ impl TimeServer {
         config: &OriginConfig,
     ) -> (TrackerMessage, Vec<SocketAddr>) {
         let OriginConfig { ref key, max_delay, params, .. } = *config;
-        self.due = Instant::NEVER;
-        let (askers, nonces) = self.askers.drain(..).unzip();
+        let batch =
+            Vec::from_iter(self.askers.drain(..self.askers.len().min(SignedTime::MAX_NONCES)));
+        if self.askers.is_empty() {
+            self.due = Instant::NEVER;
+        }
+        let (askers, nonces) = batch.iter().copied().unzip();
         let mut signed = SignedTime {
             versions: params.versions,
             max_delay,
@@ -52,6 +78,12 @@ impl TimeServer {
             signature: [0; 64],
         };
         signed.set_opens_seals();
+        if let Some(since) = self.true_since.filter(|&it| time - it < max_delay) {
+            signed.set_true_since(since);
+        } else {
+            self.answered.extend(batch.into_iter().map(|asker| (asker, time)));
+            self.answered.drain(..self.answered.len().saturating_sub(MOST_CORRECTED));
+        }
         if config.tickets.required {
             signed.set_wall_clock(unix_s);
         }

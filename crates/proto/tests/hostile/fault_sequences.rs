@@ -36,6 +36,15 @@ enum Fault {
 const FAULTS: [Fault; 6] =
     [Fault::Killed, Fault::Paused, Fault::CutOff, Fault::Parted, Fault::DiskHung, Fault::FeedLost];
 
+/// Whether origins are frozen in place of being paused. If so, now and then the first viewer is too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Freezes {
+    None,
+    /// A machine's wall clock is put right as it wakes.
+    ShownByWallClock,
+    OfAllClocks,
+}
+
 struct Sequence {
     swarm: Swarm,
     rng: ChaCha8Rng,
@@ -43,14 +52,13 @@ struct Sequence {
     faults: Rc<RefCell<[Option<Fault>; 2]>>,
     /// How much later than the camera each gets the video.
     lags: [TimeDelta; 2],
-    /// Origins are frozen in place of being paused, and so now and then is the first viewer.
-    freezes: bool,
+    freezes: Freezes,
 }
 
 const ORIGINS: [SocketAddr; 2] = [ORIGIN, STANDBY];
 
 impl Sequence {
-    fn new(seed: u64, freezes: bool) -> Self {
+    fn new(seed: u64, freezes: Freezes) -> Self {
         let (mut swarm, mut rng) = (Swarm::default(), ChaCha8Rng::seed_from_u64(seed));
         swarm.has_standby = true;
         swarm.max_delay = Some(MAX_DELAY - TimeDelta::millis(LONGEST_LAG_MS));
@@ -112,15 +120,22 @@ impl Sequence {
     fn run(&mut self, span: TimeDelta) {
         let faults = self.faults.borrow().into_iter().zip(ORIGINS);
         let origins = faults.filter(|(fault, _)| matches!(fault, Some(Fault::Frozen)));
-        let viewer = (self.freezes && self.rng.random_bool(0.3)).then_some(self.swarm.audience[0]);
+        let freezes = self.freezes != Freezes::None;
+        let viewer = (freezes && self.rng.random_bool(0.3)).then_some(self.swarm.audience[0]);
         viewer.into_iter().for_each(|it| self.swarm.host(it).paused = true);
+        if self.freezes == Freezes::OfAllClocks {
+            // It cannot know that what it holds has grown old. See journal 323.
+            self.swarm.promises.unchecked = viewer.or(self.swarm.promises.unchecked);
+        }
         self.swarm.run(span);
         for frozen in Vec::from_iter(origins.map(|(_, origin)| origin).chain(viewer)) {
-            self.swarm.promises.thawed = Some(self.swarm.now);
             let host = self.swarm.host(frozen);
             host.clock_lost += span;
             host.socket.clear();
             host.paused = viewer != Some(frozen);
+            if self.freezes == Freezes::ShownByWallClock {
+                host.put_wall_clock_right();
+            }
             if let Program::Origin(_, studio) = &mut host.program {
                 studio.lose_backlog();
             }
@@ -134,7 +149,7 @@ impl Sequence {
         for _ in 0..8 {
             let fault = FAULTS.choose(&mut self.rng).copied().filter(|_| self.rng.random_bool(0.7));
             let fault = match fault {
-                Some(Fault::Paused) if self.freezes => Some(Fault::Frozen),
+                Some(Fault::Paused) if self.freezes != Freezes::None => Some(Fault::Frozen),
                 other => other,
             };
             let nth = self.rng.random_range(0..2);
@@ -175,34 +190,38 @@ fn assert_nothing_repeated(swarm: &Swarm) {
         let played = Vec::from_iter(swarm.hosts[viewer].played().map(|(_, id)| id));
         for pair in played.windows(2).filter(|pair| pair[0].epoch != pair[1].epoch) {
             let [last, next] = [0, 1].map(|nth| &swarm.promises.durable[&pair[nth]]);
-            let is_excused = swarm.promises.is_from_before_a_freeze(next);
-            assert!(
-                is_excused || filmed_until(last) < filmed_at(next),
-                "{viewer} saw {} again",
-                next.id()
-            );
+            assert!(filmed_until(last) < filmed_at(next), "{viewer} saw {} again", next.id());
         }
     }
 }
 
+/// The seeds that fail, each with the reason.
 #[expect(clippy::disallowed_methods, reason = "the seeds may come from the environment")]
-fn assert_all_recover(usual_seeds: &str, freezes: bool) {
+fn failures(usual_seeds: &str, freezes: Freezes) -> Vec<(u64, String)> {
     let seeds = std::env::var("SEQUENCES").unwrap_or(usual_seeds.into());
     let (from, to) = seeds.split_once("..").unwrap();
-    let fails = |&seed: &u64| {
+    let failure = |seed: u64| {
         println!("seed {seed}");
-        std::panic::catch_unwind(|| Sequence::new(seed, freezes).play()).is_err()
+        let panic = std::panic::catch_unwind(|| Sequence::new(seed, freezes).play()).err()?;
+        Some((seed, panic.downcast_ref::<String>().cloned().unwrap_or_default()))
     };
-    let failed: Vec<_> = (from.parse().unwrap()..to.parse().unwrap()).filter(fails).collect();
-    assert_eq!(failed, [0_u64; 0]);
+    (from.parse().unwrap()..to.parse().unwrap()).filter_map(failure).collect()
 }
 
 #[test]
 fn after_any_sequence_of_faults_the_picture_comes_back_and_no_frame_is_repeated() {
-    assert_all_recover("0..40", false);
+    assert_eq!(failures("0..40", Freezes::None), []);
 }
 
 #[test]
-fn so_it_does_if_machines_are_frozen_with_their_clocks() {
-    assert_all_recover("0..20", true);
+fn so_it_does_if_machines_are_frozen_and_their_wall_clocks_are_put_right() {
+    assert_eq!(failures("0..20", Freezes::ShownByWallClock), []);
+}
+
+/// An origin that has heard no other clock since it woke cannot know, which is a known issue.
+#[test]
+fn if_all_their_clocks_stand_still_old_video_is_seldom_played() {
+    let failed = failures("0..20", Freezes::OfAllClocks);
+    let is_old_video = |why: &str| why.ends_with("played late") || why.ends_with("out of order");
+    assert!(failed.len() <= 3 && failed.iter().all(|(_, why)| is_old_video(why)), "{failed:?}");
 }

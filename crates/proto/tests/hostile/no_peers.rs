@@ -258,3 +258,22 @@ fn a_viewer_with_no_peers_asks_the_standby_for_a_lease_as_soon_as_it_hears_of_th
         assert!(swarm.hosts[&viewer].events.iter().any(is_standbys), "lost at {offset_ms} ms");
     }
 }
+
+/// It cannot date the run that it was following, since the origin tells only the time of the new one.
+#[test]
+fn a_viewer_with_no_peers_that_forgets_the_time_after_a_restart_plays_again() {
+    for fed_for_ms in (1_000..2_500).step_by(250) {
+        let mut swarm = Swarm::playing(0);
+        let viewer = swarm.join_with_no_peers();
+        swarm.gather(0);
+        swarm.start_origin(ORIGIN, None, WALL_CLOCK - 100);
+        swarm.run(TimeDelta::millis(fed_for_ms));
+        swarm.origin().1.camera_off = true;
+        swarm.run(TimeDelta::secs(4));
+        swarm.host(viewer).put_wall_clock_right();
+        swarm.run(TimeDelta::secs(5));
+        swarm.origin().1.camera_off = false;
+        swarm.run(TimeDelta::secs(20));
+        swarm.assert_all_play();
+    }
+}

@@ -4,7 +4,7 @@
 //! allows. The input is often empty between packets, so [`super::IngestTimestamper`] takes it for new.
 
 use swarmcast_media::{MediaTime, Splitter};
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, OtherClock, TimeDelta};
 
 use super::source::Source;
 use crate::clock;
@@ -23,15 +23,23 @@ const HOPELESS: TimeDelta = TimeDelta::secs(15);
 /// Timestamps that go back by more than this are of another clock.
 const REORDERING: TimeDelta = TimeDelta::secs(1);
 
-/// `input`, with no backlog dated later than it was made.
-pub fn date_backlogs(input: impl Source) -> impl Source {
+/// `input`, with no backlog dated later than it was made. `on_leap` is called when its timestamps
+/// leap ahead of our clock, which may then have stood still.
+pub fn date_backlogs(input: impl Source, on_leap: impl Fn() + Send + 'static) -> impl Source {
     let (mut splitter, mut dater) = (Some(Splitter::default()), BacklogDater::default());
     input.map(move |read| {
         let (came, bytes) = read?;
         let date = dater.date(clock::now(), came);
         // Whoever reads on reports what is wrong with the input.
         match splitter.as_mut().and_then(|it| frames_in(it, came, &bytes)) {
-            Some(frames) => frames.into_iter().for_each(|it| dater.on_frame(it)),
+            Some(frames) => {
+                for time in frames {
+                    dater.on_frame(time);
+                    if dater.has_leapt(clock::now()) {
+                        on_leap();
+                    }
+                }
+            }
             None => (splitter, dater) = Default::default(),
         }
         Ok((date, bytes))
@@ -50,6 +58,10 @@ struct BacklogDater {
     /// The latest timestamp so far.
     latest: Option<MediaTime>,
     backlog: Option<Backlog>,
+    /// How far the timestamps have advanced in all, and by how much in their last two steps.
+    advanced: TimeDelta,
+    steps: [Option<TimeDelta>; 2],
+    encoders_clock: OtherClock,
 }
 
 struct Backlog {
@@ -80,8 +92,17 @@ impl BacklogDater {
             self.backlog.iter_mut().for_each(|it| it.due += TimeDelta::secs(86_400));
         } else if step >= TimeDelta::ZERO {
             self.latest = Some(time);
+            self.advanced += step;
+            self.steps = [self.steps[1], Some(step).filter(|&it| it > TimeDelta::ZERO)];
             self.backlog.iter_mut().for_each(|it| it.due += step);
         }
+    }
+
+    /// Whether the last frame's timestamp has leapt ahead of our clock.
+    fn has_leapt(&mut self, now: Instant) -> bool {
+        // Slides are seconds apart, and an encoder may write several at once.
+        self.encoders_clock.leaps(now, self.advanced.as_micros())
+            && self.steps[0].is_some_and(|it| it < JITTER)
     }
 }
 
@@ -160,6 +181,21 @@ mod tests {
         plain.push(Instant::ZERO, &once.repeat(9)).unwrap();
         frames_in(&mut ours, Instant::ZERO, &once.repeat(9)).unwrap();
         assert!(!plain.take_events().is_empty() && ours.take_events().is_empty());
+    }
+
+    #[test]
+    fn timestamps_that_leap_ahead_of_our_clock_are_reported_but_not_those_of_slides() {
+        let leaps = |times_ms: &[i64]| {
+            let frame =
+                |&ms: &i64| pes(VIDEO_PID, true, Some((ms as u64 * 90, ms as u64 * 90)), &[]);
+            let bytes = [tables(&[(H264, VIDEO_PID)]), times_ms.iter().flat_map(frame).collect()];
+            let (sender, reports) = std::sync::mpsc::channel();
+            let input = std::iter::once(Ok((clock::now(), bytes.concat())));
+            date_backlogs(input, move || sender.send(()).unwrap()).for_each(drop);
+            reports.iter().count()
+        };
+        assert_eq!(leaps(&[0, 40, 80, 600_080, 600_120, 600_160]), 1);
+        assert_eq!(leaps(&[0, 40, 80, 120]) + leaps(&[0, 5_000, 10_000, 15_000]), 0);
     }
 
     #[test]

@@ -342,6 +342,11 @@ impl Ingest {
         }
     }
 
+    /// Whether an encoder's timestamps have leapt ahead of our clock since the last call.
+    pub fn take_leap(&self) -> bool {
+        self.operator.take_leap()
+    }
+
     /// What has had to be left out.
     pub fn damage(&self) -> Damage {
         self.damage.iter().fold(Damage::default(), |total, &it| total + it)

@@ -29,6 +29,7 @@ struct Messages {
     dropped_tracks: BTreeMap<String, Instant>,
     /// By rendition.
     declared_rates: BTreeMap<usize, Option<Rate>>,
+    has_leapt: bool,
 }
 
 impl Operator {
@@ -61,6 +62,16 @@ impl Operator {
 
     pub fn warn_of_dropped(&self, track: &str) {
         self.0.lock().dropped_tracks.insert(track.into(), clock::now());
+    }
+
+    /// An input's timestamps have leapt ahead of our clock.
+    pub fn note_leap(&self) {
+        self.0.lock().has_leapt = true;
+    }
+
+    /// Whether any have since the last call.
+    pub fn take_leap(&self) -> bool {
+        std::mem::take(&mut self.0.lock().has_leapt)
     }
 
     /// Passes on what the source of a rendition says its mean rate is.

@@ -87,7 +87,8 @@ impl IngestSender {
 
     /// ffmpeg comes between for a ladder, and for codecs that only MPEG-TS can carry for us.
     pub fn read_live(&mut self, input: Box<dyn Source>, ts: TsHandling) -> Result<(), IngestError> {
-        let mut input = date_backlogs(input);
+        let operator = self.operator.clone();
+        let mut input = date_backlogs(input, move || operator.note_leap());
         let (mut replay, mut len) = (Vec::new(), 0);
         if self.ladder.is_empty() {
             let kept = input.by_ref().inspect(|read| {

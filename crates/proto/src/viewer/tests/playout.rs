@@ -78,7 +78,12 @@ impl Cinema {
 
     fn show(&mut self) {
         let (timeline, mut events) = (
-            Timeline { cache: &self.cache, began: self.began, uncertainty: TimeDelta::millis(340) },
+            Timeline {
+                cache: &self.cache,
+                began: self.began,
+                uncertainty: TimeDelta::millis(340),
+                standstill: Default::default(),
+            },
             VecDeque::new(),
         );
         self.playout.choose_start(self.now, timeline, false, |_| true);
@@ -286,8 +291,12 @@ fn when_the_origin_restarts_what_is_ready_is_played_and_then_the_new_epoch_from_
     cinema.run_well(10);
     let unready =
         cinema.cache.seqs().find(|&seq| cinema.cache.generation(seq).is_none() && seq > 50);
-    let timeline =
-        Timeline { cache: &cinema.cache, began: cinema.began, uncertainty: TimeDelta::millis(340) };
+    let timeline = Timeline {
+        cache: &cinema.cache,
+        began: cinema.began,
+        uncertainty: TimeDelta::millis(340),
+        standstill: Default::default(),
+    };
     cinema.playout.end_epoch(cinema.now, Some(timeline));
     (cinema.epoch, cinema.began, cinema.signed) = (NEXT_EPOCH, cinema.now, 0);
     cinema.run_well(8);
@@ -301,8 +310,12 @@ fn when_the_origin_restarts_what_is_ready_is_played_and_then_the_new_epoch_from_
 fn after_a_takeover(overlap: TimeDelta) -> Cinema {
     let mut cinema = Cinema::asked_at(0);
     cinema.run_well(11);
-    let timeline =
-        Timeline { cache: &cinema.cache, began: cinema.began, uncertainty: TimeDelta::millis(340) };
+    let timeline = Timeline {
+        cache: &cinema.cache,
+        began: cinema.began,
+        uncertainty: TimeDelta::millis(340),
+        standstill: Default::default(),
+    };
     cinema.playout.end_epoch(cinema.now, Some(timeline));
     (cinema.epoch, cinema.began, cinema.signed) = (NEXT_EPOCH, cinema.now - overlap, 0);
     cinema

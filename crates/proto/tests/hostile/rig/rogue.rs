@@ -52,6 +52,9 @@ impl<N: Net> Net for Tap<'_, N> {
 }
 
 impl<R: Role> Role for Tapped<R> {
+    fn on_time_lost(&mut self) {
+        self.role.on_time_lost();
+    }
     fn versions(&self) -> Versions {
         self.role.versions()
     }
