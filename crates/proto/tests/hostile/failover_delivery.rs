@@ -64,6 +64,16 @@ fn an_origin_whose_uplink_cannot_carry_the_stream_is_replaced() {
 }
 
 #[test]
+fn so_is_one_whose_uplink_carries_little_more_than_one_copy() {
+    for (viewers, kbps) in [(2, 1_000), (2, 1_200), (4, 1_000), (4, 1_200)] {
+        let mut swarm = pair_with(viewers, |_| {});
+        let line = (Rate::kbps(kbps), TimeDelta::millis(300));
+        let changes = run_with_slow_uplinks(&mut swarm, &[ORIGIN], line, TimeDelta::secs(14));
+        assert_eq!(changes, 1, "{viewers} viewers, and {line:?}");
+    }
+}
+
+#[test]
 fn an_origin_that_once_lost_its_place_by_standing_still_is_no_more_patient_for_that() {
     let mut swarm = pair_with(4, |_| {});
     for is_paused in [true, false].repeat(6) {
@@ -128,4 +138,15 @@ fn an_origin_whose_objects_alone_do_not_get_out_is_replaced() {
     swarm.meddler = Some(Box::new(move |it| if is_object(&it) { vec![] } else { vec![it] }));
     swarm.run(TimeDelta::secs(60));
     assert_eq!(active(&swarm), [STANDBY], "known issue: the origin keeps its place");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn two_viewers_play_on_though_the_origins_uplink_falls_to_under_two_copies() {
+    let mut swarm = pair_with(2, |_| {});
+    let (began, line) = (swarm.now, (Rate::kbps(1_800), TimeDelta::millis(300)));
+    run_with_slow_uplinks(&mut swarm, &[ORIGIN], line, TimeDelta::secs(40));
+    let played = |viewer| swarm.hosts[viewer].played().filter(|&(at, _)| at > began).count();
+    let least = swarm.audience.iter().map(played).min();
+    assert!(least >= Some(250), "known issue: {least:?} of about 280 were played");
 }
