@@ -355,6 +355,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [590. An origin that was frozen](590-an-origin-that-was-frozen.md)
 - [591. A viewer that could not date its run](591-a-run-with-no-date.md)
 - [592. A choked line seems faster than it is](592-a-choked-line-seems-faster.md)
+- [593. Lost frames were taken for a lag](593-lost-frames-and-two-encoders.md)
 
 ## Bugs of 0.3: the player
 

@@ -19,6 +19,10 @@ const LEAST_FIT: f64 = 0.5;
 const LEAST_LEAD: f64 = 0.2;
 /// ...that is more than this many frames away. Encoders reorder frames by about as many.
 const NEAR: usize = 4;
+/// The lag is the median over this many of the latest frames...
+const RECENT: usize = 150;
+/// ...if they have this share of the whole fit, so that most of them are in step.
+const RECENT_SHARE: f64 = 0.75;
 /// Each report has this many frames that the last one lacked, at most, so that one may be lost.
 const NEW_IN_A_REPORT: usize = 8;
 /// A search takes about a millisecond, and is made this often.
@@ -115,8 +119,13 @@ impl FrameSizes {
         {
             return None;
         }
-        let lags = pairs(best).rev().filter_map(|(ours, other)| Some(ours.came? - other.came?));
-        let latest = sorted_by(&Vec::from_iter(lags.take(25)), Ord::cmp);
+        // Frames that one feed has lost put all later ones out of step, though the earlier still fit.
+        let recent = || pairs(best).rev().take(RECENT);
+        if correlation(recent()) < fit * RECENT_SHARE {
+            return None;
+        }
+        let lags = recent().filter_map(|(ours, other)| Some(ours.came? - other.came?));
+        let latest = sorted_by(&Vec::from_iter(lags), Ord::cmp);
         latest.get(latest.len() / 2).copied()
     }
 }
@@ -166,6 +175,27 @@ mod tests {
         let size = |encoder, frame| 2_000 + 20 * noise(0, frame) + 10 * noise(encoder, frame);
         for lag_ms in [-2_000, 0, 1_200, 7_000] {
             assert_eq!(found(lag_ms, size), Some(lag_ms));
+        }
+    }
+
+    #[test]
+    fn frames_that_one_feed_has_lost_are_never_taken_for_a_change_of_lag() {
+        let size = |encoder, frame| 2_000 + 20 * noise(0, frame) + 10 * noise(encoder, frame);
+        let starts = (30_000..32_000).step_by(400);
+        for (start, is_ours) in starts.flat_map(|it| [(it, true), (it, false)]) {
+            let [mut ours, mut other] = [(); 2].map(|()| FrameSizes::default());
+            for ms in (10_000..60_000).step_by(40) {
+                let is_lost = (start..start + 1_000).contains(&ms);
+                if !(is_lost && is_ours) {
+                    ours.on_frame(at(ms), Some(size(1, (ms - 2_000) / 40)));
+                }
+                if !is_lost || is_ours {
+                    other.on_frame(at(ms), Some(size(2, ms / 40)));
+                }
+                ours.on_report(at(ms), at(ms), &other.report(|_| 0).unwrap());
+                let lag_ms = ours.lag.map(TimeDelta::as_millis);
+                assert!(ms < start || lag_ms == Some(2_000), "{lag_ms:?} at {ms}, ours: {is_ours}");
+            }
         }
     }
 
