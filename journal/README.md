@@ -356,6 +356,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [591. A viewer that could not date its run](591-a-run-with-no-date.md)
 - [592. A choked line seems faster than it is](592-a-choked-line-seems-faster.md)
 - [593. Lost frames were taken for a lag](593-lost-frames-and-two-encoders.md)
+- [594. Two takeovers with no fault](594-takeovers-with-no-fault.md)
 
 ## Bugs of 0.3: the player
 
