@@ -30,7 +30,7 @@ CORES_PER_BROADCAST = 4
 def judge(check, record):
     try:
         return check(record)
-    except (KeyError, IndexError, ValueError) as error:
+    except (KeyError, IndexError, ValueError, ZeroDivisionError) as error:
         return None, f"the record lacks what this needs: {error!r}"
 
 
