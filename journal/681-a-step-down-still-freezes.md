@@ -7,5 +7,5 @@
 **What is known.** The origin was sending the lowest rendition's rate within seconds of the fall, and warned that video reached the viewer but was not shown. So the page may be at fault, and not the core. That has not been traced.
 The nine runs came before [629's](README.md#bugs-of-03-video-input) separate buffer for sound, which is the first thing to rule out.
 
-**The test.** For browsers, its limits on the freeze and on the time to step down are marked as failing sometimes. No limit or timing has changed.
-Its other limits, and all of the app's, still fail it.
+**The test.** For Chromium, its limits on the step down are marked as failing sometimes: the freeze, and the time until the lower rendition shows, of which the freeze is a part. No limit or timing has changed.
+Its limits on the step up, and all of Firefox's and the app's, still fail it.

@@ -39,6 +39,7 @@ describe("a downlink falls from 10 to 1 Mbit/s and recovers", { concurrency: tru
       const down = await timeUntil(sightings, ({ height }) => height < TOP);
       await sleep(15_000);
       const settledAt = sightings.at(-1).height;
+      const rose = Date.now();
       home.shapeDownlink("10mbit");
       const up = await timeUntil(sightings, ({ height }) => height === TOP);
       await sleep(3000);
@@ -46,10 +47,10 @@ describe("a downlink falls from 10 to 1 Mbit/s and recovers", { concurrency: tru
       t.diagnostic(
         `${name}: down in ${down} ms to ${settledAt}p, up in ${up} ms, froze ${freeze} ms`,
       );
-      assert(settledAt === LOWEST && up <= 30_000);
+      assert(settledAt === LOWEST && up <= 30_000 && longestFreeze(sightings, rose) <= 2000);
       const isSmooth = () => assert(down <= 8000 && freeze <= 2000, "the step down froze");
-      if (name === "a native viewer") isSmooth();
-      else knownIssueSometimes(t, isSmooth);
+      if (name === "Chromium") knownIssueSometimes(t, isSmooth);
+      else isSmooth();
     });
   }
 });
