@@ -131,5 +131,5 @@ class Tab(Node):
     def sightings(self):
         return [(at, int(frame), int(height)) for at, frame, height in self.reports(r"frame (\d+) height (\d+)")]
 
-    def appended(self):
-        return [(at, digest) for at, digests in self.reports("appended ([0-9a-f ]+)") for digest in digests.split()]
+    def handed(self, how):
+        return [(at, digest) for at, digests in self.reports(f"{how} ([0-9a-f ]+)") for digest in digests.split()]

@@ -18,15 +18,16 @@ def frames_by_samples(record):
     return {chunk.samples: chunk.frames for life in record.lives for it in life.generations for chunk in it.chunks}
 
 
-def frames_appended(screen, known):
-    return [frame for _, samples in screen.appended for frame in known.get(samples, [])]
+def frames_in(handed, known):
+    return [frame for _, samples in handed for frame in known.get(samples, [])]
 
 
 def browsers_decode_only_the_origins_bytes_in_order(record):
     known, wrong = frames_by_samples(record), []
     for screen in record.screens:
-        wrong += [f"{screen.name} had foreign samples at {at - record.began:.1f} s" for at, it in screen.appended if it not in known]
-        wrong += [f"{screen.name} had frame {b} after {a}" for a, b in itertools.pairwise(frames_appended(screen, known)) if b <= a]
+        for handed in (screen.appended, screen.sounded):
+            wrong += [f"{screen.name} had foreign samples at {at - record.began:.1f} s" for at, it in handed if it not in known]
+            wrong += [f"{screen.name} had frame {b} after {a}" for a, b in itertools.pairwise(frames_in(handed, known)) if b <= a]
         wrong += [f"{screen.name} had nothing"] * (not screen.appended)
     return none_of(wrong, f"{sum(len(it.appended) for it in record.screens)} chunks in {len(record.screens)} browsers")
 
@@ -39,7 +40,7 @@ def browser_tally(record, screens, start=0, end=math.inf):
         is_there = lambda at: begun <= at <= screen.stopped - MAX_DELAY_S and all(b <= at or at + MAX_DELAY_S <= a for a, b in screen.absences)
         due = {frame for frame, at in enumerate(record.offered) if start <= at < end and is_there(at) and not is_excused(record, screen, at)}
         if due:
-            counts[screen.name] = (len(due.intersection(frames_appended(screen, known))), len(due))
+            counts[screen.name] = (len(due.intersection(frames_in(screen.appended, known))), len(due))
     return counts
 
 

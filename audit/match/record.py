@@ -65,6 +65,7 @@ class Screen:
     faults: list[str]  # What caused each absence.
     opened: float  # When the page began to run.
     appended: list[tuple[float, str]]  # When it handed which samples to its decoder.
+    sounded: list[tuple[float, str]]  # And to the sound's, if that has a buffer of its own.
 
     def moves(self):
         """When the picture changed."""
@@ -158,7 +159,7 @@ def screen_of(tab, match):
     opened = min((at for at, _ in tab.reports("state (.*)")), default=math.inf)
     return Screen(
         tab.folder.name, tab.host.address, tab.host not in match.offices, tab.started, tab.stopped, tab.sightings(),
-        tab.browser, tab.role, tab.absences, tab.faults, opened, tab.appended(),
+        tab.browser, tab.role, tab.absences, tab.faults, opened, tab.handed("appended"), tab.handed("sounded"),
     )
 
 
