@@ -5,6 +5,7 @@ import { copyFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { gzipSync } from "node:zlib";
 import { build } from "esbuild";
 import { notices } from "./notices.js";
+import { trimmedMpegts } from "./trim-mpegts.js";
 
 const MOST_GZIPPED_BYTES = 400_000;
 
@@ -14,6 +15,7 @@ if (!readFileSync("../Cargo.toml", "utf8").includes(`\nversion = "${version}"`))
 }
 
 const common = {
+  ...trimmedMpegts,
   bundle: true,
   target: "es2022",
   loader: { ".css": "text", ".html": "text", ".wasm": "binary", ".gz": "binary" },
