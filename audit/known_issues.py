@@ -46,9 +46,6 @@ def file_of(test, marked):
     if test.startswith("audit: "):
         definition = f"\ndef {test.rpartition('/')[2]}("
         return next((path for path in sorted(ROOT.glob("audit/**/*.py")) if CASES not in path.parents and definition in path.read_text()), None)
-    if test.startswith("browser: ") and test in SOMETIMES:
-        words = test.removeprefix("browser: "), "knownIssueSometimes("
-        return next((path for path in sorted(ROOT.glob("web/test/*.js")) if all(it in path.read_text() for it in words)), None)
     if test.startswith(("rust: ", "browser: ")):
         return marked.get(test)
     return CASES / test if (CASES / test).is_file() else None

@@ -1,6 +1,6 @@
 # 540. A step down could freeze the picture for seconds
 
-**This is fixed only in part:** see [681](681-a-step-down-still-freezes.md).
+A later freeze at a step down had another cause: see [681](681-a-step-down-still-freezes.md).
 
 **How it showed.** A test with real browsers slows a downlink from 10 to 1 Mbit/s under renditions of 2, 1 and 0.5 Mbit/s, and allows the picture to stand still for 2 s. It failed now and then.
 The lab could not slow a downlink. Once it could, one run in five froze for over 2 s, and up to 8. It depended on how long after a keyframe the viewer stepped down.

@@ -1,11 +1,15 @@
-# 681. A step down can still freeze a browser
+# 681. Chromium froze at a hole in the picture
 
-**This is not fixed.** It is [a known issue](../README.md#known-issues).
+**How it showed.** In two whole runs of `make test`, Chromium froze for 5.6 and 6.0 s as it stepped down in `renditions.test.js`, where 2 s is allowed. The origin warned that video reached the viewer but was not shown.
+With the downlink falling at a random moment, it froze for 5.7 and 7.2 s in 2 runs of 12.
 
-**How it shows.** After [540](540-a-step-down-that-froze.md), `renditions.test.js` passed nine times. Then, in a whole `make test` at `ca89a1a8`, Chromium froze for 5.6 s, where 2 s is allowed, and took 7.8 s of its 8 to step down.
+**The cause.** A step down skips to a keyframe. The gap is closed by shifting both tracks alike, so one of them is left with a small hole. In the two bad runs that was the picture, by 95 and 80 ms.
+Since [the sound has had a source buffer of its own](629-a-source-buffer-for-the-sound.md), Chromium plays it on across such a hole, and never looks for the picture beyond.
+The player sought across a hole only if play had stopped before it. Here play stopped after it, so nothing happened until the frame was too old and the player began afresh.
 
-**What is known.** The origin was sending the lowest rendition's rate within seconds of the fall, and warned that video reached the viewer but was not shown. So the page may be at fault, and not the core. That has not been traced.
-The nine runs came before [629's](README.md#bugs-of-03-video-input) separate buffer for sound, which is the first thing to rule out.
+**The fix.** When the playhead has passed a hole with no seek, the player seeks to where it is (`web/src/holes.js`). That covers any hole, whatever made it, in CMAF and in MPEG-TS.
+In 30 more runs, on a machine with a load of 100 to 200, the longest freeze was 1.2 s. Five of them had a hole in the picture, and froze for 0.3 to 0.7 s.
 
-**The test.** For Chromium, its limits on the step down are marked as failing sometimes: the freeze, and the time until the lower rendition shows, of which the freeze is a part. No limit or timing has changed.
-Its limits on the step up, and all of Firefox's and the app's, still fail it.
+**What it costs.** The sound breaks for a moment at that seek.
+
+**The test** is "the picture goes on after a splice that leaves a hole in it, and none in the sound", in `web/test/screen.test.js`. `renditions.test.js` is no longer marked, and has its old limits.

@@ -477,6 +477,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [321. The page outgrew its limit](321-the-page-outgrew-its-limit.md)
 - [609. A test that needed a lucky admission](609-a-test-that-needed-a-lucky-admission.md)
 - [680. The audit's encoder dropped the end of a frame](680-the-audits-encoder-dropped-bytes.md)
-- [681. A step down can still freeze a browser](681-a-step-down-still-freezes.md)
+- [681. Chromium froze at a hole in the picture](681-a-step-down-still-freezes.md)
 - [860. The audit took two source buffers for one](860-the-audit-and-two-source-buffers.md)
 - [700. The page carried parts of mpegts.js that it never runs](700-mpegts-js-without-its-unused-parts.md)

@@ -5,7 +5,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { DIST, Origin, scratchFolder, startSite } from "./rig/broadcast.js";
 import { LADDER_HEIGHTS, ladderPath } from "./rig/clip.js";
 import { KernelInternet } from "./rig/kernel-nat.js";
-import { knownIssueSometimes } from "./rig/known-issue.js";
 import { VIEWERS, longestFreeze, reportingPage, timeUntil } from "./rig/reporting.js";
 import { Stage } from "./rig/stage.js";
 
@@ -39,7 +38,6 @@ describe("a downlink falls from 10 to 1 Mbit/s and recovers", { concurrency: tru
       const down = await timeUntil(sightings, ({ height }) => height < TOP);
       await sleep(15_000);
       const settledAt = sightings.at(-1).height;
-      const rose = Date.now();
       home.shapeDownlink("10mbit");
       const up = await timeUntil(sightings, ({ height }) => height === TOP);
       await sleep(3000);
@@ -47,10 +45,7 @@ describe("a downlink falls from 10 to 1 Mbit/s and recovers", { concurrency: tru
       t.diagnostic(
         `${name}: down in ${down} ms to ${settledAt}p, up in ${up} ms, froze ${freeze} ms`,
       );
-      assert(settledAt === LOWEST && up <= 30_000 && longestFreeze(sightings, rose) <= 2000);
-      const isSmooth = () => assert(down <= 8000 && freeze <= 2000, "the step down froze");
-      if (name === "Chromium") knownIssueSometimes(t, isSmooth);
-      else isSmooth();
+      assert(down <= 8000 && settledAt === LOWEST && up <= 30_000 && freeze <= 2000);
     });
   }
 });

@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { isPadded, packetsOf, readTimestamps } from "../src/ts-packets.js";
+import { isPadded, packetsOf, readTimestamps, unitStart } from "../src/ts-packets.js";
 import { Origin, scratchFolder } from "./rig/broadcast.js";
 import { read, until } from "./rig/browser.js";
 import { FRAMES_PER_S, TS_PACKET, VIDEO_PID, loadClip, playClip } from "./rig/clip.js";
@@ -16,6 +16,8 @@ const KEYFRAME_MS = 2000;
 const CONTAINERS = { "MPEG-TS": [], CMAF: ["--repackage"] };
 
 const pidOf = (packet) => packet.readUInt16BE(1) & 0x1fff;
+const ptsOf = (frame) =>
+  [...packetsOf(frame)].map((it) => readTimestamps(it)).find((it) => it?.kind === "video").pts;
 
 /** A page that plays, and counts its video's `events`. The origin is given the packets that `feed.keeps`. */
 async function watch(t, flags = []) {
@@ -129,9 +131,49 @@ for (const [container, flags] of Object.entries(CONTAINERS)) {
   });
 }
 
+/** Adds to the times of the frame that begins in `packet`. */
+function postpone(packet, seconds) {
+  const pes = unitStart(packet);
+  for (const at of pes[7] & 0x40 ? [9, 14] : [9]) {
+    const ticks = (pes.readUInt16BE(at + 1) >> 1) * 2 ** 15 + (pes.readUInt16BE(at + 3) >> 1);
+    const later = ticks + Math.round(seconds * 90_000);
+    pes.writeUInt16BE(((later >> 15) << 1) | 1, at + 1);
+    pes.writeUInt16BE(((later & 0x7fff) << 1) | 1, at + 3);
+  }
+}
+
+test("the picture goes on after a splice that leaves a hole in it, and none in the sound", async (t) => {
+  const { page, feed } = await watch(t, CONTAINERS.CMAF);
+  // As after a skip, both tracks jump at a keyframe, and not quite alike. That keyframe's chunk must
+  // have sound, which is so if some comes just before the second picture after it.
+  const [frames, perKeyframe] = [loadClip(120), (FRAMES_PER_S * KEYFRAME_MS) / 1000];
+  const hasSound = (frame) => [...packetsOf(frame)].some((it) => pidOf(it) === AUDIO_PID);
+  const suits = (_, nth) => nth % perKeyframe === 0 && hasSound(frames[nth + 2]);
+  const places = frames.filter(suits).map(ptsOf);
+  let hasJumped = false;
+  feed.keeps = (packet) => {
+    const { kind, pts } = readTimestamps(packet) ?? {};
+    hasJumped ||= kind === "video" && places.includes(pts);
+    if (hasJumped && kind) postpone(packet, kind === "video" ? 20.4 : 20);
+    return true;
+  };
+  await page.evaluate(() => (events.emptied = 0));
+  await page.waitForFunction(() => video.buffered.length > 1);
+  const beyond = await page.evaluate(() => video.buffered.start(1));
+  await page.evaluate(
+    (beyond) =>
+      new Promise(function look(resolve) {
+        video.requestVideoFrameCallback((_, { mediaTime }) =>
+          mediaTime > beyond + 1 || events.emptied ? resolve() : look(resolve),
+        );
+      }),
+    beyond,
+  );
+  assert.equal(await page.evaluate(() => events.emptied), 0, "it stood still, and began afresh");
+});
+
 test("a slide is shown though the next has not come", async (t) => {
   const { page, feed } = await watch(t);
-  const ptsOf = (frame) => [...packetsOf(frame)].map((it) => readTimestamps(it)).find(Boolean).pts;
   const start = ptsOf(loadClip(120)[0]);
   // Only keyframes are kept. After the third that ends in padding there is a second of sound, and then nothing.
   let [frame, slides, last] = [undefined, 0, Infinity];

@@ -8,13 +8,3 @@ export function knownIssue(assertion) {
   const advice = "This no longer fails. Remove its mark, and its entry in audit/known-issues.toml.";
   assert.throws(assertion, assert.AssertionError, advice);
 }
-
-/** The same for a bug that shows only on some runs. The test's output says when it has shown. */
-export function knownIssueSometimes(t, assertion) {
-  try {
-    assertion();
-  } catch (error) {
-    if (!(error instanceof assert.AssertionError)) throw error;
-    t.diagnostic(`known issue: ${error.message}`);
-  }
-}

@@ -1,0 +1,33 @@
+// Gets a video element across a hole in what it has buffered. See journal 681.
+
+/** Browsers round the time of a seek, by less than this many seconds. */
+const ROUNDING_S = 0.005;
+
+export class Holes {
+  #video;
+  /** Where the element last sought to, since it was emptied. */
+  #sought = -Infinity;
+
+  constructor(video, signal) {
+    this.#video = video;
+    video.addEventListener("seeking", () => (this.#sought = video.currentTime), { signal });
+    video.addEventListener("emptied", () => (this.#sought = -Infinity), { signal });
+  }
+
+  /** Seeks, if the element would otherwise never show what comes after a hole. */
+  cross() {
+    const video = this.#video;
+    const { buffered, currentTime } = video;
+    const starts = Array.from(buffered, (_, nth) => buffered.start(nth));
+    const next = starts.find((it) => it > currentTime);
+    const isEntered = (start, nth) =>
+      start > this.#sought + ROUNDING_S && start <= currentTime && currentTime < buffered.end(nth);
+    if (next !== undefined && video.readyState < video.HAVE_FUTURE_DATA) {
+      // It has stopped at a hole, or before the first frame.
+      video.currentTime = next;
+    } else if (!video.seeking && starts.some((it, nth) => nth > 0 && isEntered(it, nth))) {
+      // Chromium plays the sound on across a hole in the picture, and does not look for the picture again.
+      video.currentTime = currentTime;
+    }
+  }
+}
