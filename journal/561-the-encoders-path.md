@@ -20,7 +20,7 @@ The default input key is kept on that disk, and so is new when the disk is. The 
 
 | What would work | Why it is not here |
 |---|---|
-| SRT with AES-GCM | The libsrt in Debian 12, 1.5.1, cannot send it, so we could not test it. CTR would have to be refused too, or an attacker would ask for that, and we have met no encoder that sends anything else. Not built. |
+| SRT with AES-GCM | The libsrt in Debian 12, 1.5.1, cannot send it, so we could not test it. CTR would have to be refused too, or an attacker would ask for that, and we have met no encoder that sends anything else. [Since built](800-srt-with-gcm.md), as an option. |
 | RTMPS | It is another protocol to maintain. A TLS proxy in front of a loopback port does the same today. |
 | A tunnel, by SSH or a VPN | It works with every encoder, and [the guide](../docs/broadcaster/operating.md#inputs) now shows it. |
 

@@ -299,6 +299,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [572. A browser's quota of signals](572-a-browsers-quota-of-signals.md)
 - [573. A forger in a carrier's prefix](573-a-forger-in-a-carriers-prefix.md)
 - [574. Two attacks that had no test](574-two-attacks-that-had-no-test.md)
+- [800. SRT that cannot be altered on its way](800-srt-with-gcm.md)
 
 ## Bugs of 0.3: tickets and passes
 

@@ -24,7 +24,7 @@ pub use certificate_files::CertificateFiles;
 pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};
 pub use ingest::{
     Ingest, IngestBuilder, IngestError, IngestTimestamper, Input, Protocol, Renditions, RtmpError,
-    RtmpSession, Rung, SrtEvent, SrtListener, UsedHandshakes,
+    RtmpSession, Rung, SrtCipher, SrtEvent, SrtListener, UsedHandshakes,
 };
 pub use recorder::{Progress, Recorder};
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};

@@ -12,7 +12,9 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
 use swarmcast_proto::{MAX_RENDITIONS, Rate};
-use swarmcast_server::{Ingest, IngestTimestamper, Protocol, Renditions, Rung, UsedHandshakes};
+use swarmcast_server::{
+    Ingest, IngestTimestamper, Protocol, Renditions, Rung, SrtCipher, UsedHandshakes,
+};
 use url::Url;
 
 use crate::quantity::parse_rate;
@@ -56,6 +58,10 @@ pub struct Args {
     /// "-standby" [default: a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,
+    /// Take SRT only with AES-GCM, so that nobody on its path can alter the video. The encoder needs
+    /// libsrt 1.5.4 or later, built with AES-GCM
+    #[arg(long)]
+    srt_gcm: bool,
     /// Let udp:// listen beyond loopback. It has no key and a sender's address can be forged, so
     /// whoever can get a datagram to it can have video signed
     #[arg(long)]
@@ -197,6 +203,8 @@ fn renditions(args: &Args) -> Result<Renditions> {
         has_encoder || (args.input_key.is_none() && args.end_after.is_none()),
         "--input-key and --end-after are for an encoder; check --input"
     );
+    let has_srt = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Srt, _)));
+    ensure!(has_srt || !args.srt_gcm, "--srt-gcm is for srt://; check --input");
     let has_udp = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Udp, _)));
     ensure!(has_udp || args.input_from.is_empty(), "--input-from is for udp://; check --input");
     ensure!(
@@ -234,7 +242,8 @@ impl Keys<'_> {
         Ok(match scheme {
             Scheme::Srt => {
                 let passphrase = obtain_key(args, data)? + self.srt_suffix();
-                Protocol::Srt(passphrase, self.used_handshakes()?, egress.clone())
+                let cipher = if args.srt_gcm { SrtCipher::Gcm } else { SrtCipher::Ctr };
+                Protocol::Srt(passphrase, cipher, self.used_handshakes()?, egress.clone())
             }
             Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, egress.clone()),
             Scheme::Udp => {
@@ -273,7 +282,8 @@ impl Keys<'_> {
             Scheme::Srt => {
                 // Without `linger`, libsrt discards what it has yet to send when the encoder ends.
                 let suffix = self.srt_suffix();
-                format!("Publish to srt://{to}?passphrase=KEY{suffix}&linger=2 where {key}")
+                let mode = if self.args.srt_gcm { "&cryptomode=2" } else { "" };
+                format!("Publish to srt://{to}?passphrase=KEY{suffix}&linger=2{mode} where {key}")
             }
             Scheme::Rtmp => format!("Publish to rtmp://{to}/live/KEY where {key}"),
             Scheme::Udp if !self.args.input_from.is_empty() => {

@@ -39,7 +39,9 @@ use self::operator::Operator;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::sender::{IngestSender, Pacing, Report};
 use self::source::{PipeReader, Source, TimestampedBytes};
-pub use self::srt::{Event as SrtEvent, Listener as SrtListener, UsedHandshakes};
+pub use self::srt::{
+    Cipher as SrtCipher, Event as SrtEvent, Listener as SrtListener, UsedHandshakes,
+};
 use self::subtitles::Subtitles;
 pub use self::timestamper::IngestTimestamper;
 use crate::{Egress, clock};
@@ -91,7 +93,7 @@ pub enum IngestError {
 /// How an encoder delivers its stream.
 pub enum Protocol {
     /// SRT, encrypted with this passphrase. All that is sent on its port counts against the cap.
-    Srt(String, UsedHandshakes, Egress),
+    Srt(String, SrtCipher, UsedHandshakes, Egress),
     /// RTMP, published under this stream key. All that is sent on its port counts against the cap.
     Rtmp(String, Egress),
     /// MPEG-TS in plain datagrams, which have no key: from these addresses, or with none from anyone.
@@ -185,8 +187,8 @@ impl IngestBuilder {
             rendition: self.ingest.open,
         };
         let bound = match protocol {
-            Protocol::Srt(passphrase, used, egress) => {
-                srt::listen(address, passphrase, used, egress, sessions)
+            Protocol::Srt(passphrase, cipher, used, egress) => {
+                srt::listen(address, (passphrase, cipher), used, egress, sessions)
             }
             Protocol::Rtmp(key, egress) => rtmp::listen(address, key, egress, sessions),
             Protocol::Udp(senders) => udp::listen(address, senders, sessions),

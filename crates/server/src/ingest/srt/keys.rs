@@ -10,12 +10,32 @@ use aes::cipher::{BlockCipherDecrypt, KeyInit, KeyIvInit, StreamCipher};
 use aes::{Aes128, Aes192, Aes256};
 use aes_kw::{AesKw, IV_LEN};
 use ctr::Ctr128BE;
-use ring::pbkdf2;
+use ring::{aead, pbkdf2};
 
 /// The version, the type of message and the signature.
 const PREFIX: [u8; 3] = [0x12, 0x20, 0x29];
-const AES_CTR: u8 = 2;
+/// Where a key material message names its cipher.
+const CIPHER_AT: usize = 8;
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(2_048).unwrap();
+
+/// How an encoder encrypts its packets. Its choice is not authenticated, so a port takes only one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Cipher {
+    /// AES-CTR, which every encoder has. Someone on the path can alter its packets.
+    #[default]
+    Ctr = 2,
+    /// AES-GCM as libsrt 1.5.4 sends it, which authenticates each packet. See journal 800.
+    Gcm = 4,
+}
+
+impl Cipher {
+    /// The one that a key material message names, if we have it. We have no GCM with 192 bits.
+    pub(super) fn of(message: &[u8]) -> Option<Self> {
+        let header = message.first_chunk::<16>()?;
+        let named = [Self::Ctr, Self::Gcm].into_iter().find(|&it| it as u8 == header[CIPHER_AT]);
+        named.filter(|&it| it == Self::Ctr || 4 * usize::from(header[15]) != 24)
+    }
+}
 
 /// Keys that unwrapped under our passphrase. There is no other way to make this.
 pub struct Keys {
@@ -29,10 +49,10 @@ impl Keys {
     pub fn unwrap(message: &[u8], passphrase: &str) -> Option<Self> {
         let (header, rest) = message.split_first_chunk::<16>()?;
         let (&salt, wrapped) = rest.split_first_chunk::<16>()?;
-        let (present, cipher, key_len) = (header[3] & 3, header[8], 4 * usize::from(header[15]));
+        let (present, key_len) = (header[3] & 3, 4 * usize::from(header[15]));
         let unwrapped_len = present.count_ones() as usize * key_len;
         let is_well_formed = header.starts_with(&PREFIX)
-            && cipher == AES_CTR
+            && Cipher::of(message).is_some()
             && present != 0
             && wrapped.len() == unwrapped_len + IV_LEN;
         let unwrap = match key_len {
@@ -62,9 +82,30 @@ impl Keys {
         }
     }
 
-    /// `None` if the packet is not encrypted, or names a key that we do not have.
+    fn key(&self, named: u8) -> Option<&[u8]> {
+        self.keys.get(usize::from(named).checked_sub(1)?)?.as_deref()
+    }
+
+    /// For [`Cipher::Gcm`]. `None` unless the encoder sent just this `header` and `payload`.
+    pub fn open(&self, seq: u32, key: u8, header: [u8; 16], payload: &[u8]) -> Option<Vec<u8>> {
+        let (key, nonce) = self.gcm(seq, key)?;
+        let mut bytes = payload.to_vec();
+        let len = key.open_in_place(nonce, aead::Aad::from(header), &mut bytes).ok()?.len();
+        bytes.truncate(len);
+        Some(bytes)
+    }
+
+    pub(super) fn gcm(&self, seq: u32, key: u8) -> Option<(aead::LessSafeKey, aead::Nonce)> {
+        let key = self.key(key)?;
+        let algorithm = if key.len() == 16 { &aead::AES_128_GCM } else { &aead::AES_256_GCM };
+        let nonce = (u128::from_be_bytes(self.salt) ^ u128::from(seq) << 32).to_be_bytes();
+        let nonce = aead::Nonce::assume_unique_for_key(*nonce.first_chunk()?);
+        Some((aead::LessSafeKey::new(aead::UnboundKey::new(algorithm, key).ok()?), nonce))
+    }
+
+    /// For [`Cipher::Ctr`]. `None` if the packet is not encrypted, or names a key that we do not have.
     pub fn decrypt(&self, seq: u32, key: u8, payload: &[u8]) -> Option<Vec<u8>> {
-        let key = self.keys.get(usize::from(key).checked_sub(1)?)?.as_ref()?;
+        let key = self.key(key)?;
         let nonce = (u128::from_be_bytes(self.salt) >> 16 ^ u128::from(seq)) << 16;
         let apply = match key.len() {
             16 => apply_keystream::<Ctr128BE<Aes128>>,

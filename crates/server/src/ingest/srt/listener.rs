@@ -9,8 +9,10 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
-use super::keys::Keys;
-use super::packet::{self, Control, Handshake, Kind, Packet, extension, take_words, words};
+use super::keys::{Cipher, Keys};
+use super::packet::{
+    self, Control, Handshake, Kind, Packet, SEQ_MASK, extension, take_words, words,
+};
 use super::receiver::{Receiver, WINDOW};
 use super::used::UsedHandshakes;
 use crate::Egress;
@@ -23,6 +25,11 @@ const INDUCTION_MAGIC: u16 = 0x4a17;
 const HAS_OPTIONS_AND_KEYS: u16 = 0b11;
 /// The release of SRT whose behaviour we follow, 1.4.4.
 const SRT_VERSION: u32 = 0x01_04_04;
+/// The first whose AES-GCM is sound. An encoder that takes us for an earlier one repeats its nonces.
+const GCM_VERSION: u32 = 0x01_05_04;
+/// Those nonces are the sound ones of the sequence numbers below this. Someone on the path can lower
+/// our version, and so learn to forge such packets.
+const FORGEABLE_SEQS: u32 = 1 << 15;
 /// Timed delivery both ways, encryption, dropping late packets, repeated loss reports, and the retransmission flag.
 const LIVE_FLAGS: u32 = 0x3f;
 const STREAM_MODE_FLAG: u32 = 0x40;
@@ -63,8 +70,14 @@ pub enum Refusal {
     #[error("it gave no passphrase")]
     NoPassphrase,
     /// Its keys do not unwrap.
-    #[error("its passphrase is wrong, or its cipher is not AES-CTR")]
+    #[error("its passphrase is wrong, or its cipher is unknown")]
     WrongPassphrase,
+    /// It does not authenticate its packets, and must.
+    #[error("--srt-gcm needs SRT 1.5.4 or later, with AES-GCM and a key of 16 or 32 bytes")]
+    NotGcm,
+    /// It does, and we have not been told to expect that.
+    #[error("it uses AES-GCM, which needs --srt-gcm")]
+    UnexpectedGcm,
     /// Its keys are those of an earlier connection.
     #[error("it repeated the handshake of an earlier connection")]
     Replay,
@@ -81,6 +94,7 @@ impl Refusal {
             Self::WrongPassphrase | Self::Replay => 1_010,
             Self::NoPassphrase => 1_011,
             Self::NotLive => 1_012,
+            Self::NotGcm | Self::UnexpectedGcm => 1_017,
         }
     }
 }
@@ -88,6 +102,8 @@ impl Refusal {
 /// The receiving end of an SRT port.
 pub struct Listener {
     passphrase: String,
+    /// The only cipher that it takes.
+    pub cipher: Cipher,
     secret: [u8; 32],
     egress: Egress,
     checks: Egress,
@@ -106,13 +122,37 @@ struct Publisher {
     receiver: Receiver,
     connected: Instant,
     last_data: Instant,
+    /// That of the last packet that AES-GCM proved.
+    last_seq: Option<u32>,
+}
+
+impl Publisher {
+    /// The payload of a packet under AES-GCM. A forgeable number counts only as the stream passes it.
+    fn open(&mut self, seq: u32, key: u8, packet: &Packet) -> Option<Vec<u8>> {
+        let is_near = |last| (seq.wrapping_sub(last).wrapping_add(WINDOW) & SEQ_MASK) <= 2 * WINDOW;
+        if seq < FORGEABLE_SEQS && !self.last_seq.is_some_and(is_near) {
+            return None;
+        }
+        let payload = self.keys.open(seq, key, packet.first_header, packet.body)?;
+        self.last_seq = Some(seq);
+        Some(payload)
+    }
 }
 
 impl Listener {
     /// `secret` must be random. All that it sends counts against `egress`.
     pub fn new(passphrase: String, used: UsedHandshakes, secret: [u8; 32], egress: Egress) -> Self {
         let (checks, events) = (Egress::new(Some(CHECK_BUDGET)), VecDeque::new());
-        Self { passphrase, secret, egress, checks, used, publisher: None, events }
+        Self {
+            passphrase,
+            cipher: Cipher::default(),
+            secret,
+            egress,
+            checks,
+            used,
+            publisher: None,
+            events,
+        }
     }
 
     /// Takes a datagram that `came` no earlier than that.
@@ -181,9 +221,15 @@ impl Listener {
 
     fn admit(&mut self, now: Instant, from: SocketAddr, request: Handshake) -> Result<(), Refusal> {
         let options = request.extension(packet::HSREQ).and_then(|mut it| take_words(&mut it));
-        let [_, flags, latencies] =
+        let [version, flags, latencies] =
             options.filter(|_| request.version == HANDSHAKE_VERSION).ok_or(Refusal::OldVersion)?;
         let key_message = request.extension(packet::KMREQ).ok_or(Refusal::NoPassphrase)?;
+        let own_version = match (self.cipher, Cipher::of(key_message)) {
+            (Cipher::Gcm, Some(Cipher::Gcm)) if version >= GCM_VERSION => GCM_VERSION,
+            (Cipher::Gcm, _) => return Err(Refusal::NotGcm),
+            (Cipher::Ctr, Some(Cipher::Gcm)) => return Err(Refusal::UnexpectedGcm),
+            (Cipher::Ctr, _) => SRT_VERSION,
+        };
         let keys = Keys::unwrap(key_message, &self.passphrase).ok_or(Refusal::WrongPassphrase)?;
         if !self.used.insert(keys.fingerprint()) {
             return Err(Refusal::Replay);
@@ -196,10 +242,11 @@ impl Listener {
 
         let latency_ms =
             (latencies >> 16).max(latencies & 0xffff).clamp(MIN_LATENCY_MS, MAX_LATENCY_MS);
-        let options = words(&[SRT_VERSION, LIVE_FLAGS, latency_ms << 16 | latency_ms]);
+        let options = words(&[own_version, LIVE_FLAGS, latency_ms << 16 | latency_ms]);
         let extensions =
             [extension(packet::HSRSP, &options), extension(packet::KMRSP, key_message)];
         // Secret, so that one who forges the encoder's address cannot end its connection. Ids have 30 bits.
+        // AES-GCM authenticates it, so the packets of a recorded connection are not taken.
         let own_id = (self.token("socket id", from, now.as_micros()) >> 2).max(1);
         let reply = Handshake {
             extension_field: HAS_OPTIONS_AND_KEYS,
@@ -222,6 +269,7 @@ impl Listener {
             receiver: Receiver::new(request.first_seq, TimeDelta::millis(latency_ms.into())),
             connected: now,
             last_data: now,
+            last_seq: None,
         });
         Ok(())
     }
@@ -230,7 +278,11 @@ impl Listener {
         let Some(publisher) = &mut self.publisher else { return };
         match packet.kind {
             Kind::Data { seq, key } => {
-                if let Some(payload) = publisher.keys.decrypt(seq, key, packet.body) {
+                let payload = match self.cipher {
+                    Cipher::Ctr => publisher.keys.decrypt(seq, key, packet.body),
+                    Cipher::Gcm => publisher.open(seq, key, packet),
+                };
+                if let Some(payload) = payload {
                     publisher.last_data = now;
                     publisher.receiver.on_data(now, seq, (came, payload));
                 }

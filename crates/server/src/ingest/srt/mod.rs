@@ -13,6 +13,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{self, SyncSender, TrySendError};
 use std::thread;
 
+pub use self::keys::Cipher;
 pub use self::listener::{Event, Listener};
 pub use self::used::UsedHandshakes;
 use super::source::TimestampedBytes;
@@ -25,7 +26,7 @@ const QUEUE: usize = 8_192;
 
 pub fn listen(
     address: SocketAddr,
-    passphrase: String,
+    (passphrase, cipher): (String, Cipher),
     used: UsedHandshakes,
     egress: Egress,
     sessions: SessionQueue,
@@ -34,7 +35,8 @@ pub fn listen(
     let (bound, socket) =
         udp::bind(address).map_err(|error| IngestError::Listen(address, error))?;
     socket.set_nonblocking(true)?;
-    let listener = Listener::new(passphrase, used, fresh_seed()?, egress);
+    let mut listener = Listener::new(passphrase, used, fresh_seed()?, egress);
+    listener.cipher = cipher;
     let mut port = Port { socket, timestamper, listener, sessions, stream: None };
     thread::spawn(move || {
         let Err(error) = port.serve();

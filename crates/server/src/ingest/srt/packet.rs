@@ -3,6 +3,8 @@
 /// Sequence numbers have 31 bits.
 pub const SEQ_MASK: u32 = u32::MAX >> 1;
 const CONTROL_FLAG: u32 = 1 << 31;
+/// In a data packet's fifth byte.
+const RETRANSMITTED_FLAG: u8 = 4;
 
 /// The types of control packet, each with its subtype in the low half.
 pub const HANDSHAKE: u32 = 0;
@@ -30,6 +32,8 @@ pub struct Packet<'a> {
     /// The socket id that it is addressed to, which is 0 for a listener.
     pub destination: u32,
     pub kind: Kind,
+    /// A data packet's header as it was first sent, which is what AES-GCM authenticates.
+    pub first_header: [u8; 16],
     pub body: &'a [u8],
 }
 
@@ -48,12 +52,14 @@ pub enum Kind {
 
 impl<'a> Packet<'a> {
     pub fn parse(mut datagram: &'a [u8]) -> Option<Self> {
+        let mut first_header = *datagram.first_chunk()?;
+        first_header[4] &= !RETRANSMITTED_FLAG;
         let [first, second, _timestamp, destination] = take_words(&mut datagram)?;
         let kind = match first & CONTROL_FLAG {
             0 => Kind::Data { seq: first, key: (second >> 27 & 3) as u8 },
             _ => Kind::Control { control_type: first & !CONTROL_FLAG, argument: second },
         };
-        Some(Self { destination, kind, body: datagram })
+        Some(Self { destination, kind, first_header, body: datagram })
     }
 }
 

@@ -291,3 +291,92 @@ fn packets_that_wait_behind_a_lost_one_are_passed_on_when_the_encoder_leaves() {
     let events = rig.send(encoder.address, &shutdown);
     assert_eq!((payloads(&events), events.last()), (vec![2, 3], Some(&Event::Disconnected)));
 }
+
+/// An encoder with AES-GCM, at a listener that takes nothing else.
+mod gcm {
+    use ring::aead::Aad;
+
+    use super::*;
+
+    const VERSION: u32 = 0x01_05_04;
+
+    fn rig(secret: u8) -> Rig {
+        let (used, egress) = (UsedHandshakes::default(), Egress::new(Some(CAP)));
+        let mut listener = Listener::new(PASSPHRASE.into(), used, [secret; 32], egress);
+        listener.cipher = Cipher::Gcm;
+        Rig { listener, ..Rig::new() }
+    }
+
+    fn offer(version: u32, cipher: Cipher) -> Vec<u8> {
+        let mut message = key_message(PASSPHRASE, 1, 1);
+        message[8] = cipher as u8;
+        let options = extension(packet::HSREQ, &words(&[version, 0xbf, 120 << 16]));
+        [options, extension(packet::KMREQ, &message)].concat()
+    }
+
+    fn connect(rig: &mut Rig) -> Encoder {
+        let events = rig.call(host(1), 5, &offer(VERSION, Cipher::Gcm));
+        assert!(events.contains(&Event::Connected(host(1))), "{events:?}");
+        let listener_id = events.iter().find_map(handshake_in).unwrap().socket_id;
+        let keys = Keys::unwrap(&key_message(PASSPHRASE, 1, 1), PASSPHRASE).unwrap();
+        Encoder { address: host(1), listener_id, keys }
+    }
+
+    fn sealed(encoder: &Encoder, nth: u8) -> Vec<u8> {
+        let (header, mut body) = (encoder.data(nth, 1)[..16].to_vec(), vec![nth; 4]);
+        let (key, nonce) = encoder.keys.gcm((FIRST_SEQ + u32::from(nth)) & SEQ_MASK, 1).unwrap();
+        key.seal_in_place_append_tag(nonce, Aad::from(&header), &mut body).unwrap();
+        [header, body].concat()
+    }
+
+    fn published(rig: &mut Rig, datagram: &[u8]) -> Vec<u8> {
+        payloads(
+            &[rig.send(host(1), datagram), rig.wait(600)].into_iter().flatten().collect::<Vec<_>>(),
+        )
+    }
+
+    #[test]
+    fn no_packet_with_an_altered_bit_is_published() {
+        let mut rig = rig(1);
+        let encoder = connect(&mut rig);
+        assert_eq!(published(&mut rig, &sealed(&encoder, 0)), [0]);
+        let (mut real, retransmitted_bit) = (sealed(&encoder, 1), 4 * 8 + 2);
+        for bit in (0..8 * real.len()).filter(|&it| it != retransmitted_bit) {
+            let mut altered = real.clone();
+            altered[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(payloads(&rig.send(host(1), &altered)), [0_u8; 0]);
+        }
+        assert_eq!(published(&mut rig, &encoder.data(1, 1)), [0_u8; 0]);
+        real[retransmitted_bit / 8] ^= 1 << (retransmitted_bit % 8);
+        assert_eq!(published(&mut rig, &real), [1]);
+    }
+
+    #[test]
+    fn a_handshake_cannot_be_altered_to_a_weaker_cipher() {
+        for weaker in [offer(VERSION, Cipher::Ctr), offer(VERSION - 1, Cipher::Gcm)] {
+            let refusal = Event::Refused(host(1), Refusal::NotGcm);
+            assert!(rig(1).call(host(1), 5, &weaker).contains(&refusal));
+        }
+        let events = Rig::new().call(host(1), 5, &offer(VERSION, Cipher::Gcm));
+        assert!(events.contains(&Event::Refused(host(1), Refusal::UnexpectedGcm)));
+    }
+
+    #[test]
+    fn a_number_that_repeated_nonces_let_others_forge_counts_only_as_the_stream_passes_it() {
+        let mut rig = rig(1);
+        let encoder = connect(&mut rig);
+        let numbers = [2, 0, 1, 2].map(|nth| published(&mut rig, &sealed(&encoder, nth)));
+        assert_eq!(numbers, [vec![], vec![0], vec![1], vec![2]]);
+    }
+
+    #[test]
+    fn a_recording_is_not_published_by_an_origin_that_has_lost_its_disk() {
+        let (mut before, mut after) = (rig(1), rig(2));
+        let mut recorded = sealed(&connect(&mut before), 0);
+        assert_eq!(published(&mut before, &recorded), [0]);
+        let listener_id = connect(&mut after).listener_id;
+        assert_eq!(published(&mut after, &recorded), [0_u8; 0]);
+        recorded[12..16].copy_from_slice(&listener_id.to_be_bytes());
+        assert_eq!(published(&mut after, &recorded), [0_u8; 0]);
+    }
+}
