@@ -8,7 +8,7 @@
 
 **What it cost.** A prefix with hundreds of forging hosts can waste twice as many checks as before.
 
-**What is left.** A forger still keeps out apps that share its own address, and its whole prefix if it has hundreds of hosts. WebSockets give it that many from one address, since the core sees only their stand-ins. The gateway could count by the real address, which is not built.
+**What is left.** A forger still keeps out apps that share its own address, and its whole prefix if it has hundreds of hosts. WebSockets give it that many from one address, since the core sees only their stand-ins. The gateway could count by the real address, which [has since been built](801-a-forgers-websockets.md).
 Someone who has paid can still keep three quarters of a core busy with good passes, though other prefixes go first.
 
-**Tests.** `a_forger_does_not_use_up_the_checks_of_its_carriers_other_addresses`, and the marked test after it.
+**Tests.** `a_forger_does_not_use_up_the_checks_of_its_carriers_other_addresses`, and the tests after it.

@@ -300,6 +300,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [573. A forger in a carrier's prefix](573-a-forger-in-a-carriers-prefix.md)
 - [574. Two attacks that had no test](574-two-attacks-that-had-no-test.md)
 - [800. SRT that cannot be altered on its way](800-srt-with-gcm.md)
+- [801. A forger's WebSockets counted as many hosts](801-a-forgers-websockets.md)
 
 ## Bugs of 0.3: tickets and passes
 

@@ -1,7 +1,7 @@
 //! What a driver needs of the network.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use swarmcast_proto::connection::Transmit;
@@ -13,6 +13,11 @@ pub trait Socket {
 
     /// Hands over a bounded batch of the datagrams that have arrived, without blocking.
     fn receive(&mut self, deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()>;
+
+    /// The tabs whose tracker messages were in the last batch, each with its real address.
+    fn located_tabs(&self) -> &[(SocketAddr, IpAddr)] {
+        &[]
+    }
 
     /// Sends without blocking. What cannot be sent is lost, as it might be anywhere on the way.
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>);

@@ -1,6 +1,6 @@
 //! The seam between the protocol and whatever carries its messages.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use crate::diagnostics::Diagnostic;
 use crate::wire::Versions;
@@ -96,6 +96,9 @@ pub trait Role {
 
     /// A tab's socket to `tracker` has opened. What was sent there before it did has been dropped.
     fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
+
+    /// A tracker message that has just been handled came from `tab`, whose real address is `ip`.
+    fn on_tab_located(&mut self, _now: Instant, _tab: SocketAddr, _ip: IpAddr) {}
 
     /// A punch has come from `peer`, whether or not we are connecting to it.
     fn on_punch(&mut self, _peer: PeerAddress) {}

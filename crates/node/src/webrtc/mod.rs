@@ -79,6 +79,7 @@ pub struct WebRtc<S = Udp> {
     signal_quota: SignalQuota,
     /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
+    located_tabs: Vec<(SocketAddr, IpAddr)>,
     /// A viewer's private address, and who may be told it.
     lan: Option<(SocketAddr, LanPolicy)>,
     /// IP bytes that the node knows of.
@@ -100,6 +101,7 @@ impl<S: Socket> WebRtc<S> {
             named_tabs: NamedTabs::default(),
             signal_quota: SignalQuota::default(),
             introductions: Vec::new(),
+            located_tabs: Vec::new(),
             lan: None,
             counted: 0,
             next_tick: Instant::ZERO,
@@ -189,13 +191,18 @@ impl<S: Socket> WebRtc<S> {
     /// What to pass on in place of `signal`, between these `ends`. Only a tracker is trusted with
     /// private addresses, and only it knows where a tab really is.
     fn vet_relayed(&self, ends: [SocketAddr; 2], signal: Vec<u8>) -> Option<Vec<u8>> {
-        let Some((sockets, _)) = &self.gateway else { return Some(signal) };
-        let [from, to] = ends.map(|end| match is_tab(end) {
-            true => sockets.caller(end).or_else(|| Some(self.channels.path(end)?.ip())),
-            false => Some(end.ip()),
-        });
+        if self.gateway.is_none() {
+            return Some(signal);
+        }
+        let [from, to] =
+            ends.map(|end| if is_tab(end) { self.locate(end) } else { Some(end.ip()) });
         // A tab that has neither a socket nor a channel has gone.
         Some(hide_private_candidates(signal, [from?, to?]))
+    }
+
+    /// Where a `tab` really is, if we are a tracker.
+    fn locate(&self, tab: SocketAddr) -> Option<IpAddr> {
+        self.gateway.as_ref()?.0.caller(tab).or_else(|| Some(self.channels.path(tab)?.ip()))
     }
 
     /// Sends by whichever way reaches `to`. A tab that has a WebSocket may have lost its channel.
@@ -313,6 +320,7 @@ impl<S: Socket> Socket for WebRtc<S> {
             }
         }
         self.take_steps(now, None);
+        self.located_tabs.clear();
         for (from, mut datagram) in arrivals {
             if is_signal(&datagram) {
                 // The origin is called directly, so nobody can take a tab's place there.
@@ -321,10 +329,16 @@ impl<S: Socket> Socket for WebRtc<S> {
                 self.signalling.on_signal(now, from, &datagram, welcome);
                 self.take_steps(now, Some(from));
             } else {
+                let ip = unconnected_payload(&datagram).and_then(|_| self.locate(from));
+                self.located_tabs.extend(ip.map(|ip| (from, ip)));
                 deliver(from, &mut datagram);
             }
         }
         Ok(())
+    }
+
+    fn located_tabs(&self) -> &[(SocketAddr, IpAddr)] {
+        &self.located_tabs
     }
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {

@@ -196,6 +196,16 @@ impl TabSockets for FakeTab {
 }
 
 #[test]
+fn a_tracker_learns_where_a_tab_that_calls_it_really_is() {
+    let (tab, mut tracker) = FakeTab::with_tracker(host(HOME).ip());
+    tab.sent.lock().push((tab.address(), swarmcast_proto::edge::head_start::request()));
+    for located in [vec![(tab.address(), host(HOME).ip())], vec![]] {
+        tracker.receive(|_, _| {}).unwrap();
+        assert_eq!(tracker.located_tabs(), located);
+    }
+}
+
+#[test]
 fn a_private_address_is_not_told_to_another_customer_of_our_carrier() {
     let is_told = |last_byte: u8| {
         let (tab, mut tracker) = FakeTab::with_tracker([64, 0, NODE, last_byte].into());

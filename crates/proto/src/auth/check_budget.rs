@@ -7,7 +7,6 @@
 use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use crate::prefix::is_tab;
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, IpPrefix, TimeDelta};
 
@@ -22,6 +21,9 @@ const WASTED_BY_NEW_HOSTS: f32 = WASTED_PER_PREFIX * 2.0;
 /// The heaviest prefixes leave this share of the burst to lighter ones.
 const MOST_LEFT: f32 = 0.5;
 
+/// For how long a tab's real address is remembered. A tab that is not answered asks again sooner.
+const TAB_MEMORY: TimeDelta = TimeDelta::secs(10);
+
 /// A prefix's recent checks.
 #[derive(Clone, Copy, Default)]
 struct Counts {
@@ -34,23 +36,34 @@ pub(super) struct CheckBudget {
     recent: HashMap<IpPrefix, Counts>,
     /// The hosts that have wasted a check since the counts last halved.
     wasters: HashSet<IpAddr>,
+    /// The real addresses of tabs in wasteful prefixes, and when each last called.
+    tabs: HashMap<SocketAddr, (IpAddr, Instant)>,
     /// Hashes of what has been found good since the counts last halved.
     seen: HashSet<blake3::Hash>,
     halved_at: Instant,
 }
 
-/// What tells a caller from others in its prefix. One machine has a whole /64.
-fn host_of(caller: SocketAddr) -> IpAddr {
-    match caller.ip().to_canonical() {
-        IpAddr::V6(ip) if !is_tab(caller) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
-    }
-}
-
 impl CheckBudget {
     pub fn new(now: Instant) -> Self {
-        let (recent, wasters, seen) = Default::default();
-        Self { bucket: TokenBucket::new(BURST, now), recent, wasters, seen, halved_at: now }
+        let (recent, wasters, tabs, seen) = Default::default();
+        Self { bucket: TokenBucket::new(BURST, now), recent, wasters, tabs, seen, halved_at: now }
+    }
+
+    /// `tab` has called from the real address `ip`.
+    pub fn note_tab(&mut self, now: Instant, tab: SocketAddr, ip: IpAddr) {
+        let counts = IpPrefix::of(tab).and_then(|it| self.recent.get(&it));
+        if counts.is_some_and(|it| it.wasted >= WASTED_PER_PREFIX / 4.0) {
+            self.tabs.insert(tab, (ip, now));
+        }
+    }
+
+    /// What tells a caller from others in its prefix. One machine has a whole /64, and any number of
+    /// stand-ins. Those whose real address is not known count as one, since their /64 is their prefix.
+    fn host_of(&self, caller: SocketAddr) -> IpAddr {
+        match self.tabs.get(&caller).map_or(caller.ip(), |&(ip, _)| ip).to_canonical() {
+            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+            ip => ip,
+        }
     }
 
     /// Pays for a check, if `from` may have one. It counts as wasted until [`Self::note_good`].
@@ -59,6 +72,7 @@ impl CheckBudget {
             self.halved_at = now;
             self.seen.clear();
             self.wasters.clear();
+            self.tabs.retain(|_, &mut (_, called)| now - called < TAB_MEMORY);
             self.recent.retain(|_, counts| {
                 *counts = Counts { all: counts.all / 2.0, wasted: counts.wasted / 2.0 };
                 counts.all >= 1.0
@@ -69,10 +83,10 @@ impl CheckBudget {
         let left = BURST * (had.all / WASTED_PER_PREFIX).min(MOST_LEFT);
         let has_room = self.bucket.fill(now, CHECKS_PER_SEC, BURST) >= left + 1.0;
         let is_over = had.wasted + 1.0 >= WASTED_PER_PREFIX;
-        let is_new_host = || !self.wasters.contains(&host_of(from));
+        let is_new_host = || !self.wasters.contains(&self.host_of(from));
         let may_waste = !is_over || (had.wasted + 1.0 < WASTED_BY_NEW_HOSTS && is_new_host());
         (has_room && may_waste).then(|| {
-            self.wasters.insert(host_of(from));
+            self.wasters.insert(self.host_of(from));
             self.bucket.take(1.0);
             let counts = Counts { all: had.all + 1.0, wasted: had.wasted + 1.0 };
             self.recent.extend(prefix.map(|it| (it, counts)));
@@ -85,7 +99,7 @@ impl CheckBudget {
             && let Some(counts) = IpPrefix::of(from).and_then(|it| self.recent.get_mut(&it))
         {
             counts.wasted -= 1.0;
-            self.wasters.remove(&host_of(from));
+            self.wasters.remove(&self.host_of(from));
         }
     }
 }
@@ -154,11 +168,43 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue"]
     fn nor_does_a_forger_with_hundreds_of_websockets() {
         let tab = |step| crate::webrtc::tab_address(&u128::to_be_bytes(step), [64, 0, 1, 1].into());
         let tabs: Vec<_> = (0..999).map(tab).collect();
         let checked = buyers_checked_beside(|step| tabs[step as usize % tabs.len()]);
-        assert!(checked >= 195, "known issue: {checked} of 200 were checked");
+        assert!(checked >= 195, "{checked} of 200 were checked");
+    }
+
+    #[test]
+    fn nor_does_it_keep_out_browsers_at_other_addresses() {
+        let tab = |secret, ip| (crate::webrtc::tab_address(&u128::to_be_bytes(secret), ip), ip);
+        let forgers = Vec::from_iter((0..999).map(|it| tab(it, [64, 0, 1, 1].into())));
+        let (mut budget, mut checked) = (CheckBudget::new(Instant::ZERO), 0);
+        for step in 0..400_000 {
+            let now = Instant::ZERO + TimeDelta::micros(10 * step);
+            let (forger, ip) = forgers[step as usize % forgers.len()];
+            budget.take(now, forger);
+            budget.note_tab(now, forger, ip);
+            if step % 2_000 == 1_999 {
+                // Its first request only fetches a cookie.
+                let (buyer, ip) = tab(step as u128, [64, 0, 1, 10 + (step / 2_000) as u8].into());
+                budget.note_tab(now, buyer, ip);
+                checked += budget.take(now, buyer).iter().count();
+                budget.note_good(buyer, &step.to_be_bytes());
+            }
+        }
+        assert!(checked >= 195, "{checked} of 200 were checked");
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn nor_does_a_forger_keep_out_a_buyer_at_its_own_address() {
+        let (mut budget, now) = (CheckBudget::new(Instant::ZERO), Instant::ZERO);
+        let [forger, buyer] = [1, 2].map(|port| ([64, 0, 1, 1], port).into());
+        for step in 0..900 {
+            budget.take(now + TimeDelta::millis(step), forger);
+        }
+        let is_checked = budget.take(now + TimeDelta::millis(900), buyer).is_some();
+        assert!(is_checked, "known issue: nothing tells the two apart");
     }
 }

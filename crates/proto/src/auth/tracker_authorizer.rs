@@ -1,7 +1,7 @@
 //! A tracker checks a caller's pass once, and then remembers it by the caller's address.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use super::check_budget::CheckBudget;
 use super::issuer::network_of;
@@ -97,6 +97,11 @@ impl TrackerAuthorizer {
     /// budget has room.
     pub fn may_check(&mut self, now: Instant, from: SocketAddr) -> bool {
         self.checks.take(now, from).is_some()
+    }
+
+    /// `tab` has called from the real address `ip`.
+    pub fn note_tab(&mut self, now: Instant, tab: SocketAddr, ip: IpAddr) {
+        self.checks.note_tab(now, tab, ip);
     }
 
     /// Checks a caller that has proved its address with `cookie`, in this `request`. `Ok` means that it may be

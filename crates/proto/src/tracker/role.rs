@@ -3,7 +3,7 @@
 //! It checks cookies and credentials, and asks the load shedder whether to reply. Requests that pass
 //! go to the handler of their rendition.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use super::Tracker;
 use super::client_profile::ClientProfile;
@@ -295,6 +295,10 @@ impl Role for Tracker {
         {
             self.handle(now, from, (message, payload), net);
         }
+    }
+
+    fn on_tab_located(&mut self, now: Instant, tab: SocketAddr, ip: IpAddr) {
+        self.authorizer.note_tab(now, tab, ip);
     }
 
     fn on_overhead(&mut self, bytes: u64) {
