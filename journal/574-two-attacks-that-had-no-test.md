@@ -1,6 +1,6 @@
 # 574. Two attacks that had no test
 
-Both bugs are open, and we have tried no fix for either.
+This is how the two stood when their tests were written. [Entry 802](802-a-reserve-at-the-edge.md) has the fix for nginx's limits.
 
 ## Two liars keep a swarm verifying first
 

@@ -4,7 +4,7 @@
 Anyone who has had a lease knows a name. The flooders ask for its headers, 100 times a second each, while an honest address
 asks for the object four times a second. The control has one flooder, and the fault four.
 
-    python3 few_addresses_use_up_the_edges_limits.py target/release/swarmcast      (needs nginx)
+    python3 few_addresses_use_up_the_edges_limits.py target/release/swarmcast [HONEST_PER_SECOND]      (needs nginx)
 """
 import http.client, re, sys, threading, time
 from rig import *
@@ -27,9 +27,9 @@ def flood(sources, path):
     [it.start() for it in threads], [it.join() for it in threads]
 
 
-def honest(path):
+def honest(path, per_second):
     time.sleep(4)
-    statuses = ask(HONEST, "GET", path, 4, 6)
+    statuses = ask(HONEST, "GET", path, per_second, 6)
     print(statuses.count(200) / len(statuses))
 
 
@@ -51,7 +51,7 @@ with Rig(sys.argv[1]) as rig:
     served = []
     for count in 1, 4:
         flooding = rig.job("x", "flood", FLOODERS[:count], names[-1])
-        served.append(rig.job("c", "honest", names[-1])())
+        served.append(rig.job("c", "honest", names[-1], int((sys.argv[2:] or [4])[0]))())
         flooding()
         print(f"beside {count} flooders, {served[-1]:.0%} of an honest address's requests were served")
 sys.exit(2 if served[0] < 0.95 else int(served[1] < 0.95))

@@ -26,6 +26,12 @@ const OLD_KEY_WARNING: TimeDelta = TimeDelta::secs(30);
 /// ask for an object as soon as it is made, and this is two objects' time: one may be lent to a
 /// single address, and the other is still there for everyone else.
 const BURST_SHARE: f64 = 0.12;
+/// This share more may come at once, but only from addresses that ask little. See journal 802.
+const RESERVE_SHARE: f64 = 0.02;
+/// So many of an address's requests, in a minute and at once, go before all others. They are enough for
+/// one viewer of 6 Mbit/s.
+const FIRST_PER_MINUTE: f64 = 360.0;
+const FIRST_BURST: f64 = 10.0;
 /// Viewers say what they have drawn when they renew a lease, so rates are taken over longer than one.
 const RATE_WINDOW: TimeDelta = TimeDelta::secs(30);
 
@@ -143,8 +149,12 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
     let port: u16 = port.unwrap_or(if scheme == "https" { 443 } else { 80 });
     let cost = Fetch::MAX_BODY_LEN as f64 * Params::DEFAULT.edge.overhead;
     let requests = budget.bytes_in(TimeDelta::secs(10)) as f64 / cost;
-    let (burst, per_minute) = (requests * BURST_SHARE, requests * (1.0 - BURST_SHARE) * 6.0);
+    let (burst, reserve) = (requests * BURST_SHARE, requests * RESERVE_SHARE);
+    let per_minute = (requests - burst - reserve) * 6.0;
     // Even under a small budget, one address must have room for one viewer's start.
+    let (third, burst_third) = ((per_minute / 3.0).max(200.0), (burst / 3.0).max(10.0));
+    let (first, burst_first) =
+        (FIRST_PER_MINUTE.min(third / 2.0), FIRST_BURST.min(burst_third / 2.0));
     let whole = |number: f64, least: f64| number.max(least).floor().to_string();
     let host = authority.strip_suffix(&format!(":{port}")).unwrap_or(authority);
     let if_https =
@@ -158,10 +168,13 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("unless_tls", if_https("", "#")),
         ("host", host.into()),
         ("requests_per_minute", whole(per_minute, 1.0)),
-        ("requests_per_minute_each", whole(per_minute / 3.0, 200.0)),
-        ("burst", whole(burst - 1.0, 1.0)),
+        ("requests_per_minute_first", whole(first, 1.0)),
+        ("requests_per_minute_rest", whole(third - first, 1.0)),
+        ("burst", whole(burst + reserve - 1.0, 1.0)),
         ("burst_lent", whole(burst / 2.0 - 1.0, 1.0)),
-        ("burst_each", whole(burst / 3.0, 10.0)),
+        ("burst_thirds", whole(burst - 1.0, 1.0)),
+        ("burst_first", whole(burst_first, 1.0)),
+        ("burst_rest", whole(burst_third - burst_first, 1.0)),
         ("origin", link.origin.clone()),
         ("standby", standby.clone()),
         ("port", port.to_string()),

@@ -55,20 +55,28 @@ fn nginx(rig: &Rig, site: &str, socket: &str) -> Process {
 }
 
 /// What the edge of `rig`'s origin answers for `path`, when it finds these servers at the two origins' addresses.
-fn answer_of_edge(rig: &Rig, path: &str, [origin, standby]: [&str; 2]) -> String {
+fn answer_of_edge(rig: &Rig, path: &str, servers: [&str; 2]) -> String {
     let edge = Rig::new();
+    let _nginx = nginx(&edge, &site_in(&edge, rig, servers), "edge");
+    answer_to(&edge, &format!("GET {path} HTTP/1.0\r\n\r\n"))
+}
+
+/// The file that `rig`'s origin has written, changed to run in the folder of `edge`.
+fn site_in(edge: &Rig, rig: &Rig, [origin, standby]: [&str; 2]) -> String {
     let folder = edge.path("").display().to_string();
-    let site = fs::read_to_string(rig.path("data/edge-nginx.conf"))
+    fs::read_to_string(rig.path("data/edge-nginx.conf"))
         .unwrap()
         .replace(&address(rig), origin)
         .replace(STANDBY, standby)
         .replace("listen 80;", &format!("listen unix:{folder}/edge;"))
         .replace("127.0.0.1:7359", &format!("unix:{folder}/lender"))
         .replace("/var/lib/nginx", &folder)
-        .replace("/var/log/nginx", &folder);
-    let _nginx = nginx(&edge, &site, "edge");
+        .replace("/var/log/nginx", &folder)
+}
+
+fn answer_to(edge: &Rig, request: &str) -> String {
     let (mut viewer, mut answer) = (UnixStream::connect(edge.path("edge")).unwrap(), String::new());
-    write!(viewer, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    viewer.write_all(request.as_bytes()).unwrap();
     viewer.read_to_string(&mut answer).unwrap();
     answer
 }
@@ -156,4 +164,39 @@ fn the_origin_warns_of_an_edge_that_still_has_the_key_of_release_0_3() {
     let mut edge = TcpStream::connect(address(&rig)).unwrap();
     edge.write_all(request.as_bytes()).unwrap();
     origin.wait_to_say("The edge still has the key of release 0.3");
+}
+
+#[test]
+fn a_few_addresses_that_flood_an_edge_leave_room_for_one_that_asks_little() {
+    let (rig, edge) = (Rig::new(), Rig::new());
+    let _origin = rig.origin(FLAGS);
+    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+    // A header stands for the address. Rates are by the minute, cut to a sixtieth, so that time plays little part.
+    let slowed =
+        |word: &str| match word.strip_prefix("rate=").and_then(|it| it.strip_suffix("r/m;\n")) {
+            Some(rate) => format!("rate={}r/m;\n", rate.parse::<u32>().unwrap() / 60),
+            None => word.to_owned(),
+        };
+    let site: String = site_in(&edge, &rig, [STANDBY; 2])
+        .replace("$binary_remote_addr", "$http_from")
+        .replace("$remote_addr", "$http_from")
+        .split_inclusive([' ', '\n'])
+        .map(slowed)
+        .collect();
+    let (before, _) = site.split_once("[0-9a-f]{8}").unwrap();
+    let path = format!("/edge/1-{:016}/0/1-{}{:08}.bin", 0, &before[before.len() - 8..], 0);
+    let _nginx = nginx(&edge, &site, "edge");
+    // With no origin behind it, the edge answers 502 to a request that it lets through.
+    let passes = |from: usize| {
+        let answer = answer_to(&edge, &format!("HEAD {path} HTTP/1.0\r\nFrom: {from}\r\n\r\n"));
+        assert!(answer.contains(" 502 ") || answer.contains(" 429 "), "{answer}");
+        answer.contains(" 502 ")
+    };
+    let lent = (0..5_000).take_while(|_| passes(0)).count();
+    let thirds = (0..5_000).take_while(|nth| passes(1 + nth % 3)).count();
+    assert!(
+        lent > 400 && (400..5_000).contains(&thirds),
+        "{lent} and {thirds} of a burst of about 900"
+    );
+    assert!((0..10).all(|_| passes(4)));
 }
