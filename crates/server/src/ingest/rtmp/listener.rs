@@ -35,6 +35,8 @@ const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(250);
 /// How often we look at what the kernel has sent to strangers.
 const METER_INTERVAL: Duration = Duration::from_millis(10);
+/// Each round looks at every connection, so a flood may start one only this often. See journal 804.
+const ROUND_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Listener {
     socket: TcpListener,
@@ -43,6 +45,7 @@ pub struct Listener {
     pending: Vec<Connection>,
     last_publisher: Option<Source>,
     next_handshake: Instant,
+    next_round: Instant,
 }
 
 pub struct Connection {
@@ -87,16 +90,26 @@ impl Listener {
         let socket = TcpListener::bind(address)?;
         let guard = ListenerGuard::new(&socket, egress)?;
         socket.set_nonblocking(true)?;
-        let (bound, next_handshake) = (socket.local_addr()?, Instant::now());
+        let (bound, now) = (socket.local_addr()?, Instant::now());
         Ok((
             bound,
-            Self { socket, guard, key, pending: Vec::new(), last_publisher: None, next_handshake },
+            Self {
+                socket,
+                guard,
+                key,
+                pending: Vec::new(),
+                last_publisher: None,
+                next_handshake: now,
+                next_round: now,
+            },
         ))
     }
 
     /// Waits for a client that shows the key. `on_wrong_key` hears of those that show another.
     pub fn accept(&mut self, on_wrong_key: impl Fn(SocketAddr)) -> Connection {
         loop {
+            thread::sleep(self.next_round.saturating_duration_since(Instant::now()));
+            self.next_round = Instant::now() + ROUND_INTERVAL;
             // Last first, since removing one moves those after it.
             for index in self.wait_for_readable().into_iter().rev() {
                 let connection = &mut self.pending[index];
@@ -171,6 +184,8 @@ impl Listener {
                 });
             }
         }
+        // More are waiting, and the kernel's queue is short.
+        self.next_round = Instant::now();
     }
 
     /// Keeps each source's best connection, then each one's second best, and so on. The best is the
@@ -241,5 +256,27 @@ impl Connection {
     /// Replies are few and small, so only a client that does not read leaves no room for them.
     fn flush(&mut self) -> Result<(), Error> {
         self.stream.write_all(&self.session.take_replies()).map_err(|_| Error::Disconnected)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Shutdown;
+
+    use super::*;
+
+    #[test]
+    fn strangers_who_come_one_by_one_cannot_have_every_connection_looked_at_for_each() {
+        let (address, mut listener) =
+            Listener::bind(([127, 0, 0, 1], 0).into(), "key".into(), Egress::new(None)).unwrap();
+        thread::spawn(move || listener.accept(|_| {}));
+        let began = Instant::now();
+        // Each is accepted in one round, and closed in a later one.
+        for _ in 0..51 {
+            let mut stranger = TcpStream::connect(address).unwrap();
+            stranger.shutdown(Shutdown::Write).unwrap();
+            assert!(!matches!(stranger.read(&mut [0]), Ok(1..)));
+        }
+        assert!(began.elapsed() >= ROUND_INTERVAL * 50);
     }
 }
