@@ -1,6 +1,6 @@
 # 574. Two attacks that had no test
 
-This is how the two stood when their tests were written. [Entry 802](802-a-reserve-at-the-edge.md) has the fix for nginx's limits.
+This is how the two stood when their tests were written. [Entry 802](802-a-reserve-at-the-edge.md) has the fix for nginx's limits, and [entry 803](803-fixes-that-did-more-harm.md) one for the liars that we did not keep.
 
 ## Two liars keep a swarm verifying first
 
