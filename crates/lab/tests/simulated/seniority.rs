@@ -142,6 +142,16 @@ fn the_origin_books_no_more_than_it_can_send_in_a_busy_scene() {
     assert_on_time("viewer/overbooked_origin_starves_dependants.toml", &[1, 2], "symmetric", 0.99);
 }
 
+/// The origin and the relay used to queue their pushes for 2 s in each busy scene, and 92 to 97% was played.
+#[test]
+fn a_small_origin_and_a_relay_hold_up_no_swarm_when_a_busy_scene_begins() {
+    for seed in [1, 2] {
+        let report = simulate_case("swarm/scenarios/servers_overbook_in_a_busy_scene.toml", seed);
+        at_least(&report, "on_time", 0.99).unwrap();
+        at_least(&report, "groups.offices.on_time", 0.99).unwrap();
+    }
+}
+
 /// Thirty come early, and a crowd that uploads little then fills the swarm.
 #[test]
 fn only_the_newest_lose_when_the_rate_doubles_in_a_full_swarm() {

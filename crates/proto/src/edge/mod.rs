@@ -10,6 +10,7 @@ mod leases;
 pub(crate) mod object;
 mod parting;
 mod places;
+mod request_limit;
 mod server;
 mod store;
 #[cfg(test)]

@@ -37,6 +37,8 @@ pub(super) struct Seeder {
     wanted: f64,
     /// How much less its essential lanes cost just now than their price.
     pub discount: Rate,
+    /// By how much the present scene exceeds the rate in its manifests, which is that of several seconds.
+    pub surge: Rate,
     /// The run and the date of its latest durable generation, or if it has none there, of the run's first.
     pub recorded: Option<(Epoch, TimeDelta)>,
     /// The oldest generation that did not get out, while there is no child to send it to.
@@ -76,12 +78,25 @@ impl Seeder {
             audience: Reliance::default(),
             wanted: 0.0,
             discount: Rate::ZERO,
+            surge: Rate::ZERO,
             recorded: None,
             unseeded: None,
             pushed: VecDeque::new(),
             confirmed: GenerationId::default(),
             superseded: None,
         }
+    }
+
+    /// Takes in the rate of the present `scene`. Keyframes alone make that differ a little.
+    pub fn follow_scene(&mut self, scene: Rate) {
+        let bitrate = self.cache.bitrate();
+        let is_surging = scene > bitrate.scaled(self.params.own_surge);
+        self.surge = if is_surging { scene.less(bitrate) } else { Rate::ZERO };
+    }
+
+    /// What one copy of the stream takes just now.
+    fn present_rate(&self) -> Rate {
+        self.cache.bitrate() + self.surge
     }
 
     /// What its swarm asks of the cap, given its `audience` and the copies that are to be had
@@ -116,7 +131,7 @@ impl Seeder {
         let (owed, vital) = ((owed - made_up).max(0.0), (claims.vital - made_up).max(0.0));
         let essential = (copies * f64::from(LANES)).min(gross * everyone);
         // These lanes come first whatever they cost, so they need no headroom for a busy scene.
-        self.discount = price.less(Lanes::price(self.cache.bitrate())).scaled(essential);
+        self.discount = price.less(Lanes::price(self.present_rate())).scaled(essential);
         let cost = |lanes: f64| price.scaled(lanes).less(self.discount);
         SwarmNeeds {
             essential: cost((essential + gross * owed).min(gross * everyone)),
@@ -140,11 +155,13 @@ impl Seeder {
         let is_first = old == Rate::ZERO || self.published == 0;
         self.reported_price =
             if is_first { new } else { old.scaled(1.0 - REPORTING) + new.scaled(REPORTING) };
-        // Pushes that a busy scene delays are dropped. A child with peers makes that up, but no other can.
-        let least_price = self.cache.bitrate().scaled(self.params.own_least_price);
-        let has_dependants = self.sender.has_dependants(now);
-        let price =
-            self.cache.contract().max(if has_dependants { least_price } else { Rate::ZERO });
+        // It books no more than it can send, since the whole swarm waits for any queue of its pushes.
+        // A scene may use up the reserve that seeding leaves, but top-ups have already taken most of that.
+        let share = match self.sender.has_dependants(now) {
+            true => self.params.own_least_price,
+            false => self.params.long_scene_price,
+        };
+        let price = new.max(self.present_rate().scaled(share));
         self.sender.set_uplink(capacity + self.discount, pace, price);
         // A large audience waits for the origin's pushes, and only one viewer for a repair. See journal 107.
         self.sender.scheduler.pushes_first =

@@ -329,6 +329,13 @@ impl Signer {
             .map_or(Rate::ZERO, |it| it.segmenter.scene_rate(now))
     }
 
+    /// See [`Segmenter::onset_rate`].
+    pub fn onset_rate(&self, now: Instant, rendition: u8) -> Rate {
+        self.inputs
+            .get(usize::from(rendition))
+            .map_or(Rate::ZERO, |it| it.segmenter.onset_rate(now))
+    }
+
     /// The recent rate of a rendition's input, if it has any.
     pub fn input_rate(&self, now: Instant, rendition: u8) -> Option<Rate> {
         let rate = self.inputs.get(usize::from(rendition))?.segmenter.bitrate(now);

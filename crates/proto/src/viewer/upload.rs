@@ -12,12 +12,18 @@ use crate::{Instant, Lanes, Net, Rate};
 const WINDOW_RESERVE: f64 = 0.14;
 /// Beyond one child for every two lanes, this many may stand by.
 const SPARE_CHILDREN: usize = 6;
+/// Once the recent rate is this many times the contract, a relay prices its lanes...
+const RELAY_BUSY_SCENE: f64 = 1.1;
+/// ...at this share of it. See journal 720.
+const RELAY_PRICE: f64 = 0.96;
 
 pub(super) struct Upload {
     pub sender: Sender,
     /// The share of the uplink that is this rendition's.
     share: f64,
     bitrate: Rate,
+    /// Its lanes cost this many times their price at `bitrate` just now.
+    markup: f64,
     /// The uplink has been measured.
     is_known: bool,
     /// What watching takes of the uplink.
@@ -30,7 +36,14 @@ impl Upload {
     /// For a stream of about this `bitrate`. It takes no bookings before the first [`Self::fit`].
     pub fn new(sender: Sender, bitrate: Rate, parents: &Parents) -> Self {
         let (upstream, most_lanes) = (*parents.upstream(), parents.policy().most_lanes);
-        Self { sender, share: 1.0, bitrate, is_known: false, upstream, most_lanes }
+        Self { sender, share: 1.0, bitrate, markup: 1.0, is_known: false, upstream, most_lanes }
+    }
+
+    /// Takes in the stream's `recent` rate. Much of a swarm waits for a relay's pushes, so a relay books
+    /// no more than it can send at that rate.
+    pub fn follow_scene(&mut self, recent: Rate, contract: Rate, uplink: &Uplink) {
+        let is_short = uplink.is_relay() && recent > contract.scaled(RELAY_BUSY_SCENE);
+        self.markup = if is_short { RELAY_PRICE * recent.ratio(contract) } else { 1.0 };
     }
 
     /// Prices lanes by `bitrate`, and takes our children's links to be like those to our `parents`.
@@ -55,6 +68,11 @@ impl Upload {
     /// Its share of the uplink in lanes, once that has been measured.
     pub fn upload_lanes(&self) -> Option<u16> {
         self.is_known.then(|| self.sender.capacity() as u16)
+    }
+
+    /// The same at the steady price, for trackers, who allow for the scene themselves.
+    pub fn steady_upload_lanes(&self) -> Option<u16> {
+        self.is_known.then(|| (self.sender.capacity() * self.markup as f32) as u16)
     }
 
     /// The same for parents, who give an unmeasured viewer the benefit of the doubt.
@@ -89,7 +107,7 @@ impl Upload {
         self.sender.set_uplink(
             capacity.scaled(self.share).less(control),
             uplink.pace(),
-            self.bitrate,
+            self.bitrate.scaled(self.markup),
         );
     }
 }

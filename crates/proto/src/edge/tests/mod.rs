@@ -81,6 +81,7 @@ fn application(viewer: u16, purpose: Purpose) -> Application {
         purpose,
         drawn: 0,
         rate: BITRATE,
+        usual: BITRATE,
         burst,
         rendition: 0,
         kept: if purpose == Purpose::NoPath { BITRATE } else { Rate::ZERO },

@@ -27,6 +27,8 @@ struct Rig {
     own_room: Rate,
     /// What it has besides for those that have been promised.
     raises: Rate,
+    /// See [`Price::excess`].
+    excess: f64,
     /// What each viewer has been given.
     places: BTreeMap<u16, Place>,
 }
@@ -50,8 +52,8 @@ impl Rig {
     fn empty(budget: Option<Rate>, own_room: Rate) -> Self {
         let (now, rates, places) = (at(0), vec![BITRATE], BTreeMap::new());
         let server = server(now, budget);
-        let mut rig =
-            Self { now, server, epoch: EPOCH, seq: 0, rates, own_room, raises: Rate::ZERO, places };
+        let (epoch, raises, excess) = (EPOCH, Rate::ZERO, 0.0);
+        let mut rig = Self { now, server, epoch, seq: 0, rates, own_room, raises, excess, places };
         rig.run(1, []);
         rig
     }
@@ -100,7 +102,7 @@ impl Rig {
             self.now += TimeDelta::secs(1);
             for (rendition, &rate) in (0..).zip(&self.rates) {
                 let epoch = Epoch { rendition, ..self.epoch };
-                let price = Price { rate, excess: 0.0, least: rate };
+                let price = Price { rate, excess: self.excess, least: rate };
                 (self.seq..self.seq + 10)
                     .for_each(|seq| self.server.push(&generation(epoch, seq, 100), price));
             }
@@ -374,4 +376,48 @@ fn an_office_has_no_more_than_a_third_of_the_edge_after_the_streams_rate_has_ris
     assert_eq!(rig.run(60, [OFFICE]), inside);
     let share = share_of(&rig, budget);
     assert!(share <= 1.0 / 3.0, "known issue: it has {share}");
+}
+
+#[test]
+fn leases_that_a_busy_scene_has_raised_keep_out_nobody_for_whom_there_is_a_place() {
+    let let_in = |is_behind| {
+        // The scene runs at `BITRATE`, which is what the reserve is for.
+        let mut rig = Rig::empty(Some(Rate::kbps(20_500)), Rate::ZERO);
+        (rig.rates, rig.excess) = (vec![BITRATE.scaled(1.3_f64.recip())], 0.3);
+        rig.run(1, [0..2, 2..4]);
+        for viewer in 0..4 {
+            let request = EdgeRequest { is_behind, ..rig.request(viewer, Some(Purpose::NoPath)) };
+            assert!(rig.send(viewer, 0, request));
+        }
+        rig.run(1, [QUEUE]).len()
+    };
+    assert_eq!([let_in(false), let_in(true)], [2, 2]);
+}
+
+#[test]
+fn an_edge_that_limits_requests_gets_no_more_viewers_than_those_can_feed() {
+    // This is what nginx allows under `BUDGET`. A viewer makes about 60 at 500 kbit/s, and 115 from 1 Mbit/s.
+    let limit = 1_160;
+    for (kbps, requests_each) in [(500, 60), (1_000, 115), (2_000, 115)] {
+        let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+        (rig.rates, rig.server.request_limit) = (vec![Rate::kbps(kbps)], Some(limit));
+        let requests = requests_each * rig.run(10, [QUEUE]).len() as u32;
+        assert!((limit * 3 / 4..limit).contains(&requests), "{requests} at {kbps} kbit/s");
+    }
+}
+
+#[test]
+fn the_origin_lends_the_room_of_the_edges_copy_only_if_it_can_carry_all_who_are_there() {
+    let carried = |copies: f64| {
+        let mut rig = Rig::full(Some(BUDGET));
+        rig.raises = BUDGET;
+        rig.run(1, [INSIDE]);
+        rig.server.lend(rig.now, BITRATE.scaled(copies * EdgeParams::DEFAULT.overhead));
+        let fails_over = |&viewer: &u16| {
+            let request = rig.request(viewer, Some(Purpose::NoPath));
+            rig.send(viewer, 0, EdgeRequest { server: Server::Origin, ..request })
+        };
+        INSIDE.filter(fails_over).count()
+    };
+    assert_eq!([1.5, 3.5, 9.5].map(carried), [0, 2, 9]);
 }

@@ -71,6 +71,11 @@ impl Health {
         self.count_slow(None);
     }
 
+    /// An object was asked for too soon, as when a quiet passage begins. The server is not at fault.
+    pub fn on_too_soon(&mut self, now: Instant) {
+        (self.retry_at, self.failures) = (now + FIRST_PAUSE, self.failures.max(1));
+    }
+
     /// Returns the path's capacity, if a timeout after slow fetches shows that it is too low.
     pub fn on_failure(&mut self, now: Instant, can_wait: bool) -> Option<Rate> {
         let most = if can_wait { DOUBLINGS.1 } else { DOUBLINGS.0 };

@@ -191,8 +191,18 @@ impl Lease {
         if self.unanswered.is_some() && now < self.next_request {
             return None;
         }
+        Some(self.give_back(now, server))
+    }
+
+    /// The same for the last time. The origin may count a lease on its place that it has stopped using,
+    /// or is renewing, and that would stand in the way of its next.
+    pub fn close(&mut self, now: Instant) -> Option<EdgeRequest> {
+        self.release(now).or_else(|| Some(self.give_back(now, self.place?.server)))
+    }
+
+    fn give_back(&mut self, now: Instant, server: Server) -> EdgeRequest {
         (self.ends, self.unanswered, self.is_revoked) = (self.ends.min(now), None, false);
-        Some(EdgeRequest {
+        EdgeRequest {
             holder: self.holder,
             server,
             drawn: self.drawn,
@@ -202,7 +212,7 @@ impl Lease {
             waited: 0,
             place: None,
             is_served: self.is_served,
-        })
+        }
     }
 
     /// Returns the grant, if it is one. `jitter` is a factor of about one.

@@ -76,6 +76,10 @@ impl Uplink {
         self.set_limit(Some(uplink));
     }
 
+    pub fn is_relay(&self) -> bool {
+        self.is_relay
+    }
+
     /// Whether its owner lets it forward at all.
     pub fn may_upload(&self) -> bool {
         self.limit > Rate::ZERO

@@ -1,0 +1,26 @@
+//! What a stream costs of the budget at an edge that limits requests, and not bytes. See journal 723.
+//!
+//! The objects of a slow stream are small, so its viewers would use up the requests long before the budget.
+
+use super::object::GENERATIONS;
+use crate::stream::generation::MAX_BLOCK_LEN;
+use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
+use crate::{Rate, TimeDelta};
+
+/// Each keyframe ends a generation early. They are taken to come this far apart.
+const KEYFRAME_INTERVAL: TimeDelta = TimeDelta::secs(1);
+/// The prices of all places come to at most 62% of a budget. To charge this share of the budget for
+/// all of the requests leaves a twentieth of those over.
+const BUDGET_SHARE: f64 = 0.655;
+/// This share of a stream's own rate is added, so that a lower rendition is always the cheaper.
+const TIE_BREAK: f64 = 0.001;
+
+/// The price of a stream of this `rate`, at an edge that answers so many `requests` a minute.
+pub(super) fn price(rate: Rate, budget: Rate, requests: u32) -> Rate {
+    // Where generations are cut by size, objects are as large as they can be, and `rate` is the higher.
+    let interval = rate.max(Rate::kbps(1)).time_for((FEW_BLOCKS * MAX_BLOCK_LEN) as u64);
+    let interval = interval.clamp(GENERATION_TIME, LONGEST_GENERATION_TIME);
+    let generations = interval.as_secs_f64().recip() + KEYFRAME_INTERVAL.as_secs_f64().recip();
+    let share = 60.0 * generations / f64::from(GENERATIONS) / f64::from(requests.max(1));
+    rate.max(budget.scaled(BUDGET_SHARE * share) + rate.scaled(TIE_BREAK))
+}
