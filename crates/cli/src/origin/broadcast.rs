@@ -116,6 +116,7 @@ impl Broadcast {
                 self.driver.role_mut().set_wall_clock(now, unix_s);
             }
             self.objects.follow(self.driver.role().objects());
+            self.driver.role_mut().set_edge_request_limit(self.objects.request_limit());
             self.renewals.update(self.driver.socket_mut(), status);
             self.reloader.update(&mut self.driver, &self.declared_rates, status);
             self.partner.iter_mut().for_each(|it| it.update(self.driver.role_mut(), status));
