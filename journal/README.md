@@ -434,6 +434,11 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [528. One network took most of the edge](528-one-network-and-the-edge.md)
 - [529. Two faults in the keeping of places](529-two-faults-in-the-keeping-of-places.md)
 - [530. A slow edge cost a viewer its place](530-a-slow-edge-and-a-lost-place.md)
+- [720. The origin and its relay overbooked when a busy scene began](720-servers-overbooked-in-a-busy-scene.md)
+- [721. A quiet passage was taken for a fault of the edge](721-a-quiet-passage-and-the-edge.md)
+- [722. The edge's reserve was counted twice](722-a-reserve-that-was-counted-twice.md)
+- [723. The origin let in more viewers than nginx had requests for](723-more-viewers-than-requests.md)
+- [724. A viewer that changed rendition could leave its lease running](724-a-lease-that-was-left-running.md)
 - [546. Two old faults behind tests that sit on their limits](546-two-faults-behind-red-tests.md)
 - [547. A trial failed on a line with ample room](547-a-trial-on-an-ample-line.md)
 

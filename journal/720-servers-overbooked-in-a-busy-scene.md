@@ -1,0 +1,29 @@
+# 720. The origin and its relay overbooked when a busy scene began
+
+**How it showed.** In the audit's `ailing` broadcast, on an idle machine, homes played 94% and a viewer behind a symmetric NAT 79%. They skipped together, late in a busy scene, often with no server at fault.
+
+**The cause.** The stream there goes from 0.65 to 3.2 Mbit/s at once, and its lanes are priced at 2.5.
+The origin reckoned the edge's copy, and a discount on its own first lanes, by the rate of the last 8 s. So in a quiet passage it booked about 120 to 150 lanes, of which it could send 85 in a busy one.
+Its pushes queued for 2 s within 2 s of the change, and stayed queued, while viewers had 65 Mbit/s idle. The relay, fully booked at the steady price, added a queue of its own. Everyone waited for both.
+
+**The fix.** The origin goes by the present scene whenever that is 10% above the recent rate. It knows most of a steep rise within a second.
+It prices its own lanes at no less than 80% of that rate, which uses up the reserve that seeding leaves. While it tops up a viewer that can reach few others, that is 96%, which used to hold only if the viewer had no other source at all.
+A relay prices its own at 96% of the recent rate, once that is 10% above the steady price. Viewers keep [the steady price](217-a-steady-price.md).
+
+These are 4 seeds of a simulated copy of that broadcast with its slow relay, and with [entry 721](721-a-quiet-passage-and-the-edge.md)'s fix. In the first three rows the origin's share is always 96%.
+
+| | `on_time` | Symmetric NAT, `served` | `ready_s` at the 90th percentile |
+|---|---|---|---|
+| Only the origin books by the rate | 0.989 to 0.998 | 0.957 to 1.0 | 3.2 to 3.4 s |
+| Both, by the last 8 s | 0.999 to 1.0 | 1.0 | 2.5 to 3.0 s |
+| Both, and the origin follows the scene | 1.0 | 1.0 | 2.0 to 2.4 s |
+| As shipped | 1.0 | 1.0 | 2.0 to 2.7 s |
+
+On 4 seeds of the test's scenario, `on_time` went from between 0.922 and 0.966 to 1.0, and the symmetric NAT's `served` from between 0.61 and 0.74 to 1.0.
+
+**Wrong guesses.** With 96% in every busy scene, a full swarm with a swinging rate lost lanes that the origin could have sent, and 2 seeds of 8 fell from 0.997 to 0.96.
+We gave the viewer behind the symmetric NAT four shares of the relay. It played less: 0.968 to 1.0.
+
+**The cost.** In a busy scene the origin and relays have fewer lanes, and their children must find the rest among viewers.
+
+**Test.** `a_small_origin_and_a_relay_hold_up_no_swarm_when_a_busy_scene_begins` in `simulated`.
