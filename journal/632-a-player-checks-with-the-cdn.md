@@ -13,7 +13,7 @@ With hls.js in Chromium, and advertisements that differed only in a token's valu
 The swarm then saves nothing if the CDN refuses `Range`, or for players from 0.3, which do not know the names. Where they have no query, nothing changes.
 
 **What is left.** An origin that begins amid advertisements that have no query, in a match that has one, cannot tell them from a service that gives only viewers a token.
-A player could check every name that lacks its own query. That is left to try. Every site that gives its viewers tokens would pay the cost above.
+A player could check every name that lacks its own query. Every site that gives its viewers tokens would pay the cost above. [That has since been done](820-a-viewers-own-query.md).
 
 **The tests.** "an advertisement that has taken the name of such a segment is not played" in `web/test/hls-loader.test.js`, `an_origin_that_begins_amid_advertisements_gives_them_none_of_the_matchs_names`
 and `a_new_token_after_an_outage_or_a_break_does_not_leave_the_match_to_the_cdn`.

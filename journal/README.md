@@ -476,6 +476,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [631. A ladder lost five frames of every track as it took up late sound](631-sound-from-one-ffmpeg-to-the-next.md)
 - [632. A player checks a segment that was fetched with a query](632-a-player-checks-with-the-cdn.md)
 - [633. A ladder lost a long fragment's sound, and a picture with no parameter sets](633-long-fragments-and-parameter-sets.md)
+- [820. A player checks a segment whenever its own address has a query](820-a-viewers-own-query.md)
 
 ## Bugs of 0.3: the build and the tests
 

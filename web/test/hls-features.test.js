@@ -22,8 +22,10 @@ describe("segments", { concurrency: true }, () => {
     const { watch } = await addSwarm(stage, service);
     await service.at(8);
     await inBothBrowsers(watch, {}, async (viewer) => {
+      // The viewer's address has a token, so it checks 1 kB of what the swarm brings.
+      const loaded = () => service.requests().filter((it) => it.status !== 206 || it.bytes > 1024);
       const asked = (track) =>
-        service.requests().filter(({ uri }) => uri.includes(`${viewer.name}/live/${track}/`));
+        loaded().filter(({ uri }) => uri.includes(`${viewer.name}/live/${track}/`));
       const isFromSwarm = (track) => (load) =>
         load.loaded.includes(`/${track}/`) &&
         !asked(track).some(({ uri }) => load.loaded.endsWith(uri));

@@ -19,6 +19,7 @@ function request({
   joinedAt,
   name = "1.ts",
   swarm = SEGMENT,
+  query = "",
 }) {
   const [store, asked] = [new Store(), []];
   const bring = (offset, until) => {
@@ -48,7 +49,7 @@ function request({
   const frag = { type: "main", level: 0, start: ahead, duration: 4 };
   const outcome = new Promise((resolve) => {
     const onSuccess = ({ data }) => resolve(Buffer.from(data));
-    const context = { url: "https://cdn.example/1.ts", frag, rangeStart: 0, rangeEnd: 0 };
+    const context = { url: `https://cdn.example/1.ts${query}`, frag, rangeStart: 0, rangeEnd: 0 };
     loader.load(context, {}, { onSuccess, onAbort: () => resolve("aborted") });
   });
   return { outcome, asked, bring, loader, totals: shared.totals };
@@ -107,6 +108,28 @@ test("an advertisement that has taken the name of such a segment is not played",
   ]) {
     const { outcome, asked } = request({ ...DOUBTFUL, swarm, cdn, hasRanges });
     assert.deepEqual([await outcome, asked.slice(1)], [cdn, ["whole"]]);
+  }
+});
+
+test("nor is one that the origin fetched with no query, by a viewer whose address has one", async () => {
+  const whole = { start: 0, end: SEGMENT.length, query: "?from=match" };
+  assert.deepEqual(await request({ ...whole, swarm: randomBytes(100_000) }).outcome, SEGMENT);
+  const { outcome, asked } = request(whole);
+  assert.deepEqual([await outcome, asked], [SEGMENT, [[98_976, 100_000]]]);
+});
+
+test("nor is a part of one, where it has the same padding as the segment", async () => {
+  const padded = () => randomBytes(100_000).fill(0xff, 30_000, 70_000);
+  for (const part of [{ end: 60_000 }, { start: 40_000 }]) {
+    const [swarm, cdn] = [padded(), padded()];
+    assert.deepEqual(await request({ ...DOUBTFUL, ...part, swarm, cdn }).outcome, cdn);
+  }
+});
+
+test("only the origin's very query, or none on either side, spares the check", async () => {
+  for (const query of ["", "?n=1"]) {
+    const { outcome, asked } = request({ ...DOUBTFUL, name: `1.ts${query}`, query });
+    assert.deepEqual([await outcome, asked], [SEGMENT, []]);
   }
 });
 

@@ -1,22 +1,24 @@
 // The fragment loader that hls.js is given. It answers from the swarm where it can, and leaves the
 // rest, down to the missing end of a segment, to the loader that the site had before.
 
-import { hidesQuery } from "./names.js";
+import { hidesQuery, mayBeOtherVideo } from "./names.js";
 
 /** How often a waiting request is reconsidered. */
 const REVIEW_MS = 40;
 /** A range from the CDN includes this much of what the swarm brought, to show that the two agree. */
 const OVERLAP_BYTES = 256;
-/** The CDN is asked for this much of an object that may be other video. See journal 632. */
+/** The CDN is asked for this much of an object that may be other video. See journals 632 and 820. */
 const CHECKED_BYTES = 1024;
 /** With less of an object than this, asking for only the rest is not worth a second kind of request. */
 const LEAST_USEFUL_BYTES = 8192;
 
-/** Where the last stretch ends that is not mostly padding, which any two segments may have in common. */
+/** Whether a stretch of `CHECKED_BYTES` is mostly padding, which any two segments may have in common. */
+const isPadding = (bytes, start) => new Set(bytes.subarray(start, start + CHECKED_BYTES)).size < 128;
+
+/** Where the last stretch ends that is not. */
 function endOfCodedData(bytes) {
-  const isPadding = (end) => new Set(bytes.subarray(end - CHECKED_BYTES, end)).size < 128;
   let end = bytes.length;
-  while (end >= 2 * CHECKED_BYTES && isPadding(end)) end -= CHECKED_BYTES;
+  while (end >= 2 * CHECKED_BYTES && isPadding(bytes, end - CHECKED_BYTES)) end -= CHECKED_BYTES;
   return end;
 }
 
@@ -103,9 +105,10 @@ export function loaderClass(SiteLoader, shared) {
       const missing = object?.missing;
       const held = object ? object.total - (missing.end - missing.start) : 0;
       const isWhole = object && held === object.total;
-      if (isWhole && !hidesQuery(object.name)) this.#deliver(object.take(), held);
+      const isDoubtful = object && mayBeOtherVideo(object.name, this.context.url);
+      if (isWhole && !isDoubtful) this.#deliver(object.take(), held);
       else if ((isWhole || held >= LEAST_USEFUL_BYTES) && shared.hasRanges)
-        this.#loadRest(object, held);
+        this.#loadRest(object, held, isDoubtful);
       else this.#loadWhole();
     }
 
@@ -122,14 +125,15 @@ export function loaderClass(SiteLoader, shared) {
       this.#whole.load(this.context, this.#policy, { ...this.#callbacks, onSuccess });
     }
 
-    #loadRest(object, held) {
+    #loadRest(object, held, isDoubtful) {
       const isWhole = held === object.total;
-      const overlapBytes = Math.min(isWhole ? CHECKED_BYTES : OVERLAP_BYTES, held);
+      const overlapBytes = Math.min(isDoubtful ? CHECKED_BYTES : OVERLAP_BYTES, held);
       const checked = isWhole && endOfCodedData(object.bytes);
       const start = Math.max((isWhole ? checked : object.missing.start) - overlapBytes, 0);
       const end = isWhole ? checked : Math.min(object.missing.end + overlapBytes, object.total);
-      const [bytes, measure] = [object.take(), this.#beginDownload()];
       const overlap = start > 0 ? start : end - overlapBytes;
+      if (isDoubtful && isPadding(object.bytes, overlap)) return this.#loadWhole();
+      const [bytes, measure] = [object.take(), this.#beginDownload()];
       const loadWhole = () => {
         this.#stopWaiting();
         this.#loadWhole();

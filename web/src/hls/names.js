@@ -18,5 +18,9 @@ export function namesOf({ url, rangeStart, rangeEnd }, root) {
 /** Whether the origin fetched it with a query that it keeps to itself, which may have chosen other video. */
 export const hidesQuery = (name) => /^[^?]*\?(#|$)/.test(name);
 
+/** Whether the origin's query may not be that of `url`. Having none is such a difference. */
+export const mayBeOtherVideo = (name, url) =>
+  hidesQuery(name) || (url.includes("?") && !name.includes("?"));
+
 /** The same names, as the origin has them if `url` is not on a host of the broadcaster's playlists. */
 export const withHost = (names, url) => names.map((name) => `${new URL(url).origin} ${name}`);

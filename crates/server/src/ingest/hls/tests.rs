@@ -147,13 +147,6 @@ fn an_origin_that_begins_amid_advertisements_gives_them_none_of_the_matchs_names
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn nor_if_only_the_match_has_a_query() {
-    let names = Follower::new().see(0, &segments("N.ts", 8..10));
-    assert_ne!(names, ["9.ts"], "known issue: it looks just like a match with no token");
-}
-
-#[test]
 fn an_advertiser_cannot_put_the_origins_token_into_the_names_of_the_match() {
     let ads = segments("https://ads.example/ad?n=N", 0..2);
     assert_eq!(Follower::new().see(0, &(ads + "#EXTINF:4,\n2.ts?token=secret\n")), ["2.ts?"]);
