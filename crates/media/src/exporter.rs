@@ -1,6 +1,6 @@
 //! Turns a log's generations into files. A file has one timeline, so jumps in CMAF's timestamps are
 //! closed in MP4 too. It also has one container and one initialisation segment, so a change of
-//! either begins another file.
+//! either begins another file. Sound that changed its layout between keyframes has files of its own.
 
 use swarmcast_proto::Generation;
 
@@ -26,6 +26,8 @@ pub struct Exporter {
     container: Option<Container>,
     /// The assembler's offset as that file began. Until it changes, chunks stay as they were signed.
     first_offset: i64,
+    /// They follow the file that is being written, which ends at the next keyframe.
+    sound_files: mp4::SoundFiles,
 }
 
 impl Exporter {
@@ -40,6 +42,11 @@ impl Exporter {
         self.export(carried, generation.bytes())
     }
 
+    /// The recording has ended: returns the files that were still held.
+    pub fn finish(&mut self) -> Vec<Exported> {
+        self.sound_files.take().map(Exported::in_own_file).collect()
+    }
+
     #[cfg(test)]
     pub(crate) fn push_bytes(&mut self, bytes: &[u8], keyframe: bool) -> Vec<Exported> {
         let carried = self.assembler.push_bytes(bytes, keyframe, true);
@@ -48,10 +55,16 @@ impl Exporter {
 
     fn export(&mut self, carried: Option<Container>, bytes: &[u8]) -> Vec<Exported> {
         if carried == Some(Container::Ts) {
-            return vec![Exported::in_ts(bytes.to_vec(), &mut self.container)];
+            let packets = Exported::in_ts(bytes.to_vec(), &mut self.container);
+            return self.finish().into_iter().chain([packets]).collect();
         }
         let mut exported = Vec::new();
         while let Some(Placed { chunk, init, is_new_init, offset }) = self.assembler.next_chunk() {
+            let earlier = exported.len();
+            if chunk.keyframe {
+                exported.extend(self.sound_files.take().map(Exported::in_own_file));
+            }
+            let needs_init = is_new_init || exported.len() > earlier;
             if let Some(video) = remuxable(init).filter(|_| self.format == Format::Ts) {
                 let mut packets = Vec::new();
                 self.muxer.write(&chunk, video, init, offset, &mut packets);
@@ -59,9 +72,9 @@ impl Exporter {
                 continue;
             }
             self.container = Some(Container::Mp4);
-            let signed = [chunk.event_boxes, chunk.bytes].concat();
+            let signed = [&chunk.event_boxes[..], &chunk.bytes].concat();
             let shifted = mp4::shifted(&signed, init, offset - self.first_offset);
-            exported.push(match shifted.filter(|_| !is_new_init) {
+            exported.push(match shifted.filter(|_| !needs_init) {
                 Some(bytes) => Exported { bytes, begins_file: None },
                 None => {
                     self.first_offset = offset;
@@ -69,12 +82,17 @@ impl Exporter {
                     Exported { bytes, begins_file: self.container }
                 }
             });
+            self.sound_files.push(&chunk, init, offset - self.first_offset);
         }
         exported
     }
 }
 
 impl Exported {
+    fn in_own_file(bytes: Vec<u8>) -> Self {
+        Self { bytes, begins_file: Some(Container::Mp4) }
+    }
+
     fn in_ts(bytes: Vec<u8>, container: &mut Option<Container>) -> Self {
         let is_change = container.replace(Container::Ts) != Some(Container::Ts);
         Self { bytes, begins_file: container.filter(|_| is_change) }

@@ -135,6 +135,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         "{} holds no playable recording; check the folder and --rendition",
         args.data.display()
     );
+    exporter.finish().iter().try_for_each(|exported| destination.write(exported))?;
     let mut said = io::stderr().lock();
     for path in destination.finish()? {
         writeln!(said, "The encoder's settings changed, so it goes on in {}.", path.display())?;

@@ -7,6 +7,7 @@ mod heard;
 mod init;
 mod shift;
 mod silence;
+mod sound_files;
 mod write;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ pub use framer::{Framer, Unit};
 pub use heard::{HeardTracks, Mp4Headers};
 pub use init::{Codec, Init, Kind, Track};
 pub use shift::shifted;
+pub use sound_files::SoundFiles;
 pub use write::{AudioTrack, TrackRun, audio_id, write_chunk, write_init};
 
 use crate::frame::TICKS_PER_S;
