@@ -18,3 +18,5 @@ On a busy machine, decoding 10 s of 1080p at 50 pictures a second took 3.0 s, an
 Not tried: encoding the sound in an ffmpeg of its own, which would need no picture decoded twice.
 
 **Intra refresh with B-frames** lost two pictures at a takeover, in both runs. It was not traced.
+
+[Both have since been fixed](821-an-ffmpeg-for-late-sound.md).

@@ -477,6 +477,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [632. A player checks a segment that was fetched with a query](632-a-player-checks-with-the-cdn.md)
 - [633. A ladder lost a long fragment's sound, and a picture with no parameter sets](633-long-fragments-and-parameter-sets.md)
 - [820. A player checks a segment whenever its own address has a query](820-a-viewers-own-query.md)
+- [821. Late sound that a ladder could not take over has an ffmpeg of its own](821-an-ffmpeg-for-late-sound.md)
+- [822. An MP4 export lacked the sound at a change of layout](822-a-change-of-layout-in-an-export.md)
+- [823. A ladder and a picture that stops](823-a-ladder-and-a-still.md)
 
 ## Bugs of 0.3: the build and the tests
 

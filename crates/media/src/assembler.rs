@@ -3,6 +3,8 @@
 //! Timestamps jump after a skip, when an encoder or the origin starts again, and perhaps between
 //! renditions. The player has already waited for whatever time that took, so the jump is closed.
 
+use std::ops::Range;
+
 use swarmcast_proto::{Generation, GenerationId};
 
 use crate::captions::CaptionQueue;
@@ -70,6 +72,8 @@ pub struct Assembler {
     offset: i64,
     /// Where on the timeline the video and the audio have got to.
     ends: [Option<i64>; 2],
+    /// When on the timeline the last picture was decoded.
+    last_picture: i64,
     /// Since a gap, no chunk has shown where the leading track is.
     is_unplaced: bool,
     /// The last chunk had no picture, in a stream that has one.
@@ -221,6 +225,16 @@ impl Assembler {
             && (picture_end..sound_end + MAX_SOUND_LAG_TICKS).contains(&(start + self.offset))
     }
 
+    /// Whether the picture begins while the one before is still said to last, and the sound goes on.
+    /// The packager guesses how long a still lasts, and a ladder holds a few pictures until it ends.
+    fn cuts_still_short(&self, [picture, sound]: &[Option<Range<i64>>; 2]) -> bool {
+        let ([Some(picture_end), Some(sound_end)], Some(picture)) = (self.ends, picture) else {
+            return false;
+        };
+        (self.last_picture + 1..picture_end).contains(&(picture.start + self.offset))
+            && sound.iter().all(|it| it.start + self.offset > sound_end - MAX_STEP_TICKS)
+    }
+
     /// If the leading track has jumped, all are shifted alike, by the least that makes none step
     /// back. Returns whether the chunk has a place.
     fn place(&mut self, chunk: &Chunk, leading: Kind) -> bool {
@@ -229,7 +243,9 @@ impl Assembler {
         if let Some(span) = &spans[leading as usize] {
             let step =
                 self.ends[leading as usize].map(|end| span.start.abs_diff(end - self.offset));
-            if step.is_none_or(|step| step > MAX_STEP_TICKS as u64) && !self.is_bridged(span.start)
+            if step.is_none_or(|step| step > MAX_STEP_TICKS as u64)
+                && !self.is_bridged(span.start)
+                && !self.cuts_still_short(&spans)
             {
                 let shifts = spans.iter().zip(self.ends).filter_map(|(span, end)| {
                     Some(end.unwrap_or(START_TICKS) - span.as_ref()?.start)
@@ -247,6 +263,9 @@ impl Assembler {
         for (end, span) in self.ends.iter_mut().zip(spans) {
             // Clamped, so that absurd durations cannot add up to an overflow.
             *end = span.map(|span| (span.end + self.offset).clamp(0, 1 << 56)).or(*end);
+        }
+        if let Some(last) = chunk.samples.iter().rfind(|it| it.kind == Kind::Video) {
+            self.last_picture = last.dts + self.offset;
         }
         self.is_unplaced = false;
         true

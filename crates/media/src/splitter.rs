@@ -6,11 +6,11 @@ use std::mem;
 
 use swarmcast_proto::Instant;
 
-use crate::frame::millis;
+use crate::frame::{Elementary, millis};
 use crate::input::SIGNATURE_BYTES;
 use crate::mp4::{self, Unit};
 use crate::ts::{self, Packet};
-use crate::{Container, InputError, TimedEvent, flv};
+use crate::{Container, InputError, TimedEvent, flv, h264};
 
 /// A longer step between frames is a jump in the timestamps.
 const MAX_STEP_TICKS: i64 = millis(10_000);
@@ -74,6 +74,8 @@ pub struct Piece {
 pub struct Splitter {
     state: State,
     last_dts: Option<MediaTime>,
+    /// When the first and the last piece came since that frame. The sound may go on through a long still.
+    still: Option<(Instant, Instant)>,
     has_started: bool,
 }
 
@@ -158,6 +160,22 @@ impl Splitter {
         matches!(&self.state, State::Flv(flv) if flv.drops_tracks)
     }
 
+    /// Whether a keyframe of its H.264 has needed earlier pictures. A decoder that begins at one
+    /// has no whole picture for some time.
+    pub fn has_intra_refresh(&self) -> bool {
+        match &self.state {
+            State::Ts(ts) => ts.parameter_sets.has_intra_refresh,
+            State::Flv(flv) => flv.has_intra_refresh,
+            State::Mp4(mp4) => mp4.has_intra_refresh,
+            State::Unknown(_) => false,
+        }
+    }
+
+    /// MPEG-TS's tables as at its last keyframe, for a decoder that begins between keyframes.
+    pub fn tables(&self) -> &[u8] {
+        if let State::Ts(ts) = &self.state { &ts.tables } else { &[] }
+    }
+
     /// How many sound tracks MPEG-TS listed at its last keyframe.
     pub fn listed_sounds(&self) -> Option<usize> {
         let State::Ts(ts) = &self.state else { return None };
@@ -171,8 +189,12 @@ impl Splitter {
         self.has_started |= start.is_some();
         let mut is_discontinuity = has_new_tracks;
         for dts in times.iter().map(|&(dts, _)| MediaTime(dts)) {
+            let still = self.still.take().map_or(0, |(first, last)| (last - first).as_millis());
             let step = dts.ticks_after(self.last_dts.replace(dts).unwrap_or(dts));
-            is_discontinuity |= !(0..=MAX_STEP_TICKS).contains(&step);
+            is_discontinuity |= !(0..=MAX_STEP_TICKS + millis(still.max(0))).contains(&step);
+        }
+        if times.is_empty() {
+            self.still.get_or_insert((came, came)).1 = came;
         }
         let frames = times.into_iter().map(|(_, pts)| MediaTime(pts)).collect();
         let lacks_picture = matches!(&self.state, State::Flv(flv) if flv.last_picture.is_none());
@@ -185,6 +207,7 @@ struct TsSplitter {
     reader: ts::TimestampedReader,
     /// As at the last keyframe.
     tracks: Option<TsTracks>,
+    tables: Vec<u8>,
     parameter_sets: ts::ParameterSetKeeper,
     cue_reader: ts::CueReader,
     events: Vec<TimedEvent>,
@@ -210,6 +233,10 @@ impl TsSplitter {
         for (came, ts::Chunk { packets: bytes, keyframe }) in chunks {
             self.events.extend(self.cue_reader.read(&bytes));
             let map = keyframe.then(|| ts::program_map(&bytes)).flatten();
+            let association = bytes.as_chunks().0.iter().find(|it| Packet(it).pid() == ts::PAT_PID);
+            if let Some((association, map)) = association.zip(map) {
+                self.tables = [*association, *map.0].concat();
+            }
             let new =
                 map.and_then(TsTracks::listed_in).filter(|it| Some(it) != self.tracks.as_ref());
             let has_new_tracks = new.is_some();
@@ -244,6 +271,8 @@ struct FlvSplitter {
     last_picture: Option<i64>,
     audio_tags: usize,
     drops_tracks: bool,
+    h264: Option<h264::Config>,
+    has_intra_refresh: bool,
     /// It is added to the highest byte of each timestamp, so that none wraps between two keyframes.
     turns: u8,
 }
@@ -258,7 +287,17 @@ impl FlvSplitter {
             if tag.is_video() && is_keyframe && tag.later_by(self.turns).dts >= NEAR_WRAP_TICKS {
                 self.turns = self.turns.wrapping_add(1);
             }
-            let tag = tag.later_by(self.turns);
+            let (tag, mut items) = (tag.later_by(self.turns), Vec::new());
+            if tag.is_video() && (is_keyframe || matches!(tag.role(), flv::Role::Config)) {
+                tag.demux(&mut items);
+            }
+            match (items.pop(), &self.h264) {
+                (Some(Elementary::VideoConfig(_, config)), _) => self.h264 = Some(config),
+                (Some(Elementary::Video(_, frame)), Some(config)) => {
+                    self.has_intra_refresh |= h264::is_predicted(config.units(&frame.data));
+                }
+                _ => {}
+            }
             match tag.role() {
                 flv::Role::FurtherTrack => return self.drops_tracks = true,
                 flv::Role::Other => return,
@@ -316,6 +355,7 @@ struct Mp4Splitter {
     /// The initialisation segment of the last chunk.
     init: Vec<u8>,
     heard: mp4::HeardTracks,
+    has_intra_refresh: bool,
     /// The first chunks of that, until it is known which of its sound tracks are silent.
     held: Vec<Unchecked>,
     events: Vec<TimedEvent>,
@@ -336,6 +376,12 @@ impl Mp4Splitter {
             self.heard.note(&chunk, init);
             self.events.extend(chunk.events());
             let leading = chunk.samples.iter().filter(|it| it.kind == init.leading_kind());
+            if let (true, mp4::Codec::H264(config), Some(first)) =
+                (chunk.keyframe, &init.tracks[0].codec, leading.clone().next())
+            {
+                let units = config.units(&chunk.bytes[first.data.clone()]);
+                self.has_intra_refresh |= h264::is_predicted(units);
+            }
             let mut cuts = Vec::from_iter(leading.clone().map(|it| it.data.start));
             cuts.first_mut().into_iter().for_each(|first| *first = 0);
             let times = leading.map(|it| (it.dts, it.pts)).collect();

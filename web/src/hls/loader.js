@@ -13,7 +13,8 @@ const CHECKED_BYTES = 1024;
 const LEAST_USEFUL_BYTES = 8192;
 
 /** Whether a stretch of `CHECKED_BYTES` is mostly padding, which any two segments may have in common. */
-const isPadding = (bytes, start) => new Set(bytes.subarray(start, start + CHECKED_BYTES)).size < 128;
+const isPadding = (bytes, start) =>
+  new Set(bytes.subarray(start, start + CHECKED_BYTES)).size < 128;
 
 /** Where the last stretch ends that is not. */
 function endOfCodedData(bytes) {

@@ -248,12 +248,49 @@ fn a_ladder_takes_up_late_sound_between_keyframes_and_loses_no_picture() {
 }
 
 #[test]
+fn late_sound_is_taken_up_at_once_however_long_ago_the_keyframe_was() {
+    for container in ["mpegts -pes_payload_size 0", "flv", FRAGMENTS] {
+        assert_ladder_is_whole("-g 250 -af atrim=start=6", container);
+    }
+}
+
+#[test]
+fn late_sound_costs_intra_refresh_no_picture() {
+    for container in ["mpegts -pes_payload_size 0", "flv", FRAGMENTS] {
+        assert_ladder_is_whole("-g 75 -intra-refresh 1 -af atrim=start=6.1", container);
+    }
+}
+
+#[test]
 fn a_late_language_costs_a_ladder_nothing_of_the_first_nor_of_the_picture() {
     let options = "-g 150 -map 0 -map 1 -map 1 -filter:a:1 atrim=start=7";
     assert_ladder_is_whole(
         options,
         &FRAGMENTS.replace("frag_discont", "frag_discont+negative_cts_offsets"),
     );
+}
+
+#[test]
+fn a_language_that_follows_another_closely_is_whole_too() {
+    let late = "-filter:a:0 atrim=start=5 -filter:a:1 atrim=start=5.6";
+    assert_ladder_is_whole(&format!("-g 100 -map 0 -map 1 -map 1 {late}"), FRAGMENTS);
+}
+
+#[test]
+fn a_pause_just_after_program_tables_costs_a_ladder_no_picture() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    record(&rig, &format!("-t 2.4 {H264} -g 100 -an"), "match.ts");
+    let stream = fs::read(rig.path("match.ts")).unwrap();
+    let is_cut = |at: &usize| stream[at - 187..at - 185] == [0x50, 0];
+    let cut = (188..stream.len()).step_by(188).filter(is_cut).nth(12).unwrap();
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
+    let mut pipe = origin.child.stdin.take().unwrap();
+    pipe.write_all(&stream[..cut]).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    pipe.write_all(&stream[cut..]).unwrap();
+    drop(pipe);
+    origin.succeeds();
+    assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 60);
 }
 
 #[test]

@@ -69,9 +69,9 @@ impl Mp4Headers {
         self.0.tracks.first().map_or(0, |it| it.edit_ticks)
     }
 
-    /// Whether `chunk` has sound in a track that it lacks.
-    pub fn lacks_sound_of(&self, chunk: &[u8]) -> bool {
-        self.0.has_sound_in(chunk)
+    /// The ids of the tracks that it lacks, and in which `chunk` has sound.
+    pub fn lacking_sounds(&self, chunk: &[u8]) -> Vec<u32> {
+        self.0.sounds_in(chunk)
     }
 
     /// Removes any such sound, which ffmpeg would take for pictures, and give up.

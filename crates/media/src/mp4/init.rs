@@ -107,11 +107,11 @@ impl Init {
         word_after_dates(boxes::find(trak, &[b"mdia", b"mdhd"])?)
     }
 
-    /// Whether any of these whole chunks has a run of any audio track.
-    pub fn has_sound_in(&self, chunks: &[u8]) -> bool {
+    /// The audio track of each run of sound in these whole chunks.
+    pub fn sounds_in(&self, chunks: &[u8]) -> Vec<u32> {
         let trafs = boxes::all(chunks, b"moof").flat_map(|moof| boxes::all(moof, b"traf"));
-        let mut ids = trafs.filter_map(|traf| id_after_flags(boxes::find(traf, &[b"tfhd"])?));
-        ids.any(|id| self.audio.iter().any(|track| track.id == id))
+        let ids = trafs.filter_map(|traf| id_after_flags(boxes::find(traf, &[b"tfhd"])?));
+        ids.filter(|&id| self.audio.iter().any(|track| track.id == id)).collect()
     }
 
     fn has_track(&self, id: Option<u32>) -> bool {

@@ -353,6 +353,39 @@ fn sound_goes_on_in_good_time_while_there_is_no_picture() {
 }
 
 #[test]
+fn pictures_that_a_ladder_held_through_a_still_leave_no_gap_in_the_sound() {
+    // It ends just after the sound has begun to go on alone, well after, or after a step that is taken for a jump.
+    for end in [118, 300, 700] {
+        let picture = |n| pes(VIDEO_PID, n % GOP == 0, at(n), &coded(n % 200));
+        let input = muxed(USUAL, 0..800, |n| match n {
+            _ if n == end => (17..26).flat_map(picture).collect(),
+            _ if n == end + 1 => [26, n].map(picture).concat(),
+            _ => picture(n).repeat((!(17..end).contains(&n)).into()),
+        });
+        let ts = as_ts(&packaged(&input)).concat();
+        let sound = ts.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == AUDIO_PID);
+        let times = sound.filter_map(Packet::dts_and_pts).map(|(_, pts)| pts);
+        assert!(times.eq((0..800).map(|n| at(n).unwrap().0 as i64)), "{end}");
+    }
+}
+
+#[test]
+fn a_transcoder_is_not_replaced_for_a_long_still_through_which_the_input_goes_on() {
+    let jumps = |is_sent: fn(u64) -> bool| {
+        let (mut splitter, mut pieces) = (Splitter::default(), Vec::new());
+        for n in (0..800).filter(|&n| is_sent(n)) {
+            let has_picture = !(20..700).contains(&n);
+            let video =
+                |n| pes(VIDEO_PID, n % GOP == 0, at(n), &coded(n % 200)).repeat(has_picture.into());
+            let input = muxed(USUAL, n..n + 1, video);
+            pieces.extend(splitter.push(at_ms(n as i64 * 64 / 3), &input).unwrap());
+        }
+        pieces.iter().skip(1).filter(|it| it.is_discontinuity).count()
+    };
+    assert_eq!([jumps(|_| true), jumps(|n| !(20..700).contains(&n))], [0, 1]);
+}
+
+#[test]
 fn sound_that_is_lost_at_a_change_of_layout_is_reported() {
     let mut reads = ENCODER.flv();
     reads.insert(10, tag(8, 400, &[b"\xaf\0\x11\xb0"]));
@@ -412,6 +445,22 @@ fn a_browser_is_given_sound_that_changes_its_layout_between_keyframes() {
         }
     }
     assert!(given.len() > 190 && sent.starts_with(&given), "{} frames", given.len());
+}
+
+#[test]
+fn an_mp4_export_has_sound_that_changes_its_layout_between_keyframes() {
+    let ((sent, parts), mut exporter) = (changing_sound(), crate::Exporter::new(Format::Mp4));
+    let mut exported =
+        Vec::from_iter(parts.iter().flat_map(|it| exporter.push_bytes(&it.bytes, it.keyframe)));
+    exported.extend(exporter.finish());
+    let mut got = Vec::new();
+    for file in exported.chunk_by(|_, next| next.begins_file.is_none()) {
+        let file = Vec::from_iter(file.iter().flat_map(|it| it.bytes.clone()));
+        let init = mp4::Init::parse(file.clone(), 0).unwrap();
+        let mp4::Codec::Aac(config) = &init.track(Kind::Audio).unwrap().codec else { panic!() };
+        got.extend(samples(&file, Kind::Audio).iter().map(|it| config.adts(&it.2).unwrap()));
+    }
+    assert!(got.len() > 190 && sent.starts_with(&got), "{} frames", got.len());
 }
 
 #[test]

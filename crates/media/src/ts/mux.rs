@@ -230,7 +230,7 @@ fn pes(stream_id: u8, pts: i64, dts: i64, payload: &[u8]) -> Vec<u8> {
 }
 
 /// A table of one section, for program 1, that fills a packet.
-fn section(table_id: u8, version: u8, body: &[u8]) -> Vec<u8> {
+pub(super) fn section(table_id: u8, version: u8, body: &[u8]) -> Vec<u8> {
     let header = [table_id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1 | version << 1, 0, 0];
     let section = [&header, body].concat();
     section_payload(&[&section[..], &crc32(&section).to_be_bytes()].concat())

@@ -197,7 +197,7 @@ impl<'a> Packet<'a> {
     }
 
     /// The body of the table that begins here, or as much of it as this packet holds.
-    fn table(self, table_id: u8) -> Option<&'a [u8]> {
+    pub(super) fn table(self, table_id: u8) -> Option<&'a [u8]> {
         let section = self.section()?;
         let end_before_crc = (3 + length_at(section.get(1..3)?)).checked_sub(4)?;
         section.get(8..end_before_crc.min(section.len())).filter(|_| section[0] == table_id)

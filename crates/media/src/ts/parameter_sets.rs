@@ -15,6 +15,8 @@ pub(crate) struct ParameterSetKeeper {
     opening: Option<Vec<u8>>,
     /// The latest, with their start codes.
     sets: Vec<u8>,
+    /// Some keyframe has needed earlier pictures.
+    pub has_intra_refresh: bool,
 }
 
 impl ParameterSetKeeper {
@@ -31,6 +33,7 @@ impl ParameterSetKeeper {
             opening.extend(packet.payload());
             let units = h264::split_annex_b(opening);
             if units.iter().any(|it| h264::is_slice(it[0])) || opening.len() > MAX_OPENING_BYTES {
+                self.has_intra_refresh |= h264::is_predicted(units.iter().copied());
                 if h264::Config::from_units(&units).is_some() {
                     let sets = units
                         .iter()

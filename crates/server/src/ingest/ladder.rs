@@ -10,9 +10,8 @@ const AUDIO_KBPS: u64 = 64;
 pub(super) const CONTAINER_KBPS: u64 = 24;
 /// A viewer can start or switch once a second, and a gap in the input is not made up for with more
 /// keyframes. No rendition may add a keyframe at a scene cut.
-const ENCODING: &str = "-map 0:a:u? -c:a aac -ac 2 -ar 48000 -c:v libx264 -preset veryfast \
-    -tune zerolatency -pix_fmt yuv420p -force_key_frames:v expr:not(lte(floor(t),floor(prev_forced_t))) -g 1000 -sc_threshold 0 \
-    -pes_payload_size 0";
+const ENCODING: &str = "-map 0:a:u? -c:v libx264 -preset veryfast \
+    -tune zerolatency -pix_fmt yuv420p -force_key_frames:v expr:not(lte(floor(t),floor(prev_forced_t))) -g 1000 -sc_threshold 0";
 /// Every picture keeps its own time, where ffmpeg would hold all to the frame rate of the first second.
 /// x264 must then share out its bits by those times, or it overshoots several times over.
 const ANY_FRAME_RATE: &str = "-enc_time_base:v 1/90000 -x264-params force-cfr=0";
@@ -59,5 +58,10 @@ pub(super) fn options(ladder: &[Rung], skipped: Option<RangeInclusive<i64>>) -> 
             kbps / 2
         )
     });
-    format!("{}{ENCODING} {ANY_FRAME_RATE} -b:a {AUDIO_KBPS}k", tracks.collect::<String>())
+    format!("{}{ENCODING} {ANY_FRAME_RATE} {}", tracks.collect::<String>(), sound_options())
+}
+
+/// Those for its sound, of which each frame is put out as soon as it is made.
+pub(super) fn sound_options() -> String {
+    format!("-c:a aac -ac 2 -ar 48000 -b:a {AUDIO_KBPS}k -pes_payload_size 0")
 }

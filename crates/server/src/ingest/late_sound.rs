@@ -39,8 +39,13 @@ impl LateSound {
 
     /// Whether an ffmpeg that began now would hear a track that this one, which has `encoded`, lacks.
     pub fn is_missed(&self, encoded: usize) -> bool {
+        self.tracks.len() > encoded && self.late_tracks().next().is_some()
+    }
+
+    /// Those that have begun after a silence, and have not stopped again.
+    pub fn late_tracks(&self) -> impl Iterator<Item = u16> {
         let is_back = |it: &Heard| it.is_late && self.elapsed - it.last <= SILENCE_TICKS;
-        self.tracks.len() > encoded && self.tracks.values().any(is_back)
+        self.tracks.iter().filter(move |(_, it)| is_back(it)).map(|(&track, _)| track)
     }
 }
 

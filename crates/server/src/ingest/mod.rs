@@ -10,6 +10,7 @@ mod operator;
 mod replay;
 mod rtmp;
 mod sender;
+mod sound_encoder;
 mod source;
 mod source_keyframes;
 mod srt;

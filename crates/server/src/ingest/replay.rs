@@ -1,20 +1,27 @@
 //! Lets another ffmpeg take over between two keyframes. See journal 625.
 //!
 //! It is given the input again from the last keyframe, and encodes only the pictures that are new.
+//! Where that cannot be done, the latest of it is for an ffmpeg that encodes only sound. See journal 821.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use swarmcast_media::Piece;
+use swarmcast_proto::TimeDelta;
 
 /// More than this, or than 4 s, would take too long to decode again.
 pub const MAX_BYTES: usize = 16 << 20;
 const MAX_TICKS: i64 = 360_000;
+/// It never takes this long to notice that sound is being missed.
+const KEPT_FOR_SOUND: TimeDelta = TimeDelta::secs(4);
 
-/// The input since a keyframe.
+/// The input since a keyframe, or the end of that.
 pub struct Replay {
     /// What a decoder needed first, at that keyframe.
     pub headers: Vec<u8>,
-    pub pieces: Vec<Vec<u8>>,
+    pub pieces: VecDeque<Piece>,
+    /// It begins at the keyframe, and is short enough to decode again.
+    pub is_whole: bool,
     len: usize,
     /// When the earliest and the latest of its pictures are shown.
     shown: RangeInclusive<i64>,
@@ -26,25 +33,33 @@ impl Replay {
         if piece.is_discontinuity || piece.start.is_some() {
             *replay = piece.start.clone().zip(piece.frames.first()).map(|(headers, first)| Self {
                 headers,
-                pieces: Vec::new(),
+                pieces: VecDeque::new(),
+                is_whole: true,
                 len: 0,
                 shown: first.ticks()..=first.ticks(),
             });
         }
-        let Some(Self { pieces, len, shown, .. }) = replay else { return };
-        pieces.push(piece.bytes.clone());
+        let Some(Self { pieces, is_whole, len, shown, .. }) = replay else { return };
+        pieces.push_back(piece.clone());
         *len += piece.bytes.len();
         for ticks in piece.frames.iter().map(|it| it.ticks()) {
             *shown = ticks.min(*shown.start())..=ticks.max(*shown.end());
         }
-        replay.take_if(|it| it.len > MAX_BYTES || it.shown.end() - it.shown.start() > MAX_TICKS);
+        *is_whole &= *len <= MAX_BYTES && shown.end() - shown.start() <= MAX_TICKS;
+        while let Some(first) = pieces.front().filter(|_| !*is_whole && pieces.len() > 1)
+            && (*len > MAX_BYTES || piece.came - first.came > KEPT_FOR_SOUND)
+        {
+            *len -= first.bytes.len();
+            pieces.pop_front();
+        }
     }
 
     /// If one ffmpeg can end within `piece`: how many of its bytes that one needs, and when the pictures
     /// up to there are shown. A B-frame comes after a picture that is shown later, and cannot be parted from it.
     pub fn cut_in(&self, piece: &Piece) -> Option<(usize, RangeInclusive<i64>)> {
         let times = Vec::from_iter(piece.frames.iter().map(|it| it.ticks()));
-        let mut cuts = piece.cuts.iter().enumerate().filter(|_| !piece.lacks_picture);
+        let mut cuts =
+            piece.cuts.iter().enumerate().filter(|_| self.is_whole && !piece.lacks_picture);
         cuts.find_map(|(nth, &cut)| {
             let latest = times[..nth].iter().copied().fold(*self.shown.end(), i64::max);
             let is_clean = times[nth..].iter().all(|&it| it > latest);
@@ -88,9 +103,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue"]
-    fn late_sound_is_taken_up_at_once_however_long_ago_the_keyframe_was() {
-        assert!(after(&Vec::from_iter(0..100)).is_some());
-        assert!(after(&Vec::from_iter(0..200)).is_some(), "known issue: it waits for the next");
+    fn no_more_than_four_seconds_are_decoded_again() {
+        let can_cut_at = |n| after(&Vec::from_iter(0..n)).unwrap().cut_in(&piece(&[n])).is_some();
+        assert!(can_cut_at(100) && !can_cut_at(200));
     }
 }

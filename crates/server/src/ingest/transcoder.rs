@@ -2,10 +2,12 @@
 //!
 //! ffmpeg keeps the input's timestamps, so each frame that comes out is dated by when it went in.
 //! When ffmpeg falls behind, its input is dropped up to a fresh keyframe. When it dies or hangs,
-//! another takes over at the next keyframe. When sound begins that it has not heard, one does at once.
+//! another takes over at the next keyframe. When the first sound begins late, one does at once if it can.
+//! Any other late sound is encoded by an ffmpeg of its own, beside the ladder's.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Write};
+use std::mem;
 use std::ops::RangeInclusive;
 use std::process::{ChildStdin, Stdio};
 use std::sync::Arc;
@@ -14,7 +16,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use swarmcast_media::ts::SoundHandover;
+use swarmcast_media::ts::{SoundHandover, SoundMerger};
 use swarmcast_media::{MediaTime, Mp4Headers, Piece, Splitter, TimedEvent};
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -22,6 +24,7 @@ use super::ffmpeg::{Ffmpeg, Process};
 use super::late_sound::LateSound;
 use super::operator::Operator;
 use super::replay::{self, Replay};
+use super::sound_encoder::SoundEncoder;
 use super::source::{Source, TimestampedBytes};
 use super::{IngestError, Rung};
 use crate::clock;
@@ -53,6 +56,13 @@ const HANG_FRAMES: usize = 50;
 const HANG_TIME: TimeDelta = TimeDelta::secs(6);
 /// Or if this many pieces await its pipe.
 const QUEUE: usize = 16_384;
+/// This many reads of its output may await their reader, so that neither thread waits for the other to run.
+const READS: usize = 16;
+
+/// Late sound waits no longer for a ladder that has put out nothing for this long.
+const IDLE_TIME: TimeDelta = TimeDelta::secs(1);
+/// The packager takes no more tracks of sound.
+const MAX_SOUNDS: usize = 8;
 
 /// Events that may await ffmpeg's next output.
 const MAX_EVENTS: usize = 64;
@@ -75,7 +85,7 @@ pub fn start(
             run: None,
             splitter: Splitter::default(),
             replay: None,
-            handover: Arc::default(),
+            last_read: clock::now(),
         };
         let outcome = feeder.feed(input);
         feeder.finish_run();
@@ -96,6 +106,8 @@ struct Arrivals {
     unanswered: (usize, Option<Instant>),
     /// How many sound tracks come out, once any picture has.
     encoded_sounds: Option<usize>,
+    /// The input's id for each of those.
+    sound_ids: Vec<u32>,
     last_output: Option<MediaTime>,
 }
 
@@ -106,6 +118,7 @@ impl Arrivals {
             earliest,
             unanswered: (0, None),
             encoded_sounds: None,
+            sound_ids: Vec::new(),
             last_output: None,
         }
     }
@@ -147,15 +160,24 @@ impl Arrivals {
     }
 }
 
-/// What one ffmpeg writes, dated by when it reached the origin.
+/// What has been read from one of a run's processes.
+enum Read {
+    /// `None` at its end.
+    Main(Option<Result<TimestampedBytes, IngestError>>),
+    /// Whole packets from a [`SoundEncoder`].
+    Sound(Vec<u8>),
+}
+
+/// What one ffmpeg writes, with the sound that others add, dated by when it reached the origin.
 pub struct Output {
-    ffmpeg: Ffmpeg,
+    process: Process,
+    reads: Receiver<Read>,
     splitter: Splitter,
     pieces: VecDeque<Piece>,
-    has_ended: bool,
-    handover: Arc<Mutex<SoundHandover>>,
-    /// Until its first piece: how many renditions it has, and whether it takes over between keyframes.
-    beginning: Option<(usize, bool)>,
+    /// When the last of those came out.
+    active_at: Instant,
+    merger: SoundMerger,
+    handover: SoundHandover,
     /// Dropping this tells the feeder that all has been read.
     _reader: Sender<()>,
     arrivals: Arc<Mutex<Arrivals>>,
@@ -163,31 +185,64 @@ pub struct Output {
 
 impl Output {
     fn read(&mut self) -> Result<Option<TimestampedBytes>, IngestError> {
-        while self.pieces.is_empty() && !self.has_ended {
-            self.pieces.extend(match self.ffmpeg.next().transpose()? {
-                Some((left, bytes)) => self.splitter.push(left, &bytes)?,
-                None => {
-                    self.has_ended = true;
-                    self.splitter.finish()?
+        loop {
+            if let Some(piece) = self.pieces.pop_front() {
+                return Ok(Some(self.pass(piece)));
+            }
+            match self.reads.recv() {
+                Ok(Read::Main(read)) => self.pieces.extend(match read.transpose()? {
+                    Some((left, bytes)) => self.splitter.push(left, &bytes)?,
+                    None => self.splitter.finish()?,
+                }),
+                Ok(Read::Sound(packets)) => {
+                    self.merger.push_sound(&packets);
+                    if clock::now() - self.active_at > IDLE_TIME
+                        && let Some(sound) = self.flush()
+                    {
+                        return Ok(Some(sound));
+                    }
                 }
-            });
+                Err(_) => return Ok(self.flush()),
+            }
         }
-        let Some(Piece { bytes, start, frames, .. }) = self.pieces.pop_front() else {
-            return Ok(None);
-        };
-        let mut handover = self.handover.lock();
-        if let Some((renditions, takes_over)) = self.beginning.take() {
-            handover.begin(renditions, self.ffmpeg.sound_ids(), takes_over);
-        }
-        let bytes = handover.apply(&bytes);
+    }
+
+    fn flush(&mut self) -> Option<TimestampedBytes> {
+        let sound = self.merger.flush();
+        (!sound.is_empty()).then(|| (self.arrivals.lock().earliest, sound))
+    }
+
+    fn pass(&mut self, Piece { bytes, start, frames, .. }: Piece) -> TimestampedBytes {
         let mut arrivals = self.arrivals.lock();
+        let bytes = self.merger.push_ladder(self.handover.apply(&bytes), start.is_some());
+        self.active_at = clock::now();
         arrivals.encoded_sounds = self.splitter.listed_sounds();
         // Only at a keyframe is it certain that no bytes of an earlier frame come first.
         start.and(frames.first()).into_iter().for_each(|&frame| arrivals.on_output(frame));
         let came = arrivals.earliest;
         frames.into_iter().for_each(|frame| arrivals.on_output(frame));
-        Ok(Some((came, bytes)))
+        (came, bytes)
     }
+}
+
+impl Drop for Output {
+    fn drop(&mut self) {
+        self.process.kill();
+    }
+}
+
+/// Reads to the end, or until the [`Output`] has gone.
+fn forward(mut ffmpeg: Ffmpeg, reads: &SyncSender<Read>, arrivals: &Mutex<Arrivals>) {
+    let mut read = ffmpeg.next();
+    let ids = ffmpeg.sound_ids();
+    arrivals.lock().sound_ids = ids;
+    while let Some(Ok(_)) = read {
+        if reads.send(Read::Main(read)).is_err() {
+            return;
+        }
+        read = ffmpeg.next();
+    }
+    let _ = reads.send(Read::Main(read));
 }
 
 impl Iterator for Output {
@@ -206,27 +261,52 @@ struct Feeder {
     run: Option<Run>,
     splitter: Splitter,
     replay: Option<Replay>,
-    /// For the outputs, which are read one after another.
-    handover: Arc<Mutex<SoundHandover>>,
+    /// The date of the last read. A piece may be much older, if it has tables from before a pause in the input.
+    last_read: Instant,
 }
 
 /// The feeder's side of one ffmpeg.
 struct Run {
     process: Process,
     /// To the thread that writes its pipe, so that the input is read and dated whatever ffmpeg does.
-    pipe: SyncSender<Piece>,
+    /// Each piece comes with the date of the read that completed it.
+    pipe: SyncSender<(Instant, Piece)>,
     arrivals: Arc<Mutex<Arrivals>>,
     until_read: Receiver<()>,
     late_sound: LateSound,
-    /// What it was told of MP4, and whether sound has since come in a track that this lacks.
+    /// What it was told of MP4, and the tracks that this lacks in which sound has since come.
     mp4: Option<Mp4Headers>,
-    has_withheld: bool,
+    withheld: BTreeSet<u32>,
+    /// By the ids of their tracks.
+    sound_encoders: BTreeMap<u32, SoundEncoder>,
+    /// For those. The output ends when this has gone, and they have.
+    reads: SyncSender<Read>,
 }
 
 impl Run {
     fn misses_sound(&self) -> bool {
         let encoded = self.arrivals.lock().encoded_sounds;
-        self.has_withheld || encoded.is_some_and(|it| self.late_sound.is_missed(it))
+        !self.withheld.is_empty() || encoded.is_some_and(|it| self.late_sound.is_missed(it))
+    }
+
+    /// Whether it misses sound that no other ffmpeg encodes.
+    fn loses_sound(&self) -> bool {
+        let encoders = &self.sound_encoders;
+        self.misses_sound() && (encoders.is_empty() || encoders.values().any(|it| it.has_exited()))
+    }
+
+    /// A track that it misses, and that could yet have an encoder of its own.
+    fn missed_track(&self) -> Option<u32> {
+        let own = self.arrivals.lock().sound_ids.clone();
+        let late = self.late_sound.late_tracks().map(u32::from).filter(|id| !own.contains(id));
+        let mut missed = late.chain(self.withheld.iter().copied());
+        let has_room = own.len() + self.sound_encoders.len() < MAX_SOUNDS;
+        missed.find(|id| has_room && !self.sound_encoders.contains_key(id))
+    }
+
+    fn has_sound_of(&self, id: u32, piece: &Piece) -> bool {
+        piece.sounds.iter().any(|&it| u32::from(it) == id)
+            || self.mp4.iter().any(|it| it.lacking_sounds(&piece.bytes).contains(&id))
     }
 
     /// It has exited, and was given the pictures that are `shown` in these ticks. Returns their times by its own clock.
@@ -248,6 +328,7 @@ impl Feeder {
     fn feed(&mut self, input: impl Source) -> Result<(), IngestError> {
         for read in input {
             let (came, bytes) = read?;
+            self.last_read = came;
             self.splitter.push(came, &bytes)?.into_iter().try_for_each(|piece| self.pass(piece))?;
             for event in self.splitter.take_events() {
                 let time =
@@ -269,12 +350,13 @@ impl Feeder {
         if piece.is_discontinuity {
             self.finish_run();
         }
-        if let Some(Run { mp4: Some(headers), has_withheld, .. }) = &mut self.run {
-            *has_withheld |= headers.lacks_sound_of(&piece.bytes);
+        if let Some(Run { mp4: Some(headers), withheld, .. }) = &mut self.run {
+            withheld.extend(headers.lacking_sounds(&piece.bytes));
         }
         let mut lead = self.take_over(now, &piece)?;
+        self.add_sound_encoders(&piece)?;
         if let Some(headers) = &piece.start {
-            if self.run.as_ref().is_some_and(Run::misses_sound) {
+            if self.run.as_ref().is_some_and(Run::loses_sound) {
                 self.finish_run();
             }
             if self.run.is_none() && now - piece.came > MAX_WAIT {
@@ -290,11 +372,12 @@ impl Feeder {
         }
         if let Some(run) = &mut self.run {
             run.late_sound.note(&piece);
+            run.sound_encoders.values().for_each(|it| it.write(piece.bytes.clone()));
             run.withhold_from(&mut piece.bytes);
         }
         piece.bytes.splice(..0, lead);
         if let Some(run) = &self.run
-            && let Err(TrySendError::Full(_)) = run.pipe.try_send(piece)
+            && let Err(TrySendError::Full(_)) = run.pipe.try_send((self.last_read, piece))
         {
             run.process.kill();
         }
@@ -304,7 +387,9 @@ impl Feeder {
     /// If sound is being missed, and one ffmpeg can end within `piece`, has another go on from there.
     /// Returns what that must be given first.
     fn take_over(&mut self, now: Instant, piece: &Piece) -> Result<Vec<u8>, IngestError> {
-        let is_due = |run: &&Run| run.misses_sound() && now - piece.came < RESUME_AGE;
+        let is_due = |run: &&Run| {
+            run.misses_sound() && self.can_replace(run) && now - piece.came < RESUME_AGE
+        };
         let Some(run) = self.run.as_ref().filter(is_due) else { return Ok(Vec::new()) };
         let cut = self.replay.as_ref().and_then(|it| it.cut_in(piece));
         let Some(((len, shown), replay)) = cut.and_then(|cut| Some((cut, self.replay.take()?)))
@@ -314,14 +399,46 @@ impl Feeder {
         let mut bytes = piece.bytes.clone();
         run.withhold_from(&mut bytes);
         bytes.truncate(len);
-        let _ = run.pipe.try_send(Piece { bytes, frames: Vec::new(), ..piece.clone() });
+        let _ = run
+            .pipe
+            .try_send((self.last_read, Piece { bytes, frames: Vec::new(), ..piece.clone() }));
         let skipped = self.finish_run().map(|run| run.encoded(shown));
         let mut lead = self.start_run(piece, &replay.headers, skipped)?;
-        for mut bytes in replay.pieces {
+        for mut bytes in self.replay.insert(replay).pieces.iter().map(|it| it.bytes.clone()) {
             self.run.iter().for_each(|run| run.withhold_from(&mut bytes));
             lead.extend(bytes);
         }
         Ok(lead)
+    }
+
+    /// Whether another ffmpeg could have the next picture whole and in time, and disturb no sound.
+    fn can_replace(&self, run: &Run) -> bool {
+        self.replay.as_ref().is_some_and(|it| it.is_whole)
+            && !self.splitter.has_intra_refresh()
+            && run.sound_encoders.is_empty()
+            && run.arrivals.lock().encoded_sounds == Some(0)
+    }
+
+    /// Gives each track that is being missed an ffmpeg of its own, unless one can still take over all.
+    fn add_sound_encoders(&mut self, next: &Piece) -> Result<(), IngestError> {
+        let is_due =
+            |run: &Run| run.misses_sound() && (next.start.is_some() || !self.can_replace(run));
+        let (true, Some(run), Some(replay)) =
+            (self.run.as_ref().is_some_and(is_due), &mut self.run, &self.replay)
+        else {
+            return Ok(());
+        };
+        while let Some(id) = run.missed_track() {
+            let (nth, reads) = (run.sound_encoders.len(), run.reads.clone());
+            let on_packets = move |packets| reads.send(Read::Sound(packets)).is_ok();
+            let encoder = SoundEncoder::start(nth, id, READ_PIPE, &self.operator, on_packets)?;
+            let mut lead = [self.splitter.tables(), &replay.headers].concat();
+            let since = replay.pieces.iter().skip_while(|it| !run.has_sound_of(id, it));
+            since.for_each(|it| lead.extend(&it.bytes));
+            encoder.write(lead);
+            run.sound_encoders.insert(id, encoder);
+        }
+        Ok(())
     }
 
     /// Starts an ffmpeg that encodes no picture in the `skipped` ticks. Returns the headers to give it.
@@ -333,7 +450,7 @@ impl Feeder {
     ) -> Result<Vec<u8>, IngestError> {
         let mp4 = self.splitter.mp4_headers(headers);
         let headers = mp4.as_ref().map_or(headers, Mp4Headers::bytes).into();
-        let beginning = Some((self.ladder.len(), skipped.is_some()));
+        let handover = SoundHandover::new(self.ladder.len(), skipped.is_some());
         let probe = match &skipped {
             None => format!("-analyzeduration {PROBE_MICROS}"),
             Some(ticks) => {
@@ -352,27 +469,41 @@ impl Feeder {
         let (shared, operator) = (arrivals.clone(), self.operator.clone());
         thread::spawn(move || write_fresh(queued, stdin, &shared, &operator));
         let (reader, until_read) = mpsc::channel();
+        let (reads, receiver) = mpsc::sync_channel(READS);
+        let (sender, shared) = (reads.clone(), arrivals.clone());
+        thread::spawn(move || forward(ffmpeg, &sender, &shared));
         let output = Output {
-            ffmpeg,
+            process: process.clone(),
+            reads: receiver,
             splitter: Splitter::default(),
             pieces: VecDeque::new(),
-            has_ended: false,
-            handover: self.handover.clone(),
-            beginning,
+            active_at: clock::now(),
+            merger: SoundMerger::new(self.ladder.len()),
+            handover,
             _reader: reader,
             arrivals: arrivals.clone(),
         };
         self.outputs.send(Ok(output)).map_err(|_| io::Error::other("its reader has gone"))?;
-        let late_sound = LateSound::default();
-        self.run =
-            Some(Run { process, pipe, arrivals, until_read, late_sound, mp4, has_withheld: false });
+        let (late_sound, withheld, sound_encoders) = Default::default();
+        self.run = Some(Run {
+            process,
+            pipe,
+            arrivals,
+            until_read,
+            late_sound,
+            mp4,
+            withheld,
+            sound_encoders,
+            reads,
+        });
         Ok(headers)
     }
 
     /// Closes ffmpeg's input, and lets it put out what it holds.
     fn finish_run(&mut self) -> Option<Run> {
         let mut run = self.run.take()?;
-        run.pipe = mpsc::sync_channel(0).0;
+        (run.pipe, run.reads) = (mpsc::sync_channel(0).0, mpsc::sync_channel(0).0);
+        mem::take(&mut run.sound_encoders).into_values().for_each(SoundEncoder::finish);
         run.process.wait();
         Some(run)
     }
@@ -380,17 +511,17 @@ impl Feeder {
 
 /// Writes ffmpeg's input, less any backlog.
 fn write_fresh(
-    queued: Receiver<Piece>,
+    queued: Receiver<(Instant, Piece)>,
     mut stdin: ChildStdin,
     arrivals: &Mutex<Arrivals>,
     operator: &Operator,
 ) -> io::Result<()> {
     let mut is_dropping = false;
-    for (nth, Piece { came, bytes, start, frames, .. }) in queued.into_iter().enumerate() {
-        let now = clock::now();
+    for (nth, (completed, piece)) in queued.into_iter().enumerate() {
+        let (now, Piece { came, bytes, start, frames, .. }) = (clock::now(), piece);
         // The first piece has the headers. One with no picture costs ffmpeg little, however old it is.
         let may_drop = nth > 0 && !frames.is_empty();
-        if may_drop && (now - came > MAX_WAIT || arrivals.lock().is_behind(now)) {
+        if may_drop && (now - completed > MAX_WAIT || arrivals.lock().is_behind(now)) {
             is_dropping = true;
             operator.warn_of_backlog();
         } else if start.is_some() && now - came < RESUME_AGE {

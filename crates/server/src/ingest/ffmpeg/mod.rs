@@ -70,12 +70,30 @@ impl Ffmpeg {
         operator: &Operator,
     ) -> Result<(Option<ChildStdin>, Self), IngestError> {
         let tracks = if rungs.is_empty() { COPY.into() } else { ladder::options(rungs, skipped) };
+        let options = input.into_iter().map(String::from).chain(tracks.split(' ').map(Into::into));
+        Self::start(options, stdin, rungs.is_empty(), operator)
+    }
+
+    /// One that reads a pipe, and encodes only the sound that `options` name.
+    pub fn spawn_for_sound(
+        options: &str,
+        operator: &Operator,
+    ) -> Result<(ChildStdin, Self), IngestError> {
+        let options = options.split(' ').map(Into::into);
+        let (stdin, mut ffmpeg) = Self::start(options, Stdio::piped(), false, operator)?;
+        // The ladder's own says which tracks are left out.
+        ffmpeg.dropped = Some(Vec::new());
+        Ok((stdin.expect("it was piped"), ffmpeg))
+    }
+
+    fn start(
+        options: impl Iterator<Item = String>,
+        stdin: Stdio,
+        is_copy: bool,
+        operator: &Operator,
+    ) -> Result<(Option<ChildStdin>, Self), IngestError> {
         let mut command = Command::new("ffmpeg");
-        command
-            .args(LOGGING.split(' '))
-            .args(input)
-            .args(tracks.split(' '))
-            .args(WRITE_TS.split(' '));
+        command.args(LOGGING.split(' ')).args(options).args(WRITE_TS.split(' '));
         command.stdin(stdin).stdout(Stdio::piped()).stderr(Stdio::piped());
         let timestamper = IngestTimestamper::since(clock::now());
         // Ctrl-C is for the origin alone.
@@ -84,7 +102,7 @@ impl Ffmpeg {
         let output = PipeReader { input: child.stdout.take().expect("it was piped"), timestamper };
         let log = Log::follow(child.stderr.take().expect("it was piped"));
         let (stdin, process) = (child.stdin.take(), Process::new(child));
-        let (is_copy, operator) = (rungs.is_empty(), operator.clone());
+        let operator = operator.clone();
         Ok((
             stdin,
             Self {
