@@ -1,6 +1,6 @@
 # Old pictures that no program can remove
 
-[Three bugs](385-old-pictures-that-remain.md) still let old video be seen. This entry goes through what was left to try. All three stay [known issues](../README.md#known-issues).
+[Three bugs](385-old-pictures-that-remain.md) still let old video be seen. This entry goes through what was left to try. All three stay [known issues](../README.md#known-issues), the last [only in part](701-a-twin-for-picture-in-picture.md).
 
 ## A browser that wakes
 
@@ -42,5 +42,5 @@ The window can be handed to a second video element, whose frames pass through a 
 When no frame has come for a while, the worker writes black ones. In one run in Chromium, the window then had no picture 10 s into a hold of the page's thread.
 The black frames must be made from bytes. With frames from an `OffscreenCanvas`, the picture stayed.
 
-It is not in the player. The picture did not come back after the hold, presumably because the captured track ends when the element is emptied.
+[Journal 701](701-a-twin-for-picture-in-picture.md) finished it. In this trial the picture did not come back after the hold, presumably because the captured track ends when the element is emptied.
 The window's buttons would have to be passed on to the real element, the site would hear that the window had closed, and encrypted video cannot be captured.

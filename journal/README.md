@@ -390,6 +390,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [605. Two tests of the screen that relied on luck](605-two-tests-that-relied-on-luck.md)
 - [607. Motion after slides](607-motion-after-slides.md)
 - [608. A seek into a slide](608-a-seek-into-a-slide.md)
+- [701. Picture-in-picture kept an old picture while the page was busy](701-a-twin-for-picture-in-picture.md)
 
 ## Bugs of 0.3: admission and places
 

@@ -2,14 +2,13 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isPadded, packetsOf, readTimestamps, unitStart } from "../src/ts-packets.js";
-import { Origin, scratchFolder } from "./rig/broadcast.js";
 import { read, until } from "./rig/browser.js";
-import { FRAMES_PER_S, TS_PACKET, VIDEO_PID, loadClip, playClip } from "./rig/clip.js";
-import { Stage, expectMotion } from "./rig/stage.js";
+import { FRAMES_PER_S, VIDEO_PID, loadClip } from "./rig/clip.js";
+import { watch } from "./rig/own-element.js";
+import { expectMotion } from "./rig/stage.js";
 
 const AUDIO_PID = VIDEO_PID + 1;
 const KEYFRAME_MS = 2000;
@@ -18,36 +17,6 @@ const CONTAINERS = { "MPEG-TS": [], CMAF: ["--repackage"] };
 const pidOf = (packet) => packet.readUInt16BE(1) & 0x1fff;
 const ptsOf = (frame) =>
   [...packetsOf(frame)].map((it) => readTimestamps(it)).find((it) => it?.kind === "video").pts;
-
-/** A page that plays, and counts its video's `events`. The origin is given the packets that `feed.keeps`. */
-async function watch(t, flags = []) {
-  const stage = new Stage(t);
-  const [origin, feed] = [await Origin.start(await stage.host(), undefined, flags), {}];
-  const input = origin.process.stdin;
-  const { write } = input;
-  input.write = (frame) => {
-    const packets = Array.from({ length: frame.length / TS_PACKET }, (_, nth) =>
-      frame.subarray(nth * TS_PACKET, (nth + 1) * TS_PACKET),
-    );
-    return write.call(input, Buffer.concat(packets.filter(feed.keeps ?? (() => true))));
-  };
-  const folder = scratchFolder(stage.network);
-  writeFileSync(
-    `${folder}/index.html`,
-    `<video id="video" controls autoplay muted style="width: 100%"></video>
-     <script src="swarmcast.js"></script><script>
-       window.events = { emptied: 0, error: 0 };
-       for (const name in events) video.addEventListener(name, () => (events[name] += 1));
-       window.player = new Swarmcast();
-       player.attachMedia(video);
-       player.loadSource("${origin.link}");
-     </script>`,
-  );
-  const page = await stage.visit(await stage.site(folder));
-  playClip(loadClip(120), input, Date.now());
-  await expectMotion(page);
-  return { page, feed };
-}
 
 /** Waits until the element has been emptied once more after `act` has run in the page. */
 async function expectEmptied(page, act) {

@@ -3,8 +3,10 @@
 import init from "../../core/core.js";
 import { Port } from "../port.js";
 import { Member } from "./member.js";
+import { Mirror } from "./mirror.js";
 
 let member;
+let mirror;
 
 const port = new Port(self, (method, ...details) =>
   method in lifecycle ? lifecycle[method](...details) : member?.take(method, ...details),
@@ -19,6 +21,10 @@ const lifecycle = {
       port.call("failed");
     }
   },
+
+  /** Another worker of the same source serves picture-in-picture, and has no core. */
+  mirror: (writable) => (mirror = new Mirror(writable, port)),
+  show: (...details) => mirror.show(...details),
 
   join(options) {
     try {

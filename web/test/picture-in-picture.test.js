@@ -1,0 +1,64 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { knownIssue } from "./rig/known-issue.js";
+import { watch } from "./rig/own-element.js";
+import { expectMotion } from "./rig/stage.js";
+
+/** Runs in the page. Holds its thread until picture-in-picture is black, and says whether it came to be in time. */
+function holdUntilSmallWindowIsBlack(mostMs) {
+  const context = new OffscreenCanvas(8, 8).getContext("2d", { willReadFrequently: true });
+  for (const began = Date.now(); ;) {
+    context.drawImage(document.pictureInPictureElement, 0, 0, 8, 8);
+    const { data } = context.getImageData(0, 0, 8, 8);
+    if (data.every((value, at) => at % 4 === 3 || value < 30)) return true;
+    if (Date.now() - began >= mostMs) return false;
+    for (const looked = Date.now(); Date.now() - looked < 100;);
+  }
+}
+
+async function openSmallWindow(page) {
+  await page.evaluate(() => video.requestPictureInPicture());
+  await page.waitForFunction(() => {
+    const shown = document.pictureInPictureElement;
+    return shown && shown !== video && shown.getVideoPlaybackQuality().totalVideoFrames > 25;
+  });
+}
+
+test("picture-in-picture loses its picture while the page's thread is held", async (t) => {
+  const { page } = await watch(t);
+  await openSmallWindow(page);
+  assert(!(await page.evaluate(holdUntilSmallWindowIsBlack, 0)));
+  assert(await page.evaluate(holdUntilSmallWindowIsBlack, 60_000));
+  // It closes if the page's own frame is too old by then. Otherwise its picture comes back.
+  await page.waitForFunction(
+    `!document.pictureInPictureElement || !(${holdUntilSmallWindowIsBlack})(0)`,
+  );
+  await expectMotion(page);
+});
+
+test("so it does in a browser that cannot pass frames through a worker", async (t) => {
+  const { page } = await watch(t);
+  await page.evaluate(() => delete window.MediaStreamTrackGenerator);
+  await page.evaluate(() => video.requestPictureInPicture());
+  const isBlack = await page.evaluate(holdUntilSmallWindowIsBlack, 8500);
+  knownIssue(() => assert(isBlack));
+});
+
+test("a site hears once of each opening and closing of picture-in-picture, and can toggle it", async (t) => {
+  const { page } = await watch(t);
+  const counts = () => [events.enterpictureinpicture, events.leavepictureinpicture];
+  const closings = [
+    () => document.exitPictureInPicture(),
+    () => video.requestPictureInPicture(),
+    () => player.destroy(),
+  ];
+  for (const [nth, close] of closings.entries()) {
+    await openSmallWindow(page);
+    assert.deepEqual(await page.evaluate(counts), [nth + 1, nth]);
+    await page.evaluate(close);
+    await page.waitForFunction((nth) => events.leavepictureinpicture > nth, nth);
+    await page.waitForFunction(() => !document.pictureInPictureElement);
+    assert.deepEqual(await page.evaluate(counts), [nth + 1, nth + 1]);
+  }
+  assert.equal(page.errors, undefined);
+});
