@@ -1,7 +1,11 @@
 // Gets a video element across a hole in what it has buffered. See journal 681.
 
+import { isChromium } from "./media-source.js";
+
 /** Browsers round the time of a seek, by less than this many seconds. */
 const ROUNDING_S = 0.005;
+/** The frame on screen can be ahead of the playhead, and a seek must not go back from it. */
+const NUDGE_S = 0.1;
 
 export class Holes {
   #video;
@@ -21,13 +25,16 @@ export class Holes {
     const starts = Array.from(buffered, (_, nth) => buffered.start(nth));
     const next = starts.find((it) => it > currentTime);
     const isEntered = (start, nth) =>
-      start > this.#sought + ROUNDING_S && start <= currentTime && currentTime < buffered.end(nth);
+      nth > 0 &&
+      start > this.#sought + ROUNDING_S &&
+      start <= currentTime &&
+      currentTime < buffered.end(nth);
     if (next !== undefined && video.readyState < video.HAVE_FUTURE_DATA) {
       // It has stopped at a hole, or before the first frame.
       video.currentTime = next;
-    } else if (!video.seeking && starts.some((it, nth) => nth > 0 && isEntered(it, nth))) {
+    } else if (isChromium() && !video.seeking && starts.some(isEntered)) {
       // Chromium plays the sound on across a hole in the picture, and does not look for the picture again.
-      video.currentTime = currentTime;
+      video.currentTime = currentTime + NUDGE_S;
     }
   }
 }

@@ -2,6 +2,9 @@
 
 export const mediaSourceClass = () => globalThis.MediaSource ?? globalThis.ManagedMediaSource;
 
+/** Browsers differ in how they treat long frames and holes, and have no way to say so. */
+export const isChromium = () => navigator.userAgent.includes("Chrome/");
+
 export const canPlay = () => mediaSourceClass() !== undefined;
 
 /** A managed source never opens on an element that offers AirPlay, so that is off until `signal`. */
