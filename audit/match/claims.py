@@ -13,6 +13,8 @@ from .record import epoch_of
 TAKEOVER_S, EDGE_TAKEOVER_S = 3, 5
 # No document gives these. They are what the project's own test of renditions allows.
 SWITCH_FREEZE_S, STEP_UP_S = 2, 45
+# The news of a takeover waits for the next heartbeat, which may be lost, and then has to cross to the other origin.
+HANDOVER_S = 0.15
 
 
 def faults(record, *kinds):
@@ -68,12 +70,23 @@ def both_sides_of_a_split_go_on(record):
     return max(map(max, measured.values())) <= RESUME_S, f"longest still, on screen and to a player: {listed(measured)}"
 
 
+def clean_handovers(record):
+    """The spans in which both signed, or nearly, as an origin that we had slowed was replaced once and stopped at once."""
+    for fault in faults(record, "slow"):
+        sides = [[it.durable for life in record.lives if life.side == side for it in life.generations if fault.start <= it.durable <= fault.end] for side in (0, 1)]
+        if all(sides):
+            old, new = sorted(sides, key=min)
+            if max(old) - min(new) <= HANDOVER_S:
+                yield sorted([max(old), min(new)])
+
+
 def one_origin_broadcasts_once_they_hear_each_other(record):
     """Both may sign while they are parted or one is away, and for a moment afterwards."""
     apart = [absence for life in record.lives for absence in life.absences] + record.partitions
     seconds = [{int(it.durable) for life in record.lives if life.side == side for it in life.generations if it.durable < math.inf} for side in (0, 1)]
     both = [it for it in seconds[0] & seconds[1] if not any(a - 1 <= it <= b + TAKEOVER_S for a, b in apart)]
     both = [it for it in both if not any(it <= life.killed < it + 1 for life in record.lives)]
+    both = [it for it in both if not any(int(a) <= it <= b for a, b in clean_handovers(record))]
     return none_of([f"both at {it - record.began:.0f} s" for it in sorted(both)], f"they signed in {len(seconds[0])} and {len(seconds[1])} seconds")
 
 
