@@ -9,4 +9,4 @@ In `browsers` it went on signing for 0.5 s after the standby had begun.
 **What we suspect.** A heartbeat counts only if it echoes a stamp that is under 0.6 s old. So a round trip that is longer than that looks like silence.
 The audit's delay lines were late by up to 0.14 and 0.32 s in the two directions in `browsers`, and 0.18 and 0.22 s in `ailing`, but we do not know when. The origin may also have been slow to read its socket.
 
-**It is not fixed.** We have not told those two causes apart.
+**The fix** is in [journal 740](740-a-queue-is-not-silence.md).

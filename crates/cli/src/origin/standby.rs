@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use swarmcast_node::bootstrap::{DnsRefresh, nowhere, resolve};
 use swarmcast_node::clock;
-use swarmcast_proto::{Origin, Partner};
+use swarmcast_proto::{Origin, Partner, TakeoverCause};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use crate::status::Status;
@@ -43,6 +43,16 @@ impl Args {
     }
 }
 
+fn why(cause: Option<TakeoverCause>) -> &'static str {
+    match cause {
+        Some(TakeoverCause::Passive) | None => "The other was not.",
+        Some(TakeoverCause::Silent) => "The other was not heard.",
+        Some(TakeoverCause::Delayed) => "The other was heard, but did not hear this one in time.",
+        Some(TakeoverCause::BehindFeed) => "The other had fallen behind the feed.",
+        Some(TakeoverCause::NotDelivering) => "The other's video was not reaching viewers.",
+    }
+}
+
 pub struct PartnerWatch {
     name: String,
     dns: DnsRefresh,
@@ -66,7 +76,9 @@ impl PartnerWatch {
         }
         if std::mem::replace(&mut self.was_active, origin.is_active()) != origin.is_active() {
             status.note(match origin.is_active() {
-                true => "This origin is now broadcasting.".to_owned(),
+                true => {
+                    format!("This origin is now broadcasting. {}", why(origin.takeover_cause()))
+                }
                 false => format!("{} has taken over, and this origin is standing by.", self.name),
             });
         }

@@ -29,6 +29,24 @@ pub struct Partner {
     pub we_are_standby: bool,
 }
 
+/// Why a passive origin took over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TakeoverCause {
+    /// The other is heard, and was not broadcasting.
+    Passive,
+    /// Its heartbeats had stopped.
+    Silent,
+    /// They still came, but showed that it had not heard ours for too long.
+    Delayed,
+    /// It had fallen behind our feed.
+    BehindFeed,
+    /// Its video was not getting to viewers.
+    NotDelivering,
+}
+
+/// Two stamps that are further apart than this are of different runs.
+const ONE_RUN: TimeDelta = TimeDelta::secs(3_600);
+
 /// Counts of video frames, each from any start.
 #[derive(Clone, Copy, Default)]
 pub(super) struct FrameCounts {
@@ -45,6 +63,12 @@ pub(super) struct Failover {
     /// Our stamps count from this, so that an echo of another run is never taken for a recent one.
     stamp_offset: u64,
     partner_stamp: u64,
+    /// The latest stamp of any fresh heartbeat.
+    newest_stamp: u64,
+    /// When a fresh heartbeat last came that was no copy, and showed the partner broadcasting.
+    heard_active: Instant,
+    /// When a genuine one last came, however stale.
+    heard_any: Instant,
     partners_clock: OtherClock,
     /// See [`Self::take_leap`].
     has_leapt: bool,
@@ -52,7 +76,9 @@ pub(super) struct Failover {
     reply_to: Option<SocketAddr>,
     next_heartbeat: Instant,
     pub is_active: bool,
-    /// What was last logged of that.
+    /// Why we last took over.
+    pub cause: Option<TakeoverCause>,
+    /// What was last logged of whether we are active.
     was_active: bool,
     /// When we last woke from a standstill that was long enough for the partner to take over.
     woke: Instant,
@@ -107,11 +133,15 @@ impl Failover {
             key: HeartbeatKey::new(key),
             stamp_offset: random,
             partner_stamp: 0,
+            newest_stamp: 0,
+            heard_active: Instant::LONG_AGO,
+            heard_any: Instant::LONG_AGO,
             partners_clock: OtherClock::default(),
             has_leapt: false,
             reply_to: None,
             next_heartbeat: now,
             is_active: false,
+            cause: None,
             was_active: false,
             woke: Instant::LONG_AGO,
             standstills: Standstills::default(),
@@ -282,7 +312,11 @@ impl Failover {
             return None;
         }
         let age = stamper(self.stamp_offset)(now).wrapping_sub(heartbeat.echo);
-        let is_fresh = age < self.params.timeout.as_micros() as u64;
+        let is_prompt = age < self.params.timeout.as_micros() as u64;
+        let is_new = self.newest_stamp.wrapping_sub(heartbeat.stamp) > ONE_RUN.as_micros() as u64;
+        // A queue on the way, in either direction, is not silence. See journal 740.
+        let is_fresh = is_prompt || (is_new && age < self.params.longest_echo.as_micros() as u64);
+        self.heard_any = now;
         // A replay must not displace the stamp of a partner that is being heard.
         if is_fresh || now - self.heard > self.params.heartbeat_interval * 3 {
             self.partner_stamp = heartbeat.stamp;
@@ -292,8 +326,15 @@ impl Failover {
         let sent_after = is_fresh.then(|| now - TimeDelta::micros(age as i64))?;
         self.note_hearing(now);
         (self.heard, self.had_news) = (now, now);
-        self.has_leapt |= self.partners_clock.leaps(now, heartbeat.stamp as i64);
-        self.lag.on_heartbeat(now, heartbeat);
+        if is_new {
+            self.newest_stamp = heartbeat.stamp;
+            self.heard_active = if heartbeat.is_active { now } else { Instant::LONG_AGO };
+        }
+        // These take it to have come at once.
+        if is_prompt {
+            self.has_leapt |= self.partners_clock.leaps(now, heartbeat.stamp as i64);
+            self.lag.on_heartbeat(now, heartbeat);
+        }
         let latest =
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };
         *latest = sent_after.max(*latest);
@@ -342,14 +383,19 @@ impl Failover {
         self.delivery.on_change(now, was_well && self.delivery.feeds_no_swarm());
     }
 
-    pub fn take_over(&mut self, now: Instant) {
+    pub fn take_over(&mut self, now: Instant, cause: TakeoverCause) {
+        self.cause = Some(cause);
         self.is_unwatched = now - self.heard > self.params.heartbeat_interval * 2;
         (self.is_active, self.relayed) = (true, None);
         self.delivery.on_change(now, false);
     }
 
-    /// If it is time to take over, the date from which the partner's input may not have gone out.
-    pub fn takeover_from(&self, now: Instant, has_children: bool) -> Option<Instant> {
+    /// If it is time to take over, the date from which the partner's input may not have gone out, and why.
+    pub fn takeover_from(
+        &self,
+        now: Instant,
+        has_children: bool,
+    ) -> Option<(Instant, TakeoverCause)> {
         // With no children, there is nobody who should have been heard.
         if self.is_active || (has_children && self.is_cut_off(now)) {
             return None;
@@ -366,10 +412,17 @@ impl Failover {
         };
         // While we had no feed, the partner may have had none either.
         let since = last_seen.max(self.feed.began());
-        if self.standstills.awake_since(now, since) > patience {
-            return Some(last_seen);
+        let is_still_heard = now - self.heard_active < self.params.least_silence;
+        if self.standstills.awake_since(now, since) > patience && !is_still_heard {
+            let cause = match now - self.heard_any < self.params.least_silence {
+                true if now - self.partner_passive < timeout => TakeoverCause::Passive,
+                true => TakeoverCause::Delayed,
+                false => TakeoverCause::Silent,
+            };
+            return Some((last_seen, cause));
         }
-        let ailing = self.feed.partner_behind().or(self.delivery.overdue_since());
-        ailing.filter(|_| self.is_partner_alive(now))
+        let behind = self.feed.partner_behind().map(|it| (it, TakeoverCause::BehindFeed));
+        let unseen = self.delivery.overdue_since().map(|it| (it, TakeoverCause::NotDelivering));
+        behind.or(unseen).filter(|_| self.is_partner_alive(now))
     }
 }

@@ -1,6 +1,12 @@
 //! An origin that stands still or is cut off must not take that for the other's death.
 
-use swarmcast_proto::TimeDelta;
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::{TakeoverCause, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, epochs, pair, pair_with};
 use crate::failover_progress::{ended, finish};
@@ -107,4 +113,59 @@ fn an_origin_whose_disk_hung_a_moment_ago_takes_over_as_quickly_as_ever() {
     finish(&mut swarm, STANDBY);
     swarm.run(TimeDelta::secs(5));
     assert_all_follow(&swarm, ORIGIN);
+}
+
+/// Runs for `span`, while the heartbeats of each of the `senders` are held up by a `delay`, which is
+/// given the time so far.
+fn run_with_late_heartbeats(
+    swarm: &mut Swarm,
+    senders: &'static [SocketAddr],
+    span: TimeDelta,
+    delay: impl Fn(TimeDelta) -> TimeDelta,
+) {
+    let (sent, began, mut held) = (Rc::new(RefCell::new(Vec::new())), swarm.now, VecDeque::new());
+    let tap = sent.clone();
+    swarm.meddler = Some(Box::new(move |it| match it.payload() {
+        Some(TrackerMessage::Heartbeat(_)) if senders.contains(&it.from) => {
+            tap.borrow_mut().push(it);
+            vec![]
+        }
+        _ => vec![it],
+    }));
+    swarm.run_with(span, |swarm| {
+        let due = swarm.now + delay(swarm.now - began);
+        held.extend(sent.take().into_iter().map(|it| (due, it)));
+        let count = held.partition_point(|(due, _)| *due <= swarm.now);
+        held.drain(..count).for_each(|(_, it)| swarm.inject(it));
+    });
+}
+
+#[test]
+fn a_queue_between_the_origins_leaves_a_healthy_one_in_its_place() {
+    let cases: [(&[_], _); 3] =
+        [(&[ORIGIN], 1_000), (&[STANDBY], 1_000), (&[ORIGIN, STANDBY], 320)];
+    for (senders, deepest_ms) in cases {
+        let mut swarm = pair_with(3, |_| {});
+        let filling = |time| TimeDelta::millis(deepest_ms).min(time);
+        run_with_late_heartbeats(&mut swarm, senders, TimeDelta::secs(10), filling);
+        assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), None, "from {senders:?}");
+        swarm.assert_undisturbed();
+    }
+}
+
+#[test]
+fn one_that_ails_behind_such_a_queue_is_replaced_all_the_same() {
+    let mut swarm = pair_with(3, |_| {});
+    swarm.origin().1.camera_off = true;
+    let filling = |time| TimeDelta::millis(900).min(time);
+    run_with_late_heartbeats(&mut swarm, &[ORIGIN], TimeDelta::secs(6), filling);
+    assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), Some(TakeoverCause::BehindFeed));
+    assert_all_follow(&swarm, STANDBY);
+}
+
+#[test]
+fn heartbeats_that_are_released_ever_more_slowly_do_not_put_a_takeover_off_for_long() {
+    let mut swarm = pair_with(3, |_| {});
+    run_with_late_heartbeats(&mut swarm, &[ORIGIN], TimeDelta::secs(3), |time| time * 6);
+    assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), Some(TakeoverCause::Delayed));
 }
