@@ -30,7 +30,7 @@ We took the last two rows before the origin answered requests again.
 **What cannot be fixed.** Take an origin whose feed has stopped, and one that has also just been frozen with all its clocks. Until it hears another clock it sees the same in both, and so does a newcomer.
 Nor is a freeze of under a second noticed by the feed or the partner, and [a frozen viewer](323-what-a-frozen-viewer-holds.md) is as before.
 
-**What is left.** An encoder that kept its backlog through the freeze sends it with no leap, and it is dated as new. We have not tried to tell that from a writer that is merely ahead.
+**What is left.** An encoder that kept its backlog through the freeze sends it with no leap, which [journal 741](741-a-backlog-kept-through-a-freeze.md) takes up.
 Viewers of 0.3 and HLS players are not told. We have frozen no real virtual machine.
 
 **The tests** are the last five in `crates/proto/tests/hostile/viewer_faults.rs`, the last two in `fault_sequences.rs` beside it, and one in `crates/server/src/ingest/backlog.rs`.

@@ -16,7 +16,7 @@ const MOST_CORRECTED: usize = 256;
 
 pub(super) struct TimeServer {
     askers: Vec<(SocketAddr, u64)>,
-    /// The latest askers who were told of no standstill, oldest first, and the time that they were told.
+    /// The latest askers, oldest first, and the time that they were told.
     answered: VecDeque<((SocketAddr, u64), TimeDelta)>,
     due: Instant,
     /// Our clock may have stood still since [`Self::note_time`] was last called.
@@ -80,10 +80,9 @@ impl TimeServer {
         signed.set_opens_seals();
         if let Some(since) = self.true_since.filter(|&it| time - it < max_delay) {
             signed.set_true_since(since);
-        } else {
-            self.answered.extend(batch.into_iter().map(|asker| (asker, time)));
-            self.answered.drain(..self.answered.len().saturating_sub(MOST_CORRECTED));
         }
+        self.answered.extend(batch.into_iter().map(|asker| (asker, time)));
+        self.answered.drain(..self.answered.len().saturating_sub(MOST_CORRECTED));
         if config.tickets.required {
             signed.set_wall_clock(unix_s);
         }

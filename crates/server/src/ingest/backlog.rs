@@ -42,7 +42,7 @@ pub fn date_backlogs(input: impl Source, on_leap: impl Fn() + Send + 'static) ->
             }
             None => (splitter, dater) = Default::default(),
         }
-        Ok((date, bytes))
+        Ok((dater.encoders_clock.backlog_date().map_or(date, |it| it.min(date)), bytes))
     })
 }
 
@@ -98,7 +98,7 @@ impl BacklogDater {
         }
     }
 
-    /// Whether the last frame's timestamp has leapt ahead of our clock.
+    /// Whether the last frame's timestamp has leapt ahead of our clock, or has begun to race ahead of it.
     fn has_leapt(&mut self, now: Instant) -> bool {
         // Slides are seconds apart, and an encoder may write several at once.
         self.encoders_clock.leaps(now, self.advanced.as_micros())

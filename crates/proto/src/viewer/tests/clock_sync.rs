@@ -110,3 +110,20 @@ fn a_silent_origin_is_asked_again_but_not_hammered() {
     let requests = (0..600).filter_map(|tick| ask(&mut clock, at(tick * 100), EPOCH)).count();
     assert!((20..=90).contains(&requests), "{requests} in a minute");
 }
+
+#[test]
+fn a_copy_of_an_answer_that_told_of_a_standstill_is_no_correction_of_it() {
+    let mut clock = ClockSync::default();
+    let nonce = ask(&mut clock, at(9_000), EPOCH).unwrap();
+    let [first, correction] = [(9_000, 5_000), (9_500, 9_500)].map(|(read, true_since)| {
+        let mut signed = sign(&key(), at(read), nonce);
+        signed.set_true_since(at(true_since) - at(0));
+        signed.signature = key().sign(&signed.signed_bytes(&key().stream()));
+        signed
+    });
+    let is_too_old = [&first, &first, &correction].map(|signed| {
+        deliver(&mut clock, at(9_600), signed);
+        clock.reading(EPOCH).unwrap().standstill.since(at(8_000) - at(0)) >= MAX_DELAY
+    });
+    assert_eq!(is_too_old, [false, false, true]);
+}
