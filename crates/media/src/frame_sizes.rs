@@ -1,8 +1,16 @@
 //! Reads each video frame's size, by which two origins with an encoder each compare their feeds.
+//!
+//! An encoder that is set for low latency keeps its frames alike in size, and codes a busy one more
+//! coarsely. So where it can be read, a size is what the frame would have had at one fixed quality.
+//! See journal 742.
 
-use crate::mp4::{Chunk, Init, boxes};
+use crate::h264::QuantiserReader;
+use crate::mp4::{Chunk, Codec, Init, boxes};
 use crate::ts::Packet;
 use crate::{Container, Part};
+
+/// That quality, as H.264's quantisation parameter.
+const USUAL_QUANTISER: i32 = 24;
 
 /// Follows one rendition's [`Part`]s.
 #[derive(Default)]
@@ -11,6 +19,7 @@ pub struct FrameSizeReader {
     open: Option<(u16, Option<usize>)>,
     /// In CMAF, that of the latest keyframe.
     init: Option<Init>,
+    quantisers: Option<QuantiserReader>,
 }
 
 impl FrameSizeReader {
@@ -27,11 +36,17 @@ impl FrameSizeReader {
         let (header, chunk) = part.bytes.split_at(boxes::type_offset(&part.bytes, moof)? - 4);
         if part.keyframe {
             self.init = Init::parse(header.to_vec(), 0);
+            let video = self.init.iter().flat_map(|it| &it.tracks).find(|it| !it.is_encrypted);
+            self.quantisers = video.and_then(|it| match &it.codec {
+                Codec::H264(config) => config.quantiser_reader(),
+                _ => None,
+            });
         }
         let init = self.init.as_ref()?;
-        let samples = Chunk::parse(chunk.to_vec(), init)?.samples.into_iter();
-        let frames = samples.filter(|it| it.kind == init.leading_kind());
-        Some(frames.map(|it| (!it.keyframe).then_some(it.data.len())).collect())
+        let Chunk { bytes, samples, .. } = Chunk::parse(chunk.to_vec(), init)?;
+        let frames = samples.into_iter().filter(|it| it.kind == init.leading_kind());
+        let size = |sample: &[u8]| size_at_usual_quality(sample, self.quantisers.as_ref());
+        Some(frames.map(|it| (!it.keyframe).then(|| size(&bytes[it.data]))).collect())
     }
 
     fn read_packets(&mut self, part: &Part) -> Vec<Option<usize>> {
@@ -50,4 +65,9 @@ impl FrameSizeReader {
         }
         sizes
     }
+}
+
+pub(crate) fn size_at_usual_quality(sample: &[u8], quantisers: Option<&QuantiserReader>) -> usize {
+    let coarser = quantisers.and_then(|it| it.read(sample)).map_or(0, |it| it - USUAL_QUANTISER);
+    (sample.len() as f64 * (f64::from(coarser) / 6.0).exp2()).round() as usize
 }

@@ -49,3 +49,17 @@ fn each_frames_size_is_read_in_either_container_and_a_keyframes_is_left_out() {
     let size = carried[1].filter(|it| (909..940).contains(it));
     assert!(size.is_some() && carried == [None, size, size, None, size], "{carried:?}");
 }
+
+#[test]
+fn a_frame_that_is_coded_more_coarsely_counts_as_larger() {
+    use crate::frame_sizes::size_at_usual_quality;
+    // These are x264's, with the slices at quantisers of 24 and 36.
+    let sps = b"\x67\x42\xc0\x0a\xda\x25\xb0\x11\0\0\x03\0\x01\0\0\x03\0\x32\x0f\x12\x26\xa0";
+    let config = crate::h264::Config::from_units(&[sps, b"\x68\xce\x3c\x80"]).unwrap();
+    let sizes = [[0xa8, 0xb0], [0x28, 0x8b]].map(|end| {
+        let slice = [&[0x41, 0x9a, 0x20][..], &end, &[0xaa; 991]].concat();
+        let sample = crate::h264::length_prefixed(&[&slice]);
+        size_at_usual_quality(&sample, config.quantiser_reader().as_ref())
+    });
+    assert_eq!(sizes, [1_000, 4_000]);
+}
