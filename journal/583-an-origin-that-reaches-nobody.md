@@ -23,6 +23,6 @@ An origin of 0.3 sets neither flag, so it is not replaced for these reasons.
 **The cost.** Those who hold most of the origin's slots, or who are its only swarm, can have the two change places: after 3 s, 12 s, 48 s and so on. Each change loses up to a keyframe interval.
 A second real fault within the hour is borne for 12 s. An audience with no peers waits about 30 s for a takeover from an origin that it cannot reach.
 
-**What is left.** With no swarm, nobody tells the origin that its HTTP alone is slow or blocked. Nor does a lone child's word count.
+**What is left.** With no swarm, nobody tells the origin that its HTTP alone is slow or blocked, but see [journal 743](743-an-origin-whose-http-fails.md). Nor does a lone child's word count.
 
 **The tests** are in `crates/proto/tests/hostile/failover_delivery.rs`, with `audit/cases/storage/slow_uplink_no_takeover.py`.

@@ -18,6 +18,6 @@ No origin was replaced for a crowd of 60, or because half or all of its viewers 
 
 **The cost.** With 12 viewers, who pass more on, a line of 1.5 Mbit/s had been enough. That origin is now replaced too.
 
-**What is left.** An audience of two plays half of the stream from a line of 1.8 copies, and the origin keeps its place.
+**What is left.** An audience of two plays half of the stream from a line of 1.8 copies, and the origin keeps its place. [Journal 744](744-too-few-for-a-quorum.md) has the cause.
 
 **The test** is `so_is_one_whose_uplink_carries_little_more_than_one_copy`, in `crates/proto/tests/hostile/failover_delivery.rs`.

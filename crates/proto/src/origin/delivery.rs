@@ -1,4 +1,4 @@
-//! Whether the active origin's video gets to viewers. See journal 583.
+//! Whether the active origin's video gets to viewers. See journals 583 and 743.
 //!
 //! An origin that reaches nobody cannot tell that from having no audience. So it only says so in its
 //! heartbeats, and the passive one takes over if viewers go on calling there meanwhile.
@@ -11,6 +11,12 @@ use crate::{Instant, TimeDelta};
 const ASKING: TimeDelta = TimeDelta::secs(5);
 /// A viewer that lives on leases asks the active origin more often than this.
 const RENEWING: TimeDelta = TimeDelta::secs(26);
+/// A newcomer's first fetches are not this slow.
+const STARVING: TimeDelta = TimeDelta::secs(8);
+/// Over less time than this, what a viewer has fetched is a matter of luck.
+const TELLING: TimeDelta = TimeDelta::secs(3);
+/// Such reports are added up until they cover this long.
+const POOLED: TimeDelta = TimeDelta::secs(15);
 /// Each change of places for this reason makes both origins this many times as patient...
 const BACKOFF: i64 = 4;
 /// ...up to this many times over...
@@ -25,7 +31,13 @@ pub(super) struct Delivery {
     /// Whether most of them show that our uplink cannot carry the stream.
     pub is_choked: bool,
     /// When a proven address last asked for a lease.
-    pub asked: Instant,
+    asked: Instant,
+    /// When one last showed that it was getting at least half of the stream by its lease.
+    served: Instant,
+    /// The first and the latest time since then that one showed that it was not.
+    starved: Option<(Instant, Instant)>,
+    /// The sum of the intakes that were too short to judge, and have yet to be.
+    pooled: (TimeDelta, TimeDelta),
     /// The time for which the partner has failed viewers who call us, less the time for which it has not.
     failed_for: TimeDelta,
     /// When that was last brought up to date.
@@ -43,6 +55,9 @@ impl Delivery {
             hears_children: false,
             is_choked: false,
             asked: Instant::LONG_AGO,
+            served: Instant::LONG_AGO,
+            starved: None,
+            pooled: Default::default(),
             failed_for: TimeDelta::ZERO,
             judged: now,
             overdue: None,
@@ -57,7 +72,30 @@ impl Delivery {
 
     /// See [`Heartbeat::is_deserted`].
     pub fn is_deserted(&self, now: Instant) -> bool {
-        !self.hears_children && now - self.asked > RENEWING
+        let is_starving = self.starved.is_some_and(|(first, latest)| {
+            latest - first > STARVING && now - latest < RENEWING && now - self.served > RENEWING
+        });
+        !self.hears_children && (now - self.asked > RENEWING || is_starving)
+    }
+
+    /// A proven address asks for a lease. If it has lived on one, its `intake` is a span of time
+    /// and how much video it fetched in that.
+    pub fn on_lease_request(&mut self, now: Instant, intake: Option<(TimeDelta, TimeDelta)>) {
+        self.asked = now;
+        let Some((mut span, mut video)) = intake else { return };
+        if span < TELLING {
+            (span, video) = (self.pooled.0 + span, self.pooled.1 + video);
+            self.pooled = if span < POOLED { (span, video) } else { Default::default() };
+            if span < POOLED {
+                return;
+            }
+        }
+        if video * 2 >= span {
+            (self.served, self.starved) = (now, None);
+        } else {
+            let before = self.starved.filter(|&(_, latest)| now - latest < RENEWING);
+            self.starved = Some((before.map_or(now, |(first, _)| first), now));
+        }
     }
 
     /// Takes in a fresh heartbeat. We are a `candidate` if we are passive, and have a feed.
@@ -92,6 +130,6 @@ impl Delivery {
         if self.overdue.take().is_some() || was_failing {
             self.changes = ((self.changes(now) + 1).min(MOST_CHANGES), now);
         }
-        self.failed_for = TimeDelta::ZERO;
+        (self.failed_for, self.starved) = (TimeDelta::ZERO, None);
     }
 }

@@ -171,6 +171,11 @@ impl Seeder {
         self.retransmit(now, signer);
     }
 
+    /// The viewers and relays in its swarm.
+    pub fn admitted(&self) -> usize {
+        (self.audience.viewers + self.audience.relays) as usize
+    }
+
     /// Stops broadcasting, but keeps its children.
     pub fn give_way(&mut self, max_delay: TimeDelta) {
         self.queue.clear();

@@ -1,7 +1,7 @@
 //! An origin that makes its video in time, and whose partner hears it, but whose viewers get nothing.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
@@ -127,26 +127,74 @@ fn an_origin_with_no_audience_is_left_in_its_place_and_so_it_is_when_one_comes()
     }
 }
 
+/// Runs for a minute with `viewers` who have no peers. Those that `is_hindered` picks get an object
+/// from the origin no more often than once in a `pause`.
+fn run_with_slow_objects(
+    viewers: usize,
+    pause: TimeDelta,
+    is_hindered: fn(usize) -> bool,
+) -> Swarm {
+    let mut swarm = pair_with(0, |_| {});
+    (0..viewers).for_each(|_| _ = swarm.join_with_no_peers());
+    swarm.gather(0);
+    let hindered = (0..viewers).filter(|&it| is_hindered(it)).map(|it| swarm.audience[it]);
+    let mut last = BTreeMap::from_iter(hindered.map(|it| (it, swarm.now)));
+    let now = Rc::new(Cell::new(swarm.now));
+    let clock = now.clone();
+    swarm.meddler = Some(Box::new(move |it| {
+        match last.get_mut(&it.to).filter(|_| it.from == ORIGIN && it.bytes.is_empty()) {
+            Some(last) if clock.get() - *last < pause => return vec![],
+            Some(last) => *last = clock.get(),
+            None => {}
+        }
+        vec![it]
+    }));
+    swarm.run_with(TimeDelta::secs(60), |swarm| now.set(swarm.now));
+    swarm
+}
+
 /// The origin goes on granting leases, and has no child to tell it that nothing gets through.
 #[test]
-#[should_panic = "known issue"]
 fn an_origin_whose_objects_alone_do_not_get_out_is_replaced() {
-    let mut swarm = pair_with(0, |_| {});
-    swarm.join_with_no_peers();
-    swarm.gather(0);
-    let is_object = |it: &Datagram| it.from == ORIGIN && it.bytes.is_empty();
-    swarm.meddler = Some(Box::new(move |it| if is_object(&it) { vec![] } else { vec![it] }));
-    swarm.run(TimeDelta::secs(60));
-    assert_eq!(active(&swarm), [STANDBY], "known issue: the origin keeps its place");
+    for (viewers, pause_s) in [(1, 100), (2, 100), (1, 3), (2, 3)] {
+        let swarm = run_with_slow_objects(viewers, TimeDelta::secs(pause_s), |_| true);
+        assert_eq!(active(&swarm), [STANDBY], "{viewers} viewers, an object in {pause_s} s");
+        assert_all_follow(&swarm, STANDBY);
+    }
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn two_viewers_play_on_though_the_origins_uplink_falls_to_under_two_copies() {
-    let mut swarm = pair_with(2, |_| {});
-    let (began, line) = (swarm.now, (Rate::kbps(1_800), TimeDelta::millis(300)));
-    run_with_slow_uplinks(&mut swarm, &[ORIGIN], line, TimeDelta::secs(40));
-    let played = |viewer| swarm.hosts[viewer].played().filter(|&(at, _)| at > began).count();
-    let least = swarm.audience.iter().map(played).min();
-    assert!(least >= Some(250), "known issue: {least:?} of about 280 were played");
+fn but_not_while_another_viewer_gets_them() {
+    let mut swarm = run_with_slow_objects(2, TimeDelta::secs(100), |nth| nth == 0);
+    assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), None);
+}
+
+#[test]
+fn a_few_viewers_play_on_though_the_origins_uplink_cannot_carry_a_copy_for_each() {
+    for (viewers, kbps) in [(2, 1_800), (3, 1_800), (3, 2_000), (3, 2_500), (4, 1_800)] {
+        let mut swarm = pair_with(viewers, |_| {});
+        let (began, line) = (swarm.now, (Rate::kbps(kbps), TimeDelta::millis(300)));
+        run_with_slow_uplinks(&mut swarm, &[ORIGIN], line, TimeDelta::secs(40));
+        let played = |viewer| swarm.hosts[viewer].played().filter(|&(at, _)| at > began).count();
+        let least = swarm.audience.iter().map(played).min();
+        assert!(least >= Some(250), "{viewers} on {kbps} kbit/s played {least:?} of about 280");
+    }
+}
+
+#[test]
+fn two_viewers_whose_own_lines_are_slow_do_not_keep_a_third_from_the_origins_cap() {
+    let mut swarm = Swarm::playing(2);
+    let (slow, mut count) = (swarm.audience.clone(), 0);
+    swarm.meddler = Some(Box::new(move |it| {
+        count += usize::from(slow.contains(&it.to) && it.bytes.len() > 500);
+        if slow.contains(&it.to) && it.bytes.len() > 500 && count % 3 == 0 {
+            vec![]
+        } else {
+            vec![it]
+        }
+    }));
+    swarm.run(TimeDelta::secs(20));
+    let newcomer = swarm.join_with_no_peers();
+    swarm.run(TimeDelta::secs(8));
+    assert!(swarm.is_playing(newcomer));
 }
