@@ -363,6 +363,11 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [592. A choked line seems faster than it is](592-a-choked-line-seems-faster.md)
 - [593. Lost frames were taken for a lag](593-lost-frames-and-two-encoders.md)
 - [594. Two takeovers with no fault](594-takeovers-with-no-fault.md)
+- [740. A queue was taken for silence](740-a-queue-is-not-silence.md)
+- [741. A backlog that was kept through a freeze](741-a-backlog-kept-through-a-freeze.md)
+- [742. Two encoders that are set for low latency](742-two-low-latency-encoders.md)
+- [743. An origin whose HTTP alone fails](743-an-origin-whose-http-fails.md)
+- [744. An audience too small to be a quorum](744-too-few-for-a-quorum.md)
 
 ## Bugs of 0.3: the player
 
