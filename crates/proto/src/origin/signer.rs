@@ -288,12 +288,18 @@ impl Signer {
 
     /// A viewer holds a `later` epoch than ours, so our disk and clock were both behind. Viewers
     /// would ignore us for ever unless we step past it.
-    pub fn catch_up(&mut self, later: Epoch) {
-        if self.catch_ups < MAX_CATCH_UPS && self.ended.is_none() {
+    ///
+    /// Returns `false` if it has done so too often.
+    pub fn catch_up(&mut self, later: Epoch) -> bool {
+        if self.catch_ups == MAX_CATCH_UPS {
+            return false;
+        }
+        if self.ended.is_none() {
             self.catch_ups += 1;
             self.begin_epoch_after(later);
             self.inputs.iter_mut().for_each(|input| input.segmenter = Segmenter::default());
         }
+        true
     }
 
     fn begin_epoch_after(&mut self, other: Epoch) {

@@ -21,6 +21,8 @@ pub(super) struct TimeServer {
     due: Instant,
     /// Our clock may have stood still since [`Self::note_time`] was last called.
     pub has_lost_time: bool,
+    /// See [`SignedTime::is_outbid`].
+    pub is_outbid: bool,
     /// See [`SignedTime::true_since`].
     true_since: Option<TimeDelta>,
 }
@@ -28,7 +30,14 @@ pub(super) struct TimeServer {
 impl TimeServer {
     pub fn new() -> Self {
         let (askers, answered) = Default::default();
-        Self { askers, answered, due: Instant::NEVER, has_lost_time: false, true_since: None }
+        Self {
+            askers,
+            answered,
+            due: Instant::NEVER,
+            has_lost_time: false,
+            is_outbid: false,
+            true_since: None,
+        }
     }
 
     /// The clock that dates generations reads `time`. Call it before each answer, and often.
@@ -78,6 +87,9 @@ impl TimeServer {
             signature: [0; 64],
         };
         signed.set_opens_seals();
+        if self.is_outbid {
+            signed.set_outbid();
+        }
         if let Some(since) = self.true_since.filter(|&it| time - it < max_delay) {
             signed.set_true_since(since);
         }
