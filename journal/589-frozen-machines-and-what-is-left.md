@@ -10,6 +10,6 @@ The viewer hears nothing in both, so it ends in both or in neither, and ending i
 A separate tracker could keep the end, but none does yet.
 
 **Parting two healthy origins** makes them change places, at the cost of up to a keyframe interval. The standby could first ask its children for a manifest that was signed since the last heartbeat, and stay passive while it gets them.
-We have not tried it, because several tests and the audit expect the change, and would all have to be replaced.
+[Journal 746](746-two-skips-that-stay.md) has a trial of that.
 
 **Two origins that share a key and are not a pair** leave the loser's viewers dark, since their own origin cannot sign the winner's time. [Journal 745](745-two-origins-with-one-key.md) has the fix.

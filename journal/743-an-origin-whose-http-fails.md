@@ -9,6 +9,6 @@ A starving viewer asks every second, and one object more or less would then deci
 
 **The cost.** An audience whose own connections are all too slow can have the two change places, four times more seldom each time. Anyone who gets the stream prevents that, and so can a liar.
 
-**What is left.** The takeover needs 30 to 50 s. There is none while the origin has a child, or brings its viewers over half of the stream.
+**What is left.** The takeover needs 30 s or more, and came within 60 s in the tests. There is none while the origin has a child, or brings its viewers over half of the stream.
 
 **The tests** are `an_origin_whose_objects_alone_do_not_get_out_is_replaced` and the next, in `crates/proto/tests/hostile/failover_delivery.rs`.

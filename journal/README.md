@@ -369,6 +369,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [743. An origin whose HTTP alone fails](743-an-origin-whose-http-fails.md)
 - [744. An audience too small to be a quorum](744-too-few-for-a-quorum.md)
 - [745. Two origins with one key](745-two-origins-with-one-key.md)
+- [746. Two skips that stay](746-two-skips-that-stay.md)
 
 ## Bugs of 0.3: the player
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use swarmcast_proto::wire::TrackerMessage;
-use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_proto::{Event, Instant, Rate, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, pair_with};
 use crate::rig::*;
@@ -167,6 +167,15 @@ fn an_origin_whose_objects_alone_do_not_get_out_is_replaced() {
 fn but_not_while_another_viewer_gets_them() {
     let mut swarm = run_with_slow_objects(2, TimeDelta::secs(100), |nth| nth == 0);
     assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), None);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn an_origin_that_gets_two_thirds_of_its_objects_out_is_replaced() {
+    let swarm = run_with_slow_objects(1, TimeDelta::millis(900), |_| true);
+    let is_skip = |it: &Event| matches!(it, Event::Skip { .. });
+    assert!(swarm.honest_events().any(is_skip), "the viewer should miss some");
+    assert_eq!(active(&swarm), [STANDBY], "known issue: the origin keeps its place");
 }
 
 #[test]
