@@ -11,7 +11,7 @@ The player sought across a hole only if play had stopped before it. Here play st
 In 30 more runs, on a machine with a load of 100 to 200, the longest freeze was 1.2 s. Five of them had a hole in the picture, and froze for 0.3 to 0.7 s.
 
 **A fault of the first fix.** It sought to the playhead itself, and in every browser. Firefox then went back once in `renditions.test.js`. Made to seek so 26 times, it went back by a frame 4 times.
-It crosses such holes by itself, so now only Chromium seeks, and forwards. The 30 runs were of the first fix.
+It crosses such holes by itself, so now only Chromium seeks, and forwards. The 30 runs were of the first fix. In 24 of the second, five had such a hole, and the longest freeze of all was 1.1 s.
 
 **What it costs.** The sound breaks for a moment at that seek, and 0.1 s is skipped.
 

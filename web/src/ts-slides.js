@@ -3,6 +3,7 @@
 // Left to itself, it hands a picture over only when two or three more have begun. The browser could
 // play no sound meanwhile, and the picture would be too old by its turn.
 
+import { isChromium } from "./media-source.js";
 import { isPadded, pidOf } from "./ts-packets.js";
 
 /** Pictures that are at least this many seconds apart are slides. */
@@ -26,6 +27,8 @@ export class Slides {
   #isReordered = false;
   /** All of the latest picture has come, and mpegts.js has not been told. */
   #hasEnded = false;
+  /** The times of the first and the latest frame of sound since any of the picture. */
+  #loneSound = [];
   /** Where the last slide was said to end, in milliseconds, until the next picture has been placed. */
   #end;
 
@@ -36,12 +39,21 @@ export class Slides {
       this.#dts = dts;
       this.#isReordered ||= pts !== dts;
     }
-    if (pidOf(packet) === this.#pid && packet[3] & 0x10) this.#hasEnded = isPadded(packet);
+    if (kind === "audio") this.#loneSound = [this.#loneSound[0] ?? dts, dts];
+    if (pidOf(packet) === this.#pid && packet[3] & 0x10)
+      [this.#hasEnded, this.#loneSound] = [isPadded(packet), []];
+  }
+
+  /** Whether the sound has gone on for long enough to show that the latest picture is a slide. See journal 702. */
+  get #isOutlasted() {
+    const [first, latest] = this.#loneSound;
+    return !this.#isReordered && latest - Math.max(first, this.#dts) >= SLIDE_STEP_S;
   }
 
   /** The `player` has had every packet so far, and `give(bytes)` gives it more. */
   release(player, give) {
-    if (!(this.#steps[0] >= SLIDE_STEP_S)) return;
+    const followsSlide = this.#steps[0] >= SLIDE_STEP_S;
+    if (!followsSlide && !(isChromium() && this.#isOutlasted)) return;
     if (this.#hasEnded) give(emptyPes(this.#pid));
     this.#hasEnded = false;
     // No method of its own does this. The test of slide shows would notice if these names changed.
@@ -52,7 +64,8 @@ export class Slides {
     const held = [remuxer._videoStashedLastSample, ...track.samples].filter(Boolean);
     // Only the next can tell how long the last one lasts. Firefox shows it for as long as it is told,
     // and with no sound to bound the buffer, play would run ahead of the stream.
-    const canBeCut = remuxer._audioMeta && navigator.userAgent.includes("Chrome/");
+    const canBeCut = remuxer._audioMeta && isChromium();
+    if (!followsSlide && !canBeCut) return;
     const guess = canBeCut ? LONG_S : Math.min(...this.#steps);
     remuxer._remuxVideo = (...args) => {
       this.#follow(track.samples[0]);

@@ -70,7 +70,7 @@ export class TsSource {
       const isSound = packet[1] & 0x40 && this.#tracks.isPlayedSound(pidOf(packet));
       const { kind, dts, pts } = readTimestamps(packet, isSound) ?? {};
       if (!isSound && this.#tracks.isPictureLeftOut) continue;
-      this.#slides.note(packet, kind, dts, pts);
+      if (isSound || kind !== "audio") this.#slides.note(packet, kind, dts, pts);
       if (!kind) continue;
       const span = (this.#spans[kind] ??= { first: dts, latest: pts });
       span.latest = Math.max(span.latest, pts);

@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isPadded, packetsOf, readTimestamps, unitStart } from "../src/ts-packets.js";
 import { read, until } from "./rig/browser.js";
 import { FRAMES_PER_S, VIDEO_PID, loadClip } from "./rig/clip.js";
+import { knownIssue } from "./rig/known-issue.js";
 import { watch } from "./rig/own-element.js";
 import { expectMotion } from "./rig/stage.js";
 
@@ -155,6 +156,16 @@ test("a slide is shown though the next has not come", async (t) => {
     return true;
   };
   await until(page, ({ sightings }) => sightings.at(-1).frame === last);
+});
+
+test("someone who joins while the picture is missing hears the sound", async (t) => {
+  const { page, feed } = await watch(t);
+  feed.keeps = (packet) => pidOf(packet) !== VIDEO_PID;
+  await until(page, ({ delay }) => delay > 10);
+  await page.reload();
+  await sleep(6000);
+  const hasPlayed = await page.evaluate(() => video.played.length > 0);
+  knownIssue(() => assert(hasPlayed));
 });
 
 test("what is in hand is dropped after a sleep, and when the frames lag their clock", async (t) => {

@@ -4,6 +4,7 @@ import { Slides } from "../src/ts-slides.js";
 
 const [FIREFOX, CHROMIUM] = ["Firefox/153.0", "Chrome/156.0"];
 const PACKET = Uint8Array.of(0x47, 0x41, 0, 0x10);
+const SOUND = Uint8Array.of(0x47, 0x41, 1, 0x10);
 
 /** What we use of mpegts.js. Unless it is forced, a picture waits for the next. */
 class Remuxer {
@@ -20,17 +21,21 @@ class Remuxer {
 }
 
 /** From when to when a browser is told to show pictures that come one by one. All in milliseconds. */
-function spans(userAgent, hasSound, times) {
+function spans(userAgent, hasSound, times, laterSound = []) {
   Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
   const [slides, remuxer, track] = [new Slides(), new Remuxer(), { samples: [] }];
   remuxer._audioMeta = hasSound ? {} : null;
   const _controller = { _demuxer: { video_track_: track }, _remuxer: remuxer };
+  const release = () =>
+    slides.release({ _player_engine: { _transmuxer: { _controller } } }, () => {});
   for (const dts of times) {
     slides.note(PACKET, "video", dts / 1000, dts / 1000);
     track.samples.push({ dts });
     remuxer._remuxVideo(track);
-    slides.release({ _player_engine: { _transmuxer: { _controller } } }, () => {});
+    release();
   }
+  for (const dts of laterSound) slides.note(SOUND, "audio", dts / 1000, dts / 1000);
+  release();
   return remuxer.placed.join(" ");
 }
 
@@ -47,4 +52,13 @@ for (const [where, ...browser] of [
 
 test("in Chromium a slide lasts long enough for the sound to go on", () => {
   assert.equal(spans(CHROMIUM, true, [0, 40, 840]), "0-40 40-840 840-6840");
+});
+
+test("in Chromium the first slide does not wait for the second, once the sound has gone on without it", () => {
+  assert.equal(spans(CHROMIUM, true, [0, 40], [100, 700]), "0-40 40-6040");
+  assert.equal(spans(CHROMIUM, true, [0], [100, 700]), "0-6000");
+  // Sound that is only muxed behind the picture, or ahead of it, says nothing.
+  assert.equal(spans(CHROMIUM, true, [2000, 2040], [100, 2000]), "2000-2040");
+  assert.equal(spans(CHROMIUM, true, [0, 40], [700, 800]), "0-40");
+  assert.equal(spans(FIREFOX, true, [0, 40], [100, 700]), "0-40");
 });
