@@ -10,3 +10,5 @@ Admission must keep a viewer who brings nothing out of such a swarm, so the brow
 In 8 runs, no browser was queued for much over a second.
 
 **What it no longer covers** is a browser that uploads nothing among liars. "The origin is full" still has such browsers in a queue.
+
+[Entry 840](840-polluters-who-come-first.md) found a second cause of the wait, which is a bug, and brought the old workload back.

@@ -28,6 +28,22 @@ async function expectUnharmed(viewer) {
   viewer.expectNoHarm();
 }
 
+/** A broadcast whose origin can feed one viewer, and whose first three pollute. */
+async function amongLiars(t) {
+  const { stage, origin, watch } = await broadcast(t, "--cap", "4Mbit");
+  const liars = await Promise.all([1, 2, 3].map(() => stage.host()));
+  for (const [seed, host] of liars.entries()) {
+    const flags = ["--listen", `${host.ip}:7000`, "--seconds", 120, "--seed", seed];
+    host.spawn(`${SWARMCAST}-lab`, ["attack", "pollute", origin.link, ...flags]);
+  }
+  return { stage, watch, liars };
+}
+
+async function hasAnyConnected(liars) {
+  const traffic = await Promise.all(liars.map((host) => host.traffic()));
+  return traffic.some(({ kinds }) => kinds.handshake);
+}
+
 describe("a swarm that fails", { concurrency: true }, () => {
   test("the origin is down at first, comes up, and dies in mid-segment", async (t) => {
     const { origin, watch } = await broadcast(t);
@@ -61,26 +77,31 @@ describe("a swarm that fails", { concurrency: true }, () => {
   });
 
   test("every peer lies", async (t) => {
-    const { stage, origin, watch } = await broadcast(t, "--cap", "4Mbit");
-    const liars = await Promise.all([1, 2, 3].map(() => stage.host()));
-    for (const [seed, host] of liars.entries()) {
-      const flags = ["--listen", `${host.ip}:7000`, "--seconds", 120, "--seed", seed];
-      host.spawn(`${SWARMCAST}-lab`, ["attack", "pollute", origin.link, ...flags]);
-    }
-    // The browsers cannot reach each other, so the liars are all the peers that there are. If they
-    // offered no upload, a swarm in such trouble would be right to keep them queued.
-    let first;
-    await inBothBrowsers(watch, {}, async (viewer) => {
-      if (first) await viewer.host.partFrom(first.host);
-      first ??= viewer;
+    const { stage, watch, liars } = await amongLiars(t);
+    // The browsers cannot reach each other, so the liars are all the peers that there are.
+    const hosts = await Promise.all([1, 2].map(() => stage.host({ filters: true })));
+    await hosts[0].partFrom(hosts[1]);
+    const settings = () => ({ host: hosts.pop() });
+    await inBothBrowsers(watch, settings, async (viewer) => {
       await viewer.until(({ received }) => received > 100_000);
       await expectUnharmed(viewer);
     });
-    const traffic = await Promise.all(liars.map((host) => host.traffic()));
-    assert(
-      traffic.some(({ kinds }) => kinds.handshake),
-      "a browser connected to a liar",
-    );
+    assert(await hasAnyConnected(liars), "a browser connected to a liar");
+  });
+});
+
+// The liars hold the origin's one stream, so these browsers may get nothing from the swarm. See journal 840.
+test("every peer lies to browsers that upload nothing", async (t) => {
+  const { watch, liars } = await amongLiars(t);
+  await inBothBrowsers(watch, { options: { maxUpload: 0 } }, async (viewer) => {
+    await viewer.until(({ state }) => state !== "idle");
+    for (let waits = 0; !(await hasAnyConnected(liars)); waits++) {
+      // Such a swarm may rightly keep them queued, and then they meet no liar.
+      if (waits > 20 && ["queued", "full"].includes(viewer.now.state)) break;
+      assert(waits < 70, "a browser connected to a liar");
+      await sleep(1000);
+    }
+    await expectUnharmed(viewer);
   });
 });
 

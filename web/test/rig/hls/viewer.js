@@ -17,12 +17,12 @@ export async function addSwarm(stage, service, flags = []) {
   copyFileSync(here("hls/page.html"), `${folder}/index.html`);
   const site = await stage.site(folder, here("../../node_modules/hls.js/dist"));
   let count = 0;
-  const watch = async (browser, { options = {}, ...settings } = {}, link = {}) => {
+  const watch = async (browser, { options = {}, host, ...settings } = {}, link = {}) => {
     const name = `${browser}${++count}`;
     const viewer = new Viewer(name, service, `${folder}/${name}.orders`);
     const page = { name, url: service.url(name), ...settings };
     if (options) page.options = { link: origin.link, ...options };
-    viewer.host = await stage.host({ filters: true, ...link });
+    viewer.host = host ?? (await stage.host({ filters: true, ...link }));
     const url = `${site}/#${encodeURI(JSON.stringify(page))}`;
     await OPENERS[browser](viewer.host, url, (line) => viewer.hear(line));
     return viewer;
