@@ -428,7 +428,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [525. Leases that could not wait for the swarm's growth](525-urgent-leases.md)
 - [526. Viewers could not keep up with a distant edge](526-a-distant-edge.md)
 - [527. Leases were raised too late after a still picture](527-raising-a-lease.md)
-- [528. One network and the edge: three things that cannot all hold](528-one-network-and-the-edge.md)
 - [540. A step down could freeze the picture for seconds](540-a-step-down-that-froze.md)
 - [542. A slow server was blamed on the viewer's line](542-a-slow-server-is-not-a-slow-line.md)
 - [541. A trial of a better rendition sent its viewer further down](541-a-trial-that-sent-its-viewer-down.md)
