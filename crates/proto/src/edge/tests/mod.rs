@@ -238,13 +238,15 @@ fn a_prefix_that_is_refused_more_than_its_share_does_not_close_the_edge_to_other
 
 #[test]
 fn small_leases_that_are_raised_do_not_take_the_room_that_is_kept_for_renewals() {
-    // One prefix may have a third of an edge, and most of the origin's own port.
+    // One prefix may have a third of an edge, and most of the origin's own port. Several may have most of an edge.
     let own_port = Headroom { for_anyone: BUDGET.scaled(10.0), for_promises: BUDGET.scaled(10.0) };
-    for (headroom, shares) in [(None, 0.2..1.0 / 3.0), (Some(own_port), 0.5..1.0)] {
+    for (headroom, prefixes, shares) in
+        [(None, 1, 0.2..1.0 / 3.0), (None, 4, 0.5..1.0), (Some(own_port), 1, 0.5..1.0)]
+    {
         let mut leases = leases();
         leases.headroom = headroom;
-        let whole = |token| Application {
-            holder: (address(0), token),
+        let whole = |token: u32| Application {
+            holder: (address(1_000 + token as u16 % prefixes), token),
             renewal_slack: 2.0,
             ..application(0, Purpose::NoPath)
         };
