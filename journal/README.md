@@ -441,6 +441,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [545. Video held for a change of rendition could be repeated, or late](545-what-a-switch-holds.md)
 - [606. A reserve that outlasted its minute](606-a-reserve-that-outlasted-its-minute.md)
 - [528. One network took most of the edge](528-one-network-and-the-edge.md)
+- [841. An office filled its third of the edge at the best rendition](841-an-office-filled-its-third-at-the-best-rendition.md)
 - [529. Two faults in the keeping of places](529-two-faults-in-the-keeping-of-places.md)
 - [530. A slow edge cost a viewer its place](530-a-slow-edge-and-a-lost-place.md)
 - [720. The origin and its relay overbooked when a busy scene began](720-servers-overbooked-in-a-busy-scene.md)

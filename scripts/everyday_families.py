@@ -217,6 +217,10 @@ def add_slanderers(cast):
     cast.attackers.append(Group("liars", 0.1, BROWSER | dict(behaviour=behaviour), at_home=True))
 
 
+def fill_each_office(cast):
+    cast.others[0].keys["per_address"] = OFFICE["per_address"]
+
+
 def compete_with_tcp(cast):
     cast.home |= dict(tcp_up=0.15, tcp_down=0.15)
 
@@ -286,6 +290,8 @@ class Family:
     witness: Sequence[Change] = ()
     has_ladder: bool = False
     viewers: tuple = (4, 400)
+    # The family whose random draws it shares.
+    drawn_as: str = None
 
 
 LADDER = dict(has_ladder=True, viewers=(40, 400))
@@ -326,6 +332,7 @@ FURTHER = {
     "insiders": Family("Liars share a campus with the honest", None, [share_prefixes, add_liars_among_the_honest], [no_attackers], viewers=(20, 400)),
     "slander": Family("A tenth more lie in delivery reports, or evade them", twists=[add_slanderers], witness=[no_attackers], viewers=(25, 400)),
     "households": Family("TCP transfers share each link", twists=[compete_with_tcp], witness=[no_tcp]),
+    "office": Family("`budget` with 20 in each office, so that one may be half of the audience", edge_covers_offices_at_lowest, [fill_each_office], [an_address_each], drawn_as="budget", **LADDER),
 }
 
 FAMILIES = BASIC | FURTHER
@@ -334,7 +341,7 @@ FAMILIES = BASIC | FURTHER
 def draw(name, seed, witness=False):
     """The broadcast that a family's name and a seed stand for, or its witness."""
     family = FAMILIES[name]
-    cast = Broadcast(family, random.Random(f"{name}{seed}"))
+    cast = Broadcast(family, random.Random(f"{family.drawn_as or name}{seed}"))
     for change in family.witness if witness else ():
         change(cast)
     return cast

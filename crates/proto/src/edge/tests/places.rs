@@ -353,6 +353,23 @@ fn an_office_behind_one_address_keeps_a_third_of_the_edge_and_others_get_the_res
     }
 }
 
+/// See journal 841.
+#[test]
+fn an_office_keeps_the_last_of_its_third_for_the_lowest_rendition() {
+    let mut rig = Rig::empty(Some(BUDGET.scaled(3.0)), Rate::ZERO);
+    rig.rates.push(BITRATE.scaled(0.25));
+    (rig.server, rig.seq) = (server(rig.now, rig.server.budget), 0);
+    rig.run(1, []);
+    let mut granted = [0, 0];
+    for viewer in OFFICE {
+        let request = rig.request(viewer, Some(Purpose::NoPath));
+        if let Some(rendition) = (0..2).find(|&it| rig.send(viewer, it, request)) {
+            granted[usize::from(rendition)] += 1;
+        }
+    }
+    assert!(granted[0] > 1 && granted[0] + granted[1] >= 16, "{granted:?}");
+}
+
 /// By the figures in `docs/broadcaster/offices.md`.
 #[test]
 fn a_whole_office_is_served_by_a_budget_of_three_times_its_need_or_by_the_cap() {
