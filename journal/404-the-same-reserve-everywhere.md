@@ -13,7 +13,7 @@ We did not go by the edge's own fetches from the origin. A cache that fills but 
 
 **The cost.** More of those who upload little are queued. An edge counts from the first renewal or return of a lease, which is up to 5 s later than before.
 
-**What is left.** In the first minute of a stream with no declared rate, the origin keeps [a larger reserve](402-an-undeclared-rate.md) than a separate tracker does.
+**What is left.** In the first minute of a stream with no declared rate, the origin keeps [a larger reserve](402-an-undeclared-rate.md) than a separate tracker did, until [journal 763](763-what-a-separate-tracker-lacked.md).
 
 **Tests.** `a_separate_tracker_keeps_a_reserve_for_busy_scenes`, `a_small_edge_stands_in_for_only_a_part_of_the_reserve` and `a_dead_edge_stands_in_for_none_of_it` in `simulated`,
 and `an_edge_is_a_source_only_while_its_viewers_say_that_it_works`.

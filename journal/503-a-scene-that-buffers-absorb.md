@@ -29,6 +29,6 @@ Where the rate doubled in browsers they played 86 to 96%. Nobody can know at the
 
 **The cost.** In a long busy scene the crowd goes a few seconds later, so earlier viewers fall further behind first.
 A relay that dies while the rate swings is met later too, probably because the loss is taken for a part of the scene. In `a_dead_relay_is_met_late.toml` earlier viewers played 96.8% and 98.4% on two seeds of nine, where all nine had played 99%.
-We have not yet tried counting a fall in the relays' upload as pressing at once.
+That guess was wrong, as [journal 762](762-a-deep-scene.md) shows. [Journal 760](760-yielding-before-leaving.md) restores the 8 s.
 
 **Tests.** `a_dead_edge_stands_in_for_none_of_it` in `simulated`; `a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags` and `a_keyframes_peak_puts_nobody_more_beyond_capacity`.

@@ -11,4 +11,4 @@ The test is `seniority_lasts_through_changes_of_rendition_but_not_through_the_qu
 
 **Liars in many prefixes can have the newest shed, and still can.** Each says that it is old, uploads nothing and lags. With a quarter of all prefixes they make a full swarm seem short, and take the cutoff's patience to nothing.
 Healthy viewers then leave if their parents are busy. The tracker gets [the same messages](568-what-no-tracker-can-tell.md#invented-viewers-in-many-prefixes) from real viewers who came first and do starve, and for those the newest must go.
-Nor can it check an age, since a restarted origin has seen nobody arrive. Each lying prefix displaces about one stream of demand. The marked test is `starving_liars_in_a_quarter_of_the_prefixes_get_nobody_shed`.
+Nor can it check an age, since a restarted origin has seen nobody arrive. Each lying prefix displaces about one stream of demand. [Journal 764](764-more-attacks-on-the-cutoff.md) narrows this.

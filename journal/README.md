@@ -438,6 +438,11 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [502. The soak did not judge promise 4](502-judging-promise-4.md)
 - [503. Viewers were shed for a scene that buffers could absorb](503-a-scene-that-buffers-absorb.md)
 - [504. Attacks on the cutoff](504-attacks-on-the-cutoff.md)
+- [760. A short shortage cost the newest their places](760-yielding-before-leaving.md)
+- [761. A reserve that came too late, and a wait that was too long](761-a-reserve-too-late-and-a-wait-too-long.md)
+- [762. A short, deep scene made earlier viewers skip](762-a-deep-scene.md)
+- [763. What a separate tracker lacked](763-what-a-separate-tracker-lacked.md)
+- [764. More attacks on the cutoff](764-more-attacks-on-the-cutoff.md)
 - [545. Video held for a change of rendition could be repeated, or late](545-what-a-switch-holds.md)
 - [606. A reserve that outlasted its minute](606-a-reserve-that-outlasted-its-minute.md)
 - [528. One network took most of the edge](528-one-network-and-the-edge.md)

@@ -167,3 +167,12 @@ fn or_when_uplinks_fall() {
 fn or_when_relays_die() {
     assert_on_time("swarm/scenarios/relays_die_in_a_full_swarm.toml", &[1, 5], "early", 0.99);
 }
+
+#[test]
+fn nobody_loses_a_place_when_a_relay_is_away_for_7_s() {
+    for seed in [1, 4] {
+        let report = simulate_case("swarm/scenarios/a_relay_is_away_for_7_s.toml", seed);
+        at_least(&report, "groups.early.on_time", 0.99).unwrap();
+        within(&report, "viewers.shed", 0.0..=0.0).unwrap();
+    }
+}

@@ -23,6 +23,8 @@ pub(super) struct TimeServer {
     pub has_lost_time: bool,
     /// See [`SignedTime::is_outbid`].
     pub is_outbid: bool,
+    /// The share by which the stream does or may exceed its price. Separate trackers learn it from us.
+    pub reserve: f64,
     /// See [`SignedTime::true_since`].
     true_since: Option<TimeDelta>,
 }
@@ -36,6 +38,7 @@ impl TimeServer {
             due: Instant::NEVER,
             has_lost_time: false,
             is_outbid: false,
+            reserve: 0.0,
             true_since: None,
         }
     }
@@ -99,6 +102,9 @@ impl TimeServer {
             signed.set_wall_clock(unix_s);
         }
         signed.set_date(unix_s);
+        if self.reserve > params.seeding.most_excess {
+            signed.set_reserve(self.reserve);
+        }
         signed.signature = key.sign(&signed.signed_bytes(&key.stream()));
         (TrackerMessage::TimeResponse(signed), askers)
     }

@@ -315,7 +315,10 @@ impl Role for Tracker {
         self.terms.tick(now, net);
         self.panel.tick(now);
         let load = self.shedder.load();
-        self.handlers.iter_mut().for_each(|it| it.tick(now, load));
+        for handler in &mut self.handlers {
+            handler.reserve = self.terms.reserve;
+            handler.tick(now, load);
+        }
     }
 
     fn next_timer(&self) -> Instant {

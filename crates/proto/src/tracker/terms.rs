@@ -1,5 +1,5 @@
 //! A separate tracker asks the origins whether the stream is paid for, since a restart can change
-//! that. Their signed time says so. See journal 644.
+//! that, and how much room to keep for busy scenes. Their signed time says so. See journals 644 and 763.
 
 use std::net::SocketAddr;
 
@@ -19,12 +19,16 @@ pub(super) struct Terms {
     next_request: Instant,
     /// Since when every answer has said that the stream is free.
     free_since: Option<Instant>,
+    /// The highest [`SignedTime::reserve`] of the last round that was answered, or zero...
+    pub reserve: f64,
+    /// ...and that round's nonce.
+    answered: Option<u64>,
 }
 
 impl Terms {
     pub fn new(nonce_key: [u8; 32], now: Instant) -> Self {
-        let (origins, nonces, free_since) = Default::default();
-        Self { origins, nonce_key, nonces, next_request: now, free_since }
+        let (origins, nonces, free_since, reserve, answered) = Default::default();
+        Self { origins, nonce_key, nonces, next_request: now, free_since, reserve, answered }
     }
 
     pub fn tick(&mut self, now: Instant, net: &mut impl Net) {
@@ -40,10 +44,12 @@ impl Terms {
 
     /// Whether the stream is paid for, if `time` answers a request of ours and settles that.
     pub fn on_time(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) -> Option<bool> {
-        let is_fresh = self.nonces.iter().flatten().any(|nonce| time.nonces.contains(nonce));
-        if !is_fresh || !stream.verify(&time.signed_bytes(stream), &time.signature) {
+        let nonce = self.nonces.into_iter().flatten().find(|nonce| time.nonces.contains(nonce))?;
+        if !stream.verify(&time.signed_bytes(stream), &time.signature) {
             return None;
         }
+        let others = if self.answered.replace(nonce) == Some(nonce) { self.reserve } else { 0.0 };
+        self.reserve = time.reserve().unwrap_or(0.0).max(others);
         if time.wall_clock().is_some() {
             self.free_since = None;
             return Some(true);

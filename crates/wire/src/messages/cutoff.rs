@@ -11,8 +11,10 @@ wire_struct! {
         pub age_ms: u32,
         /// ...and who upload fewer lanes than this.
         pub upload_lanes: u16,
-        /// Each is to leave once it has fallen this far behind the origin.
+        /// Each is to stop taking the stream once it has fallen this far behind the origin...
         pub patience: TimeDelta as Millis,
+        /// ...and keeps its place until it has gone without for this long.
+        pub grace: TimeDelta as Millis,
     }
 }
 

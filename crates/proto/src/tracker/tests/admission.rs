@@ -287,20 +287,59 @@ fn crowds_of_invented_viewers_do_not_cut_short_the_wait_for_a_scene_to_pass() {
     }
 }
 
-/// Waiting that long would make earlier viewers skip. See journal 503.
+/// Those whom it covers only yield meanwhile. The simulated tests show that they then come back.
 #[test]
-#[should_panic = "known issue"]
 fn nobody_is_shed_for_a_deep_shortage_of_under_8_s() {
     let mut swarm = Swarm::loaded(0.8, false);
     swarm.own.present = 1.0;
     swarm.wait(TimeDelta::secs(7));
-    assert_eq!(swarm.beyond_capacity(), 0.0, "known issue: the newest are to go");
+    assert!(swarm.shortage.cutoff(swarm.now).unwrap().grace >= TimeDelta::secs(8));
+    assert!(!swarm.sheds(header(0, 1)));
+    swarm.own.present = 0.0;
+    swarm.wait(TimeDelta::millis(400));
+    assert_eq!(swarm.beyond_capacity(), 0.0);
 }
 
-/// A tracker cannot tell them from viewers who were there first and do starve. See journal 504.
 #[test]
-#[should_panic = "known issue"]
-fn starving_liars_in_a_quarter_of_the_prefixes_get_nobody_shed() {
+fn a_deep_scene_is_met_before_viewers_are_far_behind() {
+    let mut swarm = Swarm::loaded(0.8, false);
+    swarm.own.present = 0.7;
+    swarm.wait(TimeDelta::secs(4));
+    assert!(swarm.shortage.cutoff(swarm.now).unwrap().patience < TimeDelta::secs(3));
+}
+
+#[test]
+fn so_is_a_run_of_short_scenes_that_leaves_no_time_to_catch_up() {
+    let mut swarm = Swarm::loaded(0.8, false);
+    for _ in 0..3 {
+        swarm.own.present = 0.1;
+        swarm.wait(TimeDelta::millis(3_300));
+        swarm.own.present = 1.0;
+        swarm.wait(TimeDelta::secs(3));
+    }
+    assert!(swarm.beyond_capacity() > 0.0);
+}
+
+#[test]
+fn upload_that_has_fallen_silent_is_not_waited_for_at_all() {
+    for (load, is_short) in [(1.1, true), (0.9, false)] {
+        let mut swarm = Swarm::loaded(load, false);
+        swarm.shortage.on_departures(0.2 * swarm.totals.balance().capacity as f64);
+        swarm.wait(TimeDelta::millis(400));
+        assert_eq!(swarm.beyond_capacity() > 0.0, is_short);
+    }
+}
+
+#[test]
+fn once_a_relay_is_lost_and_many_lag_the_newest_yield_though_they_keep_up() {
+    let mut swarm = Swarm::loaded(1.1, true);
+    swarm.shortage.on_relay_lost();
+    swarm.wait(TimeDelta::secs(5));
+    assert_eq!(swarm.shortage.cutoff(swarm.now).unwrap().patience, TimeDelta::ZERO);
+}
+
+/// The cutoff's patience, if there is a cutoff, once a quarter of the prefixes falsely say that they starve.
+fn patience_among_liars() -> Option<TimeDelta> {
     let mut swarm = Swarm::empty();
     let capacity = (f64::from(LANES) / 0.8) as u32;
     for host in 0..VIEWERS {
@@ -312,7 +351,19 @@ fn starving_liars_in_a_quarter_of_the_prefixes_get_nobody_shed() {
         swarm.totals.add(prefix(host), Claims { viewers: 1, lagging: 1, ..Claims::default() });
     }
     swarm.wait(TimeDelta::secs(5));
-    let patience = swarm.shortage.cutoff(swarm.now).map(|it| it.patience);
-    let spares_the_healthy = patience.is_none_or(|it| it > TimeDelta::secs(2));
-    assert!(spares_the_healthy, "known issue: viewers go at a lag of {patience:?}");
+    swarm.shortage.cutoff(swarm.now).map(|it| it.patience)
+}
+
+#[test]
+fn starving_liars_in_a_quarter_of_the_prefixes_get_nobody_shed_who_keeps_up() {
+    assert!(patience_among_liars().is_none_or(|it| it > TimeDelta::secs(2)));
+}
+
+/// A tracker cannot tell them from viewers who were there first and do starve. See journal 764.
+#[test]
+#[should_panic = "known issue"]
+fn nor_do_those_liars_get_anyone_shed_who_is_3_s_behind() {
+    let patience = patience_among_liars();
+    let is_spared = patience.is_none_or(|it| it > TimeDelta::secs(3));
+    assert!(is_spared, "known issue: viewers go at a lag of {patience:?}");
 }

@@ -3,5 +3,6 @@ mod ipv6;
 mod load;
 mod origin_slots;
 mod peer_table;
+mod separate;
 mod survey;
 mod tab;

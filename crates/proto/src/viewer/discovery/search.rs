@@ -34,7 +34,7 @@ impl Mesh {
             // It may be they who have gone.
             need = selection::Need { parents: need.parents.max(FRESH_PARENTS), urgent: true };
         }
-        if self.is_stale(now) {
+        if self.is_stale(now) && !self.parents.is_yielding {
             need.parents = need.parents.max(FRESH_PARENTS);
         }
         // An origin that has fallen silent may be back already, with a new key.

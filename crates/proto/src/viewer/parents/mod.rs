@@ -62,6 +62,8 @@ pub(super) struct Parents {
     upstream: UpstreamBudget,
     can_wait: bool,
     is_winding_down: bool,
+    /// We are beyond the swarm's capacity for now, so we keep our parents but take nothing from them.
+    pub is_yielding: bool,
     /// Recent packets sent to us, those of them that were lost, and the runs in which they were.
     sent: f32,
     lost: f32,
@@ -88,6 +90,7 @@ impl Parents {
             upstream: UpstreamBudget::new(params, own_link, ASSUMED_BITRATE),
             can_wait: false,
             is_winding_down: false,
+            is_yielding: false,
             sent: 100.0,
             lost: 100.0 * ASSUMED_LOSS,
             loss_events: 100.0 * ASSUMED_LOSS,
@@ -384,9 +387,14 @@ impl Parents {
         (f32::from(upload_lanes) * (1.0 - discount.clamp(0.0, MOST_DISCOUNT))) as u16
     }
 
+    /// Whether none of the live stream is wanted.
+    fn is_idle(&self) -> bool {
+        self.is_winding_down || self.is_yielding
+    }
+
     /// The lanes to book: a generation's worth, after loss.
     pub fn demand(&self) -> Lanes {
-        if self.is_winding_down {
+        if self.is_idle() {
             return Lanes::NONE;
         }
         Lanes::ALL.lowest(self.budget.map_or(self.demand, |(_, lanes)| lanes.min(self.demand)))

@@ -129,5 +129,5 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
         parents.iter().filter(|(_, it)| has_had_trial(it) && (is_poor(it) || is_spare(it)));
     let worth = |it: &Parent| it.delivery() + f32::from(it.place == Place::Senior);
     let worst = candidates.min_by(|a, b| worth(a.1).total_cmp(&worth(b.1)));
-    worst.map(|(id, _)| id).filter(|_| !parents.is_winding_down)
+    worst.map(|(id, _)| id).filter(|_| !parents.is_idle())
 }
