@@ -21,9 +21,15 @@ These are 4 seeds of a simulated copy of that broadcast with its slow relay, and
 
 On 4 seeds of the test's scenario, `on_time` went from between 0.922 and 0.966 to 1.0, and the symmetric NAT's `served` from between 0.61 and 0.74 to 1.0.
 
+With entries 720 to 724, `ailing` was run with real programs on two seeds, on a busy machine, with one build in every role. Homes played 99.9% and 100%, and the viewer behind the symmetric NAT 99.5% and 100%.
+After the origin's slow uplink, everyone resumed at once. An earlier form of these fixes played 84% in one run at a load of 166 on 32 cores, with debug logs. Viewers' estimates of their uplinks kept falling in it, and we did not trace it further.
+
 **Wrong guesses.** With 96% in every busy scene, a full swarm with a swinging rate lost lanes that the origin could have sent, and 2 seeds of 8 fell from 0.997 to 0.96.
 We gave the viewer behind the symmetric NAT four shares of the relay. It played less: 0.968 to 1.0.
 
 **The cost.** In a busy scene the origin and relays have fewer lanes, and their children must find the rest among viewers.
+
+In a full swarm it gains nothing, and may cost a little. In `rate_rises_in_a_full_swarm.toml`, earlier viewers played under 99% in 1 run of 11 (98.6%), and in none before.
+In `a_dead_relay_is_met_late.toml`, they did in 2 runs of 8 (94.4% and 98.2%), and in 1 before (98.4%).
 
 **Test.** `a_small_origin_and_a_relay_hold_up_no_swarm_when_a_busy_scene_begins` in `simulated`.
