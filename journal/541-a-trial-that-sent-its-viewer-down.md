@@ -9,7 +9,7 @@ It then asked for less, fell behind, and stepped down. The trial went on until i
 
 In a simulated swarm with twelve such lines, over six seeds, viewers changed rendition 0.46 times a minute before and 0.38 times after. About 0.32 of that is the one step that each must take.
 
-**Left.** With real programs on a busy machine, `trial_of_better_rendition_skips.py` still showed skips in two runs of three. Each time one viewer of 24 lost 1 or 3 s. We did not trace those, so the gain is shown only in the simulator.
+**Left.** With real programs on a busy machine, `trial_of_better_rendition_skips.py` still showed skips in two runs of three. Each time one viewer of 24 lost 1 or 3 s. [780](780-two-streams-on-one-line.md) has the cause.
 
 **What it costs.** If the line really slows during a trial, the step down comes up to 2.5 s later.
 

@@ -1,6 +1,6 @@
 # 543. A crowd's cost in quality, and lines that barely suffice
 
-We tried to fix both of these, and did not. All figures are simulated.
+We tried to fix both of these, and did not. All figures are simulated. [782](782-a-crowd-took-the-cap.md) has a later fix for the first.
 
 ## A crowd lowers the rendition of those who are watching
 
@@ -26,5 +26,6 @@ In `thin_lines_start_and_then_skip.toml` such viewers play 0.64 of what they are
 | A budget that leaves more for repairs ([540](540-a-step-down-that-froze.md)) | 0.64 |
 | A budget of at least 1.15 times the stream | 0.66 |
 | A line must carry 1.5 times the stream, and not 1.15 (three seeds) | 0.23 |
+| No first picture while the line is known to carry under 1.4 times the stream (three seeds) | 0.70, with `served` down from 0.44 to 0.07 |
 
 A stricter rule only stops them once they have started, since a viewer learns what its line carries by filling it. It would have to measure its downlink before its first picture, which would delay everyone's.

@@ -1,6 +1,6 @@
 # 546. Two old faults behind tests that sit on their limits
 
-Each test went red after a change to the core. Each fault is open. All figures are simulated.
+Each test went red after a change to the core. The first is open, and [781](781-stepping-down-on-http.md) fixes the second in part. All figures are simulated.
 
 ## Softening can be slow to make room
 

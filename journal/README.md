@@ -456,6 +456,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [724. A viewer that changed rendition could leave its lease running](724-a-lease-that-was-left-running.md)
 - [546. Two old faults behind tests that sit on their limits](546-two-faults-behind-red-tests.md)
 - [547. A trial failed on a line with ample room](547-a-trial-on-an-ample-line.md)
+- [780. Neither of two streams saw that their line was full](780-two-streams-on-one-line.md)
+- [781. A viewer on HTTP alone did not step down](781-stepping-down-on-http.md)
+- [782. A crowd took the part of the cap that a better rendition lived on](782-a-crowd-took-the-cap.md)
 
 ## Bugs of 0.3: video input
 

@@ -203,7 +203,43 @@ fn a_trial_of_a_better_rendition_seldom_sends_a_viewer_further_down() {
           { name = 'slowed', count = 12, join_s = [3, 7], upload_kbps = [4000, 12_000], download_kbps = [10_000, 10_000], buffer_ms = [100, 300], throttles_download = true },
           { name = 'homes', count = 12, join_s = [3, 7], upload_kbps = [4000, 12_000] },
         ]";
-    let mean = (1..=6).map(|seed| simulate_seed(seed, SCENARIO).figure("switches_per_min"));
-    let mean = mean.map(|it| it.flatten().unwrap()).sum::<f64>() / 6.0;
+    let mean = mean(6, SCENARIO, "switches_per_min");
     assert!(mean <= 0.42, "{mean} switches a minute");
+}
+
+/// The mean of a figure over the first so many `seeds`.
+fn mean(seeds: u32, scenario: &str, key: &str) -> f64 {
+    let figure = |seed: u32| simulate_seed(seed.into(), scenario).figure(key).flatten().unwrap();
+    (1..=seeds).map(figure).sum::<f64>() / f64::from(seeds)
+}
+
+/// The same over longer paths. The step down itself accounts for about 0.02. See journal 780.
+#[test]
+fn a_trial_that_crowds_out_the_rendition_that_is_playing_is_soon_given_up() {
+    const SCENARIO: &str = "
+        duration_s = 65
+        stream = { bitrate_kbps = 2000, renditions_kbps = [2000, 1000, 500], keyframe_share = 0.08 }
+        origin = { cap_kbps = 30_000, region = 'here' }
+        network = { loss = 0.05, jitter_ms = 3, regions = ['here'], rtt_ms = [[80]] }
+        faults = [{ kind = 'throttle', group = 'slowed', share = 1, factor = 0.16, during_s = [20, 20] }]
+        viewers = [
+          { name = 'slowed', count = 24, join_s = [3, 7], upload_kbps = { p0 = 500, p50 = 3000, p100 = 20_000 }, download_kbps = [10_000, 10_000], buffer_ms = [220, 220], throttles_download = true },
+          { name = 'homes', count = 16, join_s = [3, 7], upload_kbps = [2000, 12_000] },
+        ]";
+    let stalled = mean(10, SCENARIO, "groups.slowed.stalled");
+    assert!(stalled <= 0.034, "they stalled for {stalled} of the time");
+}
+
+/// Their fetches share a long and lossy path with a download. See journal 781.
+#[test]
+fn viewers_on_http_alone_step_down_when_their_fetches_fall_behind() {
+    const SCENARIO: &str = "
+        duration_s = 84
+        stream = { bitrate_kbps = 2000, swing = 0.3, renditions_kbps = [2000, 1000, 500] }
+        edge = { budget_kbps = 120_000 }
+        origin = { cap_kbps = 33_000, region = 'north' }
+        network = { loss = 0.05, jitter_ms = 20, regions = ['north', 'east'], rtt_ms = [[30, 200], [200, 70]] }
+        viewers = [{ name = 'far', count = 12, join_s = [5, 45], upload_kbps = [4000, 4000], regions = { east = 1 }, nat = 'no_udp', download_kbps = [6000, 30000], tcp_down = 1 }]";
+    let on_time = mean(20, SCENARIO, "on_time");
+    assert!(on_time >= 0.935, "they played {on_time}");
 }

@@ -93,6 +93,8 @@ pub(crate) struct DownlinkEstimator {
     delivered: [Rate; WINDOW],
     /// The intervals in a row in which most paths delivered far less than they were sent.
     flooded: usize,
+    /// In the last interval most paths delivered too little, whatever the cause.
+    pub is_strained: bool,
     /// The intervals in a row in which the line was saturated.
     saturated: usize,
     limit: Option<Limit>,
@@ -111,6 +113,7 @@ impl DownlinkEstimator {
             trains: [Rate::ZERO; 2],
             delivered: [Rate::ZERO; WINDOW],
             flooded: 0,
+            is_strained: false,
             saturated: 0,
             limit: None,
         }
@@ -203,8 +206,9 @@ impl DownlinkEstimator {
         let ratio = shared_ratio(paths, is_proven);
         let utilisation = end.total_rate_since(began).ratio(self.peaks[0].max(self.peaks[1]));
         self.flooded = if ratio < self.params.flooded_below { self.flooded + 1 } else { 0 };
-        let is_saturated = self.is_plateau()
-            || (ratio < self.params.saturated_below && utilisation > self.params.min_utilisation);
+        self.is_strained = ratio < self.params.saturated_below;
+        let is_saturated =
+            self.is_plateau() || (self.is_strained && utilisation > self.params.min_utilisation);
         self.trains = [Rate::ZERO, self.trains[0]];
         self.saturated = if is_saturated { self.saturated + 1 } else { 0 };
         (self.packets, self.peaks) = (0, [Rate::ZERO, self.peaks[0]]);

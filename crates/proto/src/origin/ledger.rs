@@ -8,6 +8,8 @@ use crate::fair_share::{Demand, divide};
 use crate::params::LedgerParams;
 
 const UNLIMITED: Rate = Rate::bytes_per_sec(u64::MAX / 2);
+/// How many demands each swarm makes.
+const STEPS: usize = 4;
 
 /// What the cap is for, in order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,6 +18,8 @@ enum Priority {
     Promised,
     /// What those who are watching cannot do without, and enough for joins to begin.
     Essential,
+    /// What keeps those who are watching in their renditions. It comes out of the other swarms' shares alone.
+    Counted,
     /// Letting more in: the joins themselves, and the seeding that a larger swarm needs.
     Growth,
     /// New leases. Each serves only one viewer.
@@ -28,6 +32,8 @@ enum Priority {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SwarmNeeds {
     pub essential: Rate,
+    /// What admission counts on for those who have been let in. With much less, they step down.
+    pub counted: Rate,
     pub growth: Rate,
     pub comfort: Rate,
     /// The part beyond the essential that watchers say they cannot do without. They may be lying.
@@ -54,6 +60,8 @@ pub(super) struct Ledger {
     pub swarms: Vec<Rate>,
     /// What nothing has asked for. Any swarm may use it, for repairs or for a newcomer.
     pub idle: Rate,
+    /// What each swarm lacks of what it counts on.
+    pub lacking: Vec<Rate>,
     /// What joins would be given if they asked for all.
     pub joins: Rate,
     /// What new leases would be given if they asked for all.
@@ -69,8 +77,43 @@ impl Demands<'_> {
             joins: self.serve(UNLIMITED, Rate::ZERO).joins,
             // A lease cannot be taken back, so it may not borrow what joins could need.
             leases: self.serve(self.joins.max(least_joins), UNLIMITED).leases,
-            ..self.serve(self.joins, Rate::ZERO)
+            ..self.among_renditions(self.serve(self.joins, Rate::ZERO))
         }
+    }
+
+    /// Divides again what the swarms have together, so that none grows on what another counts on.
+    fn among_renditions(&self, ledger: Ledger) -> Ledger {
+        if self.swarms.len() < 2 {
+            return ledger;
+        }
+        let total = ledger.swarms.iter().copied().sum::<Rate>() + ledger.idle;
+        let granted = divide(total, &Vec::from_iter(self.of_swarms(|it| it.counted)));
+        let swarms = sum_by_swarm(&granted);
+        let idle = total.less(granted.into_iter().sum());
+        let lacking = self.swarms.iter().zip(&swarms).map(|(it, &has)| it.counted.less(has));
+        Ledger { lacking: lacking.collect(), swarms, idle, ..ledger }
+    }
+
+    /// Each swarm's [`STEPS`] demands, if this much of its needs is `counted` on.
+    fn of_swarms(
+        &self,
+        counted: fn(&SwarmNeeds) -> Rate,
+    ) -> impl Iterator<Item = Demand<Priority>> {
+        use Priority::*;
+        let weights = self.swarms.iter().map(|swarm| swarm.weight).sum::<f64>().max(f64::EPSILON);
+        self.swarms.iter().flat_map(move |swarm| {
+            let essential = swarm.essential
+                + swarm.vital.min(self.capacity.scaled(self.params.most_vital_share));
+            let counted = counted(swarm).max(essential);
+            let steps: [_; STEPS] = [
+                (Essential, essential),
+                (Counted, counted.less(essential)),
+                (Growth, swarm.growth.less(counted)),
+                (Comfort, swarm.comfort.less(swarm.growth.max(counted))),
+            ];
+            let weight = (swarm.weight / weights).max(f64::EPSILON);
+            steps.map(|(priority, wanted)| Demand { priority, wanted, weight })
+        })
     }
 
     /// What each would get, if joins and new leases asked for this much.
@@ -83,28 +126,22 @@ impl Demands<'_> {
             Demand::new(Growth, joins.less(least_joins)).weighing(self.params.join_weight),
             Demand::new(Leases, leases),
         ];
-        let weights = self.swarms.iter().map(|swarm| swarm.weight).sum::<f64>().max(f64::EPSILON);
-        for swarm in self.swarms {
-            let essential = swarm.essential
-                + swarm.vital.min(self.capacity.scaled(self.params.most_vital_share));
-            let steps = [
-                (Essential, essential),
-                (Growth, swarm.growth.less(essential)),
-                (Comfort, swarm.comfort.less(swarm.growth.max(essential))),
-            ];
-            let weight = (swarm.weight / weights).max(f64::EPSILON);
-            demands.extend(steps.map(|(priority, wanted)| Demand { priority, wanted, weight }));
-        }
+        demands.extend(self.of_swarms(|_| Rate::ZERO));
         let granted = divide(self.capacity, &demands);
         let idle = self.capacity.less(granted.iter().copied().sum());
         let [_, least_joins, more_joins, leases, ref swarms @ ..] = granted[..] else {
             unreachable!("there are four demands besides the swarms'");
         };
-        let swarms = swarms.chunks(3).map(|steps| steps.iter().copied().sum()).collect();
+        let swarms = sum_by_swarm(swarms);
         let essential = self.swarms.iter().map(|swarm| swarm.essential).sum();
         let raises = self.capacity.less(self.promised).less(essential);
-        Ledger { swarms, idle, joins: least_joins + more_joins, leases, raises }
+        let joins = least_joins + more_joins;
+        Ledger { swarms, idle, lacking: Vec::new(), joins, leases, raises }
     }
+}
+
+fn sum_by_swarm(granted: &[Rate]) -> Vec<Rate> {
+    granted.chunks(STEPS).map(|steps| steps.iter().copied().sum()).collect()
 }
 
 #[cfg(test)]
@@ -116,6 +153,7 @@ mod tests {
         let mbps = |rate: u64| Rate::kbps(1_000 * rate);
         let swarm = SwarmNeeds {
             essential: mbps(essential),
+            counted: Rate::ZERO,
             growth: mbps(growth),
             comfort: mbps(comfort),
             vital: Rate::ZERO,
@@ -142,6 +180,26 @@ mod tests {
     fn a_swarm_that_runs_short_is_lent_all_that_joins_do_not_use() {
         let [swarm, idle, _, leases] = ledger(20, 1, [5, 500, 500]);
         assert_eq!([swarm, idle, leases], [79, 0, 0]);
+    }
+
+    #[test]
+    fn a_crowd_in_one_rendition_takes_nothing_that_another_counts_on() {
+        let shares = |counted| {
+            let swarm = |counted, weight| SwarmNeeds {
+                essential: Rate::kbps(10),
+                counted: Rate::kbps(counted),
+                growth: Rate::kbps(500),
+                comfort: Rate::kbps(500),
+                vital: Rate::ZERO,
+                weight,
+            };
+            let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(100));
+            let (promised, joins) = (Rate::ZERO, Rate::ZERO);
+            let swarms = &[swarm(counted, 1.0), swarm(0, 3.0)];
+            let ledger = Demands { params, capacity, promised, joins, swarms }.ledger();
+            [ledger.swarms[0], ledger.swarms[1], ledger.lacking[0]].map(Rate::as_kbps)
+        };
+        assert_eq!([shares(0), shares(50), shares(120)], [[30, 70, 0], [60, 40, 0], [90, 10, 30]]);
     }
 
     #[test]

@@ -31,6 +31,8 @@ params! {
         hold_time: TimeDelta = TimeDelta::secs(10),
         /// After a move up has failed, the next waits twice as long, up to this.
         max_hold_time: TimeDelta = TimeDelta::secs(160),
+        /// A viewer on HTTP alone moves up only while it plays less than this far behind (journal 781).
+        climb_delay: TimeDelta = TimeDelta::secs(4),
         /// A switch is given up if the new rendition is not playing by then.
         switch_timeout: TimeDelta = TimeDelta::secs(12),
         /// A viewer that is turned away waits this long, for the edge or for its uplink's measure, before it tries a lower rendition.

@@ -5,7 +5,7 @@ use crate::tracker::admission::{Admission, OwnUpload};
 use crate::tracker::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
 use crate::tracker::shortage::{Member, Shortage};
 use crate::tuning::{LANES, TICK};
-use crate::wire::RequestHeader;
+use crate::wire::{RequestHeader, ScreenReport};
 use crate::{Instant, TimeDelta};
 
 const PARAMS: &AdmissionParams = &AdmissionParams::DEFAULT;
@@ -366,4 +366,20 @@ fn nor_do_those_liars_get_anyone_shed_who_is_3_s_behind() {
     let patience = patience_among_liars();
     let is_spared = patience.is_none_or(|it| it > TimeDelta::secs(3));
     assert!(is_spared, "known issue: viewers go at a lag of {patience:?}");
+}
+
+#[test]
+fn newcomers_are_not_let_in_on_what_a_better_rendition_lacks() {
+    let displaces = |withheld, header| {
+        let mut swarm = Swarm::empty();
+        swarm.own = OwnUpload { capacity: 10 * u32::from(LANES), withheld, ..swarm.own };
+        swarm.wait(TICK);
+        swarm.admission.would_displace(&header, &swarm.totals)
+    };
+    let (weak, all) = (header(STREAM, 0), 10 * u32::from(LANES));
+    let screen = Some(ScreenReport { first_picture: Some(10), ..ScreenReport::default() });
+    assert!(displaces(all, weak));
+    assert!(!displaces(all / 2, weak), "enough is left for it");
+    assert!(!displaces(all, header(3 * STREAM, 0)), "it brings far more than it takes");
+    assert!(!displaces(all, RequestHeader { screen, ..weak }), "it is stepping down");
 }

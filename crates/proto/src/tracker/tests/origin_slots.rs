@@ -60,6 +60,7 @@ impl Lottery {
     fn tick(&mut self) {
         self.now += TICK;
         let offer = OriginOffer {
+            withheld: 0,
             for_top_ups: 0,
             excess: Default::default(),
             present_excess: 0.0,

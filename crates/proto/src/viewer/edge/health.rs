@@ -47,6 +47,10 @@ impl Health {
         self.slow.0.max(if counts_failures { self.failures } else { 0 }) >= SLOW_FETCHES
     }
 
+    pub fn was_last_slow(&self) -> bool {
+        self.slow.0 > 0
+    }
+
     /// Whether to try the other server. It says so once for each run of failures.
     pub fn wants_failover(&self) -> bool {
         self.failures == FAILOVER && self.is_down()
