@@ -8,4 +8,4 @@
 
 **What it costs.** Nothing that a viewer can see. A new version of mpegts.js may need the list of parts to be changed. Its version is locked.
 
-**Test.** `make web` fails over the limit, and most browser tests play MPEG-TS.
+**Test.** `make web` fails over the limit, and most browser tests play MPEG-TS. `web/test/trim-mpegts.test.js` checks that it makes the very same bytes as the ready-made build, of H.264, HEVC, AAC in both framings, MP3, AC-3, E-AC-3 and Opus.

@@ -20,7 +20,7 @@ const common = {
   target: "es2022",
   loader: { ".css": "text", ".html": "text", ".wasm": "binary", ".gz": "binary" },
   banner: {
-    js: "/*! Swarmcast (MIT or Apache-2.0), with mpegts.js (Apache-2.0) and others: see notices.txt */",
+    js: "/*! Swarmcast (MIT or Apache-2.0), with a modified mpegts.js (Apache-2.0) and others: see notices.txt */",
   },
 };
 // Its fallback address for the core is never used, but a site's bundler would look for the file.
