@@ -6,7 +6,9 @@
 import { startWorker } from "./core.js";
 import { Port } from "./port.js";
 
-const hasWindow = (video) => video.getRootNode().pictureInPictureElement === video;
+/** Its root knows of an element in a shadow tree, and its document of one that is in no tree. */
+const hasWindow = (video) =>
+  [video.getRootNode(), video.ownerDocument].some((it) => it.pictureInPictureElement === video);
 
 export class SmallWindow {
   #video;
@@ -18,8 +20,10 @@ export class SmallWindow {
   /** The twin has asked for the window, and the site has not been told that it has closed. */
   #isHandedOver = false;
   #lastTimestamp;
+  /** The `PictureInPictureWindow` that the site was last told of. */
+  #window;
 
-  /** `secondsLeft()` says for how much longer the element's frame may be shown. */
+  /** `secondsLeft(position)` says for how much longer the frame at that place on the timeline may be shown. */
   constructor(video, workerUrl, secondsLeft, signal) {
     [this.#video, this.#workerUrl, this.#secondsLeft] = [video, workerUrl, secondsLeft];
     const on = (name, handler) => video.addEventListener(name, handler, { signal, capture: true });
@@ -35,8 +39,12 @@ export class SmallWindow {
   }
 
   get isOpen() {
-    const { ownerDocument } = this.#video;
-    return hasWindow(this.#video) || (ownerDocument.pictureInPictureElement ?? 0) === this.#twin;
+    return this.showsElement || (this.#twin !== undefined && hasWindow(this.#twin));
+  }
+
+  /** Whether the window is open with no twin, so that nothing can black it out. */
+  get showsElement() {
+    return hasWindow(this.#video);
   }
 
   /** Chromium's window keeps the last frame even of an element that is empty. */
@@ -45,6 +53,7 @@ export class SmallWindow {
   }
 
   #onEnter(event) {
+    this.#window = event.pictureInPictureWindow;
     if (!this.#isHandedOver) return this.#mirror();
     // A button that toggles the window has found that its element does not have it, and has asked again.
     event.stopImmediatePropagation();
@@ -94,6 +103,7 @@ export class SmallWindow {
 
   /** The worker asks for each frame, since a hidden page's own timers are slowed. */
   #copyFrame(port) {
+    if (this.#video.disablePictureInPicture) this.close();
     let frame;
     try {
       frame = new VideoFrame(this.#video);
@@ -104,16 +114,19 @@ export class SmallWindow {
     }
     const isNew = frame.timestamp !== this.#lastTimestamp || !this.#isHandedOver;
     this.#lastTimestamp = frame.timestamp;
-    if (isNew && port.transfer(frame, "show", this.#secondsLeft())) return;
+    // Out of sight, this is the only way to know the frame's own age. See journal 703.
+    const seconds = this.#secondsLeft(frame.timestamp / 1e6);
+    if (isNew && port.transfer(frame, "show", seconds)) return;
     frame.close();
-    port.call("show", this.#secondsLeft());
+    port.call("show", seconds);
   }
 
   #end() {
     const isOwedEvent = this.#isHandedOver;
     this.#mirroring?.abort();
     [this.#twin, this.#isHandedOver] = [undefined, false];
-    if (isOwedEvent)
-      this.#video.dispatchEvent(new Event("leavepictureinpicture", { bubbles: true }));
+    if (!isOwedEvent) return;
+    const event = new Event("leavepictureinpicture", { bubbles: true });
+    this.#video.dispatchEvent(Object.assign(event, { pictureInPictureWindow: this.#window }));
   }
 }

@@ -52,6 +52,13 @@ test("a slide does not grow young by a seek into it, though Firefox then gives i
   assert.deepEqual([22.5, 23, 23.25].map(painted), [100, 103, 103.25]);
 });
 
+test("in picture-in-picture, a frame that is out of the page's sight does not grow young as the playhead leaves it", () => {
+  const { video, times } = screen();
+  for (const lastFrame of [20, 23]) times.append(80 + lastFrame, { lastFrame });
+  video.currentTime = 22.5;
+  assert.deepEqual([times.read(false).shown, times.read(true).shown], [102.5, 100]);
+});
+
 test("a short skip does not make the picture before it seem newer", () => {
   const times = new IngestTimes();
   times.append(100, 20);

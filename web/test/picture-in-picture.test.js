@@ -62,3 +62,34 @@ test("a site hears once of each opening and closing of picture-in-picture, and c
   }
   assert.equal(page.errors, undefined);
 });
+
+test("a frame that stands still is blacked out too when the site's element is out of sight", async (t) => {
+  const { page } = await watch(t);
+  await openSmallWindow(page);
+  await page.evaluate(() => (video.style.marginTop = "200vh"));
+  // What the page sees of a gap in the picture: the playhead goes on, and the frame does not.
+  await page.evaluate(() => {
+    const still = new VideoFrame(video);
+    window.VideoFrame = function () {
+      return still.clone();
+    };
+  });
+  await page.waitForFunction(
+    `!document.pictureInPictureElement || (${holdUntilSmallWindowIsBlack})(0)`,
+  );
+});
+
+test("the window closes if the site forbids it, also for an element that is in no document", async (t) => {
+  const { page } = await watch(t);
+  await page.evaluate(async () => {
+    const element = video;
+    await new Promise((resolve) => ((element.onpause = resolve), element.remove()));
+    element.onenterpictureinpicture = (event) => (window.opened = event.pictureInPictureWindow);
+    element.onleavepictureinpicture = (event) => (window.leaving = event);
+    await (window.video = element).play();
+  });
+  await openSmallWindow(page);
+  await page.evaluate(() => (video.disablePictureInPicture = true));
+  await page.waitForFunction(() => window.leaving && !document.pictureInPictureElement);
+  assert(await page.evaluate(() => leaving.pictureInPictureWindow === opened));
+});
