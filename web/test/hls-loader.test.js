@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { loaderClass } from "../src/hls/loader.js";
 import { Scheduler } from "../src/hls/scheduler.js";
 import { Store } from "../src/hls/store.js";
+import { knownIssue } from "./rig/known-issue.js";
 
 const SEGMENT = randomBytes(100_000);
 
@@ -20,6 +21,8 @@ function request({
   name = "1.ts",
   swarm = SEGMENT,
   query = "",
+  rangesFrom = 0,
+  rangeError,
 }) {
   const [store, asked] = [new Store(), []];
   const bring = (offset, until) => {
@@ -28,8 +31,9 @@ function request({
   };
   class Cdn {
     stats = { loading: {} };
-    load({ rangeStart, rangeEnd }, _, { onSuccess }) {
+    load({ rangeStart, rangeEnd }, _, { onSuccess, onError }) {
       asked.push(rangeEnd ? [rangeStart, rangeEnd] : "whole");
+      if (rangeEnd && rangeError) return queueMicrotask(() => onError(rangeError));
       const body = new Uint8Array(rangeEnd && hasRanges ? cdn.subarray(rangeStart, rangeEnd) : cdn);
       Object.assign(this.stats, { loaded: body.length, loading: { start: 0, first: 1, end: 9 } });
       queueMicrotask(() => onSuccess({ data: body.buffer }, this.stats));
@@ -39,7 +43,7 @@ function request({
   const media = { currentTime: 0, playbackRate: 1 };
   const scheduler = new Scheduler({ media, levels: [], bandwidthEstimate: 8e6 }, store);
   const shared = {
-    ...{ scheduler, store, totals: { swarm: 0, cdn: 0 }, downloads: new Map(), hasRanges: true },
+    ...{ scheduler, store, totals: { swarm: 0, cdn: 0 }, downloads: new Map(), rangesFrom },
     describe: (_, context) => scheduler.describe(context, performance.now()),
     onMismatch: () => asked.push("mismatch"),
   };
@@ -52,7 +56,7 @@ function request({
     const context = { url: `https://cdn.example/1.ts${query}`, frag, rangeStart: 0, rangeEnd: 0 };
     loader.load(context, {}, { onSuccess, onAbort: () => resolve("aborted") });
   });
-  return { outcome, asked, bring, loader, totals: shared.totals };
+  return { outcome, asked, bring, loader, totals: shared.totals, shared };
 }
 
 test("with time in hand it waits for the swarm, and reports the CDN's speed", async () => {
@@ -94,7 +98,7 @@ const DOUBTFUL = { start: 0, end: SEGMENT.length, name: "1.ts?" };
 
 test("a segment that the origin fetched with a query is checked against a little of the CDN's", async () => {
   const { outcome, asked, totals } = request(DOUBTFUL);
-  assert.deepEqual([await outcome, asked], [SEGMENT, [[98_976, 100_000]]]);
+  assert.deepEqual([await outcome, asked], [SEGMENT, [[98_976, 100_001]]]);
   assert.deepEqual(totals, { swarm: 98_976, cdn: 1024 });
 });
 
@@ -115,7 +119,7 @@ test("nor is one that the origin fetched with no query, by a viewer whose addres
   const whole = { start: 0, end: SEGMENT.length, query: "?from=match" };
   assert.deepEqual(await request({ ...whole, swarm: randomBytes(100_000) }).outcome, SEGMENT);
   const { outcome, asked } = request(whole);
-  assert.deepEqual([await outcome, asked], [SEGMENT, [[98_976, 100_000]]]);
+  assert.deepEqual([await outcome, asked], [SEGMENT, [[98_976, 100_001]]]);
 });
 
 test("nor is a part of one, where it has the same padding as the segment", async () => {
@@ -124,6 +128,39 @@ test("nor is a part of one, where it has the same padding as the segment", async
     const [swarm, cdn] = [padded(), padded()];
     assert.deepEqual(await request({ ...DOUBTFUL, ...part, swarm, cdn }).outcome, cdn);
   }
+});
+
+test("a segment is not cut to the length of an advertisement that begins as it does", async () => {
+  const cdn = Buffer.concat([SEGMENT, randomBytes(20_000)]);
+  for (const end of [60_000, 100_000]) {
+    assert((await request({ ...DOUBTFUL, end, cdn }).outcome).equals(cdn));
+  }
+});
+
+test("an advertisement that copies the compared bytes is not played either", async () => {
+  const swarm = Buffer.concat([randomBytes(98_000), SEGMENT.subarray(98_000)]);
+  const played = await request({ ...DOUBTFUL, swarm }).outcome;
+  knownIssue(() => assert(played.equals(SEGMENT)));
+});
+
+test("padding just before the missing end does not cost a whole download at the last moment", async () => {
+  const cdn = Buffer.from(SEGMENT).fill(0xff, 57_952, 60_000);
+  const { outcome, asked } = request({ ...DOUBTFUL, end: 60_000, swarm: cdn, cdn });
+  assert.deepEqual([await outcome, asked], [cdn, [[56_928, 100_001]]]);
+});
+
+test("a CDN that has no ranges is left the time to send the whole", () => {
+  // The reserve is 2 s, and the whole is allowed 0.2 s.
+  const { asked } = request({ ...DOUBTFUL, end: 99_000, ahead: 2.1, rangesFrom: Infinity });
+  assert.deepEqual(asked, ["whole"]);
+});
+
+test("ranges are tried again after one has failed, but not after one was ignored", async () => {
+  const failed = request({ ...DOUBTFUL, rangeError: { code: 0 } });
+  const ignored = request({ ...DOUBTFUL, hasRanges: false });
+  assert.deepEqual([await failed.outcome, await ignored.outcome], [SEGMENT, SEGMENT]);
+  assert(failed.shared.rangesFrom > 0 && failed.shared.rangesFrom <= performance.now() + 60_000);
+  assert.equal(ignored.shared.rangesFrom, Infinity);
 });
 
 test("only the origin's very query, or none on either side, spares the check", async () => {

@@ -11,6 +11,8 @@ const OVERLAP_BYTES = 256;
 const CHECKED_BYTES = 1024;
 /** With less of an object than this, asking for only the rest is not worth a second kind of request. */
 const LEAST_USEFUL_BYTES = 8192;
+/** After a range has failed, none is asked for until this has passed. An outage looks just like a refusal. */
+const RANGE_REST_MS = 60_000;
 
 /** Whether a stretch of `CHECKED_BYTES` is mostly padding, which any two segments may have in common. */
 const isPadding = (bytes, start) =>
@@ -98,7 +100,8 @@ export function loaderClass(SiteLoader, shared) {
     #review() {
       // Time spent waiting is not the line's, and hls.js would step down for it.
       const now = (this.stats.loading.start = performance.now());
-      if (scheduler.shouldWait(this.#request, now)) {
+      const hasRanges = now >= shared.rangesFrom;
+      if (scheduler.shouldWait(this.#request, now, hasRanges)) {
         this.#timer = setTimeout(() => this.#review(), REVIEW_MS);
         return;
       }
@@ -108,7 +111,7 @@ export function loaderClass(SiteLoader, shared) {
       const isWhole = object && held === object.total;
       const isDoubtful = object && mayBeOtherVideo(object.name, this.context.url);
       if (isWhole && !isDoubtful) this.#deliver(object.take(), held);
-      else if ((isWhole || held >= LEAST_USEFUL_BYTES) && shared.hasRanges)
+      else if ((isWhole || held >= LEAST_USEFUL_BYTES) && hasRanges)
         this.#loadRest(object, held, isDoubtful);
       else this.#loadWhole();
     }
@@ -129,19 +132,23 @@ export function loaderClass(SiteLoader, shared) {
     #loadRest(object, held, isDoubtful) {
       const isWhole = held === object.total;
       const overlapBytes = Math.min(isDoubtful ? CHECKED_BYTES : OVERLAP_BYTES, held);
-      const checked = isWhole && endOfCodedData(object.bytes);
-      const start = Math.max((isWhole ? checked : object.missing.start) - overlapBytes, 0);
+      const beginning = object.bytes.subarray(0, object.missing.start);
+      const checked = isDoubtful ? endOfCodedData(beginning) : beginning.length;
+      const start = Math.max(checked - overlapBytes, 0);
       const end = isWhole ? checked : Math.min(object.missing.end + overlapBytes, object.total);
       const overlap = start > 0 ? start : end - overlapBytes;
       if (isDoubtful && isPadding(object.bytes, overlap)) return this.#loadWhole();
+      // One byte more shows whether the CDN's begins alike, and is longer.
+      const isLengthOpen = isDoubtful && end === object.total && !this.context.rangeEnd;
+      const askedEnd = isLengthOpen ? end + 1 : end;
       const [bytes, measure] = [object.take(), this.#beginDownload()];
       const loadWhole = () => {
         this.#stopWaiting();
         this.#loadWhole();
       };
       // The CDN, or the site's rules for other origins, may not allow ranges.
-      const giveUpRanges = () => {
-        shared.hasRanges = false;
+      const giveUpRanges = (restMs = RANGE_REST_MS) => {
+        shared.rangesFrom = performance.now() + restMs;
         loadWhole();
       };
       // One advertisement is no reason to leave the swarm for good.
@@ -154,13 +161,13 @@ export function loaderClass(SiteLoader, shared) {
         measure(stats, object.total);
         const ours = bytes.subarray(overlap, overlap + overlapBytes);
         const agrees = ours.every((byte, nth) => byte === rest[overlap - start + nth]);
-        if (rest.length > end - start) return giveUpRanges();
-        if (!agrees || rest.length < end - start) return refuse();
+        if (rest.length > askedEnd - start) return giveUpRanges(Infinity);
+        if (!agrees || rest.length !== end - start) return refuse();
         bytes.set(rest, start);
-        this.#deliver(bytes, held - overlapBytes);
+        this.#deliver(bytes, object.total - rest.length);
       };
       const base = this.context.rangeStart ?? 0;
-      const range = { rangeStart: base + start, rangeEnd: base + end };
+      const range = { rangeStart: base + start, rangeEnd: base + askedEnd };
       this.#ranged = new SiteLoader(this.#config);
       this.#ranged.load({ ...this.context, ...range }, this.#policy, {
         onSuccess,

@@ -64,12 +64,14 @@ export class Scheduler {
     return object?.bytes && object;
   }
 
-  shouldWait(request, now) {
+  /** Unless the CDN `hasRanges`, it must have time to send the whole. */
+  shouldWait(request, now, hasRanges) {
     const object = this.find(request);
     const isComing = object
       ? !object.hasEnded && now - object.grewAt < SILENCE_MS
       : this.#isExpected(request, now);
-    const missing = object ? object.missing.end - object.missing.start : request.likelyBytes;
+    const range = hasRanges ? object?.missing : undefined;
+    const missing = range ? range.end - range.start : (object?.total ?? request.likelyBytes);
     return isComing && this.#secondsToSpare(request, missing) > 0;
   }
 
