@@ -370,6 +370,33 @@ fn pictures_that_a_ladder_held_through_a_still_leave_no_gap_in_the_sound() {
 }
 
 #[test]
+fn slides_that_a_ladder_holds_for_longer_than_a_jump_keep_all_their_sound() {
+    // A slide lasts this many frames of sound, which are 1, 2 and 5 s, and comes out five slides late.
+    for lasts in [47, 94, 235] {
+        let mut handover = crate::ts::SoundHandover::new(1, false);
+        let mut output = Vec::new();
+        for n in 0..=12 * lasts {
+            if n >= 5 * lasts && n % lasts == 0 {
+                let slide = pes(VIDEO_PID, true, at(n - 5 * lasts), &coded(0));
+                output.extend(handover.apply(&[tables(USUAL), slide].concat()));
+            }
+            output.extend(handover.apply(&pes(AUDIO_PID, false, at(n), &sound(n))));
+        }
+        let [slides, sounds] = contents(&output).map(|it| it.len() as u64);
+        assert_eq!([slides, sounds], [8, 12 * lasts + 1], "{lasts}");
+    }
+}
+
+#[test]
+fn a_first_slide_that_does_not_give_its_length_keeps_the_start_of_its_sound() {
+    let mut slide = pes(VIDEO_PID, true, at(0), &coded(0));
+    let start = slide.windows(4).position(|it| it == [0, 0, 1, 0xe0]).unwrap();
+    slide[start + 4..start + 6].fill(0);
+    let input = muxed(USUAL, 0..60, |n| slide.repeat((n == 0).into()));
+    assert_eq!(contents(&input).map(|it| it.len()), [1, 60]);
+}
+
+#[test]
 fn a_transcoder_is_not_replaced_for_a_long_still_through_which_the_input_goes_on() {
     let jumps = |is_sent: fn(u64) -> bool| {
         let (mut splitter, mut pieces) = (Splitter::default(), Vec::new());

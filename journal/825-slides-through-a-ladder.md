@@ -1,0 +1,28 @@
+# 825. A slide show lost its sound in a ladder
+
+**How it showed.** 30 s of slides, with 1,408 frames of sound, were sent by UDP. Each case was run once. These are the frames that were recorded, with no warning of any loss.
+
+| A slide every | With a ladder, before | After | With none, before | After |
+|---|---|---|---|---|
+| 0.5 s | 1,292 | 1,407 | 1,383 | 1,407 |
+| 1 s | 1,151 | 1,407 | 1,382 | 1,407 |
+| 2 s | 26 | 1,407 | 1,382 | 1,407 |
+| 5 s | 0 | 1,407 | 1,375 | 1,400 |
+
+**The causes.** ffmpeg holds about five pictures, while their sound goes by. So the first sound came out before any picture, where nothing is read.
+The rest was over 10 s ahead of the picture, and the packager took it for sound from before a jump.
+
+With no ladder, a first slide that gave no length was known to be whole only after half a second of sound, and that sound was dropped.
+
+**The fixes.** Sound that comes before the first picture, and is due after it, is moved to just after it. Sound that follows on from the last chunk's is kept, unless the picture's timestamps have gone back.
+
+**The cost.** None was measured.
+
+**The tests** are `slides_that_a_ladder_holds_for_longer_than_a_jump_keep_all_their_sound` and `a_first_slide_that_does_not_give_its_length_keeps_the_start_of_its_sound`.
+
+## What is left
+
+At one picture a second or fewer, what comes out of a ladder is 5 s old or more, and viewers skip it. At two a second they play it. This has the same cause as [the skip over a still](823-a-ladder-and-a-still.md#what-is-left).
+
+Decoding with one thread made ffmpeg hold two pictures of MPEG-TS. That would help only up to about 2 s a slide, and would slow the decoding of every other stream, so it was not done.
+`audit/cases/media/ladder_skips_slides.py` shows it.
