@@ -21,7 +21,7 @@ If that ffmpeg dies, the ladder's is replaced at the input's next keyframe. No s
 The takeover was kept for the first sound because viewers hear that sooner: it begins with a keyframe of its own.
 
 **The cost.** One more process for each such track. The track reaches viewers up to about a second late, so a live player may leave out its beginning, which the recording has.
-It is listed after the others until ffmpeg is next replaced, so a first language that begins late is not the default meanwhile. Intra refresh is recognised only in H.264.
+It was listed after the others, [until that was found to swap languages](824-faults-beside-late-sound.md). Intra refresh is recognised only in H.264.
 
 **The tests** are `late_sound_is_taken_up_at_once_however_long_ago_the_keyframe_was`, `late_sound_costs_intra_refresh_no_picture` and `a_language_that_follows_another_closely_is_whole_too`, with real ffmpeg.
 The first takes the place of a marked unit test of the same name, which asked only that more input be kept.

@@ -499,6 +499,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [821. Late sound that a ladder could not take over has an ffmpeg of its own](821-an-ffmpeg-for-late-sound.md)
 - [822. An MP4 export lacked the sound at a change of layout](822-a-change-of-layout-in-an-export.md)
 - [823. A ladder and a picture that stops](823-a-ladder-and-a-still.md)
+- [824. Faults beside an ffmpeg for late sound](824-faults-beside-late-sound.md)
+- [825. A slide show lost its sound in a ladder](825-slides-through-a-ladder.md)
+- [826. The check with the CDN, when the CDN is slow or fails](826-the-check-with-the-cdn.md)
 
 ## Bugs of 0.3: the build and the tests
 

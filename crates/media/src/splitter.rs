@@ -182,6 +182,19 @@ impl Splitter {
         ts.tracks.as_ref().map(|it| it.sounds.len())
     }
 
+    /// The PID or the id of each sound track, in the stream's order. FLV has none.
+    pub fn sound_ids(&self) -> Vec<u32> {
+        match &self.state {
+            State::Ts(ts) => {
+                ts.tracks.iter().flat_map(|it| &it.sounds).map(|&(_, pid)| pid.into()).collect()
+            }
+            State::Mp4(mp4) => {
+                mp4.framer.init.iter().flat_map(|it| &it.audio).map(|track| track.id).collect()
+            }
+            State::Unknown(_) | State::Flv(_) => Vec::new(),
+        }
+    }
+
     fn check(
         &mut self,
         Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks }: Unchecked,

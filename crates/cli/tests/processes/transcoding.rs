@@ -276,6 +276,71 @@ fn a_language_that_follows_another_closely_is_whole_too() {
     assert_ladder_is_whole(&format!("-g 100 -map 0 -map 1 -map 1 {late}"), FRAGMENTS);
 }
 
+/// A ladder whose input has English and then French, of which track `late` begins after 4 s.
+/// Returns once a viewer has both.
+fn with_late_language(rig: &Rig, late: usize, container: &str) -> (Process, Process, Vec<Viewer>) {
+    let languages =
+        "-map 0 -map 1 -map 1 -metadata:s:a:0 language=eng -metadata:s:a:1 language=fra";
+    let sound = format!("{languages} -filter:a:{late} atrim=start=4 -c:a aac");
+    record(rig, &format!("-t 120 {H264} {sound}"), "match.mkv");
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
+    let viewers = rig.viewers(1);
+    let mux = format!("-map 0 -c copy -max_interleave_delta 1 -f {container} -");
+    let mut encoder = ffmpeg(&format!("-re -i {} {mux}", rig.path("match.mkv").display()));
+    let encoder = Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap()));
+    wait_until("there is a second sound", || frames_in(&viewers[0].output(), SOUND + 1) > 10);
+    (origin, encoder, viewers)
+}
+
+#[test]
+fn an_ffmpeg_for_late_sound_that_crashes_or_hangs_is_replaced_with_a_warning() {
+    for (signal, container) in [(Signal::KILL, FRAGMENTS), (Signal::STOP, "mpegts")] {
+        let rig = Rig::new();
+        let (origin, _encoder, viewers) = with_late_language(&rig, 1, container);
+        let is_for_sound = |pid: &Pid| {
+            let command = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero()));
+            !command.unwrap().contains("libx264")
+        };
+        kill_process(transcoders(&origin).into_iter().find(is_for_sound).unwrap(), signal).unwrap();
+        origin.wait_to_say("(ffmpeg_restarted)");
+        let heard = || frames_in(&viewers[0].output(), SOUND + 1);
+        let before = heard();
+        wait_until("the second sound goes on", || heard() > before + 150);
+    }
+}
+
+#[test]
+fn a_backlog_is_dropped_from_late_sound_as_it_is_from_the_rest() {
+    let rig = Rig::new();
+    let (origin, _encoder, viewers) = with_late_language(&rig, 1, "mpegts -pes_payload_size 0");
+    // The second began this many frames after the first.
+    const LATE_BY: usize = 4 * 48_000 / 1_024;
+    origin.signal(Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(9));
+    origin.signal(Signal::CONT);
+    origin.wait_to_say("(backlog_dropped)");
+    watch_on(&viewers, 20);
+    let aired = rig.output_of("export data");
+    let [first, second] = [SOUND, SOUND + 1].map(|pid| frames_in(&aired, pid));
+    // The backlog has 420 frames.
+    assert!(second + LATE_BY < first + 200, "{first} and {second}");
+}
+
+#[test]
+fn a_first_language_that_begins_late_is_listed_first_and_leaves_the_other_its_pid() {
+    for container in ["mpegts", FRAGMENTS] {
+        let rig = Rig::new();
+        let _running = with_late_language(&rig, 0, container);
+        let aired = rig.output_of("export data");
+        let map = aired.chunks(188).rfind(|it| it[1..3] == [0x50, 0]).unwrap();
+        // Each entry has its PID, four bytes more, and its language.
+        let entries = map.windows(9).filter(|it| it[2..6] == [0xf0, 6, 0x0a, 4]);
+        let listed = entries.map(|it| (u16::from_be_bytes([it[0] & 31, it[1]]), &it[6..]));
+        let expected = [(SOUND + 1, &b"eng"[..]), (SOUND, &b"fra"[..])];
+        assert_eq!(Vec::from_iter(listed), expected, "{container}");
+    }
+}
+
 #[test]
 fn a_pause_just_after_program_tables_costs_a_ladder_no_picture() {
     let (_turn, rig) = (take_turn(), Rig::new());

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use super::handover::{FIRST_PID, MAX_HELD_BYTES, PICTURES_TO_AWAIT};
 use super::mux::section;
-use super::packet::{HAS_PAYLOAD, length_at};
+use super::packet::{HAS_PAYLOAD, length_at, pid_at};
 use super::{PACKET_BYTES, Packet};
 use crate::MediaTime;
 use crate::frame::millis;
@@ -42,6 +42,11 @@ impl SoundMerger {
         Self { renditions, tracks: BTreeMap::new(), clock: None }
     }
 
+    /// Where the ladder's own ffmpeg puts its `nth` track of sound.
+    pub fn pid_of_ladders_sound(renditions: usize, nth: usize) -> u16 {
+        FIRST_PID + (renditions + nth) as u16
+    }
+
     /// Takes whole packets from an ffmpeg that encodes one track of sound.
     pub fn push_sound(&mut self, packets: &[u8]) {
         for packet in packets.as_chunks().0.iter().map(Packet) {
@@ -57,7 +62,13 @@ impl SoundMerger {
     }
 
     /// Takes whole packets of the ladder's, and returns them with the sound that is due.
-    pub fn push_ladder(&mut self, mut packets: Vec<u8>, is_keyframe: bool) -> Vec<u8> {
+    /// The tracks of sound are listed in the `order` of these PIDs.
+    pub fn push_ladder(
+        &mut self,
+        mut packets: Vec<u8>,
+        is_keyframe: bool,
+        order: &[u16],
+    ) -> Vec<u8> {
         for track in self.tracks.values_mut().filter(|_| is_keyframe) {
             track.awaited_pictures.get_or_insert(PICTURES_TO_AWAIT * self.renditions);
         }
@@ -70,7 +81,7 @@ impl SoundMerger {
                 for awaited in self.tracks.values_mut().flat_map(|it| &mut it.awaited_pictures) {
                     *awaited = awaited.saturating_sub(is_picture.into());
                 }
-            } else if let Some(map) = self.extended_map(packet) {
+            } else if let Some(map) = self.extended_map(packet, order) {
                 bytes[3] = HAS_PAYLOAD | (bytes[3] & 15);
                 bytes[4..].copy_from_slice(&map);
             }
@@ -100,13 +111,20 @@ impl SoundMerger {
     }
 
     /// If `packet` is the ladder's map, and lacks any track: the payload that it should have.
-    fn extended_map(&self, packet: Packet<'_>) -> Option<Vec<u8>> {
+    fn extended_map(&self, packet: Packet<'_>, order: &[u16]) -> Option<Vec<u8>> {
         let own = packet.table(MAP_TABLE).filter(|_| packet.pid() == MAP_PID)?;
         let listed = self.tracks.values().filter(|it| it.awaited_pictures.is_some());
-        let entries = Vec::from_iter(listed.map(|it| &it.entry[..]));
-        let map = [own, &entries.concat()].concat();
-        (!entries.is_empty() && map.len() <= MAX_MAP_BYTES)
-            .then(|| section(MAP_TABLE, entries.len() as u8 & 31, &map))
+        let mut added = Vec::from_iter(listed.map(|it| &it.entry[..]));
+        let version = Some(added.len() as u8 & 31).filter(|&it| it > 0)?;
+        let (head, mut rest) = own.split_at_checked(4 + length_at(own.get(2..4)?))?;
+        let mut entries = Vec::new();
+        while !rest.is_empty() {
+            entries.push(rest.split_off(..5 + length_at(rest.get(3..5)?))?);
+        }
+        entries.append(&mut added);
+        entries.sort_by_key(|entry| order.iter().position(|&pid| pid == pid_at(&entry[1..])));
+        let map = [head, &entries.concat()].concat();
+        (map.len() <= MAX_MAP_BYTES).then(|| section(MAP_TABLE, version, &map))
     }
 }
 
@@ -140,7 +158,7 @@ mod tests {
         let mut sounds = 0;
         for n in 0..20 {
             let picture = [tables(&[(H264, VIDEO_PID)]), frame(VIDEO_PID, n)].concat();
-            let merged = merger.push_ladder(picture, n == 10);
+            let merged = merger.push_ladder(picture, n == 10, &[]);
             let listed = Vec::from_iter(program_map(&merged).unwrap().sound_streams());
             assert_eq!(listed, [(AAC, SOUND_PID)].repeat((n >= 10).into()));
             sounds += sounds_in(&merged) as u64;

@@ -62,6 +62,8 @@ pub struct Muxer {
     dts_lead: i64,
     /// The last keyframe was shown no later than it was decoded.
     has_no_delay: bool,
+    /// The language on each PID of sound, if all differ.
+    languages: Vec<Language>,
 }
 
 impl Muxer {
@@ -77,6 +79,7 @@ impl Muxer {
         let is_aac = |track: &&Track| matches!(track.codec, Codec::Aac(_));
         let audio =
             Vec::from_iter(init.audio.iter().filter(is_aac).take(MAX_AUDIO_TRACKS).cloned());
+        self.note_languages(&audio);
         let cues = Vec::from_iter(chunk.events().filter(|it| it.scheme == TimedEvent::SCTE35));
         self.has_cues |= !cues.is_empty();
         let are_tables_due = self.last_dts.abs_diff(self.last_tables) >= TABLE_INTERVAL_TICKS;
@@ -112,7 +115,12 @@ impl Muxer {
                 && let Codec::Aac(config) = &audio[nth].codec
                 && let Some(frame) = config.adts(data)
             {
-                self.packetise(Stream::Audio(nth), Vec::new(), &pes(0xc0, pts, pts, &frame), out);
+                self.packetise(
+                    self.stream_of(&audio, nth),
+                    Vec::new(),
+                    &pes(0xc0, pts, pts, &frame),
+                    out,
+                );
             }
         }
         boxed.for_each(|frame| self.write_boxed_sound(&frame, &audio, offset, out));
@@ -121,6 +129,24 @@ impl Muxer {
             let Some(section) = scte35::retimed(cue.data, time) else { continue };
             self.packetise(Stream::Cues, Vec::new(), &section_payload(&section), out);
         }
+    }
+
+    /// A language keeps its PID when another begins that is listed before it. See journal 824.
+    fn note_languages(&mut self, audio: &[Track]) {
+        let mut languages = Vec::from_iter(audio.iter().map(|it| it.language));
+        if (1..languages.len()).any(|nth| languages[..nth].contains(&languages[nth])) {
+            languages.clear();
+        }
+        languages.sort_by_key(|it| self.place_of(*it).unwrap_or(usize::MAX));
+        self.languages = languages;
+    }
+
+    fn place_of(&self, language: Language) -> Option<usize> {
+        self.languages.iter().position(|&it| it == language)
+    }
+
+    fn stream_of(&self, audio: &[Track], nth: usize) -> Stream {
+        Stream::Audio(self.place_of(audio[nth].language).unwrap_or(nth))
     }
 
     fn write_boxed_sound(
@@ -132,7 +158,12 @@ impl Muxer {
     ) {
         if let Some(nth) = audio.iter().position(|track| frame.value.parse() == Ok(track.id)) {
             let pts = frame.time.ticks().saturating_add(offset);
-            self.packetise(Stream::Audio(nth), Vec::new(), &pes(0xc0, pts, pts, &frame.data), out);
+            self.packetise(
+                self.stream_of(audio, nth),
+                Vec::new(),
+                &pes(0xc0, pts, pts, &frame.data),
+                out,
+            );
         }
     }
 
@@ -162,7 +193,7 @@ impl Muxer {
             let is_known = *language != Language::default();
             map.extend(entry(
                 AAC_STREAM,
-                Stream::Audio(nth),
+                self.stream_of(audio, nth),
                 if is_known { &descriptor } else { &[] },
             ));
         }

@@ -269,7 +269,7 @@ fn describes_sound((tag, body): (u8, &[u8])) -> bool {
     DVB_SOUND.contains(&tag) || (tag == REGISTRATION && is_sound)
 }
 
-fn pid_at(bytes: &[u8]) -> u16 {
+pub(super) fn pid_at(bytes: &[u8]) -> u16 {
     u16::from_be_bytes([bytes[0], bytes[1]]) & 0x1fff
 }
 

@@ -18,6 +18,7 @@ mod subtitles;
 mod timestamper;
 mod transcoder;
 mod udp;
+mod watchdog;
 
 use std::fmt::Display;
 use std::fs::File;

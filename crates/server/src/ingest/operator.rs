@@ -60,6 +60,12 @@ impl Operator {
         self.warn("backlog_dropped", text.into());
     }
 
+    pub fn warn_of_restart(&self, cause: &str) {
+        let text = format!("The conversion was restarted, because {cause}.");
+        self.notify(text.clone());
+        self.warn("ffmpeg_restarted", text);
+    }
+
     pub fn warn_of_dropped(&self, track: &str) {
         self.0.lock().dropped_tracks.insert(track.into(), clock::now());
     }

@@ -173,9 +173,7 @@ impl IngestSender {
                 if self.failed_starts == MAX_FAILED_STARTS {
                     return Err(error);
                 }
-                let text = format!("The conversion was restarted, because {error}.");
-                self.operator.notify(text.clone());
-                self.operator.warn("ffmpeg_restarted", text);
+                self.operator.warn_of_restart(&error.to_string());
             }
             _ => return Err(error),
         }

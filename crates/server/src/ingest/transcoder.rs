@@ -24,8 +24,9 @@ use super::ffmpeg::{Ffmpeg, Process};
 use super::late_sound::LateSound;
 use super::operator::Operator;
 use super::replay::{self, Replay};
-use super::sound_encoder::SoundEncoder;
+use super::sound_encoder::{SoundEncoder, SoundInput};
 use super::source::{Source, TimestampedBytes};
+use super::watchdog::Watchdog;
 use super::{IngestError, Rung};
 use crate::clock;
 
@@ -51,9 +52,8 @@ const MAX_FRAME_TICKS: i64 = 18_000;
 const MAX_WAIT: TimeDelta = TimeDelta::secs(3);
 /// It is then given nothing until a keyframe that is this fresh.
 const RESUME_AGE: TimeDelta = TimeDelta::secs(1);
-/// It has hung if this many frames have come since its last output, and this long has passed since.
+/// It has hung if this many frames have come since its last output, and it still gives none.
 const HANG_FRAMES: usize = 50;
-const HANG_TIME: TimeDelta = TimeDelta::secs(6);
 /// Or if this many pieces await its pipe.
 const QUEUE: usize = 16_384;
 /// This many reads of its output may await their reader, so that neither thread waits for the other to run.
@@ -102,12 +102,13 @@ struct Arrivals {
     frames: VecDeque<(MediaTime, Instant)>,
     /// Nothing that is still to come out came before this.
     earliest: Instant,
-    /// How many frames have come since the last output, and when that reached [`HANG_FRAMES`].
-    unanswered: (usize, Option<Instant>),
+    watchdog: Watchdog,
     /// How many sound tracks come out, once any picture has.
     encoded_sounds: Option<usize>,
     /// The input's id for each of those.
     sound_ids: Vec<u32>,
+    /// Once other ffmpegs add sound: the PID on which each track comes out, in the input's order.
+    sound_order: Vec<u16>,
     last_output: Option<MediaTime>,
 }
 
@@ -116,9 +117,10 @@ impl Arrivals {
         Self {
             frames: VecDeque::new(),
             earliest,
-            unanswered: (0, None),
+            watchdog: Watchdog::new(HANG_FRAMES),
             encoded_sounds: None,
             sound_ids: Vec::new(),
+            sound_order: Vec::new(),
             last_output: None,
         }
     }
@@ -139,14 +141,8 @@ impl Arrivals {
             self.frames.pop_front();
         }
         self.earliest = self.frames.front().map_or(self.earliest, |&(_, came)| came);
-        (self.unanswered, self.last_output) = ((0, None), Some(frame));
-    }
-
-    /// Notes that `frames` more have come for it.
-    fn has_hung(&mut self, now: Instant, frames: usize) -> bool {
-        let (count, since) = &mut self.unanswered;
-        *count += frames;
-        *count >= HANG_FRAMES && now - *since.get_or_insert(now) > HANG_TIME
+        self.last_output = Some(frame);
+        self.watchdog.on_output();
     }
 
     fn is_behind(&self, now: Instant) -> bool {
@@ -214,7 +210,8 @@ impl Output {
 
     fn pass(&mut self, Piece { bytes, start, frames, .. }: Piece) -> TimestampedBytes {
         let mut arrivals = self.arrivals.lock();
-        let bytes = self.merger.push_ladder(self.handover.apply(&bytes), start.is_some());
+        let bytes = self.handover.apply(&bytes);
+        let bytes = self.merger.push_ladder(bytes, start.is_some(), &arrivals.sound_order);
         self.active_at = clock::now();
         arrivals.encoded_sounds = self.splitter.listed_sounds();
         // Only at a keyframe is it certain that no bytes of an earlier frame come first.
@@ -265,12 +262,20 @@ struct Feeder {
     last_read: Instant,
 }
 
+/// What awaits a ladder's pipe.
+struct Queued {
+    /// The date of the read that completed it.
+    completed: Instant,
+    piece: Piece,
+    /// Its bytes for each ffmpeg of late sound. They go or are dropped with it, so that no backlog is played as new.
+    for_sound: Vec<(SoundInput, Vec<u8>)>,
+}
+
 /// The feeder's side of one ffmpeg.
 struct Run {
     process: Process,
     /// To the thread that writes its pipe, so that the input is read and dated whatever ffmpeg does.
-    /// Each piece comes with the date of the read that completed it.
-    pipe: SyncSender<(Instant, Piece)>,
+    pipe: SyncSender<Queued>,
     arrivals: Arc<Mutex<Arrivals>>,
     until_read: Receiver<()>,
     late_sound: LateSound,
@@ -302,6 +307,16 @@ impl Run {
         let mut missed = late.chain(self.withheld.iter().copied());
         let has_room = own.len() + self.sound_encoders.len() < MAX_SOUNDS;
         missed.find(|id| has_room && !self.sound_encoders.contains_key(id))
+    }
+
+    /// Has the output list its sound as the input does, whose tracks have these `ids`. The first is the default.
+    fn order_sounds(&self, ids: &[u32], renditions: usize) {
+        let mut arrivals = self.arrivals.lock();
+        let pid_of = |id| match arrivals.sound_ids.iter().position(|own| own == id) {
+            Some(nth) => Some(SoundMerger::pid_of_ladders_sound(renditions, nth)),
+            None => self.sound_encoders.get(id).map(|it| it.pid),
+        };
+        arrivals.sound_order = ids.iter().filter_map(pid_of).collect();
     }
 
     fn has_sound_of(&self, id: u32, piece: &Piece) -> bool {
@@ -344,8 +359,9 @@ impl Feeder {
 
     fn pass(&mut self, mut piece: Piece) -> Result<(), IngestError> {
         let (now, frames) = (clock::now(), piece.frames.len());
-        let is_over =
-            |run: &mut Run| run.process.has_exited() || run.arrivals.lock().has_hung(now, frames);
+        let is_over = |run: &mut Run| {
+            run.process.has_exited() || run.arrivals.lock().watchdog.has_hung(now, frames)
+        };
         self.run.take_if(is_over).into_iter().for_each(|run| run.process.kill());
         if piece.is_discontinuity {
             self.finish_run();
@@ -356,7 +372,11 @@ impl Feeder {
         let mut lead = self.take_over(now, &piece)?;
         self.add_sound_encoders(&piece)?;
         if let Some(headers) = &piece.start {
-            if self.run.as_ref().is_some_and(Run::loses_sound) {
+            if let Some(run) = self.run.as_ref().filter(|it| it.loses_sound()) {
+                if !run.sound_encoders.is_empty() {
+                    self.operator
+                        .warn_of_restart("the ffmpeg for a late track of sound died or hung");
+                }
                 self.finish_run();
             }
             if self.run.is_none() && now - piece.came > MAX_WAIT {
@@ -370,14 +390,21 @@ impl Feeder {
         if !self.ladder.is_empty() {
             Replay::note(&mut self.replay, &piece);
         }
+        let mut for_sound = Vec::new();
         if let Some(run) = &mut self.run {
             run.late_sound.note(&piece);
-            run.sound_encoders.values().for_each(|it| it.write(piece.bytes.clone()));
+            for (&id, encoder) in &run.sound_encoders {
+                if run.has_sound_of(id, &piece) {
+                    encoder.expect_output(now, frames);
+                }
+                for_sound.push((encoder.input.clone(), piece.bytes.clone()));
+            }
             run.withhold_from(&mut piece.bytes);
         }
         piece.bytes.splice(..0, lead);
         if let Some(run) = &self.run
-            && let Err(TrySendError::Full(_)) = run.pipe.try_send((self.last_read, piece))
+            && let Err(TrySendError::Full(_)) =
+                run.pipe.try_send(Queued { completed: self.last_read, piece, for_sound })
         {
             run.process.kill();
         }
@@ -399,9 +426,12 @@ impl Feeder {
         let mut bytes = piece.bytes.clone();
         run.withhold_from(&mut bytes);
         bytes.truncate(len);
-        let _ = run
-            .pipe
-            .try_send((self.last_read, Piece { bytes, frames: Vec::new(), ..piece.clone() }));
+        let last = Piece { bytes, frames: Vec::new(), ..piece.clone() };
+        let _ = run.pipe.try_send(Queued {
+            completed: self.last_read,
+            piece: last,
+            for_sound: Vec::new(),
+        });
         let skipped = self.finish_run().map(|run| run.encoded(shown));
         let mut lead = self.start_run(piece, &replay.headers, skipped)?;
         for mut bytes in self.replay.insert(replay).pieces.iter().map(|it| it.bytes.clone()) {
@@ -435,8 +465,9 @@ impl Feeder {
             let mut lead = [self.splitter.tables(), &replay.headers].concat();
             let since = replay.pieces.iter().skip_while(|it| !run.has_sound_of(id, it));
             since.for_each(|it| lead.extend(&it.bytes));
-            encoder.write(lead);
             run.sound_encoders.insert(id, encoder);
+            run.order_sounds(&self.splitter.sound_ids(), self.ladder.len());
+            run.sound_encoders[&id].input.write(lead);
         }
         Ok(())
     }
@@ -511,13 +542,13 @@ impl Feeder {
 
 /// Writes ffmpeg's input, less any backlog.
 fn write_fresh(
-    queued: Receiver<(Instant, Piece)>,
+    queued: Receiver<Queued>,
     mut stdin: ChildStdin,
     arrivals: &Mutex<Arrivals>,
     operator: &Operator,
 ) -> io::Result<()> {
     let mut is_dropping = false;
-    for (nth, (completed, piece)) in queued.into_iter().enumerate() {
+    for (nth, Queued { completed, piece, for_sound }) in queued.into_iter().enumerate() {
         let (now, Piece { came, bytes, start, frames, .. }) = (clock::now(), piece);
         // The first piece has the headers. One with no picture costs ffmpeg little, however old it is.
         let may_drop = nth > 0 && !frames.is_empty();
@@ -529,6 +560,7 @@ fn write_fresh(
         }
         if !is_dropping {
             frames.into_iter().for_each(|frame| arrivals.lock().on_input(came, frame));
+            for_sound.into_iter().for_each(|(input, bytes)| input.write(bytes));
             stdin.write_all(&bytes)?;
         }
     }
