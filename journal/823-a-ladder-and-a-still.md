@@ -12,6 +12,7 @@ The tests are the one above and `a_transcoder_is_not_replaced_for_a_long_still_t
 
 **Pictures lost after a pause.** If all input paused for over 3 s just after program tables, the next picture had their date. It was dropped as a backlog, with all up to the next keyframe: 226 of 274 came out.
 A backlog is now judged by the read that completed a piece. The piece keeps its old date, so nothing old is played as new. The test is `a_pause_just_after_program_tables_costs_a_ladder_no_picture`.
+It dates its own reads. With a real pipe it failed on a crowded machine, where an origin that is held up rightly dates what follows early.
 
 **The cost.** None was measured. Viewers from 0.3 still insert the 2 s.
 

@@ -342,23 +342,6 @@ fn a_first_language_that_begins_late_is_listed_first_and_leaves_the_other_its_pi
 }
 
 #[test]
-fn a_pause_just_after_program_tables_costs_a_ladder_no_picture() {
-    let (_turn, rig) = (take_turn(), Rig::new());
-    record(&rig, &format!("-t 2.4 {H264} -g 100 -an"), "match.ts");
-    let stream = fs::read(rig.path("match.ts")).unwrap();
-    let is_cut = |at: &usize| stream[at - 187..at - 185] == [0x50, 0];
-    let cut = (188..stream.len()).step_by(188).filter(is_cut).nth(12).unwrap();
-    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 300kbit");
-    let mut pipe = origin.child.stdin.take().unwrap();
-    pipe.write_all(&stream[..cut]).unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(4));
-    pipe.write_all(&stream[cut..]).unwrap();
-    drop(pipe);
-    origin.succeeds();
-    assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 60);
-}
-
-#[test]
 fn a_ladder_keeps_every_picture_and_its_bitrate_when_the_frame_rate_rises() {
     let rig = Rig::new();
     let slate = "-vf noise=alls=60:allf=t,select=gte(t\\,2)+not(mod(n\\,5)) -vsync vfr";

@@ -600,6 +600,27 @@ mod tests {
         assert_eq!(dates, [0, 40, 40, 40, 160, 160, 160].map(at));
     }
 
+    /// The reads are dated here. A pipe's would be dated before the pause if the machine was busy during it.
+    #[test]
+    fn a_pause_just_after_program_tables_costs_a_ladder_no_picture() {
+        let camera = "-f lavfi -i testsrc2=size=160x90 -t 2.4 -c:v libx264 -preset ultrafast \
+            -pix_fmt yuv420p -threads 1 -g 100 -f mpegts -";
+        let mut ffmpeg = std::process::Command::new("ffmpeg");
+        let mut before = ffmpeg.args(camera.split(' ')).output().unwrap().stdout;
+        let is_cut = |at: &usize| before[at - 187..at - 185] == [0x50, 0];
+        let cut = (188..before.len()).step_by(188).filter(is_cut).nth(12).unwrap();
+        let after = before.split_off(cut);
+        let input = [(0, before), (4, after)].into_iter().map(|(pause, bytes)| {
+            thread::sleep(Duration::from_secs(pause));
+            Ok((clock::now(), bytes))
+        });
+        let ladder = vec![Rung::at(swarmcast_proto::Rate::kbps(300))];
+        let (outputs, _) = start(input, ladder, Operator::default());
+        let reads = outputs.into_iter().flat_map(Result::unwrap);
+        let encoded = Vec::from_iter(reads.flat_map(|read| read.unwrap().1));
+        assert_eq!(encoded.chunks(188).filter(|packet| packet[1..3] == [0x41, 0]).count(), 60);
+    }
+
     #[test]
     fn a_gap_in_the_input_is_not_taken_for_video_that_ffmpeg_holds() {
         assert!(!arrivals((0..4).chain(66..68)).is_behind(at(60_000)));
