@@ -1,7 +1,8 @@
 //! The containers that an encoder sends, and that a viewer takes apart.
 
 use swarmcast_media::{
-    Assembler, Container, Format, InputHealth, InputReader, Remuxer, Splitter, TsHandling,
+    Assembler, Container, Format, FrameSizeReader, InputHealth, InputReader, Remuxer, Splitter,
+    TsHandling,
 };
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -13,6 +14,7 @@ pub fn input(input: &[u8]) {
     let _ = splitter.push(Instant::ZERO, stream).and_then(|_| splitter.finish());
     let (mut reader, mut health) = (InputReader::new(TsHandling::Package), InputHealth::default());
     let (mut now, mut remuxer) = (Instant::ZERO, Remuxer::default());
+    let mut sizes = FrameSizeReader::default();
     for bytes in stream.chunks(1 + usize::from(step).pow(2) / 16).map(Some).chain([None]) {
         now += TimeDelta::millis(100);
         let parts = match bytes {
@@ -26,6 +28,7 @@ pub fn input(input: &[u8]) {
                 assert_eq!(Container::of(&part.bytes), Container::Mp4);
             }
             health.observe(&part);
+            sizes.push(&part);
             remuxer.push_bytes(&part.bytes, part.keyframe, true);
         }
     }

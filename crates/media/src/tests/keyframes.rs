@@ -50,16 +50,35 @@ fn each_frames_size_is_read_in_either_container_and_a_keyframes_is_left_out() {
     assert!(size.is_some() && carried == [None, size, size, None, size], "{carried:?}");
 }
 
+const X264_SPS: &[u8] =
+    b"\x67\x42\xc0\x0a\xda\x25\xb0\x11\0\0\x03\0\x01\0\0\x03\0\x32\x0f\x12\x26\xa0";
+const X264_PPS: &[u8] = b"\x68\xce\x3c\x80";
+
 #[test]
 fn a_frame_that_is_coded_more_coarsely_counts_as_larger() {
     use crate::frame_sizes::size_at_usual_quality;
     // These are x264's, with the slices at quantisers of 24 and 36.
-    let sps = b"\x67\x42\xc0\x0a\xda\x25\xb0\x11\0\0\x03\0\x01\0\0\x03\0\x32\x0f\x12\x26\xa0";
-    let config = crate::h264::Config::from_units(&[sps, b"\x68\xce\x3c\x80"]).unwrap();
+    let config = crate::h264::Config::from_units(&[X264_SPS, X264_PPS]).unwrap();
     let sizes = [[0xa8, 0xb0], [0x28, 0x8b]].map(|end| {
         let slice = [&[0x41, 0x9a, 0x20][..], &end, &[0xaa; 991]].concat();
         let sample = crate::h264::length_prefixed(&[&slice]);
         size_at_usual_quality(&sample, config.quantiser_reader().as_ref())
     });
     assert_eq!(sizes, [1_000, 4_000]);
+}
+
+fn quantiser(pps: &[u8], slice: &[u8]) -> Option<i32> {
+    let reader = crate::h264::Config::from_units(&[X264_SPS, pps])?.quantiser_reader()?;
+    reader.read(&crate::h264::length_prefixed(&[slice]))
+}
+
+#[test]
+fn a_slice_whose_quantiser_would_overflow_has_none() {
+    assert_eq!(quantiser(X264_PPS, b"\x41\x9a\x20\0\0\x03\0\x07\xff\xff\xff\xf5\xaa"), None);
+}
+
+#[test]
+fn a_parameter_set_with_slice_groups_is_not_parsed() {
+    let slice = b"\x41\x9a\x20\xa8\xb0\xaa\xaa";
+    assert_eq!([X264_PPS, b"\x68\xc4\xb1\xe4"].map(|it| quantiser(it, slice)), [Some(24), None]);
 }
