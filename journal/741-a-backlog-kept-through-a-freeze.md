@@ -3,8 +3,8 @@
 **How it showed.** The origin's machine was frozen for 20 s with all its clocks, and its encoder then sent all that it had made meanwhile. No timestamp [leapt](590-an-origin-that-was-frozen.md), so all of it was dated as new.
 
 **The fix.** Such a backlog races ahead of the origin's clock, and further than that feed has ever been. One that follows a stall of the network only regains its old lead.
-So once a feed has gained 0.5 s on its best lead, beyond a third of real time, its input is dated from before the race and viewers are told as after a leap. Once it has gained 2 s, the rest is dropped.
-At first we published all of it under the one old date. That made the bitrate seem so high that a viewer on a lease lost its place.
+So once a feed has gained 0.5 s on its best lead, beyond a third of real time, its input is dated from before the race and viewers are told as after a leap.
+At first the rest was dropped once it had gained 2 s, which [lost honest video](747-a-burst-was-cut-from-the-recording.md). The figures below were taken then.
 
 | The backlog comes at | Video played late, by the worst of seven viewers |
 |---|---|
@@ -15,7 +15,7 @@ At first we published all of it under the one old date. That made the bitrate se
 
 Viewers who joined at the very moment of waking played up to 0.3 s of it at 5 times, and 1.9 s at 2 times.
 
-**The cost.** A live writer that suddenly runs over 2 s ahead loses the rest of that burst, from the recording too. Its first 5 s are exempt. Video is dropped for up to 1.5 s after a race, and then to the next keyframe.
+**The cost.** Viewers skip the end of a long race, though it is recorded. A writer's first 5 s are exempt. The old date lasts for up to 1.5 s after a race.
 
 **What is left** is a slow backlog. Until it has gained more than an encoder's buffer could, it looks like a healthy feed, and at 1.2 times that takes 10 s. A lower limit would drop the video of healthy encoders.
 

@@ -7,7 +7,6 @@
 **The fix.** The origin reads the quantiser from each H.264 frame's first slice, and compares the sizes that the frames would have had at one quality. That is only for video that it packages, and that is not encrypted.
 
 We coded 19 s of real footage with x264 at 400 kbit/s, and compared each pair at two phases of its keyframes. We ran the same search on ffmpeg's trace of the headers, and no wrong fit was believed.
-We have no broadcast that shows the gain from end to end: the script's own footage passes either way, and its numbers cannot be read at lower quality.
 
 | The two encoders | Fits believed before | After |
 |---|---|---|
@@ -17,8 +16,13 @@ We have no broadcast that shows the gain from end to end: the script's own foota
 
 The second row is worse than in journal 588, whose footage was scaled and cut differently. So a fit is not to be relied on, even with like settings.
 
+`audit/cases/storage/low_latency_encoders_repeat_at_takeover.py` shows the gain from end to end, with noise coded at a constant rate and a standby that is 2.5 s behind.
+In one run each, its two takeovers repeated 51 and 24 pictures before, and none after.
+
+Two headers could harm the parser, and now give no quantiser. A huge quantiser overflowed a sum, which panics in a debug build, and a map of slice groups could have it reserve 16 GB.
+
 **The cost.** One slice header is parsed for each frame, if the origin has a partner.
 
 **What is left.** A still picture or unlike settings leave nothing to go by. The only safe course then is to wait as long as a feed might lag, which is 8 s of darkness at every takeover, for pairs that are mostly level.
 
-**The test** is `a_frame_that_is_coded_more_coarsely_counts_as_larger`, in `crates/media/src/tests/keyframes.rs`.
+**The tests** are `a_frame_that_is_coded_more_coarsely_counts_as_larger` and the next two, in `crates/media/src/tests/keyframes.rs`.

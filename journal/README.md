@@ -370,6 +370,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [744. An audience too small to be a quorum](744-too-few-for-a-quorum.md)
 - [745. Two origins with one key](745-two-origins-with-one-key.md)
 - [746. Two skips that stay](746-two-skips-that-stay.md)
+- [747. A burst was cut from the recording](747-a-burst-was-cut-from-the-recording.md)
 
 ## Bugs of 0.3: the player
 

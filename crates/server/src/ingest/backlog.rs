@@ -3,6 +3,11 @@
 //! What a writer could not deliver while we stood still comes afterwards, no faster than its line
 //! allows. The input is often empty between packets, so [`super::IngestTimestamper`] takes it for new.
 
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use swarmcast_media::{MediaTime, Splitter};
 use swarmcast_proto::{Instant, OtherClock, TimeDelta};
 
@@ -22,11 +27,41 @@ const STEADY: TimeDelta = TimeDelta::secs(3);
 const HOPELESS: TimeDelta = TimeDelta::secs(15);
 /// Timestamps that go back by more than this are of another clock.
 const REORDERING: TimeDelta = TimeDelta::secs(1);
+/// Far fewer races than this can begin while one frame is being encoded.
+const KEPT_RACES: usize = 16;
 
-/// `input`, with no backlog dated later than it was made. `on_leap` is called when its timestamps
-/// leap ahead of our clock, which may then have stood still.
-pub fn date_backlogs(input: impl Source, on_leap: impl Fn() + Send + 'static) -> impl Source {
+/// The latest spans in which the input raced ahead of our clock. See journals 741 and 747.
+///
+/// What came in one is dated from its start only on its way to the origin. With that date it would
+/// seem to have waited too long for ffmpeg, and be dropped.
+#[derive(Clone, Default)]
+pub struct Races(Arc<Mutex<VecDeque<RangeInclusive<Instant>>>>);
+
+impl Races {
+    /// The date for what `came` then.
+    pub fn date(&self, came: Instant) -> Instant {
+        self.0.lock().iter().find(|it| it.contains(&came)).map_or(came, |it| *it.start())
+    }
+
+    fn note(&self, race: RangeInclusive<Instant>) {
+        let mut races = self.0.lock();
+        races.retain(|it| it.start() != race.start());
+        if races.len() == KEPT_RACES {
+            races.pop_front();
+        }
+        races.push_back(race);
+    }
+}
+
+/// `input`, with no backlog dated later than it was made, but for those that it notes among the
+/// `races`. `on_leap` is called when its timestamps leap ahead of our clock, which may then have stood still.
+pub fn date_backlogs(
+    input: impl Source,
+    races: Races,
+    on_leap: impl Fn() + Send + 'static,
+) -> impl Source {
     let (mut splitter, mut dater) = (Some(Splitter::default()), BacklogDater::default());
+    let mut race_began = None;
     input.map(move |read| {
         let (came, bytes) = read?;
         let date = dater.date(clock::now(), came);
@@ -42,7 +77,11 @@ pub fn date_backlogs(input: impl Source, on_leap: impl Fn() + Send + 'static) ->
             }
             None => (splitter, dater) = Default::default(),
         }
-        Ok((dater.encoders_clock.backlog_date().map_or(date, |it| it.min(date)), bytes))
+        race_began = dater.encoders_clock.backlog_date().and(race_began.or(Some(came)));
+        if let Some(began) = race_began {
+            races.note(began..=came);
+        }
+        Ok((date, bytes))
     })
 }
 
@@ -191,11 +230,37 @@ mod tests {
             let bytes = [tables(&[(H264, VIDEO_PID)]), times_ms.iter().flat_map(frame).collect()];
             let (sender, reports) = std::sync::mpsc::channel();
             let input = std::iter::once(Ok((clock::now(), bytes.concat())));
-            date_backlogs(input, move || sender.send(()).unwrap()).for_each(drop);
+            date_backlogs(input, Races::default(), move || sender.send(()).unwrap()).for_each(drop);
             reports.iter().count()
         };
         assert_eq!(leaps(&[0, 40, 80, 600_080, 600_120, 600_160]), 1);
         assert_eq!(leaps(&[0, 40, 80, 120]) + leaps(&[0, 5_000, 10_000, 15_000]), 0);
+    }
+
+    #[test]
+    fn a_burst_is_passed_on_with_dates_that_the_origin_accepts() {
+        let frame = |ms: u64| pes(VIDEO_PID, true, Some((ms * 90, ms * 90)), &[]);
+        // A writer's first 5 s are exempt, and a race is counted from the last reading before it.
+        let reads = (0..20_000).step_by(40).map(move |ms| {
+            std::thread::sleep(std::time::Duration::from_millis(match ms {
+                200 => 5_100,
+                400 => 1_600,
+                _ => 0,
+            }));
+            Ok((clock::now(), [tables(&[(H264, VIDEO_PID)]), frame(ms)].concat()))
+        });
+        let (races, began) = (Races::default(), clock::now());
+        let dates = date_backlogs(reads, races.clone(), || {}).map(|it| it.unwrap().0);
+        assert!(dates.into_iter().all(|it| races.date(it) >= began));
+    }
+
+    #[test]
+    fn what_came_in_a_race_is_dated_from_its_start_though_another_has_begun_since() {
+        let (races, at) = (Races::default(), |ms| Instant::ZERO + TimeDelta::millis(ms));
+        (1_000..3_000).for_each(|ms| races.note(at(1_000)..=at(ms)));
+        (5_000..6_000).for_each(|ms| races.note(at(5_000)..=at(ms)));
+        let dates = [900, 2_900, 4_000, 5_500, 6_100].map(|ms| races.date(at(ms)));
+        assert_eq!(dates, [900, 1_000, 4_000, 5_000, 6_100].map(at));
     }
 
     #[test]

@@ -233,6 +233,7 @@ impl IngestBuilder {
             waker: self.waker.clone(),
             damage: Damage::default(),
             restamper: Default::default(),
+            races: Default::default(),
             failed_starts: 0,
             subtitles: self.subtitles.clone(),
             repackages: self.repackages,

@@ -9,7 +9,7 @@ use swarmcast_media::ts::Restamper;
 use swarmcast_media::{Container, Damage, InputError, InputReader, Part, TimedEvent, TsHandling};
 use swarmcast_proto::TimeDelta;
 
-use super::backlog::date_backlogs;
+use super::backlog::{Races, date_backlogs};
 use super::file::Recording;
 use super::operator::Operator;
 use super::source::{Source, TimestampedBytes};
@@ -47,6 +47,7 @@ pub struct IngestSender {
     pub waker: Waker,
     pub damage: Damage,
     pub restamper: Restamper,
+    pub races: Races,
     /// How often ffmpeg has failed since the last part was sent.
     pub failed_starts: u8,
     pub subtitles: Subtitles,
@@ -88,7 +89,7 @@ impl IngestSender {
     /// ffmpeg comes between for a ladder, and for codecs that only MPEG-TS can carry for us.
     pub fn read_live(&mut self, input: Box<dyn Source>, ts: TsHandling) -> Result<(), IngestError> {
         let operator = self.operator.clone();
-        let mut input = date_backlogs(input, move || operator.note_leap());
+        let mut input = date_backlogs(input, self.races.clone(), move || operator.note_leap());
         let (mut replay, mut len) = (Vec::new(), 0);
         if self.ladder.is_empty() {
             let kept = input.by_ref().inspect(|read| {
@@ -226,6 +227,7 @@ impl IngestSender {
                     let run_began = *first_came.get_or_insert(part.came);
                     self.subtitles.add_to(&mut part, run_began);
                 }
+                part.came = self.races.date(part.came);
                 if !self.send(Ok(Some(part))) {
                     return Ok(());
                 }
