@@ -125,8 +125,12 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
         let trial = params.trial.max(it.link().least_life);
         it.is_connected() && !it.is_origin() && now - it.since() > trial
     };
-    let candidates =
-        parents.iter().filter(|(_, it)| has_had_trial(it) && (is_poor(it) || is_spare(it)));
+    // Its trouble may pass within a second, and nobody is waiting for its place. See journal 861.
+    let is_irreplaceable = |it: &Parent| count <= params.fewest && it.has_verified_data();
+    let candidates = parents
+        .iter()
+        .filter(|(_, it)| has_had_trial(it) && !is_irreplaceable(it))
+        .filter(|(_, it)| is_poor(it) || is_spare(it));
     let worth = |it: &Parent| it.delivery() + f32::from(it.place == Place::Senior);
     let worst = candidates.min_by(|a, b| worth(a.1).total_cmp(&worth(b.1)));
     worst.map(|(id, _)| id).filter(|_| !parents.is_idle())

@@ -125,3 +125,26 @@ fn an_idle_parent_is_let_go_only_if_the_reserve_can_spare_it() {
     };
     assert_eq!((idle_one(PARENTS), idle_one(PARENTS + 1)), (None, Some(FIRST)));
 }
+
+#[test]
+fn one_of_very_few_parents_is_kept_through_a_bad_second_if_it_has_been_of_use() {
+    let troubles: [fn(&mut Parents); 2] = [
+        |parents| (0..20).for_each(|_| parents.get_mut(FIRST).unwrap().on_timeout()),
+        |parents| {
+            parents.on_status(NOW, FIRST, &Status { limit: 0, ..Status::default() });
+            parents.get_mut(FIRST).unwrap().set_lanes(Lanes::NONE);
+        },
+    ];
+    for trouble in troubles {
+        let let_go = |count, has_been_of_use| {
+            let mut parents = booked(&vec![LANES; count]);
+            if has_been_of_use {
+                parents.get_mut(FIRST).unwrap().on_verified_data();
+            }
+            trouble(&mut parents);
+            dispensable(&parents, NOW)
+        };
+        assert_eq!(let_go(1, true), None);
+        assert_eq!((let_go(1, false), let_go(PARENTS, true)), (Some(FIRST), Some(FIRST)));
+    }
+}
