@@ -325,6 +325,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [655. A listener held all of a ticket's addresses](655-a-listener-held-a-tickets-addresses.md)
 - [656. A buyer on the move was taken for six](656-a-buyer-on-the-move.md)
 - [649. Jumping the queue, which is not fixed](649-jumping-the-queue.md)
+- [806. A buyer was refused on its sixth network](806-a-buyers-sixth-network.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

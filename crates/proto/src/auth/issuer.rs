@@ -6,30 +6,39 @@ use std::net::IpAddr;
 use super::first_seen::FirstSeen;
 use super::{CredentialVerifier, HolderKey, TicketPolicy, seal};
 use crate::wire::{Credential, CredentialRequest, Denial, SealedRequest, SignedExtensions};
-use crate::{Instant, SigningKey, StreamKey};
+use crate::{Instant, SigningKey, StreamKey, TimeDelta};
 
 /// A ticket works from this many networks: enough for one person's home and phone, and too few for
 /// a ticket that has been published.
 pub(super) const NETWORKS_PER_TICKET: usize = 5;
+/// How long a silent caller is remembered. It is longer than any interval between a viewer's
+/// requests.
+pub(super) const MEMORY: TimeDelta = TimeDelta::secs(90);
+/// A ticket's silent networks give way to new ones no more often than this. Browsers in a large swarm
+/// watch in silence, so a published ticket gains a viewer each time. See journal 806.
+const LAPSE_INTERVAL: TimeDelta = TimeDelta::secs(300);
 /// The most tickets whose use is tracked. Once the table is full, sharing is no longer detected.
 const MAX_TICKETS: usize = 1 << 21;
 
 struct Uses {
     expires_s: u64,
     networks: Vec<Use>,
+    next_lapse: Instant,
 }
 
 struct Use {
     network: u64,
     /// How the key of the last holder there begins.
     holder: [u8; 8],
+    /// When that holder last called, or any whose home it is.
+    seen: Instant,
 }
 
 pub(crate) struct CredentialIssuer {
     key: SigningKey,
     pub policy: TicketPolicy,
-    /// Where each ticket has been used, by its hash.
-    uses: HashMap<[u8; 16], Uses>,
+    /// Where each ticket has been used, by its id.
+    uses: HashMap<[u8; 8], Uses>,
     first_seen: FirstSeen,
 }
 
@@ -39,6 +48,10 @@ pub(super) fn network_of(ip: IpAddr) -> u64 {
         IpAddr::V4(ip) => ip.to_bits().into(),
         IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
     }
+}
+
+pub(super) fn beginning_of(holder: &[u8; 32]) -> [u8; 8] {
+    *holder.first_chunk().expect("a key has 32 bytes")
 }
 
 impl CredentialIssuer {
@@ -51,6 +64,19 @@ impl CredentialIssuer {
     pub fn note_caller(&mut self, holder: &[u8; 32], from: IpAddr) -> u64 {
         let network = network_of(from);
         if self.policy.required { self.first_seen.note(holder, network) } else { network }
+    }
+
+    /// A `holder` has shown its pass for a `ticket`, perhaps at its `home`.
+    pub(super) fn note_use(
+        &mut self,
+        now: Instant,
+        ticket: [u8; 8],
+        holder: [u8; 8],
+        home: Option<u64>,
+    ) {
+        let Some(uses) = self.uses.get_mut(&ticket) else { return };
+        let is_its = |it: &&mut Use| it.holder == holder || Some(it.network) == home;
+        uses.networks.iter_mut().filter(is_its).for_each(|it| it.seen = now);
     }
 
     /// Checks a ticket and signs a pass for it. The viewer must already have proved that it is at
@@ -66,19 +92,21 @@ impl CredentialIssuer {
         let (stream, issued_s) = (&verifier.stream, verifier.unix_s(now));
         let claims = ticket.check(stream, &self.policy.issuers, issued_s)?;
         let hash = blake3::hash(ticket.as_str().as_bytes());
-        let id: [u8; 16] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let id: [u8; 8] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
         let home = if key.is_some() { self.note_caller(holder, from) } else { network_of(from) };
         let mut extensions = SignedExtensions::default();
         if self.policy.required {
             let home_tag = key.map(|it| it.home_tag(home));
             let sealed = home_tag.as_ref().map(|it| (Credential::SEALED_TAG, &it[..]));
-            for (tag, value) in [(Credential::TICKET_ID_TAG, &id[..8])].into_iter().chain(sealed) {
+            for (tag, value) in [(Credential::TICKET_ID_TAG, &id[..])].into_iter().chain(sealed) {
                 extensions = extensions.with(tag, value).expect("they are short");
             }
         }
         if !claims.relay && self.policy.required && self.uses.len() < MAX_TICKETS {
-            let unused = Uses { expires_s: claims.expires_s, networks: Vec::new() };
-            self.uses.entry(id).or_insert(unused).add(home, holder)?;
+            let unused =
+                Uses { expires_s: claims.expires_s, networks: Vec::new(), next_lapse: now };
+            let new = Use { network: home, holder: beginning_of(holder), seen: now };
+            self.uses.entry(id).or_insert(unused).add(new)?;
         }
         let mut pass = Credential {
             holder: *holder,
@@ -110,16 +138,22 @@ impl CredentialIssuer {
 impl Uses {
     /// A holder counts once, wherever its requests come from. Where its pass is shown is counted apart, and a
     /// listener can have it seal the ticket for any number of the listener's addresses. See journal 322.
-    fn add(&mut self, network: u64, holder: &[u8; 32]) -> Result<(), Denial> {
-        let holder = *holder.first_chunk().expect("a key has 32 bytes");
-        if self.networks.iter().any(|it| it.holder == holder) {
+    fn add(&mut self, new: Use) -> Result<(), Denial> {
+        let now = new.seen;
+        if let Some(same) = self.networks.iter_mut().find(|it| it.holder == new.holder) {
+            same.seen = now;
             return Ok(());
         }
-        self.networks.retain(|it| it.network != network);
+        self.networks.retain(|it| it.network != new.network);
         if self.networks.len() == NETWORKS_PER_TICKET {
-            return Err(Denial::Shared);
+            self.networks.sort_by_key(|it| it.seen);
+            if now - self.networks[0].seen < MEMORY || now < self.next_lapse {
+                return Err(Denial::Shared);
+            }
+            self.networks.remove(0);
+            self.next_lapse = now + LAPSE_INTERVAL;
         }
-        self.networks.push(Use { network, holder });
+        self.networks.push(new);
         Ok(())
     }
 }

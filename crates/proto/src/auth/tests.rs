@@ -130,6 +130,18 @@ fn one_ticket_works_from_five_networks_however_often_it_is_used_there() {
 }
 
 #[test]
+fn a_tickets_silent_networks_give_way_to_one_newcomer_in_five_minutes() {
+    let (mut gate, mut viewers) = (gate(), (7..).map(credentials));
+    let mut is_given = |number, seconds| {
+        let request = viewers.next().unwrap().credential_request().unwrap();
+        gate.exchange(START + TimeDelta::secs(seconds), host(number), &request).unwrap().is_ok()
+    };
+    assert!((1..=5).all(|number| is_given(number, 0)));
+    let later = [(6, 89), (6, 90), (7, 91), (7, 389), (7, 390)];
+    assert_eq!(later.map(|(number, at)| is_given(number, at)), [false, true, false, false, true]);
+}
+
+#[test]
 fn a_wallet_takes_only_a_pass_that_the_origin_made_for_it() {
     let (mut ours, theirs) = (credentials(7), credentials(8));
     assert!(!ours.take(START, pass_for(&theirs)));

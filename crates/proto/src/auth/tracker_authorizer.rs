@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
 use super::check_budget::CheckBudget;
-use super::issuer::network_of;
+use super::issuer::{MEMORY, beginning_of, network_of};
 use super::whereabouts::{Place, Whereabouts};
 use super::{CredentialIssuer, CredentialVerifier, HolderKey};
 use crate::wire::{
@@ -15,15 +15,14 @@ use crate::{Instant, TimeDelta};
 /// The most callers remembered. Once the table is full, a new pass is checked each time that it is
 /// shown.
 const MAX_AUTHORIZED: usize = 1 << 20;
-/// How long a silent caller is remembered. It is longer than any interval between a viewer's
-/// requests.
-const MEMORY: TimeDelta = TimeDelta::secs(90);
 
 #[derive(Clone, Copy)]
 struct Authorized {
     /// How the signature of its pass begins.
     pass_id: [u8; 32],
     ticket_id: [u8; 8],
+    /// How its holder's key begins.
+    holder: [u8; 8],
     /// At an origin, if its pass is sealed.
     key: Option<HolderKey>,
     /// Its pass names this caller's network as its holder's home.
@@ -42,6 +41,7 @@ impl Authorized {
                 .is_some_and(|it| pass.extensions.get(Credential::SEALED_TAG) == Some(&it)),
             pass_id: id_of(pass),
             ticket_id: pass.ticket_id(),
+            holder: beginning_of(&pass.holder),
             key,
             expires_s: *expires_s,
             relay: *relay,
@@ -140,6 +140,10 @@ impl TrackerAuthorizer {
             Ok(peer) => {
                 self.caller = Some((from, peer.key));
                 self.remember(from, Authorized { seen: now, ..peer });
+                if let Some(issuer) = &mut self.issuer {
+                    let home = peer.is_home.then(|| network_of(from.ip()));
+                    issuer.note_use(now, peer.ticket_id, peer.holder, home);
+                }
                 Ok(peer.relay)
             }
             Err(why) if self.paid => Err(why),
