@@ -14,7 +14,7 @@ To let any new address displace an old one would have served any number of frien
 **What it cost.** Four bytes in each pass. The origin remembers up to 32,768 holders that have just called.
 
 **What is left.** The listener can still keep out a buyer that has changed its network since it started, or whose first request was lost or overtaken. It can also do so by flooding that table between two of the buyer's requests.
-A separate tracker has no holder's key, so there it works as before, and the buyer turns to the origin. `a_listener_cannot_keep_out_a_buyer_that_has_changed_its_network` is expected to fail.
+A separate tracker has no holder's key, so there it works as before, and the buyer turns to the origin. [A buyer that has moved now draws a new key](807-a-new-key-for-a-new-network.md).
 
 **Tests,** in `hostile`. `a_listener_who_outruns_the_origin_cannot_hold_all_of_a_tickets_addresses`, `a_listener_who_fetches_a_buyers_pass_for_it_keeps_out_neither_that_buyer_nor_its_family`,
 `a_listener_cannot_keep_a_buyer_from_an_origin_that_has_restarted` and `a_sixth_household_is_told_that_the_ticket_is_shared_even_after_a_restart`.

@@ -27,7 +27,7 @@ A signed receipt would spare them, but not viewers of 0.3, and a liar would stil
 ## A listener beside a buyer that has moved
 
 We let a pass that comes from a new network displace any place that is nobody's home. The buyer then played. So did a copy of its pass at more than five addresses, and `one_pass_works_from_no_more_addresses_than_its_ticket_does` failed.
-The origin sees the same in both cases: six networks, each with a request that the holder made for its cookie. What is left to try is for a buyer that has moved to draw a new key, and so get a new home.
+The origin sees the same in both cases: six networks, each with a request that the holder made for its cookie. A buyer that has moved now [draws a new key](807-a-new-key-for-a-new-network.md), and so gets a new home.
 
 ## Checks at a bystander
 

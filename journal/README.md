@@ -326,6 +326,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [656. A buyer on the move was taken for six](656-a-buyer-on-the-move.md)
 - [649. Jumping the queue, which is not fixed](649-jumping-the-queue.md)
 - [806. A buyer was refused on its sixth network](806-a-buyers-sixth-network.md)
+- [807. A listener kept out a buyer that had moved](807-a-new-key-for-a-new-network.md)
 
 ## Bugs of 0.3: hangs and takeovers
 

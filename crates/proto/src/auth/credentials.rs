@@ -13,12 +13,25 @@ use crate::{Instant, PeerKey, SigningKey, StreamKey, Ticket, TimeDelta};
 
 /// How often a relay proves to its children that it is one.
 const RELAY_PROOF_INTERVAL: TimeDelta = TimeDelta::secs(1);
+/// The least time between new keys. Each takes one of the ticket's networks, which the origin frees twice as often.
+const NEW_KEY_INTERVAL: TimeDelta = TimeDelta::secs(600);
+/// The least time between requests for a new key's pass, since anyone on the path can prompt them.
+const NEW_PASS_PAUSE: TimeDelta = TimeDelta::millis(250);
+
+/// A key that is to replace ours, so that the network which we are on now becomes our home. See journal 807.
+#[derive(Clone)]
+struct NextKey {
+    secret: [u8; 32],
+    /// When its pass may next be asked for.
+    due: Instant,
+}
 
 #[derive(Clone)]
 pub(crate) struct Credentials {
     ticket: Ticket,
     key: SigningKey,
     holder_key: Option<HolderKey>,
+    next_key: NextKey,
     pass: Option<Credential>,
     /// Whether the stream is paid for, by the last word that the origin signed.
     is_paid: Option<bool>,
@@ -32,6 +45,12 @@ pub(crate) struct Credentials {
     next_relay_proof: Instant,
 }
 
+impl NextKey {
+    fn after(secret: &[u8; 32], due: Instant) -> Self {
+        Self { secret: blake3::derive_key("swarmcast next holder", secret), due }
+    }
+}
+
 impl Credentials {
     pub fn new(ticket: Ticket, stream: StreamKey, secret: &[u8; 32]) -> Self {
         let verifier = CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) };
@@ -43,6 +62,7 @@ impl Credentials {
             ticket,
             key,
             holder_key,
+            next_key: NextKey::after(secret, Instant::LONG_AGO),
             pass,
             is_paid,
             goes_without,
@@ -63,7 +83,23 @@ impl Credentials {
         if self.is_origin_old {
             return Some(TrackerMessage::CredentialRequest(header, Box::new(request)));
         }
-        let sealed = seal::seal(&request.ticket, &self.key, &self.verifier.stream, header.cookie)?;
+        self.sealed_request(&self.key, header)
+    }
+
+    /// What to send to an origin that seems to have refused our pass at this network, if it is time to.
+    /// The refusal may be forged, so we keep our pass until we have the new one.
+    pub fn request_new_home(
+        &mut self,
+        now: Instant,
+        header: RequestHeader,
+    ) -> Option<TrackerMessage> {
+        self.mac_key().filter(|_| now >= self.next_key.due)?;
+        self.next_key.due = now + NEW_PASS_PAUSE;
+        self.sealed_request(&SigningKey::from_bytes(&self.next_key.secret), header)
+    }
+
+    fn sealed_request(&self, key: &SigningKey, header: RequestHeader) -> Option<TrackerMessage> {
+        let sealed = seal::seal(&self.ticket, key, &self.verifier.stream, header.cookie)?;
         // That is of no use here, and the longest ticket needs the room for its tag.
         let header = RequestHeader { ipv6_address: None, ..header };
         Some(TrackerMessage::SealedRequest(header, Box::new(sealed)))
@@ -76,6 +112,9 @@ impl Credentials {
 
     /// Keeps a pass, if we want one and the origin signed it for our key. Returns whether it was kept.
     pub fn take(&mut self, now: Instant, pass: Credential) -> bool {
+        if self.pass.is_some() && pass.holder != self.key.stream().0 {
+            return self.take_for_next_key(now, pass);
+        }
         // An earlier pass of ours can be replayed, so only the first may say what the terms are.
         let ours = self.wants_pass()
             && (self.pass.is_none() || Some(pass.paid) == self.is_paid)
@@ -84,6 +123,18 @@ impl Credentials {
         if ours {
             (self.verifier.wall_clock, self.is_paid) = ((pass.issued_s, now), Some(pass.paid));
             self.pass = Some(pass);
+        }
+        ours
+    }
+
+    fn take_for_next_key(&mut self, now: Instant, pass: Credential) -> bool {
+        let key = SigningKey::from_bytes(&self.next_key.secret);
+        let ours =
+            pass.holder == key.stream().0 && pass.is_sealed() && self.verifier.is_genuine(&pass);
+        if ours {
+            self.holder_key = HolderKey::agree(&key, &self.verifier.stream, &pass.holder);
+            self.next_key = NextKey::after(&self.next_key.secret, now + NEW_KEY_INTERVAL);
+            (self.key, self.pass) = (key, Some(pass));
         }
         ours
     }

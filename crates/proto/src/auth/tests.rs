@@ -150,6 +150,23 @@ fn a_wallet_takes_only_a_pass_that_the_origin_made_for_it() {
 }
 
 #[test]
+fn a_wallet_takes_no_earlier_pass_back_once_it_has_a_new_key() {
+    let (mut gate, mut ours) = (gate(), credentials(7));
+    let mut exchange = |request| match request {
+        Some(TrackerMessage::SealedRequest(_, sealed)) => {
+            gate.exchange_sealed(START, host(1), 0, &sealed).unwrap().unwrap()
+        }
+        _ => panic!("no request"),
+    };
+    let first = exchange(ours.request(Default::default()));
+    assert!(ours.take(START, first.clone()));
+    let second = exchange(ours.request_new_home(START, Default::default()));
+    assert!(!ours.take(START, Credential { relay: true, ..second.clone() }));
+    assert!(ours.take(START, second.clone()));
+    assert!(!ours.take(START, first) && !ours.take(START, second));
+}
+
+#[test]
 fn whoever_is_shown_a_pass_cannot_show_it_on() {
     let (us, them) = (PeerKey([1; 32]), PeerKey([2; 32]));
     let shown = wallet_with_a_pass(7).show_parent(us, false, false).unwrap();

@@ -131,7 +131,7 @@ impl TrackerAuthorizer {
                     network: network_of(from.ip()),
                     seen: now,
                     pass: *peer.pass_id.first_chunk().expect("it has 32 bytes"),
-                    is_home: peer.is_home,
+                    home_seen: if peer.is_home { now } else { Instant::LONG_AGO },
                 };
                 self.whereabouts.note(peer.ticket_id, place, now - MEMORY).map(|()| peer)
             }

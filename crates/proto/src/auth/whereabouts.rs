@@ -20,8 +20,8 @@ pub(super) struct Place {
     pub seen: Instant,
     /// What identifies the last pass from there.
     pub pass: [u8; 8],
-    /// A holder was first heard from there, so it is not a listener's.
-    pub is_home: bool,
+    /// When a holder that was first heard from there last called from there. Such a network is not a listener's.
+    pub home_seen: Instant,
 }
 
 #[derive(Default)]
@@ -40,13 +40,14 @@ impl Whereabouts {
         let places = self.places.entry(ticket).or_default();
         places.retain(|it| it.seen > since);
         let same = places.iter().position(|it| it.network == place.network);
-        let was_home = same.is_some_and(|index| places.remove(index).is_home);
+        let home_seen = same.map_or(Instant::LONG_AGO, |index| places.remove(index).home_seen);
         if places.len() == NETWORKS_PER_TICKET {
             let is_left = |it: &Place| it.pass == place.pass && place.seen - it.seen > MOVING_TIME;
-            let away = || places.iter().position(|it| place.is_home && !it.is_home);
+            let is_home = |it: &Place| it.home_seen > since;
+            let away = || places.iter().position(|it| is_home(&place) && !is_home(it));
             places.remove(places.iter().position(is_left).or_else(away).ok_or(Denial::Shared)?);
         }
-        places.push(Place { is_home: place.is_home || was_home, ..place });
+        places.push(Place { home_seen: place.home_seen.max(home_seen), ..place });
         Ok(())
     }
 

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use super::{Host, Subscription, Viewer};
-use crate::wire::{AdmissionDecision, DownstreamBody, PeerResponse, TrackerMessage, Versions};
+use crate::wire::{
+    AdmissionDecision, Denial, DownstreamBody, PeerResponse, TrackerMessage, Versions,
+};
 use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta, inbound};
 
 impl Viewer {
@@ -17,7 +19,12 @@ impl Viewer {
     }
 
     /// Opens a sealed reply, and drops one in an origin's name that a listener could have made.
-    fn authenticate(&mut self, now: Instant, message: TrackerMessage) -> Option<TrackerMessage> {
+    fn authenticate(
+        &mut self,
+        now: Instant,
+        message: TrackerMessage,
+        net: &mut impl Net,
+    ) -> Option<TrackerMessage> {
         let trackers = &self.host.trackers;
         let is_denial = matches!(message, TrackerMessage::Denied(..));
         let is_doubtful = match (&message, &trackers.credentials) {
@@ -27,8 +34,11 @@ impl Viewer {
         };
         let sender = |token| self.all().find_map(|it| it.sender_of(token, &self.host));
         let sender = message.token().filter(|_| is_doubtful).and_then(sender);
-        if !sender.is_some_and(|it| trackers.is_any_origin(it)) {
+        let Some(origin) = sender.filter(|&it| trackers.is_any_origin(it)) else {
             return Some(message);
+        };
+        if let TrackerMessage::Denied(token, Denial::Shared) = message {
+            self.host.trackers.request_new_home(now, origin, token, net);
         }
         // If it is genuine, the terms or the date have changed, and the signed time will say so.
         if is_denial {
@@ -129,7 +139,7 @@ impl Role for Viewer {
         net: &mut impl Net,
     ) {
         let Some(message) = inbound::tracker_message(payload, from, net) else { return };
-        let Some(message) = self.authenticate(now, message) else { return };
+        let Some(message) = self.authenticate(now, message, net) else { return };
         let is_good = match &message {
             TrackerMessage::PeerResponse(response) if self.on_loads(now, response, net) => {
                 return self.on_timer(now, net);

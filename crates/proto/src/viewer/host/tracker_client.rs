@@ -195,6 +195,24 @@ impl TrackerClient {
         net.send_unconnected(address, &TrackerMessage::StaleEpoch { cookie, manifest }.write());
     }
 
+    /// The origin at `address` seems to have told us, with this `token`, that our ticket has no room for our network.
+    pub fn request_new_home(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        token: u64,
+        net: &mut impl Net,
+    ) {
+        let Some(index) = self.index_of(address) else { return };
+        let header =
+            RequestHeader { token, cookie: self.servers[index].cookie, ..Default::default() };
+        if let Some(request) =
+            self.credentials.as_mut().and_then(|it| it.request_new_home(now, header))
+        {
+            self.send(index, request, net);
+        }
+    }
+
     /// Sends a request to the server at `index`, with our pass if we have one.
     pub fn send(&self, index: usize, request: TrackerMessage, net: &mut impl Net) {
         let Server { address, cookie, .. } = self.servers[index];
