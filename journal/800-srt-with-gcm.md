@@ -1,5 +1,7 @@
 # 800. SRT that cannot be altered on its way
 
+[An attacker can still alter it](808-gcm-can-be-downgraded.md), by a way that we had missed.
+
 **How it showed.** A relay between an encoder and the origin flipped one bit in each of 28 SRT packets. The origin signed 25 altered frames of 200.
 
 **The cause.** SRT's usual cipher, AES-CTR, [does not authenticate packets](561-the-encoders-path.md).

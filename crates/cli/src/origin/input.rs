@@ -58,7 +58,7 @@ pub struct Args {
     /// "-standby" [default: a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,
-    /// Take SRT only with AES-GCM, so that nobody on its path can alter the video. The encoder needs
+    /// Take SRT only with AES-GCM, which makes the video harder to alter on its way. The encoder needs
     /// libsrt 1.5.4 or later, built with AES-GCM
     #[arg(long)]
     srt_gcm: bool,

@@ -369,6 +369,23 @@ mod gcm {
         assert_eq!(numbers, [vec![], vec![0], vec![1], vec![2]]);
     }
 
+    /// Under one nonce a tag is linear in its packet, so four whose headers cancel give a change that fits any other.
+    #[test]
+    #[should_panic = "known issue"]
+    fn an_encoder_that_was_made_to_repeat_a_nonce_cannot_have_its_packets_altered() {
+        let mut rig = rig(1);
+        let encoder = connect(&mut rig);
+        let mut altered = sealed(&encoder, 0);
+        for (seq, byte) in (1 << 16..).zip([1, 2, 4, 8]) {
+            let (key, nonce) = encoder.keys.gcm(seq >> 16, 1).unwrap();
+            let mut withheld = vec![byte; 4];
+            key.seal_in_place_append_tag(nonce, Aad::from(words(&[seq, 0, 0, 0])), &mut withheld)
+                .unwrap();
+            altered[16..].iter_mut().zip(withheld).for_each(|(ours, theirs)| *ours ^= theirs);
+        }
+        assert!(published(&mut rig, &altered).is_empty(), "known issue: its tag is good");
+    }
+
     #[test]
     fn a_recording_is_not_published_by_an_origin_that_has_lost_its_disk() {
         let (mut before, mut after) = (rig(1), rig(2));
