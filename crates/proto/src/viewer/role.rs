@@ -182,7 +182,8 @@ impl Role for Viewer {
     fn on_time_lost(&mut self) {
         // An answer that is waiting in the socket was signed before the loss.
         self.host.clock.retry_now();
-        self.for_each(Subscription::on_time_lost);
+        self.host.clock.forget();
+        self.heed_lost_time();
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
