@@ -243,3 +243,33 @@ fn viewers_on_http_alone_step_down_when_their_fetches_fall_behind() {
     let on_time = mean(20, SCENARIO, "on_time");
     assert!(on_time >= 0.935, "they played {on_time}");
 }
+
+/// All the fetches that were under way are slow, and those after them are quick. See journal 784.
+#[test]
+fn one_stall_of_a_good_path_does_not_send_viewers_on_http_to_the_lowest_rendition() {
+    for fault in ["hiccup", "origin_pause"] {
+        let scenario = format!("
+            duration_s = 70
+            stream = {{ bitrate_kbps = 2000, swing = 0.2, renditions_kbps = [2000, 1000, 500] }}
+            edge = {{ budget_kbps = 120_000 }}
+            origin = {{ cap_kbps = 60_000, region = 'here' }}
+            network = {{ loss = 0.005, jitter_ms = 5, regions = ['here'], rtt_ms = [[40]] }}
+            viewers = [{{ name = 'offices', count = 8, join_s = [3, 15], upload_kbps = [4000, 4000], nat = 'no_udp', transport = 'webrtc', download_kbps = [10_000, 50_000] }}]
+            faults = [{{ kind = '{fault}', during_s = [30, 30], back_after_s = [3, 3] }}]");
+        let quality = mean(6, &scenario, "quality");
+        assert!(quality >= 0.95, "after the {fault}, their quality was {quality}");
+    }
+}
+
+/// Those who got into the best rendition a moment sooner are part of the same crowd. See journal 785.
+#[test]
+fn a_flash_crowd_that_the_ladder_has_room_for_is_not_queued() {
+    const SCENARIO: &str = "
+        duration_s = 30
+        stream = { bitrate_kbps = 2000, renditions_kbps = [2000, 1000, 500] }
+        origin = { cap_kbps = 20_000, region = 'here' }
+        network = { loss = 0.05, jitter_ms = 10, regions = ['here'], rtt_ms = [[60]] }
+        viewers = [{ name = 'crowd', count = 100, join_s = [2, 6], upload_kbps = [500, 4000] }]";
+    let wait = mean(4, SCENARIO, "join_s.p50");
+    assert!(wait <= 5.0, "the median wait for a picture was {wait} s");
+}

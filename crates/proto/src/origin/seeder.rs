@@ -133,7 +133,8 @@ impl Seeder {
         // These lanes come first whatever they cost, so they need no headroom for a busy scene.
         self.discount = price.less(Lanes::price(self.present_rate())).scaled(essential);
         let cost = |lanes: f64| price.scaled(lanes).less(self.discount);
-        let counted = f64::from(self.sender.capacity()) - audience.spare;
+        let counted =
+            if audience.is_new { 0.0 } else { f64::from(self.sender.capacity()) - audience.spare };
         SwarmNeeds {
             essential: cost((essential + gross * owed).min(gross * everyone)),
             counted: cost(counted.min(gross * everyone).max(0.0)),
