@@ -1,6 +1,6 @@
 # 781. A viewer on HTTP alone did not step down
 
-**This is fixed in part.** All figures are simulated.
+**This is fixed in part.** All figures are simulated. [784](784-one-stall-is-not-a-slow-path.md) amends the fix.
 
 **How it showed.** Twelve distant viewers with no UDP, each beside a download, skipped through busy scenes and stayed on the best rendition. [546](546-two-faults-behind-red-tests.md) has a fix that made it worse.
 

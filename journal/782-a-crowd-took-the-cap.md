@@ -1,6 +1,6 @@
 # 782. A crowd took the part of the cap that a better rendition lived on
 
-All figures are simulated.
+All figures are simulated. [785](785-a-flash-crowd-queued-behind-itself.md) amends this fix, and has later figures.
 
 **How it showed.** With `--when-full queue`, a weak crowd sent some earlier viewers to a lower rendition. [543](543-two-faults-that-remain.md) found that the origin's cap moves to the crowd.
 

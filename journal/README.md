@@ -465,6 +465,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [780. Neither of two streams saw that their line was full](780-two-streams-on-one-line.md)
 - [781. A viewer on HTTP alone did not step down](781-stepping-down-on-http.md)
 - [782. A crowd took the part of the cap that a better rendition lived on](782-a-crowd-took-the-cap.md)
+- [783. Only one rendition knew that the clock had stood still](783-one-rendition-knew-that-the-clock-had-stood-still.md)
+- [784. One stall sent viewers on HTTP to the lowest rendition](784-one-stall-is-not-a-slow-path.md)
+- [785. A flash crowd queued behind itself](785-a-flash-crowd-queued-behind-itself.md)
 
 ## Bugs of 0.3: video input
 
