@@ -9,6 +9,6 @@ We inferred that this is what befell that office, from the edge's log and the le
 
 **The cost.** None that we measured.
 
-**What is left.** That message is sent once, so over UDP it can be lost. And a viewer may still step down needlessly when the edge fails, since the origin's refusal names the lowest rendition.
+**What is left.** That message is sent once, so over UDP it can be lost. And a viewer may still [step down needlessly](727-three-faults-of-leases-that-stay.md#a-step-down-for-nothing) when the edge fails, since the origin's refusal names the lowest rendition.
 
 **Test.** `a_viewer_that_changes_rendition_gives_its_lease_back_even_while_that_is_being_renewed`, in `viewer/tests/edge.rs`.

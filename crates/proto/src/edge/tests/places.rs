@@ -119,6 +119,20 @@ impl Rig {
         granted
     }
 
+    /// An empty server with a second rendition, at this `share` of the first one's rate.
+    fn with_ladder(budget: Rate, share: f64) -> Self {
+        let mut rig = Self::empty(Some(budget), Rate::ZERO);
+        rig.rates.push(BITRATE.scaled(share));
+        (rig.server, rig.seq) = (server(rig.now, rig.server.budget), 0);
+        rig.run(1, []);
+        rig
+    }
+
+    /// The viewer asks for the whole of a rendition.
+    fn ask(&mut self, viewer: u16, rendition: u8) -> bool {
+        self.send(viewer, rendition, self.request(viewer, Some(Purpose::NoPath)))
+    }
+
     fn restart(&mut self) {
         (self.server, self.epoch, self.seq) = (server(self.now, self.server.budget), NEXT_EPOCH, 0);
         self.server.expect_places();
@@ -356,10 +370,7 @@ fn an_office_behind_one_address_keeps_a_third_of_the_edge_and_others_get_the_res
 /// See journal 841.
 #[test]
 fn an_office_keeps_the_last_of_its_third_for_the_lowest_rendition() {
-    let mut rig = Rig::empty(Some(BUDGET.scaled(3.0)), Rate::ZERO);
-    rig.rates.push(BITRATE.scaled(0.25));
-    (rig.server, rig.seq) = (server(rig.now, rig.server.budget), 0);
-    rig.run(1, []);
+    let mut rig = Rig::with_ladder(BUDGET.scaled(3.0), 0.25);
     let mut granted = [0, 0];
     for viewer in OFFICE {
         let request = rig.request(viewer, Some(Purpose::NoPath));
@@ -437,4 +448,99 @@ fn the_origin_lends_the_room_of_the_edges_copy_only_if_it_can_carry_all_who_are_
         INSIDE.filter(fails_over).count()
     };
     assert_eq!([1.5, 3.5, 9.5].map(carried), [0, 2, 9]);
+}
+
+/// What neighbours have drawn counts for a while after they have left, which takes the office over its third.
+#[test]
+#[should_panic = "known issue"]
+fn an_office_that_is_watching_keeps_its_quality_while_neighbours_come_and_go() {
+    let mut rig = Rig::with_ladder(BUDGET.scaled(3.0), 0.25);
+    let (first, neighbours) = (OFFICE.start..OFFICE.start + 4, OFFICE.start + 4..OFFICE.end);
+    rig.run(30, [0..3, first.clone()]);
+    for second in 0..30 {
+        assert_eq!(rig.run(1, [0..3, first.clone()]).len(), 3 + first.len());
+        neighbours.clone().for_each(|it| _ = rig.ask(it, 1));
+        if second >= 20 {
+            let leaver = neighbours.start + second - 20;
+            rig.send(leaver, 1, EdgeRequest { drawn: u64::MAX, ..rig.request(leaver, None) });
+        }
+        let request = rig.request(first.start, Some(Purpose::NoPath));
+        let reply = rig.server.on_request(rig.now, (address_of(first.start), 0), 0, request);
+        assert_eq!(reply.best, Some(0), "known issue: it is told to step down");
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_viewer_whom_the_edge_has_failed_is_told_to_step_down_only_if_the_origin_could_then_carry_it() {
+    let named = |copies: f64| {
+        let mut rig = Rig::with_ladder(BUDGET, 0.25);
+        rig.run(5, [0..1, 1..2]);
+        rig.server.urgent_room = BITRATE.scaled(copies);
+        let request = rig.request(0, Some(Purpose::NoPath));
+        let request = EdgeRequest { server: Server::Origin, ..request };
+        let reply = rig.server.on_request(rig.now, (address_of(0), 0), 0, request);
+        assert_eq!(reply.decision, EdgeDecision::Full);
+        reply.best
+    };
+    assert_eq!(named(0.5), Some(1));
+    assert_eq!(named(0.1), Some(0), "known issue: it is sent down for nothing");
+}
+
+/// A viewer makes about 115 requests a minute at this rate, so the limit feeds ten.
+#[test]
+#[should_panic = "known issue"]
+fn an_edge_that_tells_of_its_limit_after_a_crowd_has_come_keeps_the_first_whom_it_can_feed() {
+    for early in [5, 9, 18] {
+        let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+        rig.rates = vec![Rate::kbps(1_000)];
+        let first = 0..early;
+        assert!(rig.run(1, [first.clone()]).len() >= usize::from(early.min(16)));
+        rig.server.request_limit = Some(1_160);
+        for _ in 0..30 {
+            let granted = rig.run(1, [QUEUE, first.clone()]);
+            assert!(granted.starts_with(&Vec::from_iter(0..early.min(9))), "{granted:?}");
+            assert!(granted.len() <= 10, "known issue: {granted:?}");
+        }
+        assert_eq!(rig.run(1, [QUEUE, first]).len(), 9);
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_budget_that_is_raised_without_the_edges_limit_lets_in_no_more_than_that_can_feed() {
+    // This is what nginx allows under `BUDGET`. A viewer makes about 300 at 6 Mbit/s.
+    let mut rig = Rig::empty(Some(BUDGET.scaled(3.0)), Rate::ZERO);
+    (rig.rates, rig.server.request_limit) = (vec![Rate::kbps(6_000)], Some(1_160));
+    assert_eq!(rig.run(10, [QUEUE]).len(), 3, "known issue: too many are let in");
+}
+
+/// A viewer makes about 60 requests a minute at the first rate, and 115 at the second.
+#[test]
+#[should_panic = "known issue"]
+fn when_a_slow_stream_outgrows_the_edges_limit_on_requests_the_newest_go() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    (rig.rates, rig.server.request_limit) = (vec![Rate::kbps(500)], Some(1_160));
+    assert!(rig.run(10, [QUEUE]).len() > 10);
+    rig.rates[0] = Rate::kbps(1_000);
+    let served = rig.run(60, [QUEUE]).len();
+    assert!(served <= 10, "known issue: {served} have places");
+}
+
+/// A viewer may have a second lease in order to step down, and need not give the first one back.
+#[test]
+#[should_panic = "known issue"]
+fn a_network_that_pretends_to_step_down_has_no_more_than_a_third_of_the_edge() {
+    let budget = BUDGET.scaled(3.0);
+    let mut rig = Rig::with_ladder(budget, 0.75);
+    for _ in 0..60 {
+        for viewer in rig.run(1, [OFFICE]) {
+            let request = rig.request(viewer, Some(Purpose::NoPath));
+            let place = request.place.unwrap();
+            rig.send(viewer, 1, EdgeRequest { holder: 1, ..request });
+            rig.places.insert(viewer, place);
+        }
+    }
+    let share = share_of(&rig, budget);
+    assert!(share <= 1.0 / 3.0, "known issue: it has {share}");
 }
