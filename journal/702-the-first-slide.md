@@ -13,6 +13,6 @@ The sound stopped meanwhile, and play was then a whole step further behind.
 
 ## What is left
 
-- **Steady slides over 3.5 s apart** still play as sound alone. Where the sound is on time, Chromium could now show them up to about 4.5 s apart. The page cannot yet tell that from sound that is held.
+- **Steady slides over 3.5 s apart** still play as sound alone, unless [the sound is on time, in Chromium](704-slides-up-to-four-and-a-half-seconds-apart.md).
 - **Slides with B-frames.** A picture is sent up to two steps before its turn, and its age counts from then. With steps of 0.6, 0.8, 3, 0.6, 2 and 2 s, Chromium was emptied 2 and 3 times in two runs. Steps of 1 s played whole. `audit/cases/browser/irregular_slides_with_b_frames.mjs` shows it.
 - **A viewer who joins with no picture** hears nothing, since the core starts only at a keyframe. Marking sound as a keyframe would mislead takeovers and changes of rendition, so that was not tried.

@@ -406,6 +406,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [701. Picture-in-picture kept an old picture while the page was busy](701-a-twin-for-picture-in-picture.md)
 - [702. The first slide waited for the second](702-the-first-slide.md)
 - [703. A still in picture-in-picture grew old unnoticed](703-a-still-in-picture-in-picture.md)
+- [704. Slides up to 4.5 s apart](704-slides-up-to-four-and-a-half-seconds-apart.md)
 
 ## Bugs of 0.3: admission and places
 

@@ -1,6 +1,7 @@
 // Takes a track that has stopped out of a transport stream's tables, until it is back.
 // A browser plays only what all of its tracks cover, so the other would stand still meanwhile.
 
+import { isChromium } from "./media-source.js";
 import { packetsOf, pidOf, readTimestamps, unitStart } from "./ts-packets.js";
 
 /** A track has stopped if there has been this much picture since its last packet. Muxers hold sound for up to 0.7 s. */
@@ -9,6 +10,10 @@ const SILENCE_S = 1;
 const STILL_S = 5;
 /** Slides that keep coming further apart than this are too old before their turn is over, and only break up the sound. */
 const SLIDE_S = 3.5;
+/** The same in Chromium, if neither the sound nor a B-frame waits for the next slide. See journal 704. */
+const PROMPT_SLIDE_S = 4.5;
+/** Sound is prompt if no generation brings more than this many seconds of it. */
+const PROMPT_S = 1;
 /** H.264 and H.265. */
 const PICTURE_TYPES = [0x1b, 0x24];
 /** MP3 in two versions, AAC in two framings, AC-3 and E-AC-3. */
@@ -71,6 +76,10 @@ export class SilenceFilter {
   /** The seconds of sound since the last picture, and between that one and the one before. */
   #stills = [0, 0];
   #lastSound;
+  /** The most sound in one generation since the last keyframe, and the sound in this one. In seconds. */
+  #longestSound = 0;
+  #soundSoFar = 0;
+  #isReordered = false;
   /** Sound needs no keyframe, so a source can then begin anywhere. */
   isPictureLeftOut = false;
 
@@ -84,14 +93,21 @@ export class SilenceFilter {
     const listing = () => String([this.isPictureLeftOut, this.#leftOut]);
     const before = listing();
     if (keyframe) this.#leftOut = [...this.#stoppedInTheWay()];
-    if (keyframe) this.isPictureLeftOut = this.#stills.every((it) => it > SLIDE_S);
+    if (keyframe) this.isPictureLeftOut = this.#stills.every((it) => it > this.#longestSlide);
     else this.isPictureLeftOut ||= this.#stills[0] > STILL_S;
+    if (keyframe) this.#longestSound = 0;
+    this.#soundSoFar = 0;
     for (const packet of this.#program.packetsIn(bytes)) {
       this.#notePacket(packet);
       const entries = [...streamEntries(packet)];
       if (entries.length > 0) this.#editMap(entries);
     }
     return listing() !== before;
+  }
+
+  get #longestSlide() {
+    const isPrompt = this.#longestSound <= PROMPT_S && !this.#isReordered;
+    return isPrompt && isChromium() ? PROMPT_SLIDE_S : SLIDE_S;
   }
 
   /** mpegts.js plays the first sound that is listed, so those after the first that goes on do not matter. */
@@ -105,13 +121,16 @@ export class SilenceFilter {
   #notePacket(packet) {
     if (this.#silences.has(pidOf(packet))) this.#silences.set(pidOf(packet), 0);
     const isSound = this.#silences.has(pidOf(packet)) && this.isPlayedSound(pidOf(packet));
-    const { kind, dts } = readTimestamps(packet, isSound) ?? {};
+    const { kind, dts, pts } = readTimestamps(packet, isSound) ?? {};
     if (kind && isSound) {
-      this.#stills[0] += dts > this.#lastSound ? Math.min(dts - this.#lastSound, SILENCE_S) : 0;
+      const seconds = dts > this.#lastSound ? Math.min(dts - this.#lastSound, SILENCE_S) : 0;
+      this.#stills[0] += seconds;
+      this.#longestSound = Math.max(this.#longestSound, (this.#soundSoFar += seconds));
       this.#lastSound = dts;
     }
     if (kind !== "video") return;
     this.#stills = [0, this.#stills[0]];
+    this.#isReordered ||= pts !== dts;
     const step = dts - this.#lastPicture;
     this.#lastPicture = dts;
     // A jump in the timestamps says nothing about the sound, so one step is never enough.

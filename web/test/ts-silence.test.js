@@ -4,6 +4,9 @@ import { SilenceFilter } from "../src/ts-silence.js";
 import { knownIssue } from "./rig/known-issue.js";
 
 const [VIDEO, FIRST, SECOND] = [0x40, 0x41, 0x42];
+const browse = (userAgent) =>
+  Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
+browse("Chrome/156.0");
 const aac = (pid) => [0x0f, 0xe0, pid, 0xf0, 0];
 const privateData = (pid, name) => [0x06, 0xe0, pid, 0xf0, 6, 0x05, 4, ...Buffer.from(name)];
 
@@ -95,6 +98,33 @@ test("a picture that has stopped is left out until a keyframe, and slides that a
     assert.equal(listed(...sound, "Kp        pKp"), "+++++++----++");
     assert.equal(listed(...sound, "K       K       K  K"), "+++++++-++++++-----+");
   }
+});
+
+test("slides 4 s apart are shown in Chromium, unless the sound or a B-frame waits for the next", (t) => {
+  t.after(() => browse("Chrome/156.0"));
+  const isShown = ({ soundsAtOnce = 1, slide = picture }) => {
+    const [filter, map] = [new SilenceFilter(), mapOf([0x1b, 0xe0, VIDEO, 0xf0, 0, ...aac(FIRST)])];
+    for (let second = 0; second <= 16; second += soundsAtOnce / 2) {
+      const sound = Array.from({ length: soundsAtOnce }, (_, nth) => second + nth / 2);
+      const slides = second % 4 === 0 ? [slide(second)] : [];
+      const media = [...slides, ...sound.map((it) => frame(FIRST, 0xc0, it))];
+      filter.apply(Buffer.concat([map, ...media]), slides.length > 0);
+    }
+    return !filter.isPictureLeftOut;
+  };
+  const reordered = (second) => {
+    const bytes = picture(second + 8);
+    bytes.set([0xc0, 10], 11);
+    bytes.set(picture(second).subarray(13, 18), 18);
+    return bytes;
+  };
+  assert.deepEqual([{}, { soundsAtOnce: 8 }, { slide: reordered }].map(isShown), [
+    true,
+    false,
+    false,
+  ]);
+  browse("Firefox/153.0");
+  assert(!isShown({}));
 });
 
 test("a stream that has only sound is never restarted", () => {
