@@ -73,11 +73,14 @@ pub fn date_backlogs(
                     if dater.has_leapt(clock::now()) {
                         on_leap();
                     }
+                    // A long race's own date is one that the origin would drop, so the first is kept.
+                    let usable = |it| if it < Instant::ZERO { came } else { it };
+                    let latest = dater.encoders_clock.backlog_date().map(usable);
+                    race_began = latest.and(race_began.or(latest));
                 }
             }
-            None => (splitter, dater) = Default::default(),
+            None => (splitter, dater, race_began) = Default::default(),
         }
-        race_began = dater.encoders_clock.backlog_date().and(race_began.or(Some(came)));
         if let Some(began) = race_began {
             races.note(began..=came);
         }
@@ -238,7 +241,7 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_is_passed_on_with_dates_that_the_origin_accepts() {
+    fn a_burst_is_dated_from_before_it_began_but_not_so_early_that_it_is_dropped() {
         let frame = |ms: u64| pes(VIDEO_PID, true, Some((ms * 90, ms * 90)), &[]);
         // A writer's first 5 s are exempt, and a race is counted from the last reading before it.
         let reads = (0..20_000).step_by(40).map(move |ms| {
@@ -250,8 +253,13 @@ mod tests {
             Ok((clock::now(), [tables(&[(H264, VIDEO_PID)]), frame(ms)].concat()))
         });
         let (races, began) = (Races::default(), clock::now());
-        let dates = date_backlogs(reads, races.clone(), || {}).map(|it| it.unwrap().0);
-        assert!(dates.into_iter().all(|it| races.date(it) >= began));
+        let (sender, noticed) = std::sync::mpsc::channel();
+        let reads = date_backlogs(reads, races.clone(), move || sender.send(()).unwrap());
+        for came in reads.map(|it| it.unwrap().0) {
+            assert!(races.date(came) >= began);
+            // A newcomer who was told the time since then would otherwise take it for new.
+            assert!(noticed.try_recv().is_err() || races.date(came) < came);
+        }
     }
 
     #[test]
