@@ -44,7 +44,7 @@ Dropping most SYNs at all times would only raise the rate that an attacker needs
 ## What could still be built
 
 **Against slander, witnesses drawn by lot.** The two cases are alike only because the liars choose to be witnesses. A tracker that has had three reports could name the suspect to a few callers, drawn by lot among prefixes, and count only what those report.
-A black hole is still reported by them. Three liars are drawn only as often as any three prefixes, however often they ask. It needs no new message, and a black hole would waste a few more calls. It would not help in a swarm so small that the liars are most of its prefixes.
+A black hole is still reported by them. Three liars are drawn only as often as any three prefixes, however often they ask. It needs no new message, and a black hole would waste a few more calls. It would not help in a swarm so small that the liars are most of its prefixes. [We have since built it](810-three-more-trials.md#witnesses-drawn-by-lot), and did not keep it.
 
 **Against a forged flood, proof from elsewhere.** The argument holds only for a newcomer who has nothing but the origin's address. A separate tracker, which is outside the cap, could give a cookie that the origin accepts. A viewer that has been here before could keep a token, as in QUIC.
 On a paid stream, a first request could carry a MAC that only a ticket's holder can make. Each needs a change to the wire.

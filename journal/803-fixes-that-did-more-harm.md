@@ -36,7 +36,7 @@ We dropped every candidate that no tracker had vouched for. The marked test pass
 
 ## Not built
 
-**Slander.** [Witnesses drawn by lot](568-what-no-tracker-can-tell.md#what-could-still-be-built) would make a verdict wait for three more reports. To gauge that, we ran `few-holes.toml` with six witnesses. It missed 0.99 on 2 seeds of 40, against 1 with three. So the wait may be affordable, and the design is still worth building.
+**Slander.** [Witnesses drawn by lot](568-what-no-tracker-can-tell.md#what-could-still-be-built) would make a verdict wait for three more reports. To gauge that, we ran `few-holes.toml` with six witnesses. It missed 0.99 on 2 seeds of 40, against 1 with three. So the wait may be affordable, but [in a larger swarm it was not](810-three-more-trials.md#witnesses-drawn-by-lot).
 
 **One pass at many addresses.** No design can stop the friends watching, since a buyer's modified viewer can feed them itself. Parents could be spared the upload if they reported their children's tickets to a tracker, and dropped those that it named. That needs two new messages, and would let a lying parent have a buyer dropped.
 

@@ -307,6 +307,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [805. A listener kept a newcomer from a free stream](805-a-forged-refusal-of-a-path.md)
 - [808. AES-GCM does not keep libsrt's video from being altered](808-gcm-can-be-downgraded.md)
 - [809. A forged verdict still keeps a newcomer waiting](809-forged-verdicts-with-several-trackers.md)
+- [810. Three more trials against attacks](810-three-more-trials.md)
+- [811. Attacks that three fixes withstood](811-attacks-that-the-fixes-withstood.md)
 
 ## Bugs of 0.3: tickets and passes
 
