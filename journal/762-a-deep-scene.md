@@ -18,6 +18,7 @@ What earlier viewers played in a full swarm, and in brackets what everyone did. 
 
 **The cost.** The newest now bear the loss, and they also yield for some scenes that everyone would just have ridden out. On three of the six seeds of the second row, the swarm played about 95%, for over 99%.
 On seed 2 of `short_scene_sheds_the_newest.toml` it plays 98.6%, for 99.8%, and 96.0% with [the deeper cutoff](760-yielding-before-leaving.md) that came later.
+[Journal 765](765-skips-in-a-short-scene.md) finds that much of this had other causes, and takes a part of it back.
 
 **The wrong guess.** With 35% for 45%, the newest also yielded in two of the five milder scenes, and earlier viewers gained next to nothing.
 

@@ -452,6 +452,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [762. A short, deep scene made earlier viewers skip](762-a-deep-scene.md)
 - [763. What a separate tracker lacked](763-what-a-separate-tracker-lacked.md)
 - [764. More attacks on the cutoff](764-more-attacks-on-the-cutoff.md)
+- [765. Skips in a short scene had three causes](765-skips-in-a-short-scene.md)
 - [545. Video held for a change of rendition could be repeated, or late](545-what-a-switch-holds.md)
 - [606. A reserve that outlasted its minute](606-a-reserve-that-outlasted-its-minute.md)
 - [528. One network took most of the edge](528-one-network-and-the-edge.md)

@@ -152,6 +152,15 @@ fn a_small_origin_and_a_relay_hold_up_no_swarm_when_a_busy_scene_begins() {
     }
 }
 
+/// It plays about 98%, and played 95% when the origin took back lanes that nobody else had to give.
+#[test]
+fn a_full_swarm_keeps_the_origins_lanes_through_a_short_scene() {
+    let name = "swarm/scenarios/origin_takes_lanes_from_a_full_swarm.toml";
+    let on_time = |seed| simulate_case(name, seed).figure("on_time").flatten().unwrap();
+    let mean = (1..=4).map(on_time).sum::<f64>() / 4.0;
+    assert!(mean >= 0.965, "{mean}");
+}
+
 /// Thirty come early, and a crowd that uploads little then fills the swarm.
 #[test]
 fn only_the_newest_lose_when_the_rate_doubles_in_a_full_swarm() {

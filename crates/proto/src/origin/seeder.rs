@@ -39,6 +39,8 @@ pub(super) struct Seeder {
     pub discount: Rate,
     /// By how much the present scene exceeds the rate in its manifests, which is that of several seconds.
     pub surge: Rate,
+    /// The swarm has the upload for the present scene, so a child that loses lanes can find others.
+    is_bearable: bool,
     /// The run and the date of its latest durable generation, or if it has none there, of the run's first.
     pub recorded: Option<(Epoch, TimeDelta)>,
     /// The oldest generation that did not get out, while there is no child to send it to.
@@ -79,6 +81,7 @@ impl Seeder {
             wanted: 0.0,
             discount: Rate::ZERO,
             surge: Rate::ZERO,
+            is_bearable: true,
             recorded: None,
             unseeded: None,
             pushed: VecDeque::new(),
@@ -88,7 +91,8 @@ impl Seeder {
     }
 
     /// Takes in the rate of the present `scene`. Keyframes alone make that differ a little.
-    pub fn follow_scene(&mut self, scene: Rate) {
+    pub fn follow_scene(&mut self, scene: Rate, is_bearable: bool) {
+        self.is_bearable = is_bearable;
         let bitrate = self.cache.bitrate();
         let is_surging = scene > bitrate.scaled(self.params.own_surge);
         self.surge = if is_surging { scene.less(bitrate) } else { Rate::ZERO };
@@ -160,11 +164,12 @@ impl Seeder {
             if is_first { new } else { old.scaled(1.0 - REPORTING) + new.scaled(REPORTING) };
         // It books no more than it can send, since the whole swarm waits for any queue of its pushes.
         // A scene may use up the reserve that seeding leaves, but top-ups have already taken most of that.
-        let share = match self.sender.has_dependants(now) {
-            true => self.params.own_least_price,
-            false => self.params.long_scene_price,
-        };
-        let price = new.max(self.present_rate().scaled(share));
+        // Where nobody else has lanes to give, though, late pushes are better than none. See journal 765.
+        let price = new.max(match self.sender.has_dependants(now) {
+            true => self.present_rate().scaled(self.params.own_least_price),
+            false if self.is_bearable => self.present_rate().scaled(self.params.long_scene_price),
+            false => Rate::ZERO,
+        });
         self.sender.set_uplink(capacity + self.discount, pace, price);
         // A large audience waits for the origin's pushes, and only one viewer for a repair. See journal 107.
         self.sender.scheduler.pushes_first =

@@ -321,6 +321,25 @@ fn so_is_a_run_of_short_scenes_that_leaves_no_time_to_catch_up() {
 }
 
 #[test]
+fn at_first_a_cutoff_spares_those_who_upload_what_they_usually_take() {
+    let mut swarm = Swarm::loaded(0.8, false);
+    swarm.own.present = 1.0;
+    let covers = |swarm: &Swarm, lanes| {
+        swarm.shortage.cutoff(swarm.now).unwrap().covers(TimeDelta::ZERO, lanes)
+    };
+    swarm.wait(TimeDelta::secs(5));
+    assert!(covers(&swarm, STREAM / 2) && !covers(&swarm, 3 * STREAM / 2));
+    swarm.wait(TimeDelta::secs(3));
+    assert!(covers(&swarm, 3 * STREAM / 2));
+}
+
+#[test]
+fn a_swarm_can_bear_a_scene_only_as_far_as_it_has_upload_to_spare() {
+    let shortage = Swarm::loaded(0.8, false).shortage;
+    assert!(shortage.can_bear(0.2) && !shortage.can_bear(0.3));
+}
+
+#[test]
 fn upload_that_has_fallen_silent_is_not_waited_for_at_all() {
     for (load, is_short) in [(1.1, true), (0.9, false)] {
         let mut swarm = Swarm::loaded(load, false);
@@ -338,8 +357,8 @@ fn once_a_relay_is_lost_and_many_lag_the_newest_yield_though_they_keep_up() {
     assert_eq!(swarm.shortage.cutoff(swarm.now).unwrap().patience, TimeDelta::ZERO);
 }
 
-/// The cutoff's patience, if there is a cutoff, once a quarter of the prefixes falsely say that they starve.
-fn patience_among_liars() -> Option<TimeDelta> {
+/// A swarm in which a quarter of the prefixes have falsely said for 5 s that they starve.
+fn among_liars() -> Swarm {
     let mut swarm = Swarm::empty();
     let capacity = (f64::from(LANES) / 0.8) as u32;
     for host in 0..VIEWERS {
@@ -351,7 +370,21 @@ fn patience_among_liars() -> Option<TimeDelta> {
         swarm.totals.add(prefix(host), Claims { viewers: 1, lagging: 1, ..Claims::default() });
     }
     swarm.wait(TimeDelta::secs(5));
+    swarm
+}
+
+/// The cutoff's patience in that swarm, if there is a cutoff.
+fn patience_among_liars() -> Option<TimeDelta> {
+    let swarm = among_liars();
     swarm.shortage.cutoff(swarm.now).map(|it| it.patience)
+}
+
+#[test]
+fn a_relay_that_was_lost_long_ago_is_of_no_use_to_liars() {
+    let mut swarm = among_liars();
+    swarm.shortage.on_relay_lost();
+    swarm.wait(TimeDelta::secs(21));
+    assert!(swarm.shortage.cutoff(swarm.now).is_none_or(|it| it.patience > TimeDelta::secs(2)));
 }
 
 #[test]
