@@ -30,6 +30,6 @@ Viewers who joined at the very moment of waking played up to 0.3 s of it at 5 ti
 ## The sequences with all clocks frozen
 
 Old video was played in 3 of 120, before these changes and after. In all three the origin woke to no frame for 0.8 s or more, and had no reading of its partner's clock to compare.
-A newcomer could wait until it sees a generation that is dated after the origin's answer. We have not built that, since it would delay every join, and most of all those by HTTP.
+A newcomer could wait until it sees a generation that is dated after the origin's answer. [Journal 749](749-a-newcomer-that-waits-for-input.md) tries that.
 
 **The tests** are the last three in `crates/proto/tests/hostile/viewer_faults.rs`, those in `crates/proto/src/origin/other_clock.rs`, and the last in `crates/proto/src/viewer/tests/clock_sync.rs`.
