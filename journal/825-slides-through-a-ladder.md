@@ -20,6 +20,15 @@ With no ladder, a first slide that gave no length was known to be whole only aft
 
 **The tests** are `slides_that_a_ladder_holds_for_longer_than_a_jump_keep_all_their_sound` and `a_first_slide_that_does_not_give_its_length_keeps_the_start_of_its_sound`.
 
+## Sound that begins late
+
+A second language that began 15 s into slides 2 s apart had 862 of its 1,173 frames recorded. It waited for three pictures, and the packager stopped waiting for it at the second.
+It now waits only until the ladder is 0.9 s further on, or has paused, and all were recorded. The test is `sound_does_not_wait_for_a_third_slide`.
+
+**Still open:** if the only sound begins late, 26 of 1,173 frames were recorded at a slide every 2 s. At one a second, no sound and 11 of 40 pictures were, with `backlog_dropped`.
+Ruling out a takeover between slides changed neither. `audit/cases/media/ladder_loses_slides_late_sound.py` shows both.
+With slides 12 s apart, one of four was also exported 12 s early.
+
 ## What is left
 
 At one picture a second or fewer, what comes out of a ladder is 5 s old or more, and viewers skip it. At two a second they play it. This has the same cause as [the skip over a still](823-a-ladder-and-a-still.md#what-is-left).

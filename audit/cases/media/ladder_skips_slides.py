@@ -7,12 +7,8 @@ from media_rig import *
 
 seal()
 ffmpeg(f"{picture()} {tone()} -t 26 {X264} -g 1 -bf 0 -c:a aac -pes_payload_size 0 moving.ts")
-SLIDES, pictures = [], 0
-for t, p in timed_packets("moving.ts"):
-    pictures += pid(p) == 0x100 and p[1] >> 6 & 1
-    if pid(p) != 0x100 or pictures % 50 == 1:
-        SLIDES.append((t, p))
-SENT = sum(pid(p) == 0x101 and p[1] >> 6 & 1 for _, p in SLIDES)
+SLIDES = slides("moving.ts", 50)
+SENT = frames_on(0x101, SLIDES)
 
 
 def show(name, *options):

@@ -18,6 +18,8 @@ const MAP_TABLE: u8 = 0x02;
 const MAX_MAP_BYTES: usize = PACKET_BYTES - 17;
 /// Sound is quicker to encode. If it were far ahead, the packager would think that the picture had stopped.
 const MAX_LEAD_TICKS: i64 = millis(200);
+/// Slides are too far apart to count. Once the ladder is this far beyond one, all renditions have it.
+const SLIDE_TICKS: i64 = millis(900);
 
 /// Follows the output of one ladder's ffmpeg, and of those that encode its late sound.
 pub struct SoundMerger {
@@ -33,6 +35,8 @@ struct Track {
     entry: Vec<u8>,
     /// How many pictures must yet come before its sound, once it is listed.
     awaited_pictures: Option<usize>,
+    /// When the first of those pictures was due.
+    listed_at: Option<MediaTime>,
     held: Vec<u8>,
 }
 
@@ -55,7 +59,12 @@ impl SoundMerger {
                     track.held.extend(packet.0);
                 }
             } else if let Some((pid, entry)) = only_entry(packet) {
-                let track = Track { entry: entry.into(), awaited_pictures: None, held: Vec::new() };
+                let track = Track {
+                    entry: entry.into(),
+                    awaited_pictures: None,
+                    listed_at: None,
+                    held: Vec::new(),
+                };
                 self.tracks.entry(pid).or_insert(track);
             }
         }
@@ -75,11 +84,14 @@ impl SoundMerger {
         for bytes in packets.as_chunks_mut().0 {
             let packet = Packet(bytes);
             if let Some((dts, _)) = packet.dts_and_pts() {
-                self.clock = Some(MediaTime::from_ticks(dts));
+                let time = *self.clock.insert(MediaTime::from_ticks(dts));
                 let is_picture =
                     usize::from(packet.pid().wrapping_sub(FIRST_PID)) < self.renditions;
-                for awaited in self.tracks.values_mut().flat_map(|it| &mut it.awaited_pictures) {
-                    *awaited = awaited.saturating_sub(is_picture.into());
+                for Track { awaited_pictures, listed_at, .. } in self.tracks.values_mut() {
+                    let Some(awaited) = awaited_pictures else { continue };
+                    *listed_at = listed_at.or(is_picture.then_some(time));
+                    let is_long = listed_at.is_some_and(|it| time.ticks_after(it) > SLIDE_TICKS);
+                    *awaited = if is_long { 0 } else { awaited.saturating_sub(is_picture.into()) };
                 }
             } else if let Some(map) = self.extended_map(packet, order) {
                 bytes[3] = HAS_PAYLOAD | (bytes[3] & 15);
@@ -92,6 +104,9 @@ impl SoundMerger {
 
     /// All the sound that can be packaged, for a ladder that has stopped.
     pub fn flush(&mut self) -> Vec<u8> {
+        for track in self.tracks.values_mut().filter(|it| it.listed_at.is_some()) {
+            track.awaited_pictures = Some(0);
+        }
         self.take(None)
     }
 
@@ -148,6 +163,23 @@ mod tests {
 
     fn sounds_in(packets: &[u8]) -> usize {
         packets.as_chunks().0.iter().filter(|it| Packet(it).pid() == SOUND_PID).count()
+    }
+
+    #[test]
+    fn sound_does_not_wait_for_a_third_slide() {
+        for has_paused in [false, true] {
+            let mut merger = SoundMerger::new(1);
+            merger.push_sound(&[tables(&[(AAC, SOUND_PID)]), frame(SOUND_PID, 0)].concat());
+            let mut slide = |n| {
+                merger.push_ladder(
+                    [tables(&[(H264, VIDEO_PID)]), frame(VIDEO_PID, n)].concat(),
+                    true,
+                    &[],
+                )
+            };
+            assert_eq!(sounds_in(&slide(0)), 0);
+            assert_eq!(sounds_in(&if has_paused { merger.flush() } else { slide(25) }), 1);
+        }
     }
 
     #[test]
