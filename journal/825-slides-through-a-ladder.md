@@ -25,9 +25,10 @@ With no ladder, a first slide that gave no length was known to be whole only aft
 A second language that began 15 s into slides 2 s apart had 862 of its 1,173 frames recorded. It waited for three pictures, and the packager stopped waiting for it at the second.
 It now waits only until the ladder is 0.9 s further on, or has paused, and all were recorded. The test is `sound_does_not_wait_for_a_third_slide`.
 
-**Still open:** if the only sound begins late, 26 of 1,173 frames were recorded at a slide every 2 s. At one a second, no sound and 11 of 40 pictures were, with `backlog_dropped`.
-Ruling out a takeover between slides changed neither. `audit/cases/media/ladder_loses_slides_late_sound.py` shows both.
-With slides 12 s apart, one of four was also exported 12 s early.
+If the only sound began late, 26 of 1,173 frames were recorded at a slide every 2 s, since even the first was over 10 s beyond the picture. A rendition's first sound may now be up to 60 s beyond it.
+At one a second, no sound and 11 of 40 pictures were recorded. ffmpeg was still probing when it was taken to be behind, and was then given nothing more. It now has 50 pictures first.
+Each case then had all its pictures, and all but 21 frames of its sound. The tests are `sound_that_begins_long_after_the_slide_that_a_ladder_has_reached_is_kept`, `ffmpeg_is_not_behind_while_it_probes_slides`
+and `audit/cases/media/ladder_loses_slides_late_sound.py`.
 
 ## What is left
 
@@ -35,3 +36,6 @@ At one picture a second or fewer, what comes out of a ladder is 5 s old or more,
 
 Decoding with one thread made ffmpeg hold two pictures of MPEG-TS. That would help only up to about 2 s a slide, and would slow the decoding of every other stream, so it was not done.
 `audit/cases/media/ladder_skips_slides.py` shows it.
+
+With slides 12 s apart, one of four was exported 12 s early. The last few come out together with no sound between them, so a step of over 10 s is closed as a jump.
+Not tried: having the assembler remember that the sound went on alone until a chunk has sound again. `the_last_slides_that_a_ladder_held_keep_their_times` is marked.

@@ -1,5 +1,5 @@
-"""With --ladder, a slide show whose only sound begins late is not recorded whole. At a slide every 2 s the sound is
-lost, and at one a second the pictures are too. The control has sound from the start.
+"""With --ladder, a slide show whose only sound begins late was not recorded whole. At a slide every 2 s the sound was
+lost, and at one a second the pictures were too. The control has sound from the start.
 
     python3 ladder_loses_slides_late_sound.py target/release/swarmcast
 """

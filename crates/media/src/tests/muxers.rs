@@ -388,6 +388,27 @@ fn slides_that_a_ladder_holds_for_longer_than_a_jump_keep_all_their_sound() {
 }
 
 #[test]
+fn sound_that_begins_long_after_the_slide_that_a_ladder_has_reached_is_kept() {
+    let slide = |n| [tables(USUAL), pes(VIDEO_PID, true, at(n), &coded(0))].concat();
+    let sounds = (700..750).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n))).collect();
+    assert_eq!(contents(&[slide(0), sounds, slide(94)].concat()).map(|it| it.len()), [2, 50]);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn the_last_slides_that_a_ladder_held_keep_their_times() {
+    let slide = |n| [tables(USUAL), pes(VIDEO_PID, true, at(n), &coded(0))].concat();
+    let sounds = (0..1_800).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n))).collect();
+    let input = [slide(0), sounds, [560, 1_120, 1_680].map(slide).concat()].concat();
+    let ts = as_ts(&packaged(&input)).concat();
+    let pictures = ts.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == VIDEO_PID);
+    let times = Vec::from_iter(pictures.filter_map(Packet::dts_and_pts).map(|(_, pts)| pts));
+    assert_eq!(times.len(), 4);
+    let is_even = times.windows(2).all(|it| it[1] - it[0] == 560 * 1_920);
+    assert!(is_even, "known issue: {times:?}");
+}
+
+#[test]
 fn a_first_slide_that_does_not_give_its_length_keeps_the_start_of_its_sound() {
     let mut slide = pes(VIDEO_PID, true, at(0), &coded(0));
     let start = slide.windows(4).position(|it| it == [0, 0, 1, 0xe0]).unwrap();

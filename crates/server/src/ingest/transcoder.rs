@@ -146,13 +146,15 @@ impl Arrivals {
     }
 
     fn is_behind(&self, now: Instant) -> bool {
+        // Until it puts anything out it may be probing, which takes a second's worth of frames even of slides.
+        let probed = if self.last_output.is_some() { 0 } else { HANG_FRAMES };
         let mut held = 0;
         let steps = self.frames.iter().zip(self.frames.iter().skip(1));
         let mut beyond = steps.filter_map(|(&(before, _), next)| {
             held += next.0.ticks_after(before).min(MAX_FRAME_TICKS);
             (held > PIPELINE_TICKS).then_some(next)
         });
-        beyond.next().is_some_and(|&(_, came)| now - came > MAX_WAIT)
+        self.frames.len() > probed && beyond.next().is_some_and(|&(_, came)| now - came > MAX_WAIT)
     }
 }
 
@@ -619,6 +621,11 @@ mod tests {
         let reads = outputs.into_iter().flat_map(Result::unwrap);
         let encoded = Vec::from_iter(reads.flat_map(|read| read.unwrap().1));
         assert_eq!(encoded.chunks(188).filter(|packet| packet[1..3] == [0x41, 0]).count(), 60);
+    }
+
+    #[test]
+    fn ffmpeg_is_not_behind_while_it_probes_slides() {
+        assert!(!arrivals((0..25).map(|n| 25 * n)).is_behind(at(25_000)));
     }
 
     #[test]
