@@ -27,8 +27,9 @@ It now waits only until the ladder is 0.9 s further on, or has paused, and all w
 
 If the only sound began late, 26 of 1,173 frames were recorded at a slide every 2 s, since even the first was over 10 s beyond the picture. A rendition's first sound may now be up to 60 s beyond it.
 At one a second, no sound and 11 of 40 pictures were recorded. ffmpeg was still probing when it was taken to be behind, and was then given nothing more. It now has 50 pictures first.
-Each case then had all its pictures, and all but 21 frames of its sound. The tests are `sound_that_begins_long_after_the_slide_that_a_ladder_has_reached_is_kept`, `ffmpeg_is_not_behind_while_it_probes_slides`
-and `audit/cases/media/ladder_loses_slides_late_sound.py`.
+Each case then had all its pictures, and all but the first 21 frames of its sound. **That loss is still open,** and has not been traced.
+The tests are `sound_that_begins_long_after_the_slide_that_a_ladder_has_reached_is_kept` and `ffmpeg_is_not_behind_while_it_probes_slides`.
+`audit/cases/media/ladder_loses_slides_late_sound.py` shows what is left.
 
 ## What is left
 

@@ -1,5 +1,5 @@
-"""With --ladder, a slide show whose only sound begins late was not recorded whole. At a slide every 2 s the sound was
-lost, and at one a second the pictures were too. The control has sound from the start.
+"""With --ladder, a slide show whose only sound begins late lacks the first half second of it in the recording.
+The control has sound from the start, and must be whole. All must have every picture and nine tenths of the sound.
 
     python3 ladder_loses_slides_late_sound.py target/release/swarmcast
 """
@@ -19,9 +19,9 @@ def show(name, every, sound_from):
         recording = s.stop(8).export()
         got, sent = [len(times(recording, it)) for it in ("v:0", "a:0")], [frames_on(it, packets) for it in (0x100, 0x101)]
         print(f"{name}: {got} of {sent} pictures and frames of sound were recorded")
-        return all(a > 0.9 * b for a, b in zip(got, sent))
+        return got[0] == sent[0] and got[1] > 0.9 * sent[1], got[1] >= sent[1] - 2
     return run
 
 
 r = together(control=show("control", 50, 0), slow=show("slow", 50, 15), quick=show("quick", 25, 12))
-verdict(r["control"], not (r["slow"] and r["quick"]))
+verdict(r["control"][1] and all(it[0] for it in r.values()), not all(it[1] for it in r.values()))
