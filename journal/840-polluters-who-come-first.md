@@ -1,6 +1,6 @@
 # 840. Polluters who come first hold a small origin
 
-This bug is not fixed.
+This bug has since been [fixed where three honest viewers can bear witness](843-a-ban-is-reported.md).
 
 **How it showed.** The browser test "every peer lies" was slow now and then, and [was changed](609-a-test-that-needed-a-lucky-admission.md) so that its browsers offer upload. That left no test of a browser that uploads nothing among liars.
 We ran the old test twice. In one run Firefox waited 50 s for its first 100 kB. It was not queued in that run, but stayed `connecting`.

@@ -304,6 +304,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [802. A few addresses used up nginx's limits](802-a-reserve-at-the-edge.md)
 - [804. Silent connections to the RTMP port, and an attack that no longer attacked](804-two-attacks-of-the-audit.md)
 - [803. Fixes for attacks that did more harm than good](803-fixes-that-did-more-harm.md)
+- [843. Nobody heard of a ban](843-a-ban-is-reported.md)
 - [805. A listener kept a newcomer from a free stream](805-a-forged-refusal-of-a-path.md)
 - [808. AES-GCM does not keep libsrt's video from being altered](808-gcm-can-be-downgraded.md)
 - [809. A forged verdict still keeps a newcomer waiting](809-forged-verdicts-with-several-trackers.md)

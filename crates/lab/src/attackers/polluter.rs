@@ -1,7 +1,9 @@
 //! Attackers that send corrupt data.
 
+use std::net::SocketAddr;
+
 use swarmcast_proto::wire::{
-    CloseReason, CodedPacket, Downstream, DownstreamBody, Message, Upstream,
+    CloseReason, CodedPacket, Downstream, DownstreamBody, Message, TrackerMessage, Upstream,
 };
 use swarmcast_proto::{ConnectionId, Instant, TimeDelta};
 
@@ -23,6 +25,13 @@ impl Polluter {
 }
 
 impl Tactic for Polluter {
+    /// The viewer inside would bear witness against its accomplices.
+    fn edit_postcard(&mut self, _: SocketAddr, postcard: &mut TrackerMessage) {
+        if let TrackerMessage::Announce(_, announcement) = postcard {
+            announcement.defaulter = None;
+        }
+    }
+
     fn outgoing(&mut self, _: Instant, _: ConnectionId, message: &[u8]) -> Fate {
         let Some(mut down) = Downstream::parse(message) else { return Fate::Sent };
         match &mut down.body {

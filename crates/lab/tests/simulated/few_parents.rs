@@ -134,6 +134,25 @@ fn four_who_claim_to_have_no_other_parent_neither_starve_viewers_nor_keep_them_o
 }
 
 #[test]
+fn three_witnesses_take_a_small_origin_from_polluters_who_came_first() {
+    // It is long enough for their first reports to lapse.
+    assert_at_most_two_miss(12, |seed| {
+        let transport = if seed % 2 == 0 { "udp" } else { "webrtc" };
+        let scenario = format!(
+            "duration_s = 150
+            stream = {{ bitrate_kbps = 2000 }}
+            origin = {{ cap_kbps = 4_000, region = 'here' }}
+            network = {{ loss = 0, regions = ['here'], rtt_ms = [[10]] }}
+            viewers = [
+                {{ name = 'liars', count = 3, join_s = [7, 8], upload_kbps = [50_000, 50_000], behaviour = 'pollute' }},
+                {{ name = 'honest', count = 3, join_s = [12, 16], upload_kbps = [50_000, 50_000], transport = '{transport}' }},
+            ]"
+        );
+        at_least(&simulate_seed(seed, &scenario), "groups.honest.served", 0.9)
+    });
+}
+
+#[test]
 fn a_quiet_passage_lets_in_no_more_than_a_busy_one_can_carry() {
     // Ten seconds at 2.4 Mbit/s, twenty at 1.4, and then 2.4 again.
     let frame = |index: u32| {

@@ -57,7 +57,7 @@ pub(super) struct Child {
     pub seed_share: u8,
     /// What that share is in proportion to. It is zero for a child with no slot.
     pub seed_weight: u16,
-    /// Its own children have reported that it sends nothing.
+    /// Its own children have reported that it sends nothing, or nothing good.
     pub is_discredited: bool,
     /// When it will have been silent for too long to be pushed to.
     pub quiet_at: Instant,

@@ -259,7 +259,7 @@ impl Registration {
         nat.on_seen_by_tracker(proof.address);
     }
 
-    /// Tells trackers that `parent` granted us lanes, and sent nothing on them.
+    /// Tells trackers that `parent` granted us lanes and sent nothing on them, or that we have banned it.
     pub fn report_defaulter(&mut self, parent: Defaulter) {
         for entry in self.entries.iter_mut().filter(|entry| entry.defaulters.len() < MAX_DEFAULTERS)
         {

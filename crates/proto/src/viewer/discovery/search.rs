@@ -78,7 +78,7 @@ impl Mesh {
         if !self.join.is_admitted() || header.provisional {
             return;
         }
-        if self.heard.is_some() && header.upload_lanes.is_some() {
+        if self.has_found_parents(now) && header.upload_lanes.is_some() {
             let room = room.min(u16::MAX.into());
             self.registration.announce(now, &host.trackers, header, room as u16, net);
             if self.leans_on_neighbours(now) {

@@ -451,6 +451,10 @@ impl Parents {
         self.upstream.handshakes(self.can_wait).saturating_sub(connecting)
     }
 
+    pub fn has_banned(&self, key: PeerKey) -> bool {
+        self.denylist.contains(&(key, Instant::NEVER))
+    }
+
     /// Connects to a parent, unless it is one already or is best avoided.
     pub fn connect(
         &mut self,
