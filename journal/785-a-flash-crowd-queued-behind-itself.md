@@ -16,14 +16,14 @@ The fix of [782](782-a-crowd-took-the-cap.md) caused this. All figures are simul
 | In proportion to the viewers who are not new | 2.7 | 0.94 | 0.969 |
 | **Only if most are not new** | 2.7 | 0.89 | 0.974 |
 
-The first two columns are of six seeds. The last is `crowd_lowers_the_rendition.toml`, on eight seeds with three draws each. With no crowd it is 0.985.
+The first two columns are of six seeds. The last is `crowd_lowers_the_rendition.toml`, on eight seeds with three draws each. With no crowd it is 0.985 for the second row, and 0.978 for the last.
 
-**What it costs.** A few early viewers have no such protection for the seconds in which newcomers to their own rendition outnumber them.
+**What it costs.** Even with no later crowd, the first viewers of a broadcast get 0.007 less quality. And those who are watching lose the protection for the seconds in which newcomers to their own rendition outnumber them.
 
-**Left.** A later crowd still costs early viewers about 0.01 of their quality, and 0.08 in the worst of those 24 runs.
+**Left.** A later crowd still costs early viewers 0.004 of their quality on average, and 0.026 in the worst of those 24 runs.
 And a weak crowd that comes over 18 s still waits for its own first members: it is served 0.89 of the time, for 0.006 more quality.
 
 **Tests.** `a_flash_crowd_that_the_ladder_has_room_for_is_not_queued`, in `simulated`.
 
 The scenario above used to expect a quality of 0.96 on one seed, where even with no crowd it is about 0.93. So no fix could have passed it.
-`audit/cases/swarm/crowd_lowers_the_rendition.py` now runs it on eight seeds, with and without the crowd, and allows each a cost of 0.01. It shows what is left.
+`audit/cases/swarm/crowd_lowers_the_rendition.py` now runs it on eight seeds, with and without the crowd, and allows each a cost of 0.01. With the usual draws one seed only just exceeds that, so it is listed as showing the bug on some runs.
