@@ -12,6 +12,6 @@ In one run of that broadcast afterwards, nginx refused nothing during the crowd,
 
 **The cost.** In that run 18 of the 24 waited, where 4 had in an earlier one. Behind our nginx, a viewer at 500 kbit/s takes as much of the budget as one at 1.1 Mbit/s, and one at 1 Mbit/s as much as one at 1.9. A broadcaster who limits the machine's bandwidth instead can raise the limit, as before. Other caches are not affected.
 
-**What is left.** An origin learns the limit from the edge's first fetch. A crowd that is let in before that is counted by its bytes. Repairs make requests too, and are counted only by their bytes.
+**What is left.** An origin learns the limit from the edge's first fetch. [Entry 726](726-a-limit-that-came-late.md) deals with a crowd that is let in before that. Repairs make requests too, and are counted only by their bytes.
 
 **Tests.** `an_edge_that_limits_requests_gets_no_more_viewers_than_those_can_feed` in `edge/tests/places.rs`, `only_the_edge_is_believed_about_its_limit_on_requests`, and the audit's `ladder` broadcast.

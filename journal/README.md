@@ -466,6 +466,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [722. The edge's reserve was counted twice](722-a-reserve-that-was-counted-twice.md)
 - [723. The origin let in more viewers than nginx had requests for](723-more-viewers-than-requests.md)
 - [724. A viewer that changed rendition could leave its lease running](724-a-lease-that-was-left-running.md)
+- [725. Neighbours who left cost an office its quality](725-a-neighbour-cost-an-office-its-quality.md)
+- [726. A limit on requests that came late, or did not follow the budget](726-a-limit-that-came-late.md)
 - [727. Three faults of leases that stay](727-three-faults-of-leases-that-stay.md)
 - [546. Two old faults behind tests that sit on their limits](546-two-faults-behind-red-tests.md)
 - [547. A trial failed on a line with ample room](547-a-trial-on-an-ample-line.md)

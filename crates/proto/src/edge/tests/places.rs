@@ -452,7 +452,6 @@ fn the_origin_lends_the_room_of_the_edges_copy_only_if_it_can_carry_all_who_are_
 
 /// What neighbours have drawn counts for a while after they have left, which takes the office over its third.
 #[test]
-#[should_panic = "known issue"]
 fn an_office_that_is_watching_keeps_its_quality_while_neighbours_come_and_go() {
     let mut rig = Rig::with_ladder(BUDGET.scaled(3.0), 0.25);
     let (first, neighbours) = (OFFICE.start..OFFICE.start + 4, OFFICE.start + 4..OFFICE.end);
@@ -466,7 +465,7 @@ fn an_office_that_is_watching_keeps_its_quality_while_neighbours_come_and_go() {
         }
         let request = rig.request(first.start, Some(Purpose::NoPath));
         let reply = rig.server.on_request(rig.now, (address_of(first.start), 0), 0, request);
-        assert_eq!(reply.best, Some(0), "known issue: it is told to step down");
+        assert_eq!(reply.best, Some(0));
     }
 }
 
@@ -489,7 +488,6 @@ fn a_viewer_whom_the_edge_has_failed_is_told_to_step_down_only_if_the_origin_cou
 
 /// A viewer makes about 115 requests a minute at this rate, so the limit feeds ten.
 #[test]
-#[should_panic = "known issue"]
 fn an_edge_that_tells_of_its_limit_after_a_crowd_has_come_keeps_the_first_whom_it_can_feed() {
     for early in [5, 9, 18] {
         let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
@@ -500,19 +498,18 @@ fn an_edge_that_tells_of_its_limit_after_a_crowd_has_come_keeps_the_first_whom_i
         for _ in 0..30 {
             let granted = rig.run(1, [QUEUE, first.clone()]);
             assert!(granted.starts_with(&Vec::from_iter(0..early.min(9))), "{granted:?}");
-            assert!(granted.len() <= 10, "known issue: {granted:?}");
+            assert!(granted.len() <= 10, "{granted:?}");
         }
         assert_eq!(rig.run(1, [QUEUE, first]).len(), 9);
     }
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_budget_that_is_raised_without_the_edges_limit_lets_in_no_more_than_that_can_feed() {
     // This is what nginx allows under `BUDGET`. A viewer makes about 300 at 6 Mbit/s.
     let mut rig = Rig::empty(Some(BUDGET.scaled(3.0)), Rate::ZERO);
     (rig.rates, rig.server.request_limit) = (vec![Rate::kbps(6_000)], Some(1_160));
-    assert_eq!(rig.run(10, [QUEUE]).len(), 3, "known issue: too many are let in");
+    assert_eq!(rig.run(10, [QUEUE]).len(), 3);
 }
 
 /// A viewer makes about 60 requests a minute at the first rate, and 115 at the second.
