@@ -4,7 +4,7 @@
 
 **The cause.** The origin lowers its estimate of its uplink only if five children see congestion, so that a few slow or lying ones cannot harm the rest. With fewer it went on sending a copy to each.
 
-**The fix.** An audience of two to four is a quorum, if all of it is heard. The cut is undone as soon as anyone else is admitted or queued, or asks for a lease. It helps an origin with no standby too.
+**The fix.** An audience of two to four is a quorum, if all of it is heard [and agrees](748-a-small-quorum-must-agree.md). The cut is undone as soon as anyone else is admitted or queued, or asks for a lease. It helps an origin with no standby too.
 
 Here is what the worst viewer played of about 280 generations, in one run each.
 

@@ -5,7 +5,7 @@
 **The cause.** Such a feed looks just like [a backlog that was kept through a freeze](741-a-backlog-kept-through-a-freeze.md), and the first fix for that dropped all but 2 s of the gain.
 It did so because a long backlog under one date made the stream's rate seem so high that a viewer on a lease lost its place.
 
-**The fix.** Nothing is dropped. The whole race keeps the date of its start.
+**The fix.** Nothing is dropped. The whole race keeps the date of its start, and whatever is dated before the origin noticed it is left out of the rate.
 Under a ladder that date is given only after ffmpeg, whose queue drops input that seems 3 s old.
 
 Here are the pictures that were recorded of 3,120, and in brackets those played, in one run each on a busy machine. Before journal 741, all were recorded and played.
@@ -25,6 +25,5 @@ An HLS address or a file that is given to `--input` never passes this rule.
 **The cost.** Viewers skip the rest of a race that lasts for more than a few seconds, since all of it has one date. Had the origin been frozen, that would be old video, and it cannot tell.
 A true backlog at 1.5 times real time is played late for 9.5 s by the worst viewer, where it was 5.4 s with the drop. The other figures of journal 741 are as they were.
 
-A long burst still makes the rate seem high, as it did before journal 741. The rig of the hostile tests still drops a backlog, so they do not show that.
-
-**The tests** are `a_burst_is_dated_from_before_it_began_but_not_so_early_that_it_is_dropped`, in `crates/server/src/ingest/backlog.rs`, and `audit/cases/media/burst_is_cut_from_the_recording.py`.
+**The tests** are `a_feed_that_catches_up_is_recorded_whole`, in `crates/proto/tests/hostile/viewer_faults.rs`,
+`a_burst_is_dated_from_before_it_began_but_not_so_early_that_it_is_dropped`, in `crates/server/src/ingest/backlog.rs`, and `audit/cases/media/burst_is_cut_from_the_recording.py`.

@@ -378,6 +378,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [745. Two origins with one key](745-two-origins-with-one-key.md)
 - [746. Two skips that stay](746-two-skips-that-stay.md)
 - [747. A burst was cut from the recording](747-a-burst-was-cut-from-the-recording.md)
+- [748. A small quorum must agree](748-a-small-quorum-must-agree.md)
 - [749. A newcomer that waits for input](749-a-newcomer-that-waits-for-input.md)
 
 ## Bugs of 0.3: the player

@@ -13,8 +13,6 @@ const MEMORY: u32 = 1_024;
 const RACE: TimeDelta = TimeDelta::millis(500);
 /// No one reading counts for more of a race than this.
 const LONGEST_STRIDE: TimeDelta = TimeDelta::millis(200);
-/// A race that gains less than this may be an encoder's buffer that empties, and is still worth playing.
-const BUFFERED: TimeDelta = TimeDelta::secs(2);
 /// A writer may begin with a backlog of its own.
 const WARM_UP: TimeDelta = TimeDelta::secs(5);
 
@@ -65,13 +63,10 @@ impl OtherClock {
         false
     }
 
-    /// While it races ahead of our clock, the latest date that what comes may be given. That is a
-    /// backlog of unknown age, from time that our clock has not counted. A long one is dated before
-    /// the origin began, which therefore drops it.
+    /// While it races ahead of our clock, the latest date that what comes may be given. That may be a
+    /// backlog of unknown age, from time that our clock has not counted.
     pub fn backlog_date(&self) -> Option<Instant> {
-        let Readings { last: (_, lead), calm: (calm, best), .. } =
-            *self.0.as_ref().filter(|it| it.is_backlog)?;
-        Some(if lead - best < BUFFERED { calm } else { Instant::ZERO - MOST_GAIN })
+        self.0.as_ref().filter(|it| it.is_backlog).map(|it| it.calm.0)
     }
 }
 

@@ -55,6 +55,8 @@ pub(super) struct Signer {
     pub clock_began: Instant,
     /// See [`Manifest::small_mtu`].
     pub small_mtu: bool,
+    /// Our clock may have stood still since the last input.
+    pub has_lost_time: bool,
     /// It signs nothing, and keeps the last few seconds of input in case it must take over.
     is_passive: bool,
     has_partner: bool,
@@ -91,6 +93,7 @@ impl Signer {
             ),
             clock_began: now,
             small_mtu: false,
+            has_lost_time: false,
             is_passive: config.partner.is_some(),
             has_partner: config.partner.is_some(),
             inputs: vec![Input::default()],
@@ -136,6 +139,9 @@ impl Signer {
             return;
         }
         self.input(rendition);
+        if std::mem::take(&mut self.has_lost_time) {
+            self.inputs.iter_mut().for_each(|it| it.segmenter.lost_time = Some(now));
+        }
         let Input { segmenter, cadence, .. } = &mut self.inputs[index];
         if self.has_partner && frames > 0 && cadence.misses_keyframe(came, keyframe) {
             segmenter.on_missing_keyframe();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream};
 use swarmcast_proto::{Event, Instant, Rate, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, pair_with};
@@ -206,4 +206,47 @@ fn two_viewers_whose_own_lines_are_slow_do_not_keep_a_third_from_the_origins_cap
     let newcomer = swarm.join_with_no_peers();
     swarm.run(TimeDelta::secs(8));
     assert!(swarm.is_playing(newcomer));
+}
+
+/// Has a viewer report heavy congestion to its parents, and pass no video on.
+fn feign_congestion(swarm: &mut Swarm, liar: SocketAddr) {
+    swarm.audience.retain(|&it| it != liar);
+    swarm.promises.liars.push(liar);
+    let Program::Viewer(node) = &mut swarm.host(liar).program else { unreachable!() };
+    node.role_mut().rewrite = Some(Box::new(|message| {
+        if let Some(Upstream::Report(mut report)) = Upstream::parse(message) {
+            (report.feedback.lost, report.feedback.queuing_delay) = (255, 200);
+            return vec![Upstream::Report(report).write().to_vec()];
+        }
+        let is_video = |it: Downstream| matches!(it.body, DownstreamBody::Coded(_));
+        if Downstream::parse(message).is_some_and(is_video) { vec![] } else { vec![message.into()] }
+    }));
+}
+
+/// How many of about 280 generations the only honest viewer plays, beside so many `liars`.
+fn played_beside(liars: usize, comes_late: bool) -> usize {
+    let mut swarm = Swarm::playing(liars + usize::from(!comes_late));
+    for liar in swarm.audience.clone().into_iter().take(liars) {
+        feign_congestion(&mut swarm, liar);
+    }
+    swarm.run(TimeDelta::secs(20));
+    let (honest, began) = (if comes_late { swarm.join() } else { swarm.audience[0] }, swarm.now);
+    swarm.run(TimeDelta::secs(40));
+    swarm.hosts[&honest].played().filter(|&(at, _)| at > began).count()
+}
+
+#[test]
+fn liars_who_are_too_few_for_a_quorum_cannot_starve_an_honest_viewer() {
+    for (liars, comes_late) in [(2, false), (3, false), (2, true), (3, true)] {
+        let played = played_beside(liars, comes_late);
+        assert!(played >= 270, "{played} beside {liars} liars; it came late: {comes_late}");
+    }
+}
+
+/// With it they are a quorum, and the origin goes by the median.
+#[test]
+#[should_panic = "known issue"]
+fn nor_can_four_liars() {
+    let played = played_beside(4, false);
+    assert!(played >= 270, "known issue: it played {played}");
 }

@@ -61,7 +61,6 @@ pub fn date_backlogs(
     on_leap: impl Fn() + Send + 'static,
 ) -> impl Source {
     let (mut splitter, mut dater) = (Some(Splitter::default()), BacklogDater::default());
-    let mut race_began = None;
     input.map(move |read| {
         let (came, bytes) = read?;
         let date = dater.date(clock::now(), came);
@@ -73,15 +72,11 @@ pub fn date_backlogs(
                     if dater.has_leapt(clock::now()) {
                         on_leap();
                     }
-                    // A long race's own date is one that the origin would drop, so the first is kept.
-                    let usable = |it| if it < Instant::ZERO { came } else { it };
-                    let latest = dater.encoders_clock.backlog_date().map(usable);
-                    race_began = latest.and(race_began.or(latest));
                 }
             }
-            None => (splitter, dater, race_began) = Default::default(),
+            None => (splitter, dater) = Default::default(),
         }
-        if let Some(began) = race_began {
+        if let Some(began) = dater.encoders_clock.backlog_date() {
             races.note(began..=came);
         }
         Ok((date, bytes))
