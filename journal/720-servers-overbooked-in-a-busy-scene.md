@@ -33,7 +33,8 @@ In a full swarm it gains nothing, and may cost a little. In `rate_rises_in_a_ful
 In `a_dead_relay_is_met_late.toml`, they did in 2 runs of 8 (94.4% and 98.2%), and in 1 before (98.4%).
 
 We compared again once [the newest yielded sooner](760-yielding-before-leaving.md), with this fix switched on and off. On each scenario's own seed, neither missed in 28 draws either way.
-On other seeds, the dead relay missed in 3 of 16 with the fix and 1 without, and in none of 32 more with it. The rising rate missed in 1 of 16 with it (98.9%), and in none of 10 without. So any cost is small, but we have not ruled it out.
+On other seeds, the dead relay missed in 3 of 48 with the fix and in 1 without. The rising rate missed in 1 of 48 with it (98.9%), and in none of 42 without.
+That is too few to tell the two apart. But the mean share that was played was lower with the fix in every set of runs, by about a thousandth.
 In a short, deep scene the cost is clear, so the origin now does this [only if the swarm can carry the scene](765-skips-in-a-short-scene.md).
 
 **On an overloaded machine** `ailing` still fails, with 61%, 84% and 97% in three runs. The origin runs under `strace`, and in each it warned that its input came in bursts. Beside the last run, a build from before these fixes played 85%.
