@@ -34,6 +34,7 @@ These are the final form on four other seeds, which nobody had tuned on:
 | 3 s at 2.2 times the rate | 1.000 (1.000) | 0.991 (0.987) | 1.000 (0.999) |
 | 4 s at twice the rate | 1.000 (1.000) | 0.966 (0.996) | 0.980 (1.000) |
 | 5 s at twice the rate | 0.973 (0.966) | 0.931 (0.994) | 0.932 (0.991) |
+| 6 s at 2.1 times, with stronger uplinks | 0.942, and 41 were queued on one seed | 0.912 | 0.940 |
 
 **The wrong guesses.** Each of these was tried on the same seeds.
 - Letting those who yield pull what parents have left over gained the swarm nothing in the 5 s scene, and took earlier viewers from 0.994 to 0.976.
@@ -41,5 +42,8 @@ These are the final form on four other seeds, which nobody had tuned on:
 - Waiting 4.2 s for the cutoff, and not 3.5, brought the first row to 0.982. Earlier viewers then played under 99% in three of the four 5 s scenes.
 
 **The cost.** A shortage that only stronger viewers could make up is met 3.5 s later. In the 5 s scene, three viewers were queued on each of two seeds, where none had been with both entries, and 5 and 11 before them.
+
+**What else we tried,** in the simulator, on two fresh seeds each. A relay was away for 7 s beside an edge, among browsers, under a ladder, and during a takeover. Nobody was queued, and earlier viewers played 99.6% or more.
+After 7 s at twice the rate nobody was queued either, and they played 98.7% and 99.4%. With 5 s at 1.8 times the rate in every 12 s, three and four were queued, and they played 98.5% and 100%.
 
 **Tests.** `a_full_swarm_keeps_the_origins_lanes_through_a_short_scene` in `simulated`, `at_first_a_cutoff_spares_those_who_upload_what_they_usually_take` and `a_swarm_can_bear_a_scene_only_as_far_as_it_has_upload_to_spare`.
