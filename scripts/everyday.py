@@ -74,7 +74,6 @@ def describe(cast):
 
 def try_everyday(args, family, seed):
     cast = draw(family, seed, args.witness)
-    cast.expect["served"] = args.served or cast.expect["served"]
     result = simulate(args, f"{family}-{seed}{'-witness' * args.witness}", cast, seed)
     if result.short or result.broken:
         print(f"{family}-{seed}: {describe(cast)}: {' '.join(result.short + result.broken)} ({result.note})", flush=True)
@@ -185,7 +184,6 @@ def parse_arguments():
     parser.add_argument("--monotonic", action="store_true", help="check that more means never serve fewer people")
     parser.add_argument("--most-viewers", type=int, default=math.inf, metavar="N", help="pass over the seeds of larger broadcasts")
     parser.add_argument("--misses", type=int, metavar="N", help="how many of a family's runs may miss, in place of 3%%")
-    parser.add_argument("--served", type=float, metavar="SHARE", help="expect this `served`, in place of 0.99")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="override a tunable")
     parser.add_argument("--lab", default="target/release/swarmcast-lab")
     parser.add_argument("--out", type=Path, default=Path("target/everyday"), help="where scenarios and reports are kept")

@@ -70,12 +70,9 @@ fn offices_share_a_small_budget_at_a_low_rendition() {
     assert_holds("budget", 6, 48);
 }
 
-/// An office that arrives together falls short of 0.99, which is a known issue. See journal 841.
 #[test]
 fn so_does_one_office_that_is_half_of_the_audience() {
-    let arguments = "office --count 6 --most-viewers 48 --misses 1 --served 0.95";
-    let (output, printed) = everyday("office", arguments);
-    assert!(output.status.success(), "{printed}");
+    assert_holds("office", 6, 48);
 }
 
 #[test]
