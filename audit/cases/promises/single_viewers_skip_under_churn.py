@@ -1,4 +1,4 @@
-"""In a full swarm with a queue and churn, single viewers skip for under a second. It is the run `full_restart` of check_promises.
+"""In a full swarm with a queue and churn, single viewers skip just after a cut of their own. It is the run `full_restart` of check_promises.
 
     python3 single_viewers_skip_under_churn.py target/release/swarmcast [SEED]
 
