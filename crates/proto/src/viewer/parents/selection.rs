@@ -5,10 +5,12 @@
 
 use super::parent::{Parent, Place};
 use super::{MAX_PARENTS, ParentId, Parents};
-use crate::{Instant, Lanes};
+use crate::{Instant, Lanes, TimeDelta};
 
 /// One parent that delivers this share shows that the fault with another is not ours.
 const GOOD_DELIVERY: f32 = 0.8;
+/// One of very few parents may send nothing for this long. A link takes half of it to fall back from RTP.
+const LAPSE: TimeDelta = TimeDelta::secs(3);
 
 /// What a viewer lacks.
 #[derive(Clone, Copy)]
@@ -126,7 +128,9 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
         it.is_connected() && !it.is_origin() && now - it.since() > trial
     };
     // Its trouble may pass within a second, and nobody is waiting for its place. See journal 861.
-    let is_irreplaceable = |it: &Parent| count <= params.fewest && it.has_verified_data();
+    let has_few = parents.select(Parent::is_connected).len() <= params.fewest;
+    let is_irreplaceable =
+        |it: &Parent| has_few && it.has_verified_data() && now - it.last_data() < LAPSE;
     let candidates = parents
         .iter()
         .filter(|(_, it)| has_had_trial(it) && !is_irreplaceable(it))

@@ -5,7 +5,7 @@ use crate::viewer::parents::parent::Parent;
 use crate::viewer::parents::selection::{dispensable, need};
 use crate::viewer::parents::{ParentId, Parents};
 use crate::wire::Status;
-use crate::{Instant, Lanes, PeerAddress, PeerKey};
+use crate::{Instant, Lanes, PeerAddress, PeerKey, TimeDelta};
 
 /// Long after everyone was dialled.
 const NOW: Instant = Instant::from_micros(10_000_000);
@@ -136,15 +136,15 @@ fn one_of_very_few_parents_is_kept_through_a_bad_second_if_it_has_been_of_use() 
         },
     ];
     for trouble in troubles {
-        let let_go = |count, has_been_of_use| {
+        let let_go = |count, has_been_of_use, later_s| {
             let mut parents = booked(&vec![LANES; count]);
             if has_been_of_use {
                 parents.get_mut(FIRST).unwrap().on_verified_data();
             }
             trouble(&mut parents);
-            dispensable(&parents, NOW)
+            dispensable(&parents, NOW + TimeDelta::secs(later_s))
         };
-        assert_eq!(let_go(1, true), None);
-        assert_eq!((let_go(1, false), let_go(PARENTS, true)), (Some(FIRST), Some(FIRST)));
+        assert_eq!((let_go(1, true, 2), let_go(1, true, 3)), (None, Some(FIRST)));
+        assert_eq!((let_go(1, false, 0), let_go(PARENTS, true, 0)), (Some(FIRST), Some(FIRST)));
     }
 }
