@@ -25,11 +25,8 @@ impl Polluter {
 }
 
 impl Tactic for Polluter {
-    /// The viewer inside would bear witness against its accomplices.
     fn edit_postcard(&mut self, _: SocketAddr, postcard: &mut TrackerMessage) {
-        if let TrackerMessage::Announce(_, announcement) = postcard {
-            announcement.defaulter = None;
-        }
+        accuse_nobody(postcard);
     }
 
     fn outgoing(&mut self, _: Instant, _: ConnectionId, message: &[u8]) -> Fate {
@@ -63,6 +60,10 @@ impl SlyPolluter {
 }
 
 impl Tactic for SlyPolluter {
+    fn edit_postcard(&mut self, _: SocketAddr, postcard: &mut TrackerMessage) {
+        accuse_nobody(postcard);
+    }
+
     fn incoming(&mut self, _: ConnectionId, message: &[u8]) -> Option<Message> {
         self.is_shunned |= Upstream::parse(message) == Some(Upstream::Close(CloseReason::Banned))
             || Downstream::parse(message)
@@ -98,12 +99,23 @@ impl DeniablePolluter {
 }
 
 impl Tactic for DeniablePolluter {
+    fn edit_postcard(&mut self, _: SocketAddr, postcard: &mut TrackerMessage) {
+        accuse_nobody(postcard);
+    }
+
     fn outgoing(&mut self, now: Instant, _: ConnectionId, message: &[u8]) -> Fate {
         let is_deniable = |down: &Downstream| matches!(down.body, DownstreamBody::Coded(it) if !it.header.verified);
         match Downstream::parse(message).filter(is_deniable) {
             Some(down) if now >= self.turns_at => corrupted(&down, &mut self.rng),
             _ => Fate::Sent,
         }
+    }
+}
+
+/// The viewer inside a polluter would bear witness against its accomplices.
+fn accuse_nobody(postcard: &mut TrackerMessage) {
+    if let TrackerMessage::Announce(_, announcement) = postcard {
+        announcement.defaulter = None;
     }
 }
 
