@@ -30,7 +30,7 @@ Loss alone would keep every lossy line down. With real programs, the last row al
 | After | 1, 1 | 99.92, 99.92% |
 
 **Left.** That one viewer was paused when its line slowed. It loses 2 s in its first step down, as the others do in the seconds that the check excuses: a line that falls to 0.7 of the stream skips to the next keyframe.
-We tried playing the old rendition up to that keyframe, as a line with 0.85 does. The two then share the line, and `on_time` fell from 0.975 to 0.925.
+We tried playing the old rendition up to that keyframe, as a line with 0.85 does. The two then share the line, and `on_time` fell from 0.975 to 0.925. Looking back 1.5 or 3 s for a keyframe gave no clear gain, and about four times the stalls.
 
 In one run of `trial_of_better_rendition_skips.py` after the fix, those who chose for themselves lost nothing. But one viewer of its control, pinned to 1 Mbit/s, lost about 3 s.
 We suspect that it was carrying a second rendition when its line fell. A shorter run did not show that again, so it has not been traced.

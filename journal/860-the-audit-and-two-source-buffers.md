@@ -6,6 +6,6 @@
 The audit's page wrote both down in one list, so each chunk seemed to be played twice.
 
 **The fix.** The page keeps a list for each buffer, and the check holds both to the rules that the one had: nothing foreign, and nothing out of order.
-The share of frames that were decoded is counted on the picture's list. No limit has changed.
+A frame counts as decoded only if its chunk is on both lists. No limit has changed.
 
 **The test.** The check itself, and its forgery.

@@ -33,14 +33,14 @@ def browsers_decode_only_the_origins_bytes_in_order(record):
 
 
 def browser_tally(record, screens, start=0, end=math.inf):
-    """Frames handed to the decoder, and due by the same rule as an app's."""
+    """Frames handed to the decoders with their sound, and due by the same rule as an app's."""
     known, counts = frames_by_samples(record), {}
     for screen in screens:
         begun = screen.appended[0][0] if screen.appended else screen.opened + FIRST_PICTURE_S
         is_there = lambda at: begun <= at <= screen.stopped - MAX_DELAY_S and all(b <= at or at + MAX_DELAY_S <= a for a, b in screen.absences)
         due = {frame for frame, at in enumerate(record.offered) if start <= at < end and is_there(at) and not is_excused(record, screen, at)}
         if due:
-            counts[screen.name] = (len(due.intersection(frames_in(screen.appended, known))), len(due))
+            counts[screen.name] = (len(due.intersection(frames_in(screen.appended, known), frames_in(screen.sounded, known))), len(due))
     return counts
 
 
