@@ -10,7 +10,7 @@ from .checks import EDGE_RESUME_S, frames_of, homes, is_showing, tally
 from .record import epoch_of
 
 # In docs/broadcaster/operating.md.
-TAKEOVER_S, EDGE_TAKEOVER_S = 3, 5
+TAKEOVER_S = 3
 # No document gives these. They are what the project's own test of renditions allows.
 SWITCH_FREEZE_S, STEP_UP_S = 2, 45
 # The news of a takeover waits for the next heartbeat, which may be lost, and then has to cross to the other origin.
@@ -59,10 +59,10 @@ def move_in_time(record, after):
     return max(map(max, measured.values())) <= TAKEOVER_S, f"longest still, on screen and to a player: {listed(measured)}"
 
 
-def and_within_five_for_those_who_have_only_the_edge(record):
+def and_as_soon_for_those_who_have_only_the_edge(record):
     alone = [it for it in faults(record, "takeover", "partition") if all(abs(it.start - other.start) > 1 for other in faults(record, "edge"))]
     measured = {f"at {it.start - record.began:.0f}": gaps(record, it, False, EDGE_RESUME_S) for it in alone}
-    return max(map(max, measured.values())) <= EDGE_TAKEOVER_S, f"longest still, on screen and to a player: {listed(measured)}"
+    return max(map(max, measured.values())) <= TAKEOVER_S, f"longest still, on screen and to a player: {listed(measured)}"
 
 
 def both_sides_of_a_split_go_on(record):

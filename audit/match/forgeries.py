@@ -145,7 +145,7 @@ EDGE_FORGERIES = {
 }
 
 STANDBY_FORGERIES = FORGERIES | EDGE_FORGERIES | {
-    claims.and_within_five_for_those_who_have_only_the_edge: freeze_at("takeover", claims.EDGE_TAKEOVER_S, screen=-1),
+    claims.and_as_soon_for_those_who_have_only_the_edge: freeze_at("takeover", claims.TAKEOVER_S, screen=-1),
     claims.both_sides_of_a_split_go_on: freeze_at("split", plain.RESUME_S),
     claims.newcomers_get_in_while_the_first_origin_is_lost: keep_a_newcomer_waiting,
 }
@@ -175,7 +175,7 @@ BROWSERS_FORGERIES = INTERNET_FORGERIES | {
 
 AILING_FORGERIES = INTERNET_FORGERIES | EDGE_FORGERIES | {
     checks.screens_move_between_faults: lambda record: freeze(record.screens[0], record.began + 16, 12),
-    claims.and_within_five_for_those_who_have_only_the_edge: freeze_at("takeover", claims.EDGE_TAKEOVER_S, screen=2),
+    claims.and_as_soon_for_those_who_have_only_the_edge: freeze_at("takeover", claims.TAKEOVER_S, screen=2),
     internet_checks.newcomers_get_in_past_a_starved_tracker: keep_a_newcomer_waiting,
     internet_checks.the_relay_keeps_its_cap: lambda record: burst(record.wires["relay"], internet_checks.RELAY_KBPS),
     internet_checks.a_slow_disk_costs_no_video: lose_two_in_a_hundred(lambda it: True),
