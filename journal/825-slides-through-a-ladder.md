@@ -27,9 +27,8 @@ It now waits only until the ladder is 0.9 s further on, or has paused, and all w
 
 If the only sound began late, 26 of 1,173 frames were recorded at a slide every 2 s, since even the first was over 10 s beyond the picture. A rendition's first sound may now be up to 60 s beyond it.
 At one a second, no sound and 11 of 40 pictures were recorded. ffmpeg was still probing when it was taken to be behind, and was then given nothing more. It now has 50 pictures first.
-Each case then had all its pictures, and all but the first 21 frames of its sound. **That loss is still open,** and has not been traced.
+Each case then had all its pictures, and all but the first 21 frames of its sound. [That loss has since been fixed](931-sound-that-begins-between-keyframes.md).
 The tests are `sound_that_begins_long_after_the_slide_that_a_ladder_has_reached_is_kept` and `ffmpeg_is_not_behind_while_it_probes_slides`.
-`audit/cases/media/ladder_loses_slides_late_sound.py` shows what is left.
 
 ## What is left
 
@@ -39,4 +38,4 @@ Decoding with one thread made ffmpeg hold two pictures of MPEG-TS. That would he
 `audit/cases/media/ladder_skips_slides.py` shows it.
 
 With slides 12 s apart, one of four was exported 12 s early. The last few come out together with no sound between them, so a step of over 10 s is closed as a jump.
-Not tried: having the assembler remember that the sound went on alone until a chunk has sound again. `the_last_slides_that_a_ladder_held_keep_their_times` is marked.
+[That has since been fixed](930-sound-far-ahead-of-a-ladders-slides.md).

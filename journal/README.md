@@ -520,6 +520,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [824. Faults beside an ffmpeg for late sound](824-faults-beside-late-sound.md)
 - [825. A slide show lost its sound in a ladder](825-slides-through-a-ladder.md)
 - [826. The check with the CDN, when the CDN is slow or fails](826-the-check-with-the-cdn.md)
+- [930. Sound that is far ahead of a ladder's slides](930-sound-far-ahead-of-a-ladders-slides.md)
+- [931. Sound that began between keyframes was lost up to the next](931-sound-that-begins-between-keyframes.md)
+- [932. Two ways to push pictures out of ffmpeg, and neither works](932-pushing-pictures-out-of-ffmpeg.md)
 
 ## Bugs of 0.3: the build and the tests
 

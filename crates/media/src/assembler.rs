@@ -16,6 +16,8 @@ use crate::{CaptionPair, Container, MediaTime, TimedEvent};
 const MAX_STEP_TICKS: i64 = millis(250);
 /// Muxers send sound up to this long after its picture.
 const MAX_SOUND_LAG_TICKS: i64 = millis(1_000);
+/// No muxer sends sound this long before its picture.
+const MAX_SOUND_LEAD_TICKS: i64 = millis(5_000);
 const ROUNDING_TICKS: i64 = millis(2);
 /// Where the timeline begins, which leaves room for a track that starts a little earlier.
 const START_TICKS: i64 = millis(1_000);
@@ -74,6 +76,8 @@ pub struct Assembler {
     ends: [Option<i64>; 2],
     /// When on the timeline the last picture was decoded.
     last_picture: i64,
+    /// When on the timeline the last frame was due of sound that is not as it was declared.
+    last_boxed_sound: Option<i64>,
     /// Since a gap, no chunk has shown where the leading track is.
     is_unplaced: bool,
     /// The last chunk had no picture, in a stream that has one.
@@ -217,10 +221,12 @@ impl Assembler {
         Some(Placed { chunk, init, is_new_init, offset: self.offset })
     }
 
-    /// Whether a picture at `start` only ends a time in which the sound went on alone.
+    /// Whether a picture at `start` only ends a time in which the sound went on alone. That may have been
+    /// some chunks ago, since slides that a ladder held can come one after another.
     fn is_bridged(&self, start: i64) -> bool {
-        let [Some(picture_end), Some(sound_end)] = self.ends else { return false };
-        self.is_sound_alone
+        let ends = self.ends[0].zip(self.ends[1].max(self.last_boxed_sound));
+        let Some((picture_end, sound_end)) = ends else { return false };
+        (self.is_sound_alone || sound_end > picture_end + MAX_SOUND_LEAD_TICKS)
             && sound_end > picture_end + MAX_STEP_TICKS
             && (picture_end..sound_end + MAX_SOUND_LAG_TICKS).contains(&(start + self.offset))
     }
@@ -266,6 +272,9 @@ impl Assembler {
         }
         if let Some(last) = chunk.samples.iter().rfind(|it| it.kind == Kind::Video) {
             self.last_picture = last.dts + self.offset;
+        }
+        if let Some((_, ticks, _)) = chunk.all_boxed_sound().last() {
+            self.last_boxed_sound = Some(ticks.saturating_add(self.offset).clamp(0, 1 << 56));
         }
         self.is_unplaced = false;
         true

@@ -32,8 +32,8 @@ impl TimedEvent {
     /// The value is a language, and the data is the text of a WebVTT cue. With no text, it only says
     /// that there are subtitles in that language.
     pub const WEBVTT: &str = "urn:swarmcast:webvtt";
-    /// The data is one frame of sound with its ADTS header, and the value is its track's id. Its layout
-    /// or rate is not the one in the initialisation segment, which can change only at a keyframe.
+    /// The data is one frame of sound with its ADTS header, and the value is its track's id. Its track, layout
+    /// or rate is not in the initialisation segment, which can change only at a keyframe.
     pub(crate) const ADTS: &str = "urn:swarmcast:adts";
 
     /// From the body of a box that comes before a chunk which begins at `chunk_start` ticks.

@@ -82,10 +82,14 @@ impl Chunk {
 
     /// The time and the ADTS frame of each of a track's [`TimedEvent::ADTS`].
     pub fn boxed_sound(&self, track_id: u32) -> impl Iterator<Item = (i64, Vec<u8>)> {
-        let own = move |it: &TimedEvent| {
-            it.scheme == TimedEvent::ADTS && it.value.parse() == Ok(track_id)
-        };
-        self.events().filter(own).map(|it| (it.time.ticks(), it.data))
+        let own = move |(id, ticks, adts)| (id == track_id).then_some((ticks, adts));
+        self.all_boxed_sound().filter_map(own)
+    }
+
+    /// The same for every track, each frame with the id of its own. That may not have been declared yet.
+    pub fn all_boxed_sound(&self) -> impl Iterator<Item = (u32, i64, Vec<u8>)> {
+        let frames = self.events().filter(|it| it.scheme == TimedEvent::ADTS);
+        frames.filter_map(|it| Some((it.value.parse().ok()?, it.time.ticks(), it.data)))
     }
 
     /// How long it takes to play.

@@ -1,5 +1,5 @@
-//! Makes files of the sound that an MP4 recording cannot hold, since it declared another layout or rate.
-//! See journal 822.
+//! Makes files of the sound that an MP4 recording cannot hold, since it declared another layout or rate,
+//! or not that track. See journals 822 and 931.
 
 use swarmcast_proto::Instant;
 
@@ -22,27 +22,22 @@ struct File {
 impl SoundFiles {
     /// Takes what `chunk` has of such sound, and puts it `shift` ticks later.
     pub fn push(&mut self, chunk: &Chunk, init: &Init, shift: i64) {
-        for track in &init.audio {
-            for (ticks, adts) in chunk.boxed_sound(track.id) {
-                let Some((Some(config), data)) = aac::take_adts(&mut &adts[..]) else { continue };
-                // The ticks were rounded down from samples.
-                let start = (ticks.saturating_add(shift).max(0) as u64)
-                    .saturating_mul(config.sample_rate().into())
-                    .div_ceil(TICKS_PER_S as u64);
-                let known =
-                    self.0.iter().position(|it| it.track_id == track.id && it.config == config);
-                let index = known.unwrap_or_else(|| {
-                    let language = track.language;
-                    let bytes = write_sound_init(&AudioTrack {
-                        number: 0,
-                        config: config.clone(),
-                        language,
-                    });
-                    self.0.push(File { track_id: track.id, config, chunks: 0, bytes });
-                    self.0.len() - 1
-                });
-                self.0[index].add(start, data.into());
-            }
+        for (track_id, ticks, adts) in chunk.all_boxed_sound() {
+            let Some((Some(config), data)) = aac::take_adts(&mut &adts[..]) else { continue };
+            // The ticks were rounded down from samples.
+            let start = (ticks.saturating_add(shift).max(0) as u64)
+                .saturating_mul(config.sample_rate().into())
+                .div_ceil(TICKS_PER_S as u64);
+            let known = self.0.iter().position(|it| it.track_id == track_id && it.config == config);
+            let index = known.unwrap_or_else(|| {
+                let declared = init.audio.iter().find(|it| it.id == track_id);
+                let language = declared.map(|it| it.language).unwrap_or_default();
+                let bytes =
+                    write_sound_init(&AudioTrack { number: 0, config: config.clone(), language });
+                self.0.push(File { track_id, config, chunks: 0, bytes });
+                self.0.len() - 1
+            });
+            self.0[index].add(start, data.into());
         }
     }
 

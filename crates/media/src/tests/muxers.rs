@@ -391,11 +391,131 @@ fn slides_that_a_ladder_holds_for_longer_than_a_jump_keep_all_their_sound() {
 fn sound_that_begins_long_after_the_slide_that_a_ladder_has_reached_is_kept() {
     let slide = |n| [tables(USUAL), pes(VIDEO_PID, true, at(n), &coded(0))].concat();
     let sounds = (700..750).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n))).collect();
-    assert_eq!(contents(&[slide(0), sounds, slide(94)].concat()).map(|it| it.len()), [2, 50]);
+    assert_eq!(frames_in_ts(&from_ladder(&[slide(0), sounds, slide(94)].concat())), [2, 50]);
+}
+
+fn from_ladder(output: &[u8]) -> Vec<Part> {
+    let mut reader = InputReader::new(TsHandling::Repackage);
+    reader.expect_ladder();
+    [reader.push(at_ms(0), output).unwrap(), reader.finish().unwrap()].concat()
+}
+
+/// When each frame on a PID is shown, in what a native player is given.
+fn times_in_ts(parts: &[Part], pid: u16) -> Vec<i64> {
+    let ts = as_ts(parts).concat();
+    let packets = ts.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == pid);
+    packets.filter_map(Packet::dts_and_pts).map(|(_, pts)| pts).collect()
+}
+
+/// How many pictures a native player is given, and how many frames of sound.
+fn frames_in_ts(parts: &[Part]) -> [usize; 2] {
+    [VIDEO_PID, AUDIO_PID].map(|pid| times_in_ts(parts, pid).len())
+}
+
+/// Twelve slides that each last so many frames of sound, and come out five slides late.
+fn slides_from_ladder(lasts: u64, has_sound: impl Fn(u64) -> bool) -> Vec<Part> {
+    let (mut handover, mut output) = (crate::ts::SoundHandover::new(1, false), Vec::new());
+    for n in 0..17 * lasts {
+        if n >= 5 * lasts && n % lasts == 0 {
+            let slide = pes(VIDEO_PID, true, at(n - 5 * lasts), &coded(0));
+            output.extend(handover.apply(&[tables(USUAL), slide].concat()));
+        }
+        if n < 12 * lasts && has_sound(n) {
+            output.extend(handover.apply(&pes(AUDIO_PID, false, at(n), &sound(n))));
+        }
+    }
+    from_ladder(&output)
+}
+
+#[test]
+fn a_ladders_slides_keep_their_times_and_all_their_sound_whenever_that_begins_or_pauses() {
+    // The slides are 2, 5, 12 and 30 s apart.
+    for lasts in [94, 235, 563, 1_406] {
+        let brief = 6 * lasts..8 * lasts + 20;
+        for silence in [0..0, brief.clone(), 0..9 * lasts + 20, 3 * lasts..10 * lasts + 20] {
+            let parts = slides_from_ladder(lasts, |n| !silence.contains(&n));
+            let sent = 12 * lasts - (silence.end - silence.start);
+            assert_eq!(frames_in_ts(&parts), [12, sent as usize], "{lasts} {silence:?}");
+            // Unless the sound has passed it, a step of over 10 s is a jump, and is closed.
+            if silence.is_empty() || silence == brief || lasts < 469 {
+                let times = times_in_ts(&parts, VIDEO_PID);
+                let is_even = times.windows(2).all(|it| it[1] - it[0] == lasts as i64 * 1_920);
+                assert!(is_even, "{lasts} {silence:?} {times:?}");
+            }
+        }
+    }
+}
+
+/// A keyframe every 100 pictures. The sound begins between the second and the third.
+fn late_sound(has_picture: fn(u64) -> bool) -> Vec<Part> {
+    let frame = |n: u64| {
+        let is_keyframe = n.is_multiple_of(100);
+        let picture = pes(VIDEO_PID, is_keyframe, at(n), &coded((!is_keyframe).into()));
+        let sound = pes(AUDIO_PID, false, at(n), &sound(n)).repeat((n >= 130).into());
+        [tables(USUAL), picture.repeat(has_picture(n).into()), sound].concat()
+    };
+    packaged(&Vec::from_iter((0..=400).flat_map(frame)))
+}
+
+#[test]
+fn sound_that_begins_between_keyframes_is_whole_in_mpeg_ts() {
+    // It begins beside a moving picture, and over a still of 6 s.
+    for parts in [late_sound(|_| true), late_sound(|n| !(120..400).contains(&n))] {
+        let times = times_in_ts(&parts, AUDIO_PID);
+        assert_eq!(times.len(), 271);
+        assert!((130..).zip(times).all(|(n, pts)| pts.abs_diff(at(n).unwrap().0 as i64) < 1_200));
+        let ts = as_ts(&parts).concat();
+        let before = ts.as_chunks().0.iter().map(Packet).take_while(|it| it.pid() != AUDIO_PID);
+        let map = before.filter(|it| it.pid() == 0x1000).last().unwrap();
+        assert!(map.sound_streams().eq([(AAC, AUDIO_PID)]), "it is listed before it comes");
+    }
 }
 
 #[test]
 #[should_panic = "known issue"]
+fn a_browser_is_given_sound_that_begins_between_keyframes() {
+    let (mut assembler, mut given) = (Assembler::for_browser(), Vec::new());
+    for part in late_sound(|_| true) {
+        assembler.push_bytes(&part.bytes, part.keyframe, true);
+        for segment in assembler.segments() {
+            if let Segment::Chunk { bytes, .. } = segment {
+                given.extend(bytes);
+            }
+        }
+    }
+    let has = |n| given.windows(20).any(|it| it == [n; 20]);
+    assert!(has(210));
+    assert!(has(150), "known issue: it is silent up to the keyframe");
+}
+
+#[test]
+fn sound_that_comes_back_long_into_a_still_is_whole() {
+    let sounds = (0..20).chain(700..900).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n)));
+    let slide = |n| [tables(USUAL), pes(VIDEO_PID, true, at(n), &coded(0))].concat();
+    let later = (1_500..1_700).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n))).collect();
+    let input = [slide(0), sounds.collect(), slide(900), later, slide(1_700)].concat();
+    assert_eq!(frames_in_ts(&packaged(&input)), [3, 420]);
+}
+
+#[test]
+fn a_stream_that_ends_over_a_still_keeps_the_end_of_its_sound() {
+    for len in 200..210 {
+        let slide = |n| pes(VIDEO_PID, true, at(0), &coded(0)).repeat((n == 0).into());
+        let input = muxed(USUAL, 0..len, slide);
+        assert_eq!(frames_in_ts(&packaged(&input)), [1, len as usize]);
+    }
+}
+
+#[test]
+fn an_mp4_export_has_sound_that_begins_between_keyframes() {
+    let (parts, mut exporter) = (late_sound(|_| true), crate::Exporter::new(Format::Mp4));
+    let exported = parts.iter().flat_map(|it| exporter.push_bytes(&it.bytes, it.keyframe));
+    let bytes = Vec::from_iter(exported.flat_map(|it| it.bytes));
+    let got = samples(&bytes, Kind::Audio).into_iter().map(|it| it.2[0]);
+    assert_eq!(Vec::from_iter(got), Vec::from_iter((130..=400).map(|n| n as u8)));
+}
+
+#[test]
 fn the_last_slides_that_a_ladder_held_keep_their_times() {
     let slide = |n| [tables(USUAL), pes(VIDEO_PID, true, at(n), &coded(0))].concat();
     let sounds = (0..1_800).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n))).collect();
@@ -405,7 +525,7 @@ fn the_last_slides_that_a_ladder_held_keep_their_times() {
     let times = Vec::from_iter(pictures.filter_map(Packet::dts_and_pts).map(|(_, pts)| pts));
     assert_eq!(times.len(), 4);
     let is_even = times.windows(2).all(|it| it[1] - it[0] == 560 * 1_920);
-    assert!(is_even, "known issue: {times:?}");
+    assert!(is_even, "{times:?}");
 }
 
 #[test]

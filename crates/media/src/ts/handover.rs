@@ -11,8 +11,9 @@ use crate::frame::MAX_AUDIO_TRACKS;
 pub(super) const FIRST_PID: u16 = 0x100;
 /// The packager has certainly had a rendition's first picture once this many have begun.
 pub(super) const PICTURES_TO_AWAIT: usize = 3;
-/// If the picture stops, no more sound than this waits for it.
-pub(super) const MAX_HELD_BYTES: usize = 1 << 20;
+/// If the picture stops, no more sound than this waits for it. That is a quarter of an hour of one
+/// track, since ffmpeg holds five slides however far apart they are.
+pub(super) const MAX_HELD_BYTES: usize = 16 << 20;
 
 /// Follows the output of one ffmpeg.
 pub struct SoundHandover {

@@ -64,6 +64,8 @@ pub struct Muxer {
     has_no_delay: bool,
     /// The language on each PID of sound, if all differ.
     languages: Vec<Language>,
+    /// The ids of the sound tracks that have begun since the last keyframe, and so are not declared yet.
+    late_tracks: Vec<u32>,
 }
 
 impl Muxer {
@@ -77,17 +79,18 @@ impl Muxer {
         out: &mut Vec<u8>,
     ) {
         let is_aac = |track: &&Track| matches!(track.codec, Codec::Aac(_));
-        let audio =
+        let mut audio =
             Vec::from_iter(init.audio.iter().filter(is_aac).take(MAX_AUDIO_TRACKS).cloned());
+        let further_audio =
+            audio.get(1..).filter(|it| !it.is_empty()).map(|it| chunk.samples_of(it));
+        let has_new_track = self.add_late_tracks(chunk, init, &mut audio);
         self.note_languages(&audio);
         let cues = Vec::from_iter(chunk.events().filter(|it| it.scheme == TimedEvent::SCTE35));
         self.has_cues |= !cues.is_empty();
         let are_tables_due = self.last_dts.abs_diff(self.last_tables) >= TABLE_INTERVAL_TICKS;
-        if chunk.keyframe || are_tables_due || !cues.is_empty() {
+        if chunk.keyframe || are_tables_due || has_new_track || !cues.is_empty() {
             self.write_tables(&audio, out);
         }
-        let further_audio =
-            audio.get(1..).filter(|it| !it.is_empty()).map(|it| chunk.samples_of(it));
         let mut samples: Vec<_> =
             chunk.samples.iter().chain(further_audio.iter().flatten()).collect();
         // The picture keeps its own times, and the sound is put where the edit lists have it beside those.
@@ -129,6 +132,25 @@ impl Muxer {
             let Some(section) = scte35::retimed(cue.data, time) else { continue };
             self.packetise(Stream::Cues, Vec::new(), &section_payload(&section), out);
         }
+    }
+
+    /// Puts each track that has begun since the keyframe among the declared `audio`, where the next
+    /// keyframe will have it. Returns whether one begins in this chunk.
+    fn add_late_tracks(&mut self, chunk: &Chunk, init: &Init, audio: &mut Vec<Track>) -> bool {
+        let is_late = |id: &u32| init.audio.iter().all(|it| it.id != *id);
+        self.late_tracks.retain(|id| !chunk.keyframe && is_late(id));
+        let known = self.late_tracks.len();
+        for id in chunk.all_boxed_sound().map(|(id, ..)| id).filter(is_late) {
+            if !self.late_tracks.contains(&id) && self.late_tracks.len() < MAX_AUDIO_TRACKS {
+                self.late_tracks.push(id);
+            }
+        }
+        for &id in self.late_tracks.iter().take(MAX_AUDIO_TRACKS - audio.len()) {
+            let mut track = init.tracks[0].clone();
+            (track.id, track.kind, track.language) = (id, Kind::Audio, Language::default());
+            audio.insert(audio.partition_point(|it| it.id < id), track);
+        }
+        self.late_tracks.len() > known
     }
 
     /// A language keeps its PID when another begins that is listed before it. See journal 824.

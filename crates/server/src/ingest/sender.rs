@@ -192,6 +192,9 @@ impl IngestSender {
         let needs_cmaf = self.repackages || !(self.ladder.is_empty() && self.subtitles.is_empty());
         let ts = if needs_cmaf { TsHandling::Repackage } else { ts };
         let (mut reader, began, earlier) = (InputReader::new(ts), clock::now(), self.damage);
+        if !self.ladder.is_empty() {
+            reader.expect_ladder();
+        }
         let after = |elapsed: Duration| began + TimeDelta::micros(elapsed.as_micros() as i64);
         let mut first_came = None;
         for read in input.map(Some).chain(iter::once(None)) {
