@@ -19,6 +19,7 @@ function reportFrames(bits) {
     const percent = Math.round((100 * receivedByRtp) / received);
     console.log(`frame ${frame} height ${height} sent ${forwarded} rtp ${percent}`);
   };
+  if (location.search === "?take") player.setAttribute("peers", "take");
   let last = 0;
   const look = () => {
     video.requestVideoFrameCallback(look);
