@@ -25,3 +25,4 @@ Which way it goes depends on when the origin and the player poll. Its player now
 
 An advertisement that has copied the compared bytes, at the same place and with the same length, passes. Its maker must know the segment before viewers play it, and be served by the broadcaster's host under the segment's path.
 Choosing the place at random only lowers the odds, since it can copy most of the segment. Only fetching all of it proves that two are alike, and then the swarm saves nothing.
+[So such a segment now comes from the CDN](921-another-query-is-other-video.md), unless the site vouches for its queries.

@@ -6,7 +6,6 @@ import { test } from "node:test";
 import { loaderClass } from "../src/hls/loader.js";
 import { Scheduler } from "../src/hls/scheduler.js";
 import { Store } from "../src/hls/store.js";
-import { knownIssue } from "./rig/known-issue.js";
 
 const SEGMENT = randomBytes(100_000);
 
@@ -23,6 +22,7 @@ function request({
   query = "",
   rangesFrom = 0,
   rangeError,
+  ignoreQuery,
 }) {
   const [store, asked] = [new Store(), []];
   const bring = (offset, until) => {
@@ -41,7 +41,8 @@ function request({
     destroy() {}
   }
   const media = { currentTime: 0, playbackRate: 1 };
-  const scheduler = new Scheduler({ media, levels: [], bandwidthEstimate: 8e6 }, store);
+  const hls = { media, levels: [], bandwidthEstimate: 8e6 };
+  const scheduler = new Scheduler(hls, store, { ignoreQuery });
   const shared = {
     ...{ scheduler, store, totals: { swarm: 0, cdn: 0 }, downloads: new Map(), rangesFrom },
     describe: (_, context) => scheduler.describe(context, performance.now()),
@@ -94,7 +95,7 @@ test("a CDN that ignores ranges, or has other bytes, is never spliced with the s
   assert.deepEqual([await other.outcome, other.asked.slice(1)], [cdn, ["mismatch", "whole"]]);
 });
 
-const DOUBTFUL = { start: 0, end: SEGMENT.length, name: "1.ts?" };
+const DOUBTFUL = { start: 0, end: SEGMENT.length, name: "1.ts?", ignoreQuery: true };
 
 test("a segment that the origin fetched with a query is checked against a little of the CDN's", async () => {
   const { outcome, asked, totals } = request(DOUBTFUL);
@@ -116,7 +117,7 @@ test("an advertisement that has taken the name of such a segment is not played",
 });
 
 test("nor is one that the origin fetched with no query, by a viewer whose address has one", async () => {
-  const whole = { start: 0, end: SEGMENT.length, query: "?from=match" };
+  const whole = { start: 0, end: SEGMENT.length, query: "?from=match", ignoreQuery: true };
   assert.deepEqual(await request({ ...whole, swarm: randomBytes(100_000) }).outcome, SEGMENT);
   const { outcome, asked } = request(whole);
   assert.deepEqual([await outcome, asked], [SEGMENT, [[98_976, 100_001]]]);
@@ -139,8 +140,19 @@ test("a segment is not cut to the length of an advertisement that begins as it d
 
 test("an advertisement that copies the compared bytes is not played either", async () => {
   const swarm = Buffer.concat([randomBytes(98_000), SEGMENT.subarray(98_000)]);
-  const played = await request({ ...DOUBTFUL, swarm }).outcome;
-  knownIssue(() => assert(played.equals(SEGMENT)));
+  for (const [name, query] of [
+    ["1.ts?", ""],
+    ["1.ts?", "?from=match"],
+    ["1.ts", "?from=match"],
+    ["1.ts?advertisement", "?from=match"],
+    ["https://cdn.example 1.ts?", ""],
+  ]) {
+    for (const end of [99_500, 100_000]) {
+      const { outcome, asked } = request({ start: 0, end, swarm, name, query });
+      assert((await outcome).equals(SEGMENT), `${name} was played for 1.ts${query}`);
+      assert.deepEqual(asked, ["whole"]);
+    }
+  }
 });
 
 test("padding just before the missing end does not cost a whole download at the last moment", async () => {
@@ -165,8 +177,10 @@ test("ranges are tried again after one has failed, but not after one was ignored
 
 test("only the origin's very query, or none on either side, spares the check", async () => {
   for (const query of ["", "?n=1"]) {
-    const { outcome, asked } = request({ ...DOUBTFUL, name: `1.ts${query}`, query });
-    assert.deepEqual([await outcome, asked], [SEGMENT, []]);
+    for (const ignoreQuery of [false, true]) {
+      const { outcome, asked } = request({ ...DOUBTFUL, name: `1.ts${query}`, query, ignoreQuery });
+      assert.deepEqual([await outcome, asked], [SEGMENT, []]);
+    }
   }
 });
 

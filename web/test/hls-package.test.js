@@ -16,7 +16,8 @@ import { Stage, expectMotion } from "./rig/stage.js";
 test("the example saves under Vite, and our own player refuses its link", async (t) => {
   const stage = new Stage(t);
   const project = new Project(stage.network);
-  const service = await HlsService.start(await stage.host(), loadClip(120), ffmpeg, { seconds: 2 });
+  const options = { seconds: 2, hasQueries: false };
+  const service = await HlsService.start(await stage.host(), loadClip(120), ffmpeg, options);
   const { link } = await Origin.start(await stage.host(), undefined, ["--input", service.url()]);
   cpSync(`${project.installed}/examples/hls.html`, `${project.folder}/index.html`);
   const [site, profile] = [await stage.site(project.build()), await stage.profile()];

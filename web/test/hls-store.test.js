@@ -87,7 +87,7 @@ test("names leave out the host and the viewer's tokens, as the origin's do", () 
 test("a segment on another host serves only those who ask that host for it", () => {
   const store = new Store();
   store.add({ name: "https://ads.example 9.ts", digest: "", total: 1, offset: 0, bytes: [1] }, 0);
-  const scheduler = new Scheduler({ levels: [] }, store);
+  const scheduler = new Scheduler({ levels: [] }, store, { ignoreQuery: true });
   const frag = { type: "main", duration: 2 };
   const finds = (url) => Boolean(scheduler.find(scheduler.describe({ url, frag }, 0)));
   assert.ok(finds("https://ads.example/9.ts?token=a"));

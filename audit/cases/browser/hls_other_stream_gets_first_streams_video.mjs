@@ -26,7 +26,7 @@ await sleep(9000);
 const origin = await Origin.start(["--input", `${url}/live/index.m3u8`]);
 pages["/p.html"] = `<!doctype html><video muted autoplay></video><script src="/hls.min.js"></script><script src="/swarmcast-hls.js"></script>
   <script>window.hls = new Hls(); hls.attachMedia(document.querySelector("video")); hls.loadSource("${url}/live/index.m3u8");
-  window.swarm = SwarmcastHls.attachSwarm(hls, { link: "${origin.link}" });</script>`;
+  window.swarm = SwarmcastHls.attachSwarm(hls, { link: "${origin.link}", ignoreQuery: true });</script>`;
 
 const browser = await chromium();
 const cases = [

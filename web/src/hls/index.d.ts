@@ -21,6 +21,11 @@ export interface SwarmOptions {
    * It is needed only if the player's own playlist is somewhere else, such as on an ad stitcher.
    */
   mediaRoot?: string;
+  /**
+   * Says that a segment's path alone decides its video, whatever the query. Without it, segments whose
+   * addresses have a query, such as a token, come from the CDN. Never set it if a query can choose an ad.
+   */
+  ignoreQuery?: boolean;
 }
 
 export interface SwarmStats {

@@ -2,7 +2,7 @@
 // See journal 204.
 
 import { CdnMeter } from "./cdn-meter.js";
-import { namesOf, withHost } from "./names.js";
+import { mayBeOtherVideo, namesOf, withHost } from "./names.js";
 
 /** The buffer that is left when the CDN's answer is due: half of what is asked for, within these. */
 const RESERVE_S = { least: 0.7, most: 2 };
@@ -30,11 +30,13 @@ export class Scheduler {
   joinedAt = -Infinity;
   #hls;
   #store;
+  /** The site vouches that no query chooses other video. No sample could show that: see journal 921. */
+  #ignoresQuery;
   /** The requests that have been answered, newest first. */
   #loaded = [];
 
-  constructor(hls, store) {
-    [this.#hls, this.#store] = [hls, store];
+  constructor(hls, store, { ignoreQuery = false } = {}) {
+    [this.#hls, this.#store, this.#ignoresQuery] = [hls, store, ignoreQuery];
   }
 
   /** What we need to know of an hls.js loader's `context`, or nothing if the swarm never has such. */
@@ -43,7 +45,8 @@ export class Scheduler {
     if (frag.sn === "initSegment" || !["main", "audio"].includes(frag.type)) return undefined;
     this.meter.assume(this.#hls);
     const [isMain, media] = [frag.type === "main", part ?? frag];
-    const names = namesOf(context, this.root);
+    const isUsable = (name) => this.#ignoresQuery || !mayBeOtherVideo(name, context.url);
+    const names = namesOf(context, this.root).filter(isUsable);
     // A second request is a retry or a rewind, or its name has been used again for other video.
     const isRepeat = this.#loaded.some((earlier) => earlier.names.includes(names[0]));
     const rate = isMain ? this.#hls.levels[frag.level]?.bitrate : AUDIO_RATE;

@@ -9,7 +9,8 @@ import { Nginx } from "../nginx.js";
 export class HlsService {
   /**
    * Has `packager` package `frames` with `options`. Viewers' addresses have a token in the path, and
-   * their playlists put it in each segment's query too. `options.nginx` goes in their `location`.
+   * their playlists put it in each segment's query too, unless `options.hasQueries` is false.
+   * `options.nginx` goes in their `location`.
    */
   static async start(host, frames, packager, options) {
     const root = options.root ?? scratchFolder(host.network);
@@ -27,7 +28,7 @@ export class HlsService {
          root ${root}; access_log ${root}/access.log bytes;
          add_header Access-Control-Allow-Origin * always; add_header Cache-Control no-store;
          if ($request_uri ~ ^/(?<token>viewer-[^/]+)/) { rewrite ^/[^/]+(.*) $1; }
-         if ($token) { set $suffix "?token=$token"; }
+         if ($token) { set $suffix "${options.hasQueries === false ? "" : "?token=$token"}"; }
          sub_filter_types application/vnd.apple.mpegurl; sub_filter_once off;
          uninitialized_variable_warn off;
          ${options.nginx ?? ""}

@@ -90,7 +90,7 @@ impl Cursor {
     /// A name leaves out the root and the query, which is where viewers' tokens go, and a host of
     /// the broadcaster's own. Any other host stays, since an advertiser can choose any path there.
     /// The query stays only where a host's usual entries cannot be told apart without it.
-    /// A bare `?` stands for any other query, or an unusual lack of one. A player checks those with the CDN.
+    /// A bare `?` stands for any other query, or an unusual lack of one. A player doubts those.
     /// `web/src/hls/names.js` must agree with this.
     fn names(&self, entries: &[Entry], is_usual: &[bool]) -> Vec<String> {
         let host = |entry: &Entry| match entry.url.origin() {
