@@ -250,3 +250,18 @@ fn nor_can_four_liars() {
     let played = played_beside(4, false);
     assert!(played >= 270, "known issue: it played {played}");
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn liars_who_are_most_of_an_origins_children_cannot_have_it_replaced() {
+    let causes = [0, 2].map(|liars| {
+        let mut swarm = pair_with(3, |_| {});
+        for liar in swarm.audience.clone().into_iter().take(liars) {
+            feign_congestion(&mut swarm, liar);
+        }
+        swarm.run(TimeDelta::secs(12));
+        swarm.origin_at(STANDBY).0.role.takeover_cause()
+    });
+    assert_eq!(causes[0], None, "it should keep its place with no liars");
+    assert_eq!(causes[1], None, "known issue: the standby takes their word");
+}

@@ -109,6 +109,20 @@ fn a_crowd_of_tabs_is_counted_through_a_panel_and_seems_to_fare_and_to_leave_as_
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn members_that_stay_on_the_panel_keep_no_tabs_counted_that_have_left() {
+    let (mut tracker, mut panel) = (tracker(), Vec::from_iter(0..10_000));
+    for second in (0..20).step_by(2) {
+        panel = announce_all(&mut tracker, &panel, second, false);
+    }
+    for second in (20..120).step_by(2) {
+        announce_all(&mut tracker, &panel[..50], second, false);
+    }
+    let counted = tracker.stats().announcements;
+    assert!(counted <= 100, "known issue: {counted} are counted, and 50 are left");
+}
+
+#[test]
 fn a_twentieth_of_the_prefixes_get_a_twentieth_of_the_panel_though_they_come_first() {
     let mut tracker = tracker();
     let (liars, mut honest) = (Vec::from_iter(0..1_000), Vec::from_iter(1_000..20_000));
