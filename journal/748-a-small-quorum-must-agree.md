@@ -14,6 +14,9 @@ Here is what the honest viewer played of about 280 generations, in one run each.
 | 3 | 288 | 82 | 270 or more |
 | 4 | 2 | 2 | Still under 270 |
 
-**What is left.** Four liars and one honest viewer are the usual quorum, in which the median decides. With eight honest viewers, the same four did no harm. We have not tried to fix that.
+**What is left.** Four liars and one honest viewer are the usual quorum, in which the median decides. With eight honest viewers, the same four did no harm.
+
+**A trial.** We had all of a server's children agree while they were fewer than ten. The honest viewer then played 293 generations, against 8. Five or eight viewers on a line of 2.5 copies played 280 or more either way, even if one denied the congestion.
+We have not kept it. It only raises the number of liars to nine, and lets one child veto a cut that the rest need. That veto was not tried on thinner lines or at a relay, and the change has not been through the simulated suite.
 
 **The tests** are the last two in `crates/proto/tests/hostile/failover_delivery.rs`.

@@ -310,7 +310,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [809. A forged verdict still keeps a newcomer waiting](809-forged-verdicts-with-several-trackers.md)
 - [810. Three more trials against attacks](810-three-more-trials.md)
 - [811. Attacks that three fixes withstood](811-attacks-that-the-fixes-withstood.md)
-- [920. A newcomer asks again when the true cookie comes](920-asking-again-at-a-true-cookie.md)
 - [922. Four more attacks that stay open](922-attacks-that-stay.md)
 
 ## Bugs of 0.3: tickets and passes
