@@ -216,6 +216,14 @@ fn a_shortage_that_lasts_sheds_the_newest_weak_viewers_first() {
 }
 
 #[test]
+fn a_deeper_shortage_sheds_the_earliest_weak_viewers_too() {
+    let mut swarm = Swarm::loaded(2.0, true);
+    swarm.wait(PARAMS.shed_patience + TimeDelta::secs(11));
+    // The eldest, at 600 s, always stays.
+    assert!(swarm.sheds(header(0, 595)) && !swarm.sheds(header(3 * STREAM, 1)));
+}
+
+#[test]
 fn nobody_is_shed_from_a_swarm_that_only_looks_overloaded_or_only_lags() {
     for mut swarm in [Swarm::loaded(2.0, false), Swarm::loaded(0.5, true)] {
         swarm.wait(TimeDelta::secs(20));
@@ -290,14 +298,31 @@ fn crowds_of_invented_viewers_do_not_cut_short_the_wait_for_a_scene_to_pass() {
 /// Those whom it covers only yield meanwhile. The simulated tests show that they then come back.
 #[test]
 fn nobody_is_shed_for_a_deep_shortage_of_under_8_s() {
-    let mut swarm = Swarm::loaded(0.8, false);
-    swarm.own.present = 1.0;
-    swarm.wait(TimeDelta::secs(7));
-    assert!(swarm.shortage.cutoff(swarm.now).unwrap().grace >= TimeDelta::secs(8));
-    assert!(!swarm.sheds(header(0, 1)));
-    swarm.own.present = 0.0;
-    swarm.wait(TimeDelta::millis(400));
-    assert_eq!(swarm.beyond_capacity(), 0.0);
+    let short_for = |span, lagging| {
+        let mut swarm = Swarm::loaded(0.8, lagging);
+        swarm.own.present = 1.0;
+        while swarm.now < at(0) + span {
+            assert!(!swarm.sheds(header(0, 1)), "at {:?}", swarm.now);
+            swarm.wait(TICK);
+        }
+        swarm
+    };
+    for lagging in [false, true] {
+        let mut swarm = short_for(TimeDelta::millis(7_900), lagging);
+        assert!(swarm.shortage.cutoff(swarm.now).unwrap().grace >= TimeDelta::secs(8));
+        swarm.own.present = 0.0;
+        swarm.wait(TimeDelta::millis(400));
+        assert_eq!(swarm.beyond_capacity(), 0.0);
+        // Viewers take a while to catch up, and to say so.
+        for _ in 0..30 {
+            assert!(!swarm.sheds(header(0, 1)));
+            swarm.wait(TICK);
+        }
+    }
+
+    let mut control = short_for(TimeDelta::millis(7_900), true);
+    control.wait(TimeDelta::secs(1));
+    assert!(control.sheds(header(0, 1)), "a longer one does shed");
 }
 
 #[test]
