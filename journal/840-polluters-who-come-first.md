@@ -20,4 +20,5 @@ So the old test passed only if the polluters sent 100 kB before they were banned
 
 **The tests.** `security/scenarios/polluters_hold_a_small_origin.toml` shows the bug.
 "every peer lies" now parts its two browsers before they open. They had their 100 kB within 11 s in eight runs of eight.
-"every peer lies to browsers that upload nothing" has the old workload and the old checks of the picture. It waits for a connection to a liar, unless the browsers stay queued, and not for bytes, which this bug can withhold.
+"nor are they harmed if the liars hold the origin's one stream" has the old workload and the old checks of the picture. It waits for a connection to a liar, unless the browsers stay queued, and not for bytes, which this bug can withhold.
+[Entry 890](890-tests-that-had-become-weaker.md) brought the wait for bytes back.

@@ -544,3 +544,4 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [860. The audit took two source buffers for one](860-the-audit-and-two-source-buffers.md)
 - [700. The page carried parts of mpegts.js that it never runs](700-mpegts-js-without-its-unused-parts.md)
 - [861. A viewer let its only parent go](861-the-only-parent-was-let-go.md)
+- [890. Tests that had become weaker](890-tests-that-had-become-weaker.md)

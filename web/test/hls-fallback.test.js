@@ -28,9 +28,9 @@ async function expectUnharmed(viewer) {
   viewer.expectNoHarm();
 }
 
-/** A broadcast whose origin can feed one viewer, and whose first three pollute. */
-async function amongLiars(t) {
-  const { stage, origin, watch } = await broadcast(t, "--cap", "4Mbit");
+/** A broadcast whose first three viewers pollute. At the usual `cap`, its origin can feed only one. */
+async function amongLiars(t, cap = "4Mbit") {
+  const { stage, origin, watch } = await broadcast(t, "--cap", cap);
   const liars = await Promise.all([1, 2, 3].map(() => stage.host()));
   for (const [seed, host] of liars.entries()) {
     const flags = ["--listen", `${host.ip}:7000`, "--seconds", 120, "--seed", seed];
@@ -90,8 +90,18 @@ describe("a swarm that fails", { concurrency: true }, () => {
   });
 });
 
-// The liars hold the origin's one stream, so these browsers may get nothing from the swarm. See journal 840.
+// audit/cases/browser/polluters_starve_a_small_origins_browsers.sh runs this with less cap. See journal 890.
 test("every peer lies to browsers that upload nothing", async (t) => {
+  const { watch, liars } = await amongLiars(t, process.env.CAP_AMONG_LIARS ?? "16Mbit");
+  await inBothBrowsers(watch, { options: { maxUpload: 0 } }, async (viewer) => {
+    await viewer.until(({ received }) => received > 100_000);
+    await expectUnharmed(viewer);
+  });
+  assert(await hasAnyConnected(liars), "a browser connected to a liar");
+});
+
+// These browsers may get nothing from the swarm. See journal 840.
+test("nor are they harmed if the liars hold the origin's one stream", async (t) => {
   const { watch, liars } = await amongLiars(t);
   await inBothBrowsers(watch, { options: { maxUpload: 0 } }, async (viewer) => {
     await viewer.until(({ state }) => state !== "idle");
