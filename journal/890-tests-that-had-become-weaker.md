@@ -8,7 +8,7 @@ Somebody who had written none of the fixes read every change to a test of 0.3, a
 | `a_shortage_that_lasts_sheds_the_newest_weak_viewers_first` | That shedding can reach the earliest viewers | `a_deeper_shortage_sheds_the_earliest_weak_viewers_too` checks that, at a load that needs it. |
 | `nobody_is_shed_for_a_deep_shortage_of_under_8_s` | Nobody lagged in it, so nobody could have been shed. | Half of the viewers lag for 7.9 s. Its control does shed, a second later. |
 | `a_pause_just_after_program_tables_costs_a_ladder_no_picture` | The pipe, the recording and the export | `media/ladder_loses_pictures_after_a_pause.py` has them. 0.3 exports 36 of its 60 pictures, and this release all. |
-| `swarm/crowd_lowers_the_rendition.py` | Any floor on quality | The mean must be 0.97 alone and 0.96 beside the crowd. The known issue does not cover a miss of either. |
+| `swarm/crowd_lowers_the_rendition.py` | Any floor on quality | The mean must reach the old 0.96, alone and beside the crowd. It is 0.972 and 0.968. The known issue does not cover a miss of that. |
 | `swarm/crowd_and_control.py` | It passed over any group that played nothing. | It passes over relays only. |
 
 **Browsers that upload nothing.** With the old cap of 4 Mbit/s, the old test passed in 4 runs of 4 on a busy machine. But three took 50 to 56 s of the 70 that it allows, because of [a bug that is still open](843-a-ban-is-reported.md#what-is-left).

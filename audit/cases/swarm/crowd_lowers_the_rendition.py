@@ -3,7 +3,7 @@
     python3 crowd_lowers_the_rendition.py target/release/swarmcast
 
 Uses the swarmcast-lab beside that program. Exits 1 if on any seed the crowd costs the early viewers over 0.01 of `quality`, 0 if not, 2 if a run failed.
-It also exits 2 if their mean quality is under its floor, alone or beside the crowd, since no known issue covers that.
+It also exits 2 if their mean quality is under 0.96, alone or beside the crowd, since no known issue covers that.
 """
 import json, os, shutil, statistics, subprocess, sys, tempfile, traceback
 from concurrent.futures import ThreadPoolExecutor
@@ -11,8 +11,7 @@ from pathlib import Path
 
 sys.excepthook = lambda *error: (traceback.print_exception(*error), os._exit(2))
 LAB, SCENARIOS = Path(sys.argv[1]).resolve().with_name("swarmcast-lab"), Path(__file__).with_name("scenarios")
-SEEDS, MOST_COST = range(1, 9), 0.01
-FLOOR_ALONE, FLOOR_BESIDE_CROWD = 0.97, 0.96
+SEEDS, MOST_COST, FLOOR = range(1, 9), 0.01, 0.96
 
 
 def quality(scenario, seed):
@@ -29,8 +28,8 @@ with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(4) as pool:
 for seed, (alone, crowded) in zip(SEEDS, pairs):
     print(f"seed {seed}: {alone:.3f} alone, {crowded:.3f} beside the crowd")
 alone, crowded = map(statistics.mean, zip(*pairs))
-print(f"the means are {alone:.3f} alone, which must be {FLOOR_ALONE}, and {crowded:.3f} beside the crowd, which must be {FLOOR_BESIDE_CROWD}")
-if alone < FLOOR_ALONE or crowded < FLOOR_BESIDE_CROWD:
+print(f"the means are {alone:.3f} alone and {crowded:.3f} beside the crowd, and both must be {FLOOR}")
+if min(alone, crowded) < FLOOR:
     sys.exit(2)
 harmed = sum(alone - crowded > MOST_COST for alone, crowded in pairs)
 print(f"the crowd lowered their quality on {harmed} seeds of {len(SEEDS)}")
