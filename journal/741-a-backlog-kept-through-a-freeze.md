@@ -17,7 +17,23 @@ Viewers who joined at the very moment of waking played up to 0.3 s of it at 5 ti
 
 **The cost.** Viewers skip the end of a long race, though it is recorded. A writer's first 5 s are exempt. The old date lasts for up to 1.5 s after a race.
 
-**What is left** is a slow backlog. Until it has gained more than an encoder's buffer could, it looks like a healthy feed, and at 1.2 times that takes 10 s. A lower limit would drop the video of healthy encoders.
+**What is left** is a slow backlog. Until it has gained more than an encoder's buffer could, it looks like a healthy feed, and at 1.2 times that takes 10 s.
+
+## A lower limit
+
+We later tried an eighth of real time in place of a third. The honest feeds below had been late for 100 s, and then caught up. Nothing was frozen.
+
+| | A third | An eighth |
+|---|---|---|
+| Played late of a backlog at 1.2 times | 75 s | 7.5 s |
+| At 1.5 times | 3.7 s | 1.2 s |
+| At 2 times | 0.3 s | None |
+| Skipped of an honest feed that makes up 2 s at 1.2 times | None | 7.8 s |
+| Of one that makes up 5 s at 1.2 times | None | 26 s |
+| Of one that makes up 3 s at 1.3 times | None | 8.1 s |
+
+We kept the third. Old video is still played with an eighth, and an encoder on a thin line catches up far more often than a machine is frozen.
+No limit can serve both, since the origin gets the same bytes at the same times in either case.
 
 ## Three more faults in the fix of journal 590
 

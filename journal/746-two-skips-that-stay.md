@@ -2,7 +2,7 @@
 
 ## Parting two healthy origins
 
-They change places, and viewers skip to the next keyframe. We built a fix, and have not finished it.
+They change places, and viewers skip to the next keyframe. We built this fix as a trial, and did not keep it.
 
 - Each heartbeat gave the date of the newest generation that had been signed, and one more was sent whenever that changed.
 - Once heartbeats were 0.1 s overdue, the standby asked its children for their newest manifest.
@@ -10,7 +10,7 @@ They change places, and viewers skip to the next keyframe. We built a fix, and h
 
 With that, `parting_two_healthy_origins_costs_viewers_nothing` passed, and a lost origin was still replaced within 3 s. But eight of the 65 other tests that we ran failed.
 All of them part the origins, or hold up their heartbeats, to bring a takeover about. The same is done in the simulator's tests and the audit's scripts.
-Each needs another way to do that, and someone to check that it is as strict.
+Each would need another way to do that, and someone to check that it is as strict.
 
 The design also has a gap. While the two are parted, the standby no longer learns that the origin [reaches few viewers](583-an-origin-that-reaches-nobody.md), since one child that gets manifests would keep it passive.
 That would trade a skip for darkness, so it needs a rule of its own first.
