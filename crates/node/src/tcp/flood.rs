@@ -57,7 +57,13 @@ impl FloodControl {
     pub fn tick(&mut self, replies: usize, is_overdrawn: bool) {
         let Sampling { suspects, sampled, pass_share } = &mut self.sampling;
         let (replies, expected) = (replies as f64, self.flood * *pass_share);
-        if is_overdrawn && replies > if *suspects == 0 { 0.0 } else { expected * STEP_FACTOR } {
+        let only_cleared_passed = *sampled == 0 && ![0, Groups::MAX].contains(suspects);
+        if is_overdrawn && only_cleared_passed && replies > SAMPLED_REPLIES {
+            // Part of the flood was cleared by mistake, and its replies have inflated the estimate.
+            (*suspects, self.flood) = (Groups::MAX, replies);
+        } else if is_overdrawn
+            && replies > if *suspects == 0 { 0.0 } else { expected * STEP_FACTOR }
+        {
             (*suspects, self.flood) = (Groups::MAX, self.flood.max(replies));
         } else if *sampled != 0 {
             if replies * STEP_FACTOR > expected {
@@ -113,5 +119,15 @@ mod tests {
         assert!(flood(&mut control, Groups::MAX) < 420.0 * BUDGET_PER_TICK);
         flood(&mut control, 0);
         assert_eq!(control.sampling.suspects, 0);
+    }
+
+    #[test]
+    fn a_part_of_a_flood_that_is_cleared_by_mistake_is_held_back_again() {
+        let mut control = FloodControl::new();
+        flood(&mut control, Groups::MAX);
+        control.sampling.suspects = Groups::MAX << 4;
+        assert!(flood(&mut control, Groups::MAX) < 420.0 * BUDGET_PER_TICK);
+        // With eight groups, a sample that has only one of them is common.
+        assert!(flood(&mut FloodControl::new(), 0xff) < 420.0 * BUDGET_PER_TICK);
     }
 }
