@@ -546,3 +546,4 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [700. The page carried parts of mpegts.js that it never runs](700-mpegts-js-without-its-unused-parts.md)
 - [861. A viewer let its only parent go](861-the-only-parent-was-let-go.md)
 - [890. Tests that had become weaker](890-tests-that-had-become-weaker.md)
+- [882. Three tests that failed now and then](882-three-tests-that-failed-now-and-then.md)

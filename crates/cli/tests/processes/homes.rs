@@ -264,11 +264,13 @@ fn a_viewer_follows_its_computer_to_a_new_address_and_then_to_a_network_with_onl
         let encoder = Encoder::start(&mut origin);
         let computer = internet.home("6mbit", "masquerade").computer;
         let mut viewers = [computer.viewer(&rig.link(), "--no-port-mapping")];
-        let leave = "ip -4 addr flush dev wan";
-        let join = "ip addr add 192.168.1.77/24 dev wan; ip route add default via 192.168.1.1";
-        for (count, change) in [(1, format!("{leave}; {join}")), (2, leave.into())] {
+        // The new address takes over in one step. A viewer that looked during a gap would rightly move
+        // to IPv6 there and then, and the second change would be none to it.
+        let renumber = "echo 1 > /proc/sys/net/ipv4/conf/wan/promote_secondaries
+            ip addr add 192.168.1.77/24 dev wan; ip addr del 192.168.1.2/24 dev wan";
+        for (count, change) in [(1, renumber), (2, "ip -4 addr flush dev wan")] {
             watch_on(&viewers, 15);
-            computer.sh(&change);
+            computer.sh(change);
             let changes = || viewers[0].process.said().matches("The network has changed").count();
             wait_until("it notices", || changes() >= count);
         }

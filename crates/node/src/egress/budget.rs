@@ -4,7 +4,7 @@
 //! before it may draw again. So a heavy user gets what the others leave, and competing ones get
 //! equal shares. With no competition, one prefix may use as much as many could, as a carrier's NAT must.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
 use swarmcast_proto::{Instant, IpPrefix, Rate};
@@ -26,6 +26,12 @@ const PREFIX_WEIGHT: f64 = 1.0 / 8.0;
 const CEILING_MARGIN: f64 = 0.03;
 /// A prefix with less than this share of its class is light. One browser's page can be much of a class.
 const LIGHT_SHARE: f64 = 0.6;
+
+#[cfg(not(test))]
+type CounterHasher = std::hash::RandomState;
+/// With a secret key, any two prefixes of a test would share a counter in one run of 4,096.
+#[cfg(test)]
+type CounterHasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
 
 /// A kind of traffic that strangers can cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,7 +132,7 @@ pub(super) struct Budget {
     classes: [RateMeter; Class::COUNT],
     prefixes: Vec<RateMeter>,
     /// Secret, so that nobody can aim at another's counter.
-    hasher: RandomState,
+    hasher: CounterHasher,
 }
 
 impl Budget {
@@ -137,7 +143,7 @@ impl Budget {
             bucket: TokenBucket::empty(0.0, 0.0, now),
             classes: Default::default(),
             prefixes: vec![RateMeter::default(); METERS_PER_PREFIX * COUNTERS],
-            hasher: RandomState::new(),
+            hasher: CounterHasher::default(),
         };
         budget.set_rate(now, rate);
         budget

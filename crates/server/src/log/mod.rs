@@ -58,7 +58,7 @@ pub enum LogError {
 /// A data folder that no other origin can use while this exists, or its process lives.
 pub struct DataFolder {
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl DataFolder {
@@ -69,7 +69,7 @@ impl DataFolder {
         keep_private(&segments_in(path)).map_err(unusable)?;
         let lock = File::create(path.join("lock")).map_err(unusable)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), _lock: lock }),
+            Ok(()) => Ok(Self { path: path.to_owned(), lock }),
             Err(TryLockError::WouldBlock) => Err(LogError::InUse(path.to_owned())),
             Err(TryLockError::Error(error)) => Err(unusable(error)),
         }
@@ -78,6 +78,13 @@ impl DataFolder {
     /// Whether anything has been recorded here.
     pub fn has_log(&self) -> bool {
         Folder::new(&segments_in(&self.path)).list().is_ok_and(|segments| !segments.is_empty())
+    }
+}
+
+impl Drop for DataFolder {
+    /// Closing the file is not enough. A child that another thread is starting has a copy of it.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }
 
@@ -171,6 +178,16 @@ fn create_durably(folder: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_is_free_again_though_a_child_still_has_a_copy_of_its_lock() {
+        let data = tempfile::tempdir().unwrap();
+        let folder = DataFolder::lock(data.path()).unwrap();
+        let _inherited = folder.lock.try_clone().unwrap();
+        assert!(DataFolder::lock(data.path()).is_err());
+        drop(folder);
+        assert!(DataFolder::lock(data.path()).is_ok());
+    }
 
     /// Release 0.1 framed its records as we do, and laid their manifests out otherwise.
     #[test]
