@@ -9,6 +9,6 @@
 **What it cost.** A newcomer that one tracker has admitted also ignores another's late refusal of an earlier request.
 
 **What is left.** A free stream's replies have no MAC, since its viewers share no key with the origin. So a listener can still have "full" shown for a moment, or for up to a minute if the true answer is lost, and can send away a newcomer whose NAT has just proved strict.
-[It can also keep the true answer from being asked for](809-forged-verdicts-with-several-trackers.md). A key for every viewer would cost the origin a key exchange at every join, and is not built.
+It could also [keep the true answer from being asked for](809-forged-verdicts-with-several-trackers.md), which has since been fixed. A key for every viewer would cost the origin a key exchange at every join, and is not built.
 
 **Test.** `a_listeners_refusals_do_not_keep_a_newcomer_from_playing_a_free_stream`, in `hostile`.

@@ -14,7 +14,7 @@ In 14 runs of 84 the newcomer had no picture after 12 s. All 14 were of free str
 | Ask again only at the first cookie of the server that was last asked | 0 |
 | Never wait for more than 3 s | 0 |
 
-The first turned `an_origin_whose_uplink_cannot_carry_the_stream_is_replaced` red. The third would take away a tracker's only way to slow a crowd. The second passes all of `hostile`, but has not yet been through the simulated suite, and is left to try.
+The first turned `an_origin_whose_uplink_cannot_carry_the_stream_is_replaced` red. The third would take away a tracker's only way to slow a crowd. The second passed all of `hostile`, and [the fix](920-asking-again-at-a-true-cookie.md) grew out of it.
 None stops a listener from undoing each true verdict as it comes. That needs a MAC.
 
-**Test.** `a_listener_cannot_put_a_newcomer_off_in_a_separate_trackers_name`, in `hostile`, is expected to fail.
+**Test.** `a_listener_cannot_put_a_newcomer_off_in_a_separate_trackers_name`, in `hostile`.

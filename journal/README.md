@@ -312,6 +312,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [811. Attacks that three fixes withstood](811-attacks-that-the-fixes-withstood.md)
 - [922. Four more attacks that stay open](922-attacks-that-stay.md)
 - [881. A part of a flood stayed cleared](881-a-part-of-a-flood-stayed-cleared.md)
+- [920. A newcomer asks again when the true cookie comes](920-asking-again-at-a-true-cookie.md)
 
 ## Bugs of 0.3: tickets and passes
 

@@ -81,6 +81,8 @@ pub(in crate::viewer) struct Registration {
     admitted_as: Nat,
     next_ask: Instant,
     asked: Instant,
+    /// The server that our last request went to.
+    asked_of: Option<SocketAddr>,
     /// Requests in a row that went unanswered.
     unanswered: u8,
     /// Requests in a row that were answered, and needed again straight after.
@@ -110,6 +112,7 @@ impl Registration {
             admitted_as: Nat::Cone,
             next_ask: now,
             asked: Instant::LONG_AGO,
+            asked_of: None,
             unanswered: 0,
             repeats: 0,
             has_stopped_announcing: false,
@@ -240,6 +243,7 @@ impl Registration {
         host: &mut Host,
         from: SocketAddr,
         proof: ProvenAddress,
+        has_played: bool,
     ) {
         let Host { trackers, nat, home, .. } = host;
         let Some(index) = trackers.index_of(from) else { return };
@@ -252,8 +256,10 @@ impl Registration {
         }
         let entry = self.entry(trackers, index);
         (entry.next_announce, entry.announced) = (now, Instant::LONG_AGO);
+        // A request with a bad cookie gets no verdict, so one that came was a listener's. See journal 920.
+        let is_waiting = self.unanswered > 0 || (!has_played && self.asked_of == Some(from));
         // Over TCP a request is answered along with its cookie, unless it needs a pass.
-        if self.unanswered > 0 && !(trackers.is_reliable && trackers.credentials.is_none()) {
+        if is_waiting && !(trackers.is_reliable && trackers.credentials.is_none()) {
             (self.current, self.next_ask, self.unanswered) = (index, now, 0);
         }
         nat.on_seen_by_tracker(proof.address);
@@ -432,6 +438,7 @@ impl Registration {
         let sample = if queues_at_origin { self.qoe.waiting(now) } else { QoeReport::default() };
         let header = self.header_for(trackers, self.current, RequestHeader { sample, ..header });
         self.asked_as = header.reach.nat;
+        self.asked_of = Some(trackers.servers[self.current].address);
         // Some will be gone, full or out of reach.
         let count = (need.parents + need.parents / 6 + usize::from(need.urgent)) as u8;
         let request = trackers.credentials.as_ref().and_then(|it| it.request(header));
