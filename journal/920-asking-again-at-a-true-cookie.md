@@ -9,6 +9,7 @@
 **The wrong guess.** We first asked again only at a server's first cookie. A listener then had only to forge a cookie ahead of its verdict, as the second test below shows.
 
 **What it cost.** A viewer that has yet to play may make one more request when a server restarts. Nothing changes on the wire.
+It altered the draws of the soak of bursts, which now passes and has lost its mark. The bug that the soak showed is not fixed.
 
 **What is left.** A free stream's replies still have no MAC. So a listener can have "full" shown for a moment, and can keep a newcomer waiting if the true answer is lost, or is itself a refusal. It can also forge a verdict after each true one.
 

@@ -37,17 +37,9 @@ fn swarms_keep_every_promise_under_random_faults_and_recover_afterwards() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn swarms_keep_every_promise_through_bursts_competing_tcp_and_hiccups_too() {
     let seeds = soak::Options { first: 1_000_000, count: 6, threads: NonZeroUsize::new(4) };
-    let failed = soak::run(&seeds, |failure| {
-        let text = failure.to_string();
-        eprintln!("{text}");
-        let only_latecomers_wait =
-            text.starts_with("seed 1000001: groups.latecomers.served ") && !text.contains(';');
-        assert!(only_latecomers_wait, "a seed failed, as above");
-    });
-    assert_eq!(failed, 0, "known issue: latecomers wait beside idle upload");
+    assert_eq!(soak::run(&seeds, |failure| eprintln!("{failure}")), 0, "seeds failed, as above");
 }
 
 #[test]
