@@ -16,6 +16,6 @@ Our second form, which the 80 blockings tried, had no limit of 3 s. By reading, 
 **The cost.** Such a viewer lets go of a parent that has really failed up to 3 s later.
 
 The limit of 3 s changed the simulator's draws, and turned `swarms_keep_every_promise_through_bursts_competing_tcp_and_hiccups_too` red. Over 24 draws it misses in 4 both before and after, always because latecomers wait on seed 1000001.
-That is an older known issue, so the test is marked as expected to fail, with its limits and seeds unchanged.
+That is an older known issue, so the test was marked as expected to fail, with its limits and seeds unchanged, until [its draws changed again](920-asking-again-at-a-true-cookie.md).
 
 **Test.** `one_of_very_few_parents_is_kept_through_a_bad_second_if_it_has_been_of_use`.
