@@ -7,7 +7,7 @@ use crate::wire::{Have, TruncatedSeq};
 use crate::{Epoch, Generation, GenerationId, Manifest, Rate, TimeDelta};
 
 /// Bounds the cache whatever the bitrate.
-const MAX_SLOTS: u32 = 4_096;
+pub(crate) const MAX_SLOTS: u32 = 4_096;
 
 #[derive(Default)]
 enum Slot {
