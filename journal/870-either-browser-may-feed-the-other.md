@@ -8,12 +8,13 @@ If Firefox's is far the lower, Chromium soon has nearly the whole stream from th
 
 | Firefox's uplink, in Mbit/s | Runs | Seconds until it had forwarded 2 MB |
 |---|---|---|
-| Measured at 8.9 to 18 | 22 | 7 to 17, and once 32 |
+| Measured at 8.9 to 18 | 22 | 7 to 17, and once [32](871-a-slow-first-second.md) |
 | Measured at 5 to 6 | 2 | 11 and 21 |
 | Limited to 2.3 | 2 | 28 and 35 |
 | Limited to 1.1 | 4 | 27 to 33, and once never |
 
-In those runs Chromium's own estimate often fell too, and each fall gave Firefox a larger share. We did not see the failure with no limit set, and the failed run kept no estimates. So why Firefox's was low in that run is not known.
+In those runs Chromium's own estimate often fell too, and each fall gave Firefox a larger share. The failed run kept no estimates, so why Firefox's was low in it is not known.
+With no limit set, and six cores shared with a second test file, the old file failed in 3 runs of 4. Each time it was "Chromium feeds Firefox", in the same way. The new file was the second one, and passed 3 of 3, and 5 more beside other files.
 
 **The fix** is to the test, which is now two.
 

@@ -417,6 +417,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [703. A still in picture-in-picture grew old unnoticed](703-a-still-in-picture-in-picture.md)
 - [704. Slides up to 4.5 s apart](704-slides-up-to-four-and-a-half-seconds-apart.md)
 - [870. A test assumed that the first browser feeds the second](870-either-browser-may-feed-the-other.md)
+- [871. A browser's slow first second can cost its neighbour the picture](871-a-slow-first-second.md)
 - [872. What is left of picture-in-picture](872-what-is-left-of-picture-in-picture.md)
 
 ## Bugs of 0.3: admission and places

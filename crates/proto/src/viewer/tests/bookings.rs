@@ -2,7 +2,7 @@ use crate::fixtures::{Notepad, address, at};
 use crate::tuning::{LANES, PARENTS, THIN_BOOKING};
 use crate::viewer::parents::bookings::assign;
 use crate::viewer::parents::parent::Parent;
-use crate::viewer::parents::selection::{dispensable, need};
+use crate::viewer::parents::selection::{defaulter, dispensable, need};
 use crate::viewer::parents::{ParentId, Parents};
 use crate::wire::Status;
 use crate::{Instant, Lanes, PeerAddress, PeerKey, TimeDelta};
@@ -147,4 +147,28 @@ fn one_of_very_few_parents_is_kept_through_a_bad_second_if_it_has_been_of_use() 
         assert_eq!((let_go(1, true, 2), let_go(1, true, 3)), (None, Some(FIRST)));
         assert_eq!((let_go(1, false, 0), let_go(PARENTS, true, 0)), (Some(FIRST), Some(FIRST)));
     }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_browser_that_is_one_of_very_few_parents_is_no_defaulter_for_a_slow_first_second() {
+    let is_defaulter = |count, link, age_ms, answers| {
+        let (mut parents, now) = (booked(&vec![LANES; count]), NOW + TimeDelta::millis(age_ms));
+        for (_, other) in parents.iter_mut().skip(1) {
+            other.on_verified_data();
+            (0..10).for_each(|_| other.judge(1.0));
+        }
+        parents.set_link(address(0), link);
+        parents.on_connected(NOW, FIRST);
+        parents.on_status(now, FIRST, &Status { limit: LANES, ..Status::default() });
+        let slow = parents.get_mut(FIRST).unwrap();
+        (0..8).for_each(|_| slow.on_timeout());
+        (0..answers).for_each(|_| slow.judge(1.0));
+        defaulter(&parents, now) == Some(FIRST)
+    };
+    let (rtp, udp) = (crate::LinkProfile::RTP, crate::LinkProfile::UDP);
+    assert!(!is_defaulter(2, rtp, 3_100, 10));
+    assert!(is_defaulter(2, rtp, 3_100, 0), "it has gone on pretending");
+    assert!(is_defaulter(PARENTS, rtp, 1_500, 0) && is_defaulter(2, udp, 1_500, 0));
+    assert!(!is_defaulter(2, rtp, 1_500, 0), "known issue: it is dropped after 1.5 s");
 }
