@@ -285,6 +285,32 @@ fn after_a_long_outage_it_resumes_at_a_keyframe_and_reports_the_gap_once() {
     assert!(gap.end.is_multiple_of(KEYFRAME_EVERY));
 }
 
+/// A viewer that is cut off for long, and follows the stream again 0.5 s after keyframe 400.
+fn back_from_a_cut() -> Cinema {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run_well(10);
+    cinema.playout.on_cut_off(cinema.now);
+    cinema.now = at(40_500);
+    cinema.playout.start_following(cinema.now, 405);
+    cinema
+}
+
+#[test]
+fn after_a_cut_it_resumes_at_the_last_keyframe_from_before_it_can_have_been_back() {
+    let mut cinema = back_from_a_cut();
+    // The next keyframe is here first.
+    cinema.run(TimeDelta::secs(1), |seq| (seq >= 400).then_some(LAG));
+    cinema.run_well(7);
+    assert_eq!(cinema.skips()[0].0.end, 400 - KEYFRAME_EVERY);
+}
+
+#[test]
+fn if_that_does_not_come_it_fetches_from_the_next_while_there_is_time() {
+    let mut cinema = back_from_a_cut();
+    cinema.run(TimeDelta::millis(2_500), |seq| (seq >= 405).then_some(LAG));
+    assert_eq!(cinema.playout.head(), Some(400));
+}
+
 #[test]
 fn when_the_origin_restarts_what_is_ready_is_played_and_then_the_new_epoch_from_its_start() {
     let mut cinema = Cinema::asked_at(0);
