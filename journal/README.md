@@ -485,6 +485,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [783. Only one rendition knew that the clock had stood still](783-one-rendition-knew-that-the-clock-had-stood-still.md)
 - [784. One stall sent viewers on HTTP to the lowest rendition](784-one-stall-is-not-a-slow-path.md)
 - [785. A flash crowd queued behind itself](785-a-flash-crowd-queued-behind-itself.md)
+- [940. A viewer that had just woken tried a better rendition](940-a-trial-on-waking.md)
+- [941. A viewer that came back just before a keyframe started there](941-the-keyframe-before-a-return.md)
 
 ## Bugs of 0.3: video input
 
