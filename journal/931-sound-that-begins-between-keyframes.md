@@ -9,7 +9,7 @@ With no ladder it was worse, and there was no warning either. These are the fram
 | A ladder, a slide every second, and sound from 12 s | 1,293 of 1,314 | All |
 | No ladder, a keyframe every 4 s, and sound from 5 s | 561 of 705 | All |
 
-At two slides a second, 1,519 of 1,548 became all in one run. The other, on a machine with eight times more work than cores, lost 4.3 s of picture and sound just as ffmpeg ended its probing.
+At two slides a second, 1,519 of 1,548 became all in two runs. A third, on a machine with eight times more work than cores, lost 4.3 s of picture and sound just as ffmpeg ended its probing.
 That looks like a dropped backlog, but was not traced.
 
 **The cause.** CMAF declares its tracks at a keyframe, and the packager dropped the frames of a track that it had not yet declared.

@@ -545,6 +545,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [609. A test that needed a lucky admission](609-a-test-that-needed-a-lucky-admission.md)
 - [840. Polluters who come first hold a small origin](840-polluters-who-come-first.md)
 - [842. Faults that were seen once](842-faults-that-were-seen-once.md)
+- [933. The origin's memory over eight hours](933-the-origins-memory.md)
 - [680. The audit's encoder dropped the end of a frame](680-the-audits-encoder-dropped-bytes.md)
 - [681. Chromium froze at a hole in the picture](681-a-step-down-still-freezes.md)
 - [860. The audit took two source buffers for one](860-the-audit-and-two-source-buffers.md)
