@@ -18,6 +18,9 @@ pub(crate) enum FilterTest {
     /// We have sent nothing to any peer.
     #[default]
     Ready,
+    /// The same, but a punch has come before the answer that lists its sender. It is forgotten at the
+    /// second tick, and the flag says that the first has passed.
+    Overtaken(PeerAddress, bool),
     /// This parent is not to be called before then.
     Waiting(PeerAddress, Instant),
     /// We have since punched towards that parent ourselves, so its punch would show nothing.
@@ -26,11 +29,17 @@ pub(crate) enum FilterTest {
 }
 
 impl FilterTest {
+    /// We are about to call `parents`. Whether a punch from one of them has already shown a full cone.
+    pub fn take_early_punch(&mut self, parents: &[PeerAddress]) -> bool {
+        let Self::Overtaken(peer, _) = *self else { return false };
+        *self = Self::Ready;
+        parents.contains(&peer)
+    }
+
     /// We are about to call `parents`. Returns those to call now.
     pub fn hold_one<'p>(&mut self, now: Instant, parents: &'p [PeerAddress]) -> &'p [PeerAddress] {
         let Some((&last, rest)) = parents.split_last() else { return parents };
-        let is_stranger = last.address.is_ipv4()
-            && IpPrefix::of(last.address).is_some()
+        let is_stranger = is_public_ipv4(last.address)
             && rest.iter().all(|other| other.address.ip() != last.address.ip());
         match *self {
             Self::Ready if is_stranger && parents.len() >= LEAST_PARENTS => {
@@ -46,7 +55,7 @@ impl FilterTest {
     /// We have opened our NAT to `viewer`, which wants us for a parent.
     pub fn on_punching(&mut self, viewer: SocketAddr) {
         match *self {
-            Self::Ready => *self = Self::Over,
+            Self::Ready | Self::Overtaken(..) => *self = Self::Over,
             Self::Waiting(held, _) if held.address.ip() == viewer.ip() => {
                 *self = Self::Spoilt(held)
             }
@@ -56,21 +65,32 @@ impl FilterTest {
 
     /// Whether a punch from `peer` shows a full cone. If so, that parent is due.
     pub fn on_punch(&mut self, peer: PeerAddress) -> bool {
+        if matches!(self, Self::Ready | Self::Overtaken(..)) && is_public_ipv4(peer.address) {
+            *self = Self::Overtaken(peer, false);
+        }
         let Self::Waiting(held, due) = self else { return false };
         *due = if *held == peer { Instant::LONG_AGO } else { *due };
         *held == peer
     }
 
-    /// The parent that was held back, once it is to be called.
+    /// The parent that was held back, once it is to be called. Call it every tick.
     pub fn take_due(&mut self, now: Instant) -> Option<PeerAddress> {
         let held = match *self {
             Self::Waiting(held, due) if now >= due => held,
             Self::Spoilt(held) => held,
+            Self::Overtaken(peer, is_old) => {
+                *self = if is_old { Self::Ready } else { Self::Overtaken(peer, true) };
+                return None;
+            }
             _ => return None,
         };
         *self = Self::Over;
         Some(held)
     }
+}
+
+fn is_public_ipv4(address: SocketAddr) -> bool {
+    address.is_ipv4() && IpPrefix::of(address).is_some()
 }
 
 #[cfg(test)]
@@ -98,5 +118,18 @@ mod tests {
         };
         assert!(shows(None, None) && shows(None, Some(other)));
         assert!(!shows(Some(held), None) && !shows(None, Some(held)));
+    }
+
+    #[test]
+    fn a_punch_that_has_just_overtaken_the_trackers_answer_shows_it_too() {
+        let parents @ [_, _, held] = parents();
+        let shows = |ticks, listed: &[PeerAddress]| {
+            let mut test = FilterTest::default();
+            test.on_punch(held);
+            (0..ticks).for_each(|_| assert!(test.take_due(NOW).is_none()));
+            test.take_early_punch(listed)
+        };
+        assert!(shows(0, &parents) && shows(1, &parents));
+        assert!(!shows(2, &parents) && !shows(0, &parents[..2]));
     }
 }
