@@ -14,7 +14,7 @@ If Firefox's is far the lower, Chromium soon has nearly the whole stream from th
 | Limited to 1.1 | 4 | 27 to 33, and once never |
 
 In those runs Chromium's own estimate often fell too, and each fall gave Firefox a larger share. The failed run kept no estimates, so why Firefox's was low in it is not known.
-With no limit set, and six cores shared with a second test file, the old file failed in 3 runs of 4. Each time it was "Chromium feeds Firefox", in the same way. The new file was the second one, and passed 3 of 3, and 5 more beside other files.
+With no limit set, and six cores shared with a second test file, the old file failed in 3 runs of 4. Each time it was "Chromium feeds Firefox", in the same way. The new file was the second one, and passed 3 of 3, and 13 more beside one or two other files.
 
 **The fix** is to the test, which is now two.
 

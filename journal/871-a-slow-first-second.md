@@ -8,7 +8,7 @@ Here the parent was honest, but sent next to nothing for most of its first secon
 [Journal 861](861-the-only-parent-was-let-go.md) mended the same fault for parents that are let go as poor, and left this rule alone.
 
 **What we tried.** In `selection::defaulter`, a viewer with three parents or fewer, handshakes included, gave each link its `least_life`. That is 3 s for a browser's.
-The test below then passed, as did the hostile tests and the browsers' tests of RTP and forwarding. But the simulated `so_are_thirty_tabs_on_two_continents` went red.
+The test below then passed, as did the hostile tests and the browsers' tests of RTP and forwarding. But the simulated `so_are_thirty_tabs_on_two_continents` went red, in 2 draws of 3.
 We did not find out whether its misses had risen or only its draws had changed, so the change is not in, and this is a known issue.
 
 **Test.** `a_browser_that_is_one_of_very_few_parents_is_no_defaulter_for_a_slow_first_second`, which is marked as expected to fail.
