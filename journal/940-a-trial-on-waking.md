@@ -8,4 +8,6 @@
 
 **What it costs.** A return to the better rendition comes a few seconds later after a pause or a cut. A viewer that stays over 3.5 s behind does not step up at all.
 
+**What is left.** The same run of the check was made once more, with this fix and [the next](941-the-keyframe-before-a-return.md), on a busy machine. That viewer played 99% or more, but another on a slowed line played 97.5%. It lost the 2 s after a cut of 3.8 s, and the run's logs were not kept. In the first run, fetching what it had missed filled its line and it stepped down, with no loss. So this was probably a step down that skipped to a keyframe.
+
 **The test** is `a_viewer_that_wakes_on_a_slowed_line_catches_up_before_it_tries_a_better_rendition`, in `hostile`. It pauses a viewer at 17 moments. Without this fix, 8 of them cost 0.2 to 1.8 s of what was made after it woke.

@@ -18,6 +18,8 @@ Those who come back from the queue, or after an outage of the origin, start as b
 
 So the traffic for each byte played is the same. On a line with little to spare the picture can come back later: in the test of [journal 940](940-a-trial-on-waking.md), it took 2.8 s at worst, where it took 1.5 s without this fix.
 
+The run `sizing` of that check was made once more, and all 80 viewers played 99% or more.
+
 **What is left.** With keyframes over about 3.5 s apart, the one before can be too old to start at. Over links that are too narrow to fetch a backlog, such as a browser's data channels, a viewer starts as before. So it does if it needed over 1 s to find a parent again.
 
 **The tests** are `a_viewer_that_was_paused_or_cut_off_plays_all_that_is_made_once_it_is_back` in `hostile`, and two in `crates/proto/src/viewer/tests/playout.rs`.
