@@ -12,5 +12,12 @@ With that, `a_newcomer_plays_nothing_old_from_an_origin_that_has_heard_no_other_
 | With peers | 0.43 s | 0.44 s |
 | By HTTP alone | 0.16 s | 0.56 s |
 
-**Why it is not in.** One of the other 219 hostile tests failed, which was `a_viewer_with_no_peers_finds_the_standby_soon_however_long_there_was_no_stream`. We have not traced that, or run the simulator's tests or the browsers'.
-A correction that is lost would also leave its viewer as it is now.
+**Why it is not in.** A viewer on a lease fetches from the last keyframe onwards, only a little faster than it plays. So it had such a manifest up to 3.5 s later, and the tests of a start over HTTP failed.
+
+## A second trial
+
+A viewer on a lease asked for the time again after 50 ms, and each answer gave the date of the origin's latest input. Manifests told of a leap too, in place of the corrections, which can be lost.
+A join then took 0.03 s longer, and a takeover by HTTP up to 0.2 s. All the hostile tests passed, and none of 120 sequences with all clocks frozen played old video.
+
+But `so_does_one_office_that_is_half_of_the_audience`, which [has no margin](841-an-office-filled-its-third-at-the-best-rendition.md), failed. Its seed 63 was served under 99% in 4 draws of 6, against 2 of 6 without the change.
+We have not traced that, or finished the simulator's other tests. With a bursty feed, every newcomer and every takeover would also wait for the next burst.
