@@ -4,9 +4,9 @@
 
 **The cause.** [A viewer that is behind was to begin no trial](780-two-streams-on-one-line.md), and "behind" meant that it lacked an old generation. One that is still looking for a keyframe has no such backlog, and nor has one that has yet to hear of what it missed. Both counted as up to date.
 
-**The fix.** It goes by the age of the newest generation that it can play on to without a gap. Unless it is playing and that is under about 3.5 s, it does not step up or begin to carry a second rendition. On a line that has fallen the limit is about 2 s, as it was. Viewers on HTTP alone wait too.
+**The fix.** It goes by the age of the newest generation that it can play on to without a gap. Unless it is playing and that is under about 3.5 s, it does not step up or begin to carry a second rendition. On a line that has fallen the limit is about 2 s. Viewers on HTTP alone wait too.
 
-**What it costs.** A return to the better rendition comes a few seconds later after a pause or a cut. A viewer that stays over 3.5 s behind does not step up at all.
+**What it costs.** A return to the better rendition comes a few seconds later after a pause or a cut. At first, a viewer of a stream that is always late did not step up at all, [which has been mended](960-a-late-stream-kept-viewers-on-a-low-rendition.md).
 
 **What is left.** The same run of the check was made once more, with this fix and [the next](941-the-keyframe-before-a-return.md), on a busy machine. That viewer played 99% or more, but another on a slowed line played 97.5%. It lost the 2 s after a cut of 3.8 s, and the run's logs were not kept. In the first run, fetching what it had missed filled its line and it stepped down, with no loss. So this was probably a step down that skipped to a keyframe.
 

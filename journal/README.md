@@ -488,6 +488,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [785. A flash crowd queued behind itself](785-a-flash-crowd-queued-behind-itself.md)
 - [940. A viewer that had just woken tried a better rendition](940-a-trial-on-waking.md)
 - [941. A viewer that came back just before a keyframe started there](941-the-keyframe-before-a-return.md)
+- [960. A late stream kept viewers on a low rendition](960-a-late-stream-kept-viewers-on-a-low-rendition.md)
 
 ## Bugs of 0.3: video input
 
