@@ -6,9 +6,13 @@ They were then queued for 20 s more, until the standby took over for another rea
 **The cause.** A viewer whose fetches from the edge fail takes a lease on the origin's own port, and then asks for no other for 25 s. It kept to that even when the origin refused it.
 The record does not say which server a viewer asked for, so we inferred this from the times, and then showed it in a test.
 
-**A fix that is not in.** After a refusal the viewer could ask for the edge again. In that test it then played everything, where it had played 28%. We tried it only together with [journal 749](749-a-newcomer-that-waits-for-input.md#a-second-trial).
+**The fix.** After a refusal it asks for the edge again.
 
-**Why it stopped.** A starved origin makes both fetches and answers slow, [just as a full line does](542-a-slow-server-is-not-a-slow-line.md). So such a viewer can still blame its own connection, and stop for 10 s.
+**The cost.** If the edge is still down, it finds that out by two more failed fetches.
+
+**What is left.** A starved origin makes both fetches and answers slow, [just as a full line does](542-a-slow-server-is-not-a-slow-line.md). So such a viewer can still blame its own connection, and stop for 10 s.
+
+**The test** is `a_viewer_that_loses_its_room_at_the_origin_goes_back_to_an_edge_that_has_recovered`, in `crates/proto/src/viewer/tests/edge.rs`.
 
 ## Another miss of the same check
 
