@@ -27,7 +27,7 @@ We took the last two rows before the origin answered requests again.
 
 **The cost.** After a leap that had another cause, newcomers start at the next keyframe and not at the last. If a takeover follows within 3 s, everyone may wait for one more keyframe.
 
-**What cannot be fixed.** Take an origin whose feed has stopped, and one that has also just been frozen with all its clocks. Until it hears another clock it sees the same in both, and so does a newcomer.
+**What cannot be fixed.** Take an origin whose feed has stopped, and one that has also just been frozen with all its clocks. Until it hears another clock it sees the same in both, and so does a newcomer, who [now waits for that](749-a-newcomer-that-waits-for-input.md).
 Nor is a freeze of under a second noticed by the feed or the partner, and [a frozen viewer](323-what-a-frozen-viewer-holds.md) is as before.
 
 **What is left.** An encoder that kept its backlog through the freeze sends it with no leap, which [journal 741](741-a-backlog-kept-through-a-freeze.md) takes up.

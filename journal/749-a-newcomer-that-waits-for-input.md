@@ -1,23 +1,32 @@
-# 749. A newcomer that waits for input
+# 749. A newcomer waits for the origin's next input
 
-An origin that wakes from a freeze [cannot know that](590-an-origin-that-was-frozen.md) until it hears another clock, and meanwhile gives newcomers old video. We built the fix that [journal 741](741-a-backlog-kept-through-a-freeze.md) names, and have not finished it.
+**How it showed.** The origin's machine was frozen with all its clocks, and its feed was slow to come back. A viewer who first asked it for the time in between played what it had made before the freeze, over 8 s late.
 
-- A viewer starts no play until it has a manifest that is dated after its first reading of the origin's clock. The origin has then had input, and has noticed any leap.
-- The origin corrects the answers of the last 8 s, and not only of the last second.
+**The cause.** Such an origin [cannot know](590-an-origin-that-was-frozen.md) until its next input shows the leap. It then corrected its last second's answers, but by that time the viewer was playing, and a correction could be lost.
 
-With that, `a_newcomer_plays_nothing_old_from_an_origin_that_has_heard_no_other_clock` passed, and none of 120 sequences with all clocks frozen played old video. Nor did the first 89 without it, so those prove little.
+**The fix.** A viewer plays nothing of a run until it knows that the origin has had input since it first told the time. Whatever tells it so also tells of any leap, so corrections have gone.
 
-| Mean time to the first play, in ten joins | Before | With the wait |
+- With peers, that is any manifest with a later date. For one delay bound after a leap, every manifest says when the origin noticed it.
+- A viewer on a lease asks for the time again after 50 ms, and each answer now gives the date of the latest input.
+- An encoder that connects again counts as a leap, since its new timestamps could not show one.
+
+We first let viewers on a lease wait for a manifest too. But they fetch from the last keyframe onwards, only a little faster than it plays, so they reached the present up to 3.5 s later.
+
+| Time to the first play, in 20 joins over short paths | Before | Now |
 |---|---|---|
-| With peers | 0.43 s | 0.44 s |
-| By HTTP alone | 0.16 s | 0.56 s |
+| With peers | 0.35 s | 0.38 s |
+| By HTTP alone | 0.16 s | 0.20 s |
+| By HTTP alone, after a takeover (12 cases) | | 0.03 to 0.2 s longer |
 
-**Why it is not in.** A viewer on a lease fetches from the last keyframe onwards, only a little faster than it plays. So it had such a manifest up to 3.5 s later, and the tests of a start over HTTP failed.
+Of 120 drawn sequences with all clocks frozen, none plays old video, where three did. Their test allowed three in 20, and now allows none.
 
-## A second trial
+**The cost** is that wait, and one more request for the time from each viewer that starts on a lease. By design, though we have not measured these:
 
-A viewer on a lease asked for the time again after 50 ms, and each answer gave the date of the origin's latest input. Manifests told of a leap too, in place of the corrections, which can be lost.
-A join then took 0.03 s longer, and a takeover by HTTP up to 0.2 s. All the hostile tests passed, and none of 120 sequences with all clocks frozen played old video.
+- If the input comes in bursts or has stopped, a newcomer waits for the next burst, and so does everyone at a takeover. Under `--ladder` the wait includes ffmpeg's delay.
+- After an encoder has connected again, newcomers can miss its first keyframe and start at the next.
 
-But `so_does_one_office_that_is_half_of_the_audience`, which [has no margin](841-an-office-filled-its-third-at-the-best-rendition.md), failed. Its seed 63 was served under 99% in 4 draws of 6, against 2 of 6 without the change.
-We have not traced that, or finished the simulator's other tests. With a bursty feed, every newcomer and every takeover would also wait for the next burst.
+**What is left.** An origin whose encoder was frozen with it, or that plays a file or follows HLS, may hear no other clock at all. Nor does one whose input ends as it wakes.
+To it and to a newcomer, that is just like a run with no freeze. A [backlog that comes slowly](741-a-backlog-kept-through-a-freeze.md#a-lower-limit) also shows no leap.
+
+**The tests** are `a_newcomer_plays_nothing_old_from_an_origin_that_has_heard_no_other_clock` and the next, in `crates/proto/tests/hostile/viewer_faults.rs`, the last in `fault_sequences.rs` beside it,
+the last two in `crates/proto/src/viewer/tests/clock_sync.rs`, and the last in `crates/server/src/ingest/tests.rs`.

@@ -104,9 +104,6 @@ impl Broadcast {
         let screen_totals = ScreenTotals::default();
         while !stop.is_asked() && !self.driver.role().is_done(clock::now()) {
             let more_waiting = self.take_input()?;
-            if self.ingest.as_ref().is_some_and(Ingest::take_leap) {
-                self.driver.role_mut().on_time_lost();
-            }
             self.exchange()?;
             let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
             self.driver.turn(latest, |_, _| {})?;
@@ -182,7 +179,12 @@ impl Broadcast {
         for _ in 0..CHUNKS_PER_TURN {
             let ingest = self.ingest.as_mut().filter(|_| self.recorder.has_room());
             let origin = self.driver.role_mut();
-            let Some(input) = ingest.map_or(Ok(None), Ingest::poll)? else { return Ok(false) };
+            let input = ingest.map_or(Ok(None), Ingest::poll)?;
+            // The origin must know of a leap before it signs what has shown that.
+            if self.ingest.as_ref().is_some_and(Ingest::take_leap) {
+                origin.on_time_lost();
+            }
+            let Some(input) = input else { return Ok(false) };
             self.damage = self.ingest.as_ref().map_or(self.damage, Ingest::damage);
             match input {
                 Input::Media(part) => {

@@ -57,6 +57,11 @@ pub(super) struct Signer {
     pub small_mtu: bool,
     /// Our clock may have stood still since the last input.
     pub has_lost_time: bool,
+    /// When another clock last showed that it may have.
+    pub leapt: Instant,
+    /// The latest date of any input.
+    pub last_input: Instant,
+    max_delay: TimeDelta,
     /// It signs nothing, and keeps the last few seconds of input in case it must take over.
     is_passive: bool,
     has_partner: bool,
@@ -94,6 +99,9 @@ impl Signer {
             clock_began: now,
             small_mtu: false,
             has_lost_time: false,
+            leapt: Instant::LONG_AGO,
+            last_input: Instant::LONG_AGO,
+            max_delay: config.max_delay,
             is_passive: config.partner.is_some(),
             has_partner: config.partner.is_some(),
             inputs: vec![Input::default()],
@@ -139,7 +147,9 @@ impl Signer {
             return;
         }
         self.input(rendition);
+        self.last_input = self.last_input.max(came);
         if std::mem::take(&mut self.has_lost_time) {
+            self.leapt = now;
             self.inputs.iter_mut().for_each(|it| it.segmenter.lost_time = Some(now));
         }
         let Input { segmenter, cadence, .. } = &mut self.inputs[index];
@@ -161,6 +171,12 @@ impl Signer {
     /// Gives the date and the [`Manifest::picture_id`] of the latest keyframe.
     pub fn name_keyframe(&mut self, named: Option<(Instant, u32)>) {
         self.inputs.iter_mut().for_each(|it| it.segmenter.named = named);
+    }
+
+    /// See [`Manifest::true_since`]. It is told until all that is earlier is too old anyway.
+    pub fn true_since(&self, now: Instant) -> Option<Instant> {
+        let leapt = if self.has_lost_time { now } else { self.leapt };
+        (now < leapt + self.max_delay).then_some(leapt)
     }
 
     /// The oldest generation that the log is busy with.
@@ -239,9 +255,13 @@ impl Signer {
     }
 
     fn sign(&mut self, now: Instant, rendition: u8, cut: Segment) {
+        let true_since = self.true_since(now);
         let (id, input) = (self.next(rendition), &mut self.inputs[usize::from(rendition)]);
         let bitrate = input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE);
         let mut fields = self.extensions.clone();
+        if let Some(true_since) = true_since {
+            fields = Manifest::with_true_since(&fields, true_since - cut.began).unwrap_or(fields);
+        }
         if cut.is_keyframe_missing {
             fields = Manifest::with_missing_keyframe(&fields).unwrap_or(fields);
         }

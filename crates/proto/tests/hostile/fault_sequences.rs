@@ -218,11 +218,7 @@ fn so_it_does_if_machines_are_frozen_and_their_wall_clocks_are_put_right() {
     assert_eq!(failures("0..20", Freezes::ShownByWallClock), []);
 }
 
-/// An origin that has heard no other clock since it woke cannot know, which is a known issue. This is
-/// only a bound on how often. It has no mark, since with other draws all twenty may pass.
 #[test]
-fn if_all_their_clocks_stand_still_old_video_is_seldom_played() {
-    let failed = failures("0..20", Freezes::OfAllClocks);
-    let is_old_video = |why: &str| why.ends_with("played late") || why.ends_with("out of order");
-    assert!(failed.len() <= 3 && failed.iter().all(|(_, why)| is_old_video(why)), "{failed:?}");
+fn so_it_does_if_all_their_clocks_stand_still() {
+    assert_eq!(failures("0..20", Freezes::OfAllClocks), []);
 }

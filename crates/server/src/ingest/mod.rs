@@ -347,7 +347,7 @@ impl Ingest {
         }
     }
 
-    /// Whether an encoder's timestamps have leapt ahead of our clock since the last call.
+    /// Whether an encoder's timestamps have leapt ahead of our clock, or begun afresh, since the last call.
     pub fn take_leap(&self) -> bool {
         self.operator.take_leap()
     }

@@ -70,7 +70,7 @@ impl Operator {
         self.0.lock().dropped_tracks.insert(track.into(), clock::now());
     }
 
-    /// An input's timestamps have leapt ahead of our clock.
+    /// An input's timestamps have leapt ahead of our clock, or have begun afresh.
     pub fn note_leap(&self) {
         self.0.lock().has_leapt = true;
     }

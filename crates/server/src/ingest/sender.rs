@@ -72,9 +72,13 @@ impl IngestSender {
 
     /// An encoder's mistake is its own: the broadcast waits for the next one.
     pub fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
-        let mut patience = Duration::MAX;
+        let (mut patience, mut is_first) = (Duration::MAX, true);
         while let Ok(Session { stream, route }) = admitted.recv_timeout(patience) {
             self.operator.notify(format!("An encoder connected {route}."));
+            // Its timestamps cannot show whether our clock has stood still since the last one's.
+            if !std::mem::take(&mut is_first) {
+                self.operator.note_leap();
+            }
             self.restamper.splice();
             (self.failed_starts, self.bypassed) = (0, None);
             let notice = match self.read_live(stream, TsHandling::Package) {

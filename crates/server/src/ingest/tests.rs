@@ -77,3 +77,19 @@ fn a_file_is_dated_by_its_schedule_however_late_it_is_read() {
     release(hold, &mut ingest);
     assert_eq!(next_date(&mut ingest) - first, TimeDelta::millis(20));
 }
+
+#[test]
+fn an_encoder_that_connects_again_may_have_outlasted_a_freeze() {
+    let has_leapt = |connections| {
+        let mut builder = Ingest::builder(Renditions::Tracks, Waker::noop().clone()).unwrap();
+        let (sessions, admitted) = mpsc::channel();
+        for _ in 0..connections {
+            let stream = Box::new(std::iter::empty());
+            sessions.send(Session { stream, route: String::new() }).unwrap();
+        }
+        drop(sessions);
+        builder.sender().read_sessions(&admitted, None);
+        builder.build().take_leap()
+    };
+    assert_eq!([1, 2].map(has_leapt), [false, true]);
+}

@@ -112,18 +112,26 @@ fn a_silent_origin_is_asked_again_but_not_hammered() {
 }
 
 #[test]
-fn a_copy_of_an_answer_that_told_of_a_standstill_is_no_correction_of_it() {
+fn a_first_reading_is_confirmed_only_by_later_input_and_keeps_its_round_trip() {
     let mut clock = ClockSync::default();
-    let nonce = ask(&mut clock, at(9_000), EPOCH).unwrap();
-    let [first, correction] = [(9_000, 5_000), (9_500, 9_500)].map(|(read, true_since)| {
+    let confirmed = [(9_000, 8_990), (9_400, 8_990), (10_400, 10_390)].map(|(read, input)| {
+        clock.confirm();
+        let nonce = ask(&mut clock, at(read), EPOCH).unwrap();
         let mut signed = sign(&key(), at(read), nonce);
-        signed.set_true_since(at(true_since) - at(0));
+        signed.set_opens_seals();
+        signed.set_last_input(at(input) - at(0));
         signed.signature = key().sign(&signed.signed_bytes(&key().stream()));
-        signed
+        deliver(&mut clock, at(read + if read == 9_000 { 20 } else { 400 }), &signed);
+        clock.reading(EPOCH).unwrap().first.is_confirmed
     });
-    let is_too_old = [&first, &first, &correction].map(|signed| {
-        deliver(&mut clock, at(9_600), signed);
-        clock.reading(EPOCH).unwrap().standstill.since(at(8_000) - at(0)) >= MAX_DELAY
-    });
-    assert_eq!(is_too_old, [false, false, true]);
+    assert_eq!((confirmed, clock.rtt().as_millis()), ([false, false, true], 20));
+    clock.confirm();
+    assert_eq!(ask(&mut clock, at(20_000), EPOCH), None);
+}
+
+#[test]
+fn an_origin_of_release_0_3_is_not_waited_for() {
+    let mut clock = ClockSync::default();
+    exchange(&mut clock, 0, 10, 10);
+    assert!(clock.reading(EPOCH).unwrap().first.is_confirmed);
 }

@@ -83,6 +83,7 @@ impl Cinema {
                 began: self.began,
                 uncertainty: TimeDelta::millis(340),
                 standstill: Default::default(),
+                trust: Default::default(),
             },
             VecDeque::new(),
         );
@@ -322,6 +323,7 @@ fn when_the_origin_restarts_what_is_ready_is_played_and_then_the_new_epoch_from_
         began: cinema.began,
         uncertainty: TimeDelta::millis(340),
         standstill: Default::default(),
+        trust: Default::default(),
     };
     cinema.playout.end_epoch(cinema.now, Some(timeline));
     (cinema.epoch, cinema.began, cinema.signed) = (NEXT_EPOCH, cinema.now, 0);
@@ -341,6 +343,7 @@ fn after_a_takeover(overlap: TimeDelta) -> Cinema {
         began: cinema.began,
         uncertainty: TimeDelta::millis(340),
         standstill: Default::default(),
+        trust: Default::default(),
     };
     cinema.playout.end_epoch(cinema.now, Some(timeline));
     (cinema.epoch, cinema.began, cinema.signed) = (NEXT_EPOCH, cinema.now - overlap, 0);
