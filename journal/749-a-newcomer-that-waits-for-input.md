@@ -20,7 +20,7 @@ We first let viewers on a lease wait for a manifest too. But they fetch from the
 
 Of 120 drawn sequences with all clocks frozen, none plays old video, where three did. Their test allowed three in 20, and now allows none.
 
-**The cost** is that wait, and one more request for the time from each viewer that starts on a lease. By design, though we have not measured these:
+**The cost** is that wait, and one more request for the time from each viewer that starts on a lease. These follow by design, and [were measured later](961-what-the-wait-for-input-costs.md):
 
 - If the input comes in bursts or has stopped, a newcomer waits for the next burst, and so does everyone at a takeover. Under `--ladder` the wait includes ffmpeg's delay.
 - After an encoder has connected again, newcomers can miss its first keyframe and start at the next.

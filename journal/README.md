@@ -383,6 +383,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [747. A burst was cut from the recording](747-a-burst-was-cut-from-the-recording.md)
 - [748. A small quorum must agree](748-a-small-quorum-must-agree.md)
 - [910. A viewer was queued by the origin beside a sound edge](910-refused-by-the-origin-beside-a-sound-edge.md)
+- [961. What the wait for input costs](961-what-the-wait-for-input-costs.md)
 - [900. A long race filled the origin's memory](900-a-long-race-filled-the-origins-memory.md)
 - [749. A newcomer waits for the origin's next input](749-a-newcomer-that-waits-for-input.md)
 

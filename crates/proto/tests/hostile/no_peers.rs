@@ -277,3 +277,26 @@ fn a_viewer_with_no_peers_that_forgets_the_time_after_a_restart_plays_again() {
         swarm.assert_all_play();
     }
 }
+
+/// It waits for the standby to put out what came after it told the time. See journal 961.
+#[test]
+#[should_panic = "known issue"]
+fn a_viewer_with_no_peers_loses_no_more_at_a_takeover_if_the_feeds_are_held_up_in_the_origins() {
+    let mut swarm = Swarm::default();
+    swarm.has_standby = true;
+    for origin in [ORIGIN, STANDBY] {
+        swarm.start_origin(origin, None, WALL_CLOCK);
+        swarm.origin_at(origin).1.backlog = TimeDelta::secs(3);
+    }
+    swarm.run(TimeDelta::secs(12));
+    swarm.join();
+    let viewer = swarm.join_with_no_peers();
+    swarm.run(TimeDelta::secs(25));
+    swarm.assert_all_play();
+    let died = swarm.now;
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(TimeDelta::secs(20));
+    swarm.assert_all_play();
+    let lost = swarm.lost_since(viewer, died);
+    assert!(lost <= KEYFRAME_INTERVAL, "known issue: it lost {lost:?}");
+}
