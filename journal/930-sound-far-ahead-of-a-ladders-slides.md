@@ -27,6 +27,7 @@ A stream that ended over a still lost up to 0.15 s, which is now put out at the 
 **The limits.** 16 MB is about a quarter of an hour of one track, so the first five slides must come within that.
 Where the stream has no sound either, a step of over 10 s still cannot be told from an outage of the encoder, and is closed like one.
 So is the time after the last slide of an ffmpeg that is replaced: that slide lasts 40 ms, and the picture and the sound go on in step.
+[These are known issues](971-two-limits-of-slide-shows.md). Keeping sound from its first frame also [kept jumps open](970-sound-that-comes-before-a-jump.md), which has been fixed.
 
 **The tests** are `a_ladders_slides_keep_their_times_and_all_their_sound_whenever_that_begins_or_pauses`, `the_last_slides_that_a_ladder_held_keep_their_times`,
 `sound_that_comes_back_long_into_a_still_is_whole` and `a_stream_that_ends_over_a_still_keeps_the_end_of_its_sound`.

@@ -20,7 +20,7 @@ An MP4 export gives them [a file of their own](822-a-change-of-layout-in-an-expo
 
 Keeping them for the next keyframe's chunk was turned down. That chunk would be dated by the oldest of them, and viewers could skip it as late.
 
-**The cost.** About 60 bytes for each such frame. In MPEG-TS the track has no language until the keyframe. If two tracks that are listed before a running one begin between the same keyframes, the running one changes its PID.
+**The cost.** About 60 bytes for each such frame. In MPEG-TS the track has no language until the keyframe. If two tracks that are listed before a running one begin between the same keyframes, the running one changed its PID, [which has since been fixed](970-sound-that-comes-before-a-jump.md#late-languages-changed-places).
 
 ## What is left
 

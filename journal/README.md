@@ -535,6 +535,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [930. Sound that is far ahead of a ladder's slides](930-sound-far-ahead-of-a-ladders-slides.md)
 - [931. Sound that began between keyframes was lost up to the next](931-sound-that-begins-between-keyframes.md)
 - [932. Two ways to push pictures out of ffmpeg, and neither works](932-pushing-pictures-out-of-ffmpeg.md)
+- [970. Sound that came before a jump kept it open](970-sound-that-comes-before-a-jump.md)
+- [971. Two limits of slide shows that stay](971-two-limits-of-slide-shows.md)
 - [921. A segment that was fetched with another query is not played](921-another-query-is-other-video.md)
 
 ## Bugs of 0.3: the build and the tests

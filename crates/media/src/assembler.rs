@@ -10,7 +10,7 @@ use swarmcast_proto::{Generation, GenerationId};
 use crate::captions::CaptionQueue;
 use crate::frame::{TICKS_PER_S, millis};
 use crate::mp4::{Chunk, Codec, Framer, Init, Kind, Unit};
-use crate::{CaptionPair, Container, MediaTime, TimedEvent};
+use crate::{CaptionPair, Container, MediaTime, TimedEvent, aac};
 
 /// Renditions that reorder frames differently have decoding times this far apart, and no jump.
 const MAX_STEP_TICKS: i64 = millis(250);
@@ -76,8 +76,8 @@ pub struct Assembler {
     ends: [Option<i64>; 2],
     /// When on the timeline the last picture was decoded.
     last_picture: i64,
-    /// When on the timeline the last frame was due of sound that is not as it was declared.
-    last_boxed_sound: Option<i64>,
+    /// Where on the timeline the sound that is not as it was declared has got to.
+    boxed_sound_end: Option<i64>,
     /// Since a gap, no chunk has shown where the leading track is.
     is_unplaced: bool,
     /// The last chunk had no picture, in a stream that has one.
@@ -221,14 +221,19 @@ impl Assembler {
         Some(Placed { chunk, init, is_new_init, offset: self.offset })
     }
 
-    /// Whether a picture at `start` only ends a time in which the sound went on alone. That may have been
+    /// From where the picture ended to where the sound has got to, if that went on alone. That may have been
     /// some chunks ago, since slides that a ladder held can come one after another.
+    fn lone_sound(&self) -> Option<Range<i64>> {
+        let (picture_end, sound_end) = self.ends[0].zip(self.ends[1].max(self.boxed_sound_end))?;
+        let least = if self.is_sound_alone { MAX_STEP_TICKS } else { MAX_SOUND_LEAD_TICKS };
+        (sound_end > picture_end + least).then_some(picture_end..sound_end)
+    }
+
+    /// Whether a picture at `start` only ends a time in which the sound went on alone.
     fn is_bridged(&self, start: i64) -> bool {
-        let ends = self.ends[0].zip(self.ends[1].max(self.last_boxed_sound));
-        let Some((picture_end, sound_end)) = ends else { return false };
-        (self.is_sound_alone || sound_end > picture_end + MAX_SOUND_LEAD_TICKS)
-            && sound_end > picture_end + MAX_STEP_TICKS
-            && (picture_end..sound_end + MAX_SOUND_LAG_TICKS).contains(&(start + self.offset))
+        self.lone_sound().is_some_and(|it| {
+            (it.start..it.end + MAX_SOUND_LAG_TICKS).contains(&(start + self.offset))
+        })
     }
 
     /// Whether the picture begins while the one before is still said to last, and the sound goes on.
@@ -256,7 +261,10 @@ impl Assembler {
                 let shifts = spans.iter().zip(self.ends).filter_map(|(span, end)| {
                     Some(end.unwrap_or(START_TICKS) - span.as_ref()?.start)
                 });
-                self.offset = shifts.max().unwrap_or(0);
+                // Sound that went on alone must not step back either, though this chunk may have none.
+                let next_sound = spans[1].as_ref().unwrap_or(span).start;
+                let after_lone_sound = self.lone_sound().map(|it| it.end - next_sound);
+                self.offset = shifts.chain(after_lone_sound).max().unwrap_or(0);
             }
         } else if self.is_unplaced {
             return false;
@@ -273,8 +281,12 @@ impl Assembler {
         if let Some(last) = chunk.samples.iter().rfind(|it| it.kind == Kind::Video) {
             self.last_picture = last.dts + self.offset;
         }
-        if let Some((_, ticks, _)) = chunk.all_boxed_sound().last() {
-            self.last_boxed_sound = Some(ticks.saturating_add(self.offset).clamp(0, 1 << 56));
+        if let Some((_, ticks, adts)) = chunk.all_boxed_sound().last() {
+            let rate =
+                aac::take_adts(&mut &adts[..]).and_then(|it| it.0).map(|it| it.sample_rate());
+            let samples = i64::from(aac::SAMPLES_PER_FRAME);
+            let len = rate.map_or(0, |it| samples * TICKS_PER_S / i64::from(it));
+            self.boxed_sound_end = Some(ticks.saturating_add(self.offset + len).clamp(0, 1 << 56));
         }
         self.is_unplaced = false;
         true

@@ -691,3 +691,102 @@ fn a_picture_that_comes_back_in_a_chunk_with_no_sound_does_not_move_the_timeline
     let last = ts.as_chunks().0.iter().rev().find_map(|it| Packet(it).dts_and_pts());
     assert_eq!(last.unwrap().1, at(329).unwrap().0 as i64);
 }
+
+#[test]
+fn a_jump_forward_is_closed_though_its_sound_comes_before_its_picture() {
+    let sounds =
+        |numbers: Range<u64>| numbers.flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n)));
+    let picture = |n| pes(VIDEO_PID, n % GOP == 0, at(n), &coded(n % 200));
+    let is_closed = |parts: &[Part]| {
+        let steps_are_short = |times: Vec<i64>| {
+            times.windows(2).all(|it| (1..frame::millis(500)).contains(&(it[1] - it[0])))
+        };
+        [VIDEO_PID, AUDIO_PID].map(|pid| times_in_ts(parts, pid)).into_iter().all(steps_are_short)
+    };
+    for lead in [1, 16] {
+        let before = [ordinary(USUAL, 0..40), sounds(9_000..9_000 + lead).collect()].concat();
+        let frame =
+            |n| [tables(USUAL), picture(n), sounds(n + lead..n + lead + 1).collect()].concat();
+        let after = Vec::from_iter((9_000..9_040).flat_map(frame));
+        let parts = packaged(&[&before[..], &after].concat());
+        assert!(is_closed(&parts), "{lead}");
+        assert_eq!(frames_in_ts(&parts), [80, 80 + lead as usize]);
+        // A ladder's ffmpeg is given that sound, puts out the pictures that it held, and is replaced.
+        let held = (40..45).flat_map(picture).collect();
+        assert!(is_closed(&[[before, held].concat(), after].map(|it| from_ladder(&it)).concat()));
+    }
+}
+
+#[test]
+fn one_frame_of_sound_with_a_wild_timestamp_moves_nothing() {
+    let wild = pes(AUDIO_PID, false, at(200_000), &sound(0));
+    let input = [ordinary(USUAL, 0..25), wild, ordinary(USUAL, 25..60)].concat();
+    for parts in [packaged(&input), from_ladder(&input)] {
+        for pid in [VIDEO_PID, AUDIO_PID] {
+            assert_eq!(
+                times_in_ts(&parts, pid),
+                times_in_ts(&packaged(&ordinary(USUAL, 0..60)), pid)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_moment_of_sound_between_distant_slides_is_kept() {
+    let slide = |n| [tables(USUAL), pes(VIDEO_PID, true, at(n), &coded(0))].concat();
+    let sounds = (0..20).chain(700..710).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n)));
+    let input = [slide(0), sounds.collect(), slide(1_400)].concat();
+    for parts in [packaged(&input), from_ladder(&input)] {
+        assert_eq!(frames_in_ts(&parts), [2, 30]);
+    }
+}
+
+#[test]
+fn sound_does_not_go_back_when_an_encoder_starts_again_after_a_still() {
+    let picture =
+        |n| [tables(USUAL), pes(VIDEO_PID, n % GOP == 0, at(n), &coded(n % 200))].concat();
+    let still = muxed(USUAL, 0..400, |n| picture(n).repeat((n < 20).into()));
+    // The sound over the still was declared, or began after the keyframe.
+    for first in [packaged(&still), late_sound(|n| n < 120)] {
+        // The next encoder's first chunk has sound, or has none yet.
+        for from in [9_000, 9_020] {
+            let next =
+                [(9_000..from).flat_map(picture).collect(), muxed(USUAL, from..9_060, picture)];
+            let times = times_in_ts(&[first.clone(), packaged(&next.concat())].concat(), AUDIO_PID);
+            assert!(
+                times.windows(2).all(|it| (1_900..45_000).contains(&(it[1] - it[0]))),
+                "{from}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_ladder_keeps_the_sound_that_comes_long_before_its_first_slide() {
+    let mut handover = crate::ts::SoundHandover::new(1, false);
+    // Over half an hour, in frames of one packet each.
+    let sounds = Vec::from_iter((0..90_000).flat_map(|n| pes(AUDIO_PID, false, at(n), &sound(n))));
+    let slide = |n| [tables(USUAL), pes(VIDEO_PID, true, at(n), &coded(0))].concat();
+    let output = [sounds, slide(0), slide(18_000)].map(|it| handover.apply(&it)).concat();
+    let [slides, sounds] = frames_in_ts(&from_ladder(&output));
+    assert!(slides == 2 && sounds > 0);
+    assert!(sounds == 90_000, "known issue: {sounds} frames are left");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn slides_with_no_sound_keep_their_times() {
+    let slide = |n| [tables(&USUAL[..1]), pes(VIDEO_PID, true, at(n), &coded(0))].concat();
+    let step = |runs: &[&[u64]]| {
+        let run = |numbers: &&[u64]| {
+            from_ladder(&Vec::from_iter(numbers.iter().copied().flat_map(slide)))
+        };
+        let times = times_in_ts(&Vec::from_iter(runs.iter().flat_map(run)), VIDEO_PID);
+        (times[2] - times[1]) / 1_920
+    };
+    assert_eq!(step(&[&[0, 235, 470]]), 235);
+    // They are 12 s apart, or ffmpeg is replaced between two that are 5 s apart.
+    let steps = [step(&[&[0, 563, 1_126]]), step(&[&[0, 235], &[470]])];
+    assert!(steps == [563, 235], "known issue: {steps:?}");
+}

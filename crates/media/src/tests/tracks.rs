@@ -1,5 +1,7 @@
 //! Events, captions and languages, from the origin's side to each kind of player.
 
+use std::collections::BTreeSet;
+
 use super::*;
 use crate::frame::{Elementary, Frame, Language};
 use crate::packager::Packager;
@@ -149,4 +151,55 @@ fn an_encoders_emsg_of_either_version_reaches_a_browser_and_goes_round_a_transco
     let mut splitter = Splitter::default();
     splitter.push(at_ms(0), &reads.concat()).unwrap();
     assert_eq!(splitter.take_events().len(), 2);
+}
+
+/// Six seconds with a keyframe every two, and languages that each begin at some picture.
+/// Each frame of sound holds its track's number.
+fn late_languages(begin: &[(&[u8; 3], i64)]) -> Vec<u8> {
+    let mut packager = Packager::default();
+    let mut push = |item| packager.push(item).unwrap();
+    push(Elementary::VideoConfig(0, h264::Config::parse(AVC_RECORD).unwrap()));
+    for (track, &(code, _)) in (0..).zip(begin) {
+        push(Elementary::AudioDeclared(track, Language::from_letters(*code).unwrap()));
+    }
+    for n in 0..150 {
+        let frame = |keyframe, data| Frame {
+            came: at_ms(40 * n),
+            dts: 3_600 * n,
+            composition_offset: 0,
+            keyframe,
+            data,
+        };
+        push(Elementary::Video(0, frame(n % 50 == 0, picture(0, n as u32, n % 50 == 0))));
+        for (track, _) in (0..).zip(begin).filter(|(_, it)| n >= it.1) {
+            push(Elementary::AudioConfig(track, aac::Config::parse(AAC_RECORD).unwrap()));
+            push(Elementary::Audio(track, frame(true, vec![track; 9])));
+        }
+    }
+    packager.finish().unwrap();
+    as_ts(&packager.ready).concat()
+}
+
+#[test]
+fn each_track_keeps_one_pid_in_whatever_order_they_begin() {
+    let starts = [0, 60, 70, 110];
+    for codes in [[b"eng", b"deu", b"fra"], [b"eng", b"deu", b"und"], [b"und"; 3]] {
+        for draw in 0..64 {
+            let begin = [0, 1, 2].map(|nth| (codes[nth], starts[draw >> (2 * nth) & 3]));
+            let ts = late_languages(&begin);
+            let sounds =
+                ts.as_chunks().0.iter().filter(|it| (0x101..0x109).contains(&ts::Packet(it).pid()));
+            let pairs = BTreeSet::from_iter(sounds.map(|it| (ts::Packet(it).pid(), it[187])));
+            assert_eq!(pairs.len(), 3, "{begin:?}: {pairs:?}");
+        }
+    }
+}
+
+#[test]
+fn a_map_that_gives_a_late_track_its_language_has_a_new_version() {
+    let ts = late_languages(&[(b"eng", 0), (b"fra", 60), (b"deu", 70)]);
+    let maps = ts.as_chunks().0.iter().map(ts::Packet).filter(|it| it.pid() == 0x1000);
+    let mut maps = Vec::from_iter(maps.map(ts::Packet::payload));
+    maps.dedup();
+    assert!(maps.len() == 4 && maps.windows(2).all(|it| it[0][6] != it[1][6]));
 }

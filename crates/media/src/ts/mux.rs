@@ -62,8 +62,8 @@ pub struct Muxer {
     dts_lead: i64,
     /// The last keyframe was shown no later than it was decoded.
     has_no_delay: bool,
-    /// The language on each PID of sound, if all differ.
-    languages: Vec<Language>,
+    /// The id of the track on each PID of sound, and its language if that tells it from the others.
+    places: Vec<(u32, Option<Language>)>,
     /// The ids of the sound tracks that have begun since the last keyframe, and so are not declared yet.
     late_tracks: Vec<u32>,
 }
@@ -84,7 +84,7 @@ impl Muxer {
         let further_audio =
             audio.get(1..).filter(|it| !it.is_empty()).map(|it| chunk.samples_of(it));
         let has_new_track = self.add_late_tracks(chunk, init, &mut audio);
-        self.note_languages(&audio);
+        self.note_places(&audio);
         let cues = Vec::from_iter(chunk.events().filter(|it| it.scheme == TimedEvent::SCTE35));
         self.has_cues |= !cues.is_empty();
         let are_tables_due = self.last_dts.abs_diff(self.last_tables) >= TABLE_INTERVAL_TICKS;
@@ -153,22 +153,29 @@ impl Muxer {
         self.late_tracks.len() > known
     }
 
-    /// A language keeps its PID when another begins that is listed before it. See journal 824.
-    fn note_languages(&mut self, audio: &[Track]) {
-        let mut languages = Vec::from_iter(audio.iter().map(|it| it.language));
-        if (1..languages.len()).any(|nth| languages[..nth].contains(&languages[nth])) {
-            languages.clear();
-        }
-        languages.sort_by_key(|it| self.place_of(*it).unwrap_or(usize::MAX));
-        self.languages = languages;
-    }
-
-    fn place_of(&self, language: Language) -> Option<usize> {
-        self.languages.iter().position(|&it| it == language)
+    /// A track keeps its PID when another begins that is listed before it. That may change its id, so it
+    /// is known by its language where it can be. See journals 824 and 970.
+    fn note_places(&mut self, audio: &[Track]) {
+        let is_declared = |track: &&Track| !self.late_tracks.contains(&track.id);
+        let count = |language| {
+            audio.iter().filter(is_declared).filter(|it| it.language == language).count()
+        };
+        let mut places = Vec::from_iter(audio.iter().map(|track| {
+            let is_unique = is_declared(&track) && count(track.language) == 1;
+            (track.id, is_unique.then_some(track.language))
+        }));
+        let languages = Vec::from_iter(places.iter().map(|it| it.1).filter(Option::is_some));
+        places.sort_by_key(|&(id, language)| {
+            let is_same = |old: &(u32, _)| {
+                if languages.contains(&old.1) { old.1 == language } else { old.0 == id }
+            };
+            self.places.iter().position(is_same).unwrap_or(usize::MAX)
+        });
+        self.places = places;
     }
 
     fn stream_of(&self, audio: &[Track], nth: usize) -> Stream {
-        Stream::Audio(self.place_of(audio[nth].language).unwrap_or(nth))
+        Stream::Audio(self.places.iter().position(|it| it.0 == audio[nth].id).unwrap_or(nth))
     }
 
     fn write_boxed_sound(
@@ -225,7 +232,10 @@ impl Muxer {
         let association = section(0x00, 0, &[[0, 1], Stream::Map.pid_field()].concat());
         self.packetise(Stream::Association, Vec::new(), &association, out);
         // Each set of streams has a version of its own, so that players notice a change.
-        let version = (audio.len() as u8 ^ 1) | u8::from(self.has_cues) << 4;
+        // Those from 10 to 15 are for maps in which a late track has no language yet.
+        let tracks = audio.len() as u8;
+        let version = if self.late_tracks.is_empty() { tracks ^ 1 } else { 10 + tracks % 6 };
+        let version = version | u8::from(self.has_cues) << 4;
         self.packetise(Stream::Map, Vec::new(), &section(0x02, version, &map), out);
         self.last_tables = self.last_dts;
     }
