@@ -11,6 +11,6 @@
 **What it cost.** A viewer that has yet to play may make one more request when a server restarts. Nothing changes on the wire.
 It altered the draws of the soak of bursts, which now passes and has lost its mark. The bug that the soak showed is not fixed.
 
-**What is left.** A free stream's replies still have no MAC. So a listener can have "full" shown for a moment, and can keep a newcomer waiting if the true answer is lost, or is itself a refusal. It can also forge a verdict after each true one.
+**What is left.** A free stream's replies still have no MAC. So a listener can have "full" shown for a moment, and can keep a newcomer waiting if the true answer is lost, or is itself a refusal. It can also forge a verdict after each true one, though in a simulated swarm of 17 that cost neither a newcomer nor a playing viewer any picture.
 
 **Tests.** `a_listener_cannot_put_a_newcomer_off_in_a_separate_trackers_name`, whose attack is unchanged, and `nor_with_any_verdict_and_a_false_cookie_ahead_of_it`, in `hostile`.

@@ -14,6 +14,7 @@ Comparing whole segments is as sound, and saves as little, but would have viewer
 A site that has both tokens and advertisements in its queries must move its tokens to the path or to cookies. The origin publishes a query only where paths alone would clash, so a query that is the same for everyone needs the option too.
 
 **What is left.** A site that sets the option wrongly is as exposed as before. And the broadcaster's own hosts still count as one, so whoever can choose a path under the playlist's folder on one of them can take a name.
+`nor_can_one_who_is_served_by_another_of_the_broadcasters_hosts` is marked. No fix was tried.
 
 **Tests.** "an advertisement that copies the compared bytes is not played either", in `web/test/hls-loader.test.js`, has the same advertisement, now under five kinds of name.
 The tests of the comparison, and the browser tests whose viewers have tokens in their queries, now set the option. The packaged example's test has its token only in the path, and so runs without it.

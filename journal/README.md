@@ -537,6 +537,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [932. Two ways to push pictures out of ffmpeg, and neither works](932-pushing-pictures-out-of-ffmpeg.md)
 - [970. Sound that came before a jump kept it open](970-sound-that-comes-before-a-jump.md)
 - [971. Two limits of slide shows that stay](971-two-limits-of-slide-shows.md)
+- [950. A jump that the sound made first was left open](950-a-jump-that-the-sound-makes-first.md)
+- [951. A ladder lost its sound once that had gone back](951-sound-that-went-back-was-lost-for-good.md)
 - [921. A segment that was fetched with another query is not played](921-another-query-is-other-video.md)
 
 ## Bugs of 0.3: the build and the tests

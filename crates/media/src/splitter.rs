@@ -2,6 +2,7 @@
 //!
 //! That is what it takes to feed a transcoder, to restart it, and to match its output to its input.
 
+use std::collections::BTreeMap;
 use std::mem;
 
 use swarmcast_proto::Instant;
@@ -14,6 +15,8 @@ use crate::{Container, InputError, TimedEvent, flv, h264};
 
 /// A longer step between frames is a jump in the timestamps.
 const MAX_STEP_TICKS: i64 = millis(10_000);
+/// Sound that goes back by more than this has jumped.
+const MAX_SOUND_OVERLAP_TICKS: i64 = millis(2_000);
 /// FLV that has this many tags of sound before any picture is taken to have none.
 const PROBE_TAGS: usize = 60;
 /// Its sound has stopped once the picture is this far ahead.
@@ -76,6 +79,10 @@ pub struct Splitter {
     last_dts: Option<MediaTime>,
     /// When the first and the last piece came since that frame. The sound may go on through a long still.
     still: Option<(Instant, Instant)>,
+    /// When the last frame of each sound track was due, since the last discontinuity.
+    last_sounds: BTreeMap<u16, MediaTime>,
+    /// ffmpeg would put out none of that sound until it had made up the jump. See journal 951.
+    has_sound_gone_back: bool,
     has_started: bool,
 }
 
@@ -99,7 +106,8 @@ struct Unchecked {
     start: Option<Vec<u8>>,
     times: Vec<(i64, i64)>,
     cuts: Vec<usize>,
-    sounds: Vec<u16>,
+    /// Each track with its frame's time, if that is given.
+    sounds: Vec<(u16, Option<i64>)>,
     has_new_tracks: bool,
 }
 
@@ -200,7 +208,7 @@ impl Splitter {
         Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks }: Unchecked,
     ) -> Piece {
         self.has_started |= start.is_some();
-        let mut is_discontinuity = has_new_tracks;
+        let mut is_discontinuity = has_new_tracks || (start.is_some() && self.has_sound_gone_back);
         for dts in times.iter().map(|&(dts, _)| MediaTime(dts)) {
             let still = self.still.take().map_or(0, |(first, last)| (last - first).as_millis());
             let step = dts.ticks_after(self.last_dts.replace(dts).unwrap_or(dts));
@@ -209,6 +217,14 @@ impl Splitter {
         if times.is_empty() {
             self.still.get_or_insert((came, came)).1 = came;
         }
+        if is_discontinuity {
+            (self.last_sounds, self.has_sound_gone_back) = Default::default();
+        }
+        for (track, due) in sounds.iter().filter_map(|&(it, due)| Some((it, MediaTime(due?)))) {
+            let last = self.last_sounds.insert(track, due).unwrap_or(due);
+            self.has_sound_gone_back |= last.ticks_after(due) > MAX_SOUND_OVERLAP_TICKS;
+        }
+        let sounds = sounds.into_iter().map(|(track, _)| track).collect();
         let frames = times.into_iter().map(|(_, pts)| MediaTime(pts)).collect();
         let lacks_picture = matches!(&self.state, State::Flv(flv) if flv.last_picture.is_none());
         Piece { came, bytes, start, frames, cuts, sounds, lacks_picture, is_discontinuity }
@@ -260,7 +276,9 @@ impl TsSplitter {
                 let (Some(tracks), pid) = (&self.tracks, packet.pid()) else { break };
                 times.extend(packet.dts_and_pts().filter(|_| pid == tracks.leading.1));
                 cuts.resize(times.len(), nth * ts::PACKET_BYTES);
-                sounds.extend(tracks.sounds.iter().map(|it| it.1).find(|&it| it == pid));
+                if tracks.sounds.iter().any(|it| it.1 == pid) {
+                    sounds.push((pid, packet.dts_and_pts().map(|(dts, _)| dts)));
+                }
             }
             let leading = self.tracks.as_ref().map_or((0, 0), |it| it.leading);
             let start = self.parameter_sets.push(&bytes, keyframe, leading);
@@ -327,7 +345,7 @@ impl FlvSplitter {
                         if mem::take(&mut self.owes_audio_config) {
                             bytes.clone_from(&self.audio_config);
                         }
-                        (self.last_sound, sounds) = (Some(tag.dts), vec![0]);
+                        (self.last_sound, sounds) = (Some(tag.dts), vec![(0, Some(tag.dts))]);
                         self.audio_tags += 1;
                     }
                     if tag.is_video()

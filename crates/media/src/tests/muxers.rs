@@ -446,6 +446,50 @@ fn a_ladders_slides_keep_their_times_and_all_their_sound_whenever_that_begins_or
     }
 }
 
+#[test]
+fn a_jump_forward_is_closed_though_the_sound_makes_it_first() {
+    // Each picture lasts two frames of sound, so the jump comes both after a picture and between two frames.
+    for (jump, lead) in [1_400, 170_000].into_iter().flat_map(|it| (0..30).map(move |n| (it, n))) {
+        let frame = |n: u64| {
+            let [picture_at, sound_at] =
+                [n, n + lead].map(|it| at(n + jump * u64::from(it >= 100)));
+            let picture = pes(VIDEO_PID, n.is_multiple_of(20), picture_at, &coded(n / 2));
+            let sound = pes(AUDIO_PID, false, sound_at, &sound(n));
+            [tables(USUAL), picture.repeat(n.is_multiple_of(2).into()), sound].concat()
+        };
+        let [before, after] = [0..100, 100..200].map(|it| Vec::from_iter(it.flat_map(frame)));
+        // A ladder has a new ffmpeg from the picture's jump on.
+        let ladder = [from_ladder(&before), from_ladder(&after)].concat();
+        for (kind, parts) in [("plain", packaged(&[before, after].concat())), ("ladder", ladder)] {
+            let times = times_in_ts(&parts, VIDEO_PID);
+            let longest = times.windows(2).map(|it| it[1] - it[0]).max();
+            assert_eq!(times.len(), 100);
+            assert!(longest < Some(9_000), "{kind}, {jump}, {lead}: {longest:?}");
+        }
+    }
+}
+
+#[test]
+fn a_transcoder_starts_afresh_at_the_keyframe_after_its_sound_has_gone_back() {
+    let restarts = |picture_at: fn(u64) -> u64, sound_at: fn(u64) -> u64| {
+        let frame = |n: u64| {
+            let picture = pes(VIDEO_PID, n.is_multiple_of(GOP), at(picture_at(n)), &coded(n));
+            [tables(USUAL), picture, pes(AUDIO_PID, false, at(sound_at(n)), &sound(n))].concat()
+        };
+        let input = Vec::from_iter((0..60).flat_map(frame));
+        let pieces = crate::Splitter::default().push(at_ms(0), &input).unwrap();
+        let firsts = pieces.iter().filter(|it| it.is_discontinuity).map(|it| it.frames[0].ticks());
+        Vec::from_iter(firsts.map(|ticks| (ticks - 90_000) / 1_920 % 1_000))
+    };
+    fn goes_back<const AT: u64>(n: u64) -> u64 {
+        n + 3_000 * u64::from(n < AT)
+    }
+    assert_eq!(restarts(goes_back::<20>, goes_back::<25>), [0, 20, 30], "the sound lags");
+    assert_eq!(restarts(|n| n, |n| n + 3_000 * u64::from(n == 25)), [0, 30], "a stray time");
+    assert_eq!(restarts(goes_back::<20>, goes_back::<20>), [0, 20]);
+    assert_eq!(restarts(goes_back::<20>, goes_back::<15>), [0, 20]);
+}
+
 /// A keyframe every 100 pictures. The sound begins between the second and the third.
 fn late_sound(has_picture: fn(u64) -> bool) -> Vec<Part> {
     let frame = |n: u64| {
@@ -469,6 +513,51 @@ fn sound_that_begins_between_keyframes_is_whole_in_mpeg_ts() {
         let map = before.filter(|it| it.pid() == 0x1000).last().unwrap();
         assert!(map.sound_streams().eq([(AAC, AUDIO_PID)]), "it is listed before it comes");
     }
+}
+
+#[test]
+fn the_map_that_gives_a_late_tracks_language_has_a_new_version() {
+    let mut packager = packager::Packager::default();
+    let mut push = |item| packager.push(item).unwrap();
+    push(Elementary::VideoConfig(0, h264::Config::parse(AVC_RECORD).unwrap()));
+    push(Elementary::AudioDeclared(0, crate::frame::Language::from_letters(*b"fra").unwrap()));
+    for n in 0..250 {
+        let frame = |keyframe, data| Frame {
+            came: at_ms(0),
+            dts: 1_920 * n,
+            composition_offset: 0,
+            keyframe,
+            data,
+        };
+        push(Elementary::Video(0, frame(n % 100 == 0, picture(0, 0, n % 100 == 0))));
+        if n >= 130 {
+            push(Elementary::AudioConfig(0, aac::Config::parse(AAC_RECORD).unwrap()));
+            push(Elementary::Audio(0, frame(true, vec![0; 20])));
+        }
+    }
+    let ts = as_ts(&packager.ready).concat();
+    let maps = ts.as_chunks().0.iter().filter(|it| Packet(it).pid() == 0x1000);
+    // Each section follows the packet's header and a pointer.
+    let mut maps = Vec::from_iter(maps.map(|it| &it[5..]));
+    maps.dedup();
+    assert_eq!(maps.len(), 3, "no sound, sound, and sound with its language");
+    assert!(maps.windows(2).all(|it| it[0][5] != it[1][5]), "players go by the version");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn sound_that_lags_behind_a_short_jump_back_is_not_put_seconds_late() {
+    let longest_step = |back: u64| {
+        let frame = |n: u64| {
+            let [picture_at, sound_at] = [100, 110].map(|it| at(n + back * u64::from(n < it)));
+            let picture = pes(VIDEO_PID, n.is_multiple_of(GOP), picture_at, &coded(n));
+            [tables(USUAL), picture, pes(AUDIO_PID, false, sound_at, &sound(n))].concat()
+        };
+        let times = times_in_ts(&packaged(&Vec::from_iter((0..200).flat_map(frame))), AUDIO_PID);
+        times.windows(2).map(|it| it[1].abs_diff(it[0])).max().unwrap()
+    };
+    assert!(longest_step(1_400) < 45_000, "a jump of 30 s only leaves a short gap");
+    assert!(longest_step(375) < 45_000, "known issue: one of 8 s does not");
 }
 
 #[test]

@@ -111,6 +111,18 @@ fn nor_can_an_advertiser_whom_the_matchs_own_host_serves() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn nor_can_one_who_is_served_by_another_of_the_broadcasters_hosts() {
+    let stitcher = "https://stitcher.example/token/live";
+    let input = format!("{stitcher}/master.m3u8").parse().unwrap();
+    let mut follower = Follower(Cursor::new(&input, &ROOT.parse().unwrap()));
+    let text = segments("N.ts", 0..2);
+    assert_eq!(follower.see(0, &text), ["1.ts"]);
+    let names = follower.see(4, &format!("{text}{BREAK}#EXTINF:4,\n{stitcher}/9.ts\n"));
+    assert_ne!(names, ["9.ts"], "known issue: the two hosts count as one");
+}
+
+#[test]
 fn advertisements_that_fill_the_playlist_are_not_taken_for_the_match() {
     let mut follower = Follower::new();
     follower.see(0, &segments("N.ts?from=match", 0..3));
