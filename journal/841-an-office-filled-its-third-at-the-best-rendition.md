@@ -23,7 +23,7 @@ Lending a network more than its third would have met the old test too, but the d
 **What is left.** On seeds 63 and 67 the office arrives within 20 s, and its last viewers wait for 16 and 30 s. The first few take the best rendition, and what they drew counts against the network for 10 s after they have stepped down.
 The origin's own port has little room just then, since a growing swarm comes before leases. Keeping back more of the third for arrivals made no clear difference: 97.9% and 98.5%.
 
-**The tests** are `an_office_keeps_the_last_of_its_third_for_the_lowest_rendition` and `so_does_one_office_that_is_half_of_the_audience`. The second runs the old workload, as the family `office`, with its old limits: 99%, which one run of six may miss. With this fix alone two missed. In the last row one does, and another only just passes, so the test has no margin.
+**The tests** are `an_office_keeps_the_last_of_its_third_for_the_lowest_rendition` and `so_does_one_office_that_is_half_of_the_audience`. The second runs the old workload, as the family `office`, with its old limits: 99%, which one run of six may miss. With this fix alone two missed. In the last row one does, and another only just passes, so the test has no margin. [A later fix made it miss more often](961-what-the-wait-for-input-costs.md#an-office-waits-longer), and it is now marked as expected to fail.
 `swarm/scenarios/an_office_that_comes_at_once_waits.toml` shows such a miss, and is listed as a known issue.
 
 `small_leases_that_are_raised_do_not_take_the_room_that_is_kept_for_renewals` again fills over half of an edge, now from four prefixes.

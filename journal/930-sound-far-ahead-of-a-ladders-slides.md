@@ -16,7 +16,7 @@ Each case was sent by UDP once before and twice after, with the same result, and
 - Only 1 MB of sound, about a minute, could wait for the first picture. Beyond that it went on, to where nothing is read yet.
 - A viewer or an export closed a step of over 10 s between pictures, unless the very last chunk had been sound alone.
 
-**The fixes.** One ffmpeg's timestamps never go back, so the packager keeps all of a ladder's sound that is ahead. That replaces the rule for the first sound, and [has since been given a limit](950-a-jump-that-the-sound-makes-first.md).
+**The fixes.** One ffmpeg's timestamps never go back, so the packager keeps all of a ladder's sound that is ahead. That replaces the rule for the first sound, and [has since been given a limit](970-sound-that-comes-before-a-jump.md).
 16 MB may wait for the first picture. A picture stays where it is if the sound has got there first, and is over 5 s ahead of the last picture.
 
 Two losses with no ladder were found on the way. Sound that came back over 10 s into a still lost its first 2 s, so sound that goes on alone is now always kept.

@@ -562,3 +562,4 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [882. Three tests that failed now and then](882-three-tests-that-failed-now-and-then.md)
 - [880. A burst was taken for a lie](880-a-burst-was-taken-for-a-lie.md)
 - [883. A punch that overtook the tracker's answer](883-a-punch-that-overtook-the-answer.md)
+- [980. One viewer resumed late after a slow uplink](980-one-viewer-resumed-late.md)
