@@ -64,7 +64,7 @@ lint:
 	scripts/spec.py --check
 	scripts/links.py
 	scripts/layers.py
-	audit/known_issues.py --check
+	scripts/lists.py --check
 	$(CARGO) clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
 	CHECK=1 scripts/cross.sh x86_64-pc-windows-gnu --target-dir target/lint --package swarmcast --package swarmcast-ffi
 
@@ -228,10 +228,10 @@ programs:
 	@scripts/setup.sh
 	@$(CARGO) build --locked --workspace --bins $(if $(filter release,$(PROFILE)),--release)
 
-# Brings the README's known issues up to date with audit/known-issues.toml.
-.PHONY: known-issues
-known-issues:
-	audit/known_issues.py
+# Writes the lists of known issues, of unreleased changes and of the journal's entries, from one file for each item.
+.PHONY: lists
+lists:
+	scripts/lists.py
 
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build

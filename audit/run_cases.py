@@ -1,6 +1,6 @@
 """Runs the scripts and scenarios of audit/cases, each of which shows one bug. `make cases` runs this.
 
-Those that known-issues.toml lists must show their bug, and all the others must not. See cases/README.md.
+Those that known-issues/ lists must show their bug, and all the others must not. See cases/README.md.
 """
 
 import argparse
@@ -63,7 +63,7 @@ def run(program, folder, words, jobs):
     counts = Counter(word for word, _ in verdicts)
     print(", ".join(f"{count} {word}" for word, count in counts.items()) + f". The logs are in {folder}.")
     if counts["FIXED"]:
-        print("A case that is FIXED no longer shows its bug. Check that its fault still happens, and take it out of audit/known-issues.toml.")
+        print("A case that is FIXED no longer shows its bug. Check that its fault still happens, and take it out of audit/known-issues/.")
     return all(is_acceptable for _, is_acceptable in verdicts)
 
 

@@ -7,7 +7,7 @@ They cannot all be fixed at once, and a failing test for each would keep `make t
 
 ## What was chosen
 
-[One list](../audit/known-issues.toml) gives each open bug a sentence for users, and its tests. [CONTRIBUTING.md](../CONTRIBUTING.md#known-issues) says how to use it.
+[One list](../audit/known-issues) gives each open bug a sentence for users, and its tests. [CONTRIBUTING.md](../CONTRIBUTING.md#known-issues) says how to use it.
 
 | Choice | Instead of | Why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Old pictures that no program can remove
 
-[Three bugs](385-old-pictures-that-remain.md) still let old video be seen. This entry goes through what was left to try. All three stay [known issues](../README.md#known-issues), the last [only in part](701-a-twin-for-picture-in-picture.md).
+[Three bugs](385-old-pictures-that-remain.md) still let old video be seen. This entry goes through what was left to try. All three stay [known issues](../docs/known-issues.md), the last [only in part](701-a-twin-for-picture-in-picture.md).
 
 ## A browser that wakes
 

@@ -563,3 +563,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [880. A burst was taken for a lie](880-a-burst-was-taken-for-a-lie.md)
 - [883. A punch that overtook the tracker's answer](883-a-punch-that-overtook-the-answer.md)
 - [980. One viewer resumed late after a slow uplink](980-one-viewer-resumed-late.md)
+
+## Since release 0.4
+
+<!-- Made by `make lists`. -->
+
+
+<!-- End of the list. -->
