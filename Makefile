@@ -38,8 +38,8 @@ demo-hls: web
 # The tests come last, and the browsers have the machine to themselves.
 test:
 	@scripts/setup.sh chromium ffmpeg firefox kotlin linters namespaces nginx players prometheus \
-		pebble recent-ffmpeg routers shaka-packager strace web windows
-	$(MAKE) --jobs --output-sync lint web-lint licences bindings test-programs
+		pebble recent-ffmpeg routers script-linters shaka-packager strace web windows
+	$(MAKE) --jobs --output-sync lint new-lint web-lint licences bindings test-programs
 	$(MAKE) --jobs --output-sync --keep-going --assume-old=bindings live-test simulated-test
 	$(MAKE) --assume-old=browser-rig browser-test
 
@@ -57,7 +57,7 @@ simulated-test:
 	. scripts/rust-path.sh && nice -n 19 cargo test --workspace --locked --no-fail-fast $(addprefix --test=,$(SIMULATED))
 
 # Clippy has a folder of its own, so that it does not queue for the other builds' lock.
-.PHONY: lint web-lint test-programs
+.PHONY: lint new-lint web-lint test-programs
 lint:
 	@scripts/setup.sh linters namespaces windows
 	$(CARGO) fmt --all --check
@@ -67,6 +67,11 @@ lint:
 	scripts/lists.py --check
 	$(CARGO) clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
 	CHECK=1 scripts/cross.sh x86_64-pc-windows-gnu --target-dir target/lint --package swarmcast --package swarmcast-ffi
+
+# Python and JavaScript, but for the files that scripts/lint/exempt.txt lists.
+new-lint:
+	@scripts/setup.sh script-linters
+	scripts/lint/check.py
 
 web-lint: web
 	cd web && npm run lint
