@@ -57,7 +57,7 @@ A lease costs a round trip that plain HLS does not have. So small a crowd leaves
 
 ## A small swarm that collapses
 
-With sixteen viewers on an idle machine, four runs of nine played only 65 to 98% ([results](../docs/results/0.2/real.md#sixteen-browsers)). Without the edge, none skipped.
+With sixteen viewers on an idle machine, four runs of nine played only 65 to 98% ([results](1005-real-results-of-0.1-and-0.2.md#sixteen-browsers)). Without the edge, none skipped.
 In a bad run nginx refused over half of all requests. Most are ranges of a few kB, which its limit prices as whole objects, and a viewer that is refused leaves the edge alone for up to 8 s.
 We took that for the cause. These runs shared their machine with other work:
 

@@ -1,6 +1,6 @@
 # What 150 real browsers found
 
-[The results](../docs/results/0.2/real.md) have the figures. Once real tabs were playing, most matched the forecast closely: 14 parents each in both, and a median
+[The results](1005-real-results-of-0.1-and-0.2.md) have the figures. Once real tabs were playing, most matched the forecast closely: 14 parents each in both, and a median
 lag of 0.76 s against 0.71. The gaps were four things that the simulator does not have.
 
 ## Calls had lost their IPv6 address

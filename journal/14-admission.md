@@ -56,7 +56,7 @@ With a supply of 1.2:
 pushes into slower pulls. The margin belongs in admission, where it is shared by all.
 
 We stopped at 0.86, and then added the allowance for small swarms, which costs about 0.03 of `served`
-at this size. [The curve](../docs/results/0.2/README.md#served-against-supply) therefore lies well under its
+at this size. [The curve](1004-simulated-results-of-0.1-and-0.2.md#served-against-supply) therefore lies well under its
 bound between supplies of 1.0 and 1.4. The bound assumes a wire cost of 1.14 and every uplink full all
 the time; we pay 1.21 and fill about 85%. The rest absorbs keyframes, cross traffic and churn.
 

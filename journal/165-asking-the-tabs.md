@@ -1,6 +1,6 @@
 # 165. Asking the tabs what they decided
 
-**The problem.** Sixteen real tabs with an edge [sometimes collapsed](103-real-caches.md#a-small-swarm-that-collapses), and [sixty](../docs/results/0.2/real.md) waited three times as long as the forecast. The lab showed neither,
+**The problem.** Sixteen real tabs with an edge [sometimes collapsed](103-real-caches.md#a-small-swarm-that-collapses), and [sixty](1005-real-results-of-0.1-and-0.2.md) waited three times as long as the forecast. The lab showed neither,
 and we had reasoned about both from totals. The core says why it does things, but a tab throws that away. So we built one that prints it, and had the origin print its leases. One run showed more than all our guesses.
 
 ## Half of the origin for one tab

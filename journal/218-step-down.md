@@ -53,7 +53,7 @@ Those who came first kept a quality of 0.81 to 0.84, where the scenario expects 
 | 0.6 s | None | 0.85, 0.82 | 0.81 to 0.84 | `ladder` held 100 runs of 100, and `slump` 99 |
 | 0.6 s | 2 | 0.92, 0.90 | | |
 | 0.6 s | 4 | 0.91, 0.88 | | |
-| **0.9 s** | **2** | 0.94, 0.92 | 0.92 to 0.94 | See [the results](../docs/results/README.md#everyday-broadcasts) |
+| **0.9 s** | **2** | 0.94, 0.92 | 0.92 to 0.94 | See [the results](1006-simulated-results-of-0.3-and-0.4.md#everyday-broadcasts) |
 | 1.2 s | 2 | | 0.93 to 0.95 | `ladder` held 83 runs of 88, and `slump` 84 |
 | 1.5 s | None | 0.95, 0.92 | | One full run of two collapsed for a while, and served 0.968 |
 

@@ -43,7 +43,7 @@ Browsers did well. Through kills, pauses, cuts and a swinging rate, both makes w
 
 ## The second round
 
-Someone who had written neither the program nor the audit repeated it, after each batch of fixes. [The promises](../docs/promises.md#other-recent-runs) lists those runs.
+Someone who had written neither the program nor the audit repeated it, after each batch of fixes. [The promises](1003-verdicts-on-0.3-and-0.4.md#runs-of-the-audit) lists those runs.
 Causes were looked for in the records, and in shortened copies with one fault and debug logs.
 
 | Fault | Copies that showed it | Cause | Now |

@@ -568,5 +568,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 <!-- Made by `make lists`. -->
 
+- [1002. A short manual, and lists made from files](1002-a-short-manual.md)
+- [1003. The verdicts on releases 0.3 and 0.4](1003-verdicts-on-0.3-and-0.4.md)
+- [1004. Simulated results of releases 0.1 and 0.2](1004-simulated-results-of-0.1-and-0.2.md)
+- [1005. Real results of releases 0.1 and 0.2](1005-real-results-of-0.1-and-0.2.md)
+- [1006. Simulated results of releases 0.3 and 0.4](1006-simulated-results-of-0.3-and-0.4.md)
 
 <!-- End of the list. -->
