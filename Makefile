@@ -238,6 +238,16 @@ programs:
 lists:
 	scripts/lists.py
 
+# make storm RATE=n DURATION=s CORES=n [TRACKERS=n] [STANDBY=1] [PAGE=1] [PAID=1] [KILL=origin|tracker] [LOSS=0.05]
+# [ROUND_TRIP_MS=100] [REPORT=file] [PROGRAM=file] [OPTIONS=...]: a crowd joins real servers. See docs/contributor/storm.md.
+.PHONY: storm
+storm: web build
+	@scripts/setup.sh chromium ffmpeg namespaces
+	target/release/swarmcast-lab storm run --player web/dist $(RATE:%=--rate %) $(DURATION:%=--duration %) $(CORES:%=--cores %) \
+		$(TRACKERS:%=--trackers %) $(KILL:%=--kill %) $(LOSS:%=--loss %) $(ROUND_TRIP_MS:%=--round-trip-ms %) \
+		$(if $(STANDBY:0=),--standby) $(if $(PAGE:0=),--page) $(if $(PAID:0=),--paid) \
+		$(if $(REPORT),--report "$(REPORT)") $(if $(PROGRAM),--program "$(PROGRAM)") $(OPTIONS)
+
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build
 	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)

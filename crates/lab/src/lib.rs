@@ -17,6 +17,8 @@ pub mod scenario;
 pub mod sim;
 pub mod soak;
 pub mod source;
+#[cfg(target_os = "linux")]
+pub mod storm;
 pub mod wiretap;
 
 pub mod stand_in;

@@ -56,6 +56,10 @@ enum Command {
     /// Carry IP packets between the rig's machines, with the scenario's delay and loss
     #[cfg(target_os = "linux")]
     Tunnel(rig::tunnel::Options),
+    /// Send a crowd of scripted browsers to real servers, while whole viewers watch
+    #[cfg(target_os = "linux")]
+    #[command(subcommand)]
+    Storm(swarmcast_lab::storm::Command),
     /// Simulate many small swarms under random faults, and say how to replay any that fails
     Soak(soak::Options),
     /// Print the scenario that `soak` draws from a seed
@@ -107,6 +111,8 @@ fn main() -> ExitCode {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => job::complain(&*error, job::Outcome::Failed).into(),
         },
+        #[cfg(target_os = "linux")]
+        Command::Storm(command) => command.execute().into(),
         Command::Soak(options) => {
             let failed = soak::run(&options, |failure| println!("{failure}"));
             println!("{failed} of {} seeds failed", options.count);

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use crate::edge::object::records;
 pub use crate::fidelity::{Fidelity, Signatures};
+pub use crate::viewer::scripted::{ScriptedAction, ScriptedViewer};
 
 /// How many bytes `range` of an `object` would be if its blocks were whole.
 pub fn object_len(object: &[u8], range: Range<usize>) -> usize {

@@ -12,7 +12,7 @@ const MOST_RETRIES: u32 = 30;
 /// A lease is renewed when this much of it is left: time for a TLS handshake from far away.
 const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
 
-pub(super) struct Lease {
+pub(in crate::viewer) struct Lease {
     holder: u32,
     /// The latest. It stays when it has run out, as the bucket's terms.
     grant: Option<Grant>,

@@ -1,0 +1,128 @@
+//! What each part writes down for the report.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::Histogram;
+
+/// A server, as seen from outside its process.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ServerRecord {
+    /// Processor time from the first arrival to the end.
+    pub cpu_s: f64,
+    /// The mean number of cores in use in the second half of the arrivals, or else before it was killed.
+    pub cores: f64,
+    /// The most IP bytes in any sliding second, as a share of the cap.
+    pub peak: f64,
+    pub most_descriptors: u64,
+    pub most_memory_mb: u64,
+    /// The share of UDP datagrams that the kernel dropped because the server did not read them.
+    pub udp_dropped: f64,
+    /// How often it took over from the other origin.
+    pub takeovers: usize,
+    /// It ended by itself.
+    pub crashed: bool,
+}
+
+/// What one whole viewer played from the first arrival to the end.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WatcherRecord {
+    /// It had begun to play before the crowd came.
+    pub was_watching: bool,
+    /// Generations.
+    pub played: u64,
+    pub missed: u64,
+    pub longest_still_s: f64,
+    /// The hash of each generation that it played, by number.
+    pub hashes: BTreeMap<String, String>,
+    pub violations: Violations,
+}
+
+/// Counts, each of which must be 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violations {
+    pub out_of_order: u64,
+    pub too_late: u64,
+    pub unreported_skip: u64,
+    pub over_cap: u64,
+    pub reissued: u64,
+    pub crashed: u64,
+}
+
+impl Violations {
+    pub fn add(&mut self, other: Self) {
+        self.out_of_order += other.out_of_order;
+        self.too_late += other.too_late;
+        self.unreported_skip += other.unreported_skip;
+        self.over_cap += other.over_cap;
+        self.reissued += other.reissued;
+        self.crashed += other.crashed;
+    }
+}
+
+/// Something that scripted browsers count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Count {
+    Arrived,
+    // Browsers that reached each step within the limit.
+    Loaded,
+    Admitted,
+    HadTime,
+    HadStunAnswer,
+    Joined,
+    JoinedByLease,
+    /// Of those that arrived in the second half.
+    JoinedInSecondHalf,
+    /// At the end they had joined, but lacked the time of the origin that was broadcasting.
+    LeftWithoutTime,
+    // What they sent and got.
+    PageVisits,
+    ToldToComeBack,
+    SocketsTried,
+    SocketsOpened,
+    MessagesSent,
+    MessagesReceived,
+    SignalsSent,
+    PeerConnections,
+    StunRequests,
+    StunAnswers,
+    /// This machine could not make a socket or send a datagram.
+    LocalErrors,
+}
+
+/// How some scripted browsers fared.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CrowdRecord {
+    pub counts: BTreeMap<Count, u64>,
+    /// From arrival to joining, which is infinite for those that never did.
+    pub join_times: Histogram,
+    /// How many joined within the limit, by the second in which they arrived.
+    pub joined_by_second: BTreeMap<i64, u64>,
+    /// How late the generator was for each millisecond's work.
+    pub lateness: Histogram,
+    pub cpu_s: f64,
+    pub processes: usize,
+}
+
+impl CrowdRecord {
+    pub fn count(&mut self, what: Count, more: u64) {
+        *self.counts.entry(what).or_default() += more;
+    }
+
+    pub fn get(&self, what: Count) -> u64 {
+        self.counts.get(&what).copied().unwrap_or(0)
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.counts.iter().for_each(|(&what, &more)| self.count(what, more));
+        for (&second, more) in &other.joined_by_second {
+            *self.joined_by_second.entry(second).or_default() += more;
+        }
+        self.join_times.merge(&other.join_times);
+        self.lateness.merge(&other.lateness);
+        self.cpu_s += other.cpu_s;
+        self.processes += other.processes;
+    }
+}

@@ -1,0 +1,155 @@
+//! A namespace for each server and watcher. This process's own routes between them, and holds the crowd.
+//!
+//! The addresses look public, because servers ration by prefix only those that do.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use ipnet::Ipv4Net;
+
+use super::link::{Conditions, Links};
+use crate::storm::meter;
+use crate::storm::part::{Part, Server};
+use crate::storm::plan::Plan;
+use crate::storm::process::{self, Process};
+
+/// It has 262,144 prefixes of 24 bits.
+pub const CROWD: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(16, 0, 0, 0), 6);
+const ROUTER: Ipv4Addr = Ipv4Addr::new(11, 255, 0, 1);
+const PORT: u16 = 7350;
+/// One pair of TUN devices carries the packets of this many arrivals a second.
+const RATE_PER_DEVICE: u32 = 500;
+const MOST_DEVICES: u32 = 16;
+/// In packets. It holds what comes while a link's thread waits for a core.
+const TUN_QUEUE: usize = 50_000;
+
+pub fn server_address(server: Server) -> SocketAddrV4 {
+    let number = match server {
+        Server::Origin => 0,
+        Server::Standby => 1,
+        Server::Tracker(index) => 2 + index as u8,
+    };
+    SocketAddrV4::new(Ipv4Addr::new(11, 0, number, 1), PORT)
+}
+
+struct Host {
+    part: Part,
+    /// Keeps the namespace in being.
+    holder: Process,
+    interfaces: Vec<String>,
+}
+
+impl Host {
+    fn new(part: Part) -> Result<Self> {
+        let mut command = Command::new("unshare");
+        command.args(["--net", "sh", "-c", "echo && exec sleep infinity"]);
+        let mut holder = Process::start(command.stdout(Stdio::piped()))?;
+        let mut output = holder.0.stdout.take().expect("it is piped");
+        output.read_exact(&mut [0]).context("cannot make a network namespace")?;
+        Ok(Self { part, holder, interfaces: Vec::new() })
+    }
+
+    fn command(&self, program: &str) -> Command {
+        let mut command = Command::new("nsenter");
+        command.args(["--net", "--target", &self.holder.0.id().to_string(), program]);
+        command
+    }
+
+    fn ip(&self, arguments: &str) -> Result<()> {
+        process::run(self.command("ip").args(arguments.split(' ')))
+    }
+}
+
+fn ip(arguments: &str) -> Result<()> {
+    process::run(Command::new("ip").args(arguments.split(' ')))
+}
+
+pub struct Network {
+    hosts: Vec<Host>,
+    links: Links,
+}
+
+impl Network {
+    pub fn build(plan: &Plan, conditions: Conditions) -> Result<Self> {
+        // The table has a heading, and a line for each route.
+        let routes = fs::read_to_string("/proc/net/route")?;
+        ensure!(routes.lines().count() <= 1, "this network namespace is not a new one");
+        ip("link set lo up")?;
+        ip(&format!("address add {ROUTER} dev lo"))?;
+        ip(&format!("route add local {CROWD} dev lo"))?;
+        fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        let mut network = Self { hosts: Vec::new(), links: Links::new(conditions, CROWD) };
+        for (number, part) in plan.parts().into_iter().enumerate() {
+            let (address, rate) = match part {
+                Part::Server(server) => (*server_address(server).ip(), plan.load.rate),
+                Part::Watcher(..) => (Ipv4Addr::new(12, (number >> 8) as u8, number as u8, 1), 1),
+                Part::Crowd(_) => continue,
+            };
+            let mut host = Host::new(part)?;
+            host.ip("link set lo up")?;
+            if conditions.is_perfect() {
+                join_directly(&mut host, address)?;
+            } else {
+                let devices = rate.div_ceil(RATE_PER_DEVICE).min(MOST_DEVICES);
+                join_by_links(&mut host, address, devices, &network.links)?;
+            }
+            network.hosts.push(host);
+        }
+        Ok(network)
+    }
+
+    fn host(&self, part: Part) -> Option<&Host> {
+        self.hosts.iter().find(|host| host.part == part)
+    }
+
+    /// Runs `program` where `part` belongs.
+    pub fn command(&self, part: Part, program: &str) -> Command {
+        self.host(part).map_or_else(|| Command::new(program), |host| host.command(program))
+    }
+
+    pub fn interfaces(&self, part: Part) -> &[String] {
+        self.host(part).map_or(&[], |host| &host.interfaces)
+    }
+
+    /// How the network failed to behave as it was asked to, if it did.
+    pub fn doubts(&self) -> Result<Vec<String>> {
+        let mut overflowed = 0;
+        for pid in self.hosts.iter().map(|it| it.holder.0.id()).chain([std::process::id()]) {
+            overflowed += meter::sent_by_interface(pid)?.iter().map(|it| it.dropped).sum::<u64>();
+        }
+        Ok(self.links.doubt(overflowed).into_iter().collect())
+    }
+}
+
+fn join_directly(host: &mut Host, address: Ipv4Addr) -> Result<()> {
+    let (ours, pid) = (host.part, host.holder.0.id());
+    ip(&format!("link add {ours} up type veth peer name eth0 netns {pid}"))?;
+    host.ip(&format!("address add {address}/24 dev eth0"))?;
+    // A run of segments would otherwise be counted with only one header.
+    host.ip("link set eth0 gso_max_segs 1 up")?;
+    host.ip(&format!("route add default via {ROUTER} dev eth0 onlink"))?;
+    host.interfaces.push("eth0".into());
+    ip(&format!("route add {address} dev {ours}"))
+}
+
+/// The kernel spreads flows over the `devices`, each of which has its own threads.
+fn join_by_links(host: &mut Host, address: Ipv4Addr, devices: u32, links: &Links) -> Result<()> {
+    let namespace = File::open(format!("/proc/{}/ns/net", host.holder.0.id()))?;
+    let (mut inward, mut outward) =
+        (format!("route add {address}"), "route add default".to_owned());
+    for device in 0..devices {
+        let (ours, theirs) = (format!("{}-{device}", host.part), format!("eth{device}"));
+        links.add(&ours, &theirs, &namespace).context("cannot make a TUN device")?;
+        ip(&format!("link set {ours} txqueuelen {TUN_QUEUE} up"))?;
+        host.ip(&format!("address add {address}/24 dev {theirs}"))?;
+        host.ip(&format!("link set {theirs} txqueuelen {TUN_QUEUE} up"))?;
+        inward += &format!(" nexthop dev {ours}");
+        outward += &format!(" nexthop dev {theirs}");
+        host.interfaces.push(theirs);
+    }
+    ip(&inward)?;
+    host.ip(&outward)
+}

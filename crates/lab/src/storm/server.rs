@@ -1,0 +1,125 @@
+//! A server's part: runs the shipped program, measures it, and kills it if the plan says so.
+
+use std::fs;
+use std::net::SocketAddrV4;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use swarmcast_node::clock;
+use swarmcast_proto::{Instant, TimeDelta};
+
+use super::clip;
+use super::meter::{self, Interfaces, Peak, Usage};
+use super::part::Server;
+use super::process::Process;
+use super::record::ServerRecord;
+use super::schedule::sleep_until;
+use super::stage::Stage;
+
+/// The peak is understated by what is sent in this time, at most.
+const TRAFFIC_INTERVAL: TimeDelta = TimeDelta::millis(2);
+const USAGE_INTERVAL: TimeDelta = TimeDelta::millis(100);
+/// A server outlives the watchers by this much, in case their machines' clocks differ.
+const LINGER: TimeDelta = TimeDelta::millis(500);
+/// What an origin logs when it takes over from the other.
+const TAKEOVER: &str = "This origin is now broadcasting";
+
+pub fn run(stage: &Stage, server: Server, interfaces: &[String]) -> Result<ServerRecord> {
+    let (interfaces, schedule) = (Interfaces::new(interfaces)?, stage.schedule);
+    let mut command = command(stage, server)?;
+    sleep_until(schedule.start);
+    let is_origin = !matches!(server, Server::Tracker(_));
+    let mut encoder = is_origin.then(|| clip::play(&stage.plan.clip())).transpose()?;
+    if let Some(video) = encoder.as_mut().and_then(|it| it.0.stdout.take()) {
+        command.stdin(video);
+    }
+    let mut process = Process::start(&mut command)?;
+
+    sleep_until(schedule.first_arrival);
+    let log = || fs::read_to_string(stage.scratch("log"));
+    ensure!(!process.has_ended(), "{} ended before the crowd came:\n{}", stage.part, log()?);
+    let earlier_takeovers = log()?.matches(TAKEOVER).count();
+    let is_victim = stage.plan.load.victim() == Some(server);
+    let until = if is_victim { schedule.kill } else { schedule.end };
+    let record = measure(stage, &mut process, &interfaces, until)?;
+    let takeovers = log()?.matches(TAKEOVER).count() - earlier_takeovers;
+    if !is_victim {
+        sleep_until(until + LINGER);
+    }
+    Ok(ServerRecord { takeovers, ..record })
+}
+
+fn command(stage: &Stage, server: Server) -> Result<Command> {
+    let plan = &stage.plan;
+    let (_, address) =
+        plan.servers().into_iter().find(|&(it, _)| it == server).context("it has no address")?;
+    let mut command = match server {
+        Server::Origin => origin_command(stage, "--standby", plan.addresses.standby)?,
+        Server::Standby => origin_command(stage, "--standby-for", Some(plan.addresses.origin))?,
+        Server::Tracker(_) => {
+            let mut command = stage.swarmcast("tracker")?;
+            command.arg(plan.link().to_string());
+            command
+        }
+    };
+    command.args(["--listen", &address.to_string()]);
+    command.args(["--cap", &format!("{}Mbit", plan.load.cap_mbit)]);
+    command.arg("--tls-cert").arg(plan.certificate());
+    match plan.player() {
+        Some(player) => command.arg("--page").arg(player),
+        None => command.arg("--no-page"),
+    };
+    Ok(command)
+}
+
+fn origin_command(stage: &Stage, flag: &str, partner: Option<SocketAddrV4>) -> Result<Command> {
+    let (plan, mut command) = (&stage.plan, stage.swarmcast("origin")?);
+    command.arg("--data").arg(stage.scratch("data")).arg("--key").arg(plan.folder.join("key"));
+    command.args(["--input", "-", "--bitrate", clip::BITRATE]);
+    command.args(partner.map(|it| format!("{flag}={it}")));
+    command.args(plan.addresses.trackers.iter().map(|it| format!("--tracker={it}")));
+    command.args(plan.load.paid.then_some("--require-tickets"));
+    Ok(command)
+}
+
+fn measure(
+    stage: &Stage,
+    process: &mut Process,
+    interfaces: &Interfaces,
+    until: Instant,
+) -> Result<ServerRecord> {
+    let (read_before, dropped_before) = meter::udp_read_and_dropped()?;
+    let mut peak = Peak::default();
+    let mut usages = vec![(clock::now(), Usage::of(process.0.id())?)];
+    while clock::now() < until && !process.has_ended() {
+        let (now, sent) = (clock::now(), interfaces.ip_bytes_sent()?);
+        peak.note(now..clock::now(), sent);
+        if usages.last().is_some_and(|&(at, _)| now - at >= USAGE_INTERVAL) {
+            usages.push((now, Usage::of(process.0.id())?));
+        }
+        sleep_until(now + TRAFFIC_INTERVAL);
+    }
+    let (read, dropped) = meter::udp_read_and_dropped()?;
+    let (read, dropped) = (read - read_before, dropped - dropped_before);
+
+    let schedule = stage.schedule;
+    let cpu_s_at = |moment| {
+        let later = usages.partition_point(|&(at, _)| at <= moment);
+        usages[later.saturating_sub(1)].1.cpu_s
+    };
+    let (from, to) = match until >= schedule.last_arrival {
+        true => (schedule.half_time, schedule.last_arrival),
+        false => (schedule.first_arrival, until + USAGE_INTERVAL),
+    };
+    let most = |of: fn(&Usage) -> u64| usages.iter().map(|(_, it)| of(it)).max().unwrap_or(0);
+    Ok(ServerRecord {
+        cpu_s: cpu_s_at(until) - cpu_s_at(schedule.first_arrival),
+        cores: (cpu_s_at(to) - cpu_s_at(from)) / (to - from).as_secs_f64(),
+        peak: peak.most as f64 / stage.plan.load.cap().as_bytes_per_sec() as f64,
+        most_descriptors: most(|it| it.descriptors),
+        most_memory_mb: most(|it| it.memory_mb),
+        udp_dropped: dropped as f64 / (read + dropped).max(1) as f64,
+        takeovers: 0,
+        crashed: process.has_ended(),
+    })
+}
