@@ -260,6 +260,15 @@ soak: build
 everyday: build
 	scripts/everyday.py $(FAMILIES) $(FIRST:%=--first %) $(COUNT:%=--count %) $(OPTIONS)
 
+# make paired [BASE=commit] [COUNT=8] [FIRST=seed] [SETS="word ..."]: quality against a release, on fresh seeds.
+BASE ?= b1cd8a3c
+BASE_TREE = target/paired/$(shell git rev-parse --short=8 $(BASE))
+.PHONY: paired
+paired: build
+	test -d $(BASE_TREE)/crates || { mkdir -p $(BASE_TREE) && git archive $(BASE) | tar -x -C $(BASE_TREE); }
+	$(CARGO) build --release --locked --manifest-path $(BASE_TREE)/Cargo.toml --target-dir $(BASE_TREE)/target --package swarmcast-lab
+	scripts/paired.py $(BASE_TREE)/target/release/swarmcast-lab target/release/swarmcast-lab $(SETS) $(FIRST:%=--first %) $(COUNT:%=--count %)
+
 # make fuzz [SECONDS=600] [TARGETS="wire stun ..."]: the targets are the folders of crates/fuzz/corpus.
 fuzz:
 	@scripts/setup.sh c++
