@@ -40,7 +40,7 @@ def report(name, path):
     record, verdicts = pickle.loads(saved), []
     for check, forge in CHECKS[name].items():
         held, evidence = judge(check, record)
-        verdict, is_acceptable = ("BROKEN", False) if held is None else known_issues.verdict(f"audit: {name}/{check.__name__}", not held)
+        verdict, is_acceptable = ("BROKEN", False) if held is None else known_issues.verdict(f"audit: {name}/{check.__name__}", not held, evidence)
         if held:
             forged = pickle.loads(saved)
             forge(forged)

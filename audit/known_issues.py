@@ -7,6 +7,8 @@ import re
 import tomllib
 from pathlib import Path
 
+import floors
+
 ROOT = Path(__file__).resolve().parent.parent
 CASES = ROOT / "audit/cases"
 FILES = sorted(ROOT.glob("audit/known-issues/*.toml"), key=lambda path: int(path.name.partition("-")[0]))
@@ -14,13 +16,16 @@ ISSUES = [tomllib.loads(path.read_text()) for path in FILES]
 # Tests that fail on every run, and those that fail only on some.
 ALWAYS = {test for issue in ISSUES for test in issue.get("tests", [])}
 SOMETIMES = {test for issue in ISSUES for test in issue.get("sometimes", [])}
+FLOORS = [floor for issue in ISSUES for floor in issue.get("floors", [])]
 
 RUST_MARK = re.compile(r'#\[should_panic = "known issue"\]\s*fn (\w+)\(\) \{\n(.*?)\n(?:    )?\}\n(?:\n|\}|\Z)', re.S)
 JAVASCRIPT_TEST = re.compile(r'^ *test\(\s*"([^"]+)"(.*?)(?=^ *test\(|\Z)', re.S | re.M)
 
 
-def verdict(test, has_failed):
+def verdict(test, has_failed, printed):
     """The word to print for a test that ran to its end, and whether that outcome is acceptable."""
+    if has_failed and floors.breaches([floor for floor in FLOORS if floor["test"] == test], printed):
+        return "WORSE", False
     if has_failed:
         return ("known", True) if test in ALWAYS | SOMETIMES else ("BROKEN", False)
     return ("FIXED", False) if test in ALWAYS else ("kept", True)
@@ -54,10 +59,15 @@ def tests_of(issue):
 def disagreements(marks, marked):
     listed = ALWAYS | SOMETIMES
     for issue in ISSUES:
-        if not {"section", "says"} <= set(issue) <= {"section", "says", "summary", "tests", "sometimes"}:
-            yield f"an entry has `section` and `says`, and may have `summary`, `tests` and `sometimes`: {issue}"
+        if not {"section", "says"} <= set(issue) <= {"section", "says", "summary", "tests", "sometimes", "floors"}:
+            yield f"an entry has `section` and `says`, and may have `summary`, `tests`, `sometimes` and `floors`: {issue}"
     yield from (f"{test} is listed, but there is no such test, or it has no mark" for test in sorted(listed) if not file_of(test, marked))
     yield from (f"{test} is under both `tests` and `sometimes`" for test in sorted(ALWAYS & SOMETIMES))
+    floored = {floor["test"] for floor in FLOORS}
+    scenarios = {test for test in listed if test.endswith(".toml") and file_of(test, marked)}
+    floored |= {test for test in scenarios if floors.of_scenario(CASES / test)}
+    yield from (f"{test} needs a floor" for test in sorted((SOMETIMES | scenarios) - floored))
+    yield from (f"{test} has a floor, but is not listed" for test in sorted(floored - listed))
     for test, path, assertions in marks:
         if test not in ALWAYS:
             yield f"{test} is marked in {path.relative_to(ROOT)}, but is not under any entry's `tests`"

@@ -12,6 +12,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import floors
 import known_issues
 from known_issues import CASES, ROOT
 
@@ -47,7 +48,9 @@ def run_one(name, program, folder):
         # The lab exits with 0 when it only falls short of an expectation. Anything else is a violation, which no mark covers.
         shortfalls = re.findall(r"(?m)^SHORT .*", text)
         status, evidence = 2 if status else int(bool(shortfalls)), "; ".join(shortfalls) or evidence
-    word, is_acceptable = ("FAILED", False) if status not in (0, 1) or CRASHED.search(text) else known_issues.verdict(name, status == 1)
+    word, is_acceptable = ("FAILED", False) if status not in (0, 1) or CRASHED.search(text) else known_issues.verdict(name, status == 1, text)
+    if is_scenario and (breaches := floors.scenario_breaches(f"{program}-lab", path)):
+        word, is_acceptable, evidence = "WORSE", False, "; ".join(breaches)
     print(f"{word:7}{name} ({time.monotonic() - began:.0f} s): {evidence[:200]}", flush=True)
     return word, is_acceptable
 
