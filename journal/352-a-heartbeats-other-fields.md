@@ -17,4 +17,4 @@ An attacker could then take the second off, and pose as 0.3. So the fixed part m
 **The tests** are `altered_heartbeats_do_not_hide_that_the_origin_has_lost_its_feed` and the one after it, in `crates/proto/tests/hostile/failover.rs`.
 
 **Later.** A field that has its default is not written. So with every extension taken off, both MACs were of the same bytes, and the first could be copied into the second.
-Somebody on the path could thus make an origin seem to have no feed and no progress. The second now covers the first as well. The test is in `crates/proto/src/origin/heartbeat_key.rs`.
+Somebody on the path could thus make an origin seem to have no feed and no progress. The second now covers the first as well. The test is in `crates/proto/src/origin/stream/heartbeat_key.rs`.

@@ -12,4 +12,4 @@ The tests are `a_ladder_names_its_keyframes_by_the_encoders_own_pictures` among 
 **A looped clip of just over 30 s** was taken for a lag of 30 s. An origin forgot its own keyframes after that long, but its partner's after twice as long. If its feed was the earlier of the two, each keyframe then
 matched the partner's from the round before, and a takeover would have waited for a whole round. Both lists are now kept equally long.
 
-It costs the lag of a loop of 30 to 60 s, which is not measured once the loop has come round. The test is in `crates/proto/src/origin/feed_lag.rs`.
+It costs the lag of a loop of 30 to 60 s, which is not measured once the loop has come round. The test is in `crates/proto/src/origin/stream/feed_lag.rs`.

@@ -12,4 +12,4 @@ We first had viewers work out the interval for themselves. The test still failed
 
 **The cost.** A keyframe that is late causes one more small generation. If the origin is lost just then, viewers lose one more keyframe interval. A feed with no steady interval is not helped.
 
-**The tests** are the last two in `crates/proto/tests/hostile/failover_feeds.rs`, and the one in `crates/proto/src/origin/cadence.rs`.
+**The tests** are the last two in `crates/proto/tests/hostile/failover_feeds.rs`, and the one in `crates/proto/src/origin/stream/cadence.rs`.

@@ -31,4 +31,4 @@ Taking off a running mean first did not bring the last row within reach.
 
 **What is left.** The last two rows, a still picture, a short loop, two different frame rates, and the first 10 s of a feed. There the lag is still played twice.
 
-**The tests** are `two_encoders_whose_frames_follow_the_picture_in_size_repeat_nothing` in `crates/proto/tests/hostile/failover_feeds.rs`, those in `crates/proto/src/origin/frame_sizes.rs`, and `audit/cases/storage/two_encoders_repeat_at_takeover.py`.
+**The tests** are `two_encoders_whose_frames_follow_the_picture_in_size_repeat_nothing` in `crates/proto/tests/hostile/failover_feeds.rs`, those in `crates/proto/src/origin/stream/frame_sizes.rs`, and `audit/cases/storage/two_encoders_repeat_at_takeover.py`.

@@ -9,4 +9,4 @@ If it is the origin's feed that loses them, the error is the other way, and vide
 
 **The cost.** A lag that really changes is followed only once it has held for 75 frames.
 
-**The test** is `frames_that_one_feed_has_lost_are_never_taken_for_a_change_of_lag`, in `crates/proto/src/origin/frame_sizes.rs`.
+**The test** is `frames_that_one_feed_has_lost_are_never_taken_for_a_change_of_lag`, in `crates/proto/src/origin/stream/frame_sizes.rs`.

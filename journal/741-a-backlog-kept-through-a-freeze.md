@@ -48,4 +48,4 @@ No limit can serve both, since the origin gets the same bytes at the same times 
 Old video was played in 3 of 120, before these changes and after. In all three the origin woke to no frame for 0.8 s or more, and had no reading of its partner's clock to compare.
 A newcomer could wait until it sees a generation that is dated after the origin's answer. [Journal 749](749-a-newcomer-that-waits-for-input.md) does that, and has done away with the corrections in the table above.
 
-**The tests** are the last three in `crates/proto/tests/hostile/viewer_faults.rs`, and those in `crates/proto/src/origin/other_clock.rs`.
+**The tests** are the last three in `crates/proto/tests/hostile/viewer_faults.rs`, and those in `crates/proto/src/origin/stream/other_clock.rs`.

@@ -10,6 +10,7 @@ mod leases;
 pub(crate) mod object;
 mod parting;
 mod places;
+mod published;
 mod request_limit;
 mod server;
 mod store;
@@ -20,9 +21,10 @@ use std::ops::Range;
 
 pub use self::leases::EdgeStats;
 pub use self::object::ObjectName;
-pub(crate) use self::server::{EdgeServer, Price};
-pub(crate) use self::store::withhold_next_key;
+pub(crate) use self::published::{Price, Published};
+pub(crate) use self::server::EdgeServer;
 pub use self::store::{Lookup, ObjectStore, object_key_prefix};
+pub(crate) use self::store::{ObjectMaker, withhold_next_key};
 use crate::TimeDelta;
 pub use crate::wire::{Purpose, Server};
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use crate::edge::{EdgeServer, Price, Purpose, Server};
+use crate::edge::{EdgeServer, ObjectMaker, Price, Purpose, Server};
 use crate::fixtures::*;
 use crate::params::EdgeParams;
 use crate::wire::{EdgeDecision, EdgeRequest, Place};
@@ -19,6 +19,7 @@ const OFFICE: Range<u16> = 300..320;
 struct Rig {
     now: Instant,
     server: EdgeServer,
+    objects: ObjectMaker,
     epoch: Epoch,
     seq: u32,
     /// The rate of each rendition.
@@ -53,7 +54,9 @@ impl Rig {
         let (now, rates, places) = (at(0), vec![BITRATE], BTreeMap::new());
         let server = server(now, budget);
         let (epoch, raises, excess) = (EPOCH, Rate::ZERO, 0.0);
-        let mut rig = Self { now, server, epoch, seq: 0, rates, own_room, raises, excess, places };
+        let objects = ObjectMaker::new(&key(), MAX_DELAY);
+        let mut rig =
+            Self { now, server, objects, epoch, seq: 0, rates, own_room, raises, excess, places };
         rig.run(1, []);
         rig
     }
@@ -103,8 +106,9 @@ impl Rig {
             for (rendition, &rate) in (0..).zip(&self.rates) {
                 let epoch = Epoch { rendition, ..self.epoch };
                 let price = Price { rate, excess: self.excess, least: rate };
-                (self.seq..self.seq + 10)
-                    .for_each(|seq| self.server.push(&generation(epoch, seq, 100), price));
+                for seq in self.seq..self.seq + 10 {
+                    self.server.push(self.objects.push(&generation(epoch, seq, 100), price));
+                }
             }
             self.seq += if self.rates.is_empty() { 0 } else { 10 };
             let spare = self.own_room.less(self.server.own_leased());
@@ -124,6 +128,7 @@ impl Rig {
         let mut rig = Self::empty(Some(budget), Rate::ZERO);
         rig.rates.push(BITRATE.scaled(share));
         (rig.server, rig.seq) = (server(rig.now, rig.server.budget), 0);
+        rig.objects = ObjectMaker::new(&key(), MAX_DELAY);
         rig.run(1, []);
         rig
     }
@@ -135,6 +140,7 @@ impl Rig {
 
     fn restart(&mut self) {
         (self.server, self.epoch, self.seq) = (server(self.now, self.server.budget), NEXT_EPOCH, 0);
+        self.objects = ObjectMaker::new(&key(), MAX_DELAY);
         self.server.expect_places();
     }
 }

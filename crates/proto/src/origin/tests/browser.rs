@@ -21,7 +21,7 @@ fn switches(paid: bool, payload: &[u8]) -> bool {
     let mut origin = Origin::new(config, at(0));
     let tab = tab_address(&[0; 16], address(1).ip());
     origin.on_unconnected(at(100), tab, payload, &mut Notepad::default());
-    origin.signer.small_mtu
+    origin.stream.uses_small_mtu()
 }
 
 #[test]

@@ -1,3 +1,1 @@
 mod browser;
-mod publish_queue;
-mod segmenter;

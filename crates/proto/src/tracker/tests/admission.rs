@@ -361,7 +361,7 @@ fn at_first_a_cutoff_spares_those_who_upload_what_they_usually_take() {
 #[test]
 fn a_swarm_can_bear_a_scene_only_as_far_as_it_has_upload_to_spare() {
     let shortage = Swarm::loaded(0.8, false).shortage;
-    assert!(shortage.can_bear(0.2) && !shortage.can_bear(0.3));
+    assert!((0.2..0.3).contains(&shortage.bearable_excess()));
 }
 
 #[test]

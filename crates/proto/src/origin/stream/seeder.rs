@@ -2,14 +2,12 @@
 
 use std::collections::VecDeque;
 
-use rand::Rng;
-
-use super::OriginConfig;
-use super::ledger::SwarmNeeds;
 use super::publish_queue::{PublishQueue, Released};
 use super::signer::Signer;
 use crate::auth::{CredentialVerifier, PeerAuthorizer};
 use crate::mesh_timers::MeshTimers;
+use crate::origin::OriginConfig;
+use crate::origin::exchange::SwarmNeeds;
 use crate::params::{LedgerParams, SeedingParams};
 use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
@@ -58,11 +56,11 @@ impl Seeder {
         config: &OriginConfig,
         rendition: u8,
         verifier: CredentialVerifier,
-        rng: &mut impl Rng,
+        seed: [u8; 32],
         now: Instant,
     ) -> Self {
         let params = config.params;
-        let mut sender = Sender::new(&params.sender, rng.random(), now).of_origin();
+        let mut sender = Sender::new(&params.sender, seed, now).of_origin();
         sender.set_rendition(rendition);
         sender.set_authorizer(Some(PeerAuthorizer::new(verifier, config.tickets.required)));
         Self {
@@ -98,6 +96,10 @@ impl Seeder {
         self.surge = if is_surging { scene.less(bitrate) } else { Rate::ZERO };
     }
 
+    pub fn lane_price(&self) -> Rate {
+        Lanes::price(self.cache.contract())
+    }
+
     /// What one copy of the stream takes just now.
     fn present_rate(&self) -> Rate {
         self.cache.bitrate() + self.surge
@@ -125,8 +127,7 @@ impl Seeder {
         self.sender.set_seeding(self.wanted as f32, prefixes as f32);
 
         // Bookings leave part of what they are given for repairs.
-        let (price, gross) =
-            (Lanes::price(self.cache.contract()), self.sender.bookable_share().recip());
+        let (price, gross) = (self.lane_price(), self.sender.bookable_share().recip());
         let claims = self.sender.shortfalls(now);
         // An edge is a source too: its copy gets into the swarm, and it makes up what viewers lack.
         let seeded_by_edge = at_edge.min(params.edge_copies);

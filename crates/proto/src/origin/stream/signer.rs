@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use rand_chacha::ChaCha8Rng;
 
-use super::OriginConfig;
 use super::cadence::Cadence;
 use super::contract::Contract;
 use super::failover::FrameCounts;
 use super::segmenter::{Segment, Segmenter};
+use crate::origin::OriginConfig;
 use crate::params::SeedingParams;
 use crate::tuning::SKEW;
 use crate::webrtc::RtpPolicy;

@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use crate::fixtures::{MAX_DELAY, at, full_generation};
-use crate::origin::publish_queue::PublishQueue;
+use crate::origin::stream::publish_queue::PublishQueue;
 use crate::params::SeedingParams;
 
 const PARAMS: &SeedingParams = &SeedingParams::DEFAULT;

@@ -5,6 +5,7 @@
 
 use crate::Rate;
 use crate::fair_share::{Demand, divide};
+use crate::origin::exchange::SwarmNeeds;
 use crate::params::LedgerParams;
 
 const UNLIMITED: Rate = Rate::bytes_per_sec(u64::MAX / 2);
@@ -26,20 +27,6 @@ enum Priority {
     Leases,
     /// Seeding that makes a swarm quicker, or that rests on claims which may be false.
     Comfort,
-}
-
-/// What one rendition's swarm asks for. Each rate includes the one before.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct SwarmNeeds {
-    pub essential: Rate,
-    /// What admission counts on for those who have been let in. With much less, they step down.
-    pub counted: Rate,
-    pub growth: Rate,
-    pub comfort: Rate,
-    /// The part beyond the essential that watchers say they cannot do without. They may be lying.
-    pub vital: Rate,
-    /// Against the other renditions.
-    pub weight: f64,
 }
 
 /// All that is asked of the cap at one moment.

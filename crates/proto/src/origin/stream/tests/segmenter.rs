@@ -1,5 +1,5 @@
 use crate::fixtures::at;
-use crate::origin::segmenter::{Segment, Segmenter};
+use crate::origin::stream::segmenter::{Segment, Segmenter};
 use crate::stream::generation::{MAX_BLOCK_LEN, MAX_GENERATION_LEN};
 use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
 use crate::{Instant, Rate};

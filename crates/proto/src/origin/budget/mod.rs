@@ -1,0 +1,153 @@
+//! The origin's cap: demands in, shares out. It knows nothing of streams or of viewers.
+
+mod ledger;
+
+use self::ledger::{Demands, Ledger};
+use super::exchange::{FrontendDemand, FrontendShare, SwarmDemand, SwarmShare};
+use crate::congestion::uplink::UplinkEstimator;
+use crate::congestion::vote::Voter;
+use crate::tuning::LANES;
+use crate::wire::Feedback;
+use crate::{ConnectionId, Instant, Params, Rate};
+
+/// The share of the cap that the origin paces itself to, just inside the connection layer's hard limit.
+const PACED_SHARE: f64 = 0.94;
+/// The most of the cap that the tracker and the time may take from the stream.
+const TRACKER_SHARE: f64 = 0.35;
+/// Whatever its children say of its line, the origin goes on sending this many copies of the stream.
+const LEAST_COPIES: f64 = 3.0;
+/// The origin receives no stream to measure the paths' random loss by, so it allows for this much.
+const USUAL_LOSS: f64 = 0.1;
+
+pub(super) struct Budget {
+    params: &'static Params,
+    cap: Rate,
+    /// Finds out if the line is slower than the cap.
+    uplink: UplinkEstimator,
+    /// Leases on the origin's own port have yet to be fitted to the new cap.
+    is_cap_lowered: bool,
+}
+
+impl Budget {
+    pub fn new(params: &'static Params, cap: Rate, now: Instant) -> Self {
+        let uplink = UplinkEstimator::new(&params.congestion.server_uplink, cap, now);
+        Self { params, cap, uplink, is_cap_lowered: false }
+    }
+
+    pub fn set_cap(&mut self, cap: Rate) {
+        self.is_cap_lowered |= cap < self.cap;
+        self.cap = cap;
+        self.uplink.reset(cap);
+    }
+
+    /// The most that the tracker and the time may ever take.
+    pub fn tracker_limit(&self) -> Rate {
+        self.cap.scaled(TRACKER_SHARE)
+    }
+
+    /// The origin has `sent` this many bytes in all.
+    pub fn record_sent(&mut self, now: Instant, sent: u64) {
+        self.uplink.record_sent(now, sent);
+    }
+
+    /// Takes a child's report on what has reached it.
+    pub fn on_feedback(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        voter: Voter,
+        feedback: Feedback,
+    ) {
+        self.uplink.on_feedback(now, conn, voter, feedback);
+    }
+
+    /// Whether so many viewers are too few to have the uplink's estimate cut, unless they are all that there are.
+    pub fn is_below_quorum(&self, viewers: usize) -> bool {
+        viewers < self.params.congestion.server_uplink.quorum
+    }
+
+    /// Brings the uplink's estimate up to date, and returns the rate at which the line has been seen to choke.
+    ///
+    /// A `small_audience`, which is below the quorum, may have the estimate cut all the same, if all of
+    /// it agrees. That is undone as soon as it concerns anyone else. See journals 744 and 748.
+    pub fn estimate_uplink(&mut self, now: Instant, small_audience: Option<usize>) -> Option<Rate> {
+        let usual = self.params.congestion.server_uplink.quorum;
+        let quorum = small_audience.map_or(usual, |viewers| viewers.max(2));
+        let before = std::mem::replace(&mut self.uplink.quorum, quorum);
+        if quorum > before && self.uplink.estimate() < self.cap {
+            self.uplink.reset(self.cap);
+        }
+        self.uplink.update(now, USUAL_LOSS);
+        self.uplink.hard_limit()
+    }
+
+    /// If the cap has been lowered since the last call: the room that it leaves for leases on the origin's
+    /// own port, beside the `swarms` and the edge's cache `fill`.
+    pub fn take_lowered_room(&mut self, swarms: &[SwarmDemand], fill: Rate) -> Option<Rate> {
+        // This goes by the cap, since liars can make the line seem slower than it is.
+        let cap = self.cap.scaled(PACED_SHARE * (1.0 - self.params.ledger.least_join_share));
+        std::mem::take(&mut self.is_cap_lowered).then(|| cap.less(essential(swarms) + fill))
+    }
+
+    /// Divides the cap until the next tick. There is one share for each of the `swarms`.
+    pub fn divide(
+        &self,
+        swarms: &[SwarmDemand],
+        frontend: FrontendDemand,
+    ) -> (Vec<SwarmShare>, FrontendShare) {
+        let params = &self.params.ledger;
+        let FrontendDemand { promised, joins } = frontend;
+        let least = total(swarms, |it| it.rate).scaled(LEAST_COPIES);
+        let most = self.cap.scaled(PACED_SHARE);
+        let [capacity, pace] =
+            [self.uplink.estimate(), self.uplink.pace()].map(|it| it.max(least).min(most));
+
+        // The capacity can fall below what has been promised. A swarm's source must outlast that.
+        let sources =
+            total(swarms, |it| it.needs.essential.min(it.rate.scaled(params.essential_copies)));
+        let kept = promised.min(capacity.less(sources));
+        let needs = Vec::from_iter(swarms.iter().map(|it| it.needs));
+        let ledger = Demands { params, capacity, promised: kept, joins, swarms: &needs }.ledger();
+        let frontend = FrontendShare {
+            joins: ledger.joins,
+            promised,
+            leases: ledger.leases.less(total(swarms, |it| it.discount)),
+            urgent_leases: self.lendable(capacity, swarms),
+            raises: ledger.raises,
+        };
+        (swarm_shares(&ledger, pace), frontend)
+    }
+
+    /// Small swarms that feed themselves can lend the seeding that only makes them grow faster.
+    fn lendable(&self, capacity: Rate, swarms: &[SwarmDemand]) -> Rate {
+        let params = &self.params.ledger;
+        let prefixes = swarms.iter().map(|it| it.prefixes).sum::<f64>().max(1.0);
+        if prefixes >= params.viewers_per_copy || !swarms.iter().all(|it| it.feeds_itself) {
+            return Rate::ZERO;
+        }
+        let lane = total(swarms, |it| it.lane_price);
+        let seeding = lane.scaled(params.unlent_copies * f64::from(LANES)).max(essential(swarms));
+        let vital = total(swarms, |it| it.needs.vital);
+        capacity.scaled(1.0 - params.least_join_share).less(seeding + vital)
+    }
+}
+
+fn swarm_shares(ledger: &Ledger, pace: Rate) -> Vec<SwarmShare> {
+    let all = ledger.swarms.iter().copied().sum::<Rate>() + ledger.idle;
+    let share = |(index, &own): (usize, &Rate)| {
+        let capacity = own + ledger.idle;
+        let withheld = ledger.lacking.iter().take(index).copied().sum::<Rate>().min(capacity);
+        SwarmShare { capacity, fraction: capacity.ratio(all), withheld, pace }
+    };
+    ledger.swarms.iter().enumerate().map(share).collect()
+}
+
+/// Essential seeding at its full price. It costs less in a quiet passage, but a lease will still be
+/// running when that ends.
+fn essential(swarms: &[SwarmDemand]) -> Rate {
+    total(swarms, |it| it.needs.essential + it.discount)
+}
+
+fn total(swarms: &[SwarmDemand], part: impl Fn(&SwarmDemand) -> Rate) -> Rate {
+    swarms.iter().map(part).sum()
+}

@@ -1,0 +1,143 @@
+//! The values that an origin's parts give each other. None borrows, so each could be sent to another thread.
+
+use crate::slot_holder::SlotHolder;
+use crate::tracker::{OriginOffer, Reliance};
+use crate::wire::{Cutoff, SwarmLoad};
+use crate::{Manifest, Rate, Rendition, TimeDelta};
+
+/// From the stream to the frontend, in each tick.
+pub(super) struct StreamStatus {
+    /// This is the origin that broadcasts.
+    pub is_active: bool,
+    pub is_partner_broadcasting: bool,
+    /// It has published something lately.
+    pub is_on_air: bool,
+    /// It has been on air for long enough that a rendition which it lacks is not coming.
+    pub has_every_rendition: bool,
+    /// The last manifest of each rendition that has ended.
+    pub last_manifests: Vec<Manifest>,
+}
+
+/// From the stream to the frontend: two origins share one edge's budget.
+pub(super) struct PartnerStatus {
+    pub is_heard: bool,
+    /// What it last gave as its [`LeaseStatus::places_on_edge`].
+    pub places_on_edge: Rate,
+}
+
+/// From the frontend to the stream, for its heartbeats.
+pub(super) struct LeaseStatus {
+    /// The peak rates of all places on the edge.
+    pub places_on_edge: Rate,
+    /// Somebody holds a lease, there or on the origin's own port.
+    pub has_viewers: bool,
+}
+
+/// From the frontend to the stream, which judges by these whether it is being delivered.
+pub(super) struct LeaseAsked {
+    /// For a viewer that lives on a lease: the time since that was granted, and the video fetched meanwhile.
+    pub intake: Option<(TimeDelta, TimeDelta)>,
+}
+
+/// From the frontend to the stream, which has the key: the requests that one signed time is to answer.
+pub(super) struct TimeBatch {
+    pub nonces: Vec<u64>,
+    /// The share by which the stream does or may exceed its price. Separate trackers learn it this way.
+    pub reserve: f64,
+}
+
+/// From the frontend to the stream, in each tick.
+pub(super) struct Audience {
+    /// One for each rendition.
+    pub swarms: Vec<SwarmAudience>,
+    /// To be signed with each keyframe.
+    pub loads: Vec<SwarmLoad>,
+    /// How many more copies of the stream the edge could give.
+    pub copies_at_edge: f64,
+}
+
+pub(super) struct SwarmAudience {
+    pub reliance: Reliance,
+    /// Its upload will carry a scene that exceeds the price by this share. `None` if it is unknown.
+    pub bearable_excess: Option<f64>,
+}
+
+/// What one rendition's swarm asks for. Each rate includes the one before.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SwarmNeeds {
+    pub essential: Rate,
+    /// What admission counts on for those who have been let in. With much less, they step down.
+    pub counted: Rate,
+    pub growth: Rate,
+    pub comfort: Rate,
+    /// The part beyond the essential that watchers say they cannot do without. They may be lying.
+    pub vital: Rate,
+    /// Against the other renditions.
+    pub weight: f64,
+}
+
+/// From the stream to the budget, for each rendition.
+pub(super) struct SwarmDemand {
+    pub needs: SwarmNeeds,
+    /// Its recent rate, or zero if it has stopped.
+    pub rate: Rate,
+    /// What one of its lanes costs, or zero if it has stopped.
+    pub lane_price: Rate,
+    /// How much less its essential lanes cost just now than their price.
+    pub discount: Rate,
+    /// By how much the present scene exceeds `rate`.
+    pub surge: Rate,
+    /// The IP prefixes in its audience.
+    pub prefixes: f64,
+    /// It lacks no more upload than its latest arrivals will soon bring.
+    pub feeds_itself: bool,
+}
+
+/// From the frontend to the budget.
+pub(super) struct FrontendDemand {
+    /// Leases that are running on the origin's own port, and the edge's cache fills.
+    pub promised: Rate,
+    /// What has lately gone to the tracker's replies, to pages and to browsers' handshakes.
+    pub joins: Rate,
+}
+
+/// From the budget to the stream, for each rendition.
+pub(super) struct SwarmShare {
+    /// What it may take bookings for.
+    pub capacity: Rate,
+    /// That, as a fraction of what all swarms have.
+    pub fraction: f64,
+    /// The part of `capacity` that higher renditions lack, so newcomers must not count on it.
+    pub withheld: Rate,
+    /// It may send at this rate, less whatever else the origin sends.
+    pub pace: Rate,
+}
+
+/// From the budget to the frontend.
+pub(super) struct FrontendShare {
+    /// For letting viewers in.
+    pub joins: Rate,
+    /// As in its demand.
+    pub promised: Rate,
+    /// For new leases on the origin's own port.
+    pub leases: Rate,
+    /// For all leases there, if new ones are urgent. Swarms that feed themselves lend it.
+    pub urgent_leases: Rate,
+    /// By how much what has been promised may rise.
+    pub raises: Rate,
+}
+
+/// From the stream to the frontend: what it can give one swarm, and who takes that now.
+pub(super) struct SeedOffer {
+    pub rendition: Rendition,
+    pub offer: OriginOffer,
+    pub children: Vec<SlotHolder>,
+}
+
+/// The frontend's answer to a [`SeedOffer`].
+pub(super) struct SeedPlan {
+    /// Marked with who has lost a slot, or the tracker's trust.
+    pub children: Vec<SlotHolder>,
+    /// Who is beyond capacity, if the swarm has run short.
+    pub cutoff: Option<Cutoff>,
+}

@@ -1,0 +1,347 @@
+//! What viewers call without a connection: cookies, the tracker, passes, the time and leases.
+//!
+//! It holds no video, and knows the stream only by the values that it is given.
+
+mod lease_queue;
+mod time_requests;
+
+use std::net::{IpAddr, SocketAddr};
+
+use self::lease_queue::LeaseQueue;
+use self::time_requests::TimeRequests;
+use super::config::{OriginConfig, WhenFull};
+use super::exchange::{
+    Audience, FrontendDemand, FrontendShare, LeaseAsked, LeaseStatus, PartnerStatus, SeedOffer,
+    SeedPlan, StreamStatus, SwarmAudience, SwarmDemand, TimeBatch,
+};
+use crate::auth::CredentialIssuer;
+use crate::edge::{EdgeServer, EdgeStats, Published, Server, withhold_next_key};
+use crate::wire::{EdgeDecision, EdgeRequest, RequestHeader, SignedTime, TrackerMessage};
+use crate::{
+    Instant, IssuerKey, LinkProfile, Net, Params, Rate, Role, Sample, SwarmStats, Tracker,
+    TrackerConfig,
+};
+
+pub(super) struct Frontend {
+    params: &'static Params,
+    has_partner: bool,
+    tracker: Tracker,
+    time_requests: TimeRequests,
+    edge: EdgeServer,
+    lease_queue: LeaseQueue,
+    /// The latest [`FrontendShare::joins`].
+    joins: Rate,
+}
+
+impl Frontend {
+    /// Its replies take at most `limit`.
+    pub fn new(config: &OriginConfig, seed: [u8; 32], limit: Rate, now: Instant) -> Self {
+        let tracker = TrackerConfig {
+            stream: config.key.stream(),
+            budget: limit,
+            paid: config.tickets.required,
+            wall_clock: config.wall_clock,
+            seed,
+            params: config.params,
+        };
+        let issuer = CredentialIssuer::new(config.key.clone(), config.tickets.clone());
+        let mut tracker = Tracker::new(tracker, now).with_issuer(issuer);
+        tracker.on_new_run(now);
+        let mut edge = EdgeServer::new(&config.params.edge, &config.key, config.max_delay, now);
+        edge.set_wall_clock(now, config.wall_clock);
+        if config.last_epoch.is_some() {
+            edge.expect_places();
+        }
+        Self {
+            params: config.params,
+            has_partner: config.partner.is_some(),
+            tracker,
+            time_requests: TimeRequests::new(),
+            edge,
+            lease_queue: LeaseQueue::default(),
+            joins: Rate::ZERO,
+        }
+    }
+
+    pub fn set_limit(&mut self, limit: Rate) {
+        self.tracker.set_budget(limit);
+    }
+
+    pub fn set_ticket_issuers(&mut self, issuers: Vec<IssuerKey>) {
+        self.tracker.set_ticket_issuers(issuers);
+    }
+
+    pub fn set_wall_clock(&mut self, now: Instant, unix_s: u64) {
+        self.tracker.set_wall_clock(now, unix_s);
+        self.edge.set_wall_clock(now, unix_s);
+    }
+
+    pub fn set_edge_budget(&mut self, budget: Option<Rate>) {
+        self.edge.budget = budget;
+    }
+
+    pub fn set_edge_request_limit(&mut self, requests: Option<u32>) {
+        self.edge.request_limit = requests;
+    }
+
+    pub fn set_when_full(&mut self, when_full: WhenFull) {
+        self.edge.set_softens(when_full == WhenFull::Soften);
+    }
+
+    /// See [`Tracker::refuse_version`].
+    pub fn refuse_version(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    ) -> bool {
+        self.tracker.refuse_version(now, from, payload, net)
+    }
+
+    /// Returns whether it will be answered, by way of [`Self::poll_time_batch`].
+    pub fn on_time_request(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        nonce: u64,
+        cookie: u64,
+    ) -> bool {
+        let can_reply = self.tracker.can_reply(now, from, cookie);
+        if can_reply {
+            self.time_requests.ask(now, from, nonce);
+        }
+        can_reply
+    }
+
+    /// Those who are due the time, and what the stream must sign for [`Self::tell_time`].
+    pub fn poll_time_batch(&mut self, now: Instant) -> Option<(Vec<SocketAddr>, TimeBatch)> {
+        let (askers, nonces) = self.time_requests.poll(now)?;
+        Some((askers, TimeBatch { nonces, reserve: self.tracker.reserve() }))
+    }
+
+    pub fn tell_time(&mut self, askers: &[SocketAddr], time: SignedTime, net: &mut impl Net) {
+        let reply = TrackerMessage::TimeResponse(time);
+        for &to in askers {
+            self.tracker.send_unconnected(to, &reply, net);
+        }
+    }
+
+    /// Answers any other request: a `message`, and the `payload` that it was parsed from.
+    pub fn on_request(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        (message, payload): (TrackerMessage, &[u8]),
+        net: &mut impl Net,
+    ) -> Option<LeaseAsked> {
+        let Some((header, request, shown)) = message.as_edge_request() else {
+            self.tracker.handle(now, from, (message, payload), net);
+            return None;
+        };
+        if !self.tracker.admit_to_edge(now, from, header, (shown, payload), net) {
+            return None;
+        }
+        let asked = (request.purpose.is_some() && self.has_partner).then(|| LeaseAsked {
+            intake: self.edge.intake(now, from, header.rendition, &request),
+        });
+        self.answer_lease_request(now, from, header, request, net);
+        asked
+    }
+
+    fn answer_lease_request(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        header: &RequestHeader,
+        request: EdgeRequest,
+        net: &mut impl Net,
+    ) {
+        let mut reply = self.edge.on_request(now, (from, header.token), header.rendition, request);
+        if let EdgeDecision::Granted(grant) = &mut reply.decision
+            && let Some(left) = self.tracker.pass_time_left(now, from)
+        {
+            withhold_next_key(grant, left);
+        }
+        reply.is_active = self.has_partner
+            && self.tracker.has_every_rendition
+            && matches!(reply.decision, EdgeDecision::Full | EdgeDecision::NoStream);
+        self.lease_queue.note(now, from, request.purpose, &reply.decision);
+        let (reply, survey) = (TrackerMessage::EdgeResponse(reply), &mut self.tracker.survey);
+        if let Some(key) = header.screen.and_then(|it| survey.note(now, from, it)) {
+            survey.on_reply(now, key, &reply);
+        }
+        self.tracker.ending.on_reply(now, (from, header), &reply);
+        self.tracker.send_unconnected(from, &reply, net);
+    }
+
+    /// See [`Tracker::may_check`].
+    pub fn may_check(&mut self, now: Instant, from: SocketAddr, cookie: u64) -> bool {
+        self.tracker.may_check(now, from, cookie)
+    }
+
+    /// Whether `caller` may watch, and can do so only with shorter blocks.
+    pub fn needs_small_mtu(&self, caller: SocketAddr) -> bool {
+        LinkProfile::between(&[caller]).needs_small_mtu && self.tracker.is_authorized(caller)
+    }
+
+    /// Whether the viewer at `address` has been told to connect to the origin for `rendition`.
+    pub fn expects_child(&self, rendition: u8, address: SocketAddr) -> bool {
+        self.tracker.expects_at_origin(rendition, address)
+    }
+
+    pub fn on_child_connected(&mut self, rendition: u8, address: SocketAddr) {
+        self.tracker.on_origin_connected(rendition, address);
+    }
+
+    pub fn on_tab_located(&mut self, now: Instant, tab: SocketAddr, ip: IpAddr) {
+        self.tracker.on_tab_located(now, tab, ip);
+    }
+
+    pub fn on_overhead(&mut self, bytes: u64) {
+        self.tracker.on_overhead(bytes);
+    }
+
+    pub fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        self.tracker.on_timer(now, net);
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.tracker.next_timer().min(self.time_requests.due())
+    }
+
+    pub fn on_published(&mut self, published: Published) {
+        self.edge.push(published);
+    }
+
+    /// The stream has taken over from the other origin.
+    pub fn on_takeover(&mut self, now: Instant) {
+        self.tracker.on_new_run(now);
+    }
+
+    pub fn follow_partner(&mut self, now: Instant, partner: PartnerStatus) -> LeaseStatus {
+        self.edge.follow_partner(now, partner.is_heard, partner.places_on_edge);
+        LeaseStatus { places_on_edge: self.edge.places_on_edge(), has_viewers: self.has_leases() }
+    }
+
+    /// Takes in how the stream stands, and tells those who wait if it has ended.
+    pub fn follow_stream(&mut self, now: Instant, status: StreamStatus, net: &mut impl Net) {
+        self.tracker.is_passive = !status.is_active;
+        self.tracker.has_every_rendition = status.has_every_rendition;
+        if status.is_partner_broadcasting {
+            self.edge.expect_places();
+        }
+        self.tracker.survey.set_on_air(now, status.is_on_air);
+        self.tracker.ending.manifests = status.last_manifests;
+        for (to, notice) in self.tracker.ending.poll_notices(now) {
+            self.tracker.send_unconnected(to, &notice, net);
+        }
+    }
+
+    /// Whether anyone is queued for one of the first `renditions`, or holds a lease, or waits for one.
+    pub fn has_viewers_outside_swarms(&mut self, now: Instant, renditions: u8) -> bool {
+        (0..renditions).any(|id| self.tracker.audience(id, Rate::ZERO).queued >= 0.5)
+            || self.has_leases()
+            || self.lease_queue.viewers(now).next().is_some()
+    }
+
+    /// What a stream of so many `renditions` must know of its viewers, to seed them.
+    pub fn audience(&self, now: Instant, renditions: u8) -> Audience {
+        let swarm = |id: u8| SwarmAudience {
+            reliance: self.tracker.reliance(id.into(), &self.params.ledger),
+            bearable_excess: self.tracker.bearable_excess(id),
+        };
+        Audience {
+            swarms: (0..renditions).map(swarm).collect(),
+            loads: self.tracker.swarm_loads(),
+            copies_at_edge: self.copies_at_edge(now),
+        }
+    }
+
+    /// See [`Audience::copies_at_edge`].
+    pub fn copies_at_edge(&self, now: Instant) -> f64 {
+        self.edge.copies_at_edge(now)
+    }
+
+    /// About what the edge takes to fill its cache.
+    pub fn edge_fill(&self, now: Instant) -> Rate {
+        self.edge.fill_rate(now)
+    }
+
+    /// Revokes what does not fit in this much `room` on the origin's own port.
+    pub fn on_cap_lowered(&mut self, now: Instant, room: Rate) {
+        self.edge.on_cap_lowered(now, room);
+    }
+
+    /// What it asks of the cap. The edge's cache fills rise with the surges of the `swarms`.
+    pub fn demand(&self, now: Instant, swarms: &[SwarmDemand]) -> FrontendDemand {
+        let promised =
+            self.edge.own_leased() + self.edge.fill_rate_with(now, |id| swarms[id].surge);
+        FrontendDemand { promised, joins: self.tracker.egress().less(promised) }
+    }
+
+    /// Keeps to `share` until the next, and tells those whose places are revoked.
+    pub fn set_share(&mut self, now: Instant, share: FrontendShare, net: &mut impl Net) {
+        self.joins = share.joins;
+        self.tracker.set_share(share.joins, share.promised, self.edge.grants_starts());
+        self.edge.lend(now, share.urgent_leases);
+        self.edge.tick(now, share.leases, share.raises);
+        while let Some((to, notice)) = self.edge.poll_notice() {
+            self.tracker.send_unconnected(to, &TrackerMessage::EdgeResponse(notice), net);
+        }
+    }
+
+    /// Counts the stream's offer to one swarm, and says whom it is to seed.
+    pub fn plan(&mut self, now: Instant, offer: SeedOffer) -> SeedPlan {
+        let SeedOffer { rendition, offer, mut children } = offer;
+        self.tracker.offer(now, rendition, offer, &mut children);
+        SeedPlan { children, cutoff: self.tracker.cutoff(now, rendition.id) }
+    }
+
+    pub fn has_leases(&self) -> bool {
+        self.edge.has_viewers()
+    }
+
+    /// Whether all who were turned away before the end have had their chance to hear of it.
+    pub fn has_told_of_end(&self, now: Instant) -> bool {
+        self.tracker.ending.has_told_all(now)
+    }
+
+    pub fn edge_stats(&self, server: Server) -> EdgeStats {
+        self.edge.stats(server)
+    }
+
+    pub fn own_leases(&self) -> impl Iterator<Item = (SocketAddr, Rate)> {
+        self.edge.own_leases()
+    }
+
+    pub fn spare_egress(&self) -> Rate {
+        self.joins + self.edge.own_leased()
+    }
+
+    pub fn stranger_budget(&self) -> Rate {
+        self.joins.less(self.tracker.udp_egress())
+    }
+
+    pub fn awaiting_leases(&mut self, now: Instant) -> usize {
+        let leased = self.edge.dependants();
+        let plays = |it: &_| leased.contains_key(it) || self.tracker.counts_as_watching(*it);
+        self.lease_queue.viewers(now).filter(|it| !plays(it)).count()
+    }
+
+    pub fn poll_screens(&mut self, now: Instant) -> Sample {
+        self.tracker.survey.poll(now)
+    }
+
+    /// How each rendition's viewers are doing, given what a lane costs in each.
+    pub fn swarm_stats(&self, lane_prices: &[Rate]) -> Vec<SwarmStats> {
+        let mut leased = self.edge.dependants();
+        leased.retain(|&address, _| !self.tracker.counts_as_watching(address));
+        let describe = |(&lane, id): (&Rate, u8)| {
+            let mut stats = self.tracker.audience(id, lane);
+            stats.watching += leased.values().filter(|&&rendition| rendition == id).count();
+            stats
+        };
+        lane_prices.iter().zip(0..).map(describe).collect()
+    }
+}

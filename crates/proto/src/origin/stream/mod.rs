@@ -1,0 +1,481 @@
+//! One stream: signs its input, seeds its swarms, keeps its objects, and takes turns with the other origin.
+//!
+//! For taking over and giving way, see journals 130 and 175.
+
+mod cadence;
+mod contract;
+mod delivery;
+mod failover;
+mod feed_lag;
+mod frame_sizes;
+mod heartbeat_key;
+mod other_clock;
+mod progress;
+mod publish_queue;
+mod seeder;
+mod seeders;
+mod segmenter;
+mod signer;
+mod standstills;
+mod time_signer;
+
+use std::net::SocketAddr;
+
+use self::failover::Failover;
+pub use self::failover::{Partner, TakeoverCause};
+pub use self::other_clock::OtherClock;
+use self::seeder::Seeder;
+use self::seeders::{STOPPED_AFTER, Seeders};
+use self::signer::Signer;
+use self::time_signer::TimeSigner;
+use super::config::{OriginConfig, WhenFull};
+use super::exchange::{
+    Audience, LeaseAsked, LeaseStatus, PartnerStatus, SeedOffer, SeedPlan, StreamStatus,
+    SwarmDemand, SwarmShare, TimeBatch,
+};
+use super::randomness::StreamRandomness;
+use crate::congestion::vote::Voter;
+use crate::diagnostics::{ChildDrop, Diagnostic};
+use crate::edge::{ObjectMaker, ObjectStore, Published};
+use crate::webrtc::RtpPolicy;
+use crate::wire::{Feedback, Heartbeat, SignedExtensions, SignedTime, TrackerMessage, Upstream};
+use crate::{
+    ConnectionId, Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, Manifest, Net, Params,
+    Rate, Rendition, TimeDelta,
+};
+
+/// A line that seems to carry fewer copies than this cannot feed a swarm, so the other origin should.
+/// One that drops packets seems about half as fast again as it is. See journal 592.
+const CHOKED_COPIES: f64 = 2.3;
+/// Renditions begin one by one, but all within this long.
+const LADDER_TIME: TimeDelta = TimeDelta::secs(3);
+/// The partner's last generations were still being cut and sent when it was last known to be broadcasting.
+const TAKEOVER_OVERLAP: TimeDelta = TimeDelta::millis(150);
+
+/// A child has asked for this rendition, and is connected for another.
+pub(super) struct Misdirected(pub u8);
+
+pub(super) struct Stream {
+    params: &'static Params,
+    max_delay: TimeDelta,
+    signer: Signer,
+    time_signer: TimeSigner,
+    seeders: Seeders,
+    objects: ObjectMaker,
+    failover: Option<Failover>,
+    /// When it was last seen to be broadcasting nothing.
+    off_air: Instant,
+    /// When the input had ended and all of it was durable.
+    finished: Option<Instant>,
+}
+
+impl Stream {
+    /// Starts a new epoch.
+    pub fn new(config: &OriginConfig, random: StreamRandomness, now: Instant) -> Self {
+        let failover = |partner| {
+            Failover::new(&config.params.failover, partner, &config.key, random.failover, now)
+        };
+        Self {
+            params: config.params,
+            max_delay: config.max_delay,
+            failover: config.partner.map(failover),
+            seeders: Seeders::new(config, random.first_seeder, now),
+            signer: Signer::new(config, random.epochs, now),
+            time_signer: TimeSigner::new(config),
+            objects: ObjectMaker::new(&config.key, config.max_delay),
+            off_air: now,
+            finished: None,
+        }
+    }
+
+    pub fn allow_input_since(&mut self, earliest: Instant) {
+        self.signer.clock_began = self.signer.clock_began.min(earliest);
+    }
+
+    pub fn set_wall_clock(&mut self, now: Instant, unix_s: u64) {
+        self.seeders.set_wall_clock(now, unix_s);
+    }
+
+    pub fn set_when_full(&mut self, when_full: WhenFull) {
+        self.signer.softens = when_full == WhenFull::Soften;
+    }
+
+    pub fn set_manifest_extensions(&mut self, extensions: SignedExtensions) {
+        self.signer.extensions = extensions;
+    }
+
+    pub fn set_rtp_policy(&mut self, policy: RtpPolicy) {
+        self.signer.rtp_policy = policy;
+    }
+
+    pub fn set_partner(&mut self, address: SocketAddr) {
+        self.failover.iter_mut().for_each(|it| it.partner.address = address);
+    }
+
+    pub fn declare_rate(&mut self, rendition: u8, rate: Option<Rate>) {
+        self.signer.contract(rendition).declared = rate;
+    }
+
+    pub fn outruns_declared_rate(&mut self, rendition: u8) -> bool {
+        self.signer.contract(rendition).is_outrun()
+    }
+
+    /// Shorter blocks cost 1% more bytes, so they are used only once a viewer needs them.
+    pub fn use_small_mtu(&mut self) {
+        self.signer.small_mtu = true;
+    }
+
+    pub fn uses_small_mtu(&self) -> bool {
+        self.signer.small_mtu
+    }
+
+    pub fn on_time_lost(&mut self) {
+        self.signer.has_lost_time = true;
+    }
+
+    pub fn ingest(
+        &mut self,
+        now: Instant,
+        rendition: u8,
+        came: Instant,
+        packets: &[u8],
+        keyframe: bool,
+        frames: u32,
+    ) {
+        assert!(usize::from(rendition) < MAX_RENDITIONS, "rendition {rendition}");
+        self.seeders.extend_to(now, rendition, !self.is_active());
+        if keyframe && self.failover.as_mut().is_some_and(|it| it.may_have_taken_over(now, came)) {
+            self.give_way(now);
+        }
+        self.signer.ingest(now, rendition, came, packets, keyframe, frames);
+    }
+
+    pub fn identify_keyframe(&mut self, came: Instant, picture: &[u8]) {
+        let id = self.failover.as_mut().and_then(|it| it.on_keyframe(came, picture));
+        self.signer.name_keyframe(id.map(|id| (came, id)));
+    }
+
+    pub fn note_frame_size(&mut self, came: Instant, bytes: Option<usize>) {
+        self.failover.iter_mut().for_each(|it| it.lag.sizes.on_frame(came, bytes));
+    }
+
+    pub fn finish(&mut self, now: Instant) {
+        self.failover.iter_mut().for_each(|it| it.input_ended = true);
+        if !self.failover.as_mut().is_some_and(|it| it.is_active && it.may_carry_on(now)) {
+            self.signer.finish(now);
+        }
+    }
+
+    pub fn poll_record(&mut self) -> Option<Generation> {
+        self.signer.poll_record()
+    }
+
+    /// Releases every generation up to `id`, and describes each for those who grant leases on it.
+    pub fn recorded(&mut self, id: GenerationId) -> Vec<Published> {
+        // What it signed before it gave way is never sent.
+        let (is_active, run) = (self.is_active(), self.signer.epoch);
+        let is_current =
+            |it: &Generation| self.failover.is_none() || (is_active && it.id().epoch.run() == run);
+        let mut published = Vec::new();
+        for generation in self.signer.recorded(id).filter(is_current).collect::<Vec<_>>() {
+            let contract = self.signer.contract(generation.id().epoch.rendition);
+            published
+                .push(self.objects.push(&generation, contract.lease_price(&self.params.seeding)));
+            self.seeders.push(self.signer.clock_began + generation.manifest().time, generation);
+        }
+        published
+    }
+
+    pub fn sign_time(&self, now: Instant, batch: TimeBatch) -> SignedTime {
+        self.time_signer.sign(now, self.seeders.unix_s(now), batch, &self.signer)
+    }
+
+    pub fn has_room_for_child(&self, rendition: u8) -> bool {
+        self.seeders.has_room(rendition)
+    }
+
+    pub fn add_child(
+        &mut self,
+        now: Instant,
+        rendition: u8,
+        conn: ConnectionId,
+        net: &mut impl Net,
+    ) {
+        self.seeders.of_rendition(rendition).sender.add(now, conn, net);
+    }
+
+    pub fn on_closed(&mut self, conn: ConnectionId, net: &mut impl Net) {
+        self.seeders.of_child(conn).sender.remove(conn, ChildDrop::Closed, net);
+    }
+
+    /// What can be believed of a child's `feedback`, and whose vote it is.
+    pub fn check_feedback(
+        &mut self,
+        conn: ConnectionId,
+        feedback: Feedback,
+    ) -> Option<(Voter, Feedback)> {
+        self.seeders.of_child(conn).sender.check_feedback(conn, feedback)
+    }
+
+    /// A child that is misdirected is dropped, and its message is left unanswered.
+    pub fn on_message(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        message: Upstream,
+        net: &mut impl Net,
+    ) -> Result<(), Misdirected> {
+        self.failover.iter_mut().for_each(|it| it.on_viewer(now));
+        let Seeder { sender, cache, .. } = self.seeders.of_child(conn);
+        sender.on_message(now, conn, &message, cache, net);
+        if let Some(rendition) = sender.take_misdirected() {
+            return Err(Misdirected(rendition));
+        }
+        let stale = match message {
+            Upstream::StaleEpoch(manifest) if sender.charge_request(conn) => Some(manifest),
+            _ => None,
+        };
+        sender.pump(now, cache, net);
+        stale.inspect(|manifest| self.on_viewers_manifest(now, manifest));
+        Ok(())
+    }
+
+    /// Whether `manifest` claims to be of a run after ours. This checks no signature.
+    pub fn is_older_than(&self, manifest: &Manifest) -> bool {
+        manifest.id.epoch.run() > self.signer.epoch
+    }
+
+    /// A viewer has shown us `manifest`, as proof of a run after ours.
+    pub fn on_viewers_manifest(&mut self, now: Instant, manifest: &Manifest) {
+        if self.signer.is_superseded_by(manifest) {
+            self.on_superseded(now, manifest.id.epoch.run());
+            self.failover.iter_mut().for_each(|it| it.on_relayed(now, manifest));
+        }
+    }
+
+    pub fn on_lease_asked(&mut self, now: Instant, asked: LeaseAsked) {
+        self.failover.iter_mut().for_each(|it| it.delivery.on_lease_request(now, asked.intake));
+    }
+
+    pub fn on_heartbeat(&mut self, now: Instant, from: SocketAddr, heartbeat: &Heartbeat) {
+        let (failover, ours) = (self.failover.as_mut(), self.signer.epoch);
+        if let Some(other) = failover.and_then(|it| it.on_heartbeat(now, from, heartbeat, ours)) {
+            self.on_superseded(now, other);
+        }
+        if self.failover.as_mut().is_some_and(Failover::take_leap) {
+            self.signer.leapt = now;
+        }
+    }
+
+    /// A run after ours is being broadcast.
+    fn on_superseded(&mut self, now: Instant, later: Epoch) {
+        let Some(failover) = &mut self.failover else {
+            self.time_signer.is_outbid = !self.signer.catch_up(later);
+            return;
+        };
+        failover.highest = failover.highest.max(later);
+        self.give_way(now);
+    }
+
+    fn give_way(&mut self, now: Instant) {
+        if let Some(failover) = self.failover.as_mut().filter(|it| it.is_active) {
+            failover.give_way(now);
+            self.signer.give_way();
+            self.seeders.iter_mut().for_each(|it| it.give_way(self.max_delay));
+        }
+    }
+
+    /// `None` for an origin with no partner.
+    pub fn partner_status(&self, now: Instant) -> Option<PartnerStatus> {
+        let failover = self.failover.as_ref()?;
+        let is_heard = failover.is_partner_alive(now);
+        Some(PartnerStatus { is_heard, places_on_edge: failover.partners_places })
+    }
+
+    /// Sends heartbeats, and takes over if it is time to. Returns whether it has.
+    pub fn watch_partner(&mut self, now: Instant, leases: LeaseStatus, net: &mut impl Net) -> bool {
+        let Some(failover) = &mut self.failover else { return false };
+        let Some(heartbeat) = failover.poll_heartbeat(
+            now,
+            self.signer.epoch,
+            self.signer.frames,
+            leases.places_on_edge,
+        ) else {
+            return false;
+        };
+        for to in failover.take_destinations() {
+            net.send_unconnected(to, &TrackerMessage::Heartbeat(heartbeat).write());
+        }
+
+        if let Some(epoch) = failover.poll_viewers(now) {
+            self.seeders.iter_mut().for_each(|it| it.ask_for_newest(now, epoch, net));
+        }
+        failover.feed.on_recording(now, self.signer.being_recorded());
+        if self.signer.is_blocked() {
+            failover.feed.on_blocked(now);
+        }
+        let has_children = self.seeders.iter().any(|it| it.sender.children() > 0);
+        let mut has_taken_over = false;
+        if let Some((since, cause)) = failover.takeover_from(now, has_children) {
+            self.signer.feed_lag = failover.lag.to_sign();
+            self.signer.is_lag_unknown = failover.lag.is_unknown();
+            let since = failover.lag.own_date(since - TAKEOVER_OVERLAP);
+            has_taken_over = self.signer.take_over(now, since, failover.highest);
+            if has_taken_over {
+                failover.take_over(now, cause);
+                self.seeders.iter_mut().for_each(|it| it.take_over(now, net));
+            }
+        }
+        let hears_children = self.seeders.iter().any(|it| it.sender.heard_children(now) > 0);
+        failover.delivery.hears_children = hears_children;
+        failover.is_unwatched &= !hears_children && !leases.has_viewers;
+        if let Some(is_active) = failover.poll_change() {
+            net.log(Diagnostic::OriginActive { is_active });
+        }
+        if failover.input_ended {
+            self.finish(now);
+        }
+        has_taken_over
+    }
+
+    /// Ends the generations that have been open for long enough.
+    pub fn cut(&mut self, now: Instant) {
+        self.signer.on_timer(now);
+    }
+
+    /// Publishes the generations that are due.
+    pub fn publish(&mut self, now: Instant, net: &mut impl Net) {
+        self.seeders.publish(now, net);
+    }
+
+    /// Sends the packets that are due.
+    pub fn pump(&mut self, now: Instant, net: &mut impl Net) {
+        self.seeders.pump(now, net);
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        let failover = self.failover.iter().map(Failover::next_timer);
+        let others = failover.chain(self.seeders.iter().map(Seeder::next_timer));
+        others.fold(self.signer.next_timer(), Instant::min)
+    }
+
+    /// Begins a tick, which may have come late.
+    pub fn tick(&mut self, now: Instant, is_late: bool) -> StreamStatus {
+        // If we are late ourselves, the children's reports may be waiting to be read.
+        if !is_late {
+            self.seeders.iter_mut().for_each(|it| it.sender.detect_correlated_failure(now));
+        }
+        if self.failover.is_some() {
+            self.seeders.expect_input(now, &mut self.signer);
+        }
+        let manifests = || self.seeders.iter().filter_map(|it| it.cache.newest());
+        let newest = manifests().map(|it| it.time).max();
+        let is_within = |age| newest.is_some_and(|it| now - self.signer.clock_began - it < age);
+        // Keyframes are held for children, and all of those may be asking for a rendition that has gone.
+        if !self.is_active() || !is_within(STOPPED_AFTER + self.params.seeding.keyframe_hold) {
+            self.off_air = now;
+        }
+        self.finished = self.finished.or(self.signer.is_finished().then_some(now));
+        StreamStatus {
+            is_active: self.is_active(),
+            is_partner_broadcasting: self.is_partner_broadcasting(),
+            is_on_air: is_within(STOPPED_AFTER),
+            has_every_rendition: now - self.off_air > LADDER_TIME,
+            last_manifests: manifests().filter(|it| it.last).cloned().collect(),
+        }
+    }
+
+    /// Takes the rate at which the origin's line has been seen to choke, if it has.
+    pub fn set_uplink_limit(&mut self, limit: Option<Rate>) {
+        let Some(failover) = &mut self.failover else { return };
+        // A quiet passage is no proof that the line will do.
+        let live = self
+            .seeders
+            .iter()
+            .zip(self.seeders.live_rates())
+            .filter(|&(_, rate)| rate > Rate::ZERO);
+        let usual = live.map(|(seeder, rate)| seeder.cache.contract().max(rate)).sum::<Rate>();
+        failover.delivery.is_choked = limit.is_some_and(|it| it < usual.scaled(CHOKED_COPIES));
+    }
+
+    /// What each rendition's swarm asks of the cap. Call it once in each tick.
+    pub fn demands(&mut self, now: Instant, audience: Audience) -> Vec<SwarmDemand> {
+        let demands = self.seeders.demands(now, &audience, &self.signer);
+        self.signer.loads = audience.loads;
+        demands
+    }
+
+    /// Keeps to `shares` until the next, and says what they offer to each swarm.
+    pub fn offers(
+        &mut self,
+        now: Instant,
+        shares: &[SwarmShare],
+        copies_at_edge: f64,
+        net: &mut impl Net,
+    ) -> Vec<SeedOffer> {
+        self.seeders.offers(now, shares, copies_at_edge, &mut self.signer, net)
+    }
+
+    pub fn follow_plan(&mut self, now: Instant, rendition: u8, plan: SeedPlan) {
+        self.seeders.of_rendition(rendition).sender.set_seeds(&plan.children);
+        self.signer.set_cutoff(now, rendition, plan.cutoff);
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.failover.as_ref().is_none_or(|it| it.is_active)
+    }
+
+    pub fn takeover_cause(&self) -> Option<TakeoverCause> {
+        self.failover.as_ref()?.cause
+    }
+
+    pub fn is_partner_broadcasting(&self) -> bool {
+        self.failover.as_ref().is_some_and(|it| it.is_partner_broadcasting())
+    }
+
+    pub fn partner_has_input(&self, now: Instant) -> bool {
+        self.failover.as_ref().is_some_and(|it| it.partner_has_input(now))
+    }
+
+    pub fn finished(&self) -> Option<Instant> {
+        self.finished
+    }
+
+    pub fn max_delay(&self) -> TimeDelta {
+        self.max_delay
+    }
+
+    pub fn objects(&self) -> &ObjectStore {
+        self.objects.store()
+    }
+
+    pub fn rendition_count(&self) -> u8 {
+        self.seeders.count()
+    }
+
+    /// Each rendition with its mean rate, and what one of its lanes costs.
+    pub fn renditions(&self) -> (Vec<Rendition>, Vec<Rate>) {
+        let rendition =
+            |it: &Seeder| Rendition { id: it.sender.rendition(), bitrate: it.mean_rate.get() };
+        self.seeders.iter().map(|it| (rendition(it), it.lane_price())).unzip()
+    }
+
+    /// One copy of every rendition that has not stopped.
+    pub fn live_rate(&self) -> Rate {
+        self.seeders.live_rates().into_iter().sum()
+    }
+
+    /// The viewers and relays in its swarms, as of the last [`Self::demands`].
+    pub fn admitted(&self) -> usize {
+        self.seeders.iter().map(Seeder::admitted).sum()
+    }
+
+    pub fn children(&self) -> usize {
+        self.seeders.iter().map(|it| it.sender.children()).sum()
+    }
+
+    /// How many generations it has released.
+    pub fn published(&self) -> u64 {
+        self.seeders.iter().map(|it| it.published).sum()
+    }
+}

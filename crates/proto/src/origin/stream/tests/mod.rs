@@ -1,0 +1,2 @@
+mod publish_queue;
+mod segmenter;

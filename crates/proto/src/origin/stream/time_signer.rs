@@ -1,0 +1,58 @@
+//! Signing the time for viewers, so that they never need a wall clock.
+
+use super::signer::Signer;
+use crate::origin::OriginConfig;
+use crate::origin::exchange::TimeBatch;
+use crate::wire::SignedTime;
+use crate::{Instant, Params, SigningKey, TimeDelta};
+
+pub(super) struct TimeSigner {
+    key: SigningKey,
+    params: &'static Params,
+    max_delay: TimeDelta,
+    is_paid: bool,
+    /// See [`SignedTime::is_outbid`].
+    pub is_outbid: bool,
+}
+
+impl TimeSigner {
+    pub fn new(config: &OriginConfig) -> Self {
+        Self {
+            key: config.key.clone(),
+            params: config.params,
+            max_delay: config.max_delay,
+            is_paid: config.tickets.required,
+            is_outbid: false,
+        }
+    }
+
+    /// The time `now` by the `signer`'s clock, and `unix_s` by the wall clock.
+    pub fn sign(&self, now: Instant, unix_s: u64, batch: TimeBatch, signer: &Signer) -> SignedTime {
+        let mut signed = SignedTime {
+            versions: self.params.versions,
+            max_delay: self.max_delay,
+            epoch: signer.epoch,
+            time: now - signer.clock_began,
+            nonces: batch.nonces,
+            extensions: signer.rtp_policy.add_to(Default::default()),
+            signature: [0; 64],
+        };
+        signed.set_opens_seals();
+        if self.is_outbid {
+            signed.set_outbid();
+        }
+        if let Some(since) = signer.true_since(now) {
+            signed.set_true_since(since - signer.clock_began);
+        }
+        signed.set_last_input(signer.last_input - signer.clock_began);
+        if self.is_paid {
+            signed.set_wall_clock(unix_s);
+        }
+        signed.set_date(unix_s);
+        if batch.reserve > self.params.seeding.most_excess {
+            signed.set_reserve(batch.reserve);
+        }
+        signed.signature = self.key.sign(&signed.signed_bytes(&self.key.stream()));
+        signed
+    }
+}
