@@ -193,7 +193,7 @@ fn lateness(audience: &SwarmStats) -> Option<Warning> {
 fn disk_warning(fault: &str) -> Warning {
     let text = format!(
         "The disk for --data is not fit to record on: {fault}. \
-         An origin stops as soon as it cannot record. Make room, or lower --retain."
+         An origin stops as soon as it cannot write even a short log. Make room."
     );
     Warning { code: "disk_unfit", text }
 }

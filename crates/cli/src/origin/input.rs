@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
 use swarmcast_proto::{MAX_RENDITIONS, Rate};
+use swarmcast_server::log::input::InputTap;
 use swarmcast_server::{
     Ingest, IngestTimestamper, Protocol, Renditions, Rung, SrtCipher, UsedHandshakes,
 };
@@ -148,7 +149,7 @@ pub fn watch_stdin() -> IngestTimestamper {
 /// unless it listens on one address only.
 pub fn start(
     args: &Args,
-    data: &Path,
+    (data, tap): (&Path, InputTap),
     is_standby: bool,
     advertised: Option<&str>,
     stdin: IngestTimestamper,
@@ -156,6 +157,7 @@ pub fn start(
     status: &Status,
 ) -> Result<Ingest> {
     let mut ingest = Ingest::builder(renditions(args)?, socket.beneath().waker())?;
+    ingest.save_through(tap);
     ingest.set_repackage(args.repackage);
     for (language, path) in &args.subtitles {
         let added = ingest.add_subtitles(language, path);

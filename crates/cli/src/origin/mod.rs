@@ -23,7 +23,7 @@ use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
 use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TimeDelta,
 };
-use swarmcast_server::log::{DataFolder, DiskWatch, Log};
+use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, Log};
 use swarmcast_server::{Recorder, key_file};
 
 use crate::quantity::{parse_rate, parse_retention};
@@ -52,7 +52,7 @@ const MOST_UNFIT_PORTS: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder for the key, the watch link and the log. It is made if missing
+    /// The folder for the key, the watch link and the recording. It is made if missing
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// The address to listen on: UDP, and TCP for browsers. Port 0 picks a free one, and keeps it across restarts
@@ -79,9 +79,10 @@ pub struct Args {
     /// A separate tracker to list in the link; repeat it for more
     #[arg(long = "tracker", value_name = "HOST:PORT")]
     trackers: Vec<String>,
-    /// The most disk that the log may take, in MB, GB or TB; the oldest goes first
-    #[arg(long, value_name = "SIZE", default_value = "2GB", value_parser = parse_retention)]
-    retain: u64,
+    /// The most disk that the saved input and the log may take together, in MB, GB or TB; the
+    /// oldest video is deleted first [default: delete nothing, and stop recording when the disk is full]
+    #[arg(long, value_name = "SIZE", value_parser = parse_retention)]
+    retain: Option<u64>,
     /// No viewer plays further behind than this; a lower bound skips more when the swarm is in trouble
     #[arg(long, value_name = "SECONDS", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u8).range(4..=8))]
@@ -120,7 +121,8 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let folder = DataFolder::lock(&args.data)?;
     let key = obtain_key(args, &folder)?;
     let stream = key.stream();
-    let log = Log::open(folder, &stream, args.retain)?;
+    let retention_bytes = args.retain.unwrap_or(DEFAULT_RETENTION_BYTES);
+    let mut log = Log::open(folder, &stream, retention_bytes)?;
     let cap_file = cap_file::CapFile::start(&args.data, args.cap);
     let mut socket = listen(args)?;
     socket.answer_from_called_address()?;
@@ -133,8 +135,8 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let cap = socket.prepare_for(args.cap)?;
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let is_standby = args.standby.is_standby();
-    let ingest =
-        input::start(&args.input, &args.data, is_standby, host, stdin, &mut socket, &status)?;
+    let data = (&*args.data, log.save_input());
+    let ingest = input::start(&args.input, data, is_standby, host, stdin, &mut socket, &status)?;
 
     let (mut objects, nginx) = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
     objects.status.is_standby = is_standby;
@@ -175,7 +177,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }
     let recorder = Recorder::start(log, socket.beneath().waker());
-    let disk = (recorder, DiskWatch::start(args.data.clone(), args.retain));
+    let disk = (recorder, DiskWatch::start(args.data.clone(), retention_bytes));
     let (served, acme) = ((&link, Some(objects.clone())), args.domain.acme(&args.data));
     let renewals = args.browsers.open(&mut socket, &name, served, acme, &status)?;
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());

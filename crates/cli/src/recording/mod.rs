@@ -19,6 +19,7 @@ use crate::{link_file, output};
 
 const BEGINNING_GONE: &str =
     "The beginning of the log has gone, as happens once it reaches --retain.";
+const TRIMMED: &str = "Part of the log was deleted because the disk was full.";
 const OVERTAKEN: &str = "Part of the log was deleted for --retain before it could be read.";
 
 #[derive(clap::Args)]
@@ -79,6 +80,7 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
             Finding::BeginningGone => writeln!(out, "{BEGINNING_GONE}")?,
             Finding::Overtaken => writeln!(out, "{OVERTAKEN}")?,
             Finding::Misnumbered(generation) => runs.push(&generation),
+            Finding::Trimmed => writeln!(out, "{TRIMMED}")?,
             Finding::EndUnknown => is_end_known = false,
         }
         Ok(())
@@ -126,6 +128,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
             Finding::Flawed { .. } => is_flawed = true,
             Finding::BeginningGone => _ = losses.insert(BEGINNING_GONE),
             Finding::Overtaken => _ = losses.insert(OVERTAKEN),
+            Finding::Trimmed => _ = losses.insert(TRIMMED),
             Finding::Unfinished | Finding::EndUnknown => {}
         }
         Ok(())

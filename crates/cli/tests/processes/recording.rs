@@ -61,7 +61,7 @@ fn a_file_is_broadcast_at_its_own_pace() {
 #[test]
 fn a_log_cut_by_retention_still_exports_playable_video() {
     let (rig, clip) = (Rig::new(), clip(10));
-    record(&rig, &clip, "--retain 1MB");
+    record(&rig, &clip, "--retain 2MB");
     let size: u64 = rig.segments().iter().map(|path| path.metadata().unwrap().len()).sum();
     assert!((700_000..=1_000_000).contains(&size), "{size} bytes");
     let exported = rig.output_of("export data");
@@ -89,7 +89,7 @@ fn verify_finds_a_flipped_bit_and_export_goes_on_from_the_next_keyframe() {
 #[test]
 fn verify_finds_segments_that_are_missing_or_repeated() {
     let rig = Rig::new();
-    record(&rig, &clip(2), "--retain 1MB");
+    record(&rig, &clip(2), "--retain 2MB");
     let segments = rig.segments();
     let complaint = || String::from_utf8(rig.command("verify data").output().unwrap().stdout);
     fs::remove_file(&segments[1]).unwrap();
@@ -202,7 +202,7 @@ fn a_segment_that_cannot_be_read_stops_neither_an_export_nor_a_start() {
 #[test]
 fn an_export_destroys_nothing_that_it_cannot_replace() {
     let (rig, clip) = (Rig::new(), clip(3));
-    record(&rig, &clip, "--retain 4MB");
+    record(&rig, &clip, "--retain 8MB");
     rig.output_of("export data --output final.ts");
     rig.output_of("export data --output final.ts");
     fs::copy(rig.path("data/key"), rig.path("spare-key")).unwrap();
@@ -247,7 +247,7 @@ fn an_export_replaces_only_a_file_that_it_holds_the_whole_of() {
     let (rig, clip) = (Rig::new(), clip(1));
     record(&rig, &clip, "");
     rig.output_of("export data --output final.ts");
-    record(&rig, &clip, "--retain 4MB");
+    record(&rig, &clip, "--retain 8MB");
     // The zeros that a power cut can leave at the end have taken nothing away.
     let mut newest = fs::File::options().append(true).open(rig.segments().remove(1)).unwrap();
     newest.write_all(&[0; 4_096]).unwrap();
@@ -347,7 +347,7 @@ fn an_export_follows_a_link_to_a_file_that_is_not_there_yet() {
 #[test]
 fn verify_fails_a_log_that_has_lost_its_newest_file() {
     let rig = Rig::new();
-    record(&rig, &clip(2), "--retain 1MB");
+    record(&rig, &clip(2), "--retain 2MB");
     fs::remove_file(rig.segments().pop().unwrap()).unwrap();
     let verify = rig.command("verify data").output().unwrap();
     assert!(String::from_utf8_lossy(&verify.stdout).contains("stops before the end"));

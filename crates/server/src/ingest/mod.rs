@@ -46,6 +46,7 @@ pub use self::srt::{
 };
 use self::subtitles::Subtitles;
 pub use self::timestamper::IngestTimestamper;
+use crate::log::input::InputTap;
 use crate::{Egress, clock};
 
 /// Small enough to pace a file smoothly.
@@ -130,8 +131,19 @@ impl IngestBuilder {
         self.repackages = repackages;
     }
 
+    /// Has what encoders and pipes deliver saved. Call it before adding subtitles or any input.
+    pub fn save_through(&mut self, tap: InputTap) {
+        self.ingest.tap = Some(tap);
+    }
+
+    /// Something is broadcast that is not saved, so the log is its only recording.
+    fn keep_log(&self) {
+        self.ingest.tap.iter().for_each(InputTap::keep_log);
+    }
+
     /// Adds a track of WebVTT, from a file or a named pipe. Call it before opening any input.
     pub fn add_subtitles(&mut self, language: &str, path: &Path) -> io::Result<()> {
+        self.keep_log();
         self.subtitles.add(language, path)
     }
 
@@ -139,12 +151,16 @@ impl IngestBuilder {
     pub fn read(&mut self, input: File, timestamper: IngestTimestamper) {
         let sender = self.sender();
         let is_file = input.metadata().is_ok_and(|it| it.is_file());
-        if !is_file {
+        if is_file {
+            self.keep_log();
+        } else {
             self.ingest.earliest = self.ingest.earliest.min(timestamper.earliest());
         }
         let ts = sender.pipe_handling();
         sender.run(move |sender| match (is_file, &sender.ladder[..]) {
-            (false, _) => sender.read_live(Box::new(PipeReader { input, timestamper }), ts),
+            (false, _) => {
+                sender.read_live(sender.saved(PipeReader { input, timestamper }, ts, true), ts)
+            }
             (true, []) => sender.read(PipeReader { input, timestamper }, ts, Pacing::File),
             (true, _) => {
                 let recording = Recording::Open(input);
@@ -159,6 +175,7 @@ impl IngestBuilder {
 
     /// Plays the file at `path` in real time. What is not MPEG-TS or fragmented MP4 needs ffmpeg.
     pub fn play(&mut self, path: &Path) -> Result<(), IngestError> {
+        self.keep_log();
         let sender = self.sender();
         if let Some(input) = file::open_as_it_is(path)?.filter(|_| sender.ladder.is_empty()) {
             sender.run(move |sender| sender.read(input, sender.pipe_handling(), Pacing::File));
@@ -236,6 +253,7 @@ impl IngestBuilder {
             races: Default::default(),
             failed_starts: 0,
             subtitles: self.subtitles.clone(),
+            tap: self.ingest.tap.clone(),
             repackages: self.repackages,
             bypassed: None,
         }
@@ -256,6 +274,7 @@ pub struct Ingest {
     open: usize,
     damage: Vec<Damage>,
     health: InputHealth,
+    tap: Option<InputTap>,
 }
 
 impl Ingest {
@@ -277,6 +296,7 @@ impl Ingest {
             open: 0,
             damage: Vec::new(),
             health: InputHealth::default(),
+            tap: None,
         };
         Ok(IngestBuilder {
             ingest,
@@ -359,12 +379,16 @@ impl Ingest {
 
     /// What the broadcaster should change in the encoder.
     pub fn warnings(&self) -> Vec<InputWarning> {
-        [self.health.warnings(clock::now()), self.operator.warnings(clock::now())].concat()
+        let of_disk = self.tap.iter().flat_map(InputTap::warnings).collect();
+        [self.health.warnings(clock::now()), self.operator.warnings(clock::now()), of_disk].concat()
     }
 
     /// News of encoders coming, going and being refused, in sentences for the operator.
     pub fn notices(&self) -> impl Iterator<Item = String> {
-        self.operator.take_notices().into_iter()
+        self.operator
+            .take_notices()
+            .into_iter()
+            .chain(self.tap.iter().flat_map(InputTap::take_notices))
     }
 }
 

@@ -17,6 +17,7 @@ use super::source_keyframes::tap_keyframes;
 use super::subtitles::Subtitles;
 use super::{IngestError, Rung, Session, transcoder};
 use crate::clock;
+use crate::log::input::InputTap;
 
 /// What has been read is kept until something comes of it, in case ffmpeg must be given it instead.
 const MAX_REPLAY_BYTES: usize = 32 << 20;
@@ -51,6 +52,7 @@ pub struct IngestSender {
     /// How often ffmpeg has failed since the last part was sent.
     pub failed_starts: u8,
     pub subtitles: Subtitles,
+    pub tap: Option<InputTap>,
     /// The operator has asked that MPEG-TS be packaged whenever it can be.
     pub repackages: bool,
     /// The input's events, while they are being taken round an ffmpeg.
@@ -70,11 +72,26 @@ impl IngestSender {
         if self.is_one_of_several { TsHandling::Package } else { TsHandling::Carry }
     }
 
+    /// `input`, saved as it is read. It must come before whatever skips or alters any of it.
+    pub fn saved(&self, input: impl Source, ts: TsHandling, is_pipe: bool) -> Box<dyn Source> {
+        let ts = if self.needs_cmaf() { TsHandling::Repackage } else { ts };
+        match &self.tap {
+            Some(tap) => Box::new(tap.save(input, self.index as u8, ts, is_pipe)),
+            None => Box::new(input),
+        }
+    }
+
+    /// Only CMAF has renditions that viewers can switch between, and a place for subtitles.
+    fn needs_cmaf(&self) -> bool {
+        self.repackages || !(self.ladder.is_empty() && self.subtitles.is_empty())
+    }
+
     /// An encoder's mistake is its own: the broadcast waits for the next one.
     pub fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
         let (mut patience, mut is_first) = (Duration::MAX, true);
         while let Ok(Session { stream, route }) = admitted.recv_timeout(patience) {
             self.operator.notify(format!("An encoder connected {route}."));
+            let stream = self.saved(stream, TsHandling::Package, false);
             // Its timestamps cannot show whether our clock has stood still since the last one's.
             if !std::mem::take(&mut is_first) {
                 self.operator.note_leap();
@@ -192,9 +209,7 @@ impl IngestSender {
         ts: TsHandling,
         pacing: Pacing,
     ) -> Result<(), IngestError> {
-        // Only CMAF has renditions that viewers can switch between, and a place for subtitles.
-        let needs_cmaf = self.repackages || !(self.ladder.is_empty() && self.subtitles.is_empty());
-        let ts = if needs_cmaf { TsHandling::Repackage } else { ts };
+        let ts = if self.needs_cmaf() { TsHandling::Repackage } else { ts };
         let (mut reader, began, earlier) = (InputReader::new(ts), clock::now(), self.damage);
         if !self.ladder.is_empty() {
             reader.expect_ladder();

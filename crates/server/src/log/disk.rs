@@ -37,19 +37,49 @@ pub trait Disk {
 /// The real thing.
 pub struct Folder {
     path: PathBuf,
+    extension: &'static str,
     open: Option<File>,
     ends: EndsFile,
+    /// Called when the disk has no room. Returns whether to try again.
+    make_room: Box<dyn Fn() -> bool + Send>,
 }
 
 impl Folder {
     /// The segments in `path`.
     pub fn new(path: &Path) -> Self {
-        Self { path: path.to_owned(), open: None, ends: EndsFile::beside(path) }
+        Self::with_extension(path, "seg")
+    }
+
+    /// The same, for segments that are not the log's.
+    pub fn with_extension(path: &Path, extension: &'static str) -> Self {
+        let (ends, make_room) = (EndsFile::beside(path), Box::new(|| false));
+        Self { path: path.to_owned(), extension, open: None, ends, make_room }
+    }
+
+    /// Has a write that finds the disk full go on, for as long as `make_room` says that it has.
+    pub fn when_full(&mut self, make_room: impl Fn() -> bool + Send + 'static) {
+        self.make_room = Box::new(make_room);
+    }
+
+    /// The folder itself.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// A sync must never be tried again like this: the kernel may have dropped what it failed on.
+    fn with_room<T>(&mut self, attempt: impl Fn(&mut Self) -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match attempt(self) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == io::ErrorKind::StorageFull && (self.make_room)() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// The file that holds a segment.
     pub fn path_of(&self, segment: u64) -> PathBuf {
-        self.path.join(format!("{segment:012}.seg"))
+        self.path.join(format!("{segment:012}.{}", self.extension))
     }
 
     fn open_file(&mut self) -> &mut File {
@@ -90,7 +120,7 @@ impl Disk for Folder {
     }
 
     fn create(&mut self, segment: u64) -> io::Result<()> {
-        self.open = Some(File::create_new(self.path_of(segment))?);
+        self.open = Some(self.with_room(|it| File::create_new(it.path_of(segment)))?);
         Ok(())
     }
 
@@ -99,8 +129,14 @@ impl Disk for Folder {
         self.open_file().set_len(len)
     }
 
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.open_file().write_all(bytes)
+    fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            match self.with_room(|it| it.open_file().write(bytes))? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => bytes = &bytes[written..],
+            }
+        }
+        Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {

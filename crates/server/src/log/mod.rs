@@ -6,26 +6,35 @@
 mod crash_tests;
 mod disk;
 mod ends;
+mod forecast;
 mod frame;
+pub mod input;
 mod replay;
 mod segments;
+mod space;
+mod trim;
+mod walk;
 mod watch;
 
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use swarmcast_proto::{Epoch, Generation, StreamKey};
 
 use disk::{Disk, Folder};
 use ends::EndsFile;
-pub use replay::{Finding, Flaw, replay};
+use input::{InputTap, Sent, WriterThread};
+pub use replay::{Finding, Flaw, replay, replay_segments, runs_by_segment};
 use segments::{Recovered, Segments};
+use space::Space;
 pub use watch::DiskWatch;
 
-/// About two hours at 2 Mbit/s.
-pub const DEFAULT_RETENTION_BYTES: u64 = 2_000_000_000;
+/// No limit: nothing is deleted for its age.
+pub const DEFAULT_RETENTION_BYTES: u64 = u64::MAX;
 /// With less, a segment could not hold the largest generation.
 pub const LEAST_RETENTION_BYTES: u64 = 1_000_000;
 
@@ -92,6 +101,9 @@ impl Drop for DataFolder {
 pub struct Log {
     segments: Segments<Folder>,
     folder: DataFolder,
+    stream: StreamKey,
+    retention_bytes: u64,
+    saved_input: Option<WriterThread>,
     last_epoch: Option<Epoch>,
     damaged_bytes: u64,
     discarded_bytes: u64,
@@ -116,7 +128,30 @@ impl Log {
         };
         let Recovered { last, damaged_bytes, discarded_bytes } = found;
         let last_epoch = last.map(epoch_of).transpose()?;
-        Ok(Self { segments, folder, last_epoch, damaged_bytes, discarded_bytes })
+        Ok(Self {
+            segments,
+            folder,
+            stream: *stream,
+            retention_bytes,
+            saved_input: None,
+            last_epoch,
+            damaged_bytes,
+            discarded_bytes,
+        })
+    }
+
+    /// Begins to save, beside the log, whatever passes the tap, and to look after the disk's room.
+    /// From here on the retention is that of the two together.
+    pub fn save_input(&mut self) -> InputTap {
+        let data = self.folder.path.clone();
+        let limit = Some(self.retention_bytes).filter(|&it| it != DEFAULT_RETENTION_BYTES);
+        let space = Space::new(&data, self.stream, limit, self.segments.open_number());
+        self.segments.set_segment_bytes(space.segment_bytes());
+        let space = Arc::new(Mutex::new(space));
+        let (writer, tap) = WriterThread::start(data, space.clone(), self.segments.open_number());
+        self.segments.disk_mut().when_full(move || space.lock().make_room());
+        self.saved_input = Some(writer);
+        tap
     }
 
     /// The highest epoch that the log held when it was opened.
@@ -136,9 +171,25 @@ impl Log {
 
     /// Returns once `generations` are durable. After one failure it always fails.
     pub fn record(&mut self, generations: &[Generation]) -> Result<(), LogError> {
+        if let Some((writer, last)) = self.saved_input.as_mut().zip(generations.last()) {
+            writer.note(Sent {
+                run: last.id().epoch.run(),
+                time: last.manifest().time,
+                open_segment: self.segments.open_number(),
+                bytes: generations.iter().map(|it| it.bytes().len() as u64).sum(),
+            });
+        }
         self.segments
             .commit(generations.iter().map(Generation::to_record))
             .map_err(|error| LogError::Write(self.folder.path.clone(), error))
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        if let Some(writer) = self.saved_input.take() {
+            writer.close(self.segments.next_number());
+        }
     }
 }
 

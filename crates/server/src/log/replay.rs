@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io::Read;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use swarmcast_proto::{Generation, GenerationId, MAX_RENDITIONS, StreamKey};
+use swarmcast_proto::{Epoch, Generation, GenerationId, MAX_RENDITIONS, StreamKey};
 
 use super::disk::{Disk, Folder};
 use super::frame::{Piece, pieces};
+use super::walk::{Step, walk};
 use super::{LogError, segments_in};
 
 /// The next thing in a log.
@@ -34,6 +37,8 @@ pub enum Finding {
     BeginningGone,
     /// Retention has deleted what came next, since the reading began.
     Overtaken,
+    /// What came next was deleted to make room on the disk.
+    Trimmed,
     /// Nothing says how far the log went: `log.ends` is missing, as from a log of release 0.3.
     EndUnknown,
 }
@@ -55,6 +60,14 @@ pub enum Flaw {
     Emptied,
     /// The origin recorded more than the log now holds, from here on.
     CutShort,
+    /// A record of saved input is of a kind that this release does not know.
+    Unknown,
+    /// This many bytes of input are missing before this record.
+    InputMissing(u64),
+    /// This record of input has come before.
+    InputRepeated,
+    /// The origin could not save the input that came next.
+    Unsaved,
 }
 
 impl fmt::Display for Flaw {
@@ -69,6 +82,10 @@ impl fmt::Display for Flaw {
             }
             Self::Emptied => write!(f, "the file is empty, and what it held is missing"),
             Self::CutShort => write!(f, "what the origin recorded from here on is missing"),
+            Self::Unknown => write!(f, "a record is of a kind that this release cannot read"),
+            Self::InputMissing(bytes) => write!(f, "{bytes} bytes of input are missing"),
+            Self::InputRepeated => write!(f, "input is repeated or out of order"),
+            Self::Unsaved => write!(f, "input went unsaved here, as the disk was full or failing"),
         }
     }
 }
@@ -77,80 +94,62 @@ impl fmt::Display for Flaw {
 pub fn replay<E: From<LogError>>(
     data: &Path,
     stream: &StreamKey,
+    visit: impl FnMut(Finding) -> Result<(), E>,
+) -> Result<(), E> {
+    replay_segments(data, stream, 0..u64::MAX, visit)
+}
+
+/// The same, for the segments with these numbers.
+pub fn replay_segments<E: From<LogError>>(
+    data: &Path,
+    stream: &StreamKey,
+    segments: Range<u64>,
     mut visit: impl FnMut(Finding) -> Result<(), E>,
 ) -> Result<(), E> {
-    let unusable = |error: io::Error| LogError::Unusable(data.to_owned(), error);
-    let disk = Folder::new(&segments_in(data));
-    // Read first, so that a running origin cannot have come further than the listing.
-    let ends = disk.ends();
-    let segments = disk.list().map_err(unusable)?;
-    if ends.is_none() {
-        visit(Finding::EndUnknown)?;
-    }
-    let ends = ends.unwrap_or_default();
-    let (mut previous, mut previous_number) = ([None; MAX_RENDITIONS], None);
-    let mut highest_of_epoch = BTreeMap::new();
-    for (index, &(number, _)) in segments.iter().enumerate() {
-        let bytes = match disk.read(number) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                // Retention deletes the oldest first. Any other loss is a hole.
-                if previous_number.is_some_and(|it| !disk.path_of(it).exists()) {
-                    (previous, previous_number) = ([None; MAX_RENDITIONS], Some(number));
-                    visit(Finding::Overtaken)?;
+    let (mut previous, mut highest_of_epoch) = ([None; MAX_RENDITIONS], BTreeMap::new());
+    walk(data, &Folder::new(&segments_in(data)), segments, |step| {
+        let (generation, place) = match step {
+            Step::Record(record, place) => (Generation::from_record(record, stream), place),
+            Step::Found(finding) => {
+                if matches!(finding, Finding::Overtaken | Finding::Trimmed) {
+                    previous = [None; MAX_RENDITIONS];
                 }
-                continue;
+                return visit(finding);
             }
-            bytes => bytes.map_err(unusable)?,
         };
-        let flawed_at = |offset, flaw| Finding::Flawed { file: disk.path_of(number), offset, flaw };
-        let is_newest = index + 1 == segments.len();
-        // Generations' numbers cannot show that the end of a run has gone, or a whole run.
-        match previous_number.replace(number).map(|previous| number - previous - 1) {
-            None if number > 0 => visit(Finding::BeginningGone)?,
-            Some(count @ 1..) => visit(flawed_at(0, Flaw::MissingSegments(count)))?,
-            _ => {}
+        let Some(generation) = generation else { return visit(place.flawed(Flaw::Unsigned)) };
+        let id = generation.id();
+        let previous = &mut previous[usize::from(id.epoch.rendition)];
+        let is_new = Some(&id.seq) > highest_of_epoch.get(&id.epoch);
+        is_new.then(|| highest_of_epoch.insert(id.epoch, id.seq));
+        if *previous >= Some(id) {
+            visit(place.flawed(Flaw::OutOfOrder(id)))?;
+            return if is_new { visit(Finding::Misnumbered(generation)) } else { Ok(()) };
         }
-        let is_emptied = bytes.is_empty() && !is_newest;
-        if is_emptied {
-            visit(flawed_at(0, Flaw::Emptied))?;
+        if previous.replace(id).is_some_and(|it| !follows(it, id)) {
+            visit(place.flawed(Flaw::Gap(id)))?;
         }
-        let mut offset = 0;
-        for piece in pieces(&bytes) {
-            let flawed = |flaw| flawed_at(offset, flaw);
-            match piece {
-                Piece::Torn(_) if is_newest => visit(Finding::Unfinished)?,
-                Piece::Torn(len) | Piece::Damaged(len) => visit(flawed(Flaw::Damaged(len)))?,
-                Piece::Record(record) => match Generation::from_record(record, stream) {
-                    None => visit(flawed(Flaw::Unsigned))?,
-                    Some(generation) => {
-                        let id = generation.id();
-                        let previous = &mut previous[usize::from(id.epoch.rendition)];
-                        let is_new = Some(&id.seq) > highest_of_epoch.get(&id.epoch);
-                        is_new.then(|| highest_of_epoch.insert(id.epoch, id.seq));
-                        if *previous >= Some(id) {
-                            visit(flawed(Flaw::OutOfOrder(id)))?;
-                            is_new.then(|| visit(Finding::Misnumbered(generation))).transpose()?;
-                        } else {
-                            if previous.replace(id).is_some_and(|it| !follows(it, id)) {
-                                visit(flawed(Flaw::Gap(id)))?;
-                            }
-                            visit(Finding::Intact(generation))?;
-                        }
-                    }
-                },
-            }
-            offset += piece.span();
-        }
-        if !is_emptied && ends.get(&number).is_some_and(|&end| end > offset as u64) {
-            visit(flawed_at(offset, Flaw::CutShort))?;
-        }
-    }
-    let newest = segments.last().map(|&(number, _)| number);
-    if let Some(&last) = ends.keys().next_back().filter(|&&last| Some(last) > newest) {
-        let file = disk.path_of(newest.map_or(last, |number| number + 1));
-        visit(Finding::Flawed { file, offset: 0, flaw: Flaw::CutShort })?;
-    }
-    Ok(())
+        visit(Finding::Intact(generation))
+    })
+}
+
+/// Each segment of the log in the folder `data`, with the run that it begins in if that can be read.
+pub fn runs_by_segment(data: &Path, stream: &StreamKey) -> Vec<(u64, Option<Epoch>)> {
+    let disk = Folder::new(&segments_in(data));
+    let numbers = disk.list().into_iter().flatten().map(|(number, _)| number);
+    numbers.map(|number| (number, first_run_in(&disk, number, stream))).collect()
+}
+
+/// The run of a segment's first intact generation. It reads only the start of the file.
+pub(super) fn first_run_in(disk: &Folder, segment: u64, stream: &StreamKey) -> Option<Epoch> {
+    /// Two of the largest generations.
+    const START_BYTES: u64 = 132 << 10;
+    let mut start = Vec::new();
+    File::open(disk.path_of(segment)).ok()?.take(START_BYTES).read_to_end(&mut start).ok()?;
+    pieces(&start).find_map(|piece| match piece {
+        Piece::Record(record) => Some(Generation::from_record(record, stream)?.id().epoch.run()),
+        _ => None,
+    })
 }
 
 fn follows(previous: GenerationId, id: GenerationId) -> bool {

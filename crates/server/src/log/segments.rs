@@ -7,7 +7,7 @@ use super::disk::Disk;
 use super::frame::{Piece, frame, pieces};
 
 /// Recovery and export read a segment whole, so none may be large.
-const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
+pub const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
 /// Retention lets go of one segment at a time, so of at most this fraction of the log.
 const FEWEST_SEGMENTS: u64 = 8;
 
@@ -26,6 +26,7 @@ pub struct Recovered {
 pub struct Segments<D> {
     disk: D,
     retention_bytes: u64,
+    segment_bytes: u64,
     /// Each segment's number and length, oldest first.
     held: VecDeque<(u64, u64)>,
     /// The segment with the newest intact record, which tells the next run which epoch to exceed.
@@ -78,18 +79,45 @@ impl<D: Disk> Segments<D> {
                 break;
             }
         }
+        let segment_bytes = (retention_bytes / FEWEST_SEGMENTS).min(LARGEST_SEGMENT_BYTES);
+        let state = State::Fresh;
         Ok((
-            Self { disk, retention_bytes, held, spared, least_number, state: State::Fresh },
+            Self { disk, retention_bytes, segment_bytes, held, spared, least_number, state },
             recovered,
         ))
     }
 
-    /// Appends `records`, and returns once they are durable. After one failure it always fails.
-    pub fn commit(&mut self, records: impl Iterator<Item = Vec<u8>>) -> io::Result<()> {
+    pub fn set_segment_bytes(&mut self, bytes: u64) {
+        self.segment_bytes = bytes;
+    }
+
+    pub fn disk_mut(&mut self) -> &mut D {
+        &mut self.disk
+    }
+
+    /// The number that the next new segment will have.
+    pub fn next_number(&self) -> u64 {
+        let number = self.held.back().map_or(0, |&(number, _)| number.saturating_add(1));
+        number.max(self.least_number)
+    }
+
+    /// The lowest segment that may yet be written to.
+    pub fn open_number(&self) -> u64 {
+        self.next_number() - u64::from(self.state == State::Writing)
+    }
+
+    /// Appends `records`, which become durable with the next commit.
+    pub fn append(&mut self, records: impl IntoIterator<Item = Vec<u8>>) -> io::Result<()> {
         if self.state == State::Failed {
             return Err(io::Error::other("an earlier write failed"));
         }
-        self.write(records).inspect_err(|_| self.state = State::Failed)?;
+        self.write(records.into_iter()).inspect_err(|_| self.state = State::Failed)
+    }
+
+    /// Appends `records`, and returns once they are durable. After one failure it always fails.
+    pub fn commit(&mut self, records: impl Iterator<Item = Vec<u8>>) -> io::Result<()> {
+        self.append(records)?;
+        self.sync().inspect_err(|_| self.state = State::Failed)?;
         if let (State::Writing, Some(&(number, len))) = (self.state, self.held.back()) {
             self.disk.note_end(number, len);
         }
@@ -100,7 +128,7 @@ impl<D: Disk> Segments<D> {
         for record in records {
             let framed = frame(&record);
             let filled = self.held.back().map_or(0, |&(_, len)| len) + framed.len() as u64;
-            if self.state == State::Fresh || filled > self.segment_bytes() {
+            if self.state == State::Fresh || filled > self.segment_bytes {
                 self.start_segment()?;
             }
             self.disk.append(&framed)?;
@@ -108,7 +136,7 @@ impl<D: Disk> Segments<D> {
             *len += framed.len() as u64;
             self.spared = *number;
         }
-        self.sync()
+        Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -118,7 +146,7 @@ impl<D: Disk> Segments<D> {
     /// Room is made first, so that the log never outgrows its retention.
     fn start_segment(&mut self) -> io::Result<()> {
         self.sync()?;
-        let mut needed = self.held.iter().map(|&(_, len)| len).sum::<u64>() + self.segment_bytes();
+        let mut needed = self.held.iter().map(|&(_, len)| len).sum::<u64>() + self.segment_bytes;
         while let Some(&(oldest, len)) = self.held.front()
             && needed > self.retention_bytes
             && oldest < self.spared
@@ -127,17 +155,12 @@ impl<D: Disk> Segments<D> {
             self.disk.remove(oldest)?;
             needed -= len;
         }
-        let number = self.held.back().map_or(0, |&(number, _)| number.saturating_add(1));
-        let number = number.max(self.least_number);
+        let number = self.next_number();
         self.disk.create(number)?;
         self.disk.sync_names()?;
         self.held.push_back((number, 0));
         self.state = State::Writing;
         Ok(())
-    }
-
-    fn segment_bytes(&self) -> u64 {
-        (self.retention_bytes / FEWEST_SEGMENTS).min(LARGEST_SEGMENT_BYTES)
     }
 }
 

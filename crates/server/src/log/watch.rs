@@ -13,6 +13,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use super::disk::{Disk, Folder};
 use super::segments_in;
+use super::space::Capacity;
 use crate::clock;
 
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -62,10 +63,8 @@ impl DiskWatch {
 
 /// A log that has reached its retention makes its own room.
 fn check_room(data: &Path, retention_bytes: u64) -> io::Result<()> {
-    let space = rustix::fs::statvfs(data)?;
-    let free = space.f_bavail.saturating_mul(space.f_frsize);
-    // Some file systems give no figures at all.
-    if free >= LEAST_ROOM_BYTES || space.f_blocks == 0 {
+    let Some(capacity @ Capacity { free, .. }) = Capacity::of(data)? else { return Ok(()) };
+    if free >= LEAST_ROOM_BYTES.min(capacity.floor() / 2) {
         return Ok(());
     }
     let held: u64 = Folder::new(&segments_in(data)).list()?.iter().map(|&(_, len)| len).sum();

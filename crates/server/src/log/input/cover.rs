@@ -1,0 +1,71 @@
+//! Notes which parts of the log were made from saved input. Only those may be trimmed, and `export`
+//! reads only the others.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use swarmcast_proto::{Epoch, TimeDelta};
+
+use super::folder_in;
+use super::record::take_numbers;
+use crate::log::frame::{Piece, frame, pieces};
+
+const EXTENSION: &str = "cover";
+
+/// A stretch of one run, all of whose input was saved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cover {
+    /// The epoch of the run's first rendition.
+    pub run: Epoch,
+    /// The segments of the log that hold nothing else.
+    pub log: Range<u64>,
+    /// The segments of input from which those were made.
+    pub input: Range<u64>,
+    /// The latest signed time of the run's that was made from them.
+    pub until: TimeDelta,
+}
+
+impl Cover {
+    /// Those in the folder `data`. One that cannot be read covers nothing.
+    pub fn all_in(data: &Path) -> Vec<Self> {
+        let paths =
+            fs::read_dir(folder_in(data)).into_iter().flatten().flatten().map(|it| it.path());
+        let paths = paths.filter(|path| path.extension().is_some_and(|it| it == EXTENSION));
+        paths.filter_map(|path| Self::decode(&fs::read(path).ok()?)).collect()
+    }
+
+    /// Overwrites its last version. Only the first is synced, since an older one is still true.
+    pub(super) fn write(&self, data: &Path) -> io::Result<()> {
+        let Self { run, log, input, until } = self;
+        let until = until.as_micros() as u64;
+        let numbers = [run.count, run.nonce, log.start, log.end, input.start, input.end, until];
+        let file =
+            File::options().write(true).create(true).truncate(false).open(self.path(data))?;
+        let is_new = file.metadata()?.len() == 0;
+        file.write_all_at(&frame(numbers.map(u64::to_le_bytes).as_flattened()), 0)?;
+        if is_new {
+            file.sync_all()?;
+            File::open(folder_in(data))?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    pub(in crate::log) fn path(&self, data: &Path) -> PathBuf {
+        folder_in(data)
+            .join(format!("{:012}-{:016x}.{EXTENSION}", self.input.start, self.run.nonce))
+    }
+
+    fn decode(file: &[u8]) -> Option<Self> {
+        let Piece::Record(mut record) = pieces(file).next()? else { return None };
+        let [count, nonce, log_start, log_end, start, end, until] = take_numbers(&mut record)?;
+        Some(Self {
+            run: Epoch { count, rendition: 0, nonce },
+            log: log_start..log_end,
+            input: start..end,
+            until: TimeDelta::micros(until as i64),
+        })
+    }
+}

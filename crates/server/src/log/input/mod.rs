@@ -1,0 +1,34 @@
+//! The saved input: what encoders and pipes delivered, byte for byte, before anything read it.
+//!
+//! ```text
+//! an input's thread: InputTap → a queue in memory → Writer → DIR/input/*.rec
+//! ```
+//!
+//! The broadcast never waits for it. docs/spec/data-folder.md gives the format, and journal 1010
+//! the reasons.
+
+mod cover;
+mod record;
+mod replay;
+mod tap;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::path::{Path, PathBuf};
+
+pub use cover::Cover;
+pub use record::{Content, Record, Session};
+pub use replay::{InputFinding, replay_input};
+pub use tap::InputTap;
+pub(super) use writer::{Sent, WriterThread};
+
+use super::disk::Folder;
+
+pub(super) fn folder_in(data: &Path) -> PathBuf {
+    data.join("input")
+}
+
+pub(super) fn segments_of(data: &Path) -> Folder {
+    Folder::with_extension(&folder_in(data), "rec")
+}

@@ -1,0 +1,55 @@
+//! Reads the saved input from end to end, checking everything. It is safe beside a running origin.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use super::record::{Content, Record};
+use super::{folder_in, segments_of};
+use crate::log::walk::{Step, walk};
+use crate::log::{Finding, Flaw, LogError};
+
+/// The next thing in the saved input.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum InputFinding {
+    /// A record that has not come before.
+    Intact(Record),
+    /// Something about the files, as a log's might show. It is never a generation.
+    Other(Finding),
+}
+
+/// Shows `visit` all the input that is saved in the folder `data`, oldest first, until it fails.
+pub fn replay_input<E: From<LogError>>(
+    data: &Path,
+    mut visit: impl FnMut(InputFinding) -> Result<(), E>,
+) -> Result<(), E> {
+    // Release 0.4 made neither.
+    if !folder_in(data).exists() && !folder_in(data).with_extension("ends").exists() {
+        return Ok(());
+    }
+    // How far each session has got, and whether a gap in it has been accounted for.
+    let mut sessions = BTreeMap::<u64, (u64, bool)>::new();
+    walk(data, &segments_of(data), 0..u64::MAX, |step| {
+        let (record, place) = match step {
+            Step::Record(record, place) => (Record::decode(record), place),
+            Step::Found(finding) => {
+                sessions.values_mut().for_each(|(_, is_excused)| *is_excused = true);
+                return visit(InputFinding::Other(finding));
+            }
+        };
+        let flawed = |flaw| InputFinding::Other(place.flawed(flaw));
+        let Some(record) = record else { return visit(flawed(Flaw::Unknown)) };
+        let (reached, is_excused) = sessions.entry(record.session.id).or_insert((0, true));
+        if record.content == Content::Unsaved {
+            if !std::mem::replace(is_excused, true) || *reached == 0 {
+                visit(flawed(Flaw::Unsaved))?;
+            }
+            return Ok(());
+        } else if record.offset < *reached {
+            return visit(flawed(Flaw::InputRepeated));
+        } else if record.offset > *reached && !*is_excused {
+            visit(flawed(Flaw::InputMissing(record.offset - *reached)))?;
+        }
+        (*reached, *is_excused) = (record.end(), false);
+        visit(InputFinding::Intact(record))
+    })
+}

@@ -1,0 +1,305 @@
+//! The thread that writes the saved input, and the queue before it.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use parking_lot::{Condvar, Mutex};
+use swarmcast_media::InputWarning;
+use swarmcast_proto::{Epoch, TimeDelta};
+
+use super::record::{Content, Record};
+use super::{Cover, InputTap, folder_in, segments_of};
+use crate::log::disk::Folder;
+use crate::log::ends::EndsFile;
+use crate::log::forecast::Forecaster;
+use crate::log::segments::Segments;
+use crate::log::space::Space;
+use crate::log::{create_durably, keep_private};
+
+/// Nearly three minutes at 6 Mbit/s may await a disk that has hung. Beyond that, input goes unsaved.
+pub(super) const QUEUE_BYTES: usize = 128_000_000;
+/// Reads are gathered for this long. A killed process loses no more.
+const WRITE_INTERVAL: Duration = Duration::from_millis(20);
+/// A power cut loses no more. Syncing oftener would hold up the log's syncs on a slow disk.
+const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What the log is about to write. The input that it was made from is earlier in the queue.
+#[derive(Clone, Copy)]
+pub struct Sent {
+    pub run: Epoch,
+    pub time: TimeDelta,
+    /// The log has finished with the segments below this one.
+    pub open_segment: u64,
+    pub bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    records: Vec<Record>,
+    sent: Vec<Sent>,
+    /// Of the records here, and of those that are being written.
+    bytes: usize,
+    /// Bytes have been refused since the writer last looked.
+    has_overflowed: bool,
+    pub keeps_log: bool,
+    is_closed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct News {
+    pub notices: Vec<String>,
+    /// Why nothing is being saved.
+    fault: Option<String>,
+    filling: Option<String>,
+}
+
+/// No lock here is held while the disk is used.
+#[derive(Default)]
+pub(super) struct Shared {
+    pub queue: Mutex<Queue>,
+    has_room: Condvar,
+    pub news: Mutex<News>,
+}
+
+impl Shared {
+    pub fn push(&self, record: Record, may_wait: bool) {
+        let mut queue = self.queue.lock();
+        while may_wait && queue.bytes >= QUEUE_BYTES && !queue.is_closed {
+            self.has_room.wait(&mut queue);
+        }
+        if queue.bytes >= QUEUE_BYTES && record.content != Content::End {
+            return queue.has_overflowed = true;
+        }
+        queue.bytes += record.bytes().len();
+        let is_recent = |last: &&mut Record| record.time <= last.time + WRITE_INTERVAL;
+        if !queue.records.last_mut().filter(is_recent).is_some_and(|last| last.absorb(&record)) {
+            queue.records.push(record);
+        }
+    }
+
+    pub fn warnings(&self) -> Vec<InputWarning> {
+        let overflow = self.queue.lock().has_overflowed.then(|| "cannot keep up".to_owned());
+        let news = self.news.lock();
+        let stopped = news.fault.clone().or(overflow).map(|fault| InputWarning {
+            code: "not_recording",
+            text: format!(
+                "The broadcast is NOT being recorded, because the disk for --data {fault}. \
+                 What was recorded before is kept, and recording resumes once that is put right."
+            ),
+        });
+        let filling = news.filling.clone().map(|text| InputWarning { code: "disk_filling", text });
+        stopped.or(filling).into_iter().collect()
+    }
+}
+
+/// The log's side of the saved input.
+pub struct WriterThread {
+    shared: Arc<Shared>,
+    thread: JoinHandle<()>,
+    last_sent: Option<Sent>,
+}
+
+impl WriterThread {
+    /// This run of the log will begin at `log_segment`.
+    pub fn start(data: PathBuf, space: Arc<Mutex<Space>>, log_segment: u64) -> (Self, InputTap) {
+        let shared = Arc::<Shared>::default();
+        shared.news.lock().notices.extend(Forecaster::at_start(&space.lock()));
+        let segment_bytes = space.lock().segment_bytes();
+        let writer = Writer {
+            data,
+            space,
+            segment_bytes,
+            shared: shared.clone(),
+            stretch: None,
+            offsets: BTreeMap::new(),
+            uncovered_below: log_segment,
+            open_log_segment: None,
+            forecaster: Forecaster::new(Instant::now()),
+            synced_at: Instant::now(),
+            unsynced_bytes: 0,
+        };
+        let tap = InputTap { shared: shared.clone(), log_segment };
+        (Self { shared, thread: thread::spawn(|| writer.run()), last_sent: None }, tap)
+    }
+
+    pub fn note(&mut self, sent: Sent) {
+        self.last_sent = Some(sent);
+        self.shared.queue.lock().sent.push(sent);
+    }
+
+    /// Returns once all that has come is durable. The log has no segment from `log_end` on.
+    pub fn close(mut self, log_end: u64) {
+        if let Some(last) = self.last_sent {
+            self.note(Sent { open_segment: log_end, bytes: 0, ..last });
+        }
+        self.shared.queue.lock().is_closed = true;
+        let _ = self.thread.join();
+    }
+}
+
+struct Writer {
+    data: PathBuf,
+    space: Arc<Mutex<Space>>,
+    segment_bytes: u64,
+    shared: Arc<Shared>,
+    /// `None` while nothing can be saved.
+    stretch: Option<Stretch>,
+    /// How far each open session has been saved.
+    offsets: BTreeMap<u64, u64>,
+    /// The log's segments below this one may have been made from input that was not saved.
+    uncovered_below: u64,
+    open_log_segment: Option<u64>,
+    forecaster: Forecaster,
+    synced_at: Instant,
+    /// Of the input and the log together.
+    unsynced_bytes: u64,
+}
+
+/// A time in which all input is saved.
+struct Stretch {
+    segments: Segments<Folder>,
+    first_segment: u64,
+    /// The last record, less its bytes.
+    last: Option<Record>,
+    is_dirty: bool,
+    /// Those that have changed since the last sync, which will be true after the next.
+    covers: Vec<Cover>,
+}
+
+impl Writer {
+    fn run(mut self) {
+        self.checkpoint();
+        loop {
+            thread::sleep(WRITE_INTERVAL);
+            let mut queue = self.shared.queue.lock();
+            let (records, sent) = (mem::take(&mut queue.records), mem::take(&mut queue.sent));
+            let Queue { is_closed, keeps_log, .. } = *queue;
+            let has_overflowed = mem::take(&mut queue.has_overflowed);
+            drop(queue);
+            for record in records {
+                let len = record.bytes().len();
+                self.save(record);
+                self.shared.queue.lock().bytes -= len;
+                self.shared.has_room.notify_all();
+            }
+            if has_overflowed {
+                self.stop("cannot keep up".into());
+            }
+            sent.into_iter().for_each(|sent| self.on_sent(sent, keeps_log));
+            if is_closed || self.is_checkpoint_due() {
+                self.checkpoint();
+            }
+            if is_closed {
+                return;
+            }
+        }
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        self.synced_at.elapsed() >= SYNC_INTERVAL || self.unsynced_bytes >= self.segment_bytes
+    }
+
+    fn save(&mut self, record: Record) {
+        let len = record.bytes().len() as u64;
+        self.forecaster.count(len);
+        self.unsynced_bytes += len;
+        if let Err(error) = self.append(record) {
+            self.fail(&error);
+        }
+        if self.is_checkpoint_due() {
+            self.checkpoint();
+        }
+    }
+
+    fn append(&mut self, record: Record) -> io::Result<()> {
+        let Some(stretch) = &mut self.stretch else { return Ok(()) };
+        let unsaved_from = |offset| Record { offset, content: Content::Unsaved, ..record };
+        let saved = self.offsets.remove(&record.session.id).unwrap_or(0);
+        if saved != record.offset {
+            stretch.segments.append([unsaved_from(saved).encode()])?;
+        }
+        stretch.segments.append([record.encode()])?;
+        stretch.is_dirty = true;
+        stretch.last = (record.content != Content::End).then(|| unsaved_from(record.end()));
+        self.offsets.extend(stretch.last.as_ref().map(|it| (it.session.id, it.offset)));
+        Ok(())
+    }
+
+    fn on_sent(&mut self, Sent { run, time, open_segment, bytes }: Sent, keeps_log: bool) {
+        self.unsynced_bytes += bytes;
+        self.open_log_segment = Some(open_segment);
+        let has_input = |it: &&mut Stretch| it.segments.next_number() > it.first_segment;
+        let stretch = self.stretch.as_mut().filter(has_input);
+        if keeps_log || stretch.is_none() {
+            self.forecaster.count(bytes);
+        }
+        if let Some(stretch) = stretch {
+            let log = if keeps_log { 0..0 } else { self.uncovered_below..open_segment };
+            let input = stretch.first_segment..stretch.segments.next_number();
+            stretch.covers.retain(|it| it.run != run);
+            stretch.covers.push(Cover { run, log, input, until: time });
+        }
+    }
+
+    /// Makes all durable, makes room, and stops or resumes saving.
+    fn checkpoint(&mut self) {
+        if let Some(Err(error)) = self.stretch.as_mut().map(|it| it.sync(&self.data)) {
+            self.fail(&error);
+        }
+        let mut space = self.space.lock();
+        let notices = space.tidy(mem::take(&mut self.unsynced_bytes));
+        let (is_full, forecast) = (space.is_full(), self.forecaster.update(Instant::now(), &space));
+        drop(space);
+        if is_full {
+            self.stop("is full".into());
+        } else if self.stretch.is_none() {
+            self.resume().unwrap_or_else(|error| self.fail(&error));
+        }
+        let mut news = self.shared.news.lock();
+        news.notices.extend(notices.into_iter().chain(forecast));
+        news.filling = self.forecaster.warning();
+        self.synced_at = Instant::now();
+    }
+
+    fn resume(&mut self) -> io::Result<()> {
+        let folder = folder_in(&self.data);
+        create_durably(&folder).and_then(|()| keep_private(&folder))?;
+        let _ = EndsFile::beside(&folder).create();
+        let (mut segments, _) = Segments::recover(segments_of(&self.data), u64::MAX)?;
+        segments.set_segment_bytes(self.segment_bytes);
+        let first_segment = segments.next_number();
+        self.stretch =
+            Some(Stretch { segments, first_segment, last: None, is_dirty: false, covers: vec![] });
+        if self.shared.news.lock().fault.take().is_some() {
+            // What went unsaved may still be on its way to the log, and begin another segment there.
+            self.uncovered_below = self.open_log_segment.unwrap_or(self.uncovered_below) + 2;
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, error: &io::Error) {
+        self.stretch = None;
+        self.stop(format!("cannot be written ({error})"));
+    }
+
+    fn stop(&mut self, fault: String) {
+        if let Some(Stretch { mut segments, last, .. }) = self.stretch.take() {
+            // With no room even for this, `verify` can say only where the recording stops.
+            let _ = segments.commit(last.iter().map(Record::encode));
+        }
+        self.shared.news.lock().fault = Some(fault);
+    }
+}
+
+impl Stretch {
+    fn sync(&mut self, data: &std::path::Path) -> io::Result<()> {
+        if mem::take(&mut self.is_dirty) {
+            self.segments.commit(std::iter::empty())?;
+        }
+        self.covers.drain(..).try_for_each(|cover| cover.write(data))
+    }
+}

@@ -1,0 +1,42 @@
+//! Deletes segments from the middle of the log, and leaves a note, so that nobody takes that for damage.
+//!
+//! A note is an empty file named `START-END.trimmed`, which takes no block of a full disk.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use super::disk::{Disk, Folder};
+
+/// Deletes a segment. The note is durable first.
+pub fn remove(disk: &mut Folder, segment: u64) -> io::Result<()> {
+    match notes(disk).find(|note| (note.start..=note.end).contains(&segment)) {
+        Some(note) if note.end > segment => {}
+        Some(note) => fs::rename(path_of(disk, &note), path_of(disk, &(note.start..segment + 1)))?,
+        None => drop(File::create(path_of(disk, &(segment..segment + 1)))?),
+    }
+    disk.sync_names()?;
+    disk.remove(segment)
+}
+
+/// Whether all of the `missing` segments were deleted on purpose.
+pub fn explains(disk: &Folder, mut missing: Range<u64>) -> bool {
+    let notes = Vec::from_iter(notes(disk));
+    while let Some(note) = notes.iter().find(|note| note.contains(&missing.start)) {
+        missing.start = note.end;
+    }
+    missing.is_empty()
+}
+
+fn notes(disk: &Folder) -> impl Iterator<Item = Range<u64>> + use<> {
+    fs::read_dir(disk.path()).into_iter().flatten().filter_map(|entry| {
+        let name = entry.ok()?.file_name();
+        let (start, end) = name.to_str()?.strip_suffix(".trimmed")?.split_once('-')?;
+        Some(start.parse().ok()?..end.parse().ok()?)
+    })
+}
+
+fn path_of(disk: &Folder, note: &Range<u64>) -> PathBuf {
+    disk.path().join(format!("{:012}-{:012}.trimmed", note.start, note.end))
+}
