@@ -79,6 +79,8 @@ impl Peak {
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub cpu_s: f64,
+    /// The time for which the cores that we may use have been busy, or withheld by a hypervisor.
+    pub cores_busy_s: f64,
     pub memory_mb: u64,
     pub descriptors: u64,
 }
@@ -89,13 +91,28 @@ impl Usage {
         let (_, after_name) = stat.rsplit_once(')').context("a process has no name")?;
         let (user, system, pages) =
             (field(after_name, 11)?, field(after_name, 12)?, field(after_name, 21)?);
+        let seconds = |ticks: u64| ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
         Ok(Self {
-            cpu_s: (user + system) as f64 / rustix::param::clock_ticks_per_second() as f64,
+            cpu_s: seconds(user + system),
+            cores_busy_s: seconds(busy_ticks()?),
             memory_mb: pages * rustix::param::page_size() as u64 / 1_000_000,
             // Linux gives their number as the folder's size, since 6.2.
             descriptors: fs::metadata(format!("/proc/{pid}/fd"))?.len(),
         })
     }
+}
+
+fn busy_ticks() -> Result<u64> {
+    let (ours, mut ticks) = (rustix::thread::sched_getaffinity(None)?, 0);
+    for line in fs::read_to_string("/proc/stat")?.lines() {
+        let core = line.strip_prefix("cpu").and_then(|it| it.split(' ').next()?.parse().ok());
+        if core.is_some_and(|it| ours.is_set(it)) {
+            // The two that are left out are idle time and waiting for a disk.
+            ticks +=
+                [1, 2, 3, 6, 7, 8].map(|it| field(line, it)).into_iter().sum::<Result<u64>>()?;
+        }
+    }
+    Ok(ticks)
 }
 
 /// How many UDP datagrams this machine's programs have read, and how many were dropped unread.

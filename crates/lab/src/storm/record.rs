@@ -13,6 +13,8 @@ pub struct ServerRecord {
     pub cpu_s: f64,
     /// The mean number of cores in use in the second half of the arrivals, or else before it was killed.
     pub cores: f64,
+    /// How many of its cores other programs used meanwhile.
+    pub cores_used_by_others: f64,
     /// The most IP bytes in any sliding second, as a share of the cap.
     pub peak: f64,
     pub most_descriptors: u64,

@@ -220,7 +220,10 @@ impl fmt::Display for Report {
         row("Each", &traffic.map(|(name, what)| format!("{:.1} {name}", each(what))))?;
         for (name, server) in &self.servers {
             let cells = [
-                format!("{:.2} cores", server.cores),
+                format!(
+                    "{:.2} cores (others took {:.2})",
+                    server.cores, server.cores_used_by_others
+                ),
                 format!("peak {} of its cap", percent(server.peak)),
                 format!("{} descriptors", server.most_descriptors),
                 format!("{} MB", server.most_memory_mb),

@@ -103,18 +103,21 @@ fn measure(
     let (read, dropped) = (read - read_before, dropped - dropped_before);
 
     let schedule = stage.schedule;
-    let cpu_s_at = |moment| {
+    let usage_at = |moment| {
         let later = usages.partition_point(|&(at, _)| at <= moment);
-        usages[later.saturating_sub(1)].1.cpu_s
+        usages[later.saturating_sub(1)].1
     };
     let (from, to) = match until >= schedule.last_arrival {
         true => (schedule.half_time, schedule.last_arrival),
         false => (schedule.first_arrival, until + USAGE_INTERVAL),
     };
+    let rate =
+        |of: fn(Usage) -> f64| (of(usage_at(to)) - of(usage_at(from))) / (to - from).as_secs_f64();
     let most = |of: fn(&Usage) -> u64| usages.iter().map(|(_, it)| of(it)).max().unwrap_or(0);
     Ok(ServerRecord {
-        cpu_s: cpu_s_at(until) - cpu_s_at(schedule.first_arrival),
-        cores: (cpu_s_at(to) - cpu_s_at(from)) / (to - from).as_secs_f64(),
+        cpu_s: usage_at(until).cpu_s - usage_at(schedule.first_arrival).cpu_s,
+        cores: rate(|it| it.cpu_s),
+        cores_used_by_others: rate(|it| it.cores_busy_s - it.cpu_s).max(0.0),
         peak: peak.most as f64 / stage.plan.load.cap().as_bytes_per_sec() as f64,
         most_descriptors: most(|it| it.descriptors),
         most_memory_mb: most(|it| it.memory_mb),

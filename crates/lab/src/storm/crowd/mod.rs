@@ -24,10 +24,10 @@ mod wheel;
 
 use std::net::UdpSocket;
 use std::process::{Command, Stdio};
-use std::{env, io};
+use std::{env, io, thread};
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
 use self::shard::{Shard, Share};
 use super::plan::Plan;
@@ -36,8 +36,8 @@ use super::record::CrowdRecord;
 use super::schedule::sleep_until;
 use super::stage::Stage;
 
-/// One process takes this many arrivals a second, with a core to itself half idle.
-const RATE_PER_SHARD: u64 = 400;
+/// One process opens this many sockets a second, with its core half idle.
+const RATE_PER_SHARD: u64 = 125;
 /// The share of a process's descriptors that its browsers may be expected to need.
 const USABLE_DESCRIPTORS: f64 = 0.8;
 const MOST_SHARDS: u64 = 256;
@@ -69,6 +69,9 @@ pub fn run(stage: &Stage, crowd: usize, start: u32) -> Result<CrowdRecord> {
 
 /// Plays one process's share of the browsers, and prints its record.
 pub fn run_shard(stage: Stage, crowd: usize, shard: usize) -> Result<()> {
+    // As a session of its own, it does not share its claim to a busy machine with the other shards.
+    rustix::process::setsid()?;
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let share = Share { crowd, shard, shards: shard_count(&stage.plan) };
@@ -87,5 +90,7 @@ fn shard_count(plan: &Plan) -> usize {
     let stay_s = f64::from(plan.load.duration).min(browser::PATIENCE.as_secs_f64());
     let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) as f64;
     let for_sockets = ((rate * each) as f64 * stay_s / (USABLE_DESCRIPTORS * limit)).ceil() as u64;
-    for_sockets.max((rate * each).div_ceil(RATE_PER_SHARD)).min(MOST_SHARDS) as usize
+    let cores = thread::available_parallelism().map_or(1, |it| it.get() as u64);
+    let for_work = (rate * each).div_ceil(RATE_PER_SHARD).min(2 * cores);
+    for_sockets.max(for_work).min(MOST_SHARDS) as usize
 }

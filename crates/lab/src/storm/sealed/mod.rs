@@ -6,9 +6,11 @@ mod network;
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
+use signal_hook::consts::SIGINT;
 use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -91,6 +93,12 @@ pub fn run(options: &Options) -> Result<Outcome> {
     if env::var_os(INSIDE).is_none() {
         return run_inside_namespaces();
     }
+    // A namespace's first process ignores the signals that it has no handler for.
+    signal_hook::flag::register_conditional_shutdown(
+        SIGINT,
+        Outcome::Failed as i32,
+        Arc::new(true.into()),
+    )?;
     let folder = options.keep.clone().unwrap_or_else(|| env::temp_dir().join("plan"));
     let plan = Plan::create(&folder, options.load.clone(), options.addresses())?;
     let (program, mut cores) = (find_program(options.program.as_deref())?, options.cores()?);
@@ -100,8 +108,9 @@ pub fn run(options: &Options) -> Result<Outcome> {
     let start = clock::calendar_s() as u32 + 1;
     let mut running = Vec::new();
     for part in plan.parts() {
-        let mut command = network.command(part, "taskset");
-        command.args(["--cpu-list", &cores.take_for(part)]).arg(env::current_exe()?);
+        // Linux may share time equally among sessions, and a part stands for a machine of its own.
+        let mut command = network.command(part, "setsid");
+        command.args(["taskset", "--cpu-list", &cores.take_for(part)]).arg(env::current_exe()?);
         command.args(["storm", "part"]).arg(&plan.folder).arg(part.to_string());
         command.arg(format!("--start={start}")).arg("--program").arg(&program);
         command.args(network.interfaces(part).iter().map(|it| format!("--interface={it}")));
@@ -122,7 +131,7 @@ fn run_inside_namespaces() -> Result<Outcome> {
     command.env(INSIDE, "1").env("TMPDIR", scratch.path());
     command.env("PATH", env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin");
     // Ctrl-C ends the parts, and this process stays to remove their files.
-    signal_hook::flag::register(signal_hook::consts::SIGINT, Default::default())?;
+    signal_hook::flag::register(SIGINT, Default::default())?;
     let status = Process::start(&mut command)?.0.wait()?;
     let outcomes = [Outcome::Kept, Outcome::Violated, Outcome::BadInput];
     Ok(outcomes.into_iter().find(|&it| status.code() == Some(it as i32)).unwrap_or(Outcome::Failed))
