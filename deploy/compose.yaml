@@ -1,6 +1,7 @@
 # An origin, a standby, an edge and monitoring on one Linux machine, for a rehearsal:
 #   HOST=192.0.2.7 STREAM_KEY=$(openssl rand -hex 16) docker compose -f deploy/compose.yaml up
-# Publish to rtmp://HOST:1935/live/STREAM_KEY and to port 1936 as well, and watch at http://HOST:7350/.
+# On that machine or through `ssh -L`, publish to rtmp://127.0.0.1:1935/live/STREAM_KEY and to port 1936 as well.
+# Watch at http://HOST:7350/.
 # Grafana is at http://127.0.0.1:3000/. For separate machines and HTTPS, see docs/broadcaster/guide.md.
 
 # The swarm must see viewers' own addresses, which a published port would hide.
@@ -16,9 +17,10 @@ services:
     command: >
       origin --config /etc/swarmcast/swarmcast.toml --data /data
       --advertise ${HOST:?set HOST to the name or address of this machine} --edge http://${HOST}:8080
-      --input-key ${STREAM_KEY:?set STREAM_KEY to a secret of 10 to 64 characters}
-      --listen 0.0.0.0:7350 --input rtmp://0.0.0.0:1935 --dashboard 127.0.0.1:7390
+      --listen 0.0.0.0:7350 --input rtmp://127.0.0.1:1935 --dashboard 127.0.0.1:7390
       --standby ${HOST}:7351
+    environment: &key
+      SWARMCAST_INPUT_KEY: ${STREAM_KEY:?set STREAM_KEY to a secret of 10 to 64 characters}
     volumes: ["origin:/data", "./compose:/etc/swarmcast:ro"]
     # The others need its key and this file, which it writes last.
     healthcheck: { test: [CMD, test, -s, /data/edge-nginx.conf], interval: 2s, retries: 30 }
@@ -29,9 +31,9 @@ services:
     command: >
       origin --config /etc/swarmcast/swarmcast.toml --data /data
       --advertise ${HOST} --edge http://${HOST}:8080
-      --input-key ${STREAM_KEY}
-      --listen 0.0.0.0:7351 --input rtmp://0.0.0.0:1936 --dashboard 127.0.0.1:7391
+      --listen 0.0.0.0:7351 --input rtmp://127.0.0.1:1936 --dashboard 127.0.0.1:7391
       --standby-for ${HOST}:7350 --key /origin/key
+    environment: *key
     volumes: ["standby:/data", "origin:/origin:ro", "./compose:/etc/swarmcast:ro"]
     depends_on: { origin: { condition: service_healthy } }
 

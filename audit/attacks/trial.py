@@ -89,6 +89,7 @@ def start_origin(program, host, cache, folder, attack):
     flags += ["--dashboard-token", os.urandom(16).hex(), *["--require-tickets"] * attack.paid, *attack.origin_flags]
     if attack.reconnect_s:
         flags += ["--input", input_url(host, attack), "--end-after", str(MAX_RECONNECT_S)]
+        flags += ["--trust-input-network"] * (attack.encoder == "rtmp")
     if attack.edge_kbps:
         flags += ["--edge", f"http://{cache.address}:{EDGE_PORT}", "--edge-budget", f"{attack.edge_kbps}kbit"]
     flags += ["--input", "-"] * bool(attack.other_kbps)

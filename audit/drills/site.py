@@ -87,6 +87,7 @@ class Site:
         """One with the drill's key. It takes RTMP, unless it is given a pipe or another source."""
         data, source = self.path("origin"), "-" if stdin else source
         command = "origin", "--data", data, "--key", self.folder / "key", "--listen", f"{host.address}:7350", "--input", source
+        flags += ("--trust-input-network",) * source.startswith("rtmp:")
         origin = Origin(host, data, self.program, *command, "--cap", cap, *flags, stdin=stdin or subprocess.DEVNULL)
         understood(within(15, lambda: "Watch with" in origin.said()) is not None, f"an origin did not start: {origin.said()}")
         return origin

@@ -14,6 +14,7 @@ const KEY = "the-stream-key";
 test("pictures move within 3 s of each time that OBS starts streaming again", async (t) => {
   const stage = new Stage(t);
   const flags = ["--page", DIST, "--input", "rtmp://0.0.0.0:1935", "--input-key", KEY];
+  flags.push("--trust-input-network");
   const origin = await Origin.start(await stage.host(), undefined, flags);
   const url = `http://${origin.host.ip}:7350/`;
   const tabs = [await stage.visit(url), await stage.visit(url), await stage.visit(url)];

@@ -54,19 +54,29 @@ fn parse_network(text: &str) -> Result<IpNet, &'static str> {
     network.or(Err("write an address or a network, such as 127.0.0.1 or 10.0.0.0/8"))
 }
 
+/// A server's certificate, if it is to have one. [`Args::open`] gets it and keeps it fresh.
+pub struct Certificate {
+    pub tls: Option<Tls>,
+    acme: Option<AcmeConfig>,
+}
+
 impl Args {
+    /// With `acme`, the server gets its own.
+    pub fn certificate(&self, acme: Option<AcmeConfig>) -> Certificate {
+        let tls = (acme.is_some() || self.tls_cert.is_some()).then(Tls::without_certificate);
+        Certificate { tls, acme }
+    }
+
     /// Opens a gateway on the socket's port number. Viewers know this host as `name`.
-    /// With `acme`, it gets its own certificate.
     pub fn open(
         &self,
         socket: &mut WebRtc,
         name: &str,
         (link, objects): (&StreamUrl, Option<Objects>),
-        acme: Option<AcmeConfig>,
+        Certificate { tls, acme }: Certificate,
         status: &Status,
     ) -> Result<Renewals> {
         let bound = socket.beneath().local_addr()?;
-        let tls = (acme.is_some() || self.tls_cert.is_some()).then(Tls::without_certificate);
         let (files, page) = (self.load_certificate(&tls)?, self.load_page(link)?);
         let listener = match TcpListener::bind(bound) {
             Ok(listener) => listener,

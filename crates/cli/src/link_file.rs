@@ -17,7 +17,9 @@ pub fn parse(text: &str) -> Result<StreamUrl, String> {
 
 /// The link as one word for a shell.
 pub fn quoted(link: &StreamUrl) -> String {
-    if link.paid { format!("'{link}'") } else { link.to_string() }
+    let link = link.to_string();
+    let is_plain = link.chars().all(|c| c.is_ascii_alphanumeric() || "-._:/@,".contains(c));
+    if is_plain { link } else { format!("'{link}'") }
 }
 
 /// Where an origin's data folder has its link.

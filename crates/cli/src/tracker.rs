@@ -48,7 +48,8 @@ pub fn run(args: &Args) -> Result<()> {
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Tracking on {name}"));
-    let mut renewals = args.browsers.open(&mut socket, &name, (&args.link, None), None, &status)?;
+    let certificate = args.browsers.certificate(None);
+    let mut renewals = args.browsers.open(&mut socket, &name, (&args.link, None), certificate, &status)?;
 
     let stream = args.link.stream;
     let started = clock::now();

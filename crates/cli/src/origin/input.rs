@@ -6,12 +6,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::thread;
 use std::time::Duration;
+use std::{env, thread};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
 use swarmcast_proto::{MAX_RENDITIONS, Rate};
+use swarmcast_server::gateway::Tls;
 use swarmcast_server::log::input::InputTap;
 use swarmcast_server::{
     Ingest, IngestTimestamper, Protocol, Renditions, Rung, SrtCipher, UsedHandshakes,
@@ -23,6 +24,8 @@ use crate::status::Status;
 use crate::{MAX_DELAY, address};
 
 const KEY_FILE: &str = "input-key";
+/// Other users can read a command line, but not this.
+const KEY_VARIABLE: &str = "SWARMCAST_INPUT_KEY";
 const HANDSHAKES_FILE: &str = "srt-handshakes";
 /// Ends a standby's SRT passphrase. If the two origins had the same, a handshake that was recorded on
 /// its way to one would be good at the other.
@@ -34,7 +37,7 @@ const HEIGHTS: std::ops::RangeInclusive<u16> = 90..=2160;
 #[derive(clap::Args)]
 #[group(id = "source")]
 pub struct Args {
-    /// The video: srt://IP:PORT, rtmp://IP:PORT or udp://IP:PORT to listen for an encoder; a file
+    /// The video: rtmps://IP:PORT, or srt://, rtmp:// or udp://, to listen for an encoder; a file
     /// to play in real time; or MPEG-TS or fragmented MP4 from a named pipe, or - for standard input.
     /// Repeat it for more renditions. Or the https:// address of a live HLS playlist, to share its
     /// segments among the hls.js players on your site
@@ -56,15 +59,15 @@ pub struct Args {
     #[arg(long, value_name = "RATES", value_parser = parse_rate, value_delimiter = ',')]
     pub bitrate: Vec<Rate>,
     /// The SRT passphrase or RTMP stream key. A standby's SRT passphrase is this followed by
-    /// "-standby" [default: a random one, kept in DIR/input-key]
+    /// "-standby" [default: $SWARMCAST_INPUT_KEY, or else a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,
     /// Take SRT only with AES-GCM, which makes the video harder to alter on its way. The encoder needs
     /// libsrt 1.5.4 or later, built with AES-GCM
     #[arg(long)]
     srt_gcm: bool,
-    /// Let udp:// listen beyond loopback. It has no key and a sender's address can be forged, so
-    /// whoever can get a datagram to it can have video signed
+    /// Let rtmp:// or udp:// listen beyond loopback. Whoever is on an RTMP encoder's path can read
+    /// its key, and UDP has none, so either can get a stranger's video signed
     #[arg(long)]
     trust_input_network: bool,
     /// Take udp:// only from this address; repeat it for more [default: from anyone]
@@ -90,10 +93,10 @@ enum Source {
 }
 
 impl Source {
-    /// Whether another machine can send to it with no key. A private address is no safer than a
+    /// Whether another machine can send to it by `scheme`. A private address is no safer than a
     /// public one, since a cloud's NAT passes the internet's datagrams on to it.
-    fn takes_forgeries(&self) -> bool {
-        matches!(self, Self::Encoder(Scheme::Udp, it) if !it.ip().to_canonical().is_loopback())
+    fn is_exposed(&self, scheme: Scheme) -> bool {
+        matches!(self, Self::Encoder(by, at) if *by == scheme && !at.ip().to_canonical().is_loopback())
     }
 }
 
@@ -101,6 +104,7 @@ impl Source {
 enum Scheme {
     Srt,
     Rtmp,
+    Rtmps,
     Udp,
 }
 
@@ -109,9 +113,10 @@ fn parse_source(text: &str) -> Result<Source, &'static str> {
     let scheme = match scheme {
         "srt" => Scheme::Srt,
         "rtmp" => Scheme::Rtmp,
+        "rtmps" => Scheme::Rtmps,
         "udp" => Scheme::Udp,
         "http" | "https" => return text.parse().map(Source::Hls).map_err(|_| "it is not a URL"),
-        _ => return Err("listen with srt://, rtmp:// or udp://, or pipe MPEG-TS in from ffmpeg"),
+        _ => return Err("listen with rtmps://, srt://, rtmp:// or udp://, or pipe MPEG-TS in from ffmpeg"),
     };
     // Encoders are told to publish to /live, so that may be written here too.
     let address = rest.trim_end_matches('/').trim_end_matches("/live").parse();
@@ -145,14 +150,22 @@ pub fn watch_stdin() -> IngestTimestamper {
     IngestTimestamper::inherited(io::stdin(), MAX_DELAY)
 }
 
-/// Opens the inputs, and tells the operator how an encoder can reach each: by the `advertised` host,
-/// unless it listens on one address only.
+/// What the inputs need of the rest of the origin.
+pub struct Context<'a> {
+    pub data: &'a Path,
+    pub is_standby: bool,
+    /// The host that encoders are sent to.
+    pub advertised: Option<&'a str>,
+    /// The certificate for that host, which RTMPS shares with the gateway.
+    pub tls: Option<&'a Tls>,
+}
+
+/// Opens the inputs, and tells the operator how an encoder can reach each.
 pub fn start(
     args: &Args,
-    (data, tap): (&Path, InputTap),
-    is_standby: bool,
-    advertised: Option<&str>,
+    Context { data, is_standby, advertised, tls }: Context,
     stdin: IngestTimestamper,
+    tap: InputTap,
     socket: &mut WebRtc,
     status: &Status,
 ) -> Result<Ingest> {
@@ -166,7 +179,7 @@ pub fn start(
         })?;
     }
     let mut stdin = Some(stdin);
-    let mut keys = Keys { args, data, is_standby, used_handshakes: None };
+    let mut keys = Keys { args, data, is_standby, tls, used_handshakes: None };
     let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
     // Opening a named pipe waits for its writer, which may open several in any order.
     let pipes: Vec<_> =
@@ -209,8 +222,14 @@ fn renditions(args: &Args) -> Result<Renditions> {
     ensure!(has_srt || !args.srt_gcm, "--srt-gcm is for srt://; check --input");
     let has_udp = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Udp, _)));
     ensure!(has_udp || args.input_from.is_empty(), "--input-from is for udp://; check --input");
+    let is_safe = |scheme| args.trust_input_network || !args.input.iter().any(|it| it.is_exposed(scheme));
     ensure!(
-        args.trust_input_network || !args.input.iter().any(Source::takes_forgeries),
+        is_safe(Scheme::Rtmp),
+        "rtmp:// beyond loopback would show the stream key to anyone on the encoder's path; \
+         use rtmps://, or add --trust-input-network if no stranger can be on that path"
+    );
+    ensure!(
+        is_safe(Scheme::Udp),
         "udp:// beyond loopback would sign video from anyone who forges the encoder's address; \
          use srt://, or add --trust-input-network if no stranger can get a datagram to that port"
     );
@@ -234,6 +253,7 @@ struct Keys<'a> {
     args: &'a Args,
     data: &'a Path,
     is_standby: bool,
+    tls: Option<&'a Tls>,
     /// Opened for the first SRT input.
     used_handshakes: Option<UsedHandshakes>,
 }
@@ -247,7 +267,11 @@ impl Keys<'_> {
                 let cipher = if args.srt_gcm { SrtCipher::Gcm } else { SrtCipher::Ctr };
                 Protocol::Srt(passphrase, cipher, self.used_handshakes()?, egress.clone())
             }
-            Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, egress.clone()),
+            Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, None, egress.clone()),
+            Scheme::Rtmps => {
+                ensure!(self.tls.is_some(), "rtmps:// needs a certificate; add --domain or --tls-cert");
+                Protocol::Rtmp(obtain_key(args, data)?, self.tls.cloned(), egress.clone())
+            }
             Scheme::Udp => {
                 ensure!(
                     args.input_key.is_none(),
@@ -272,12 +296,15 @@ impl Keys<'_> {
     }
 
     fn directions(&self, scheme: Scheme, bound: SocketAddr, advertised: Option<&str>) -> String {
-        let to = match advertised.filter(|_| bound.ip().is_unspecified()) {
+        // A port on one address is named by that, unless the name must be the certificate's.
+        let is_by_name = bound.ip().is_unspecified() || scheme == Scheme::Rtmps;
+        let to = match advertised.filter(|_| is_by_name) {
             Some(host) => format!("{host}:{}", bound.port()),
             None => address::reachable(bound).to_string(),
         };
         let key = match self.args.input_key {
             Some(_) => "KEY is your --input-key".into(),
+            None if env::var_os(KEY_VARIABLE).is_some() => format!("KEY is in ${KEY_VARIABLE}"),
             None => format!("KEY is in {}", self.data.join(KEY_FILE).display()),
         };
         match scheme {
@@ -288,6 +315,9 @@ impl Keys<'_> {
                 format!("Publish to srt://{to}?passphrase=KEY{suffix}&linger=2{mode} where {key}")
             }
             Scheme::Rtmp => format!("Publish to rtmp://{to}/live/KEY where {key}"),
+            Scheme::Rtmps => format!(
+                "Publish to rtmps://{to}/live/KEY where {key} (give ffmpeg -tls_verify 1, or it trusts any server)"
+            ),
             Scheme::Udp if !self.args.input_from.is_empty() => {
                 format!("Publish to udp://{to}?pkt_size=1316 from an --input-from address")
             }
@@ -316,13 +346,14 @@ fn open_pipe(source: Source) -> Result<Option<(File, IngestTimestamper)>> {
 /// There is always a key: an open port would let anyone broadcast under the origin's signature.
 fn obtain_key(args: &Args, data: &Path) -> Result<String> {
     let path = data.join(KEY_FILE);
-    let key = args.input_key.clone().map_or_else(|| stored_key(&path), Ok).map_err(|error| {
+    let inherited = env::var_os(KEY_VARIABLE).map(|it| it.to_string_lossy().into_owned());
+    let key = args.input_key.clone().or(inherited).map_or_else(|| stored_key(&path), Ok).map_err(|error| {
         anyhow!("cannot use {}: {error}; check its permissions", path.display())
     })?;
     let fits_a_url = key.chars().all(|c| c.is_ascii_alphanumeric() || "-._~".contains(c));
     ensure!(
         KEY_LENGTHS.contains(&key.len()) && fits_a_url,
-        "the input key must be 10 to 64 letters, digits and -._~; check --input-key or {}",
+        "the input key must be 10 to 64 letters, digits and -._~; check --input-key, ${KEY_VARIABLE} or {}",
         path.display()
     );
     Ok(key)

@@ -35,11 +35,11 @@ use reload::{Reloader, Settings};
 
 pub const EXAMPLE: &str = "\
 Examples:
-  swarmcast origin --data match --cap 50Mbit --input rtmp://0.0.0.0:1935 --domain live.example.org
-  swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935
+  swarmcast origin --data match --cap 50Mbit --input rtmps://0.0.0.0:1935 --domain live.example.org
+  swarmcast origin --data match --cap 12Mbit --input rtmp://127.0.0.1:1935
   swarmcast origin --data match --cap 12Mbit --input match.mp4 --ladder
-  swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935 --standby b.example.org:7350
-  swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935 --standby-for a.example.org:7350
+  swarmcast origin --data match --cap 12Mbit --input srt://0.0.0.0:9000 --standby b.example.org:7350
+  swarmcast origin --data match --cap 12Mbit --input srt://0.0.0.0:9000 --standby-for a.example.org:7350
   swarmcast origin --data match --cap 12Mbit --input https://cdn.example.org/live/master.m3u8
   ffmpeg -re -i match.mp4 -c copy -f mpegts - | swarmcast origin --data match --cap 12Mbit
 
@@ -135,8 +135,10 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let cap = socket.prepare_for(args.cap)?;
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let is_standby = args.standby.is_standby();
-    let data = (&*args.data, log.save_input());
-    let ingest = input::start(&args.input, data, is_standby, host, stdin, &mut socket, &status)?;
+    let certificate = args.browsers.certificate(args.domain.acme(&args.data));
+    let tls = certificate.tls.as_ref();
+    let context = input::Context { data: &args.data, is_standby, advertised: host, tls };
+    let ingest = input::start(&args.input, context, stdin, log.save_input(), &mut socket, &status)?;
 
     let (mut objects, nginx) = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
     objects.status.is_standby = is_standby;
@@ -178,8 +180,8 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     }
     let recorder = Recorder::start(log, socket.beneath().waker());
     let disk = (recorder, DiskWatch::start(args.data.clone(), retention_bytes));
-    let (served, acme) = ((&link, Some(objects.clone())), args.domain.acme(&args.data));
-    let renewals = args.browsers.open(&mut socket, &name, served, acme, &status)?;
+    let served = (&link, Some(objects.clone()));
+    let renewals = args.browsers.open(&mut socket, &name, served, certificate, &status)?;
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     origin.set_rtp_policy(args.rtp.into());
     origin.set_when_full(args.when_full.into());

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 use crate::rig::*;
 
-fn openssl(rig: &Rig, arguments: &str) -> String {
+pub fn openssl(rig: &Rig, arguments: &str) -> String {
     let mut command = Command::new("openssl");
     command.args(arguments.split(' ')).current_dir(rig.path("")).stdin(Stdio::null());
     String::from_utf8_lossy(&command.output().unwrap().stdout).into_owned()

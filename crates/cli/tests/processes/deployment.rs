@@ -52,6 +52,22 @@ fn the_origins_image_lets_its_user_listen_on_port_443() {
     assert_eq!(granted, "cap_net_bind_service=ep /usr/local/bin/swarmcast");
 }
 
+/// Any user of a machine can read its command lines.
+#[test]
+fn compose_hands_over_the_stream_key_in_the_environment() {
+    let file = include_str!("../../../../deploy/compose.yaml");
+    assert!(!file.contains("--input-key") && file.contains("SWARMCAST_INPUT_KEY: "));
+    let rig = Rig::new();
+    let mut command =
+        rig.command("origin --data data --listen 127.0.0.1:0 --cap 12Mbit --input rtmp://127.0.0.1:0");
+    let origin = Process::spawn(command.env("SWARMCAST_INPUT_KEY", "the-stream-key"));
+    origin.wait_to_say("KEY is in $SWARMCAST_INPUT_KEY");
+    let said = origin.said();
+    let url = said.split("Publish to ").nth(1).unwrap().split(' ').next().unwrap();
+    let footage = Footage::shoot(&rig, 1);
+    crate::ingest::go_live(&origin, || footage.publisher(&url.replace("KEY", "the-stream-key")));
+}
+
 /// A unit fails to start if the file that a credential names is not there.
 #[test]
 fn a_unit_loads_a_credential_only_if_it_reads_it() {

@@ -42,6 +42,7 @@ impl World {
         command
     }
 
+    /// More flags may follow the `domain`.
     fn origin(&self, domain: &str) -> Process {
         let flags = format!("--domain {domain} --acme-directory https://ca.test/dir");
         let mut origin =
@@ -101,6 +102,30 @@ fn a_certificate_is_renewed_on_air_though_the_authority_is_down_at_first() {
         assert!(second.starts_with("serial=") && second != first);
         watch_on(&viewers, 10);
         assert_all_ends_well(encoder, &mut viewers);
+    });
+}
+
+#[test]
+fn an_encoder_verifies_the_domains_certificate_over_rtmps() {
+    Internet::run(0, |internet| {
+        let world = World::new(internet, 90 * DAY_S);
+        let origin = world.origin("live.test --input rtmps://0.0.0.0:1935 --input-key the-stream-key");
+        let (footage, studio) = (Footage::shoot(&world.rig, 1), internet.server("50mbit"));
+        origin.wait_to_say("Publish to rtmps://live.test:1935/live/KEY");
+        origin.wait_to_say("is valid until");
+        // As the guide feeds two origins.
+        let options = format!("f=flv:tls_verify=1:ca_file={}", world.rig.path("ca.crt").display());
+        let publisher = |host: &str| {
+            let output = format!("[{options}]rtmps://{host}:1935/live/the-stream-key");
+            let tape = footage.path.display();
+            studio.adopt(&ffmpeg(&format!("-re -i {tape} -map 0 -c copy -f tee -use_fifo 1 {output}")))
+        };
+        internet.set_names("11.1.0.2 live.test other.test");
+        let mut misled = Process::spawn(&mut publisher("other.test"));
+        misled.exit();
+        assert!(misled.said().contains("certificate") && !origin.said().contains("connected"));
+        let _encoder = Process::spawn(&mut publisher("live.test"));
+        wait_until("its video is signed", || !world.rig.logged().is_empty());
     });
 }
 

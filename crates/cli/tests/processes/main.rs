@@ -35,6 +35,7 @@ mod readiness;
 mod recording;
 mod rig;
 #[cfg(target_os = "linux")]
+mod rtmps;
 mod screens;
 #[cfg(target_os = "linux")]
 mod transcoding;

@@ -1,5 +1,7 @@
 //! What the program tells its operator must be true.
 
+use std::process::Command;
+
 use crate::ingest::listening;
 use crate::rig::*;
 
@@ -15,7 +17,7 @@ fn a_viewer_says_nothing_of_its_port_before_anyone_has_answered() {
 #[test]
 fn encoders_are_sent_to_the_advertised_host() {
     for (flags, start) in [
-        ("--input rtmp://0.0.0.0:0 --advertise live.example.org:9", "rtmp://live.example.org:"),
+        ("--input rtmp://0.0.0.0:0 --trust-input-network --advertise live.example.org:9", "rtmp://live.example.org:"),
         (
             "--input udp://0.0.0.0:0 --trust-input-network --advertise 2001:db8::1",
             "udp://[2001:db8::1]:",
@@ -25,6 +27,19 @@ fn encoders_are_sent_to_the_advertised_host() {
         let (_origin, url) = listening(&Rig::new(), flags);
         assert!(url.starts_with(start) && !url.contains(":9/"), "{url}");
     }
+}
+
+#[test]
+fn the_printed_watch_command_gives_a_shell_the_whole_link() {
+    let rig = Rig::new();
+    let options = "--standby 127.0.0.1:9 --edge http://[::1]:9 --edge-budget 9Mbit";
+    let origin = rig.origin(&format!("--listen 127.0.0.1:0 --cap 12Mbit {options}"));
+    origin.wait_to_say("Watch with");
+    let said = origin.said();
+    let link = said.split("swarmcast watch ").nth(1).unwrap().lines().next().unwrap();
+    let echo = Command::new("sh").args(["-c", &format!("printf %s {link}")]).output().unwrap();
+    assert!(rig.link().contains('&'));
+    assert_eq!(String::from_utf8(echo.stdout).unwrap(), rig.link());
 }
 
 #[test]

@@ -52,12 +52,7 @@ impl Tls {
     /// Handshakes fail until a certificate is [installed](Self::install).
     pub fn without_certificate() -> Self {
         let certificates = Arc::new(Certificates::default());
-        #[allow(deprecated, reason = "a post-quantum key share is 1.1 kB of the cap for each join")]
-        let mut config = ServerConfig::builder_with_provider(ring::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .expect("ring supports them")
-            .with_no_client_auth()
-            .with_cert_resolver(certificates.clone());
+        let mut config = server_config(certificates.clone());
         config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into(), ACME_PROTOCOL.into()];
         Self { acceptor: Arc::new(config).into(), certificates }
     }
@@ -94,9 +89,26 @@ impl Tls {
         Ok(())
     }
 
+    /// For RTMPS, with whichever certificate viewers are shown at the time of each handshake.
+    pub(crate) fn for_encoders(&self) -> Arc<ServerConfig> {
+        let mut config = server_config(self.certificates.clone());
+        // An encoder connects too seldom to gain from resuming.
+        config.send_tls13_tickets = 0;
+        config.into()
+    }
+
     pub(super) fn acceptor(&self) -> TlsAcceptor {
         self.acceptor.clone()
     }
+}
+
+fn server_config(certificates: Arc<Certificates>) -> ServerConfig {
+    #[allow(deprecated, reason = "a post-quantum key share is 1.1 kB of the cap for each join")]
+    ServerConfig::builder_with_provider(ring::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports them")
+        .with_no_client_auth()
+        .with_cert_resolver(certificates)
 }
 
 fn parse(chain: &[u8], key: &[u8]) -> io::Result<CertifiedKey> {

@@ -46,6 +46,7 @@ pub use self::srt::{
 };
 use self::subtitles::Subtitles;
 pub use self::timestamper::IngestTimestamper;
+use crate::gateway::Tls;
 use crate::log::input::InputTap;
 use crate::{Egress, clock};
 
@@ -98,7 +99,8 @@ pub enum Protocol {
     /// SRT, encrypted with this passphrase. All that is sent on its port counts against the cap.
     Srt(String, SrtCipher, UsedHandshakes, Egress),
     /// RTMP, published under this stream key. All that is sent on its port counts against the cap.
-    Rtmp(String, Egress),
+    /// With a certificate, it is RTMPS.
+    Rtmp(String, Option<Tls>, Egress),
     /// MPEG-TS in plain datagrams, which have no key: from these addresses, or with none from anyone.
     Udp(Vec<IpAddr>),
 }
@@ -209,7 +211,7 @@ impl IngestBuilder {
             Protocol::Srt(passphrase, cipher, used, egress) => {
                 srt::listen(address, (passphrase, cipher), used, egress, sessions)
             }
-            Protocol::Rtmp(key, egress) => rtmp::listen(address, key, egress, sessions),
+            Protocol::Rtmp(key, tls, egress) => rtmp::listen(address, key, tls, egress, sessions),
             Protocol::Udp(senders) => udp::listen(address, senders, sessions),
         }?;
         self.sender().run(move |sender| {

@@ -8,26 +8,31 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use swarmcast_proto::IpPrefix;
+use tokio_rustls::rustls::ServerConfig;
 
 use super::session::{HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES};
-use super::{Error, Session};
+use super::tls::TlsLayer;
+use super::{Error, Session, bytes_read};
 use crate::Egress;
+use crate::gateway::Tls;
 use crate::tcp::{ListenerGuard, SentMeter};
 
 /// They take descriptors, which the log must never lack.
 const MAX_PENDING: usize = 64;
 /// A fraction of the table, so that a connection is read before newer ones can displace it.
 const ACCEPT_BATCH: usize = 16;
-/// A handshake reply and the few that may follow it, with their headers.
-const REPLY_BYTES: usize = 4_000;
-/// Each segment of a stranger's draws an acknowledgement. One that has cost this much is closed.
-const MAX_SENT_BYTES: usize = 2 * REPLY_BYTES;
-/// The least time between handshake replies. Each is 3 kB, so strangers get 250 kbit/s in all.
+/// RTMP's handshake reply: S0, S1 and S2.
+const REPLY_BYTES: usize = 2 * HELLO_BYTES - 1;
+/// The few replies that may follow a handshake's, and the headers of all.
+const FOLLOW_UP_BYTES: usize = 4_000 - REPLY_BYTES;
+/// The least time between handshake replies, and the time for each [`REPLY_BYTES`] of a longer
+/// one. So strangers get 250 kbit/s in all.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a client has to show the key.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,6 +47,7 @@ pub struct Listener {
     socket: TcpListener,
     guard: ListenerGuard,
     key: String,
+    tls: Option<Arc<ServerConfig>>,
     pending: Vec<Connection>,
     last_publisher: Option<Source>,
     next_handshake: Instant,
@@ -53,6 +59,9 @@ pub struct Connection {
     pub peer: SocketAddr,
     pub session: Session,
     pub meter: SentMeter,
+    tls: Option<TlsLayer>,
+    /// Each segment of a stranger's draws an acknowledgement. One that has cost this much is closed.
+    max_sent_bytes: usize,
     accepted: Instant,
     deadline: Instant,
     progress: Progress,
@@ -61,6 +70,10 @@ pub struct Connection {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Progress {
     Refused,
+    /// Its TLS hello is not yet whole.
+    OpeningTls,
+    /// It is not read again until its turn for our certificate. It then goes on as plain RTMP does.
+    WaitingForTls,
     /// The bytes that it has sent so far, which are too few to answer.
     Opening(usize),
     /// It is not read again until its turn for a handshake reply.
@@ -85,6 +98,7 @@ impl Listener {
     pub fn bind(
         address: SocketAddr,
         key: String,
+        tls: Option<Tls>,
         egress: Egress,
     ) -> io::Result<(SocketAddr, Self)> {
         let socket = TcpListener::bind(address)?;
@@ -97,6 +111,7 @@ impl Listener {
                 socket,
                 guard,
                 key,
+                tls: tls.as_ref().map(Tls::for_encoders),
                 pending: Vec::new(),
                 last_publisher: None,
                 next_handshake: now,
@@ -105,8 +120,9 @@ impl Listener {
         ))
     }
 
-    /// Waits for a client that shows the key. `on_wrong_key` hears of those that show another.
-    pub fn accept(&mut self, on_wrong_key: impl Fn(SocketAddr)) -> Connection {
+    /// Waits for a client that shows the key. `on_refusal` hears of those that may be
+    /// encoders with a wrong setting.
+    pub fn accept(&mut self, on_refusal: impl Fn(SocketAddr, Error)) -> Connection {
         loop {
             thread::sleep(self.next_round.saturating_duration_since(Instant::now()));
             self.next_round = Instant::now() + ROUND_INTERVAL;
@@ -123,19 +139,24 @@ impl Listener {
                         self.last_publisher = Some(Source::of(connection.peer));
                         return self.pending.remove(index);
                     }
-                    Err(Error::WrongKey) => {
+                    Err(
+                        why @ (Error::WrongKey
+                        | Error::NotTls
+                        | Error::TlsHandshake
+                        | Error::Altered),
+                    ) => {
                         connection.progress = Progress::Refused;
                         connection.deadline = Instant::now() + REFUSAL_TIMEOUT;
-                        on_wrong_key(connection.peer);
+                        on_refusal(connection.peer, why);
                     }
                     Err(_) => _ = self.pending.remove(index),
                 }
             }
             self.pending.retain_mut(|it| {
-                it.meter.settle_for_stranger(&it.stream) <= MAX_SENT_BYTES
+                it.meter.settle_for_stranger(&it.stream) <= it.max_sent_bytes
                     && Instant::now() < it.deadline
             });
-            self.answer_one_handshake();
+            self.answer_one_handshake(&on_refusal);
             self.accept_batch();
             self.evict();
             self.guard.tick();
@@ -146,7 +167,7 @@ impl Listener {
     fn wait_for_readable(&self) -> Vec<usize> {
         let mut fds: Vec<_> = (self.pending.iter())
             .map(|it| match it.progress {
-                Progress::Waiting | Progress::Refused => {
+                Progress::WaitingForTls | Progress::Waiting | Progress::Refused => {
                     PollFd::new(&it.stream, PollFlags::empty())
                 }
                 _ => PollFd::new(&it.stream, PollFlags::IN),
@@ -170,14 +191,18 @@ impl Listener {
             };
             let meter = self.guard.on_accept(&stream, peer);
             if stream.set_nonblocking(true).and_then(|()| stream.set_nodelay(true)).is_ok() {
-                let (session, progress) = (Session::new(&self.key), Progress::Opening(0));
+                let tls = self.tls.is_some().then(TlsLayer::new);
+                let progress =
+                    if tls.is_some() { Progress::OpeningTls } else { Progress::Opening(0) };
                 let (accepted, deadline) =
                     (Instant::now(), Instant::now() + AUTHENTICATION_TIMEOUT);
                 self.pending.push(Connection {
                     stream,
                     peer,
-                    session,
+                    session: Session::new(&self.key),
                     meter,
+                    tls,
+                    max_sent_bytes: 2 * (REPLY_BYTES + FOLLOW_UP_BYTES),
                     accepted,
                     deadline,
                     progress,
@@ -208,25 +233,31 @@ impl Listener {
     }
 
     /// The turn goes to the source with the fewest connections, and then to the longest wait.
-    fn answer_one_handshake(&mut self) {
+    fn answer_one_handshake(&mut self, on_refusal: impl Fn(SocketAddr, Error)) {
         let now = Instant::now();
         if now < self.next_handshake {
             return;
         }
         let mut counts = HashMap::new();
         self.pending.iter().for_each(|it| *counts.entry(Source::of(it.peer)).or_insert(0) += 1);
-        let waiting = self.pending.iter_mut().filter(|it| it.progress == Progress::Waiting);
+        let waiting = self
+            .pending
+            .iter_mut()
+            .filter(|it| matches!(it.progress, Progress::WaitingForTls | Progress::Waiting));
         let next = waiting.min_by_key(|it| {
             let source = Source::of(it.peer);
             (counts[&source], Some(source) != self.last_publisher, it.accepted)
         });
-        if let Some(connection) = next {
-            (connection.progress, self.next_handshake) =
-                (Progress::Answered, now + HANDSHAKE_INTERVAL);
-            connection.meter.prepay(REPLY_BYTES);
-            // If this fails, so does the next read.
-            let _ = connection.flush();
-        }
+        let Some(connection) = next else { return };
+        let sent = connection.answer(self.tls.as_ref()).unwrap_or_else(|why| {
+            (connection.progress, connection.deadline) = (Progress::Refused, now);
+            if why == Error::TlsHandshake {
+                on_refusal(connection.peer, why);
+            }
+            0
+        });
+        let turns = (sent as f64 / REPLY_BYTES as f64).max(1.0);
+        self.next_handshake = now + HANDSHAKE_INTERVAL.mul_f64(turns);
     }
 }
 
@@ -236,26 +267,58 @@ impl Connection {
         let mut buffer = [0; MAX_UNAUTHENTICATED_BYTES];
         let wanted = match self.progress {
             Progress::Opening(received) => HELLO_BYTES - received,
-            Progress::Waiting | Progress::Refused => return Err(Error::Disconnected),
-            Progress::Answered => buffer.len(),
-        };
-        let len = match self.stream.read(&mut buffer[..wanted]) {
-            Ok(len @ 1..) => len,
-            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
+            Progress::OpeningTls | Progress::Answered => buffer.len(),
             _ => return Err(Error::Disconnected),
         };
-        let outcome = self.session.handle_input(&buffer[..len]);
-        match self.progress {
-            Progress::Opening(_) if len == wanted => self.progress = Progress::Waiting,
-            Progress::Opening(received) => self.progress = Progress::Opening(received + len),
-            _ => return outcome.and(self.flush()),
+        let bytes = match &mut self.tls {
+            Some(tls) => &tls.read(&mut self.stream)?[..],
+            None => {
+                let len = bytes_read(self.stream.read(&mut buffer[..wanted]))?;
+                &buffer[..len]
+            }
+        };
+        let outcome = self.session.handle_input(bytes);
+        self.progress = match self.progress {
+            _ if self.session.is_publishing() => Progress::Answered,
+            _ if matches!(self.tls, Some(TlsLayer::Unanswered(_))) => Progress::WaitingForTls,
+            Progress::Opening(_) if bytes.len() >= wanted => Progress::Waiting,
+            Progress::Opening(received) => Progress::Opening(received + bytes.len()),
+            unchanged => unchanged,
+        };
+        outcome.and(self.take_output().and_then(|output| self.send(&output)))
+    }
+
+    /// Sends the handshake reply that it has waited for, and returns its length.
+    fn answer(&mut self, config: Option<&Arc<ServerConfig>>) -> Result<usize, Error> {
+        self.progress = match (self.progress, self.tls.as_mut().zip(config)) {
+            (Progress::WaitingForTls, Some((tls, config))) => {
+                tls.answer(config.clone())?;
+                Progress::Opening(0)
+            }
+            _ => Progress::Answered,
+        };
+        let reply = self.take_output()?;
+        let cost = reply.len() + FOLLOW_UP_BYTES;
+        if self.progress != Progress::Answered {
+            self.max_sent_bytes += 2 * cost;
         }
-        outcome
+        self.meter.prepay(cost);
+        self.send(&reply).map(|()| reply.len())
+    }
+
+    /// What may be sent now. TLS may have its handshake to finish before RTMP's has had its turn.
+    fn take_output(&mut self) -> Result<Vec<u8>, Error> {
+        let is_answered = self.progress == Progress::Answered;
+        let replies = if is_answered { self.session.take_replies() } else { Vec::new() };
+        match &mut self.tls {
+            Some(tls) => tls.encrypt(&replies),
+            None => Ok(replies),
+        }
     }
 
     /// Replies are few and small, so only a client that does not read leaves no room for them.
-    fn flush(&mut self) -> Result<(), Error> {
-        self.stream.write_all(&self.session.take_replies()).map_err(|_| Error::Disconnected)
+    fn send(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        self.stream.write_all(bytes).map_err(|_| Error::Disconnected)
     }
 }
 
@@ -268,8 +331,9 @@ mod tests {
     #[test]
     fn strangers_who_come_one_by_one_cannot_have_every_connection_looked_at_for_each() {
         let (address, mut listener) =
-            Listener::bind(([127, 0, 0, 1], 0).into(), "key".into(), Egress::new(None)).unwrap();
-        thread::spawn(move || listener.accept(|_| {}));
+            Listener::bind(([127, 0, 0, 1], 0).into(), "key".into(), None, Egress::new(None))
+                .unwrap();
+        thread::spawn(move || listener.accept(|_, _| {}));
         let began = Instant::now();
         // Each is accepted in one round, and closed in a later one.
         for _ in 0..51 {

@@ -1,10 +1,11 @@
-//! An RTMP server for one publisher at a time. See journal 74.
+//! An RTMP or RTMPS server for one publisher at a time. See journal 74 and 1040.
 
 mod amf;
 mod chunk;
 mod flv;
 mod listener;
 mod session;
+mod tls;
 
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpStream};
@@ -16,6 +17,7 @@ use self::listener::{Connection, Listener};
 pub use self::session::Session;
 use super::source::TimestampedBytes;
 use super::{IngestError, IngestTimestamper, SessionQueue};
+use crate::gateway::Tls;
 use crate::{Egress, clock};
 
 /// TCP may take seconds to get over a loss, and a newcomer with the key need not wait for this.
@@ -41,26 +43,47 @@ pub enum Error {
     /// The connection closed or timed out.
     #[error("it has gone")]
     Disconnected,
+    /// The client of an RTMPS port began with something else than a TLS hello.
+    #[error("it does not speak TLS; publish to rtmps://")]
+    NotTls,
+    /// One side gave up the TLS handshake.
+    #[error("the TLS handshake failed; check that the origin has a certificate which it trusts")]
+    TlsHandshake,
+    /// A TLS record failed its check.
+    #[error("what it sent was altered on its way")]
+    Altered,
 }
 
+/// How many bytes a read brought. That is none if a signal cut it short.
+fn bytes_read(outcome: io::Result<usize>) -> Result<usize, Error> {
+    match outcome {
+        Ok(len @ 1..) => Ok(len),
+        Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(0),
+        _ => Err(Error::Disconnected),
+    }
+}
+
+/// With `tls`, it takes RTMPS and nothing else.
 pub fn listen(
     address: SocketAddr,
     key: String,
+    tls: Option<Tls>,
     egress: Egress,
     sessions: SessionQueue,
 ) -> Result<SocketAddr, IngestError> {
-    let (bound, mut listener) = Listener::bind(address, key, egress)
+    let protocol = if tls.is_some() { "RTMPS" } else { "RTMP" };
+    let (bound, mut listener) = Listener::bind(address, key, tls, egress)
         .map_err(|error| IngestError::Listen(address, error))?;
     thread::spawn(move || {
         let mut last: Weak<TcpStream> = Weak::new();
         loop {
-            let connection = listener.accept(|peer| sessions.refuse("RTMP", peer, Error::WrongKey));
+            let connection = listener.accept(|peer, why| sessions.refuse(protocol, peer, why));
             // Whoever showed the key last publishes: the one before may be a connection that died.
             let _ = last.upgrade().map(|stream| stream.shutdown(Shutdown::Both));
             let handle = connection.stream.try_clone().ok().map(Arc::new);
             last = handle.as_ref().map(Arc::downgrade).unwrap_or_default();
             let (sessions, route) =
-                (sessions.clone(), format!("over RTMP from {}", connection.peer));
+                (sessions.clone(), format!("over {protocol} from {}", connection.peer));
             let timestamper = IngestTimestamper::since(clock::now());
             let publisher = Publisher {
                 connection,
@@ -103,7 +126,13 @@ impl Iterator for Publisher {
             }
             let before = Instant::now();
             self.is_open = match self.timestamper.look(&self.connection.stream) {
-                Ok(true) => self.connection.read().is_ok(),
+                Ok(true) => {
+                    let outcome = self.connection.read();
+                    if outcome == Err(Error::Altered) {
+                        self.queue.refuse("RTMPS", self.connection.peer, Error::Altered);
+                    }
+                    outcome.is_ok()
+                }
                 Ok(false) => {
                     silence += before.elapsed().min(LONGEST_LOOK);
                     silence < TIMEOUT
