@@ -34,7 +34,7 @@ nginx=$!
 
 # All that Swarmcast adds on the servers' side.
 "$swarmcast" origin --data "$work/data" --listen 127.0.0.1:0 --cap 6Mbit --retain 50MB \
-    --input "$site/live/master.m3u8" 2>"$work/origin.log" &
+    --input "$site/live/master.m3u8" --public-input 2>"$work/origin.log" &
 origin=$!
 until grep -qs Following "$work/origin.log"; do
     check_origin

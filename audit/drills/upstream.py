@@ -52,7 +52,7 @@ def playlist_names_a_private_server(site):
     # Each host's gateway is an address of the drill's own.
     serve_playlist([PRIVATE, PRIVATE.replace("127.0.0.1", "inside.example"), "/redirect", f"http://{other.gateway}/advertisement"])
     data = site.path("origin")
-    Origin(studio, data, site.program, "origin", "--data", data, "--cap", "10Mbit", "--input", f"http://{studio.gateway}/live.m3u8")
+    Origin(studio, data, site.program, "origin", "--data", data, "--cap", "10Mbit", "--input", f"http://{studio.gateway}/live.m3u8", "--public-input")
     time.sleep(10)
     recorded = b"".join(it.read_bytes() for it in data.glob("log/*"))
     require(SECRET not in recorded, "the origin broadcast what it found on its own machine")
@@ -74,7 +74,7 @@ def playlist_names_the_origins_public_address(site):
 
     serve_playlist([*hidden, f"http://{advertiser.gateway}/advertisement"])
     data = site.path("origin")
-    Origin(studio, data, site.program, "origin", "--data", data, "--cap", "10Mbit", "--input", f"http://{cdn.gateway}/live.m3u8")
+    Origin(studio, data, site.program, "origin", "--data", data, "--cap", "10Mbit", "--input", f"http://{cdn.gateway}/live.m3u8", "--public-input")
     time.sleep(10)
     recorded = b"".join(it.read_bytes() for it in data.glob("log/*"))
     require(SECRET not in recorded, "the origin broadcast what it found on its own machine or network")

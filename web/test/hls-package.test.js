@@ -18,7 +18,8 @@ test("the example saves under Vite, and our own player refuses its link", async 
   const project = new Project(stage.network);
   const options = { seconds: 2, hasQueries: false };
   const service = await HlsService.start(await stage.host(), loadClip(120), ffmpeg, options);
-  const { link } = await Origin.start(await stage.host(), undefined, ["--input", service.url()]);
+  const input = ["--input", service.url(), "--public-input"];
+  const { link } = await Origin.start(await stage.host(), undefined, input);
   cpSync(`${project.installed}/examples/hls.html`, `${project.folder}/index.html`);
   const [site, profile] = [await stage.site(project.build()), await stage.profile()];
   await service.at(7);
@@ -41,7 +42,7 @@ test("an origin follows HTTPS only if it trusts the certificate", async (t) => {
   const nginx = `listen 443 ssl; ssl_certificate ${pem}; ssl_certificate_key ${pem};`;
   const service = await HlsService.start(host, loadClip(120), ffmpeg, { seconds: 2, nginx });
   const expectToSay = async (words) => {
-    const input = ["--input", service.url().replace("http:", "https:")];
+    const input = ["--input", service.url().replace("http:", "https:"), "--public-input"];
     const { log } = (await Origin.start(await stage.host(), undefined, input)).process;
     for (const began = Date.now(); !log.some((line) => words.test(line)); await sleep(100)) {
       assert(Date.now() - began < 60_000, log.join("\n"));

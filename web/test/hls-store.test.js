@@ -68,30 +68,53 @@ test("the store knows what is missing, and never joins two objects of one name",
   assert.deepEqual(add("all", 0, 100), [100, 100]);
 });
 
-test("names leave out the host and the viewer's tokens, as the origin's do", () => {
+test("names have the host, and leave out the viewer's tokens, as the origin's do", () => {
   const root = rootOf("https://cdn.example/token/live/master.m3u8?key=a/b");
-  const names = (url, range) => namesOf({ url, ...range }, root);
-  assert.deepEqual(names("https://b.example/token/live/v/1.ts?key=a"), [
-    "v/1.ts?key=a",
-    "v/1.ts",
-    "v/1.ts?",
-  ]);
-  assert.deepEqual(names("https://cdn.example/a b/1.ts"), ["/a%20b/1.ts", "/a%20b/1.ts?"]);
+  const names = (path, range) => namesOf({ url: `https://cdn.example${path}`, ...range }, root);
+  const onCdn = (...paths) => paths.map((path) => `https://cdn.example ${path}`);
+  assert.deepEqual(names("/token/live/v/1.ts?key=a"), onCdn("v/1.ts?key=a", "v/1.ts", "v/1.ts?"));
+  assert.deepEqual(names("/a b/1.ts"), onCdn("/a%20b/1.ts", "/a%20b/1.ts?"));
   const range = { rangeStart: 10, rangeEnd: 30 };
-  assert.deepEqual(names("https://cdn.example/token/live/2.mp4", range), [
-    "2.mp4#10-30",
-    "2.mp4?#10-30",
-  ]);
+  assert.deepEqual(names("/token/live/2.mp4", range), onCdn("2.mp4#10-30", "2.mp4?#10-30"));
 });
 
-test("a segment on another host serves only those who ask that host for it", () => {
+/** Whether the object with this `name` is given to a player that asks for `url`. */
+function isServed(name, url, { playlist = "https://cdn.example/live/v.m3u8", mirrors } = {}) {
   const store = new Store();
-  store.add({ name: "https://ads.example 9.ts", digest: "", total: 1, offset: 0, bytes: [1] }, 0);
-  const scheduler = new Scheduler({ levels: [] }, store, { ignoreQuery: true });
+  store.add({ name, digest: "", total: 1, offset: 0, bytes: [1] }, 0);
+  const scheduler = new Scheduler({ levels: [] }, store, { ignoreQuery: true, mirrors });
+  scheduler.root = rootOf(playlist);
   const frag = { type: "main", duration: 2 };
-  const finds = (url) => Boolean(scheduler.find(scheduler.describe({ url, frag }, 0)));
-  assert.ok(finds("https://ads.example/9.ts?token=a"));
-  assert.ok(!finds("https://cdn.example/9.ts"));
+  return Boolean(scheduler.find(scheduler.describe({ url, frag }, 0)));
+}
+
+const MATCH = "https://cdn.example 9.ts";
+
+test("a segment serves only those who ask its own host for it", () => {
+  const advert = "https://ads.example /9.ts";
+  assert.ok(isServed(advert, "https://ads.example/9.ts?token=a"));
+  assert.ok(!isServed(advert, "https://cdn.example/9.ts"));
+  assert.ok(isServed(MATCH, "https://cdn.example/live/9.ts"));
+  for (const host of ["https://ads.example", "https://cdn.example:8443", "http://cdn.example"]) {
+    assert.ok(!isServed(MATCH, `${host}/live/9.ts`), host);
+    assert.ok(!isServed(`${host} 9.ts`, "https://cdn.example/live/9.ts"), host);
+  }
+});
+
+test("the folder of a playlist on another host is not taken for the match's", () => {
+  const playlist = "https://stitcher.example/break/v.m3u8";
+  assert.ok(!isServed(MATCH, "https://cdn.example/break/9.ts", { playlist }));
+});
+
+test("the hosts that a site lists as mirrors share segments, and no others do", () => {
+  const mirrors = ["https://cdn.example", "https://B.example:443/"];
+  const site = { playlist: "https://b.example/token/live/v.m3u8", mirrors };
+  assert.ok(isServed(MATCH, "https://b.example/token/live/9.ts", site));
+  assert.ok(!isServed(MATCH, "https://b.example/token/live/9.ts", { ...site, mirrors: [] }));
+  assert.ok(!isServed(MATCH, "https://ads.example/token/live/9.ts", site));
+  for (const bad of ["b.example", "b.example:443", "https://b.example/live/"]) {
+    assert.throws(() => isServed(MATCH, "https://b.example/9.ts", { mirrors: [bad] }), TypeError);
+  }
 });
 
 test("a download beside the swarm moves the CDN's rate only as far as it must", () => {

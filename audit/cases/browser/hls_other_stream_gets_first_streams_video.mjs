@@ -23,7 +23,7 @@ const pages = {
 };
 const url = site(pages);
 await sleep(9000);
-const origin = await Origin.start(["--input", `${url}/live/index.m3u8`]);
+const origin = await Origin.start(["--input", `${url}/live/index.m3u8`, "--public-input"]);
 pages["/p.html"] = `<!doctype html><video muted autoplay></video><script src="/hls.min.js"></script><script src="/swarmcast-hls.js"></script>
   <script>window.hls = new Hls(); hls.attachMedia(document.querySelector("video")); hls.loadSource("${url}/live/index.m3u8");
   window.swarm = SwarmcastHls.attachSwarm(hls, { link: "${origin.link}", ignoreQuery: true });</script>`;

@@ -49,7 +49,8 @@ pub fn run(args: &Args) -> Result<()> {
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Tracking on {name}"));
     let certificate = args.browsers.certificate(None);
-    let mut renewals = args.browsers.open(&mut socket, &name, (&args.link, None), certificate, &status)?;
+    let mut renewals =
+        args.browsers.open(&mut socket, &name, (&args.link, None), certificate, &status)?;
 
     let stream = args.link.stream;
     let started = clock::now();

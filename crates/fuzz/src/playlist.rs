@@ -15,7 +15,7 @@ pub fn playlist(input: &[u8]) {
     let url: Url = INPUT.parse().expect("a URL");
     let is_http = |url: &Url| matches!(url.scheme(), "http" | "https");
     let mut now = Instant::from_micros(0);
-    let (mut cursor, mut stream) = (HlsCursor::new(&url, &url), Vec::new());
+    let (mut cursor, mut stream) = (HlsCursor::new(&url), Vec::new());
     let variants = HlsPlan::new(HlsPlaylist::default(), url.clone()).variants;
     let mut pacer = Pacer::new(variants, now);
     for text in String::from_utf8_lossy(input).split('\0') {

@@ -36,7 +36,8 @@ const SYSTEMS = {
     return { tracker: host.ip };
   },
   async swarmcast(host, service) {
-    const origin = await Origin.start(host, undefined, ["--input", service.url(), "--cap", CAP]);
+    const flags = ["--input", service.url(), "--public-input", "--cap", CAP];
+    const origin = await Origin.start(host, undefined, flags);
     return { link: origin.link, config: workload.config };
   },
 };

@@ -18,9 +18,14 @@ export interface SwarmOptions {
   workerUrl?: string;
   /**
    * The folder, as this viewer's URLs have it and ending in a slash, that the origin's playlist is in.
-   * It is needed only if the player's own playlist is somewhere else, such as on an ad stitcher.
+   * It is needed only if the player's own playlist is in another folder or on another host, such as an ad stitcher.
    */
   mediaRoot?: string;
+  /**
+   * Hosts that all have the same video at the same path, such as `["https://a.example", "https://b.example"]`.
+   * Without it, the swarm serves only requests to the very host that the origin fetched from. Never list an ad server.
+   */
+  mirrors?: string[];
   /**
    * Says that a segment's path alone decides its video, whatever the query. Without it, segments whose
    * addresses have a query, such as a token, come from the CDN. Never set it if a query can choose an ad.

@@ -1,18 +1,28 @@
 // What the origin calls a segment or a part. `docs/spec/hls.md` has the rule.
 
-/** The path of a playlist's folder. */
-export function rootOf(playlistUrl) {
-  const { pathname } = new URL(playlistUrl, globalThis.location?.href);
-  return pathname.slice(0, pathname.lastIndexOf("/") + 1);
+/** A playlist's folder. */
+export const rootOf = (playlistUrl) =>
+  new URL(".", new URL(playlistUrl, globalThis.location?.href));
+
+/** The origins of the site's `mirrors`. A path is refused, since dropping it would vouch for more than was meant. */
+export function readMirrors(mirrors) {
+  return mirrors.map((mirror) => {
+    const { href, origin } = new URL(mirror);
+    if (href !== `${origin}/`) throw new TypeError(`a mirror is a scheme and a host: ${mirror}`);
+    return origin;
+  });
 }
 
-/** The names that a request of hls.js may have in the swarm, the more exact first. */
-export function namesOf({ url, rangeStart, rangeEnd }, root) {
-  const { pathname, search } = new URL(url);
-  const path = pathname.startsWith(root) ? pathname.slice(root.length) : pathname;
+/** The names that a request of hls.js may have in the swarm. For each host, the more exact come first. */
+export function namesOf({ url, rangeStart, rangeEnd }, root, mirrors = []) {
+  const { origin, pathname, search } = new URL(url);
+  const hosts = mirrors.includes(origin) ? mirrors : [origin];
+  // Our root stands for the origin's, and says nothing of the same folder on another host.
+  const isInRoot = hosts.includes(root?.origin) && pathname.startsWith(root.pathname);
+  const path = isInRoot ? pathname.slice(root.pathname.length) : pathname;
   const range = rangeEnd ? `#${rangeStart}-${rangeEnd}` : "";
-  const exact = search ? [path + search + range] : [];
-  return [...exact, path + range, `${path}?${range}`];
+  const queries = search ? [search, "", "?"] : ["", "?"];
+  return hosts.flatMap((host) => queries.map((query) => `${host} ${path}${query}${range}`));
 }
 
 /** Whether the origin fetched it with a query that it keeps to itself, which may have chosen other video. */
@@ -21,6 +31,3 @@ export const hidesQuery = (name) => /^[^?]*\?(#|$)/.test(name);
 /** Whether the origin's query may not be that of `url`. Having none is such a difference. */
 export const mayBeOtherVideo = (name, url) =>
   hidesQuery(name) || (url.includes("?") && !name.includes("?"));
-
-/** The same names, as the origin has them if `url` is not on a host of the broadcaster's playlists. */
-export const withHost = (names, url) => names.map((name) => `${new URL(url).origin} ${name}`);

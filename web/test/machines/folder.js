@@ -33,7 +33,8 @@ export class Folder {
   /** What a browser is sent to. */
   get pageUrl() {
     const [site, link] = [`https://${nameOf("site")}`, this.text("link")];
-    const settings = { url: `${site}:${CDN_PORT}/live/master.m3u8`, link };
+    const mirrors = [`${site}:${CDN_PORT}`, `http://${nameOf("site")}`];
+    const settings = { url: `${site}:${CDN_PORT}/live/master.m3u8`, link, mirrors };
     return `${site}/#${this.plan.hls ? encodeURI(JSON.stringify(settings)) : link}`;
   }
 

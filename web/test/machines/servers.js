@@ -20,7 +20,7 @@ export const Origin = {
     const { hls } = folder.plan;
     if (hls === "alone") return {};
     const flags = ["--data", scratchFolder(server.network), "--listen", `[::]:${PORT}`];
-    if (hls) flags.push("--input", `http://${nameOf("site")}/live/master.m3u8`);
+    if (hls) flags.push("--input", `http://${nameOf("site")}/live/master.m3u8`, "--public-input");
     const origin = server.spawn(SWARMCAST, ["origin", ...flags, ...folder.originFlags(role)], {
       stdio: ["pipe", "ignore", openSync(`${record.folder}/${role}.log`, "w")],
     });

@@ -70,6 +70,10 @@ pub struct Args {
     /// its key, and UDP has none, so either can get a stranger's video signed
     #[arg(long)]
     trust_input_network: bool,
+    /// Say that anyone may watch the HLS input. Without this it needs --require-tickets, since
+    /// the link gives its segments to anyone, whatever your CDN checks
+    #[arg(long)]
+    public_input: bool,
     /// Take udp:// only from this address; repeat it for more [default: from anyone]
     #[arg(long, value_name = "IP")]
     input_from: Vec<IpAddr>,
@@ -116,7 +120,11 @@ fn parse_source(text: &str) -> Result<Source, &'static str> {
         "rtmps" => Scheme::Rtmps,
         "udp" => Scheme::Udp,
         "http" | "https" => return text.parse().map(Source::Hls).map_err(|_| "it is not a URL"),
-        _ => return Err("listen with rtmps://, srt://, rtmp:// or udp://, or pipe MPEG-TS in from ffmpeg"),
+        _ => {
+            return Err(
+                "listen with rtmps://, srt://, rtmp:// or udp://, or pipe MPEG-TS in from ffmpeg",
+            );
+        }
     };
     // Encoders are told to publish to /live, so that may be written here too.
     let address = rest.trim_end_matches('/').trim_end_matches("/live").parse();
@@ -154,6 +162,7 @@ pub fn watch_stdin() -> IngestTimestamper {
 pub struct Context<'a> {
     pub data: &'a Path,
     pub is_standby: bool,
+    pub needs_tickets: bool,
     /// The host that encoders are sent to.
     pub advertised: Option<&'a str>,
     /// The certificate for that host, which RTMPS shares with the gateway.
@@ -163,13 +172,13 @@ pub struct Context<'a> {
 /// Opens the inputs, and tells the operator how an encoder can reach each.
 pub fn start(
     args: &Args,
-    Context { data, is_standby, advertised, tls }: Context,
+    Context { data, is_standby, needs_tickets, advertised, tls }: Context,
     stdin: IngestTimestamper,
     tap: InputTap,
     socket: &mut WebRtc,
     status: &Status,
 ) -> Result<Ingest> {
-    let mut ingest = Ingest::builder(renditions(args)?, socket.beneath().waker())?;
+    let mut ingest = Ingest::builder(renditions(args, needs_tickets)?, socket.beneath().waker())?;
     ingest.save_through(tap);
     ingest.set_repackage(args.repackage);
     for (language, path) in &args.subtitles {
@@ -202,7 +211,7 @@ pub fn start(
     Ok(ingest.build())
 }
 
-fn renditions(args: &Args) -> Result<Renditions> {
+fn renditions(args: &Args, needs_tickets: bool) -> Result<Renditions> {
     if args.follows_hls() {
         ensure!(
             args.input.len() == 1
@@ -211,8 +220,14 @@ fn renditions(args: &Args) -> Result<Renditions> {
                 && args.input_from.is_empty(),
             "an HLS playlist brings its own renditions; give --input once, and no other option for the input"
         );
+        ensure!(
+            needs_tickets || args.public_input,
+            "the link would give this HLS stream to anyone, whatever your CDN checks; \
+             add --require-tickets, or --public-input if anyone may watch"
+        );
         return Ok(Renditions::Tracks);
     }
+    ensure!(!args.public_input, "--public-input is for an HLS playlist; check --input");
     let has_encoder = args.input.iter().any(|source| matches!(source, Source::Encoder(..)));
     ensure!(
         has_encoder || (args.input_key.is_none() && args.end_after.is_none()),
@@ -222,7 +237,8 @@ fn renditions(args: &Args) -> Result<Renditions> {
     ensure!(has_srt || !args.srt_gcm, "--srt-gcm is for srt://; check --input");
     let has_udp = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Udp, _)));
     ensure!(has_udp || args.input_from.is_empty(), "--input-from is for udp://; check --input");
-    let is_safe = |scheme| args.trust_input_network || !args.input.iter().any(|it| it.is_exposed(scheme));
+    let is_safe =
+        |scheme| args.trust_input_network || !args.input.iter().any(|it| it.is_exposed(scheme));
     ensure!(
         is_safe(Scheme::Rtmp),
         "rtmp:// beyond loopback would show the stream key to anyone on the encoder's path; \
@@ -269,7 +285,10 @@ impl Keys<'_> {
             }
             Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, None, egress.clone()),
             Scheme::Rtmps => {
-                ensure!(self.tls.is_some(), "rtmps:// needs a certificate; add --domain or --tls-cert");
+                ensure!(
+                    self.tls.is_some(),
+                    "rtmps:// needs a certificate; add --domain or --tls-cert"
+                );
                 Protocol::Rtmp(obtain_key(args, data)?, self.tls.cloned(), egress.clone())
             }
             Scheme::Udp => {
@@ -347,9 +366,9 @@ fn open_pipe(source: Source) -> Result<Option<(File, IngestTimestamper)>> {
 fn obtain_key(args: &Args, data: &Path) -> Result<String> {
     let path = data.join(KEY_FILE);
     let inherited = env::var_os(KEY_VARIABLE).map(|it| it.to_string_lossy().into_owned());
-    let key = args.input_key.clone().or(inherited).map_or_else(|| stored_key(&path), Ok).map_err(|error| {
-        anyhow!("cannot use {}: {error}; check its permissions", path.display())
-    })?;
+    let key = args.input_key.clone().or(inherited).map_or_else(|| stored_key(&path), Ok).map_err(
+        |error| anyhow!("cannot use {}: {error}; check its permissions", path.display()),
+    )?;
     let fits_a_url = key.chars().all(|c| c.is_ascii_alphanumeric() || "-._~".contains(c));
     ensure!(
         KEY_LENGTHS.contains(&key.len()) && fits_a_url,

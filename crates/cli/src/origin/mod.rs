@@ -40,7 +40,7 @@ Examples:
   swarmcast origin --data match --cap 12Mbit --input match.mp4 --ladder
   swarmcast origin --data match --cap 12Mbit --input srt://0.0.0.0:9000 --standby b.example.org:7350
   swarmcast origin --data match --cap 12Mbit --input srt://0.0.0.0:9000 --standby-for a.example.org:7350
-  swarmcast origin --data match --cap 12Mbit --input https://cdn.example.org/live/master.m3u8
+  swarmcast origin --data match --cap 12Mbit --input https://cdn.example.org/live/master.m3u8 --public-input
   ffmpeg -re -i match.mp4 -c copy -f mpegts - | swarmcast origin --data match --cap 12Mbit
 
 The broadcast ends when a file or pipe does; an encoder may leave and come back.
@@ -136,8 +136,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let is_standby = args.standby.is_standby();
     let certificate = args.browsers.certificate(args.domain.acme(&args.data));
-    let tls = certificate.tls.as_ref();
-    let context = input::Context { data: &args.data, is_standby, advertised: host, tls };
+    let (tls, needs_tickets) = (certificate.tls.as_ref(), link.paid);
+    let context =
+        input::Context { data: &args.data, is_standby, needs_tickets, advertised: host, tls };
     let ingest = input::start(&args.input, context, stdin, log.save_input(), &mut socket, &status)?;
 
     let (mut objects, nginx) = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;

@@ -34,6 +34,11 @@ fn a_mistake_in_the_command_gets_one_line_with_the_remedy() {
             &format!("{origin} data --input http://example.org/a.m3u8 --ladder"),
             "its own renditions",
         ),
+        (
+            &format!("{origin} data --input http://127.0.0.1:9/a.m3u8"),
+            "--require-tickets, or --public-input",
+        ),
+        (&format!("{origin} data --public-input"), "is for an HLS playlist"),
         (&format!("{origin} data --input srt://0.0.0.0:1?passphrase=x"), "--input-key"),
         (&format!("{origin} data --input srt://127.0.0.1:0 --input-key short"), "10 to 64"),
         (&format!("{origin} data --subtitles match.vtt"), "as in fr=match.vtt"),

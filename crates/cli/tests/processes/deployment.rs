@@ -58,8 +58,8 @@ fn compose_hands_over_the_stream_key_in_the_environment() {
     let file = include_str!("../../../../deploy/compose.yaml");
     assert!(!file.contains("--input-key") && file.contains("SWARMCAST_INPUT_KEY: "));
     let rig = Rig::new();
-    let mut command =
-        rig.command("origin --data data --listen 127.0.0.1:0 --cap 12Mbit --input rtmp://127.0.0.1:0");
+    let mut command = rig
+        .command("origin --data data --listen 127.0.0.1:0 --cap 12Mbit --input rtmp://127.0.0.1:0");
     let origin = Process::spawn(command.env("SWARMCAST_INPUT_KEY", "the-stream-key"));
     origin.wait_to_say("KEY is in $SWARMCAST_INPUT_KEY");
     let said = origin.said();

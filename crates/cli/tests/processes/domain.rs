@@ -109,7 +109,8 @@ fn a_certificate_is_renewed_on_air_though_the_authority_is_down_at_first() {
 fn an_encoder_verifies_the_domains_certificate_over_rtmps() {
     Internet::run(0, |internet| {
         let world = World::new(internet, 90 * DAY_S);
-        let origin = world.origin("live.test --input rtmps://0.0.0.0:1935 --input-key the-stream-key");
+        let origin =
+            world.origin("live.test --input rtmps://0.0.0.0:1935 --input-key the-stream-key");
         let (footage, studio) = (Footage::shoot(&world.rig, 1), internet.server("50mbit"));
         origin.wait_to_say("Publish to rtmps://live.test:1935/live/KEY");
         origin.wait_to_say("is valid until");
@@ -118,7 +119,9 @@ fn an_encoder_verifies_the_domains_certificate_over_rtmps() {
         let publisher = |host: &str| {
             let output = format!("[{options}]rtmps://{host}:1935/live/the-stream-key");
             let tape = footage.path.display();
-            studio.adopt(&ffmpeg(&format!("-re -i {tape} -map 0 -c copy -f tee -use_fifo 1 {output}")))
+            studio.adopt(&ffmpeg(&format!(
+                "-re -i {tape} -map 0 -c copy -f tee -use_fifo 1 {output}"
+            )))
         };
         internet.set_names("11.1.0.2 live.test other.test");
         let mut misled = Process::spawn(&mut publisher("other.test"));

@@ -17,7 +17,10 @@ fn a_viewer_says_nothing_of_its_port_before_anyone_has_answered() {
 #[test]
 fn encoders_are_sent_to_the_advertised_host() {
     for (flags, start) in [
-        ("--input rtmp://0.0.0.0:0 --trust-input-network --advertise live.example.org:9", "rtmp://live.example.org:"),
+        (
+            "--input rtmp://0.0.0.0:0 --trust-input-network --advertise live.example.org:9",
+            "rtmp://live.example.org:",
+        ),
         (
             "--input udp://0.0.0.0:0 --trust-input-network --advertise 2001:db8::1",
             "udp://[2001:db8::1]:",

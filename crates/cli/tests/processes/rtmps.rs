@@ -24,7 +24,8 @@ fn issue(rig: &Rig, authority: &str) {
 /// Sends `footage` once, as the guide says to.
 fn publisher(rig: &Rig, footage: &Footage, authority: &str, url: &str) -> Command {
     let (tape, authority) = (footage.path.display(), rig.path(authority));
-    let (verify, url) = (format!("-tls_verify 1 -ca_file {}", authority.display()), url.replace("KEY", KEY));
+    let (verify, url) =
+        (format!("-tls_verify 1 -ca_file {}", authority.display()), url.replace("KEY", KEY));
     ffmpeg(&format!("-re -i {tape} -c copy -f flv {verify} {url}"))
 }
 

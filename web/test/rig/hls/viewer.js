@@ -11,7 +11,8 @@ const checksum = (bytes) => bytes.reduce((sum, it) => (Math.imul(sum, 31) + it) 
 
 /** Puts an origin and a web site beside `service`. `watch(browser, settings, link)` adds a viewer. */
 export async function addSwarm(stage, service, flags = []) {
-  const input = ["--input", service.url(), ...flags];
+  const access = flags.includes("--require-tickets") ? [] : ["--public-input"];
+  const input = ["--input", service.url(), ...access, ...flags];
   const origin = await Origin.start(await stage.host(), undefined, input);
   const folder = scratchFolder(stage.network);
   copyFileSync(here("hls/page.html"), `${folder}/index.html`);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use swarmcast_proto::{Instant, TimeDelta};
-use url::{Origin, Url};
+use url::Url;
 
 use super::playlist::{Entry, Playlist};
 use super::queries::Queries;
@@ -20,8 +20,6 @@ const MAX_BEHIND_S: f64 = 2.0;
 pub struct Cursor {
     /// The folder of the playlist that the operator named.
     root: String,
-    /// The servers of that playlist and of this one, which are the broadcaster's own.
-    own_hosts: [Origin; 2],
     /// The sequence numbers and names of entries that have been listed, oldest first.
     seen: VecDeque<(u64, String)>,
     /// When the playlist last had the newest of those.
@@ -39,19 +37,16 @@ pub struct News {
 }
 
 impl Cursor {
-    /// For the media playlist at `track`. `input` is where the playlist that the operator named
-    /// came from, after any redirection.
-    pub fn new(input: &Url, track: &Url) -> Self {
+    /// `input` is where the playlist that the operator named came from, after any redirection.
+    pub fn new(input: &Url) -> Self {
         let root = input.path().rfind('/').map_or("", |slash| &input.path()[..=slash]).into();
-        let own_hosts = [input.origin(), track.origin()];
         let (seen, queries) = Default::default();
-        Self { root, own_hosts, seen, confirmed: Instant::LONG_AGO, queries }
+        Self { root, seen, confirmed: Instant::LONG_AGO, queries }
     }
 
-    /// The same playlist has new addresses, as [`Self::new`] takes them.
-    pub fn readdress(&mut self, input: &Url, track: &Url) {
-        let Self { root, own_hosts, .. } = Self::new(input, track);
-        (self.root, self.own_hosts) = (root, own_hosts);
+    /// The same playlist has a new address, as [`Self::new`] takes it.
+    pub fn readdress(&mut self, input: &Url) {
+        self.root = Self::new(input).root;
     }
 
     /// Moves on to the end of `playlist`. At first, and after a jump, only its last entry is new.
@@ -87,17 +82,13 @@ impl Cursor {
         News { entries, has_jumped }
     }
 
-    /// A name leaves out the root and the query, which is where viewers' tokens go, and a host of
-    /// the broadcaster's own. Any other host stays, since an advertiser can choose any path there.
+    /// A name is the whole address but for the root and the query, which is where tokens go.
     /// The query stays only where a host's usual entries cannot be told apart without it.
     /// A bare `?` stands for any other query, or an unusual lack of one. A player doubts those.
     /// `web/src/hls/names.js` must agree with this.
     fn names(&self, entries: &[Entry], is_usual: &[bool]) -> Vec<String> {
-        let host = |entry: &Entry| match entry.url.origin() {
-            origin if self.own_hosts.contains(&origin) => String::new(),
-            // No path has a space, so none can pass for a host.
-            origin => origin.ascii_serialization() + " ",
-        };
+        // No path has a space, so none can pass for a host.
+        let host = |entry: &Entry| entry.url.origin().ascii_serialization() + " ";
         let name = |entry: &Entry, query: &str| {
             let path = entry.url.path();
             let range = entry.range.as_ref().map(|it| format!("#{}-{}", it.start, it.end));

@@ -28,14 +28,17 @@ struct Follower(Cursor);
 
 impl Follower {
     fn new() -> Self {
-        let root = ROOT.parse().unwrap();
-        Self(Cursor::new(&root, &root))
+        Self(Cursor::new(&ROOT.parse().unwrap()))
     }
 
-    /// The names that are new, after "jump" if there was one.
+    /// The names that are new, after "jump" if there was one. Each has a host, and that of
+    /// [`ROOT`] is taken off.
     fn see(&mut self, second: i64, text: &str) -> Vec<String> {
         let news = self.0.advance(Instant::from_micros(0) + TimeDelta::secs(second), &parse(text));
-        let names = news.entries.into_iter().map(|(name, _)| name);
+        let names = news.entries.into_iter().map(|(name, _)| {
+            let (host, rest) = name.split_once(' ').expect("it has a host");
+            if host == "https://cdn.example" { rest.to_owned() } else { name }
+        });
         news.has_jumped.then(|| "jump".into()).into_iter().chain(names).collect()
     }
 }
@@ -111,15 +114,14 @@ fn nor_can_an_advertiser_whom_the_matchs_own_host_serves() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn nor_can_one_who_is_served_by_another_of_the_broadcasters_hosts() {
     let stitcher = "https://stitcher.example/token/live";
     let input = format!("{stitcher}/master.m3u8").parse().unwrap();
-    let mut follower = Follower(Cursor::new(&input, &ROOT.parse().unwrap()));
+    let mut follower = Follower(Cursor::new(&input));
     let text = segments("N.ts", 0..2);
     assert_eq!(follower.see(0, &text), ["1.ts"]);
     let names = follower.see(4, &format!("{text}{BREAK}#EXTINF:4,\n{stitcher}/9.ts\n"));
-    assert_ne!(names, ["9.ts"], "known issue: the two hosts count as one");
+    assert_eq!(names, ["https://stitcher.example 9.ts"]);
 }
 
 #[test]
@@ -208,6 +210,7 @@ type Files = Arc<Mutex<BTreeMap<String, (String, Vec<u8>)>>>;
 
 /// An origin's input, following a server that a test can change.
 struct Rig {
+    host: String,
     files: Files,
     ingest: Ingest,
     stream: Vec<u8>,
@@ -231,7 +234,8 @@ fn answer(mut stream: &TcpStream, files: &Files) -> Option<()> {
 impl Rig {
     fn start(end_after: Option<Duration>) -> Self {
         let (files, server) = (Files::default(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let url = format!("http://{}/in.m3u8?token=secret", server.local_addr().unwrap());
+        let host = format!("http://{}", server.local_addr().unwrap());
+        let url = format!("{host}/in.m3u8?token=secret");
         let served = files.clone();
         thread::spawn(move || {
             for stream in server.incoming().flatten() {
@@ -241,7 +245,14 @@ impl Rig {
         });
         let mut builder = Ingest::builder(Renditions::Tracks, Waker::noop().clone()).unwrap();
         builder.follow(url.parse().unwrap(), end_after, crate::Egress::new(None));
-        Self { files, ingest: builder.build(), stream: vec![], notices: vec![], has_ended: false }
+        Self {
+            host,
+            files,
+            ingest: builder.build(),
+            stream: vec![],
+            notices: vec![],
+            has_ended: false,
+        }
     }
 
     fn put(&self, path: &str, status: &str, body: impl Into<Vec<u8>>) {
@@ -260,7 +271,7 @@ impl Rig {
         let (segment, bytes) = (format!("{name}-{last}.ts"), vec![last as u8; 50_000]);
         self.put(&format!("/live/{segment}"), "200 OK", bytes.clone());
         self.list(name, last);
-        let object = (segment, bytes);
+        let object = (format!("{} {segment}", self.host), bytes);
         self.until(|rig| whole_objects(&rig.stream).contains(&object));
     }
 

@@ -89,7 +89,7 @@ impl Track {
             url: plan.tracks[number].clone(),
             variables: plan.variables.clone(),
             upstream,
-            cursor: Cursor::new(&plan.source, &plan.tracks[number]),
+            cursor: Cursor::new(&plan.source),
             allowance: Allowance::new(plan.bandwidth_of(number)),
             events,
             last: None,
@@ -111,7 +111,7 @@ impl Track {
 
     fn readdress(&mut self, mut plan: Plan) {
         (self.url, self.variables) = (plan.tracks.swap_remove(self.number), plan.variables);
-        self.cursor.readdress(&plan.source, &self.url);
+        self.cursor.readdress(&plan.source);
         self.last = None;
     }
 
