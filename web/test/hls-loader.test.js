@@ -26,7 +26,12 @@ function request({
 }) {
   const [store, asked] = [new Store(), []];
   const bring = (offset, until) => {
-    const piece = { name: `https://cdn.example /${name}`, digest: "", total: SEGMENT.length, offset };
+    const piece = {
+      name: `https://cdn.example /${name}`,
+      digest: "",
+      total: SEGMENT.length,
+      offset,
+    };
     store.add({ ...piece, bytes: swarm.subarray(offset, until) }, performance.now());
   };
   class Cdn {

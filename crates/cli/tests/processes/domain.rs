@@ -114,14 +114,13 @@ fn an_encoder_verifies_the_domains_certificate_over_rtmps() {
         let (footage, studio) = (Footage::shoot(&world.rig, 1), internet.server("50mbit"));
         origin.wait_to_say("Publish to rtmps://live.test:1935/live/KEY");
         origin.wait_to_say("is valid until");
-        // As the guide feeds two origins.
+        // As the guide feeds two origins, with the tags that FLV gives to these codecs.
+        const TEE: &str = "-map 0 -c copy -tag:v 7 -tag:a 10 -f tee -use_fifo 1";
         let options = format!("f=flv:tls_verify=1:ca_file={}", world.rig.path("ca.crt").display());
         let publisher = |host: &str| {
             let output = format!("[{options}]rtmps://{host}:1935/live/the-stream-key");
             let tape = footage.path.display();
-            studio.adopt(&ffmpeg(&format!(
-                "-re -i {tape} -map 0 -c copy -f tee -use_fifo 1 {output}"
-            )))
+            studio.adopt(&ffmpeg(&format!("-re -i {tape} {TEE} {output}")))
         };
         internet.set_names("11.1.0.2 live.test other.test");
         let mut misled = Process::spawn(&mut publisher("other.test"));
