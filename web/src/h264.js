@@ -1,5 +1,7 @@
 // Reads H.264's headers, as far as the end of a slice's. See sections 7.3.2 and 7.3.3 of the standard.
 
+import { firstPadding } from "./cavlc.js";
+
 /** No header that matters here is longer. */
 const MAX_BYTES = 512;
 const PROFILES_WITHOUT_CHROMA_FORMAT = [66, 77, 88];
@@ -59,11 +61,11 @@ function skipScalingList(bits, length) {
 export function readSequence(unit) {
   const bits = new Bits(unit);
   const profile = bits.fixed(24) >> 16;
-  const sequence = { id: bits.number(), chroma: 1 };
+  const sequence = { id: bits.number(), chroma: 1, extraDepth: 0 };
   if (!PROFILES_WITHOUT_CHROMA_FORMAT.includes(profile)) {
     sequence.chroma = bits.number();
     if (sequence.chroma === 3) throw new RangeError("4:4:4 is not read");
-    bits.skipNumbers(2);
+    sequence.extraDepth = bits.number() + bits.number();
     const lists = bits.fixed(2) & 1 ? 8 : 0;
     for (let nth = 0; nth < lists; nth++)
       if (bits.fixed()) skipScalingList(bits, nth < 6 ? 16 : 64);
@@ -78,8 +80,10 @@ export function readSequence(unit) {
   }
   bits.number();
   bits.fixed();
-  bits.skipNumbers(2);
-  return { ...sequence, mayBeField: !bits.fixed() };
+  const [width] = [bits.number() + 1, bits.number()];
+  const mayBeField = !bits.fixed();
+  const mixesFields = mayBeField && bits.fixed() === 1;
+  return { ...sequence, width, mayBeField, mixesFields, hasLargeDirectBlocks: bits.fixed() === 1 };
 }
 
 /** A picture parameter set. */
@@ -93,22 +97,38 @@ export function readPicture(unit) {
   bits.skipNumbers(3);
   const [hasDeblocking, , isRedundant] = [bits.fixed(), bits.fixed(), bits.fixed()];
   const slices = { isCabac, hasBottomOrder, references, hasWeights, hasDeblocking, isRedundant };
-  return { id, sequenceId, ...slices };
+  const hasLargeTransform = bits.at < bits.text.lastIndexOf("1") && bits.fixed() === 1;
+  return { id, sequenceId, hasLargeTransform, ...slices };
 }
 
-/** Skips what a slice of this `type` says of the pictures that it is predicted from. */
+/** Skips what a slice of this `type` says of the pictures that it is predicted from. Returns its lists' lengths. */
 function skipPrediction(bits, type, picture, sequence) {
   if (type === B) bits.fixed();
   let lists = picture.references.slice(0, { [P]: 1, [B]: 2 }[type] ?? 0);
   if (lists.length > 0 && bits.fixed()) lists = lists.map(() => bits.number() + 1);
   for (const _ of lists)
     if (bits.fixed()) while (bits.number() !== END_OF_REORDERING) bits.number();
-  if (!picture.hasWeights[type]) return;
+  if (!picture.hasWeights[type]) return lists;
   bits.skipNumbers(sequence.chroma ? 2 : 1);
   for (let nth = 0; nth < lists[0] + (lists[1] ?? 0); nth++) {
     if (bits.fixed()) bits.skipNumbers(2);
     if (sequence.chroma && bits.fixed()) bits.skipNumbers(4);
   }
+  return lists;
+}
+
+/** The slice in CAVLC that is `unit`, with `start` in place of its first `replaced` bits. */
+function movedSlice(unit, start, replaced, slice) {
+  if (slice.chroma !== 1 || slice.extraDepth || (slice.mixesFields && !slice.isField))
+    throw new RangeError("its macroblocks are not read");
+  const bits = Object.assign(new Bits(unit, unit.length), { at: slice.headerBits });
+  const end = bits.text.lastIndexOf("1") + 1;
+  const padding = firstPadding(bits, slice) ?? end;
+  const moved = start + bits.text.slice(replaced, padding);
+  const aligned = (length) => 8 * Math.ceil(length / 8);
+  return bytesOf(
+    moved.padEnd(aligned(moved.length), "0") + bits.text.slice(aligned(padding), aligned(end)),
+  );
 }
 
 /**
@@ -120,7 +140,7 @@ function skipPrediction(bits, type, picture, sequence) {
  */
 export function readSlice(unit, sequences, pictures) {
   const bits = new Bits(unit);
-  const [, type, picture] = [bits.number(), bits.number() % 5, pictures.get(bits.number())];
+  const [first, type, picture] = [bits.number(), bits.number() % 5, pictures.get(bits.number())];
   const sequence = sequences.get(picture?.sequenceId);
   if (!sequence || type > 2) throw new RangeError("it is of an unknown kind");
   const frameNumber = bits.fixed(sequence.frameNumberBits);
@@ -130,7 +150,7 @@ export function readSlice(unit, sequences, pictures) {
   const bottom = picture.hasBottomOrder && !isField ? 1 : 0;
   bits.skipNumbers(sequence.hasOrderDeltas ? 1 + bottom : sequence.orderBits ? bottom : 0);
   bits.skipNumbers(picture.isRedundant);
-  skipPrediction(bits, type, picture, sequence);
+  const lists = skipPrediction(bits, type, picture, sequence);
 
   const [before, forgets] = [bits.text.slice(0, bits.at), []];
   if (!bits.fixed()) return slice;
@@ -143,16 +163,13 @@ export function readSlice(unit, sequences, pictures) {
     const commands = kept.map((it) => coded(FORGET_SHORT_TERM) + coded(it - 1)).join("");
     return before + (commands ? `1${commands}${coded(0)}` : 0);
   };
+  bits.skipNumbers(picture.isCabac && lists.length > 0 ? 2 : 1);
+  if (picture.hasDeblocking && bits.number() !== 1) bits.skipNumbers(2);
   if (!picture.isCabac) {
-    const headerWith = (kept) => {
-      const { text } = new Bits(unit, unit.length);
-      const rest = text.slice(commandsEnd, text.lastIndexOf("1") + 1);
-      return bytesOf(`${startWith(kept)}${rest}0000000`);
-    };
+    const layout = { ...sequence, ...picture, type, first, lists, isField, headerBits: bits.at };
+    const headerWith = (kept) => movedSlice(unit, startWith(kept), commandsEnd, layout);
     return { ...slice, forgets, length: unit.length, headerWith, isAllHeader: true };
   }
-  bits.skipNumbers(type === P || type === B ? 2 : 1);
-  if (picture.hasDeblocking && bits.number() !== 1) bits.skipNumbers(2);
   const after = bits.text.slice(commandsEnd, bits.at);
   const headerWith = (kept) => bytesOf(`${startWith(kept)}${after}1111111`);
   return { ...slice, forgets, length: headerWith(forgets).length, headerWith };

@@ -79,6 +79,24 @@ for (const [name, { format, cuts, apply }] of Object.entries(CONTAINERS)) {
     }
   });
 
+  test(`so do those in CAVLC whose macroblocks are partly uncompressed, in ${name}`, () => {
+    const noisyStrip =
+      "-vf split[a][b];[a]crop=48:96:0:0,noise=alls=100:allf=t[n];[b][n]overlay=96:48";
+    for (const more of ["", ":slices=3:ref=4:partitions=all", ":8x8dct=0:ref=2:b-pyramid=0"]) {
+      const codec = x264(`${OPEN_GOPS}:cabac=0:psy=0:subme=7:qp=6${more}`);
+      const whole = ffmpeg(`${SOURCE} ${noisyStrip} ${codec} -f ${format} -`);
+      const [{ pictures }, later] = [decode(whole), cuts(whole).slice(1, 5)];
+      for (const bytes of later) {
+        apply(bytes);
+        const after = decode(bytes);
+        assert.deepEqual(after, {
+          pictures: pictures.slice(-after.pictures.length),
+          isUpset: false,
+        });
+      }
+    }
+  });
+
   test(`closed GOPs and HEVC in ${name} are left as they are`, () => {
     for (const codec of [x264("b-adapt=0"), "-c:v libx265 -g 25 -x265-params log-level=none"]) {
       for (const bytes of cuts(ffmpeg(`${SOURCE} ${codec} -f ${format} -`))) {
