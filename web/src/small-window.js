@@ -2,9 +2,12 @@
 //
 // No style reaches that window, and only the page's thread can empty the video element. So the window
 // is handed to a twin of the element, whose frames pass through a worker that can black them out.
+// Where no twin can run, the window is forbidden. See journal 1042.
 
 import { startWorker } from "./core.js";
 import { Port } from "./port.js";
+
+const FORBIDDING = "disablepictureinpicture";
 
 /** Its root knows of an element in a shadow tree, and its document of one that is in no tree. */
 const hasWindow = (video) =>
@@ -36,6 +39,9 @@ export class SmallWindow {
       this.close();
       this.#end();
     });
+    if (!this.#canMirror) this.#forbid(signal);
+    // Keys may be set at any time, and no event tells of that.
+    on("timeupdate", () => this.#canMirror || this.#forbid(signal));
   }
 
   get isOpen() {
@@ -50,6 +56,18 @@ export class SmallWindow {
   /** Chromium's window keeps the last frame even of an element that is empty. */
   close() {
     if (this.isOpen) this.#video.ownerDocument.exitPictureInPicture().catch(() => {});
+  }
+
+  /** No script can copy an encrypted frame. */
+  get #canMirror() {
+    return !this.#video.mediaKeys && Boolean(globalThis.MediaStreamTrackGenerator);
+  }
+
+  #forbid(signal) {
+    this.close();
+    if (this.#video.hasAttribute(FORBIDDING)) return;
+    this.#video.setAttribute(FORBIDDING, "true");
+    signal.addEventListener("abort", () => this.#video.removeAttribute(FORBIDDING));
   }
 
   #onEnter(event) {
@@ -69,7 +87,8 @@ export class SmallWindow {
   }
 
   #mirror() {
-    if (this.#twin || this.#video.mediaKeys || !globalThis.MediaStreamTrackGenerator) return;
+    if (!this.#canMirror) return this.close();
+    if (this.#twin) return;
     const { signal } = (this.#mirroring = new AbortController());
     const track = new MediaStreamTrackGenerator({ kind: "video" });
     const worker = startWorker(this.#workerUrl, signal);
@@ -94,9 +113,10 @@ export class SmallWindow {
       await twin.requestPictureInPicture();
       if (twin !== this.#twin) await twin.ownerDocument.exitPictureInPicture();
     } catch {
-      // The element keeps the window, if there still is one.
       if (twin !== this.#twin) return;
       this.#isHandedOver &&= !this.isOpen;
+      // Nothing could black out the element's own window.
+      this.close();
       this.#end();
     }
   }

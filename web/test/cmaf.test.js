@@ -44,6 +44,8 @@ test("Common Encryption plays with a ClearKey licence, and not without", async (
   const asked = await page.waitForRequest("**/licence");
   assert.deepEqual(asked.postDataJSON().kids, [base64url(KEY_ID)]);
   await until(page, ({ sightings }) => sightings.length >= 10);
+  const isSmallWindowForbidden = (video) => video.disablePictureInPicture;
+  assert(await page.locator("video").evaluate(isSmallWindowForbidden));
   const [before, after] = [
     await frameOnScreen(page),
     await page.waitForTimeout(2000).then(() => frameOnScreen(page)),

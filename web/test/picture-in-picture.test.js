@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { knownIssue } from "./rig/known-issue.js";
 import { watch } from "./rig/own-element.js";
 import { expectMotion } from "./rig/stage.js";
 
@@ -36,12 +35,23 @@ test("picture-in-picture loses its picture while the page's thread is held", asy
   await expectMotion(page);
 });
 
-test("so it does in a browser that cannot pass frames through a worker", async (t) => {
+test("a browser that cannot pass frames through a worker is refused the window until the player goes", async (t) => {
   const { page } = await watch(t);
+  const ask = () =>
+    video.requestPictureInPicture().then(
+      () => "opened",
+      ({ name }) => name,
+    );
   await page.evaluate(() => delete window.MediaStreamTrackGenerator);
-  await page.evaluate(() => video.requestPictureInPicture());
-  const isBlack = await page.evaluate(holdUntilSmallWindowIsBlack, 8500);
-  knownIssue(() => assert(isBlack));
+  await page.waitForFunction(() => video.disablePictureInPicture);
+  assert.equal(await page.evaluate(ask), "InvalidStateError");
+  // A site that lifts the ban has its window closed.
+  await page.evaluate(`video.disablePictureInPicture = false; (${ask})()`);
+  await page.waitForFunction(
+    () => video.disablePictureInPicture && !document.pictureInPictureElement,
+  );
+  await expectMotion(page);
+  assert.equal(await page.evaluate(() => (player.destroy(), video.disablePictureInPicture)), false);
 });
 
 test("a site hears once of each opening and closing of picture-in-picture, and can toggle it", async (t) => {

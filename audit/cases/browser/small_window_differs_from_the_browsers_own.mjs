@@ -1,6 +1,6 @@
 // Two things that a site does to picture-in-picture, and that work only while its own element has the window:
 // taking the element out of its document, and closing the window just as the player hands it to the twin.
-// Control: the same in a browser that has no twin.
+// Control: the same with another video element of the page's, which has no twin.
 import { LIBRARY, Origin, chromium, clip, finish, framesOf, site, sleep } from "./rig.mjs";
 
 const origin = await Origin.start([], framesOf(clip()));
@@ -8,7 +8,7 @@ const [url, browser] = [site({ "/a.html": LIBRARY(origin.link) }), await chromiu
 
 /** Runs in the page. */
 async function isPausedByRemoval() {
-  const { video } = parts();
+  const video = window.plain ?? parts().video;
   await video.requestPictureInPicture();
   await new Promise((resolve) => setTimeout(resolve, 2000));
   video.remove();
@@ -24,12 +24,18 @@ async function isClosingLost() {
     resolve();
     return request.call(this);
   };
-  await request.call(parts().video);
-  if (!window.MediaStreamTrackGenerator) setTimeout(resolve, 1000);
+  await request.call(window.plain ?? parts().video);
+  if (window.plain) setTimeout(resolve, 1000);
   await isDue;
   document.exitPictureInPicture();
   await new Promise((resolve) => setTimeout(resolve, 2000));
   return document.pictureInPictureElement !== null;
+}
+
+/** Runs in the page. */
+async function addPlainVideo() {
+  window.plain = Object.assign(document.createElement("video"), { muted: true, srcObject: parts().video.captureStream() });
+  await document.body.appendChild(window.plain).play();
 }
 
 async function faults(hasTwin) {
@@ -37,7 +43,7 @@ async function faults(hasTwin) {
   for (const trial of [isPausedByRemoval, isClosingLost]) {
     const page = await browser.open(`${url}/a.html`);
     await page.live();
-    if (!hasTwin) await page.evaluate(() => delete window.MediaStreamTrackGenerator);
+    if (!hasTwin) await page.evaluate(addPlainVideo);
     if (await page.evaluate(trial)) found.push(trial.name);
     await page.close();
     await sleep(500);
