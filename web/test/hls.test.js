@@ -1,11 +1,14 @@
 // Stock hls.js, which must play whenever it happens to join.
 
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { Origin, scratchFolder, start } from "./rig/broadcast.js";
 import { open } from "./rig/browser.js";
 import { loadClip } from "./rig/clip.js";
 import { here } from "./rig/network.js";
+import { download, eventually } from "./rig/polling.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
 const PAGE = `<video muted autoplay></video><script src="hls.min.js"></script><script>
@@ -28,7 +31,7 @@ async function setUp(stage) {
   return { site, host: profile.host, join };
 }
 
-/** Three times that span more than a segment, so that one meets a segment with no keyframe. */
+/** Three times that span more than a segment, so that they fall between keyframes. */
 const spreadFrom = (first) => [0, 667, 1333].map((later) => first + later);
 
 test("hls.js plays from the origin, joining at the very start or between keyframes", async (t) => {
@@ -49,4 +52,16 @@ test("hls.js plays from `swarmcast watch`, joining between keyframes", async (t)
   await start(host, ["watch", origin.link, ...flags]);
   const playlist = `http://${host.ip}:7380/stream.m3u8`;
   await Promise.all(spreadFrom(Date.now() + 12_000).map((at) => join(playlist, at)));
+});
+
+test("each of the origin's segments decodes by itself, and Android can read its numbers", async (t) => {
+  const { host } = await new Stage(t).origin("--cap", "200Mbit", "--hls");
+  const get = (name) => download(host, `http://${host.ip}:7350/hls/${name}`);
+  const playlist = await eventually(async () => `${await get("stream.m3u8")}`);
+  assert(/DISCONTINUITY-SEQUENCE:(\d+)/.exec(playlist)[1] < 2 ** 31, playlist);
+  for (const name of playlist.match(/^\S+\.ts$/gm)) {
+    const probe = "-v error -select_streams v -show_entries packet=flags -of csv=p=0 -".split(" ");
+    const { stdout, stderr } = spawnSync("ffprobe", probe, { input: await get(name) });
+    assert.deepEqual([`${stdout}`[0], `${stderr}`], ["K", ""], name);
+  }
 });

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use super::{Segmenter, TARGET_DURATION};
+use super::{Lengths, Segmenter};
 
 /// No part is longer. nginx wakes those who wait for the same file only this often.
 const PART_TARGET: Duration = Duration::from_millis(500);
@@ -56,9 +56,10 @@ impl Parts {
 }
 
 impl Segmenter {
-    /// One that cuts parts too, and numbers segments and breaks from `first`.
-    pub fn low_latency(first: u64) -> Self {
-        Self { first, open_parts: Some(Parts::default()), ..Self::default() }
+    /// One that cuts parts too, and numbers segments from `first` and breaks from `first_breaks`.
+    pub fn low_latency(first: u64, first_breaks: u64) -> Self {
+        let (lengths, open_parts) = (Lengths::Measuring, Some(Parts::default()));
+        Self { first, first_breaks, lengths, open_parts, ..Self::default() }
     }
 
     /// The part that is growing.
@@ -89,7 +90,7 @@ impl Segmenter {
             "#EXT-X-PART-INF:PART-TARGET={:.3}\n\
              #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,HOLD-BACK={},PART-HOLD-BACK={}",
             PART_TARGET.as_secs_f64(),
-            4 * TARGET_DURATION.as_secs(),
+            self.lengths.hold_back().as_secs(),
             PART_HOLD_BACK.as_secs(),
         );
         let (next, index) = self.next_part();

@@ -1,6 +1,7 @@
 //! Cuts the stream into HLS segments (RFC 8216), for phones and televisions. Each segment is a run
 //! of MPEG-TS packets, as the endless stream has them, and as a rule begins at a keyframe.
 
+mod lengths;
 mod low_latency;
 
 use std::collections::VecDeque;
@@ -13,30 +14,18 @@ use swarmcast_proto::{Generation, GenerationId};
 use swarmcast_media::ts::{PAT_PID, Packet, PcrStep, PcrTracker};
 use swarmcast_media::{Container, Remuxer};
 
+use self::lengths::Lengths;
 pub use self::low_latency::PartNumber;
 use self::low_latency::Parts;
 
-/// A playlist's target duration must never change (section 6.2.1), and we cannot know how far apart
-/// later keyframes will be. So it is fixed, and segments are cut to fit. Players poll at this
-/// interval and hold three segments back, so it is short. See journal 73.
-const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// A keyframe sooner than this does not begin a segment.
 const MIN_DURATION: Duration = Duration::from_millis(400);
-/// The first segment after a discontinuity is this short. A player restarts its decoder on it, and
-/// polls again just as the next is ready.
-const FIRST_DURATION: Duration = Duration::from_millis(100);
-/// With no keyframe by now, the next segment begins at the next program tables.
-const OVERDUE: Duration = Duration::from_millis(1_050);
-/// Any longer would round to more than the target, so a segment is cut here at any packet.
-const MAX_DURATION: Duration = Duration::from_millis(1_499);
 /// For a stream with no program clock.
 const MAX_BYTES: usize = 16 << 20;
 /// Segments in the playlist. Twice as many are kept, for players that hold an older playlist.
 const LISTED: usize = 12;
-/// Players give up on a playlist with too little in it.
-const ENOUGH_TO_START: usize = 4;
-/// How far behind the newest segment players stay (section 6.3.3).
-const HOLD_BACK: Duration = TARGET_DURATION.saturating_mul(3);
+/// A player adds up rounded durations, and may take a segment's very start to be in the one before.
+const START_MARGIN: Duration = Duration::from_millis(50);
 /// hls.js takes a time within 250 ms of a segment's end to mean the next segment.
 const END_MARGIN: Duration = Duration::from_millis(300);
 
@@ -57,15 +46,19 @@ impl Segment {
     /// The last time in it, up to `latest`, at which a player can begin.
     fn starting_point(&self, latest: Duration) -> Option<Duration> {
         let last = self.start + self.duration.checked_sub(END_MARGIN)?;
-        (self.begins_at_keyframe && self.start <= latest).then_some(last.min(latest))
+        let point = last.min(latest).max(self.start + START_MARGIN);
+        (self.begins_at_keyframe && self.start <= latest).then_some(point)
     }
 }
 
 /// The newest segments, and the one that is growing.
 #[derive(Default)]
 pub struct Segmenter {
-    /// The number of the first segment, and of the first break.
+    /// The number of the first segment.
     first: u64,
+    /// How many breaks are taken to come before it.
+    first_breaks: u64,
+    lengths: Lengths,
     done: VecDeque<Segment>,
     open: Vec<u8>,
     open_duration: Duration,
@@ -127,7 +120,7 @@ impl Segmenter {
             self.open_begins_at_keyframe = keyframe;
         }
         for (packet, step) in packets.zip(steps) {
-            let enough = if self.broken { FIRST_DURATION } else { OVERDUE };
+            let enough = self.lengths.enough(self.broken);
             if self.open.len() >= MAX_BYTES
                 || (packet.pid() == PAT_PID && self.open_duration >= enough)
             {
@@ -145,7 +138,7 @@ impl Segmenter {
 
     fn advance(&mut self, step: Option<PcrStep>) {
         let Some(PcrStep::Advance(step)) = step else { return };
-        if self.open_duration + step > MAX_DURATION {
+        if self.open_duration + step > self.lengths.most() {
             self.cut();
         }
         self.open_duration += step;
@@ -158,7 +151,7 @@ impl Segmenter {
         }
         let follows_break = std::mem::take(&mut self.broken);
         let (number, start) = (self.next_number(), self.next_start());
-        let breaks = self.done.back().map_or(self.first, |it| it.breaks);
+        let breaks = self.done.back().map_or(self.first_breaks, |it| it.breaks);
         let duration = std::mem::take(&mut self.open_duration);
         let parts = self.open_parts.as_mut().map_or_else(Parts::default, |parts| {
             parts.cut(&self.open, duration);
@@ -178,6 +171,7 @@ impl Segmenter {
             bytes: bytes.into(),
             parts,
         });
+        self.lengths.settle(self.done.iter().map(|it| it.duration));
     }
 
     /// The number of the segment that is growing.
@@ -203,12 +197,12 @@ impl Segmenter {
         latest_start: Duration,
     ) -> Option<(impl Iterator<Item = &Segment>, String)> {
         let listed = self.done.range(self.done.len().saturating_sub(LISTED)..);
-        let first =
-            listed.clone().next().filter(|_| self.ended || listed.len() >= ENOUGH_TO_START)?;
+        let is_ready = self.ended || self.lengths.is_enough_to_start(listed.len());
+        let first = listed.clone().next().filter(|_| is_ready)?;
         let mut text = format!(
             "#EXTM3U\n#EXT-X-VERSION:{version}\n#EXT-X-TARGETDURATION:{}\n\
              #EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-            TARGET_DURATION.as_secs(),
+            self.lengths.target().as_secs(),
             first.number,
             first.breaks - u64::from(first.follows_break),
         );
@@ -224,7 +218,7 @@ impl Segmenter {
     /// The playlist, once there is enough to play.
     pub fn playlist(&self) -> Option<String> {
         let (listed, mut text) =
-            self.playlist_head(3, self.next_start().saturating_sub(HOLD_BACK))?;
+            self.playlist_head(3, self.next_start().saturating_sub(self.lengths.hold_back()))?;
         for Segment { number, follows_break, duration, .. } in listed {
             let mark = if *follows_break { "#EXT-X-DISCONTINUITY\n" } else { "" };
             let _ = write!(text, "{mark}#EXTINF:{:.3},\nhls/{number}.ts\n", duration.as_secs_f64());
@@ -285,6 +279,8 @@ mod tests {
         };
         // Segments of 1.25 s with a keyframe take turns with those of 0.75 s without.
         assert_eq!([start(17), start(23), start(25)], [Some(0.95), Some(2.25), Some(2.95)]);
+        let on_a_boundary = segmented(&"Kppp".repeat(7)).playlist().unwrap();
+        assert!(on_a_boundary.contains("TIME-OFFSET=3.050"), "{on_a_boundary}");
         // It counts from the first that is listed.
         assert_eq!(start(65), Some(8.95));
     }
@@ -317,7 +313,7 @@ mod tests {
 
     #[test]
     fn parts_make_up_their_segments_and_are_listed_as_they_come() {
-        let mut segmenter = Segmenter::low_latency(100);
+        let mut segmenter = Segmenter::low_latency(100, 7);
         for seq in 0..5 * 25 + 14 {
             let id = GenerationId { epoch: Epoch::default(), seq };
             segmenter.push_bytes(id, seq % 25 == 0, &clock_reading(u64::from(seq) * 40 * 90));
@@ -337,6 +333,41 @@ run/104.ts
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="run/105.1.ts"
 "#;
         assert!(playlist.ends_with(ending), "{playlist}");
+    }
+
+    /// Low-latency segments of 25 frames a second, with a keyframe after each of these `intervals`.
+    fn with_keyframes(intervals: &[u32]) -> Segmenter {
+        let mut segmenter = Segmenter::low_latency(0, 0);
+        let keyframes = intervals.iter().flat_map(|&frames| (0..frames).map(|it| it == 0));
+        for (seq, keyframe) in (0..).zip(keyframes.chain([true])) {
+            let id = GenerationId { epoch: Epoch::default(), seq };
+            segmenter.push_bytes(id, keyframe, &clock_reading(u64::from(seq) * 40 * 90));
+        }
+        segmenter
+    }
+
+    #[test]
+    fn every_low_latency_segment_begins_at_a_keyframe() {
+        let streams: [(&[u32], u64); 5] = [
+            (&[50, 50], 2),
+            (&[25, 20, 30, 25, 50, 5, 50], 2),
+            (&[75; 4], 3),
+            (&[100], 4),
+            (&[30, 100, 100], 4),
+        ];
+        for (intervals, target) in streams {
+            let segmenter = with_keyframes(intervals);
+            let playlist = segmenter.low_latency_playlist("run", std::time::UNIX_EPOCH).unwrap();
+            assert!(playlist.contains(&format!("TARGETDURATION:{target}\n")), "{playlist}");
+            assert!(segmenter.done.iter().all(|it| it.begins_at_keyframe), "{playlist}");
+        }
+    }
+
+    #[test]
+    fn the_low_latency_target_holds_when_keyframes_grow_rarer() {
+        let segmenter = with_keyframes(&[50, 50, 250]);
+        assert_eq!(segmenter.lengths.target(), Duration::from_secs(2));
+        assert!(segmenter.done.iter().all(|it| it.duration < Duration::from_millis(2_500)));
     }
 
     #[test]

@@ -11,11 +11,14 @@ use tokio::time::timeout;
 use super::Response;
 use swarmcast_node::hls::{PartNumber, Segmenter};
 
-/// How long a request waits for what is about to be made: three target durations.
+/// How long a request waits for what is about to be made. An edge gives up on us after 4 s.
 const HOLD: Duration = Duration::from_secs(3);
 /// Segments are numbered from the time at which the run began, times this. So numbers keep rising
 /// across a restart or a takeover, as players expect.
 const SEGMENTS_PER_SECOND: u64 = 3;
+/// Breaks are numbered likewise, but by the seconds since this, the start of 2020. Android's player
+/// reads their number as a signed 32-bit integer, which lasts until 2088.
+const BREAKS_SINCE_UNIX_S: u64 = 1_577_836_800;
 
 struct Run {
     epoch: Epoch,
@@ -32,8 +35,12 @@ impl Run {
         let began = SystemTime::now();
         // A takeover's count is only one above the last, however long that one ran.
         let seconds = began.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let first = seconds.max(epoch.count).saturating_mul(SEGMENTS_PER_SECOND);
-        let (folder, segments) = (format!("{:016x}", epoch.nonce), Segmenter::low_latency(first));
+        let seconds = seconds.max(epoch.count);
+        let segments = Segmenter::low_latency(
+            seconds.saturating_mul(SEGMENTS_PER_SECOND),
+            seconds.saturating_sub(BREAKS_SINCE_UNIX_S),
+        );
+        let folder = format!("{:016x}", epoch.nonce);
         Self { epoch, folder, began, segments, is_superseded: false }
     }
 }
