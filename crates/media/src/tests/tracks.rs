@@ -134,6 +134,18 @@ fn languages_and_cues_outlast_mpeg_ts_for_a_native_player_and_are_warned_of_if_i
 }
 
 #[test]
+fn repackaging_is_not_advised_for_a_codec_that_cannot_be_packaged() {
+    let tables = ts::samples::tables(&[(0x24, 0x100), (0x0f, 0x101), (0x0f, 0x102)]);
+    let hevc = [tables, ts::samples::frame(0x100, true, 0x40)].concat().repeat(4);
+    for handling in [TsHandling::Carry, TsHandling::Package, TsHandling::Repackage] {
+        let mut reader = InputReader::new(handling);
+        reader.push(at_ms(0), &hevc).unwrap();
+        let [advice] = reader.dropped_tracks()[..] else { panic!("a language is dropped") };
+        assert!(advice.ends_with("unless the encoder sends H.264 and AAC"), "{advice}");
+    }
+}
+
+#[test]
 fn an_encoders_emsg_of_either_version_reaches_a_browser_and_goes_round_a_transcoder() {
     let emsg = |fields: &[&[u8]]| mp4::boxes::write(b"emsg", fields);
     let (names, words) = (b"urn:x\0goal\0", mp4::boxes::words);
