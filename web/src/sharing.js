@@ -3,6 +3,8 @@
 import { isMetered } from "./metered.js";
 
 const STORAGE_KEY = "swarmcast-upload";
+/** Carries a choice to this page's other players. The browser tells only other pages. */
+const choices = new EventTarget();
 
 /** Storage may be forbidden, and then the choice lasts only as long as the page. */
 function withStorage(use) {
@@ -24,8 +26,18 @@ export class Sharing {
     const chosen = () => {
       this.spared = false;
       withStorage((storage) => storage.setItem(STORAGE_KEY, select.value));
+      choices.dispatchEvent(new CustomEvent("choice", { detail: select.value }));
+    };
+    const follow = (value) => {
+      if (this.spared || ![...select.options].some((it) => it.value === value)) return;
+      select.value = value;
       changed();
     };
+    const followStorage = () => follow(withStorage((it) => it.getItem(STORAGE_KEY)));
+    choices.addEventListener("choice", ({ detail }) => follow(detail), { signal });
+    addEventListener("storage", ({ key }) => key === STORAGE_KEY && followStorage(), { signal });
+    // A page that the browser kept for its Back button has heard nothing meanwhile.
+    addEventListener("pageshow", ({ persisted }) => persisted && followStorage(), { signal });
     let wasMetered = isMetered();
     const moved = () => {
       if (wasMetered === isMetered()) return;
