@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { scratchFolder } from "./rig/broadcast.js";
+import { Origin, scratchFolder } from "./rig/broadcast.js";
 import { open, read, until } from "./rig/browser.js";
-import { clipPath } from "./rig/clip.js";
+import { clipPath, loadClip, playClip } from "./rig/clip.js";
 import { here } from "./rig/network.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
@@ -103,6 +103,19 @@ test("a viewer who is watching when the origin dies gets the site's HLS, until i
   await origin.crash();
   await expectFallback(page);
   await origin.resume();
+  await expectMotion(page);
+  await until(page, ({ state }) => state === "live");
+  assert(!(await showsFallback(page)));
+});
+
+test("a newcomer gets the site's HLS while the origin has no input, until it has", async (t) => {
+  const stage = new Stage(t);
+  const origin = await Origin.start(await stage.host());
+  const site = await siteWithHls(stage, origin.link, { index: 'hls-js="hls.min.js"' });
+  const page = await stage.visit(`${site}/`);
+  await expectFallback(page);
+  assert.equal((await read(page)).state, "not-started");
+  playClip(loadClip(120), origin.process.stdin, Date.now());
   await expectMotion(page);
   await until(page, ({ state }) => state === "live");
   assert(!(await showsFallback(page)));
