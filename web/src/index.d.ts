@@ -3,8 +3,10 @@ export type PassingState =
   /** It has no link, or no video element. */
   | "idle"
   | "connecting"
-  /** The origin has no input, and this viewer has had no video yet. */
+  /** The origin has had no video since it was started. */
   | "not-started"
+  /** The origin's input stopped before this viewer came. */
+  | "interrupted"
   | "live"
   /** The viewer has paused the element, or has yet to start it. Forwarding goes on. */
   | "paused"
@@ -28,7 +30,7 @@ export type PassingState =
 /** A state that only another `loadSource` leads out of. */
 export type ErrorState =
   | "bad-link"
-  | `ticket-${"missing" | "invalid" | "expired" | "shared"}`
+  | `ticket-${"missing" | "invalid" | "expired" | "shared" | "too-long"}`
   | `version-too-${"old" | "new"}`
   /** The browser cannot decode the stream. */
   | "no-video"

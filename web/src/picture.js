@@ -5,6 +5,7 @@ export const Picture = {
   Moving: "moving",
   Still: "still",
   NeedsTap: "needs-tap",
+  Paused: "paused",
   Undecodable: "undecodable",
 };
 

@@ -9,9 +9,15 @@ const STATES = {
   connecting: ["busy", "Connecting", "Connecting…", "Finding other viewers to watch with."],
   "not-started": [
     "busy",
-    "Soon",
-    "The broadcast hasn’t begun",
-    "Keep this page open, and it will start by itself.",
+    "Off air",
+    "The broadcast isn’t on air",
+    "Keep this page open, and it will start by itself when there is video.",
+  ],
+  interrupted: [
+    "busy",
+    "Off air",
+    "The broadcast is interrupted or over",
+    "Keep this page open, and it will carry on if the video returns.",
   ],
   queued: ["busy", "In line", "You’re in line", "The picture will start as soon as there is room."],
   live: ["live", "Live", "", ""],
@@ -64,6 +70,7 @@ const STATES = {
   "ticket-invalid": ticket("Your ticket isn’t for this broadcast"),
   "ticket-expired": ticket("Your ticket has expired"),
   "ticket-shared": ticket("Your ticket is in use in too many places"),
+  "ticket-too-long": ticket("Your ticket can’t be used"),
   "version-too-old": [
     "stopped",
     "Upgrade",

@@ -39,8 +39,8 @@ test("a viewer with only a keyboard waits for the start, pauses, and rejoins liv
   const page = await stage.visit(`${await stage.site()}/#${origin.link}`);
   // A narrow player has no volume slider.
   await page.setViewportSize({ width: 1000, height: 700 });
-  await expectState(page, "not-started", "The broadcast hasn’t begun");
-  await expectAccessible(page, "hasn’t begun");
+  await expectState(page, "not-started", "The broadcast isn’t on air");
+  await expectAccessible(page, "isn’t on air");
   const began = Date.now();
   playClip(loadClip(120), origin.process.stdin, began);
   await expectMotion(page);

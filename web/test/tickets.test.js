@@ -38,10 +38,12 @@ test("tabs with tickets watch and supply each other, and the rest are told why n
   for (const page of paying) await until(page, (it) => it.sightings.length > 5);
   await Promise.any(paying.map((page) => until(page, (it) => it.forwarded > 100_000)));
 
-  for (const [url, state] of [
+  for (const [url, state, words] of [
     [`${site.url}/#${link}`, "ticket-missing"],
     [withTicket(forger, "forged", 3600), "ticket-invalid"],
     [withTicket(shop, "old", -1), "ticket-expired"],
+    [withTicket(shop, "long".repeat(200), 3600), "ticket-too-long", "over 1024 characters"],
+    [withTicket(shop, "cut", 3600).slice(0, -2), "bad-link", "The link is cut short"],
     // Whoever writes the page's address must not be able to add a server to the broadcaster's link.
     [
       `http://${host.ip}:7350/#ticket=${mint(shop.privateKey, link, "lure", 3600)}&edge=${site.url}`,
@@ -51,6 +53,7 @@ test("tabs with tickets watch and supply each other, and the rest are told why n
     const page = await open(seats[0].profile, url);
     const seen = await until(page, (it) => it.state === state);
     assert.deepEqual(seen.sightings, []);
+    if (words) await page.getByText(words).waitFor();
     await page.close();
   }
 });

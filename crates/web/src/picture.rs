@@ -13,6 +13,8 @@ pub enum Picture {
     Still = "still",
     /// The browser waits for a tap.
     NeedsTap = "needs-tap",
+    /// The viewer has paused it.
+    Paused = "paused",
     /// The player has given up.
     Undecodable = "undecodable",
 }
@@ -23,6 +25,7 @@ impl Picture {
             Self::Moving => proto::Picture::Moving(TimeDelta::from_secs_f64(seconds)),
             Self::Still | Self::__Invalid => proto::Picture::Still,
             Self::NeedsTap => proto::Picture::NeedsTap,
+            Self::Paused => proto::Picture::Paused,
             Self::Undecodable => proto::Picture::Undecodable,
         }
     }

@@ -193,6 +193,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
 pub struct EdgeMeter {
     last: EdgeStats,
     sent: Meter,
+    offload: super::offload::OffloadMeter,
     /// In bytes a second, by purpose.
     rates: [f64; Purpose::ALL.len()],
     requests_with_old_key: u64,
@@ -227,10 +228,7 @@ impl EdgeMeter {
         }
         let [repair, no_path, start] = self.rates.map(|rate| Rate::bytes_per_sec(rate as u64));
         let (drawn, egress) = (repair + no_path + start, self.sent.read(sent, elapsed));
-        let played = origin.renditions().into_iter();
-        let played: Rate = played.map(|(it, swarm)| it.bitrate.scaled(swarm.watching as f64)).sum();
-        let offload =
-            (played > Rate::ZERO).then(|| (1.0 - (egress + drawn).ratio(played)).max(0.0));
+        let offload = self.offload.read(origin.stats(), &origin.renditions(), egress + drawn);
         let count = |name, help, count: u64| Figure::new(name, help, count as f64);
         let refused = |it: &EdgeStats| {
             it.refused[Purpose::Repair as usize] + it.refused[Purpose::NoPath as usize]

@@ -7,6 +7,7 @@ mod declared_rates;
 mod domain;
 mod edge;
 mod input;
+mod offload;
 mod reload;
 mod rtp;
 mod screens;

@@ -43,13 +43,14 @@ fn failure(respondent: &Respondent) -> Option<Viewing> {
 
 /// What to do about the `trouble` that has the most votes.
 fn advice(all: &[Respondent], trouble: fn(&Respondent) -> Option<Viewing>) -> &'static str {
-    let votes = Respondent::votes(all, |it| trouble(it).is_some_and(|it| it != Viewing::Playing));
+    let is_fault = |state| !matches!(state, Viewing::Playing | Viewing::Paused);
+    let votes = Respondent::votes(all, |it| trouble(it).is_some_and(is_fault));
     let votes_for = |state: Viewing| -> f64 {
         votes.iter().filter(|(it, _)| trouble(it) == Some(state)).map(|(_, vote)| vote).sum()
     };
     let commonest = Viewing::ALL.iter().max_by(|&&a, &&b| votes_for(a).total_cmp(&votes_for(b)));
     match commonest.filter(|_| !votes.is_empty()) {
-        None | Some(Viewing::Playing | Viewing::NoData | Viewing::Other) => {
+        None | Some(Viewing::Playing | Viewing::Paused | Viewing::NoData | Viewing::Other) => {
             "Video is not reaching them in time: check the input, then the swarm's upload."
         }
         Some(Viewing::Connecting) => "Most found no parent: run swarmcast check from outside.",

@@ -16,6 +16,8 @@ use crate::{Instant, TimeDelta};
 /// A viewer has left once it has been silent for this long, beyond three times any wait it was given.
 /// It may be taking turns among trackers.
 const ABSENCE: TimeDelta = TimeDelta::secs(6);
+/// Nearly every start that succeeds has done so by now.
+const USUAL_START: TimeDelta = TimeDelta::secs(5);
 /// No report adds more frozen time than passes between two.
 const MAX_FROZEN: TimeDelta = TimeDelta::secs(60);
 
@@ -105,8 +107,17 @@ impl Seat {
         (now >= self.leaves, self.viewer)
     }
 
+    /// Whether its last report showed a start going wrong. If not, a viewer who has left may well
+    /// have had a picture before its next report was due. See journal 1051.
+    fn was_in_trouble(&self) -> bool {
+        let waited = ScreenReport::UNIT * i64::from(self.report.session);
+        waited >= USUAL_START
+            || !matches!(self.report.viewing, Viewing::Connecting | Viewing::PlayerStalled)
+    }
+
     fn end_start(&mut self, start: Start) {
-        if std::mem::take(&mut self.is_starting) {
+        // Someone who has not pressed play is not waiting for a picture.
+        if std::mem::take(&mut self.is_starting) && start != Start::Failed(Viewing::Paused) {
             (self.start, self.is_new_start) = (Some(start), true);
         }
     }
@@ -235,6 +246,7 @@ impl Survey {
                 let is_present = now < seat.leaves;
                 seat.is_starting &= self.on_air != Instant::NEVER;
                 if !is_present {
+                    seat.is_starting &= seat.was_in_trouble();
                     seat.end_start(Start::Failed(seat.report.viewing));
                 }
                 let is_new_start =

@@ -17,6 +17,8 @@ pub enum Picture {
     Still,
     /// The browser will not play until the page is tapped.
     NeedsTap,
+    /// The viewer has paused it, or has yet to press play.
+    Paused,
     /// The player has given up on the stream.
     Undecodable,
 }
@@ -45,6 +47,10 @@ impl ScreenMeter {
             Picture::Moving(age) => self.on_moved(now, age),
             Picture::Still => self.on_still(now, self.params.screen_freeze),
             Picture::NeedsTap | Picture::Undecodable => self.frozen.1 = now,
+            // A pause adds nothing to the picture's age, or to a freeze that follows it.
+            Picture::Paused => {
+                (self.moved, self.frozen.1) = (self.moved.map(|(_, age)| (now, age)), now);
+            }
         }
         self.picture.replace(picture) != Some(picture)
     }
@@ -88,6 +94,7 @@ impl ScreenMeter {
         let is_fed = last_play.is_some_and(|at| now - at <= self.params.feed_freeze);
         let viewing = match (self.picture, state) {
             (Some(Picture::NeedsTap), _) => Viewing::NeedsTap,
+            (Some(Picture::Paused), _) => Viewing::Paused,
             (Some(Picture::Undecodable), _) => Viewing::Undecodable,
             _ if is_moving => Viewing::Playing,
             (
@@ -131,7 +138,7 @@ mod tests {
     const AGE: TimeDelta = TimeDelta::secs(2);
 
     /// The last report of a viewer that is given video all along. In each tenth of a second its screen
-    /// moves (`>`), is still (`.`), or waits for a tap (`t`).
+    /// moves (`>`), is still (`.`), is paused (`p`), or waits for a tap (`t`).
     fn on_screen(script: &str) -> ScreenReport {
         let (mut meter, mut now) = (ScreenMeter::new(&SurveyParams::DEFAULT, at(0)), at(0));
         for step in script.chars() {
@@ -139,6 +146,7 @@ mod tests {
             let picture = match step {
                 '>' => Picture::Moving(AGE),
                 't' => Picture::NeedsTap,
+                'p' => Picture::Paused,
                 _ => Picture::Still,
             };
             meter.on_picture(now, picture);
@@ -158,6 +166,14 @@ mod tests {
     fn hiccups_the_first_wait_and_the_wait_for_a_tap_are_not_freezes() {
         let report = on_screen("..........>...>tttttttttt>....");
         assert_eq!((report.viewing, report.frozen, report.picture_age), (Viewing::Playing, 0, 20));
+    }
+
+    #[test]
+    fn a_pause_is_reported_as_one_and_neither_freezes_nor_ages_the_picture() {
+        let paused = format!(">>{}", "p".repeat(200));
+        assert_eq!(on_screen(&paused).viewing, Viewing::Paused);
+        let resuming = on_screen(&format!("{paused}.."));
+        assert_eq!((resuming.frozen, resuming.picture_age), (0, 20));
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub struct PublicStatus {
     candidates: Arc<Mutex<Vec<SocketAddr>>>,
     stream: String,
     is_paid: Arc<AtomicBool>,
+    /// It has been ready at some time, so a lack of input now is an interruption.
+    has_begun: Arc<AtomicBool>,
     /// The origin was started with `--hls`.
     pub serves_hls: bool,
     /// The origin was started with `--standby-for`.
@@ -40,11 +42,13 @@ impl PublicStatus {
 
     /// Takes the state from `reading`, and whether the other origin is heard if there is one.
     pub fn set(&self, reading: &Reading, hears_partner: bool) {
+        self.has_begun.fetch_or(reading.ready, Ordering::Relaxed);
         let status = serde_json::json!({
             "state": reading.state,
             "stream": self.stream,
             "paid": self.is_paid.load(Ordering::Relaxed),
             "ready": reading.ready,
+            "has_begun": self.has_begun.load(Ordering::Relaxed),
             "hears_partner": hears_partner,
             "hls": self.serves_hls,
             "candidates": *self.candidates.lock(),

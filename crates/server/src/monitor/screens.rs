@@ -36,11 +36,15 @@ fn labels(report: &ScreenReport) -> Labels {
     ]
 }
 
+fn wants_picture(it: &Respondent) -> bool {
+    it.is_present && it.report.viewing != Viewing::Paused
+}
+
 /// The age of its picture, in seconds, if it is watching.
 fn picture_age(it: &Respondent) -> Option<f64> {
     let age = ScreenReport::UNIT * i64::from(it.report.picture_age);
     // What a viewer reported before it left is still being counted.
-    let is_counted = it.is_present || it.frozen > 0.0;
+    let is_counted = wants_picture(it) || it.frozen > 0.0;
     (is_counted && it.report.first_picture.is_some()).then(|| age.as_secs_f64())
 }
 
@@ -182,7 +186,7 @@ impl ScreenFigures {
             sampled: respondents.iter().filter(|it| it.is_present).count(),
             starts: (starts, mean(|it| it.start.is_some(), has_failed)),
             frozen: mean(|it| picture_age(it).is_some(), |it| it.frozen),
-            playing: mean(|it| it.is_present, |it| (it.report.viewing == Viewing::Playing).into()),
+            playing: mean(wants_picture, |it| (it.report.viewing == Viewing::Playing).into()),
             first_pictures: Distribution::of(respondents, |it| match it.start? {
                 Start::Shown(wait) => Some(wait.as_secs_f64()),
                 Start::Failed(_) => None,

@@ -32,6 +32,8 @@ wire_code! {
         Ticket = 9,
         /// A reason that is none of these.
         Other = 10,
+        /// The viewer has paused it, or has yet to press play.
+        Paused = 11,
     }
 }
 

@@ -12,6 +12,8 @@ use crate::format::wire_code;
 use crate::{Signature, SigningKey, StreamKey};
 
 const HEADER: &str = r#"{"alg":"EdDSA","typ":"JWT"}"#;
+/// The characters that the 64 bytes of a signature take.
+const SIGNATURE_LEN: usize = 86;
 /// An issuer's clock may run this far ahead of the origin's.
 const LEEWAY_S: f64 = 60.0;
 
@@ -22,11 +24,20 @@ pub struct Ticket(String);
 
 /// Some text is not in the form of a [`Ticket`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "a ticket is a JSON Web Token of at most {} characters; copy the whole link again",
-    Ticket::MAX_LEN
-)]
-pub struct MalformedTicket;
+pub enum MalformedTicket {
+    /// Its end is missing.
+    #[error("the link is cut short, in its ticket; copy the whole link again")]
+    CutShort,
+    /// It has more than [`Ticket::MAX_LEN`] characters. The page knows this error by its first words.
+    #[error(
+        "the ticket is too long, at over {} characters; ask the broadcaster for a shorter one",
+        Ticket::MAX_LEN
+    )]
+    TooLong,
+    /// Anything else.
+    #[error("the link's ticket is damaged; copy the whole link again")]
+    Damaged,
+}
 
 wire_code! {
     /// What is wrong with a viewer's ticket.
@@ -120,7 +131,7 @@ impl Ticket {
             sub: claims.subject.clone().map(Into::into),
             swarmcast_relay: claims.relay,
         };
-        let payload = serde_json::to_vec(&payload).map_err(|_| MalformedTicket)?;
+        let payload = serde_json::to_vec(&payload).map_err(|_| MalformedTicket::Damaged)?;
         let signed = format!("{}.{}", BASE64.encode(HEADER), BASE64.encode(payload));
         let signature = key.sign(signed.as_bytes());
         format!("{signed}.{}", BASE64.encode(signature)).parse()
@@ -159,6 +170,16 @@ impl Ticket {
         if claims.expires_s > unix_s { Ok(claims) } else { Err(Denial::Expired) }
     }
 
+    /// Reads the ticket of a link, whose end is easily lost in copying. One that names another
+    /// algorithm may have a shorter signature, and is left for [`Self::check`] to refuse.
+    pub(crate) fn from_link(text: &str) -> Result<Self, MalformedTicket> {
+        let (ticket, mut parts) = (text.parse()?, text.split('.'));
+        let header = parts.next().and_then(|it| BASE64.decode(it).ok()).unwrap_or_default();
+        let is_ed25519 = header.windows(3).any(|it| it == b"\"Ed");
+        let is_short = parts.nth(1).is_some_and(|it| it.len() < SIGNATURE_LEN);
+        if is_ed25519 && is_short { Err(MalformedTicket::CutShort) } else { Ok(ticket) }
+    }
+
     /// The text.
     pub fn as_str(&self) -> &str {
         &self.0
@@ -169,13 +190,19 @@ impl FromStr for Ticket {
     type Err = MalformedTicket;
 
     fn from_str(text: &str) -> Result<Self, MalformedTicket> {
-        let is_base64 = |part: &str| {
-            !part.is_empty()
-                && part.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_".contains(&c))
-        };
-        let parts = text.split('.');
-        let fits = text.len() <= Self::MAX_LEN && parts.clone().count() == 3;
-        (fits && { parts }.all(is_base64)).then(|| Self(text.to_owned())).ok_or(MalformedTicket)
+        if !text.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_.".contains(&c)) {
+            return Err(MalformedTicket::Damaged);
+        }
+        if text.len() > Self::MAX_LEN {
+            return Err(MalformedTicket::TooLong);
+        }
+        match text.split('.').collect::<Vec<_>>()[..] {
+            [_] | [_, _] | [_, _, ""] => Err(MalformedTicket::CutShort),
+            [header, claims, _] if !header.is_empty() && !claims.is_empty() => {
+                Ok(Self(text.to_owned()))
+            }
+            _ => Err(MalformedTicket::Damaged),
+        }
     }
 }
 

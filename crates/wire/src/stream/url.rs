@@ -91,7 +91,7 @@ impl FromStr for StreamUrl {
             Self { stream, origin, standby: None, trackers, paid: false, edge: None, ticket: None };
         for option in options.split_terminator('&') {
             match option.split_once('=') {
-                Some(("ticket", ticket)) => url.ticket = Some(ticket.parse()?),
+                Some(("ticket", ticket)) => url.ticket = Some(Ticket::from_link(ticket)?),
                 Some(("standby", address)) => url.standby = Some(host_and_port(address)?),
                 Some(("edge", edge)) => url.edge = Some(Self::parse_edge(edge)?),
                 None if option == "paid" => url.paid = true,
@@ -160,8 +160,23 @@ mod tests {
             assert!(url.to_string().ends_with(&format!("b:2{options}")));
             assert!(!format!("{url:?}").contains("a.b.c"));
         }
-        assert_eq!(parse("a:1?ticket=a.b"), Err(MalformedTicket.into()));
+        assert_eq!(parse("a:1?ticket=a.b"), Err(MalformedTicket::CutShort.into()));
         assert_eq!(parse("a:1?old=https://a.example/b&paid&new"), parse("a:1?paid"));
+    }
+
+    #[test]
+    fn a_ticket_that_is_cut_short_anywhere_or_too_long_is_called_so() {
+        let claims = crate::Claims { expires_s: 1, subject: None, relay: false };
+        let key = crate::SigningKey::from_bytes(&[1; 32]);
+        let ticket = Ticket::mint(&claims, &StreamKey([0xab; 32]), &key).unwrap();
+        let (whole, read) = (ticket.as_str(), |text: &str| parse(&format!("a:1?ticket={text}")));
+        assert_eq!(read(whole).unwrap().ticket.as_ref(), Some(&ticket));
+        for length in 0..whole.len() {
+            assert_eq!(read(&whole[..length]), Err(MalformedTicket::CutShort.into()), "{length}");
+        }
+        let long = whole.replacen('.', &format!(".{}", "A".repeat(Ticket::MAX_LEN)), 1);
+        assert_eq!(read(&long), Err(MalformedTicket::TooLong.into()));
+        assert_eq!(read(&format!("{whole})")), Err(MalformedTicket::Damaged.into()));
     }
 
     #[test]

@@ -122,4 +122,8 @@ fn a_start_fails_if_the_viewer_leaves_or_waits_too_long_but_not_while_there_is_n
     assert_eq!(outcome(0, &[waiting(1)]), failed);
     assert_eq!(outcome(0, &[waiting(1), waiting(21), playing(23)]), failed);
     assert_eq!(outcome(22, &[waiting(1), waiting(21), playing(23)]), None);
+    assert_eq!(outcome(0, &[ScreenReport { viewing: Viewing::Paused, ..waiting(1) }]), None);
+    let connecting = |second| ScreenReport { viewing: Viewing::Connecting, ..waiting(second) };
+    assert_eq!(outcome(0, &[connecting(1)]), None);
+    assert_eq!(outcome(0, &[connecting(7)]), Some(Start::Failed(Viewing::Connecting)));
 }

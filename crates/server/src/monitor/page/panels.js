@@ -62,6 +62,7 @@ const REASONS = {
   no_data: "Frozen: no video arrives",
   player_stalled: "Video arrives, but is not shown",
   needs_tap: "The browser wants a tap",
+  paused: "Paused by the viewer",
   undecodable: "The player cannot decode it",
   queued: "In the queue",
   no_path: "No path through their NAT",
@@ -188,7 +189,7 @@ export const panels = [
     title: "Offload",
     format: percent,
     least: 1,
-    aside: (it) => (it.offload_ratio === null ? "nobody is watching" : "of what is played"),
+    aside: (it) => (it.offload_ratio === null ? "nothing is being played" : "of what is played"),
     lines: [{ name: "Forwarded by the swarm", colour: "green", read: (it) => it.offload_ratio }],
   },
   {
