@@ -41,6 +41,7 @@ test:
 		pebble recent-ffmpeg routers script-linters shaka-packager strace web windows
 	$(MAKE) --jobs --output-sync lint new-lint web-lint licences bindings test-programs
 	$(MAKE) --jobs --output-sync --keep-going --assume-old=bindings live-test simulated-test
+	$(MAKE) --assume-old=programs quick-cases
 	$(MAKE) --assume-old=browser-rig browser-test
 
 # Together these are `cargo test` and the Kotlin tests. Simulations run on virtual time, so they
@@ -220,6 +221,13 @@ PROFILE ?= debug
 cases: web programs
 	@scripts/setup.sh chromium faketime ffmpeg firefox namespaces nginx pebble players routers strace
 	python3 -B audit/run_cases.py target/$(PROFILE)/swarmcast $(JOBS:%=--jobs %) $(CASES)
+
+# The cases that audit/cases/quick.txt lists. A /run of their own lets them name networks without being root.
+.PHONY: quick-cases
+quick-cases: programs
+	@scripts/setup.sh ffmpeg namespaces nginx routers strace
+	$(SEALED) --mount sh -c 'mount -t tmpfs none /run && exec "$$@"' - python3 -B audit/run_cases.py \
+		target/$(PROFILE)/swarmcast --jobs $$(($$(getconf _NPROCESSORS_ONLN) / 3 + 1)) $$(grep -v '^#' audit/cases/quick.txt)
 
 # make promises [SEED=1] [RUNS="churn crowd ..."] [JOBS=n] [PROFILE=release]: checks audit/promises/PROMISES.md on real processes.
 # It needs root and an idle machine. The verdicts of a whole check are saved under the commit's name.

@@ -58,8 +58,8 @@ def run_one(name, program, folder):
 def run(program, folder, words, jobs):
     """Returns whether every case did what the list of known issues expects of it."""
     names = list(cases(words))
-    if not names:
-        sys.exit(f"No case has any of these in its path: {', '.join(words)}")
+    if unknown := [word for word in words if not any(word in name for name in names)]:
+        sys.exit(f"No case has any of these in its path: {', '.join(unknown)}")
     folder.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(jobs) as pool:
         verdicts = list(pool.map(lambda name: run_one(name, Path(program).resolve(), folder), names))
