@@ -5,6 +5,8 @@
 //! ```text
 //! input → Ingest → Driver<Origin> ⇄ Recorder → log
 //! ```
+//!
+//! [`Server`] is the loop that joins them.
 
 pub mod acme;
 mod certificate_files;
@@ -18,6 +20,7 @@ mod recorder;
 #[path = "../../node/src/samples.rs"]
 #[allow(dead_code, reason = "the two crates' tests use different parts")]
 mod samples;
+mod server;
 mod validity;
 
 pub use certificate_files::CertificateFiles;
@@ -27,4 +30,8 @@ pub use ingest::{
     RtmpSession, Rung, SrtCipher, SrtEvent, SrtListener, UsedHandshakes,
 };
 pub use recorder::{Progress, Recorder};
+pub use server::{
+    Change, DeclaredRate, Event, PartnerSnapshot, PartnerWatch, Pipeline, PipelineSnapshot, Server,
+    ServerError, Snapshot,
+};
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};

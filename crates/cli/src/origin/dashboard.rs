@@ -4,9 +4,10 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Result, ensure};
-use swarmcast_media::{Damage, InputWarning};
+use swarmcast_media::InputWarning;
 use swarmcast_node::Egress;
-use swarmcast_proto::{OriginStats, Rate, Rendition, SwarmStats, TimeDelta};
+use swarmcast_proto::{Rate, Rendition, SwarmStats, TimeDelta};
+use swarmcast_server::Snapshot;
 use swarmcast_server::monitor::{Access, Figure, Monitor, Reading, Warning};
 
 use crate::address;
@@ -69,6 +70,21 @@ pub enum Flow {
 }
 
 impl Flow {
+    /// For a server whose `input` has lately come at this rate.
+    pub fn of(snapshot: &Snapshot, input: Rate) -> Self {
+        let Snapshot { pipeline, is_active, .. } = snapshot;
+        match input {
+            _ if pipeline.has_ended => Self::Ending,
+            _ if pipeline.is_disk_slow => Self::SlowDisk,
+            Rate::ZERO => Self::NoInput,
+            _ if input > snapshot.cap => Self::OverCap,
+            _ if !is_active && pipeline.disk_fault.is_some() => Self::CannotRecord,
+            _ if !is_active => Self::StandingBy,
+            _ if snapshot.stats.published == 0 => Self::NoKeyframe,
+            _ => Self::Live,
+        }
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Live => "live",
@@ -100,78 +116,61 @@ impl Flow {
     }
 }
 
-/// All that the origin knows in one second.
-pub struct Snapshot {
-    pub flow: Flow,
-    pub input: Rate,
-    pub damage: Damage,
-    pub disk_fault: Option<String>,
-    pub awaiting_leases: usize,
-    pub input_warnings: Vec<InputWarning>,
-    pub stats: OriginStats,
-    pub audience: SwarmStats,
-    pub renditions: Vec<(Rendition, SwarmStats)>,
-    pub max_delay: TimeDelta,
+/// For a server whose `input` has lately come at this rate.
+pub fn reading(snapshot: &Snapshot, input: Rate) -> Reading {
+    let Snapshot { pipeline, audience, renditions, .. } = snapshot;
+    let flow = Flow::of(snapshot, input);
+    let warnings = [
+        flow.warning(),
+        pipeline.disk_fault.as_deref().map(disk_warning),
+        lateness(audience),
+        supply_warning(audience, renditions, snapshot.awaiting_leases),
+    ];
+    let is_ladder = renditions.len() > 1;
+    let of_input = pipeline.input_warnings.iter().cloned();
+    let of_input = of_input.map(|InputWarning { code, text }| Warning { code, text });
+    Reading {
+        drops: Default::default(),
+        screens: None,
+        state: flow.name(),
+        ready: matches!(flow, Flow::Live | Flow::StandingBy),
+        is_standing_by: flow == Flow::StandingBy,
+        warnings: warnings.into_iter().flatten().chain(of_input).collect(),
+        figures: figures(snapshot, input),
+        renditions: renditions.iter().filter(|_| is_ladder).map(rendition_figures).collect(),
+    }
 }
 
-impl Snapshot {
-    pub fn reading(&self) -> Reading {
-        let warnings = [
-            self.flow.warning(),
-            self.disk_fault.as_deref().map(disk_warning),
-            lateness(&self.audience),
-            supply_warning(&self.audience, &self.renditions, self.awaiting_leases),
-        ];
-        let is_ladder = self.renditions.len() > 1;
-        let of_input = self.input_warnings.iter().cloned();
-        let of_input = of_input.map(|InputWarning { code, text }| Warning { code, text });
-        Reading {
-            drops: Default::default(),
-            screens: None,
-            state: self.flow.name(),
-            ready: matches!(self.flow, Flow::Live | Flow::StandingBy),
-            is_standing_by: self.flow == Flow::StandingBy,
-            warnings: warnings.into_iter().flatten().chain(of_input).collect(),
-            figures: self.figures(),
-            renditions: self
-                .renditions
-                .iter()
-                .filter(|_| is_ladder)
-                .map(rendition_figures)
-                .collect(),
-        }
-    }
-
-    fn figures(&self) -> Vec<Figure> {
-        let Self { audience, stats, damage, .. } = self;
-        let count = |name, help, count: u64| Figure::new(name, help, count as f64);
-        let time = |name, help, span: Option<TimeDelta>| {
-            Figure::new(name, help, span.map(TimeDelta::as_secs_f64))
-        };
-        let queue_at = audience.supply.scaled(audience.queue_load);
-        vec![
-            count("viewers", "Viewers in the swarm or on a lease", audience.watching as u64),
-            Figure::new(
-                "queued_viewers",
-                "Viewers waiting to be admitted",
-                // One who has no UDP may wait in both queues.
-                audience.queued.round().max(self.awaiting_leases as f64),
-            ),
-            Figure::new("on_time_ratio", "Generations played, of those due", audience.on_time),
-            time("delay_median_seconds", "How far behind the median viewer is", audience.delay_p50),
-            time("delay_p99_seconds", "How far behind the slowest 1% are", audience.delay_p99),
-            time("max_delay_seconds", "Nothing is played later than this", Some(self.max_delay)),
-            rate("supply_bytes_per_second", "What the whole swarm can send", audience.supply),
-            rate("demand_bytes_per_second", "What its viewers need", audience.demand),
-            rate("queue_at_bytes_per_second", "The demand at which a queue forms", queue_at),
-            count("relays", "Relays in the swarm", audience.relays as u64),
-            rate("relay_supply_bytes_per_second", "What relays can send", audience.relay_supply),
-            count("children", "Neighbours that it sends to", stats.children as u64),
-            rate("input_bytes_per_second", "Video coming in lately", self.input),
-            count("input_faults_total", "Places where the input was damaged", damage.places),
-            count("generations_total", "Generations recorded and released", stats.published),
-        ]
-    }
+fn figures(snapshot: &Snapshot, input: Rate) -> Vec<Figure> {
+    let Snapshot { audience, stats, .. } = snapshot;
+    let damage = snapshot.pipeline.damage;
+    let count = |name, help, count: u64| Figure::new(name, help, count as f64);
+    let time = |name, help, span: Option<TimeDelta>| {
+        Figure::new(name, help, span.map(TimeDelta::as_secs_f64))
+    };
+    let queue_at = audience.supply.scaled(audience.queue_load);
+    vec![
+        count("viewers", "Viewers in the swarm or on a lease", audience.watching as u64),
+        Figure::new(
+            "queued_viewers",
+            "Viewers waiting to be admitted",
+            // One who has no UDP may wait in both queues.
+            audience.queued.round().max(snapshot.awaiting_leases as f64),
+        ),
+        Figure::new("on_time_ratio", "Generations played, of those due", audience.on_time),
+        time("delay_median_seconds", "How far behind the median viewer is", audience.delay_p50),
+        time("delay_p99_seconds", "How far behind the slowest 1% are", audience.delay_p99),
+        time("max_delay_seconds", "Nothing is played later than this", Some(snapshot.max_delay)),
+        rate("supply_bytes_per_second", "What the whole swarm can send", audience.supply),
+        rate("demand_bytes_per_second", "What its viewers need", audience.demand),
+        rate("queue_at_bytes_per_second", "The demand at which a queue forms", queue_at),
+        count("relays", "Relays in the swarm", audience.relays as u64),
+        rate("relay_supply_bytes_per_second", "What relays can send", audience.relay_supply),
+        count("children", "Neighbours that it sends to", stats.children as u64),
+        rate("input_bytes_per_second", "Video coming in lately", input),
+        count("input_faults_total", "Places where the input was damaged", damage.places),
+        count("generations_total", "Generations recorded and released", stats.published),
+    ]
 }
 
 fn rendition_figures((rendition, swarm): &(Rendition, SwarmStats)) -> Vec<Figure> {

@@ -5,8 +5,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, Server, object_key_prefix};
-use swarmcast_proto::{Origin, Params, Rate, SigningKey, StreamUrl, TimeDelta};
+use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, object_key_prefix};
+use swarmcast_proto::{Params, Rate, SigningKey, StreamUrl, TimeDelta};
+use swarmcast_server::Snapshot;
 use swarmcast_server::gateway::{EdgeCertificate, Hls, Objects, PublicStatus};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
@@ -203,8 +204,7 @@ pub struct EdgeMeter {
 
 impl EdgeMeter {
     /// Warns of an edge that has not been set up anew since release 0.3.
-    pub fn read_old_key(&mut self, elapsed: TimeDelta, objects: &Objects, reading: &mut Reading) {
-        let requests = objects.requests_with_old_key();
+    pub fn read_old_key(&mut self, elapsed: TimeDelta, requests: u64, reading: &mut Reading) {
         self.old_key_warning = match std::mem::replace(&mut self.requests_with_old_key, requests) {
             before if before < requests => OLD_KEY_WARNING,
             _ => (self.old_key_warning - elapsed).max(TimeDelta::ZERO),
@@ -217,9 +217,9 @@ impl EdgeMeter {
         }));
     }
 
-    /// Adds the edge's figures and warning to `reading`. The origin has `sent` this much in all.
-    pub fn read(&mut self, elapsed: TimeDelta, origin: &Origin, sent: u64, reading: &mut Reading) {
-        let [edge, own] = [Server::Edge, Server::Origin].map(|server| origin.edge_stats(server));
+    /// Adds the edge's figures and warning to `reading`.
+    pub fn read(&mut self, elapsed: TimeDelta, snapshot: &Snapshot, reading: &mut Reading) {
+        let &Snapshot { edge_leases: edge, own_leases: own, sent, .. } = snapshot;
         let before = std::mem::replace(&mut self.last, edge);
         let kept = (-elapsed.as_secs_f64() / RATE_WINDOW.as_secs_f64()).exp();
         for (index, rate) in self.rates.iter_mut().enumerate() {
@@ -228,7 +228,7 @@ impl EdgeMeter {
         }
         let [repair, no_path, start] = self.rates.map(|rate| Rate::bytes_per_sec(rate as u64));
         let (drawn, egress) = (repair + no_path + start, self.sent.read(sent, elapsed));
-        let offload = self.offload.read(origin.stats(), &origin.renditions(), egress + drawn);
+        let offload = self.offload.read(snapshot.stats, &snapshot.renditions, egress + drawn);
         let count = |name, help, count: u64| Figure::new(name, help, count as f64);
         let refused = |it: &EdgeStats| {
             it.refused[Purpose::Repair as usize] + it.refused[Purpose::NoPath as usize]

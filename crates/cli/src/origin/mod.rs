@@ -1,7 +1,7 @@
 //! `swarmcast origin`: its flags, and everything that is settled before the first byte is read.
 
-mod broadcast;
 mod cap_file;
+mod console;
 mod dashboard;
 mod declared_rates;
 mod domain;
@@ -25,13 +25,13 @@ use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TimeDelta,
 };
 use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, Log};
-use swarmcast_server::{Recorder, key_file};
+use swarmcast_server::{Pipeline, Recorder, Server, key_file};
 
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
 use crate::status::Status;
 use crate::{address, browsers, link_file, log, ticket};
-use broadcast::Broadcast;
+use console::Console;
 use reload::{Reloader, Settings};
 
 pub const EXAMPLE: &str = "\
@@ -181,7 +181,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }
     let recorder = Recorder::start(log, socket.beneath().waker());
-    let disk = (recorder, DiskWatch::start(args.data.clone(), retention_bytes));
+    let disk = DiskWatch::start(args.data.clone(), retention_bytes);
     let served = (&link, Some(objects.clone()));
     let renewals = args.browsers.open(&mut socket, &name, served, certificate, &status)?;
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
@@ -190,9 +190,10 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
     let reloader = Reloader::start(settings, nginx, cap_file);
-    Broadcast::new(driver, ingest, disk, (renewals, objects), reloader)
-        .with_partner(partner_watch)
-        .run(&stop, status, reporter)
+    let public_status = objects.status.clone();
+    let pipeline = Pipeline::new(ingest, recorder, disk, objects, args.input.bitrate.clone());
+    let mut server = Server::new(driver, pipeline, partner_watch);
+    Console::new(status, reporter, reloader, renewals, public_status).run(&mut server, &stop)
 }
 
 /// A folder keeps to one stream. Beside a log or a link, a key that is missing or new is a mistake.

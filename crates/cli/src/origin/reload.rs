@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use clap::FromArgMatches;
-use swarmcast_node::{Driver, WebRtc, clock};
-use swarmcast_proto::{Instant, IssuerKey, Origin, Rate};
+use swarmcast_node::clock;
+use swarmcast_proto::{Instant, IssuerKey, Rate};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
+use swarmcast_server::{Change, Server};
 
 use super::Args;
 use super::cap_file::CapFile;
-use super::declared_rates::DeclaredRates;
+use super::declared_rates;
 use super::edge::NginxFile;
 use super::rtp::Rtp;
 use super::when_full::WhenFull;
@@ -147,71 +148,55 @@ impl Reloader {
         self.current.cap
     }
 
-    /// What `--bitrate` says of a rendition.
-    pub fn bitrate(&self, rendition: u8) -> Option<Rate> {
-        self.current.bitrates.get(usize::from(rendition)).copied()
-    }
-
     /// Applies all of a change, or none of it.
-    pub fn update(
-        &mut self,
-        driver: &mut Driver<Origin, WebRtc>,
-        declared: &DeclaredRates,
-        status: &Status,
-    ) {
+    pub fn update(&mut self, server: &mut Server, status: &Status) {
         let Ok(change) = self.changes.try_recv() else { return };
-        let applied = change
-            .map_err(|it| anyhow!(it))
-            .and_then(|it| self.apply(it, driver, declared, status));
+        let applied =
+            change.map_err(|it| anyhow!(it)).and_then(|it| self.apply(it, server, status));
         self.warning = applied.err().map(|error| Warning {
             code: "settings_refused",
             text: format!("The new settings are refused, and the old ones stay: {error}."),
         });
     }
 
-    fn apply(
-        &mut self,
-        new: Settings,
-        driver: &mut Driver<Origin, WebRtc>,
-        declared: &DeclaredRates,
-        status: &Status,
-    ) -> Result<()> {
+    fn apply(&mut self, new: Settings, server: &mut Server, status: &Status) -> Result<()> {
         if let Some(option) = self.current.fixed_change(&new) {
             bail!("`{option}` changes only at a restart");
         }
         if new.cap != self.current.cap {
+            let snapshot = server.snapshot();
+            let declared =
+                declared_rates::total_with(&snapshot.pipeline.declared_rates, &new.bitrates);
             // A standby publishes nothing, and a quiet passage says little of what is to come.
-            let published: Rate = driver.role().renditions().iter().map(|(it, _)| it.bitrate).sum();
-            let stream = published.max(self.input.expected(declared.total_with(&new.bitrates)));
+            let published: Rate = snapshot.renditions.iter().map(|(it, _)| it.bitrate).sum();
+            let stream = published.max(self.input.expected(declared));
             let least = stream.scaled(LEAST_CAP_STREAMS).min(self.current.cap);
             if new.cap < least {
                 bail!("this stream needs a cap of {} or more", megabits(least));
             }
-            let of_socket = driver.socket_mut().beneath().prepare_for(new.cap)?;
-            driver.socket_mut().set_cap(of_socket);
-            driver.set_cap(new.cap);
-            driver.role_mut().set_cap(new.cap);
+            server.apply(Change::Cap(new.cap))?;
             self.cap_file.set(new.cap);
             status.note(format!("The cap is now {}.", megabits(new.cap)));
         }
         if new.when_full != self.current.when_full {
-            driver.role_mut().set_when_full(new.when_full.into());
+            server.apply(Change::WhenFull(new.when_full.into()))?;
             status.note(format!("When the broadcast is full, {}.", new.when_full.effect()));
         }
         if let Some((budget, nginx)) = new.edge_budget.zip(self.nginx.clone())
             && new.edge_budget != self.current.edge_budget
         {
-            driver.role_mut().set_edge_budget(Some(budget));
+            server.apply(Change::EdgeBudget(budget))?;
             thread::spawn(move || nginx.rewrite(budget));
         }
         if new.issuers != self.current.issuers {
-            driver.role_mut().set_ticket_issuers(new.issuers.clone());
+            server.apply(Change::TicketIssuers(new.issuers.clone()))?;
             status.note(format!("Sellers whose tickets are now good: {}.", new.issuers.len()));
         }
         if new.rtp != self.current.rtp {
-            driver.role_mut().set_rtp_policy(new.rtp.into());
+            server.apply(Change::Rtp(new.rtp.into()))?;
             status.note(format!("RTP is now used by {}.", new.rtp.users()));
         }
+        server.apply(Change::Bitrates(new.bitrates.clone()))?;
         self.current = new;
         Ok(())
     }

@@ -34,6 +34,10 @@ impl Budget {
         Self { params, cap, uplink, is_cap_lowered: false }
     }
 
+    pub fn cap(&self) -> Rate {
+        self.cap
+    }
+
     pub fn set_cap(&mut self, cap: Rate) {
         self.is_cap_lowered |= cap < self.cap;
         self.cap = cap;

@@ -1,0 +1,155 @@
+//! The operator's side of a running origin: settings in, and notes, the status line and readings out.
+
+use std::ops::ControlFlow;
+
+use anyhow::Result;
+use swarmcast_media::Damage;
+use swarmcast_proto::TimeDelta;
+use swarmcast_server::gateway::PublicStatus;
+use swarmcast_server::monitor::ScreenTotals;
+use swarmcast_server::{Event, Server, Snapshot};
+
+use super::dashboard::{self, Flow};
+use super::edge::EdgeMeter;
+use super::reload::Reloader;
+use super::{declared_rates, screens, standby};
+use crate::browsers::Renewals;
+use crate::quantity::{megabits, megabytes};
+use crate::reporter::Reporter;
+use crate::signals::Stop;
+use crate::status::{Meter, Status};
+
+pub struct Console {
+    status: Status,
+    status_line: StatusLine,
+    reporter: Reporter,
+    reloader: Reloader,
+    renewals: Renewals,
+    public_status: PublicStatus,
+    input: Meter,
+    edge: EdgeMeter,
+    screen_totals: ScreenTotals,
+}
+
+impl Console {
+    pub fn new(
+        status: Status,
+        reporter: Reporter,
+        reloader: Reloader,
+        renewals: Renewals,
+        public_status: PublicStatus,
+    ) -> Self {
+        Self {
+            status,
+            status_line: StatusLine::default(),
+            reporter,
+            reloader,
+            renewals,
+            public_status,
+            input: Meter::default(),
+            edge: EdgeMeter::default(),
+            screen_totals: ScreenTotals::default(),
+        }
+    }
+
+    /// Runs `server` until its broadcast ends, or it is asked to `stop`.
+    pub fn run(mut self, server: &mut Server, stop: &Stop) -> Result<()> {
+        server.run(|server| {
+            self.update(server);
+            if stop.is_asked() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        self.status.note(summary(&server.snapshot()));
+        Ok(())
+    }
+
+    fn update(&mut self, server: &mut Server) {
+        self.renewals.update(server.socket_mut(), &self.status);
+        self.reloader.update(server, &self.status);
+        while let Some(event) = server.poll_event() {
+            self.status.note(match event {
+                Event::Notice(text) => text,
+                Event::TookOver(cause) => {
+                    format!("This origin is now broadcasting. {}", standby::why(cause))
+                }
+                Event::GaveWay(name) => {
+                    format!("{name} has taken over, and this origin is standing by.")
+                }
+            });
+        }
+        if self.reporter.is_due() {
+            self.report(server);
+        }
+        self.status.update(|elapsed| self.status_line.describe(&server.snapshot(), elapsed));
+    }
+
+    fn report(&mut self, server: &mut Server) {
+        let sample = server.survey();
+        let snapshot = server.snapshot();
+        self.reloader.note_input(snapshot.pipeline.read_bytes);
+        let egress = (snapshot.sent, self.reloader.cap());
+        self.reporter.update(&mut self.status, egress, &snapshot.drops, |elapsed| {
+            let input = self.input.read(snapshot.pipeline.read_bytes, elapsed);
+            let mut reading = dashboard::reading(&snapshot, input);
+            screens::read(&self.screen_totals, &sample, &mut reading);
+            self.edge.read(elapsed, &snapshot, &mut reading);
+            self.edge.read_old_key(elapsed, snapshot.pipeline.requests_with_old_key, &mut reading);
+            standby::read(&snapshot, &mut reading);
+            self.reloader.read(&mut reading);
+            declared_rates::read(&snapshot.pipeline.declared_rates, &mut reading);
+            self.renewals.read(&mut reading);
+            let hears_partner = snapshot.partner.as_ref().is_some_and(|it| it.is_heard);
+            self.public_status.set(&reading, hears_partner);
+            reading
+        });
+    }
+}
+
+#[derive(Default)]
+struct StatusLine {
+    read: Meter,
+    sent: Meter,
+}
+
+impl StatusLine {
+    fn describe(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) -> String {
+        let Snapshot { pipeline, stats, audience, .. } = snapshot;
+        let read = self.read.read(pipeline.read_bytes, elapsed);
+        format!(
+            "{}: {} watching, {:.0} queued, in {}, out {} to {} directly, {} generations, \
+             sent {}{}",
+            Flow::of(snapshot, read).name(),
+            audience.watching,
+            audience.queued.max(snapshot.awaiting_leases as f64),
+            megabits(read),
+            megabits(self.sent.read(snapshot.sent, elapsed)),
+            stats.children,
+            stats.published,
+            megabytes(snapshot.sent),
+            describe_damage(pipeline.damage),
+        )
+    }
+}
+
+fn summary(snapshot: &Snapshot) -> String {
+    format!(
+        "{}: {} generations published, {} sent{}.",
+        match (snapshot.pipeline.has_ended, snapshot.is_active) {
+            (false, _) => "Stopped",
+            (true, true) => "The broadcast has ended",
+            (true, false) => "The input has ended, and the broadcast is left to the other origin",
+        },
+        snapshot.stats.published,
+        megabytes(snapshot.sent),
+        describe_damage(snapshot.pipeline.damage),
+    )
+}
+
+fn describe_damage(damage: Damage) -> String {
+    match damage {
+        Damage { places: 0, .. } => String::new(),
+        Damage { places, bytes: 0 } => format!(", input packets lost in {places} places"),
+        Damage { places, bytes } => {
+            format!(", {bytes} damaged input bytes left out in {places} places")
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The loop of a running origin: input in, through the log, out to the swarm.
+//!
+//! Whoever runs it gives it [`Change`]s, and takes [`Event`]s and [`Snapshot`]s. It prints nothing
+//! and reads no settings.
+
+mod partner;
+mod pipeline;
+mod snapshot;
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::ControlFlow;
+
+use swarmcast_node::{Driver, WebRtc};
+use swarmcast_proto::edge;
+use swarmcast_proto::webrtc::RtpPolicy;
+use swarmcast_proto::{
+    Instant, IssuerKey, Origin, Rate, Sample, TakeoverCause, TimeDelta, WhenFull,
+};
+
+pub use self::partner::PartnerWatch;
+pub use self::pipeline::Pipeline;
+pub use self::snapshot::{DeclaredRate, PartnerSnapshot, PipelineSnapshot, Snapshot};
+use crate::log::LogError;
+use crate::{IngestError, clock};
+
+/// A new lease is honoured at most this long after it is granted.
+const SHARING_INTERVAL: TimeDelta = TimeDelta::millis(20);
+
+/// Why a server cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// The input cannot be read.
+    #[error(transparent)]
+    Ingest(#[from] IngestError),
+    /// The log cannot be written.
+    #[error(transparent)]
+    Log(#[from] LogError),
+    /// The socket has failed.
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+}
+
+/// A setting that can change on air.
+pub enum Change {
+    /// The most that the server may send.
+    Cap(Rate),
+    /// See [`Origin::set_when_full`].
+    WhenFull(WhenFull),
+    /// The rates of the first renditions, which override what the input declares.
+    Bitrates(Vec<Rate>),
+    /// See [`Origin::set_edge_budget`].
+    EdgeBudget(Rate),
+    /// See [`Origin::set_ticket_issuers`].
+    TicketIssuers(Vec<IssuerKey>),
+    /// See [`Origin::set_rtp_policy`].
+    Rtp(RtpPolicy),
+}
+
+/// What an operator should be told once.
+pub enum Event {
+    /// News of the input, in words.
+    Notice(String),
+    /// This origin has begun to broadcast.
+    TookOver(Option<TakeoverCause>),
+    /// This origin stands by, and the one of this name broadcasts.
+    GaveWay(String),
+}
+
+/// An origin on real sockets, with its input and its log.
+pub struct Server {
+    driver: Driver<Origin, WebRtc>,
+    pipeline: Pipeline,
+    partner: Option<PartnerWatch>,
+    calendar: clock::Calendar,
+    next_sharing: Instant,
+    awaiting_leases: usize,
+    events: VecDeque<Event>,
+}
+
+impl Server {
+    /// It does nothing until it is [run](Self::run).
+    pub fn new(
+        driver: Driver<Origin, WebRtc>,
+        pipeline: Pipeline,
+        partner: Option<PartnerWatch>,
+    ) -> Self {
+        Self {
+            driver,
+            pipeline,
+            partner,
+            calendar: clock::Calendar::default(),
+            next_sharing: Instant::LONG_AGO,
+            awaiting_leases: 0,
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Serves until the broadcast is over or `control` breaks, and then closes every connection.
+    /// `control` is called between turns, so it must not block.
+    pub fn run(
+        &mut self,
+        control: impl FnMut(&mut Self) -> ControlFlow<()>,
+    ) -> Result<(), ServerError> {
+        let outcome = self.serve(control);
+        self.driver.shut_down();
+        outcome
+    }
+
+    fn serve(
+        &mut self,
+        mut control: impl FnMut(&mut Self) -> ControlFlow<()>,
+    ) -> Result<(), ServerError> {
+        while control(self).is_continue() && !self.driver.role().is_done(clock::now()) {
+            self.turn()?;
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self) -> Result<(), ServerError> {
+        let more_waiting =
+            self.pipeline.take_input(self.driver.role_mut(), self.partner.is_some())?;
+        self.pipeline.record(self.driver.role_mut())?;
+        let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
+        self.driver.turn(latest, |_, _| {})?;
+        self.pipeline.record(self.driver.role_mut())?;
+        self.share_egress();
+        if let Some((now, unix_s)) = self.calendar.poll() {
+            self.driver.role_mut().set_wall_clock(now, unix_s);
+        }
+        self.pipeline.serve_objects(self.driver.role_mut());
+        self.follow_partner();
+        self.events.extend(self.pipeline.notices().map(Event::Notice));
+        Ok(())
+    }
+
+    /// Tells the gateway's threads what has been promised, and what is left for strangers.
+    fn share_egress(&mut self) {
+        let now = clock::now();
+        if now >= self.next_sharing {
+            self.next_sharing = now + SHARING_INTERVAL;
+            let egress = self.driver.socket_mut().egress().clone();
+            let origin = self.driver.role();
+            egress.set_stranger_budget(origin.spare_egress());
+            egress.set_edge_allowance(origin.edge_allowance());
+            egress.set_leases(origin.own_leases());
+        }
+    }
+
+    fn follow_partner(&mut self) {
+        let Some(partner) = &mut self.partner else { return };
+        let origin = self.driver.role_mut();
+        partner.follow_address(origin);
+        match partner.poll_change(origin) {
+            Some(true) => self.events.push_back(Event::TookOver(origin.takeover_cause())),
+            Some(false) => self.events.push_back(Event::GaveWay(partner.name().into())),
+            None => {}
+        }
+        self.pipeline.refer_hls_to(origin.is_partner_broadcasting().then_some(partner.name()));
+    }
+
+    /// Only a cap can fail to take effect, and then nothing has changed.
+    pub fn apply(&mut self, change: Change) -> io::Result<()> {
+        let origin = self.driver.role_mut();
+        match change {
+            Change::Cap(cap) => {
+                let of_socket = self.driver.socket_mut().beneath().prepare_for(cap)?;
+                self.driver.socket_mut().set_cap(of_socket);
+                self.driver.set_cap(cap);
+                self.driver.role_mut().set_cap(cap);
+            }
+            Change::WhenFull(choice) => origin.set_when_full(choice),
+            Change::Bitrates(bitrates) => self.pipeline.set_bitrates(bitrates),
+            Change::EdgeBudget(budget) => origin.set_edge_budget(Some(budget)),
+            Change::TicketIssuers(issuers) => origin.set_ticket_issuers(issuers),
+            Change::Rtp(policy) => origin.set_rtp_policy(policy),
+        }
+        Ok(())
+    }
+
+    /// The next event. Drain it between turns.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Counts what a [`Snapshot`] cannot, and returns what a sample of the audience sees. Call it about once a second.
+    pub fn survey(&mut self) -> Sample {
+        let origin = self.driver.role_mut();
+        let sample = origin.poll_screens(clock::now());
+        self.awaiting_leases = origin.awaiting_leases(clock::now());
+        self.pipeline.survey(origin);
+        sample
+    }
+
+    /// How it stands.
+    pub fn snapshot(&self) -> Snapshot {
+        let origin = self.driver.role();
+        let partner = self.partner.as_ref().map(|it| PartnerSnapshot {
+            name: it.name().into(),
+            is_heard: origin.hears_partner(clock::now()),
+        });
+        Snapshot {
+            pipeline: self.pipeline.snapshot(),
+            is_active: origin.is_active(),
+            partner,
+            stats: origin.stats(),
+            audience: origin.audience(),
+            renditions: origin.renditions(),
+            awaiting_leases: self.awaiting_leases,
+            edge_leases: origin.edge_stats(edge::Server::Edge),
+            own_leases: origin.edge_stats(edge::Server::Origin),
+            max_delay: origin.max_delay(),
+            cap: origin.cap(),
+            sent: self.driver.sent(),
+            drops: self.driver.drops().clone(),
+        }
+    }
+
+    /// The socket, whose public addresses can change.
+    pub fn socket_mut(&mut self) -> &mut WebRtc {
+        self.driver.socket_mut()
+    }
+}

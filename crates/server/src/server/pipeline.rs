@@ -1,0 +1,157 @@
+//! One stream's way through a server: from its input to the origin, to the log, and to the gateway.
+
+use swarmcast_media::{Damage, Part, picture_height};
+use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
+
+use super::snapshot::{DeclaredRate, PipelineSnapshot};
+use crate::gateway::Objects;
+use crate::log::{DiskWatch, LogError};
+use crate::{Ingest, IngestError, Input, Progress, Recorder, clock};
+
+/// A writer that floods us must not keep the loop from the socket.
+const CHUNKS_PER_TURN: usize = 32;
+
+/// All the I/O that belongs to one stream.
+pub struct Pipeline {
+    /// `None` once the input has ended.
+    ingest: Option<Ingest>,
+    recorder: Recorder,
+    disk: DiskWatch,
+    objects: Objects,
+    damage: Damage,
+    heights: Heights,
+    /// The operator's word on the first renditions.
+    bitrates: Vec<Rate>,
+    declared_rates: [Option<DeclaredRate>; MAX_RENDITIONS],
+    read_bytes: u64,
+}
+
+impl Pipeline {
+    /// `bitrates` are those of the first renditions, and override what the input declares.
+    pub fn new(
+        ingest: Ingest,
+        recorder: Recorder,
+        disk: DiskWatch,
+        objects: Objects,
+        bitrates: Vec<Rate>,
+    ) -> Self {
+        Self {
+            ingest: Some(ingest),
+            recorder,
+            disk,
+            objects,
+            damage: Damage::default(),
+            heights: Heights::default(),
+            bitrates,
+            declared_rates: Default::default(),
+            read_bytes: 0,
+        }
+    }
+
+    /// They count from each rendition's next keyframe.
+    pub(super) fn set_bitrates(&mut self, bitrates: Vec<Rate>) {
+        self.bitrates = bitrates;
+    }
+
+    /// Returns whether it stopped with input perhaps left over.
+    pub(super) fn take_input(
+        &mut self,
+        origin: &mut Origin,
+        has_partner: bool,
+    ) -> Result<bool, IngestError> {
+        for _ in 0..CHUNKS_PER_TURN {
+            let ingest = self.ingest.as_mut().filter(|_| self.recorder.has_room());
+            let input = ingest.map_or(Ok(None), Ingest::poll)?;
+            // The origin must know of a leap before it signs what has shown that.
+            if self.ingest.as_ref().is_some_and(Ingest::take_leap) {
+                origin.on_time_lost();
+            }
+            let Some(input) = input else { return Ok(false) };
+            self.damage = self.ingest.as_ref().map_or(self.damage, Ingest::damage);
+            match input {
+                Input::Media(part) => self.take_part(origin, &part, has_partner),
+                Input::End => {
+                    origin.finish(clock::now());
+                    self.ingest = None;
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn take_part(&mut self, origin: &mut Origin, part: &Part, has_partner: bool) {
+        if part.keyframe {
+            self.describe_rendition(origin, part);
+        }
+        if let Some(ingest) = self.ingest.as_mut().filter(|_| has_partner) {
+            if let Some((came, picture)) = ingest.source_keyframe(part) {
+                origin.identify_keyframe(came, &picture);
+            }
+            for bytes in ingest.frame_sizes(part) {
+                origin.note_frame_size(part.came, bytes);
+            }
+        }
+        let Part { rendition, came, ref bytes, keyframe, frames, .. } = *part;
+        origin.ingest_frames(clock::now(), rendition, came, bytes, keyframe, frames);
+        self.read_bytes += bytes.len() as u64;
+    }
+
+    /// Tells the origin the height and the declared rate of the rendition that `keyframe` is in.
+    fn describe_rendition(&mut self, origin: &mut Origin, keyframe: &Part) {
+        let index = usize::from(keyframe.rendition);
+        self.heights.0[index] = picture_height(&keyframe.bytes).unwrap_or(0);
+        origin.set_manifest_extensions(self.heights.to_extensions());
+        let of_input = || self.ingest.as_ref()?.declared_rate(keyframe.rendition, &keyframe.bytes);
+        let rate = self.bitrates.get(index).copied().or_else(of_input);
+        let is_outrun = self.declared_rates[index].is_some_and(|it| it.is_outrun);
+        self.declared_rates[index] = rate.map(|rate| DeclaredRate { rate, is_outrun });
+        origin.declare_rate(keyframe.rendition, rate);
+    }
+
+    /// Hands what `origin` has signed to the log, and tells it what is durable.
+    pub(super) fn record(&mut self, origin: &mut Origin) -> Result<(), LogError> {
+        self.recorder.exchange(origin, |progress| {
+            if let (Progress::Durable(generation), Some(hls)) = (progress, &self.objects.hls) {
+                hls.push(generation);
+            }
+        })
+    }
+
+    /// Gives the gateway the latest objects, and `origin` what the edge has told the gateway.
+    pub(super) fn serve_objects(&self, origin: &mut Origin) {
+        self.objects.follow(origin.objects());
+        origin.set_edge_request_limit(self.objects.request_limit());
+    }
+
+    /// Sends HLS players to the other origin, while it is the `broadcaster`.
+    pub(super) fn refer_hls_to(&self, broadcaster: Option<&str>) {
+        self.objects.hls.iter().for_each(|hls| hls.refer_to(broadcaster));
+    }
+
+    pub(super) fn notices(&self) -> impl Iterator<Item = String> {
+        self.ingest.iter().flat_map(Ingest::notices)
+    }
+
+    /// See [`Server::survey`](crate::Server::survey).
+    pub(super) fn survey(&mut self, origin: &mut Origin) {
+        self.disk.set_idle(!origin.is_active());
+        for (rendition, declared) in (0..).zip(&mut self.declared_rates) {
+            if let Some(declared) = declared {
+                declared.is_outrun = origin.outruns_declared_rate(rendition);
+            }
+        }
+    }
+
+    pub(super) fn snapshot(&self) -> PipelineSnapshot {
+        PipelineSnapshot {
+            has_ended: self.ingest.is_none(),
+            read_bytes: self.read_bytes,
+            damage: self.damage,
+            input_warnings: self.ingest.iter().flat_map(Ingest::warnings).collect(),
+            declared_rates: self.declared_rates,
+            is_disk_slow: self.recorder.is_slow(),
+            disk_fault: self.disk.fault(),
+            requests_with_old_key: self.objects.requests_with_old_key(),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! How a server stands at one moment, as plain values.
+
+use swarmcast_media::{Damage, InputWarning};
+use swarmcast_proto::diagnostics::DropCounters;
+use swarmcast_proto::edge::EdgeStats;
+use swarmcast_proto::{MAX_RENDITIONS, OriginStats, Rate, Rendition, SwarmStats, TimeDelta};
+
+/// All that a server knows of itself.
+pub struct Snapshot {
+    /// Its input and its log.
+    pub pipeline: PipelineSnapshot,
+    /// It is the origin that broadcasts.
+    pub is_active: bool,
+    /// The other origin, if the broadcast has a standby.
+    pub partner: Option<PartnerSnapshot>,
+    /// What it has published, and to how many.
+    pub stats: OriginStats,
+    /// The whole audience.
+    pub audience: SwarmStats,
+    /// Each rendition, with its swarm.
+    pub renditions: Vec<(Rendition, SwarmStats)>,
+    /// Viewers who had been refused a lease at the last survey, and had nothing to play.
+    pub awaiting_leases: usize,
+    /// The leases on the edge.
+    pub edge_leases: EdgeStats,
+    /// The leases on its own port.
+    pub own_leases: EdgeStats,
+    /// The delay bound that it signs.
+    pub max_delay: TimeDelta,
+    /// The most that it may send.
+    pub cap: Rate,
+    /// All the bytes that it has sent.
+    pub sent: u64,
+    /// What it has dropped, and why.
+    pub drops: DropCounters,
+}
+
+/// The other origin.
+pub struct PartnerSnapshot {
+    /// Its `HOST:PORT`.
+    pub name: String,
+    /// Its heartbeats are arriving.
+    pub is_heard: bool,
+}
+
+/// One stream's input, log and objects.
+pub struct PipelineSnapshot {
+    /// The input has run out.
+    pub has_ended: bool,
+    /// All the bytes that have come in.
+    pub read_bytes: u64,
+    /// What was lost of them.
+    pub damage: Damage,
+    /// What is wrong with the input.
+    pub input_warnings: Vec<InputWarning>,
+    /// By rendition.
+    pub declared_rates: [Option<DeclaredRate>; MAX_RENDITIONS],
+    /// The disk is holding the broadcast up.
+    pub is_disk_slow: bool,
+    /// Why the disk is not fit to record on.
+    pub disk_fault: Option<String>,
+    /// How many requests for objects have shown the key that is no longer accepted.
+    pub requests_with_old_key: u64,
+}
+
+/// The rate that a rendition's encoder is said to be set to. See journal 178.
+#[derive(Clone, Copy)]
+pub struct DeclaredRate {
+    /// By the operator's word, or else the input's.
+    pub rate: Rate,
+    /// At the last survey the input was well above it, so it is ignored.
+    pub is_outrun: bool,
+}
