@@ -8,12 +8,15 @@ use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use swarmcast_node::clock;
-use swarmcast_proto::{Claims, Rate, SigningKey, StreamKey, StreamUrl, Ticket};
+use swarmcast_proto::{Claims, Rate, SigningKey, StreamKey, StreamUrl, Ticket, TimeDelta};
 use swarmcast_server::key_file;
 
 use super::clip;
 use super::part::{Part, Server, WatcherKind};
 
+/// A browser that takes longer than this has not joined.
+pub const JOIN_LIMIT: TimeDelta = TimeDelta::secs(JOIN_LIMIT_S as i64);
+const JOIN_LIMIT_S: u32 = 8;
 /// Brings the certificate to the size of a public chain of ECDSA certificates, about 2.5 kB.
 const CERTIFICATE_PADDING: usize = 2_100;
 const TICKET_LIFE_S: u64 = 24 * 3_600;
@@ -58,6 +61,10 @@ pub struct Load {
     #[arg(long, value_name = "SECONDS", default_value_t = 12)]
     #[arg(value_parser = clap::value_parser!(u32).range(3..=600))]
     pub warm_up: u32,
+    /// How long the storm goes on after the last arrival
+    #[arg(long, value_name = "SECONDS", default_value_t = JOIN_LIMIT_S)]
+    #[arg(value_parser = clap::value_parser!(u32).range(i64::from(JOIN_LIMIT_S)..=1_800))]
+    pub tail: u32,
 }
 
 /// A server to kill.
@@ -114,7 +121,7 @@ impl Load {
             }
             None => {}
         }
-        ensure!(self.kill_at <= Some(self.duration), "--kill-at must be within --duration");
+        ensure!(self.kill_at < Some(self.duration + self.tail), "--kill-at is after the end");
         if let Some(player) = &self.player {
             let has_page = player.join("index.html").is_file();
             ensure!(has_page, "{} has no index.html; run `make web`", player.display());

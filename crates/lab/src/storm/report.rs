@@ -12,7 +12,7 @@ use swarmcast_proto::TimeDelta;
 use super::part::{Part, Server, WatcherKind};
 use super::plan::{Load, Plan};
 use super::record::{Count, CrowdRecord, ServerRecord, Violations, WatcherRecord};
-use super::schedule::JOIN_LIMIT;
+use crate::histogram::Histogram;
 use crate::job::Outcome;
 
 /// The generator has kept up if it did all but a hundredth of its work within this time of when it
@@ -26,11 +26,13 @@ pub struct Report {
     doubts: Vec<String>,
     joined: f64,
     joins_per_s: f64,
-    join_s: JoinTimes,
+    join_s: Waits,
     joins_per_core_s: f64,
     origin_cores: f64,
     origin_peak: f64,
     takeovers: usize,
+    /// `None` if no scripted browser had to wait for one.
+    new_time_s: Option<Waits>,
     watchers: Watchers,
     violations: Violations,
     joined_by_second: Vec<u64>,
@@ -40,11 +42,25 @@ pub struct Report {
     load: Load,
 }
 
-/// `None` if that share never joined.
+/// `None` if that share of the waits never ended.
 #[derive(Serialize)]
-struct JoinTimes {
+struct Waits {
     p50: Option<f64>,
     p99: Option<f64>,
+}
+
+impl Waits {
+    fn of(waits: &Histogram) -> Self {
+        let seconds = |per_mille| waits.quantile(per_mille).map(|it| it.as_secs_f64());
+        Self { p50: seconds(500), p99: seconds(990) }
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seconds = |time: Option<f64>| time.map_or("never".into(), |it| format!("{it:.2} s"));
+        write!(f, "median {}, p99 {}", seconds(self.p50), seconds(self.p99))
+    }
 }
 
 #[derive(Default, Serialize)]
@@ -114,7 +130,6 @@ impl Report {
         }
         doubts.extend(shortcomings(&crowd, plan.load.browsers()));
         let (duration, joined) = (f64::from(plan.load.duration), crowd.get(Count::Joined) as f64);
-        let join_time = |per_mille| crowd.join_times.quantile(per_mille).map(|it| it.as_secs_f64());
         let joined_in = |second| crowd.joined_by_second.get(&second).copied().unwrap_or(0);
         let records = || servers.iter().map(|(_, record)| record);
         let of_busier_origin = |figure: fn(&ServerRecord) -> f64| {
@@ -125,7 +140,8 @@ impl Report {
             valid: doubts.is_empty(),
             joined: joined / f64::from(plan.load.browsers()),
             joins_per_s: crowd.get(Count::JoinedInSecondHalf) as f64 / (duration / 2.0),
-            join_s: JoinTimes { p50: join_time(500), p99: join_time(990) },
+            join_s: Waits::of(&crowd.join_times),
+            new_time_s: Some(&crowd.new_time_waits).filter(|it| it.count() > 0).map(Waits::of),
             joins_per_core_s: joined / records().map(|it| it.cpu_s).sum::<f64>(),
             origin_cores: of_busier_origin(|it| it.cores),
             origin_peak: of_busier_origin(|it| it.peak),
@@ -140,7 +156,7 @@ impl Report {
             generator: Generator {
                 kept_up: doubts.is_empty(),
                 late_p99_s: crowd.lateness.quantile(990).unwrap_or_default().as_secs_f64(),
-                cores: crowd.cpu_s / (duration + JOIN_LIMIT.as_secs_f64()),
+                cores: crowd.cpu_s / (duration + f64::from(plan.load.tail)),
                 processes: crowd.processes,
             },
             doubts,
@@ -191,14 +207,12 @@ impl fmt::Display for Report {
         let count = |what| self.browsers.get(&what).copied().unwrap_or(0);
         let each = |what| count(what) as f64 / count(Count::Arrived).max(1) as f64;
         let percent = |share: f64| format!("{:.1}%", 100.0 * share);
-        let seconds = |time: Option<f64>| time.map_or("never".into(), |it| format!("{it:.2} s"));
         let mut row = |name: &str, cells: &[String]| writeln!(f, "{name:<11}{}", cells.join(", "));
         let joins = [
             format!("{} of {}", percent(self.joined), self.load.browsers()),
             format!("{:.0} a second in the second half", self.joins_per_s),
             format!("{:.0} a core-second", self.joins_per_core_s),
-            format!("median {}", seconds(self.join_s.p50)),
-            format!("p99 {}", seconds(self.join_s.p99)),
+            self.join_s.to_string(),
         ];
         row("Joined", &joins)?;
         let steps = [
@@ -218,6 +232,15 @@ impl fmt::Display for Report {
             ("STUN requests", Count::StunRequests),
         ];
         row("Each", &traffic.map(|(name, what)| format!("{:.1} {name}", each(what))))?;
+        if let Some(waits) = &self.new_time_s {
+            row(
+                "Takeover",
+                &[
+                    format!("{} got the new time", count(Count::FollowedTakeover)),
+                    waits.to_string(),
+                ],
+            )?;
+        }
         for (name, server) in &self.servers {
             let cells = [
                 format!(

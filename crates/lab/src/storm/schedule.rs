@@ -7,9 +7,6 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use super::plan::Load;
 
-/// A browser that takes longer than this has not joined. The storm goes on this long after the last arrives.
-pub const JOIN_LIMIT: TimeDelta = TimeDelta::secs(8);
-
 /// Times on this machine's monotonic clock.
 #[derive(Clone, Copy)]
 pub struct Schedule {
@@ -42,7 +39,7 @@ impl Schedule {
             half_time,
             last_arrival,
             kill: load.kill_at.map_or(half_time, |it| first_arrival + secs(it)),
-            end: last_arrival + JOIN_LIMIT,
+            end: last_arrival + secs(load.tail),
             unix_epoch,
         }
     }

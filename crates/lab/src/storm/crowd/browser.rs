@@ -15,8 +15,8 @@ use super::services::{News, Services};
 use super::sockets::Sockets;
 use super::stun::Owner;
 use super::websocket::SocketEvent;
+use crate::storm::plan::JOIN_LIMIT;
 use crate::storm::record::Count;
-use crate::storm::schedule::JOIN_LIMIT;
 
 /// Someone who has not joined in this time closes the page.
 pub const PATIENCE: TimeDelta = TimeDelta::secs(30);
@@ -43,6 +43,8 @@ pub struct Browser {
     state: State,
     sockets: Sockets,
     next_tick: Instant,
+    /// Since when it has lacked the time of an origin that took over.
+    lacks_time_since: Option<Instant>,
     /// A bit for each [`Count`] of a step that it has reached.
     reached: u32,
 }
@@ -62,7 +64,15 @@ impl Browser {
             State::Running(Core::new(arrived, owner, services))
         };
         let sockets = Sockets::new(browser, ip, services);
-        Self { owner, arrived, state, sockets, next_tick: arrived, reached: 0 }
+        Self {
+            owner,
+            arrived,
+            state,
+            sockets,
+            next_tick: arrived,
+            lacks_time_since: None,
+            reached: 0,
+        }
     }
 
     pub fn has_joined(&self) -> bool {
@@ -163,6 +173,11 @@ impl Browser {
         let next = self.next_tick.min(peers.next_timer(&services.stun));
         if !has_joined {
             self.note_progress(now, services);
+        } else if !self.has_time() {
+            self.lacks_time_since.get_or_insert(now);
+        } else if let Some(since) = self.lacks_time_since.take() {
+            services.record.count(Count::FollowedTakeover, 1);
+            services.record.new_time_waits.record(now - since);
         }
         next
     }

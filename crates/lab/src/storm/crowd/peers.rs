@@ -192,8 +192,7 @@ impl Peers {
             fingerprint: [0; 32],
             candidates: [local].into_iter().chain(is_reachable.then(|| address.into())).collect(),
         };
-        let streams: [u32; 3] = self.rng.random();
-        self.signalling.on_described(now, call.peer, ours.with_rtp_streams(&streams));
+        self.signalling.on_described(now, call.peer, ours.with_rtp_streams(&[self.rng.random()]));
         call.stage = CallStage::Described { is_reachable };
         (is_reachable && call.is_from_reachable).then(|| {
             self.ready.push(self.calls.remove(index).port);

@@ -163,6 +163,7 @@ impl Shard {
                 false => record.join_times.record_infinite(1),
             }
         }
+        record.new_time_waits.record_infinite(record.get(Count::LeftWithoutTime));
         record.count(Count::PeerConnections, stun.opened() as u64);
         record.count(Count::LocalErrors, client.local_errors());
         record.cpu_s = Usage::of(std::process::id())?.cpu_s;

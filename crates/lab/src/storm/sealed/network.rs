@@ -24,7 +24,7 @@ const PORT: u16 = 7350;
 const RATE_PER_DEVICE: u32 = 500;
 const MOST_DEVICES: u32 = 16;
 /// In packets. It holds what comes while a link's thread waits for a core.
-const TUN_QUEUE: usize = 50_000;
+const TUN_QUEUE: usize = 30_000;
 
 pub fn server_address(server: Server) -> SocketAddrV4 {
     let number = match server {

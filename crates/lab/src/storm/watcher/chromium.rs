@@ -65,7 +65,7 @@ pub fn run(stage: &Stage) -> Result<WatcherRecord> {
         played: after.played.saturating_sub(before.played),
         // Its count of skips may or may not take in a freeze that has yet to end.
         missed: skipped.max(clip::generations_in(stills.unfinished)),
-        longest_still_s: stills.longest.as_secs_f64(),
+        longest_still_s: stills.longest_s,
         ..WatcherRecord::default()
     })
 }

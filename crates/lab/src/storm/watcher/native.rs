@@ -37,7 +37,7 @@ fn judge(
     let mut record = WatcherRecord {
         was_watching: stills.was_watching,
         missed: clip::generations_in(stills.unfinished),
-        longest_still_s: stills.longest.as_secs_f64(),
+        longest_still_s: stills.longest_s,
         ..WatcherRecord::default()
     };
     let made = |play: &Event| time_of(play) - TimeDelta::millis(play.delay_ms.unwrap_or(0));

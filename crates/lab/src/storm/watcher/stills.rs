@@ -10,7 +10,7 @@ const ORDINARY: TimeDelta = TimeDelta::secs(1);
 pub struct Stills {
     /// The picture had moved before the storm.
     pub was_watching: bool,
-    pub longest: TimeDelta,
+    pub longest_s: f64,
     /// The one that lasted to the end, if any. The viewer has yet to report what it missed in it.
     pub unfinished: TimeDelta,
 }
@@ -27,6 +27,6 @@ impl Stills {
         }
         let rest = storm.end - last;
         let unfinished = if rest > ORDINARY { rest } else { TimeDelta::ZERO };
-        Self { was_watching, longest: longest.max(rest), unfinished }
+        Self { was_watching, longest_s: longest.max(rest).as_millis() as f64 / 1e3, unfinished }
     }
 }
