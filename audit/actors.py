@@ -32,6 +32,12 @@ def write_all(pipe, data):
         data = data[pipe.write(data) :]
 
 
+def back_up(data, backup):
+    """Copies a running origin's folder. The notes of how far it has got go first, so that they claim no more than is copied."""
+    shutil.copytree(data, backup, ignore=shutil.ignore_patterns("log", "input"))
+    shutil.copytree(data, backup, ignore=shutil.ignore_patterns("*.ends"), dirs_exist_ok=True)
+
+
 class Encoder:
     """Hands each frame to the origin of the moment. Like a camera, it does not wait for one."""
 
@@ -70,6 +76,7 @@ class Origin(Node):
     def __init__(self, program, host, cap_kbps, folder, disk, data=None, flags=()):
         self.program, self.disk, self.folder, self.killed = program, disk, folder, None
         self.host, self.data, self.absences = host, data or folder.parent / "data", []
+        self.pinned = None
         folder.mkdir()
         strace = "strace -ff --seccomp-bpf -ttt -T -y -s 0 -e trace=write,writev,fsync,fdatasync".split()
         if disk == "stalling":
@@ -99,6 +106,12 @@ class Origin(Node):
     def keep_disk(self):
         self.process.wait(30)
         shutil.copytree(self.data, self.folder / "disk", copy_function=shutil.copy)
+        if self.pinned:
+            shutil.copytree(self.pinned, self.folder / "disk/log", dirs_exist_ok=True)
+
+    def pin_log(self):
+        """Keeps the log for the record, by other names, though the origin trims it."""
+        self.pinned = shutil.copytree(self.data / "log", self.data.with_name("pinned"), copy_function=os.link)
 
 
 class Viewer(Node):

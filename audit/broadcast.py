@@ -9,7 +9,7 @@ import subprocess
 import time
 
 import network
-from actors import Encoder, Origin, Viewer, film, in_background
+from actors import Encoder, Origin, Viewer, back_up, film, in_background
 
 LENGTH = 185
 CAP_KBPS = 10_000
@@ -75,7 +75,7 @@ class Broadcast:
         for number in range(int((self.churn_ends - CHURN_BEGINS) / FAULT_EVERY)):
             second = CHURN_BEGINS + number * FAULT_EVERY
             self.at(second, self.strike, second, *next(faults))
-        self.at(BACKUP_AT, shutil.copytree, self.folder / "data", self.folder / "backup")
+        self.at(BACKUP_AT, back_up, self.folder / "data", self.folder / "backup")
         for second, down, disk in self.restarts:
             self.at(second, lambda: self.origins[-1].kill())
             self.at(second + down, self.start_origin, disk)

@@ -62,8 +62,8 @@ def stalled_disk(site):
     pair.feed()
     viewer = pair.watch()
     # Only the thread that writes the log is held up.
-    seen = subprocess.run(f"timeout 1 strace -f -e trace=fdatasync -p {pair.primary.process.pid}".split(), capture_output=True, text=True)
-    thread = re.search(r"\[pid +(\d+)\] fdatasync\(", seen.stderr)
+    seen = subprocess.run(f"timeout 1 strace -f -y -e trace=fdatasync -p {pair.primary.process.pid}".split(), capture_output=True, text=True)
+    thread = re.search(r"\[pid +(\d+)\] fdatasync\(\d+<[^>]*\.seg>", seen.stderr)
     understood(thread, "no thread of the origin was syncing")
     strace = site.start(pair.primary.host, *f"strace -e trace=fdatasync -e inject=fdatasync:delay_enter=60s -p {thread[1]}".split())
     understood(within(5, lambda: "fdatasync(" in strace.said()), "no sync was held up")

@@ -8,13 +8,14 @@ import subprocess
 import time
 
 import network
+from actors import in_background
 
 from .cast import EDGE_PORT, SITE_PORT, Tab, chromium, firefox, serve_page
 from .stage import FIRST, JOIN_AT, PARTNER_FLAGS, STANDBY, Match
 
 ORIGINS, EDGE, SITE = ("a.example.org", "b.example.org"), "edge.example.org", "www.example.org"
 TRACKER, RELAY_KBPS = "tracker.example.org", 10_000
-DISK_MB = 200
+DISK_MB = 600  # For the input and the log together, with none of the log trimmed.
 
 
 def certify(folder, names):
@@ -30,6 +31,16 @@ def certify(folder, names):
         certutil -d sql:store -N --empty-password
         certutil -d sql:store -A -t C,, -n audit -i root.pem""", folder)
     return root, store, server
+
+
+def keep_full(filler):
+    """Takes whatever room the origin makes for itself too, until the file is deleted."""
+    with filler.open("wb", buffering=0) as file:
+        while filler.exists():
+            with contextlib.suppress(OSError):
+                while file.write(bytes(1 << 20)):
+                    pass
+            time.sleep(0.01)
 
 
 class Internet(Match):
@@ -172,9 +183,8 @@ class Ailing(Internet):
         side = self.active().side
         filler = self.data_folder(side).with_name("filler")
         self.note("takeover", "its disk filled")
-        with filler.open("wb", buffering=0) as file, contextlib.suppress(OSError):
-            while file.write(bytes(1 << 20)):
-                pass
+        self.active().pin_log()
+        in_background(lambda: keep_full(filler))
         self.later(5, self.kill_origin, side, 0, "full")
         self.later(20, self.pause_origin, self.pair[1 - side], 5)
         self.later(40, filler.unlink)

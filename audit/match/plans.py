@@ -1,7 +1,8 @@
 """What goes wrong when. Times are in seconds."""
 
-import shutil
 import signal
+
+from actors import back_up
 
 from .stage import FIRST, OFFICES, STANDBY, Match
 
@@ -15,7 +16,7 @@ class Standby(Match):
 
     def plan(self):
         super().plan()
-        self.at(25, shutil.copytree, self.folder / f"data{FIRST}", self.folder / "backup")
+        self.at(25, back_up, self.folder / f"data{FIRST}", self.folder / "backup")
         # The half seconds vary how far the loss is from a keyframe.
         self.at(40.5, self.lose_origin, "cut", 25, "its link went dead")
         self.at(50, self.watch, self.late_home, "newcomer")

@@ -17,7 +17,7 @@ def show(name, pause_s):
         s = Show(name, "-", "--ladder", "300kbit", watch=None)
         s.send_pipe([(0, STREAM[:CUT]), (pause_s, STREAM[CUT:])])
         s.origin.stdin.close()
-        status, recorded = s.origin.wait(60), len(times(s.export(), "v:0"))
+        status, recorded = s.origin.wait(60), len(times(s.sent(), "v:0"))
         print(f"{name}: {recorded} of {PICTURES} pictures were exported, and the origin ended with {status}")
         return status == 0 and recorded == PICTURES
     return run

@@ -16,7 +16,7 @@ def show(name, every, sound_from):
     def run():
         s = Show(name, "udp", "--ladder", "300kbit", watch=None)
         s.send_udp(packets)
-        recording = s.stop(8).export()
+        recording = s.stop(8).sent()
         got, sent = [len(times(recording, it)) for it in ("v:0", "a:0")], [frames_on(it, packets) for it in (0x100, 0x101)]
         print(f"{name}: {got} of {sent} pictures and frames of sound were recorded")
         return got[0] == sent[0] and got[1] > 0.9 * sent[1], got[1] >= sent[1] - 2

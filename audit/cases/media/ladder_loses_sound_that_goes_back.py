@@ -1,5 +1,5 @@
 """With --ladder, the timestamps jump back 50 s, and the sound's do so 0.6 s after the picture's.
-The recording lacks the sound from there to the next keyframe. It must have the rest, and the control must be whole.
+The recording must have the sound from there to the next keyframe too, and the control must be whole.
 
     python3 ladder_loses_sound_that_goes_back.py target/release/swarmcast
 """

@@ -15,7 +15,7 @@ def show(name, *options):
     def run():
         s = Show(name, "udp", *options)
         s.send_udp(SLIDES)
-        played, recorded = len(times(s.stop(8).output, "a:0")), len(times(s.export(), "a:0"))
+        played, recorded = len(times(s.stop(8).output, "a:0")), len(times(s.sent(), "a:0"))
         print(f"{name}: {played} of {SENT} frames of sound were played, and {recorded} recorded")
         return played > 0.9 * SENT, recorded > 0.9 * SENT
     return run

@@ -80,6 +80,8 @@ pub struct Assembler {
     boxed_sound_end: Option<i64>,
     /// Since a gap, no chunk has shown where the leading track is.
     is_unplaced: bool,
+    /// The next picture is known not to have jumped.
+    keeps_clock: bool,
     /// The last chunk had no picture, in a stream that has one.
     is_sound_alone: bool,
     /// Of the last chunk.
@@ -201,6 +203,12 @@ impl Assembler {
         self.has_captions.then(|| Segment::Captions { pairs, until_s: seconds(until) })
     }
 
+    pub(crate) fn keep_clock(&mut self, lead: i64) {
+        if self.container == Some(Container::Mp4) {
+            (self.offset, self.keeps_clock) = (self.offset - lead, true);
+        }
+    }
+
     pub(crate) fn forget_init(&mut self) {
         self.given_init.clear();
     }
@@ -254,7 +262,8 @@ impl Assembler {
         if let Some(span) = &spans[leading as usize] {
             let step =
                 self.ends[leading as usize].map(|end| span.start.abs_diff(end - self.offset));
-            if step.is_none_or(|step| step > MAX_STEP_TICKS as u64)
+            if !std::mem::take(&mut self.keeps_clock)
+                && step.is_none_or(|step| step > MAX_STEP_TICKS as u64)
                 && !self.is_bridged(span.start)
                 && !self.cuts_still_short(&spans)
             {

@@ -2,8 +2,6 @@
 //! closed in MP4 too. It also has one container and one initialisation segment, so a change of
 //! either begins another file. Sound that changed its layout between keyframes has files of its own.
 
-use swarmcast_proto::Generation;
-
 use crate::assembler::Placed;
 use crate::remuxer::remuxable;
 use crate::{Assembler, Container, Format, mp4, ts};
@@ -36,10 +34,10 @@ impl Exporter {
         Self { format, ..Self::default() }
     }
 
-    /// Takes the next generation.
-    pub fn push(&mut self, generation: &Generation) -> Vec<Exported> {
-        let carried = self.assembler.push(generation);
-        self.export(carried, generation.bytes())
+    /// The next picture is to keep its distance from the last, however long, by a clock that is
+    /// `lead` ticks ahead of that one's.
+    pub(crate) fn keep_clock(&mut self, lead: i64) {
+        self.assembler.keep_clock(lead);
     }
 
     /// The recording has ended: returns the files that were still held.
@@ -47,8 +45,8 @@ impl Exporter {
         self.sound_files.take().map(Exported::in_own_file).collect()
     }
 
-    #[cfg(test)]
-    pub(crate) fn push_bytes(&mut self, bytes: &[u8], keyframe: bool) -> Vec<Exported> {
+    /// Takes the next generation or part. After a gap, that must be a keyframe.
+    pub fn push_bytes(&mut self, bytes: &[u8], keyframe: bool) -> Vec<Exported> {
         let carried = self.assembler.push_bytes(bytes, keyframe, true);
         self.export(carried, bytes)
     }

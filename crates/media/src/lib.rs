@@ -4,7 +4,7 @@
 //! origin:  FLV, MPEG-TS or fragmented MP4 → InputReader → Parts, for each rendition → generations
 //! browser: generations → Assembler → initialisation segments and chunks → Media Source Extensions
 //! native:  generations → Remuxer → one endless MPEG-TS stream
-//! export:  generations → Exporter → files
+//! export:  saved input → InputReader → InputExporter, or generations → Exporter → files
 //! ```
 //!
 //! The swarm carries MPEG-TS or CMAF chunks. Each keyframe generation begins with all that a player
@@ -24,6 +24,7 @@ mod h264;
 mod header_keeper;
 mod health;
 mod input;
+mod input_exporter;
 mod keyframes;
 mod mp4;
 pub mod objects;
@@ -42,6 +43,7 @@ pub use frame_sizes::FrameSizeReader;
 pub use header_keeper::HeaderKeeper;
 pub use health::{InputHealth, InputWarning};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
+pub use input_exporter::{InputExporter, Joint, PictureTime};
 pub use keyframes::KeyframeReader;
 pub use mp4::Mp4Headers;
 pub use mp4::{

@@ -24,7 +24,7 @@ pub enum Destination {
 /// The file that was asked for, and any that the recording goes on in.
 pub struct Files {
     asked: PathBuf,
-    data: PathBuf,
+    data: Vec<PathBuf>,
     drafts: Vec<Draft>,
 }
 
@@ -37,12 +37,13 @@ struct Draft {
 }
 
 impl Destination {
-    /// For an export of the folder `data`.
-    pub fn open(path: &Path, data: &Path) -> Result<Self> {
+    /// For an export of the folders `data`.
+    pub fn open(path: &Path, data: &[PathBuf]) -> Result<Self> {
         if output::is_descriptor(path) || path.metadata().is_ok_and(|it| !it.is_file()) {
             return Ok(Self::Stream(output::open(path)?, 0));
         }
-        Ok(Self::Files(Files { asked: path.into(), data: data.canonicalize()?, drafts: vec![] }))
+        let data = data.iter().map(|it| it.canonicalize()).collect::<io::Result<_>>()?;
+        Ok(Self::Files(Files { asked: path.into(), data, drafts: vec![] }))
     }
 
     pub fn write(&mut self, exported: &Exported) -> Result<()> {
@@ -105,10 +106,10 @@ impl Files {
 }
 
 impl Draft {
-    fn new(path: &Path, data: &Path) -> Result<Self> {
+    fn new(path: &Path, data: &[PathBuf]) -> Result<Self> {
         let place = resolve(path)?;
         ensure!(
-            !place.starts_with(data)
+            !data.iter().any(|it| place.starts_with(it))
                 || place.extension().is_some_and(|it| it == "ts" || it == "mp4"),
             "in the data folder, only names that end in .ts or .mp4 are free"
         );
@@ -206,14 +207,14 @@ mod tests {
             let place = folder.path().join("match.ts");
             earlier.inspect(|bytes| fs::write(&place, bytes).unwrap());
             let draft = |bytes: &str| {
-                let mut draft = Draft::new(&place, Path::new("/data")).unwrap();
+                let mut draft = Draft::new(&place, &[]).unwrap();
                 draft.file.write_all(bytes.as_bytes()).unwrap();
                 draft
             };
             let (mut short, long) = (draft("Goal"), draft("Goal, and another"));
             short.lock_old().unwrap();
             assert!(short.loses_nothing().unwrap());
-            let files = Files { asked: place.clone(), data: "/data".into(), drafts: vec![long] };
+            let files = Files { asked: place.clone(), data: vec![], drafts: vec![long] };
             let is_long_saved = Destination::Files(files).finish().is_ok();
             assert_ne!(short.put_in_place().is_ok(), is_long_saved);
             assert_eq!(fs::read_to_string(&place).unwrap() != "Goal", is_long_saved);

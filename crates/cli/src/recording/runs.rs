@@ -1,9 +1,14 @@
-//! The runs of the origin that a log holds. Nothing in a log shows that a standby broadcast
+//! Says in words what a data folder holds. Nothing in it shows that a standby broadcast
 //! between two runs, so its reader is told where each one stops.
 
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use swarmcast_proto::{Generation, Manifest};
+use swarmcast_server::log::Finding;
+use swarmcast_server::log::input::{Content, Record, Session};
+
+use crate::quantity::megabytes;
 
 /// The first and the last generation of each run, in any rendition.
 #[derive(Default)]
@@ -19,9 +24,9 @@ impl Runs {
         }
     }
 
-    /// Whether they are one run, which goes on to the end of the broadcast.
-    pub fn is_one_whole(&self) -> bool {
-        matches!(&self.0[..], [(_, last)] if last.last)
+    /// Whether there is no more than one, and that goes on to the end of the broadcast.
+    pub fn have_no_break(&self) -> bool {
+        self.0.len() <= 1 && self.0.iter().all(|(_, last)| last.last)
     }
 
     /// Whether the last of them goes on to the end of the broadcast.
@@ -44,4 +49,64 @@ impl Runs {
             )
         })
     }
+}
+
+/// What the saved input holds of each pipe, or of each encoder's connection.
+#[derive(Default)]
+pub struct Sessions(Vec<SavedSession>);
+
+struct SavedSession {
+    session: Session,
+    times: Range<Duration>,
+    bytes: u64,
+    has_ended: bool,
+}
+
+impl Sessions {
+    pub fn push(&mut self, record: &Record) {
+        let &Record { session, time, .. } = record;
+        let nth = self.0.iter().rposition(|it| it.session == session).unwrap_or_else(|| {
+            self.0.push(SavedSession { session, times: time..time, bytes: 0, has_ended: false });
+            self.0.len() - 1
+        });
+        let saved = &mut self.0[nth];
+        saved.bytes += record.bytes().len() as u64;
+        saved.has_ended = record.content == Content::End;
+        if !saved.has_ended {
+            saved.times.end = time;
+        }
+    }
+
+    /// Whether there is no more than one, and that was saved to its end.
+    pub fn have_no_break(&self) -> bool {
+        self.0.len() <= 1 && self.0.iter().all(|it| it.has_ended)
+    }
+
+    /// A sentence for each.
+    pub fn describe(&self) -> impl Iterator<Item = String> {
+        self.0.iter().map(|SavedSession { times, bytes, has_ended, .. }| {
+            format!(
+                "The input of {} is saved for {:.0} s ({}), {}.",
+                humantime::format_rfc3339_seconds(UNIX_EPOCH + times.start),
+                times.end.saturating_sub(times.start).as_secs_f64(),
+                megabytes(*bytes),
+                if *has_ended { "up to its end" } else { "and had not ended by then" }
+            )
+        })
+    }
+}
+
+/// A sentence for something that an origin has deleted from the log or from the saved input.
+pub fn deletion(finding: &Finding, name: &str) -> Option<String> {
+    let or_fills = if name == "log" { " or the disk fills" } else { "" };
+    Some(match finding {
+        Finding::BeginningGone => format!(
+            "The beginning of the {name} has gone, as happens once it reaches --retain{or_fills}."
+        ),
+        Finding::Overtaken => {
+            format!("The origin deleted part of the {name} for room before it could be read.")
+        }
+        Finding::Trimmed => format!("Part of the {name} was deleted as the disk filled."),
+        _ => return None,
+    })
 }

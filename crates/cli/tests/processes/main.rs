@@ -11,6 +11,8 @@ mod consent;
 mod containers;
 mod deployment;
 #[cfg(target_os = "linux")]
+mod disk_space;
+#[cfg(target_os = "linux")]
 mod domain;
 #[cfg(target_os = "linux")]
 mod edge;
@@ -36,6 +38,7 @@ mod recording;
 mod rig;
 #[cfg(target_os = "linux")]
 mod rtmps;
+mod saved_input;
 mod screens;
 #[cfg(target_os = "linux")]
 mod transcoding;

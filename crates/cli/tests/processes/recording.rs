@@ -7,11 +7,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
 use crate::rig::*;
+use crate::saved_input::input_files;
 
 const ORIGIN: &str = "origin --data data --listen 127.0.0.1:0 --cap 1Mbit";
 
 /// Broadcasts `input` to nobody, as fast as the origin takes it.
-fn record(rig: &Rig, input: &[u8], flags: &str) -> Process {
+pub fn record(rig: &Rig, input: &[u8], flags: &str) -> Process {
     let mut origin = rig.origin(&format!("--listen 127.0.0.1:0 --cap 12Mbit {flags}"));
     origin.child.stdin.take().unwrap().write_all(input).unwrap();
     origin.succeeds();
@@ -64,7 +65,7 @@ fn a_log_cut_by_retention_still_exports_playable_video() {
     record(&rig, &clip, "--retain 2MB");
     let size: u64 = rig.segments().iter().map(|path| path.metadata().unwrap().len()).sum();
     assert!((700_000..=1_000_000).contains(&size), "{size} bytes");
-    let exported = rig.output_of("export data");
+    let exported = rig.output_of("export data --rendition 0");
     assert!(clip.ends_with(&exported));
     assert_decodes(&exported);
 }
@@ -79,7 +80,7 @@ fn verify_finds_a_flipped_bit_and_export_goes_on_from_the_next_keyframe() {
     fs::write(&segment, bytes).unwrap();
 
     rig.spawn("verify data").fails_with("swarmcast export");
-    let exported = rig.output_of("export data");
+    let exported = rig.output_of("export data --rendition 0");
     let same = exported.iter().zip(&clip).take_while(|(a, b)| a == b).count() / 188 * 188;
     assert!(same > clip.len() / 4 && exported.len() - same > clip.len() / 4);
     assert!(clip.ends_with(&exported[same..]));
@@ -137,7 +138,8 @@ fn verify_and_export_tell_of_a_run_that_is_missing_or_cut_short() {
     let (rig, clip) = (Rig::new(), clip(1));
     (0..3).for_each(|_| drop(record(&rig, &clip, "")));
     let segments = rig.segments();
-    let warning = || String::from_utf8(rig.command("export data").output().unwrap().stderr);
+    let warning =
+        || String::from_utf8(rig.command("export data --rendition 0").output().unwrap().stderr);
     let whole = fs::read(&segments[2]).unwrap();
     fs::File::options().write(true).open(&segments[2]).unwrap().set_len(100_000).unwrap();
     rig.spawn("verify data").fails_with("has flaws");
@@ -191,12 +193,14 @@ fn a_segment_that_cannot_be_read_stops_neither_an_export_nor_a_start() {
     let unreadable = rig.segments().remove(0);
     fs::remove_file(&unreadable).unwrap();
     fs::create_dir_all(unreadable.join("filler")).unwrap();
-    assert!(rig.output_of("export data") == clip);
+    assert!(rig.output_of("export data --rendition 0") == clip);
     rig.spawn("verify data").fails_with("has flaws");
 
     fs::rename(&unreadable, rig.path("data/log/000000000002.seg")).unwrap();
     assert!(record(&rig, &clip, "").said().contains("cannot be read"));
-    assert!(rig.output_of("export data") == clip.repeat(2) && rig.segments().len() == 3);
+    assert!(
+        rig.output_of("export data --rendition 0") == clip.repeat(2) && rig.segments().len() == 3
+    );
 }
 
 #[test]
@@ -214,6 +218,7 @@ fn an_export_destroys_nothing_that_it_cannot_replace() {
         assert_eq!(fs::read(rig.path(name)).ok(), before);
     }
     fs::remove_file(rig.segments().remove(0)).unwrap();
+    fs::remove_file(input_files(&rig.path("data")).remove(0)).unwrap();
     record(&rig, &clip, "");
     rig.spawn("export data --output final.ts").fails_with("choose another --output");
     assert!(fs::read(rig.path("final.ts")).unwrap() == clip);
@@ -246,17 +251,17 @@ fn an_export_as_mp4_has_one_timeline_and_goes_on_in_another_file_if_it_must() {
 fn an_export_replaces_only_a_file_that_it_holds_the_whole_of() {
     let (rig, clip) = (Rig::new(), clip(1));
     record(&rig, &clip, "");
-    rig.output_of("export data --output final.ts");
+    rig.output_of("export data --rendition 0 --output final.ts");
     record(&rig, &clip, "--retain 8MB");
     // The zeros that a power cut can leave at the end have taken nothing away.
     let mut newest = fs::File::options().append(true).open(rig.segments().remove(1)).unwrap();
     newest.write_all(&[0; 4_096]).unwrap();
-    rig.output_of("export data --output final.ts");
+    rig.output_of("export data --rendition 0 --output final.ts");
     assert!(fs::read(rig.path("final.ts")).unwrap() == clip.repeat(2));
 
     // A log that has lost its last run shows no flaw.
     fs::remove_file(rig.segments().remove(1)).unwrap();
-    rig.spawn("export data --output final.ts").fails_with("choose another --output");
+    rig.spawn("export data --rendition 0 --output final.ts").fails_with("choose another --output");
     assert!(fs::read(rig.path("final.ts")).unwrap() == clip.repeat(2));
 }
 
@@ -279,9 +284,11 @@ fn a_segment_whose_length_cannot_be_read_stops_neither_an_export_nor_a_start() {
     record(&rig, &clip, "");
     let unreadable = rig.path("data/log/000000000001.seg");
     std::os::unix::fs::symlink(&unreadable, &unreadable).unwrap();
-    assert!(rig.output_of("export data") == clip);
+    assert!(rig.output_of("export data --rendition 0") == clip);
     assert!(record(&rig, &clip, "").said().contains("cannot be read"));
-    assert!(rig.output_of("export data") == clip.repeat(2) && unreadable.is_symlink());
+    assert!(
+        rig.output_of("export data --rendition 0") == clip.repeat(2) && unreadable.is_symlink()
+    );
     rig.spawn("verify data").fails_with("has flaws");
 }
 
@@ -294,7 +301,7 @@ fn a_run_that_is_numbered_below_the_one_before_it_is_exported_and_a_repeated_one
     fs::copy(segment(0), segment(3)).unwrap();
     fs::rename(segment(0), segment(2)).unwrap();
     rig.spawn("verify data").fails_with("has flaws");
-    assert!(rig.output_of("export data") == [&clips[1][..], &clips[0]].concat());
+    assert!(rig.output_of("export data --rendition 0") == [&clips[1][..], &clips[0]].concat());
 }
 
 #[test]

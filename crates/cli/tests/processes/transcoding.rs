@@ -172,7 +172,7 @@ fn every_language_of_a_file_reaches_a_native_player_with_or_without_a_ladder() {
             "match.mkv",
         );
         rig.spawn(&format!("{ORIGIN} --input match.mkv {ladder}")).succeeds();
-        rig.output_of("export data --output aired.ts");
+        rig.output_of("export data --rendition 0 --output aired.ts");
         let decode = "-map 0:m:language:eng -map 0:m:language:fra -f framecrc -";
         let output =
             ffmpeg(&format!("-i {} {decode}", rig.path("aired.ts").display())).output().unwrap();
@@ -232,7 +232,7 @@ fn assert_ladder_is_whole(options: &str, container: &str) {
     Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap())).succeeds();
     drop(encoder);
     origin.succeeds();
-    let aired = rig.output_of("export data");
+    let aired = rig.output_of("export data --rendition 0");
     let [sent, aired] =
         [sent, aired].map(|it| [PICTURE, SOUND, SOUND + 1].map(|pid| frames_in(&it, pid)));
     let is_whole = sent.iter().zip(aired).all(|(sent, aired)| sent.abs_diff(aired) <= 2);
@@ -320,7 +320,7 @@ fn a_backlog_is_dropped_from_late_sound_as_it_is_from_the_rest() {
     origin.signal(Signal::CONT);
     origin.wait_to_say("(backlog_dropped)");
     watch_on(&viewers, 20);
-    let aired = rig.output_of("export data");
+    let aired = rig.output_of("export data --rendition 0");
     let [first, second] = [SOUND, SOUND + 1].map(|pid| frames_in(&aired, pid));
     // The backlog has 420 frames.
     assert!(second + LATE_BY < first + 200, "{first} and {second}");
@@ -331,7 +331,7 @@ fn a_first_language_that_begins_late_is_listed_first_and_leaves_the_other_its_pi
     for container in ["mpegts", FRAGMENTS] {
         let rig = Rig::new();
         let _running = with_late_language(&rig, 0, container);
-        let aired = rig.output_of("export data");
+        let aired = rig.output_of("export data --rendition 0");
         let map = aired.chunks(188).rfind(|it| it[1..3] == [0x50, 0]).unwrap();
         // Each entry has its PID, four bytes more, and its language.
         let entries = map.windows(9).filter(|it| it[2..6] == [0xf0, 6, 0x0a, 4]);
@@ -352,8 +352,8 @@ fn a_ladder_keeps_every_picture_and_its_bitrate_when_the_frame_rate_rises() {
     Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap())).succeeds();
     drop(encoder);
     origin.succeeds();
-    assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 2 * 5 + 3 * 25);
-    let bytes = rig.output_of("export data --format mp4").len();
+    assert_eq!(frames_in(&rig.output_of("export data --rendition 0"), PICTURE), 2 * 5 + 3 * 25);
+    let bytes = rig.output_of("export data --rendition 0 --format mp4").len();
     assert!(bytes < 6 * 300_000 / 8, "{bytes}");
 }
 
@@ -362,7 +362,7 @@ fn a_file_whose_aac_cannot_be_packaged_is_carried() {
     let rig = Rig::new();
     record(&rig, &format!("-t 2 {H264} -c:a aac -aac_pce 1"), "match.mp4");
     rig.spawn(&format!("{ORIGIN} --input match.mp4")).succeeds();
-    assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 50);
+    assert_eq!(frames_in(&rig.output_of("export data --rendition 0"), PICTURE), 50);
 }
 
 #[test]

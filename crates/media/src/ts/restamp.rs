@@ -36,6 +36,11 @@ impl Restamper {
         self.needs_indicator = self.splice_at.is_some();
     }
 
+    /// What follows is to be this many ticks earlier than it would have been.
+    pub(crate) fn move_back(&mut self, ticks: i64) {
+        self.offset = self.offset.wrapping_sub(ticks as u64) & TICKS_MASK;
+    }
+
     /// Rewrites whole packets. The first after a splice should include the start of a frame.
     pub fn apply(&mut self, packets: &mut [u8]) {
         let (packets, _) = packets.as_chunks_mut::<PACKET_BYTES>();

@@ -9,8 +9,9 @@ use std::path::{Path, PathBuf};
 
 use swarmcast_proto::{Epoch, TimeDelta};
 
-use super::folder_in;
 use super::record::take_numbers;
+use super::{folder_in, segments_of};
+use crate::log::disk::Disk;
 use crate::log::frame::{Piece, frame, pieces};
 
 const EXTENSION: &str = "cover";
@@ -35,6 +36,16 @@ impl Cover {
             fs::read_dir(folder_in(data)).into_iter().flatten().flatten().map(|it| it.path());
         let paths = paths.filter(|path| path.extension().is_some_and(|it| it == EXTENSION));
         paths.filter_map(|path| Self::decode(&fs::read(path).ok()?)).collect()
+    }
+
+    /// Those of whose input anything is left.
+    pub fn with_input_in(data: &Path) -> Vec<Self> {
+        let (mut covers, segments) =
+            (Self::all_in(data), segments_of(data).list().unwrap_or_default());
+        covers.retain(|it| {
+            segments.iter().any(|(number, len)| *len > 0 && it.input.contains(number))
+        });
+        covers
     }
 
     /// Overwrites its last version. Only the first is synced, since an older one is still true.

@@ -1,1 +1,69 @@
+//! The queue's limits, with no writer behind it, and torn files. The program's tests do the rest.
 
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, iter, thread};
+
+use swarmcast_media::TsHandling;
+
+use super::writer::QUEUE_BYTES;
+use super::*;
+use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError};
+use crate::samples::key;
+
+fn reads(bytes: Vec<u8>, count: usize) -> impl Iterator<Item = io::Result<((), Vec<u8>)>> {
+    iter::repeat_n(((), bytes), count).map(Ok)
+}
+
+fn save(data: &Path, byte: u8) {
+    let folder = DataFolder::lock(data).unwrap();
+    let mut log = Log::open(folder, &key().stream(), DEFAULT_RETENTION_BYTES).unwrap();
+    log.save_input().save(reads(vec![byte; 20_000], 3), 0, TsHandling::Carry, true).for_each(drop);
+}
+
+/// It must have no flaw.
+fn saved(data: &Path) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let visit = |finding| {
+        match finding {
+            InputFinding::Intact(record) => bytes.extend_from_slice(record.bytes()),
+            InputFinding::Other(it) => assert!(!matches!(it, Finding::Flawed { .. }), "{it:?}"),
+        }
+        Ok::<_, LogError>(())
+    };
+    replay_input(data, visit).unwrap();
+    bytes
+}
+
+#[test]
+fn an_encoder_never_waits_for_a_disk_that_has_hung_for_good_and_the_loss_is_warned_of() {
+    let tap = InputTap { shared: Arc::default(), log_segment: 0 };
+    let mut input = tap.save(reads(vec![0; QUEUE_BYTES / 100], 120), 0, TsHandling::Package, false);
+    assert_eq!((input.by_ref().take(100).count(), tap.warnings()), (100, vec![]));
+    assert_eq!((input.count(), tap.warnings()[0].code), (20, "not_recording"));
+}
+
+#[test]
+fn nor_does_a_pipe_that_is_live() {
+    let tap = InputTap { shared: Arc::default(), log_segment: 0 };
+    tap.save(reads(vec![0; QUEUE_BYTES], 1), 0, TsHandling::Carry, false).for_each(drop);
+    let live = reads(vec![0; 1_000], 3).inspect(|_| thread::sleep(Duration::from_millis(1)));
+    assert_eq!(tap.save(live, 1, TsHandling::Carry, true).count(), 3);
+}
+
+#[test]
+fn a_power_cut_at_any_place_costs_only_the_record_that_it_tore() {
+    let first = tempfile::tempdir().unwrap();
+    save(first.path(), 1);
+    let whole = fs::read(segments_of(first.path()).path_of(0)).unwrap();
+    const RECORD_BYTES: usize = 20_063;
+    for len in [0, 3, 20, 62, 9_000, RECORD_BYTES, RECORD_BYTES + 19, 45_000, whole.len() - 1] {
+        let data = tempfile::tempdir().unwrap();
+        fs::create_dir(folder_in(data.path())).unwrap();
+        fs::write(segments_of(data.path()).path_of(0), &whole[..len]).unwrap();
+        let kept = vec![1; len / RECORD_BYTES * 20_000];
+        assert!(saved(data.path()) == kept, "{len}");
+        save(data.path(), 2);
+        assert!(saved(data.path()) == [kept, vec![2; 60_000]].concat(), "{len}");
+    }
+}

@@ -172,6 +172,7 @@ struct Stretch {
 
 impl Writer {
     fn run(mut self) {
+        let mut run = None;
         self.checkpoint();
         loop {
             thread::sleep(WRITE_INTERVAL);
@@ -180,6 +181,7 @@ impl Writer {
             let Queue { is_closed, keeps_log, .. } = *queue;
             let has_overflowed = mem::take(&mut queue.has_overflowed);
             drop(queue);
+            self.open_log_segment = sent.last().map(|it| it.open_segment).or(self.open_log_segment);
             for record in records {
                 let len = record.bytes().len();
                 self.save(record);
@@ -189,8 +191,10 @@ impl Writer {
             if has_overflowed {
                 self.stop("cannot keep up".into());
             }
+            // Until a run has a cover, `export` would read it from the log as well.
+            let is_new_run = sent.last().is_some_and(|it| run.replace(it.run) != Some(it.run));
             sent.into_iter().for_each(|sent| self.on_sent(sent, keeps_log));
-            if is_closed || self.is_checkpoint_due() {
+            if is_closed || is_new_run || self.is_checkpoint_due() {
                 self.checkpoint();
             }
             if is_closed {
@@ -231,7 +235,6 @@ impl Writer {
 
     fn on_sent(&mut self, Sent { run, time, open_segment, bytes }: Sent, keeps_log: bool) {
         self.unsynced_bytes += bytes;
-        self.open_log_segment = Some(open_segment);
         let has_input = |it: &&mut Stretch| it.segments.next_number() > it.first_segment;
         let stretch = self.stretch.as_mut().filter(has_input);
         if keeps_log || stretch.is_none() {
@@ -274,7 +277,9 @@ impl Writer {
         let first_segment = segments.next_number();
         self.stretch =
             Some(Stretch { segments, first_segment, last: None, is_dirty: false, covers: vec![] });
-        if self.shared.news.lock().fault.take().is_some() {
+        let mut news = self.shared.news.lock();
+        if news.fault.take().is_some() {
+            news.notices.push("Recording has resumed.".into());
             // What went unsaved may still be on its way to the log, and begin another segment there.
             self.uncovered_below = self.open_log_segment.unwrap_or(self.uncovered_below) + 2;
         }
@@ -291,7 +296,12 @@ impl Writer {
             // With no room even for this, `verify` can say only where the recording stops.
             let _ = segments.commit(last.iter().map(Record::encode));
         }
-        self.shared.news.lock().fault = Some(fault);
+        // A warning shows only once it has stood for some seconds, and a briefer loss matters too.
+        let mut news = self.shared.news.lock();
+        if news.fault.is_none() {
+            news.notices.push(format!("Recording has stopped, because the disk {fault}."));
+        }
+        news.fault = Some(fault);
     }
 }
 

@@ -1,0 +1,256 @@
+//! `swarmcast export`.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, SendError, SyncSender};
+use std::thread;
+
+use anyhow::{Result, anyhow, ensure};
+use swarmcast_media::{Container, Exported, Format, InputExporter, Joint};
+use swarmcast_proto::TimeDelta;
+use swarmcast_server::log::input::{Content, InputFinding, replay_input};
+
+use super::destination::Destination;
+use super::folder_reader::{self, Choice};
+use super::index::{Group, GroupId, index};
+use super::join::join;
+use super::slice::{Slice, Take};
+use super::window::{self, Window};
+use crate::{link_file, output};
+
+/// Slices that a folder's reader may be ahead by.
+const QUEUE: usize = 64;
+
+#[derive(clap::Args)]
+pub struct ExportArgs {
+    /// An origin's data folder. The origin may be running. Add its standby's, and the two are joined
+    #[arg(value_name = "DIR", num_args = 1..=2, required = true)]
+    data: Vec<PathBuf>,
+    /// Where to write; - is standard output
+    #[arg(long, value_name = "FILE", default_value = "-")]
+    output: PathBuf,
+    /// The container. MPEG-TS that the origin carried byte for byte stays MPEG-TS, and an encrypted
+    /// stream is always MP4 [default: ts, or mp4 for a FILE.mp4]
+    #[arg(long)]
+    format: Option<output::FormatChoice>,
+    #[command(flatten)]
+    window: Window,
+    /// Write a rendition as viewers got it, counting from 0, in place of the input
+    #[arg(long, value_name = "NUMBER")]
+    rendition: Option<u8>,
+    /// Which input to write, if the origin had several, counting from 0 [default: 0]
+    #[arg(long, value_name = "NUMBER", conflicts_with = "rendition")]
+    input: Option<u8>,
+    /// Write the saved input's own bytes, in whichever container they came, playable or not
+    #[arg(long, conflicts_with_all = ["rendition", "format", "from", "length"])]
+    raw: bool,
+}
+
+pub fn export(args: &ExportArgs) -> Result<()> {
+    match write_recording(args).map_err(anyhow::Error::downcast::<io::Error>) {
+        Ok(()) => Ok(()),
+        Err(Ok(error)) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        Err(Ok(error)) => Err(anyhow!("cannot write the recording: {error}; check --output")),
+        Err(Err(error)) => Err(error),
+    }
+}
+
+fn write_recording(args: &ExportArgs) -> Result<()> {
+    ensure!(args.data.len() <= 2, "only two folders can be joined; name no more");
+    let input = args.input.unwrap_or(0);
+    let links = args.data.iter().map(|it| link_file::read(it)).collect::<Result<Vec<_>>>()?;
+    ensure!(
+        links.iter().all(|it| it.stream == links[0].stream),
+        "the two folders are of different streams; name an origin's and its standby's"
+    );
+    let format = output::format(args.format, &args.output);
+    let choice = args.rendition.map_or(Choice::Input(input, format), Choice::Rendition);
+    let mut writer = Writer {
+        destination: Destination::open(&args.output, &args.data)?,
+        exporter: InputExporter::new(format),
+        take: None,
+        is_empty: true,
+        has_ts: false,
+    };
+    let notes = match &args.data[..] {
+        folders if args.raw => writer.write_raw(folders, input).map(|()| Vec::new())?,
+        [data] if args.window.is_everything() => {
+            let notes = folder_reader::read(data, choice, |slice| writer.push(slice, None))?;
+            notes.losses.into_iter().chain(notes.breaks).collect()
+        }
+        _ => plan_and_write(args, choice, &mut writer)?,
+    };
+    let mut said = io::stderr().lock();
+    notes.iter().try_for_each(|note| writeln!(said, "{note}"))?;
+    ensure!(
+        !writer.is_empty,
+        "{} holds no playable recording; check the folder, --input and --rendition",
+        args.data[0].display()
+    );
+    writer.write(InputExporter::finish)?;
+    if writer.has_ts && format == Format::Mp4 && !args.raw {
+        writeln!(said, "Some or all of it has stayed MPEG-TS; for MP4, convert that with ffmpeg.")?;
+    }
+    for path in writer.destination.finish()? {
+        writeln!(said, "The encoder's settings changed, so it goes on in {}.", path.display())?;
+    }
+    Ok(())
+}
+
+/// Reads the folders twice: to choose groups, and to write them. Returns what the user should know.
+fn plan_and_write(args: &ExportArgs, choice: Choice, writer: &mut Writer) -> Result<Vec<String>> {
+    let (mut lists, mut notes) = (Vec::new(), Vec::new());
+    for (folder, data) in args.data.iter().enumerate() {
+        let (groups, own) = index(data, folder, choice)?;
+        let losses =
+            own.losses.into_iter().chain(groups.is_empty().then(|| "It has no video.".into()));
+        notes.extend(losses.map(|loss| format!("{}: {loss}", data.display())));
+        lists.push(groups);
+    }
+    let Some(groups) = lists.into_iter().reduce(join).filter(|it| !it.is_empty()) else {
+        return Ok(notes);
+    };
+    let plan = args.window.select(&groups)?;
+    write_plan(plan, &args.data, choice, writer)?;
+    notes.extend(describe_breaks(plan));
+    Ok(notes)
+}
+
+fn write_plan(
+    plan: &[Group],
+    folders: &[PathBuf],
+    choice: Choice,
+    writer: &mut Writer,
+) -> Result<()> {
+    thread::scope(|scope| {
+        let (mut queues, mut readers) = (Vec::new(), Vec::new());
+        for (folder, data) in folders.iter().enumerate() {
+            let own = plan.iter().enumerate().filter(|(_, it)| it.folder == folder);
+            let wanted = own.map(|(place, group)| (group.id, place)).collect();
+            let (sender, queue) = mpsc::sync_channel(QUEUE);
+            readers.push(scope.spawn(move || send_groups(data, choice, wanted, &sender)));
+            queues.push(queue.into_iter().peekable());
+        }
+        let mut is_whole = true;
+        for (place, group) in plan.iter().enumerate() {
+            let lead = plan[..place].last().and_then(|last| last.lead_of(group));
+            // Another encoder's group takes over from the moment at which it came.
+            let next = plan.get(place + 1).filter(|it| is_other_encoder(group, it));
+            let until = next.map(|next| group.id.came + (next.start - group.start));
+            let (mut is_found, mut is_over) = (false, false);
+            while let Some((_, slice)) = queues[group.folder].next_if(|it| it.0 == place) {
+                if is_found
+                    && slice.part.frames > 0
+                    && until.is_some_and(|it| slice.part.came >= it)
+                {
+                    if !std::mem::replace(&mut is_over, true) {
+                        writer.write(|exporter| exporter.end_picture(slice.part))?;
+                    }
+                } else if !is_over {
+                    writer.push(slice, lead)?;
+                }
+                is_found = true;
+            }
+            is_whole &= is_found;
+        }
+        drop(queues);
+        readers.into_iter().try_for_each(|it| it.join().expect("it does not panic"))?;
+        ensure!(
+            is_whole,
+            "the origin deleted some of that video while it was being read; try a later --from"
+        );
+        Ok(())
+    })
+}
+
+/// Sends the slices of the `wanted` groups, each with its group's place in the plan.
+fn send_groups(
+    data: &Path,
+    choice: Choice,
+    mut wanted: BTreeMap<GroupId, usize>,
+    queue: &SyncSender<(usize, Slice)>,
+) -> Result<()> {
+    let (mut id, mut place) = (None, None);
+    let outcome = folder_reader::read(data, choice, |slice| {
+        if slice.part.keyframe {
+            place = wanted.remove(id.insert(GroupId::after(id, &slice)));
+        }
+        let is_needed =
+            place.map_or(!wanted.is_empty(), |place| queue.send((place, slice)).is_ok());
+        if is_needed { Ok(()) } else { Err(SendError(()).into()) }
+    });
+    outcome.map(drop).or_else(|error| error.downcast::<SendError<()>>().map(drop))
+}
+
+fn is_other_encoder(group: &Group, next: &Group) -> bool {
+    group.folder != next.folder && group.lead_of(next).is_none()
+}
+
+/// A sentence for each place at which the video does not simply go on.
+fn describe_breaks(plan: &[Group]) -> impl Iterator<Item = String> {
+    plan.windows(2).zip(window::starts(plan).into_iter().skip(1)).filter_map(|(pair, at)| {
+        let (missing, at) = (pair[1].start - pair[0].end, at.as_secs_f64());
+        if pair[0].is_closed && pair[0].lead_of(&pair[1]).is_some() {
+            None
+        } else if missing > TimeDelta::ZERO && matches!(pair[0].id.take, Take::Saved { .. }) {
+            Some(format!("Before {at:.0} s, {:.1} s was not recorded.", missing.as_secs_f64()))
+        } else if is_other_encoder(&pair[0], &pair[1]) {
+            Some(format!(
+                "At {at:.0} s it changes to the other folder. They have no keyframe in common there, \
+                 so some video may be missing or repeated."
+            ))
+        } else {
+            Some(format!("At {at:.0} s there is a break in the recording."))
+        }
+    })
+}
+
+struct Writer {
+    destination: Destination,
+    exporter: InputExporter,
+    take: Option<Take>,
+    is_empty: bool,
+    has_ts: bool,
+}
+
+impl Writer {
+    /// If it begins another take of the same stream, the clock of that has this `lead`.
+    fn push(&mut self, Slice { take, part, .. }: Slice, lead: Option<i64>) -> Result<()> {
+        let lead = if self.take.replace(take) == Some(take) { Some(0) } else { lead };
+        self.write(|exporter| match (take, lead) {
+            (Take::Sent(_), _) => exporter.push_sent(&part.bytes, part.keyframe),
+            (_, Some(lead)) => exporter.push(part, Joint::Follows(lead)),
+            (Take::Saved { is_carried: true, .. }, _) => exporter.push(part, Joint::CarriedBreak),
+            _ => exporter.push(part, Joint::Break),
+        })
+    }
+
+    fn write(&mut self, step: impl FnOnce(&mut InputExporter) -> Vec<Exported>) -> Result<()> {
+        let exported = step(&mut self.exporter);
+        self.has_ts |= exported.iter().any(|it| it.begins_file == Some(Container::Ts));
+        self.is_empty &= exported.is_empty();
+        exported.iter().try_for_each(|it| self.destination.write(it))
+    }
+
+    fn write_raw(&mut self, folders: &[PathBuf], input: u8) -> Result<()> {
+        ensure!(folders.len() == 1, "--raw joins nothing; name one folder");
+        replay_input(&folders[0], |finding| {
+            let InputFinding::Intact(record) = finding else { return Ok(()) };
+            match record.content {
+                _ if record.session.input != input => Ok(()),
+                Content::Bytes { bytes, .. } if !self.is_empty => {
+                    self.write(|_| vec![Exported { bytes, begins_file: None }])
+                }
+                // The container only names further files, of which there are none.
+                Content::Bytes { headers: Some(headers), bytes } => self.write(|_| {
+                    vec![Exported {
+                        bytes: [headers, bytes].concat(),
+                        begins_file: Some(Container::Ts),
+                    }]
+                }),
+                _ => Ok(()),
+            }
+        })
+    }
+}

@@ -1,0 +1,269 @@
+//! Reads the video in one data folder, oldest first. That is its saved input, and the log of any run
+//! whose input is not here: one that played a file, or that release 0.4 recorded.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use swarmcast_media::{Format, InputError, MediaTime, Part, Remuxer, TsHandling};
+use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, StreamKey, TimeDelta};
+use swarmcast_server::log::input::{Content, Cover, InputFinding, Record, replay_input};
+use swarmcast_server::log::{Finding, replay_segments, runs_by_segment};
+
+use super::runs::{Runs, Sessions, deletion};
+use super::slice::{Slice, Take};
+use super::take_reader::TakeReader;
+use crate::link_file;
+
+/// A crash leaves the note of how far the input is saved no further behind the log than this.
+const USUAL_LAG: TimeDelta = TimeDelta::secs(3);
+
+const FLAWED: &str = "Damaged or missing parts were left out; `swarmcast verify` lists them.";
+const TRY_THE_LOG: &str =
+    "The log may have video that the saved input lacks: export that with --rendition 0.";
+
+/// Which video is wanted.
+#[derive(Clone, Copy)]
+pub enum Choice {
+    /// That of this `--input`, to be written in this format.
+    Input(u8, Format),
+    /// This rendition, as it was sent.
+    Rendition(u8),
+}
+
+/// What the reader of an export should know about a folder, in sentences.
+pub struct Notes {
+    pub losses: BTreeSet<String>,
+    /// Where each run or session stops, unless there is just one, which is whole.
+    pub breaks: Vec<String>,
+}
+
+/// Shows `visit` each slice in turn, until it fails.
+pub fn read(data: &Path, choice: Choice, visit: impl FnMut(Slice) -> Result<()>) -> Result<Notes> {
+    let mut reader = FolderReader {
+        data,
+        stream: link_file::read(data)?.stream,
+        visit,
+        losses: BTreeSet::new(),
+        covered: BTreeMap::new(),
+        log: LogPlace::default(),
+        sessions: Sessions::default(),
+        open: None,
+    };
+    match choice {
+        Choice::Input(input, format) => reader.read_all(input, format)?,
+        Choice::Rendition(rendition) => reader.read_log(0..u64::MAX, rendition)?,
+    }
+    let FolderReader { losses, log: LogPlace { runs, .. }, sessions, .. } = reader;
+    let mut breaks = Vec::from_iter(runs.describe().chain(sessions.describe()));
+    if breaks.len() == 1 && sessions.have_no_break() && runs.have_no_break() {
+        breaks.clear();
+    }
+    Ok(Notes { losses, breaks })
+}
+
+struct FolderReader<'a, V> {
+    data: &'a Path,
+    stream: StreamKey,
+    visit: V,
+    losses: BTreeSet<String>,
+    /// The runs whose input is here, each with the signed time up to which that is certain.
+    covered: BTreeMap<Epoch, TimeDelta>,
+    log: LogPlace,
+    sessions: Sessions,
+    open: Option<OpenSession>,
+}
+
+#[derive(Default)]
+struct LogPlace {
+    runs: Runs,
+    last: Option<GenerationId>,
+    /// It only measures.
+    remuxer: Option<Remuxer>,
+    elapsed: Duration,
+}
+
+struct OpenSession {
+    id: u64,
+    offset: u64,
+    gaps: u32,
+    /// `None` from a gap until the stream's headers come.
+    reader: Option<TakeReader>,
+    is_unusable: bool,
+}
+
+impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
+    fn read_all(&mut self, input: u8, format: Format) -> Result<()> {
+        for Cover { run, until, .. } in Cover::with_input_in(self.data) {
+            let known = self.covered.entry(run).or_insert(until);
+            *known = until.max(*known);
+        }
+        let segments = runs_by_segment(self.data, &self.stream);
+        let mut uncovered = self.uncovered(&segments);
+        replay_input(self.data, |finding| match finding {
+            InputFinding::Intact(record) if record.session.input == input => {
+                self.read_log_below(record.session.log_segment, &mut uncovered, input)?;
+                self.read_record(&record, format)
+            }
+            InputFinding::Intact(_) => Ok(()),
+            InputFinding::Other(finding) => {
+                if self.note(&finding, "saved input") {
+                    self.losses.insert(TRY_THE_LOG.into());
+                }
+                Ok(())
+            }
+        })?;
+        self.end_take()?;
+        self.read_log_below(u64::MAX, &mut uncovered, input)?;
+        self.compare_ends(&segments)
+    }
+
+    /// The stretches of the log whose input is not here. A segment that cannot be read goes with the one before.
+    fn uncovered(&self, segments: &[(u64, Option<Epoch>)]) -> VecDeque<Range<u64>> {
+        let (mut stretches, mut start) = (VecDeque::new(), Some(0));
+        for &(number, run) in segments {
+            match run.map(|run| self.covered.contains_key(&run)) {
+                Some(true) => stretches.extend(start.take().map(|start| start..number)),
+                Some(false) => _ = start.get_or_insert(number),
+                None => {}
+            }
+        }
+        // A copy of the saved input needs no log beside it.
+        stretches.extend(start.filter(|_| !segments.is_empty()).map(|start| start..u64::MAX));
+        stretches
+    }
+
+    /// Reads what `stretches` have before the segment `end`, and takes it from them.
+    fn read_log_below(
+        &mut self,
+        end: u64,
+        stretches: &mut VecDeque<Range<u64>>,
+        rendition: u8,
+    ) -> Result<()> {
+        while let Some(stretch) = stretches.front_mut().filter(|it| it.start < end) {
+            let due = stretch.start..stretch.end.min(end);
+            stretch.start = due.end;
+            if stretch.is_empty() {
+                stretches.pop_front();
+            }
+            self.end_take()?;
+            self.read_log(due, rendition)?;
+        }
+        Ok(())
+    }
+
+    fn read_log(&mut self, segments: Range<u64>, rendition: u8) -> Result<()> {
+        replay_segments(self.data, &self.stream.clone(), segments, |finding| {
+            let (Finding::Intact(generation) | Finding::Misnumbered(generation)) = finding else {
+                self.note(&finding, "log");
+                return Ok(());
+            };
+            if self.covered.contains_key(&generation.id().epoch.run()) {
+                return Ok(());
+            }
+            self.log.slice(&generation, rendition).map_or(Ok(()), &mut self.visit)
+        })
+    }
+
+    fn read_record(&mut self, record: &Record, format: Format) -> Result<()> {
+        self.sessions.push(record);
+        let session = record.session;
+        if self.open.as_ref().is_none_or(|it| (it.id, it.offset) != (session.id, record.offset)) {
+            self.end_take()?;
+            let gaps =
+                self.open.take().filter(|it| it.id == session.id).map_or(0, |it| it.gaps + 1);
+            self.open = Some(OpenSession {
+                id: session.id,
+                offset: 0,
+                gaps,
+                reader: None,
+                is_unusable: false,
+            });
+        }
+        let open = self.open.as_mut().expect("it was just opened");
+        open.offset = record.end();
+        let Content::Bytes { headers, bytes } = &record.content else { return self.end_take() };
+        let came = Instant::ZERO + TimeDelta::micros(record.time.as_micros() as i64);
+        if let (None, Some(headers), false) = (&open.reader, headers, open.is_unusable) {
+            let is_carried = session.handling == TsHandling::Carry;
+            let take = Take::Saved { session: session.id, gaps: open.gaps, is_carried };
+            let handling = if format == Format::Ts { TsHandling::Carry } else { session.handling };
+            open.reader = Some(TakeReader::new(take, came, handling));
+            return self.feed(Some((came, &[&headers[..], bytes].concat())));
+        }
+        self.feed(Some((came, bytes)))
+    }
+
+    fn end_take(&mut self) -> Result<()> {
+        self.feed(None)?;
+        self.open.iter_mut().for_each(|it| it.reader = None);
+        Ok(())
+    }
+
+    fn feed(&mut self, read: Option<(Instant, &[u8])>) -> Result<()> {
+        let Some(open) = &mut self.open else { return Ok(()) };
+        match open.reader.as_mut().map_or(Ok(Vec::new()), |it| it.push(read)) {
+            Ok(slices) => return slices.into_iter().try_for_each(&mut self.visit),
+            // It ended before its first keyframe.
+            Err(error) if error.downcast_ref() == Some(&InputError::NoStart) => {}
+            Err(error) => {
+                let loss = format!("Some saved input was left out, which --raw writes: {error}.");
+                self.losses.extend([loss, TRY_THE_LOG.into()]);
+                (open.reader, open.is_unusable) = (None, true);
+            }
+        }
+        Ok(())
+    }
+
+    /// An origin that dies while its disk is holding the input up leaves more in its log.
+    fn compare_ends(&mut self, segments: &[(u64, Option<Epoch>)]) -> Result<()> {
+        for (&run, &until) in &self.covered {
+            let Some(&(last, _)) = segments.iter().rfind(|it| it.1 == Some(run)) else { continue };
+            replay_segments(self.data, &self.stream, last..last + 1, |finding| -> Result<()> {
+                if matches!(finding, Finding::Intact(it)
+                    if it.id().epoch.run() == run && it.manifest().time > until + USUAL_LAG)
+                {
+                    self.losses.insert(TRY_THE_LOG.into());
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether it is a flaw.
+    fn note(&mut self, finding: &Finding, name: &str) -> bool {
+        let is_flaw = matches!(finding, Finding::Flawed { .. });
+        self.losses.extend(deletion(finding, name).or(is_flaw.then(|| FLAWED.into())));
+        is_flaw
+    }
+}
+
+impl LogPlace {
+    fn slice(&mut self, generation: &Generation, rendition: u8) -> Option<Slice> {
+        self.runs.push(generation);
+        let (id, manifest) = (generation.id(), generation.manifest());
+        // After a gap, and where retention has cut the beginning off, a player needs a keyframe.
+        let is_playable = manifest.keyframe || self.last.map(GenerationId::next) == Some(id);
+        if id.epoch.rendition != rendition || !is_playable {
+            return None;
+        }
+        self.last = Some(id);
+        let remuxer = self.remuxer.get_or_insert_with(|| Remuxer::new(Format::Mp4));
+        let (start, duration) = (self.elapsed, remuxer.push(generation).duration);
+        self.elapsed += duration;
+        let part = Part {
+            rendition,
+            came: Instant::ZERO + TimeDelta::secs(id.epoch.count as i64) + manifest.time,
+            time: MediaTime::from_ticks(0),
+            bytes: generation.bytes().into(),
+            keyframe: manifest.keyframe,
+            frames: 0,
+            start,
+            duration,
+        };
+        Some(Slice { take: Take::Sent(id.epoch.run()), part, is_damaged: false })
+    }
+}

@@ -1,0 +1,26 @@
+//! What a data folder is read as, whether from its saved input or from its log.
+
+use swarmcast_media::Part;
+use swarmcast_proto::Epoch;
+
+/// A stretch of one stream, of which the folder lacks nothing. It begins with a keyframe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Take {
+    /// A run of the log. It has a keyframe after any gap.
+    Sent(Epoch),
+    Saved {
+        session: u64,
+        /// How many gaps the session had before.
+        gaps: u32,
+        /// Viewers got its MPEG-TS byte for byte.
+        is_carried: bool,
+    },
+}
+
+/// The next part of a take. Its time of arrival counts from 1970.
+pub struct Slice {
+    pub take: Take,
+    pub part: Part,
+    /// Some of the input was lost on its way to the origin, in this part or near it.
+    pub is_damaged: bool,
+}

@@ -1,0 +1,105 @@
+//! `swarmcast verify`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use swarmcast_server::log::input::{InputFinding, replay_input};
+use swarmcast_server::log::{Finding, replay};
+
+use super::runs::{Runs, Sessions, deletion};
+use crate::link_file;
+use crate::quantity::megabytes;
+
+#[derive(clap::Args)]
+pub struct VerifyArgs {
+    /// An origin's data folder. The origin may be running
+    #[arg(value_name = "DIR")]
+    data: PathBuf,
+    /// Print each generation's number, hash and length
+    #[arg(long)]
+    list: bool,
+}
+
+/// What has been found wrong with the log, or with the saved input.
+struct Tally {
+    name: &'static str,
+    flaws: u64,
+    is_end_known: bool,
+}
+
+impl Tally {
+    fn report(&mut self, finding: &Finding, out: &mut impl Write) -> io::Result<()> {
+        match finding {
+            Finding::Flawed { file, offset, flaw } => {
+                self.flaws += 1;
+                writeln!(out, "{} at byte {offset}: {flaw}", file.display())?;
+            }
+            Finding::Unfinished => {
+                let name = self.name;
+                writeln!(
+                    out,
+                    "The {name} ends in part of a record, as after a crash or a cut copy."
+                )?;
+            }
+            Finding::EndUnknown => self.is_end_known = false,
+            _ => deletion(finding, self.name).iter().try_for_each(|it| writeln!(out, "{it}"))?,
+        }
+        Ok(())
+    }
+}
+
+pub fn verify(args: &VerifyArgs) -> Result<()> {
+    let (mut out, stream) = (io::stdout().lock(), link_file::read(&args.data)?.stream);
+    let [mut input, mut log] =
+        ["saved input", "log"].map(|name| Tally { name, flaws: 0, is_end_known: true });
+
+    let mut sessions = Sessions::default();
+    replay_input(&args.data, |finding| -> Result<()> {
+        match finding {
+            InputFinding::Intact(record) => sessions.push(&record),
+            InputFinding::Other(finding) => input.report(&finding, &mut out)?,
+        }
+        Ok(())
+    })?;
+    sessions.describe().try_for_each(|session| writeln!(out, "{session}"))?;
+
+    let (mut generations, mut bytes, mut runs) = (0_u64, 0, Runs::default());
+    replay(&args.data, &stream, |finding| -> Result<()> {
+        match finding {
+            Finding::Intact(generation) => {
+                let manifest = generation.manifest();
+                runs.push(&generation);
+                generations += 1;
+                bytes += u64::from(manifest.len);
+                if args.list {
+                    let hash = hex::encode(manifest.hash);
+                    writeln!(out, "{} {hash} {}", manifest.id, manifest.len)?;
+                }
+            }
+            Finding::Misnumbered(generation) => runs.push(&generation),
+            finding => log.report(&finding, &mut out)?,
+        }
+        Ok(())
+    })?;
+    runs.describe().try_for_each(|run| writeln!(out, "{run}"))?;
+    writeln!(out, "{generations} generations ({}) are intact.", megabytes(bytes))?;
+
+    for Tally { name, flaws, .. } in [&log, &input] {
+        ensure!(
+            *flaws == 0,
+            "the {name} has flaws ({flaws}); `swarmcast export` saves what is intact"
+        );
+    }
+    ensure!(
+        log.is_end_known || runs.reach_the_end(),
+        "the end of the log may be missing: it stops before the broadcast does, and there is no \
+         log.ends to say how far it went; copy that file too, unless release 0.3 wrote the log"
+    );
+    ensure!(
+        input.is_end_known,
+        "the end of the saved input may be missing: there is no input.ends to say how far it went; \
+         copy that file too"
+    );
+    Ok(())
+}

@@ -1,0 +1,135 @@
+//! `--from` and `--for`.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use swarmcast_media::{MediaTime, PictureTime};
+use swarmcast_proto::{Instant, TimeDelta};
+
+use super::index::Group;
+
+/// Timestamps are rounded, so a keyframe that is this near to a time is taken to be at it.
+const ROUNDING: TimeDelta = TimeDelta::millis(5);
+/// A thousand years, which no sum of times can overflow.
+const LONGEST: Duration = Duration::from_secs(1 << 35);
+
+#[derive(clap::Args)]
+pub struct Window {
+    /// Where to begin: so far into the recording, such as 45m or 1:02:30, or at a time in UTC, such
+    /// as 2027-01-09T15:00:00Z. It begins at the last keyframe by then
+    #[arg(long, value_name = "TIME", value_parser = parse_start)]
+    from: Option<Start>,
+    /// How much to write, such as 90s or 45m. It goes on to the next keyframe
+    #[arg(long = "for", value_name = "LENGTH", value_parser = parse_length)]
+    length: Option<TimeDelta>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Start {
+    After(TimeDelta),
+    At(Instant),
+}
+
+impl Window {
+    pub fn is_everything(&self) -> bool {
+        self.from.is_none() && self.length.is_none()
+    }
+
+    /// Those of the `groups` that it touches. There must be some.
+    pub fn select<'a>(&self, groups: &'a [Group]) -> Result<&'a [Group]> {
+        let (starts, last) = (starts(groups), groups.len() - 1);
+        let from = match self.from {
+            None => TimeDelta::ZERO,
+            Some(Start::After(span)) => span,
+            Some(Start::At(time)) => {
+                let nth = groups.iter().position(|it| it.end > time).unwrap_or(last);
+                starts[nth] + (time - groups[nth].start)
+            }
+        };
+        let (total, until) = (starts[last] + groups[last].length, self.length.map(|it| from + it));
+        let first = starts.partition_point(|&it| it <= from + ROUNDING).saturating_sub(1);
+        let first = match self.from {
+            Some(Start::At(time)) => {
+                first.max(groups.iter().take_while(|it| it.end <= time).count())
+            }
+            _ => first,
+        };
+        let end = starts.partition_point(|&it| until.is_none_or(|until| it + ROUNDING < until));
+        let began = Duration::from_micros((groups[0].start - Instant::ZERO).as_micros() as u64);
+        ensure!(
+            from <= total && first < end,
+            "nothing was recorded then: there is {:.0} s of video, from {}; check --from and --for",
+            total.as_secs_f64(),
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + began)
+        );
+        Ok(&groups[first..end])
+    }
+}
+
+/// How far into a whole export each group begins.
+pub fn starts(groups: &[Group]) -> Vec<TimeDelta> {
+    let mut starts = vec![TimeDelta::ZERO];
+    for (nth, pair) in groups.windows(2).enumerate() {
+        starts.push(starts[nth] + step(&pair[0], &pair[1]).unwrap_or(pair[0].length));
+    }
+    starts
+}
+
+/// From one keyframe to the next by their timestamps, unless those have jumped.
+fn step(group: &Group, next: &Group) -> Option<TimeDelta> {
+    let lead = group.lead_of(next);
+    let due = MediaTime::from_ticks(next.due?.ticks() - lead.unwrap_or(0));
+    let earlier = PictureTime { came: group.start, due: group.due? };
+    // Input that came with no pacing has only its own length to go by.
+    let arrivals = [Some(next.start), lead.map(|_| group.start + group.length)];
+    let is_slide = lead.is_some() && group.frames == 1;
+    let mut times = arrivals.into_iter().flatten().map(|came| PictureTime { came, due });
+    (times.any(|it| it.follows_in_time(earlier, is_slide)))
+        .then(|| TimeDelta::micros(due.ticks_after(earlier.due) * 100 / 9))
+}
+
+fn parse_start(text: &str) -> Result<Start, &'static str> {
+    let date =
+        humantime::parse_rfc3339_weak(text).ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let at = date.and_then(delta).map(|since| Start::At(Instant::ZERO + since));
+    (at.or(parse_span(text).map(Start::After)))
+        .ok_or("write how far in, such as 45m or 1:02:30, or a time such as 2027-01-09T15:00:00Z")
+}
+
+fn parse_length(text: &str) -> Result<TimeDelta, &'static str> {
+    (parse_span(text).filter(|&it| it > ROUNDING))
+        .ok_or("write a length, such as 90s, 45m or 1:30:00")
+}
+
+/// `90`, `1:30` or `1m30s`.
+fn parse_span(text: &str) -> Option<TimeDelta> {
+    let add = |sum: f64, field: &str| {
+        Some(sum * 60.0 + field.parse().ok().filter(|it: &f64| it.is_sign_positive())?)
+    };
+    delta(match text.splitn(3, ':').try_fold(0.0, add) {
+        Some(seconds) => Duration::try_from_secs_f64(seconds).ok()?,
+        None => humantime::parse_duration(text).ok()?,
+    })
+}
+
+fn delta(span: Duration) -> Option<TimeDelta> {
+    (span <= LONGEST).then(|| TimeDelta::micros(span.as_micros() as i64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_are_read_as_people_write_them() {
+        for text in ["90", "90s", "1:30", "0:01:30.0", "1m30s"] {
+            assert_eq!(parse_start(text), Ok(Start::After(TimeDelta::secs(90))), "{text}");
+        }
+        let noon = Start::At(Instant::ZERO + TimeDelta::secs(43_200));
+        assert_eq!(parse_start("1970-01-01T12:00:00Z"), Ok(noon));
+        for text in ["", "-5", "1:-5", "NaN", "inf", "1e30", "1:2:3:4", "half time"] {
+            assert!(parse_start(text).is_err() && parse_length(text).is_err(), "{text}");
+        }
+        assert!(parse_length("0").is_err());
+    }
+}

@@ -1,0 +1,105 @@
+//! The origin's disk fills, or holds up the saving of its input.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use crate::recording::record;
+use crate::rig::internet::Internet;
+use crate::rig::*;
+use crate::saved_input::input_files;
+
+const FLAGS: &str = "--listen 127.0.0.1:0 --cap 12Mbit";
+
+/// Runs `test` with the folder `data` on a disk of 32 MiB.
+fn on_small_disk(test: impl FnOnce(&Rig)) {
+    Internet::run(0, |_| {
+        let rig = Rig::new();
+        let script = "ip link set lo up && mkdir data && mount -n -t tmpfs -o size=32m none data";
+        Process::spawn(Command::new("sh").args(["-c", script]).current_dir(rig.path("")))
+            .succeeds();
+        test(&rig);
+    });
+}
+
+#[test]
+fn as_the_disk_fills_only_the_log_that_saved_input_covers_is_deleted() {
+    on_small_disk(|rig| {
+        // A file's run has only its log.
+        let (first, clip) = (clip(1), clip(4));
+        fs::write(rig.path("first.ts"), &first).unwrap();
+        rig.spawn(&format!("origin --data data {FLAGS} --input first.ts")).succeeds();
+        let half = clip.repeat(11_000_000 / clip.len());
+        record(rig, &half, "");
+        let said = record(rig, &half, "").said();
+        assert!(said.contains("there is room to record for about"), "{said}");
+        assert!(rig.output_of("export data") == [&first[..], &half, &half].concat());
+        assert!(String::from_utf8(rig.output_of("verify data")).unwrap().contains("disk filled"));
+
+        // Far more than fits, and then a start on the disk as that has left it.
+        (0..2).for_each(|_| drop(record(rig, &half.repeat(2), "")));
+        let exported = rig.output_of("export data");
+        assert!(exported.starts_with(&[&first[..], &half, &half, &clip].concat()));
+        rig.spawn("verify data").fails_with("the saved input has flaws");
+    });
+}
+
+#[test]
+fn a_disk_that_another_program_fills_stops_the_recording_and_not_the_broadcast() {
+    on_small_disk(|rig| {
+        let mut origin = rig.origin(FLAGS);
+        let encoder = Encoder::start(&mut origin);
+        let mut viewers = rig.viewers(1);
+        origin.wait_to_say("Warning (disk_filling)");
+        let saved = rig.output_of("export data --raw");
+
+        assert!(fs::write(rig.path("data/filler"), vec![1; 40 << 20]).is_err());
+        origin.wait_to_say("Warning (not_recording)");
+        // More than the room that the origin had put by.
+        watch_on(&viewers, 80);
+        fs::remove_file(rig.path("data/filler")).unwrap();
+        origin.wait_to_say("The warning not_recording has passed");
+        let tape = encoder.finish();
+        origin.succeeds();
+        viewers[0].process.succeeds();
+        viewers[0].assert_kept_its_promises(&viewers[0].output(), &tape);
+        let all = rig.output_of("export data --raw");
+        assert!(all.starts_with(&saved) && tape.bytes.ends_with(&all[all.len() - 200_000..]));
+        rig.spawn("verify data").fails_with("the saved input has flaws (1)");
+    });
+}
+
+#[test]
+fn viewers_play_on_while_the_saving_of_the_input_hangs_and_none_of_it_is_lost() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let file = rig.path("").canonicalize().unwrap().join("data/input/000000000000.rec");
+    let hang = "-D -f --seccomp-bpf -o /dev/null -e trace=fdatasync \
+        -e inject=fdatasync:delay_enter=20s:when=1 -P";
+    let mut strace = Command::new("strace");
+    strace.args(hang.split(' ')).arg(&file).arg(swarmcast().get_program());
+    strace.args(format!("origin --data data {FLAGS}").split(' ')).current_dir(rig.path(""));
+    let mut origin = Process::spawn(strace.stdin(Stdio::piped()));
+    origin.wait_to_say("Watch with");
+    let viewers = rig.viewers(1);
+    let encoder = Encoder::start(&mut origin);
+    wait_until("a viewer is four seconds ahead of the saved input", || {
+        file.metadata().is_ok_and(|it| viewers[0].output().len() as u64 > it.len() + 1_000_000)
+    });
+    let tape = encoder.finish();
+    origin.succeeds();
+    assert!(rig.output_of("export data --raw") == tape.bytes);
+}
+
+#[test]
+fn retain_bounds_the_input_and_the_log_together_and_says_what_it_deletes() {
+    let (rig, clip) = (Rig::new(), clip(10));
+    let origin = record(&rig, &clip, "--retain 2MB");
+    assert!(origin.said().contains("--retain keeps about the last"));
+    let files = [rig.segments(), input_files(&rig.path("data"))].concat();
+    let size: u64 = files.iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!((1_400_000..=2_000_000).contains(&size), "{size} bytes");
+    let export = rig.command("export data").output().unwrap();
+    assert!(clip.ends_with(&export.stdout) && export.stdout.len() > 400_000);
+    assert!(String::from_utf8_lossy(&export.stderr).contains("beginning of the saved input"));
+    assert_decodes(&export.stdout);
+    rig.output_of("verify data");
+}

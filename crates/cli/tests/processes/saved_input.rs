@@ -1,0 +1,276 @@
+//! The saved input, and what `export` and `verify` make of it.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use crate::recording::record;
+use crate::rig::*;
+
+/// The files of the saved input, oldest first.
+pub fn input_files(data: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(data.join("input")).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths = Vec::from_iter(paths.filter(|it| it.extension().unwrap() == "rec"));
+    paths.sort();
+    paths
+}
+
+fn remuxed(footage: &Footage, options: &str) -> Vec<u8> {
+    ffmpeg(&format!("-i {} -c copy {options} -", footage.path.display())).output().unwrap().stdout
+}
+
+/// The pictures of an export that has sound, and decodes without a complaint.
+fn exported_pictures(rig: &Rig, arguments: &str) -> Vec<String> {
+    fs::write(rig.path("exported"), rig.output_of(&format!("export {arguments}"))).unwrap();
+    let mut screen = Screen::playing(rig.path("exported").to_str().unwrap());
+    screen.process.succeeds();
+    assert_eq!(screen.process.said(), "");
+    screen.pictures()
+}
+
+/// The milliseconds from each frame of an export's `stream` to the next.
+fn exported_steps(rig: &Rig, arguments: &str, stream: &str) -> Vec<i64> {
+    fs::write(rig.path("exported"), rig.output_of(&format!("export {arguments}"))).unwrap();
+    let probe =
+        format!("-select_streams {stream} -show_entries packet=dts_time -of default=nk=1:nw=1");
+    let output = Command::new("ffprobe").args(probe.split(' ')).arg(rig.path("exported")).output();
+    let text = String::from_utf8(output.unwrap().stdout).unwrap();
+    let times = Vec::from_iter(text.lines().filter_map(|it| it.parse::<f64>().ok()));
+    times.windows(2).map(|it| ((it[1] - it[0]) * 1e3).round() as i64).collect()
+}
+
+fn export_notes(rig: &Rig, arguments: &str) -> String {
+    String::from_utf8(rig.command(&format!("export {arguments}")).output().unwrap().stderr).unwrap()
+}
+
+/// Leaves the folders `a` and `b` of one stream, whose runs had these inputs.
+fn record_pair(rig: &Rig, a: &[&[u8]], b: &[&[u8]]) {
+    for (name, runs) in [("a", a), ("b", b)] {
+        runs.iter().for_each(|input| drop(record(rig, input, "--key key")));
+        fs::rename(rig.path("data"), rig.path(name)).unwrap();
+    }
+}
+
+#[test]
+fn a_ladders_input_is_exported_as_it_came_and_its_renditions_as_they_were_sent() {
+    let (rig, clip) = (Rig::new(), clip(2));
+    record(&rig, &clip, "--ladder 90p:200kbit");
+    assert!(rig.output_of("export data") == clip);
+    let rendition = rig.output_of("export data --rendition 0");
+    assert!(rendition.len() < clip.len() / 2);
+    assert_decodes(&rendition);
+    assert_eq!(rig.path("data/input").metadata().unwrap().permissions().mode() & 0o077, 0);
+}
+
+#[test]
+fn a_standby_that_never_took_over_has_the_whole_match() {
+    let (_turn, rig, clip) = (take_turn(), Rig::new(), clip(2));
+    let flags = "--listen 127.0.0.1:0 --cap 12Mbit --key key";
+    drop(rig.origin(flags));
+    let standby_address = rig.address();
+    fs::remove_dir_all(rig.path("data")).unwrap();
+    let mut origin = rig.origin(&format!("{flags} --standby {standby_address}"));
+    let _encoder = Encoder::start(&mut origin);
+    origin.wait_to_say("now broadcasting");
+    let mut standby = rig.spawn(&format!(
+        "origin --data b --listen {standby_address} --cap 12Mbit --key key --standby-for {}",
+        rig.address().split('?').next().unwrap()
+    ));
+    standby.child.stdin.as_mut().unwrap().write_all(&clip).unwrap();
+    wait_until("it is saved", || rig.command("export b").output().unwrap().stdout == clip);
+    drop(standby);
+    rig.output_of("verify b");
+}
+
+#[test]
+fn two_folders_that_each_lack_a_part_are_joined_byte_for_byte() {
+    let (rig, clip) = (Rig::new(), clip(12));
+    let at = |tenths: usize| clip.len() * tenths / 10;
+    record_pair(&rig, &[&clip[..at(4)], &clip[at(6)..]], &[&clip[at(2)..at(8)]]);
+    for folders in ["a b", "b a"] {
+        assert!(rig.output_of(&format!("export {folders}")) == clip, "{folders}");
+        assert_eq!(export_notes(&rig, folders), "");
+    }
+    assert!(export_notes(&rig, "a a").contains("was not recorded"));
+    record(&rig, &clip, "");
+    rig.spawn("export a data").fails_with("different streams");
+}
+
+/// As with RTMP, whose timestamps begin again with each connection.
+#[test]
+fn folders_whose_timestamps_differ_are_joined_on_one_timeline() {
+    let rig = Rig::new();
+    let footage = Footage::shoot(&rig, 1);
+    for (container, formats) in [("flv", &["ts", "mp4"][..]), ("mpegts", &["ts"])] {
+        let first = remuxed(&footage, &format!("-t 2.5 -f {container}"));
+        let second = remuxed(&footage, &format!("-output_ts_offset 77 -f {container}"));
+        record_pair(&rig, &[&first], &[&second]);
+        for arguments in formats.iter().map(|it| format!("a b --format {it}")) {
+            assert_eq!(exported_pictures(&rig, &arguments), footage.pictures);
+            assert_eq!(exported_steps(&rig, &arguments, "v"), [40; 99]);
+            let sound = exported_steps(&rig, &arguments, "a");
+            assert!(
+                sound.len() > 160 && sound.iter().all(|it| (22..=25).contains(it)),
+                "{sound:?}"
+            );
+        }
+        ["a", "b"].iter().for_each(|it| fs::remove_dir_all(rig.path(it)).unwrap());
+    }
+}
+
+#[test]
+fn from_and_for_choose_the_groups_of_pictures_that_they_touch() {
+    let rig = Rig::new();
+    let footage = Footage::shoot(&rig, 1);
+    record(&rig, &remuxed(&footage, "-f flv"), "");
+    for (flags, pictures) in [
+        ("--from 1 --for 2s", 25..75),
+        ("--from 0:01.5 --for 1 --format mp4", 25..75),
+        ("--from 3.2 --rendition 0", 75..100),
+        ("--for 1", 0..25),
+        ("--from 2001-01-01T00:00:00Z", 0..100),
+    ] {
+        assert_eq!(exported_pictures(&rig, &format!("data {flags}")), footage.pictures[pictures]);
+    }
+    for flags in ["--from 5", "--from 2001-01-01T00:00:00Z --for 1h", "--from 2999-01-01T00:00:00Z"]
+    {
+        rig.spawn(&format!("export data {flags}")).fails_with("there is 4 s of video");
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_found_and_costs_only_its_group_in_every_container() {
+    let footage_rig = Rig::new();
+    let footage = Footage::shoot(&footage_rig, 1);
+    let mp4 = "-movflags frag_keyframe+empty_moov -frag_duration 200000 -f mp4";
+    for options in ["-f flv", mp4, "-f mpegts"] {
+        let (rig, input) = (Rig::new(), remuxed(&footage, options));
+        record(&rig, &input, "");
+        assert!(rig.output_of("export data --raw") == input);
+        let file = input_files(&rig.path("data")).remove(0);
+        let mut bytes = fs::read(&file).unwrap();
+        // The first record has the stream's headers.
+        bytes[100] ^= 1;
+        fs::write(&file, bytes).unwrap();
+        rig.spawn("verify data").fails_with("the saved input has flaws");
+        assert_eq!(exported_pictures(&rig, "data"), footage.pictures[25..], "{options}");
+        assert!(export_notes(&rig, "data").contains("--rendition 0"));
+    }
+}
+
+#[test]
+fn verify_finds_saved_input_that_is_missing_or_cut_short() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    (0..3).for_each(|_| drop(record(&rig, &clip, "")));
+    let files = input_files(&rig.path("data"));
+    for (nth, kept) in [(1, None), (1, Some(0)), (2, None), (2, Some(100_000))] {
+        let whole = fs::read(&files[nth]).unwrap();
+        fs::remove_file(&files[nth]).unwrap();
+        kept.inspect(|&len| fs::write(&files[nth], &whole[..len]).unwrap());
+        rig.spawn("verify data").fails_with("the saved input has flaws");
+        assert!(export_notes(&rig, "data").contains("missing parts"));
+        // The log stands in for a run that has no input left.
+        assert_eq!(rig.output_of("export data") == clip.repeat(3), kept != Some(100_000));
+        fs::write(&files[nth], whole).unwrap();
+    }
+    rig.output_of("verify data");
+    fs::remove_file(rig.path("data/input.ends")).unwrap();
+    rig.spawn("verify data").fails_with("copy that file too");
+}
+
+#[test]
+fn a_write_that_a_crash_tore_is_no_flaw_and_the_next_run_goes_on() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit");
+    origin.child.stdin.as_mut().unwrap().write_all(&clip).unwrap();
+    wait_until("it is saved", || rig.command("export data --raw").output().unwrap().stdout == clip);
+    wait_until("its run is noted too", || {
+        fs::read_dir(rig.path("data/input"))
+            .unwrap()
+            .filter(|it| it.as_ref().unwrap().metadata().unwrap().len() > 0)
+            .count()
+            > 1
+    });
+    drop(origin);
+    let file = input_files(&rig.path("data")).remove(0);
+    let bytes = fs::read(&file).unwrap();
+    fs::write(&file, [&bytes[..], &bytes[..70]].concat()).unwrap();
+    rig.output_of("verify data");
+    record(&rig, &clip, "");
+    rig.output_of("verify data");
+    assert!(rig.output_of("export data") == clip.repeat(2));
+}
+
+#[test]
+fn flv_with_sound_that_is_not_aac_is_exported_as_mpeg_ts() {
+    let rig = Rig::new();
+    let footage = Footage::shoot(&rig, 1);
+    record(&rig, &remuxed(&footage, "-c:a libmp3lame -f flv"), "");
+    assert_eq!(exported_pictures(&rig, "data"), footage.pictures);
+    assert_eq!(exported_pictures(&rig, "data --from 2"), footage.pictures[50..]);
+}
+
+#[test]
+fn a_ladders_input_that_mpeg_ts_cannot_hold_is_not_lost_in_silence() {
+    let rig = Rig::new();
+    record(&rig, &remuxed(&Footage::shoot(&rig, 1), "-c:v flv1 -f flv"), "--ladder 90p:200kbit");
+    let notes = export_notes(&rig, "data");
+    assert!(notes.contains("--raw") && notes.contains("--rendition 0"), "{notes}");
+}
+
+#[test]
+fn slides_with_no_sound_keep_their_times() {
+    let slides = "-f lavfi -i testsrc2=size=160x90:rate=1/12 -frames 4 -c:v libx264 -g 1 -bf 0";
+    for (container, flags) in [("mpegts", "--ladder 90p:200kbit"), ("flv", "")] {
+        let rig = Rig::new();
+        record(
+            &rig,
+            &ffmpeg(&format!("{slides} -f {container} -")).output().unwrap().stdout,
+            flags,
+        );
+        for format in ["ts", "mp4"] {
+            assert_eq!(exported_steps(&rig, &format!("data --format {format}"), "v"), [12_000; 3]);
+        }
+    }
+}
+
+/// The ladder's ffmpeg puts out no picture until it has five, or its input ends.
+#[test]
+fn a_ladder_keeps_the_sound_that_comes_long_before_it_puts_out_its_first_slide() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let make = |options: &str| ffmpeg(options).current_dir(rig.path("")).output().unwrap().stdout;
+    make("-f lavfi -i sine=sample_rate=48000 -frames:a 900 -c:a aac -b:a 64k short.aac");
+    fs::write(rig.path("long.aac"), fs::read(rig.path("short.aac")).unwrap().repeat(100)).unwrap();
+    let show = make(
+        "-f lavfi -i testsrc2=size=160x90:rate=1/384:duration=768 -i long.aac -frames:a 90000 \
+         -c:v libx264 -g 1 -bf 0 -c:a copy -max_interleave_delta 0 -pes_payload_size 0 -f mpegts -",
+    );
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 90p:200kbit");
+    origin.child.stdin.as_mut().unwrap().write_all(&show).unwrap();
+    wait_until("it is saved", || rig.command("export data --raw").output().unwrap().stdout == show);
+    drop(origin);
+    for arguments in ["data", "data --format mp4"] {
+        let frames = ["v", "a"].map(|it| exported_steps(&rig, arguments, it).len() + 1);
+        assert_eq!(frames, [2, 90_000], "{arguments}");
+    }
+}
+
+#[test]
+fn a_folder_of_release_0_4_exports_whole_before_and_after_more_is_recorded_in_it() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/folder-0.4");
+    let mut copy = Command::new("cp");
+    Process::spawn(copy.arg("-R").arg(old.join("data")).arg(rig.path("")).stdin(Stdio::null()))
+        .succeeds();
+    fs::set_permissions(rig.path("data/key"), fs::Permissions::from_mode(0o600)).unwrap();
+    let (logged, before) = (rig.logged(), rig.output_of("export data"));
+    assert!(before.starts_with(&fs::read(old.join("first-run.mpegts")).unwrap()));
+    assert_eq!(exported_steps(&rig, "data", "v").len() + 1, 100);
+
+    record(&rig, &clip, "");
+    assert!(rig.output_of("export data") == [before, clip].concat());
+    assert_eq!(exported_pictures(&rig, "data --rendition 1").len(), 50);
+    assert!(rig.logged().into_iter().take(logged.len()).eq(logged));
+}

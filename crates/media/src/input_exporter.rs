@@ -1,0 +1,136 @@
+//! Turns saved input into files. It may be in many takes, from one origin or from two, and each is
+//! put where it belongs on one timeline. See journal 1012.
+
+use swarmcast_proto::Instant;
+
+use crate::frame::millis;
+use crate::ts::{self, Packet, Restamper};
+use crate::{Container, Exported, Exporter, Format, MediaTime, Part};
+
+/// No file is given a longer pause than this, whatever happened.
+const MAX_PAUSE_TICKS: i64 = millis(600_000);
+/// Timestamps and arrivals differ by this much in a stream that comes in real time.
+const JITTER_TICKS: i64 = millis(1_000);
+/// Pictures that are this far apart are slides.
+const SLIDE_TICKS: i64 = millis(1_000);
+
+/// How a part stands to the one before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Joint {
+    /// It is the next of the same stream, by a clock that is this many ticks ahead. Two origins'
+    /// copies of a stream have different clocks if their connections began at different times.
+    Follows(i64),
+    /// Something is missing between them, or another encoder has begun.
+    Break,
+    /// The same, in MPEG-TS that is to stay as it came.
+    CarriedBreak,
+}
+
+/// When a picture came, and when its timestamps say that it is due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PictureTime {
+    /// By any clock.
+    pub came: Instant,
+    /// By the stream's.
+    pub due: MediaTime,
+}
+
+impl PictureTime {
+    /// Of the first picture in `part`, if it has one with a timestamp.
+    pub fn first_in(part: &Part) -> Option<Self> {
+        let due = match part.container() {
+            _ if part.frames == 0 => return None,
+            Container::Mp4 => part.time,
+            Container::Ts => {
+                let mut packets = part.bytes.as_chunks().0.iter().map(Packet);
+                MediaTime::from_ticks(packets.find(|it| it.starts_video_frame())?.dts_and_pts()?.0)
+            }
+        };
+        Some(Self { came: part.came, due })
+    }
+
+    /// Whether the step from an `earlier` picture is time that passed, and no jump. Their arrivals
+    /// tell. A slide show that is piped in has none to go by, but long steps are to be expected in it.
+    pub fn follows_in_time(self, earlier: Self, is_slide: bool) -> bool {
+        let step = self.due.ticks_after(earlier.due);
+        let waited = millis((self.came - earlier.came).as_millis());
+        (1..=MAX_PAUSE_TICKS).contains(&step) && (is_slide || (step - waited).abs() <= JITTER_TICKS)
+    }
+}
+
+/// One recording, made of saved input and of runs that only the log has.
+pub struct InputExporter {
+    exporter: Exporter,
+    restamper: Restamper,
+    last: Option<LastPicture>,
+}
+
+/// The last part that had any picture.
+struct LastPicture {
+    time: PictureTime,
+    ticks: i64,
+    /// It had one, which was the first or came long after the one before.
+    is_slide: bool,
+}
+
+impl InputExporter {
+    /// For a recording of which nothing has been written yet.
+    pub fn new(format: Format) -> Self {
+        Self { exporter: Exporter::new(format), restamper: Restamper::default(), last: None }
+    }
+
+    /// Takes the next part. After a break, that must be a keyframe.
+    pub fn push(&mut self, mut part: Part, joint: Joint) -> Vec<Exported> {
+        let lead = if let Joint::Follows(ticks) = joint { ticks } else { 0 };
+        let is_in_time = self.is_in_time(&part, lead, matches!(joint, Joint::Follows(_)));
+        if is_in_time {
+            self.exporter.keep_clock(lead);
+        }
+        if part.container() == Container::Ts {
+            match joint {
+                Joint::Follows(lead) => self.restamper.move_back(lead),
+                _ if is_in_time => {}
+                Joint::Break => self.restamper.splice(),
+                Joint::CarriedBreak => self.restamper = Restamper::default(),
+            }
+            self.restamper.apply(&mut part.bytes);
+        }
+        self.exporter.push_bytes(&part.bytes, part.keyframe)
+    }
+
+    /// Takes the bytes of the next generation. After a gap, that must be a keyframe.
+    pub fn push_sent(&mut self, bytes: &[u8], keyframe: bool) -> Vec<Exported> {
+        self.last = None;
+        self.exporter.push_bytes(bytes, keyframe)
+    }
+
+    /// Takes only as much of the next part as completes the picture before it.
+    pub fn end_picture(&mut self, mut part: Part) -> Vec<Exported> {
+        let packets = part.bytes.as_chunks().0.iter().map(Packet);
+        let count = packets.take_while(|it| !it.starts_video_frame()).count();
+        if part.container() == Container::Mp4 || part.keyframe || count == 0 {
+            return Vec::new();
+        }
+        part.bytes.truncate(count * ts::PACKET_BYTES);
+        self.push(part, Joint::Follows(0))
+    }
+
+    /// The recording has ended: returns the files that were still held.
+    pub fn finish(&mut self) -> Vec<Exported> {
+        self.exporter.finish()
+    }
+
+    fn is_in_time(&mut self, part: &Part, lead: i64, follows: bool) -> bool {
+        let Some(time) = PictureTime::first_in(part) else { return false };
+        let on_old_clock =
+            PictureTime { due: MediaTime::from_ticks(time.due.ticks() - lead), ..time };
+        let step = |last: &LastPicture| on_old_clock.due.ticks_after(last.time.due);
+        let is_slide = part.frames == 1
+            && self.last.as_ref().is_none_or(|it| step(it) >= SLIDE_TICKS || !follows);
+        let ticks = millis(part.duration.as_millis() as i64);
+        self.last.replace(LastPicture { time, ticks, is_slide }).is_some_and(|last| {
+            step(&last) >= last.ticks
+                && (lead != 0 || on_old_clock.follows_in_time(last.time, last.is_slide && follows))
+        })
+    }
+}
