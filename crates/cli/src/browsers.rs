@@ -61,6 +61,10 @@ pub struct Certificate {
 }
 
 impl Args {
+    pub fn has_certificate_file(&self) -> bool {
+        self.tls_cert.is_some()
+    }
+
     /// With `acme`, the server gets its own.
     pub fn certificate(&self, acme: Option<AcmeConfig>) -> Certificate {
         let tls = (acme.is_some() || self.tls_cert.is_some()).then(Tls::without_certificate);

@@ -267,6 +267,8 @@ fn make_link(args: &Args, stream: StreamKey, own_name: String) -> Result<StreamU
         origin,
         trackers,
         paid,
+        // With --domain the port is 443, where apps use TLS anyway.
+        tls: paid && args.browsers.has_certificate_file(),
         edge: args.edge.edge.clone(),
         ticket: None,
     }

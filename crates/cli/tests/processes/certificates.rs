@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use crate::homes::origin_on;
+use crate::rig::internet::Internet;
 use crate::rig::*;
 
 pub fn openssl(rig: &Rig, arguments: &str) -> String {
@@ -35,6 +37,33 @@ fn a_renewed_certificate_is_used_without_a_restart_and_a_bad_one_is_not() {
     install("second.key", "key");
     origin.wait_to_say("renewed TLS certificate");
     assert!(presents("second"));
+}
+
+#[test]
+fn an_app_fetches_a_paid_stream_over_tls_on_any_port() {
+    Internet::run(0, |internet| {
+        let (rig, server, home) =
+            (Rig::new(), internet.server("50mbit"), internet.server("50mbit"));
+        internet.set_names("11.1.0.2 live.test");
+        crate::check::issue(&rig, "live.test", 90);
+        let flags =
+            "--cap 30Mbit --require-tickets --tls-cert crt --tls-key key --advertise live.test";
+        let mut origin = origin_on(&server, &rig, flags);
+        let _encoder = Encoder::start(&mut origin);
+        // Counts the segments that begin with "GET ", after a header with timestamps.
+        server.sh("nft add table inet clear
+            nft add chain inet clear in '{ type filter hook input priority 0; }'
+            nft add rule inet clear in tcp dport 7350 @th,256,32 0x47455420 counter");
+        let is_fetched_in_the_clear = |link: &str| {
+            let mut command = home.adopt(&rig.command(""));
+            command.env("SSL_CERT_FILE", rig.path("ca.crt"));
+            watch_on(&[Viewer::recording_with(command, link.trim(), "--peers none")], 10);
+            !server.sh("nft list table inet clear").contains("packets 0 ")
+        };
+        let ticket = || String::from_utf8(rig.output_of("ticket --data data")).unwrap();
+        assert!(!is_fetched_in_the_clear(&ticket()));
+        assert!(is_fetched_in_the_clear(&ticket().replace("&tls", "")), "the control");
+    });
 }
 
 #[test]

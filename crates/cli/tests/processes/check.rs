@@ -15,7 +15,7 @@ const NO_VIDEO_BY_HTTPS: (&str, &str) = ("viewer https-only", "gets no video");
 const NOT_ON_443: (&str, &str) = ("viewer https-only", "cannot reach 11.1.0.2:7350");
 
 /// Has a private authority issue `crt` and `key`.
-fn issue(rig: &Rig, name: &str, days: u32) {
+pub fn issue(rig: &Rig, name: &str, days: u32) {
     let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
     let authority = format!("{request} -subj /CN=authority -keyout ca.key -out ca.crt -days 90");
     let leaf = format!(

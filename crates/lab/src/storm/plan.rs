@@ -218,6 +218,7 @@ impl Plan {
             standby: self.addresses.standby.map(|it| it.to_string()),
             trackers: self.addresses.trackers.iter().map(ToString::to_string).collect(),
             paid: self.load.paid,
+            tls: false,
             edge: None,
             ticket: None,
         }

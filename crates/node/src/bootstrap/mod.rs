@@ -108,6 +108,7 @@ mod tests {
                 standby: Some(standby.into()),
                 trackers: Vec::new(),
                 paid: false,
+                tls: false,
                 edge: None,
                 ticket: None,
             };

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 
 use hyper::Uri;
+use swarmcast_proto::StreamUrl;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -34,6 +35,12 @@ pub(super) fn tls_config() -> ClientConfig {
 /// Where an origin takes HTTP. Its own port always takes it in the clear, and port 443 may be a proxy's.
 pub fn origin_url(authority: &str) -> String {
     format!("{}://{authority}", if authority.ends_with(":443") { "https" } else { "http" })
+}
+
+/// The same, unless `link` asks for TLS. Nothing falls back on plain HTTP then, or whoever is on
+/// the path could bring that about.
+pub(super) fn origin_url_for(link: &StreamUrl, authority: &str) -> String {
+    if link.tls { format!("https://{authority}") } else { origin_url(authority) }
 }
 
 pub(super) async fn connect(url: &Uri) -> io::Result<Box<dyn Stream>> {

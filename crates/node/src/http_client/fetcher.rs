@@ -16,7 +16,7 @@ use swarmcast_proto::{StreamUrl, Viewer};
 use tokio::time::timeout;
 
 use super::HttpThread;
-use super::connect::{connect, origin_url};
+use super::connect::{connect, origin_url_for};
 
 const TIMEOUT: Duration = Duration::from_micros(FETCH_TIMEOUT.as_micros() as u64);
 
@@ -48,7 +48,8 @@ impl Fetcher {
     /// Begins one.
     pub fn fetch(&self, fetch: Fetch) {
         let edge = self.link.edge.clone().filter(|_| fetch.server == Server::Edge);
-        let server = edge.unwrap_or_else(|| origin_url(self.link.origin_of(fetch.name.epoch)));
+        let server = edge
+            .unwrap_or_else(|| origin_url_for(&self.link, self.link.origin_of(fetch.name.epoch)));
         let shared = self.shared.clone();
         self.thread.spawn(async move {
             let outcome = timeout(TIMEOUT, shared.get(server, &fetch)).await;

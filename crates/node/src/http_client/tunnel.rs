@@ -20,7 +20,7 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 use super::HttpThread;
-use super::connect::{connect, origin_url};
+use super::connect::{connect, origin_url_for};
 use crate::{Socket, clock, fresh_seed};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -69,7 +69,7 @@ impl<S> Tunnelled<S> {
             thread: thread.clone(),
             driver: driver.clone(),
             address,
-            url: origin_url(name),
+            url: origin_url_for(link, name),
             secret,
             state: TrackerSocket::default(),
             link: None,

@@ -1,4 +1,4 @@
-//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?paid&standby=HOST:PORT&edge=URL&ticket=TICKET`.
+//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?paid&tls&standby=HOST:PORT&edge=URL&ticket=TICKET`.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -22,6 +22,8 @@ pub struct StreamUrl {
     pub trackers: Vec<String>,
     /// The stream needs tickets. Separate trackers go by this until they hear from the origin.
     pub paid: bool,
+    /// An app's HTTP to the origins goes over TLS, whatever their ports.
+    pub tls: bool,
     /// An HTTP cache in front of the origin. An object's path is appended to it.
     pub edge: Option<String>,
     /// The ticket of whoever the link was made for.
@@ -64,6 +66,7 @@ impl fmt::Display for StreamUrl {
             .paid
             .then(|| "paid".to_owned())
             .into_iter()
+            .chain(self.tls.then(|| "tls".to_owned()))
             .chain(standby)
             .chain(edge)
             .chain(ticket);
@@ -87,14 +90,23 @@ impl FromStr for StreamUrl {
         if trackers.len() > MAX_TRACKERS {
             return Err(StreamUrlError::TooManyTrackers);
         }
-        let mut url =
-            Self { stream, origin, standby: None, trackers, paid: false, edge: None, ticket: None };
+        let mut url = Self {
+            stream,
+            origin,
+            standby: None,
+            trackers,
+            paid: false,
+            tls: false,
+            edge: None,
+            ticket: None,
+        };
         for option in options.split_terminator('&') {
             match option.split_once('=') {
                 Some(("ticket", ticket)) => url.ticket = Some(Ticket::from_link(ticket)?),
                 Some(("standby", address)) => url.standby = Some(host_and_port(address)?),
                 Some(("edge", edge)) => url.edge = Some(Self::parse_edge(edge)?),
                 None if option == "paid" => url.paid = true,
+                None if option == "tls" => url.tls = true,
                 // An option from a later version, which this one can do without.
                 _ => {}
             }
@@ -152,6 +164,7 @@ mod tests {
     fn a_link_carries_a_ticket_and_says_whether_one_is_needed() {
         for (options, paid, ticket) in [
             ("?paid", true, None),
+            ("?paid&tls", true, None),
             ("?ticket=a.b.c", false, Some("a.b.c")),
             ("?paid&ticket=a.b.c", true, Some("a.b.c")),
         ] {
