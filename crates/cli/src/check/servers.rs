@@ -31,6 +31,8 @@ struct Status {
     #[serde(default)]
     hls: bool,
     paid: Option<bool>,
+    #[serde(default)]
+    no_kernel_limit: bool,
     /// The addresses that it gives to browsers, if it is known by a name.
     #[serde(default)]
     candidates: Vec<SocketAddr>,
@@ -126,6 +128,12 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
         return findings;
     }
     findings.extend(status.iter().map(|it| check_state(check("state"), it)));
+    if status.as_ref().is_some_and(|it| it.no_kernel_limit) {
+        findings.push(check("cap").warn(
+            "its kernel has no limit on replies, so a flood can take it over its cap",
+            "Install nftables there, and run it as root or as the packaged service.",
+        ));
+    }
     if let Some(status) = status.filter(|_| link.standby.is_some()) {
         findings.push(match status.hears_partner {
             true => check("partner").ok("it hears the other origin"),

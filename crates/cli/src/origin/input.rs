@@ -169,7 +169,8 @@ pub struct Context<'a> {
     pub tls: Option<&'a Tls>,
 }
 
-/// Opens the inputs, and tells the operator how an encoder can reach each.
+/// Opens the inputs, and tells the operator how an encoder can reach each. It also returns where
+/// they listen for TCP.
 pub fn start(
     args: &Args,
     Context { data, is_standby, needs_tickets, advertised, tls }: Context,
@@ -177,7 +178,7 @@ pub fn start(
     tap: InputTap,
     socket: &mut WebRtc,
     status: &Status,
-) -> Result<Ingest> {
+) -> Result<(Ingest, Vec<SocketAddr>)> {
     let mut ingest = Ingest::builder(renditions(args, needs_tickets)?, socket.beneath().waker())?;
     ingest.save_through(tap);
     ingest.set_repackage(args.repackage);
@@ -187,7 +188,7 @@ pub fn start(
             anyhow!("cannot use {}: {error}; check --subtitles", path.display())
         })?;
     }
-    let mut stdin = Some(stdin);
+    let (mut stdin, mut listeners) = (Some(stdin), Vec::new());
     let mut keys = Keys { args, data, is_standby, tls, used_handshakes: None };
     let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
     // Opening a named pipe waits for its writer, which may open several in any order.
@@ -204,11 +205,12 @@ pub fn start(
             (&Source::Encoder(scheme, address), _) => {
                 let protocol = keys.protocol(scheme, socket.egress())?;
                 let bound = ingest.listen(protocol, address, end_after)?;
+                listeners.extend(matches!(scheme, Scheme::Rtmp | Scheme::Rtmps).then_some(bound));
                 status.note(keys.directions(scheme, bound, advertised));
             }
         }
     }
-    Ok(ingest.build())
+    Ok((ingest.build(), listeners))
 }
 
 fn renditions(args: &Args, needs_tickets: bool) -> Result<Renditions> {

@@ -7,6 +7,7 @@ mod declared_rates;
 mod domain;
 mod edge;
 mod input;
+mod kernel_limit;
 mod offload;
 mod reload;
 mod rtp;
@@ -140,7 +141,10 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let (tls, needs_tickets) = (certificate.tls.as_ref(), link.paid);
     let context =
         input::Context { data: &args.data, is_standby, needs_tickets, advertised: host, tls };
-    let ingest = input::start(&args.input, context, stdin, log.save_input(), &mut socket, &status)?;
+    let (ingest, mut listeners) =
+        input::start(&args.input, context, stdin, log.save_input(), &mut socket, &status)?;
+    listeners.insert(0, socket.beneath().local_addr()?);
+    let kernel_limit = kernel_limit::KernelLimit::start(listeners, args.cap, cap_file);
 
     let (mut objects, nginx) = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
     objects.status.is_standby = is_standby;
@@ -189,7 +193,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     origin.set_when_full(args.when_full.into());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
-    let reloader = Reloader::start(settings, nginx, cap_file);
+    let reloader = Reloader::start(settings, nginx, kernel_limit);
     let public_status = objects.status.clone();
     let pipeline = Pipeline::new(ingest, recorder, disk, objects, args.input.bitrate.clone());
     let mut server = Server::new(driver, pipeline, partner_watch);

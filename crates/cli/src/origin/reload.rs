@@ -16,9 +16,9 @@ use swarmcast_server::monitor::{Figure, Reading, Warning};
 use swarmcast_server::{Change, Server};
 
 use super::Args;
-use super::cap_file::CapFile;
 use super::declared_rates;
 use super::edge::NginxFile;
+use super::kernel_limit::KernelLimit;
 use super::rtp::Rtp;
 use super::when_full::WhenFull;
 use crate::quantity::megabits;
@@ -114,7 +114,7 @@ pub struct Reloader {
     current: Settings,
     changes: Receiver<Result<Settings, String>>,
     nginx: Option<NginxFile>,
-    cap_file: CapFile,
+    kernel_limit: KernelLimit,
     input: InputRate,
     /// Why what is in the files is not what is in force.
     warning: Option<Warning>,
@@ -122,7 +122,7 @@ pub struct Reloader {
 
 impl Reloader {
     /// Reads on a thread of its own, because a disk can stall.
-    pub fn start(current: Settings, nginx: Option<NginxFile>, cap_file: CapFile) -> Self {
+    pub fn start(current: Settings, nginx: Option<NginxFile>, kernel_limit: KernelLimit) -> Self {
         let (sender, changes) = mpsc::channel();
         let (mut sent, mut last) = (Ok(current.clone()), Ok(current.clone()));
         thread::spawn(move || {
@@ -136,7 +136,7 @@ impl Reloader {
                 last = read;
             }
         });
-        Self { current, changes, nginx, cap_file, input: InputRate::default(), warning: None }
+        Self { current, changes, nginx, kernel_limit, input: InputRate::default(), warning: None }
     }
 
     /// This many bytes have come in so far. Call it about once a second.
@@ -175,7 +175,7 @@ impl Reloader {
                 bail!("this stream needs a cap of {} or more", megabits(least));
             }
             server.apply(Change::Cap(new.cap))?;
-            self.cap_file.set(new.cap);
+            self.kernel_limit.set(new.cap);
             status.note(format!("The cap is now {}.", megabits(new.cap)));
         }
         if new.when_full != self.current.when_full {
@@ -206,6 +206,7 @@ impl Reloader {
         let softens = self.current.when_full == WhenFull::Soften;
         reading.figures.push(Figure::new("softens_when_full", help, f64::from(softens)));
         reading.warnings.extend(self.warning.clone());
+        reading.warnings.extend(self.kernel_limit.warning());
     }
 }
 

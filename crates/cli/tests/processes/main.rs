@@ -19,6 +19,7 @@ mod edge;
 #[cfg(target_os = "linux")]
 mod homes;
 mod ingest;
+mod kernel_limit;
 mod kotlin;
 mod library;
 #[cfg(target_os = "linux")]

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use crate::ingest::listening;
+use crate::rig::internet::Internet;
 use crate::rig::*;
 
 #[test]
@@ -16,20 +17,23 @@ fn a_viewer_says_nothing_of_its_port_before_anyone_has_answered() {
 
 #[test]
 fn encoders_are_sent_to_the_advertised_host() {
-    for (flags, start) in [
-        (
-            "--input rtmp://0.0.0.0:0 --trust-input-network --advertise live.example.org:9",
-            "rtmp://live.example.org:",
-        ),
-        (
-            "--input udp://0.0.0.0:0 --trust-input-network --advertise 2001:db8::1",
-            "udp://[2001:db8::1]:",
-        ),
-        ("--input udp://127.0.0.1:0 --advertise live.example.org", "udp://127.0.0.1:"),
-    ] {
-        let (_origin, url) = listening(&Rig::new(), flags);
-        assert!(url.starts_with(start) && !url.contains(":9/"), "{url}");
-    }
+    // In a network of its own, the origin sets no rule in the machine's firewall.
+    Internet::run(0, |_| {
+        for (flags, start) in [
+            (
+                "--input rtmp://0.0.0.0:0 --trust-input-network --advertise live.example.org:9",
+                "rtmp://live.example.org:",
+            ),
+            (
+                "--input udp://0.0.0.0:0 --trust-input-network --advertise 2001:db8::1",
+                "udp://[2001:db8::1]:",
+            ),
+            ("--input udp://127.0.0.1:0 --advertise live.example.org", "udp://127.0.0.1:"),
+        ] {
+            let (_origin, url) = listening(&Rig::new(), flags);
+            assert!(url.starts_with(start) && !url.contains(":9/"), "{url}");
+        }
+    });
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
+use crate::rig::internet::Internet;
 use crate::rig::*;
 use crate::saved_input::input_files;
 
@@ -21,20 +22,27 @@ pub fn record(rig: &Rig, input: &[u8], flags: &str) -> Process {
 
 #[test]
 fn the_link_names_a_real_address_and_survives_a_restart_and_the_key_stays_private() {
-    let rig = Rig::new();
-    let origin = rig.origin("--listen 0.0.0.0:0 --cap 1Mbit");
-    let (link, address) = (rig.link(), rig.address().parse::<SocketAddr>().unwrap());
-    assert!(!address.ip().is_unspecified() && address.port() != 0);
-    let key = rig.path("data/key");
-    assert_eq!(key.metadata().unwrap().permissions().mode() & 0o777, 0o600);
-    assert!(!origin.said().contains(fs::read_to_string(key).unwrap().trim()));
+    // In a network of its own, the origin sets no rule in the machine's firewall.
+    Internet::run(0, |_| {
+        let rig = Rig::new();
+        let origin = rig.origin("--listen 0.0.0.0:0 --cap 1Mbit");
+        let (link, address) = (rig.link(), rig.address().parse::<SocketAddr>().unwrap());
+        assert!(!address.ip().is_unspecified() && address.port() != 0);
+        let key = rig.path("data/key");
+        assert_eq!(key.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert!(!origin.said().contains(fs::read_to_string(key).unwrap().trim()));
 
-    drop(origin);
-    drop(rig.origin("--listen 0.0.0.0:0 --cap 1Mbit"));
-    assert_eq!(rig.link(), link);
+        drop(origin);
+        drop(rig.origin("--listen 0.0.0.0:0 --cap 1Mbit"));
+        assert_eq!(rig.link(), link);
 
-    drop(rig.origin("--listen 0.0.0.0:0 --cap 1Mbit --advertise tv.example --tracker t.example:9"));
-    assert!(rig.link().ends_with(&format!("@tv.example:{},t.example:9", address.port())));
+        drop(
+            rig.origin(
+                "--listen 0.0.0.0:0 --cap 1Mbit --advertise tv.example --tracker t.example:9",
+            ),
+        );
+        assert!(rig.link().ends_with(&format!("@tv.example:{},t.example:9", address.port())));
+    });
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub struct PublicStatus {
 
 impl PublicStatus {
     pub(super) const PATH: &str = "/status";
+    /// The code of the one warning that the status passes on.
+    pub const NO_KERNEL_LIMIT: &str = "no_kernel_limit";
 
     /// For a server of the broadcast with this `link`.
     pub fn of(link: &StreamUrl) -> Self {
@@ -50,6 +52,7 @@ impl PublicStatus {
             "ready": reading.ready,
             "has_begun": self.has_begun.load(Ordering::Relaxed),
             "hears_partner": hears_partner,
+            Self::NO_KERNEL_LIMIT: reading.warnings.iter().any(|it| it.code == Self::NO_KERNEL_LIMIT),
             "hls": self.serves_hls,
             "candidates": *self.candidates.lock(),
             "version": env!("CARGO_PKG_VERSION"),
