@@ -13,6 +13,7 @@ mod places;
 mod published;
 mod request_limit;
 mod server;
+mod starvation;
 mod store;
 #[cfg(test)]
 mod tests;

@@ -195,5 +195,7 @@ wire_struct! {
         pub revoked: Option<u64> = 3,
         /// No lease is granted, but of two origins this is the one that broadcasts.
         pub is_active: bool = 7,
+        /// The origin has lately been short of processor, so a slow answer says nothing of the viewer's connection.
+        pub is_starved: bool = 12,
     }
 }

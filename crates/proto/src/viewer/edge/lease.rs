@@ -41,6 +41,8 @@ pub(in crate::viewer) struct Lease {
     pub waited: TimeDelta,
     /// How long the origin took to answer, the last time.
     pub round_trip: TimeDelta,
+    /// What it then said of itself: see [`EdgeResponse::is_starved`].
+    pub is_origin_starved: bool,
     /// What puts it ahead of the queue, if it lives on leases.
     pub place: Option<Place>,
     /// Its lease has been revoked, and has yet to be given back.
@@ -69,6 +71,7 @@ impl Lease {
             drawn_before: 0,
             waited: TimeDelta::ZERO,
             round_trip: TimeDelta::ZERO,
+            is_origin_starved: false,
             place: None,
             is_revoked: false,
             is_served: false,
@@ -228,7 +231,7 @@ impl Lease {
         }
         let (_, asked, (purpose, whole_stream)) =
             self.unanswered.take_if(|_| response.decision != EdgeDecision::Released)?;
-        self.round_trip = now - asked;
+        (self.round_trip, self.is_origin_starved) = (now - asked, response.is_starved);
         if response.decision != EdgeDecision::NoStream {
             self.vain_since = Instant::NEVER;
         }
