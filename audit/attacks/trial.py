@@ -250,7 +250,7 @@ def main(name, program, folder):
     tap.wait()
     if attack.reconnect_s:
         # It has been remuxed, so what was due is what the origin recorded.
-        tape = subprocess.run([program, "export", "--format", "mp4", folder / "data"], capture_output=True, check=True).stdout
+        tape = subprocess.run([program, "export", "--rendition", "0", "--format", "mp4", folder / "data"], capture_output=True, check=True).stdout
         attacked_at = len(tape) * BEGINS_S // LENGTH_S
     played = share_played(viewers[len(offices) :], tape, attacked_at)
     if attack.other_kbps:

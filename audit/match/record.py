@@ -139,10 +139,7 @@ def life_of(origin, feed):
         find_frames(run, feed.tapes[rendition], feed.offered)
         # An epoch can end in the middle of a picture.
         unexplained += [it.number for it, data in run[:-2] if not it.frames and len(data) > 4_000]
-    verify = subprocess.run([origin.program, "verify", log.parent], capture_output=True, text=True)
-    # Input that a full disk had no room for is reported too, and is no damage.
-    unsaved = verify.stdout.count("input went unsaved")
-    verifies = verify.returncode == 0 or f"the saved input has flaws ({unsaved})" in verify.stderr
+    verifies = subprocess.run([origin.program, "verify", log.parent], capture_output=True).returncode == 0
     generations = [it for run in epochs.values() for it, _ in run]
     return Life(
         origin.side, origin.disk, origin.started, origin.killed, origin.absences, generations, unexplained, verifies,

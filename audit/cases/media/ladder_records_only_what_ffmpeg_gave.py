@@ -16,6 +16,7 @@ ffmpeg(f"{picture()} {tone()} -t 30 {X264} -g 50 -bf 0 -c:a aac in.ts")
 
 
 def is_whole(name, *signals):
+    """Whether the recording has as many pictures, and whether it has every frame unchanged."""
     show = Show(name, "udp", "--ladder", "300kbit", watch=None)
     together(
         feed=lambda: show.send_udp(timed_packets("in.ts")),
@@ -24,7 +25,7 @@ def is_whole(name, *signals):
     with open(show.stop(8).export(), "rb") as export, open(path("in.ts"), "rb") as source:
         got, sent = coded_frames(export), coded_frames(source)
     print(f"{name}: {got} were recorded, of {sent}")
-    return got == sent and len(got.pictures) == 750
+    return len(got.pictures) == 750, got == sent
 
 
 whole = together(
@@ -32,4 +33,4 @@ whole = together(
     killed=partial(is_whole, "killed", signal.SIGKILL),
     held=partial(is_whole, "held", signal.SIGSTOP, signal.SIGCONT),
 )
-verdict(whole["control"], not all(whole.values()))
+verdict(whole["control"][0], not all(map(all, whole.values())))

@@ -75,7 +75,7 @@ def deaf_log(binary, seed):
     return r, [*decoded(r, r.lives, 0, full - 2, promise="P79", who="viewers, while the origin's standard error was full,")[:1],
                ("P40", bool(told(r.servers[0], "(?i)no space|disk", full)), f"on a full disk the origin exited with {had_exited}, and said: {r.servers[0].said[-1][1][:120]}"),
                resumed_within("P37 P40", r, r.lives, full, back, 5, "after a restart with room on the disk"),
-               ("P69 P72", verified[0] == 0 or "input went unsaved" in verified[1] and "the saved input has flaws (1)" in verified[1], f"verify then exited with {verified[0]}: {verified[1][-150:]!r}")]
+               ("P69 P72", verified[0] == 0, f"verify then exited with {verified[0]}: {verified[1][-150:]!r}")]
 
 
 @run

@@ -12,7 +12,7 @@ use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, StreamKey, TimeD
 use swarmcast_server::log::input::{Content, Cover, InputFinding, Record, replay_input};
 use swarmcast_server::log::{Finding, replay_segments, runs_by_segment};
 
-use super::runs::{Runs, Sessions, deletion};
+use super::runs::{Runs, Sessions, deletion, unsaved};
 use super::slice::{Slice, Take};
 use super::take_reader::TakeReader;
 use crate::link_file;
@@ -108,6 +108,10 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
                 self.read_record(&record, format)
             }
             InputFinding::Intact(_) => Ok(()),
+            InputFinding::Unsaved(time) => {
+                self.losses.extend([unsaved(time), TRY_THE_LOG.into()]);
+                Ok(())
+            }
             InputFinding::Other(finding) => {
                 if self.note(&finding, "saved input") {
                     self.losses.insert(TRY_THE_LOG.into());

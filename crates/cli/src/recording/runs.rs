@@ -96,6 +96,12 @@ impl Sessions {
     }
 }
 
+/// A sentence for input that could not be saved at this time.
+pub fn unsaved(time: Duration) -> String {
+    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + time);
+    format!("Input was NOT recorded from about {time}, as the disk was full or failing.")
+}
+
 /// A sentence for something that an origin has deleted from the log or from the saved input.
 pub fn deletion(finding: &Finding, name: &str) -> Option<String> {
     let or_fills = if name == "log" { " or the disk fills" } else { "" };

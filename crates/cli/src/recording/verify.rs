@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use swarmcast_server::log::input::{InputFinding, replay_input};
 use swarmcast_server::log::{Finding, replay};
 
-use super::runs::{Runs, Sessions, deletion};
+use super::runs::{Runs, Sessions, deletion, unsaved};
 use crate::link_file;
 use crate::quantity::megabytes;
 
@@ -58,6 +58,7 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
     replay_input(&args.data, |finding| -> Result<()> {
         match finding {
             InputFinding::Intact(record) => sessions.push(&record),
+            InputFinding::Unsaved(time) => writeln!(out, "{}", unsaved(time))?,
             InputFinding::Other(finding) => input.report(&finding, &mut out)?,
         }
         Ok(())

@@ -21,6 +21,12 @@ fn on_small_disk(test: impl FnOnce(&Rig)) {
     });
 }
 
+/// How many times `verify` and `export` say that recording stopped. Neither may find damage.
+fn stops_reported(rig: &Rig) -> [usize; 2] {
+    let said = [rig.output_of("verify data"), rig.command("export data").output().unwrap().stderr];
+    said.map(|it| String::from_utf8(it).unwrap().matches("NOT recorded").count())
+}
+
 #[test]
 fn as_the_disk_fills_only_the_log_that_saved_input_covers_is_deleted() {
     on_small_disk(|rig| {
@@ -39,7 +45,7 @@ fn as_the_disk_fills_only_the_log_that_saved_input_covers_is_deleted() {
         (0..2).for_each(|_| drop(record(rig, &half.repeat(2), "")));
         let exported = rig.output_of("export data");
         assert!(exported.starts_with(&[&first[..], &half, &half, &clip].concat()));
-        rig.spawn("verify data").fails_with("the saved input has flaws");
+        assert!(!stops_reported(rig).contains(&0));
     });
 }
 
@@ -56,6 +62,7 @@ fn a_disk_that_another_program_fills_stops_the_recording_and_not_the_broadcast()
         origin.wait_to_say("Warning (not_recording)");
         // More than the room that the origin had put by.
         watch_on(&viewers, 80);
+        assert_eq!(stops_reported(rig), [1, 1]);
         fs::remove_file(rig.path("data/filler")).unwrap();
         origin.wait_to_say("The warning not_recording has passed");
         let tape = encoder.finish();
@@ -64,7 +71,7 @@ fn a_disk_that_another_program_fills_stops_the_recording_and_not_the_broadcast()
         viewers[0].assert_kept_its_promises(&viewers[0].output(), &tape);
         let all = rig.output_of("export data --raw");
         assert!(all.starts_with(&saved) && tape.bytes.ends_with(&all[all.len() - 200_000..]));
-        rig.spawn("verify data").fails_with("the saved input has flaws (1)");
+        assert_eq!(stops_reported(rig), [1, 1]);
     });
 }
 

@@ -66,8 +66,6 @@ pub enum Flaw {
     InputMissing(u64),
     /// This record of input has come before.
     InputRepeated,
-    /// The origin could not save the input that came next.
-    Unsaved,
 }
 
 impl fmt::Display for Flaw {
@@ -85,7 +83,6 @@ impl fmt::Display for Flaw {
             Self::Unknown => write!(f, "a record is of a kind that this release cannot read"),
             Self::InputMissing(bytes) => write!(f, "{bytes} bytes of input are missing"),
             Self::InputRepeated => write!(f, "input is repeated or out of order"),
-            Self::Unsaved => write!(f, "input went unsaved here, as the disk was full or failing"),
         }
     }
 }

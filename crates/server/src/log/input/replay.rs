@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
 use super::record::{Content, Record};
 use super::{folder_in, segments_of};
@@ -13,6 +14,8 @@ use crate::log::{Finding, Flaw, LogError};
 pub enum InputFinding {
     /// A record that has not come before.
     Intact(Record),
+    /// The origin could not save the input that came at about this time, since 1970.
+    Unsaved(Duration),
     /// Something about the files, as a log's might show. It is never a generation.
     Other(Finding),
 }
@@ -41,7 +44,7 @@ pub fn replay_input<E: From<LogError>>(
         let (reached, is_excused) = sessions.entry(record.session.id).or_insert((0, true));
         if record.content == Content::Unsaved {
             if !std::mem::replace(is_excused, true) || *reached == 0 {
-                visit(flawed(Flaw::Unsaved))?;
+                visit(InputFinding::Unsaved(record.time))?;
             }
             return Ok(());
         } else if record.offset < *reached {

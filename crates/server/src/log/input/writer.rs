@@ -1,11 +1,11 @@
 //! The thread that writes the saved input, and the queue before it.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use std::{io, mem};
+use std::{io, iter, mem};
 
 use parking_lot::{Condvar, Mutex};
 use swarmcast_media::InputWarning;
@@ -115,6 +115,7 @@ impl WriterThread {
             segment_bytes,
             shared: shared.clone(),
             stretch: None,
+            unnoted_stop: None,
             offsets: BTreeMap::new(),
             uncovered_below: log_segment,
             open_log_segment: None,
@@ -148,6 +149,8 @@ struct Writer {
     shared: Arc<Shared>,
     /// `None` while nothing can be saved.
     stretch: Option<Stretch>,
+    /// The record that says where saving stopped, until there is room for it.
+    unnoted_stop: Option<Record>,
     /// How far each open session has been saved.
     offsets: BTreeMap<u64, u64>,
     /// The log's segments below this one may have been made from input that was not saved.
@@ -259,7 +262,13 @@ impl Writer {
         drop(space);
         if is_full {
             self.stop("is full".into());
-        } else if self.stretch.is_none() {
+        }
+        if let Some(record) = &self.unnoted_stop
+            && self.open().and_then(|mut it| it.commit(iter::once(record.encode()))).is_ok()
+        {
+            self.unnoted_stop = None;
+        }
+        if !is_full && self.stretch.is_none() {
             self.resume().unwrap_or_else(|error| self.fail(&error));
         }
         let mut news = self.shared.news.lock();
@@ -268,12 +277,19 @@ impl Writer {
         self.synced_at = Instant::now();
     }
 
-    fn resume(&mut self) -> io::Result<()> {
+    fn open(&self) -> io::Result<Segments<Folder>> {
         let folder = folder_in(&self.data);
         create_durably(&folder).and_then(|()| keep_private(&folder))?;
         let _ = EndsFile::beside(&folder).create();
         let (mut segments, _) = Segments::recover(segments_of(&self.data), u64::MAX)?;
         segments.set_segment_bytes(self.segment_bytes);
+        Ok(segments)
+    }
+
+    fn resume(&mut self) -> io::Result<()> {
+        let segments = self.open()?;
+        // Two writers must never have the folder open. The next record shows the gap instead.
+        self.unnoted_stop = None;
         let first_segment = segments.next_number();
         self.stretch =
             Some(Stretch { segments, first_segment, last: None, is_dirty: false, covers: vec![] });
@@ -287,14 +303,12 @@ impl Writer {
     }
 
     fn fail(&mut self, error: &io::Error) {
-        self.stretch = None;
         self.stop(format!("cannot be written ({error})"));
     }
 
     fn stop(&mut self, fault: String) {
-        if let Some(Stretch { mut segments, last, .. }) = self.stretch.take() {
-            // With no room even for this, `verify` can say only where the recording stops.
-            let _ = segments.commit(last.iter().map(Record::encode));
+        if let Some(last) = self.stretch.take().and_then(|it| it.last) {
+            self.unnoted_stop = Some(last);
         }
         // A warning shows only once it has stood for some seconds, and a briefer loss matters too.
         let mut news = self.shared.news.lock();
@@ -306,9 +320,9 @@ impl Writer {
 }
 
 impl Stretch {
-    fn sync(&mut self, data: &std::path::Path) -> io::Result<()> {
+    fn sync(&mut self, data: &Path) -> io::Result<()> {
         if mem::take(&mut self.is_dirty) {
-            self.segments.commit(std::iter::empty())?;
+            self.segments.commit(iter::empty())?;
         }
         self.covers.drain(..).try_for_each(|cover| cover.write(data))
     }
