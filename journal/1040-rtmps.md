@@ -20,4 +20,4 @@ Plain RTMP beyond loopback now needs `--trust-input-network`, as UDP does.
 **Two smaller leaks.** Compose had the key on a command line, which any local user can read. It now sets `SWARMCAST_INPUT_KEY`. And the printed `watch` command quoted only paid links, though a standby and an edge also make an `&`.
 
 **Tests.** `crates/cli/tests/processes/rtmps.rs` compares every picture across a renewal, and flips one bit on the path: in the handshake nothing is published, and halfway through the video only the genuine pictures before it.
-`an_encoder_verifies_the_domains_certificate_over_rtmps` uses a real ACME server.
+`an_encoder_verifies_the_domains_certificate_over_rtmps` uses a real ACME server. `make obs-test` now has OBS 29 publish over RTMPS.

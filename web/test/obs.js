@@ -1,9 +1,11 @@
-// Real OBS stops and starts streaming while tabs watch. Run it with `make obs-test`.
+// Real OBS stops and starts streaming over RTMPS while tabs watch. Run it with `make obs-test`.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { dirname } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { DIST, Origin } from "./rig/broadcast.js";
+import { DIST, Origin, scratchFolder } from "./rig/broadcast.js";
 import { read, until } from "./rig/browser.js";
 import { clipPath } from "./rig/clip.js";
 import { Obs } from "./rig/obs.js";
@@ -13,13 +15,15 @@ const KEY = "the-stream-key";
 
 test("pictures move within 3 s of each time that OBS starts streaming again", async (t) => {
   const stage = new Stage(t);
-  const flags = ["--page", DIST, "--input", "rtmp://0.0.0.0:1935", "--input-key", KEY];
-  flags.push("--trust-input-network");
-  const origin = await Origin.start(await stage.host(), undefined, flags);
-  const url = `http://${origin.host.ip}:7350/`;
+  const [host, pem] = [await stage.host(), `${scratchFolder(stage.network)}/origin.pem`];
+  const request = `req -x509 -newkey rsa:2048 -nodes -subj /CN=${host.ip} -keyout ${pem} -out ${pem}`;
+  execFileSync("openssl", request.split(" "), { stdio: "ignore" });
+  const input = ["--input", "rtmps://0.0.0.0:1935", "--input-key", KEY];
+  const origin = await Origin.start(host, undefined, ["--page", DIST, "--tls-cert", pem, ...input]);
+  const url = `https://${host.ip}:7350/`;
   const tabs = [await stage.visit(url), await stage.visit(url), await stage.visit(url)];
-  const server = `rtmp://${origin.host.ip}:1935/live`;
-  const obs = await Obs.start(await stage.host(), clipPath(120), server, KEY);
+  const server = `rtmps://${host.ip}:1935/live`;
+  const obs = await Obs.start(await stage.host(), clipPath(120), server, KEY, dirname(pem));
   await Promise.all(tabs.map(expectMotion));
 
   for (const absence of [1, 12, 3]) {

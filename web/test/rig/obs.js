@@ -60,14 +60,15 @@ const ask = (requestType) =>
   });
 
 export class Obs {
-  /** It starts streaming by itself. */
-  static async start(host, clip, server, key) {
+  /** It starts streaming by itself, and trusts only the certificates in the folder `trusted`. */
+  static async start(host, clip, server, key, trusted) {
     const home = scratchFolder(host.network);
     writeSettings(home, clip, server, key);
     const display = host.spawn("Xvfb", ["-displayfd", "1", "-screen", "0", "1280x720x24"]);
     const [number] = await once(display.stdout, "data");
     const env = { PATH: process.env.PATH, HOME: home, DISPLAY: `:${Number(number)}` };
-    host.spawn("obs", ["--multi", "--startstreaming"], { env, stdio: "ignore" });
+    const script = `mount -n --bind ${trusted} /etc/ssl/certs && exec obs --multi --startstreaming`;
+    host.spawn("unshare", ["--mount", "sh", "-c", script], { env, stdio: "ignore" });
     const remote = await (await launch(host)).newPage();
     await remote.goto(`file://${home}`);
     return Object.assign(new Obs(), { remote });
