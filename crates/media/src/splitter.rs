@@ -190,6 +190,14 @@ impl Splitter {
         ts.tracks.as_ref().map(|it| it.sounds.len())
     }
 
+    /// When the last frame of each sound track was due, by numbers of no other meaning.
+    pub fn sound_times(&self) -> Vec<(u32, MediaTime)> {
+        match &self.state {
+            State::Mp4(mp4) => mp4.last_sounds.iter().map(|(&id, &due)| (id, due)).collect(),
+            _ => self.last_sounds.iter().map(|(&pid, &due)| (pid.into(), due)).collect(),
+        }
+    }
+
     /// The PID or the id of each sound track, in the stream's order. FLV has none.
     pub fn sound_ids(&self) -> Vec<u32> {
         match &self.state {
@@ -389,6 +397,7 @@ struct Mp4Splitter {
     has_intra_refresh: bool,
     /// The first chunks of that, until it is known which of its sound tracks are silent.
     held: Vec<Unchecked>,
+    last_sounds: BTreeMap<u32, MediaTime>,
     events: Vec<TimedEvent>,
 }
 
@@ -401,11 +410,14 @@ impl Mp4Splitter {
             let (Unit::Chunk(chunk), Some(init)) = (unit, &self.framer.init) else { continue };
             let is_new_init = self.init != init.bytes;
             if is_new_init {
+                self.last_sounds.clear();
                 pieces.append(&mut self.held);
                 (self.init, self.heard) = (init.bytes.clone(), mp4::HeardTracks::default());
             }
             self.heard.note(&chunk, init);
             self.events.extend(chunk.events());
+            let sounds = chunk.samples.iter().filter(|it| it.kind == mp4::Kind::Audio);
+            self.last_sounds.extend(sounds.map(|it| (it.track_id, MediaTime(it.dts))));
             let leading = chunk.samples.iter().filter(|it| it.kind == init.leading_kind());
             if let (true, mp4::Codec::H264(config), Some(first)) =
                 (chunk.keyframe, &init.tracks[0].codec, leading.clone().next())

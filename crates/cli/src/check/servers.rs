@@ -6,6 +6,7 @@ use swarmcast_node::http_client::probe;
 use swarmcast_node::local_ip_towards;
 use swarmcast_proto::StreamUrl;
 use swarmcast_proto::wire::Versions;
+use swarmcast_server::WORRYING_LAG;
 
 use super::finding::{Check, Finding};
 use super::{udp, web};
@@ -26,6 +27,7 @@ struct Status {
     state: String,
     stream: String,
     ready: bool,
+    input_lag_seconds: Option<f64>,
     hears_partner: bool,
     version: String,
     #[serde(default)]
@@ -200,6 +202,13 @@ fn check_link(check: Check, link: &StreamUrl, status: Option<Status>) -> Finding
 }
 
 fn check_state(check: Check, status: &Status) -> Finding {
+    let lag_s = status.input_lag_seconds.filter(|&it| it >= WORRYING_LAG.as_secs_f64());
+    if let Some(lag_s) = lag_s {
+        let detail = format!("{}; video comes {lag_s:.1} s late from the encoder", status.state);
+        let remedy =
+            "Lower the encoder's bitrate, check its link and its processor, or restart it.";
+        return if status.ready { check.warn(detail, remedy) } else { check.fail(detail, remedy) };
+    }
     let remedy = match status.state.as_str() {
         _ if status.ready => return check.ok(&status.state),
         "waiting for input" => "Start the encoder, and have it send to this server.",

@@ -115,12 +115,13 @@ impl StatusLine {
         let Snapshot { pipeline, stats, audience, .. } = snapshot;
         let read = self.read.read(pipeline.read_bytes, elapsed);
         format!(
-            "{}: {} watching, {:.0} queued, in {}, out {} to {} directly, {} generations, \
+            "{}: {} watching, {:.0} queued, in {}{}, out {} to {} directly, {} generations, \
              sent {}{}",
             Flow::of(snapshot, read).name(),
             audience.watching,
             audience.queued.max(snapshot.awaiting_leases as f64),
             megabits(read),
+            describe_lag(pipeline.input_lag),
             megabits(self.sent.read(snapshot.sent, elapsed)),
             stats.children,
             stats.published,
@@ -142,6 +143,12 @@ fn summary(snapshot: &Snapshot) -> String {
         megabytes(snapshot.sent),
         describe_damage(snapshot.pipeline.damage),
     )
+}
+
+/// A healthy feed's is left out.
+fn describe_lag(lag: Option<TimeDelta>) -> String {
+    let lag = lag.filter(|&it| it >= TimeDelta::secs(1));
+    lag.map(|it| format!(" and {:.1} s late", it.as_secs_f64())).unwrap_or_default()
 }
 
 fn describe_damage(damage: Damage) -> String {

@@ -62,6 +62,8 @@ pub enum Flow {
     StandingBy,
     NoInput,
     NoKeyframe,
+    /// The encoder is so far behind that its video is only recorded.
+    TooOld,
     SlowDisk,
     /// It stands by, and would not last if it took over.
     CannotRecord,
@@ -77,6 +79,7 @@ impl Flow {
             _ if pipeline.has_ended => Self::Ending,
             _ if pipeline.is_disk_slow => Self::SlowDisk,
             Rate::ZERO => Self::NoInput,
+            _ if pipeline.is_too_old => Self::TooOld,
             _ if input > snapshot.cap => Self::OverCap,
             _ if !is_active && pipeline.disk_fault.is_some() => Self::CannotRecord,
             _ if !is_active => Self::StandingBy,
@@ -91,6 +94,7 @@ impl Flow {
             Self::StandingBy => "standing by",
             Self::NoInput => "waiting for input",
             Self::NoKeyframe => "waiting for a keyframe",
+            Self::TooOld => "the input is too old to play",
             Self::SlowDisk => "waiting for the disk",
             Self::CannotRecord => "standing by with a disk that cannot record",
             Self::OverCap => "the input is faster than --cap",
@@ -101,6 +105,8 @@ impl Flow {
     fn warning(self) -> Option<Warning> {
         let (code, text) = match self {
             Self::Live | Self::StandingBy | Self::CannotRecord | Self::Ending => return None,
+            // The input warns of its own lag, well before it comes to this.
+            Self::TooOld => return None,
             Self::NoInput => ("no_input", "No video is coming in. Check the encoder."),
             Self::NoKeyframe => {
                 ("no_keyframe", "The input has no keyframes. Have the encoder make one every 2 s.")
@@ -168,6 +174,7 @@ fn figures(snapshot: &Snapshot, input: Rate) -> Vec<Figure> {
         rate("relay_supply_bytes_per_second", "What relays can send", audience.relay_supply),
         count("children", "Neighbours that it sends to", stats.children as u64),
         rate("input_bytes_per_second", "Video coming in lately", input),
+        time("input_lag_seconds", "How late video comes", snapshot.pipeline.input_lag),
         count("input_faults_total", "Places where the input was damaged", damage.places),
         count("generations_total", "Generations recorded and released", stats.published),
     ]

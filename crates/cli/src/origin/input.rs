@@ -11,7 +11,7 @@ use std::{env, thread};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
-use swarmcast_proto::{MAX_RENDITIONS, Rate};
+use swarmcast_proto::{MAX_RENDITIONS, Rate, TimeDelta};
 use swarmcast_server::gateway::Tls;
 use swarmcast_server::log::input::InputTap;
 use swarmcast_server::{
@@ -80,6 +80,10 @@ pub struct Args {
     /// End the broadcast once the encoder or HLS stream has been away this long [default: wait for it]
     #[arg(long, value_name = "SECONDS")]
     end_after: Option<u32>,
+    /// Never hang up on an encoder that stays too far behind to be played. Its backlog is then
+    /// recorded, but viewers see nothing until it catches up
+    #[arg(long)]
+    keep_late_encoder: bool,
 }
 
 impl Args {
@@ -163,6 +167,7 @@ pub struct Context<'a> {
     pub data: &'a Path,
     pub is_standby: bool,
     pub needs_tickets: bool,
+    pub max_delay: TimeDelta,
     /// The host that encoders are sent to.
     pub advertised: Option<&'a str>,
     /// The certificate for that host, which RTMPS shares with the gateway.
@@ -173,7 +178,7 @@ pub struct Context<'a> {
 /// they listen for TCP.
 pub fn start(
     args: &Args,
-    Context { data, is_standby, needs_tickets, advertised, tls }: Context,
+    Context { data, is_standby, needs_tickets, max_delay, advertised, tls }: Context,
     stdin: IngestTimestamper,
     tap: InputTap,
     socket: &mut WebRtc,
@@ -182,6 +187,7 @@ pub fn start(
     let mut ingest = Ingest::builder(renditions(args, needs_tickets)?, socket.beneath().waker())?;
     ingest.save_through(tap);
     ingest.set_repackage(args.repackage);
+    ingest.set_max_delay(max_delay, !args.keep_late_encoder);
     for (language, path) in &args.subtitles {
         let added = ingest.add_subtitles(language, path);
         added.map_err(|error| {

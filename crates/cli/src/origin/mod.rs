@@ -139,8 +139,15 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let is_standby = args.standby.is_standby();
     let certificate = args.browsers.certificate(args.domain.acme(&args.data));
     let (tls, needs_tickets) = (certificate.tls.as_ref(), link.paid);
-    let context =
-        input::Context { data: &args.data, is_standby, needs_tickets, advertised: host, tls };
+    let max_delay = TimeDelta::secs(args.max_delay.into());
+    let context = input::Context {
+        data: &args.data,
+        is_standby,
+        needs_tickets,
+        max_delay,
+        advertised: host,
+        tls,
+    };
     let (ingest, mut listeners) =
         input::start(&args.input, context, stdin, log.save_input(), &mut socket, &status)?;
     listeners.insert(0, socket.beneath().local_addr()?);
@@ -155,7 +162,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         partner,
         key,
         cap: args.cap,
-        max_delay: TimeDelta::secs(args.max_delay.into()),
+        max_delay,
         last_epoch: log.last_epoch(),
         wall_clock: clock::calendar_s(),
         tickets,

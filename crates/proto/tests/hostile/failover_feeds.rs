@@ -6,14 +6,21 @@ use crate::failover::{active, assert_all_follow, cut, pair_with};
 use crate::failover_progress::{ended, finish};
 use crate::rig::*;
 
-/// Runs `test` on pairs whose standby gets the feed later, by a time that it is told.
+/// Runs `test` on pairs whose standby gets the feed later, by a time that it is told. Its
+/// timestamps show that lag, unless it was there when the encoder connected.
 fn with_lagging_standby(test: impl Fn(&mut Swarm, TimeDelta)) {
     for lag in [300, 600, 1_200, 2_500, 4_000].map(TimeDelta::millis) {
-        for offset_ms in (0..1_000).step_by(230) {
+        for (offset_ms, is_shown) in
+            (0..1_000).step_by(230).flat_map(|it| [(it, false), (it, true)])
+        {
             let mut swarm = pair_with(0, |_| {});
             swarm.join_with_no_peers();
             swarm.gather(2);
-            swarm.origin_at(STANDBY).1.path = Some(Box::new(move |filmed| Some(filmed + lag)));
+            let studio = swarm.origin_at(STANDBY).1;
+            match is_shown {
+                true => studio.path = Some(Box::new(move |filmed| Some(filmed + lag))),
+                false => studio.connect_with_lag(lag),
+            }
             swarm.run(TimeDelta::millis(9_000 + offset_ms));
             swarm.assert_all_play();
             test(&mut swarm, lag);
@@ -120,7 +127,7 @@ fn a_standby_whose_own_encoder_lags_repeats_nothing() {
     let (mut swarm, lag) = (pair_with(3, |_| {}), TimeDelta::millis(2_500));
     let studio = swarm.origin_at(STANDBY).1;
     studio.has_own_encoder = true;
-    studio.path = Some(Box::new(move |it| Some(it + lag)));
+    studio.connect_with_lag(lag);
     swarm.run(TimeDelta::secs(9));
     swarm.hosts.remove(&ORIGIN);
     assert_eq!(repeats_at_takeover(&mut swarm), 0, "known issue: video was played twice");

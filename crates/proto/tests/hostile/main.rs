@@ -10,6 +10,7 @@ mod failover_silence;
 mod fault_sequences;
 mod floods;
 mod forgeries;
+mod late_feeds;
 mod memory;
 mod neighbours;
 mod no_peers;

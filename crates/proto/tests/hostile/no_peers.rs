@@ -278,9 +278,8 @@ fn a_viewer_with_no_peers_that_forgets_the_time_after_a_restart_plays_again() {
     }
 }
 
-/// It waits for the standby to put out what came after it told the time. See journal 961.
+/// It waits for input to reach the standby after it told the time, and not for dates to pass that.
 #[test]
-#[should_panic = "known issue"]
 fn a_viewer_with_no_peers_loses_no_more_at_a_takeover_if_the_feeds_are_held_up_in_the_origins() {
     let mut swarm = Swarm::default();
     swarm.has_standby = true;
@@ -298,5 +297,5 @@ fn a_viewer_with_no_peers_loses_no_more_at_a_takeover_if_the_feeds_are_held_up_i
     swarm.run(TimeDelta::secs(20));
     swarm.assert_all_play();
     let lost = swarm.lost_since(viewer, died);
-    assert!(lost <= KEYFRAME_INTERVAL, "known issue: it lost {lost:?}");
+    assert!(lost <= KEYFRAME_INTERVAL, "it lost {lost:?}");
 }

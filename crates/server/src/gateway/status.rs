@@ -45,8 +45,10 @@ impl PublicStatus {
     /// Takes the state from `reading`, and whether the other origin is heard if there is one.
     pub fn set(&self, reading: &Reading, hears_partner: bool) {
         self.has_begun.fetch_or(reading.ready, Ordering::Relaxed);
+        let input_lag = reading.figures.iter().find(|it| it.name == "input_lag_seconds");
         let status = serde_json::json!({
             "state": reading.state,
+            "input_lag_seconds": input_lag.and_then(|it| it.value),
             "stream": self.stream,
             "paid": self.is_paid.load(Ordering::Relaxed),
             "ready": reading.ready,

@@ -1,6 +1,6 @@
 //! Reads the origin's inputs, each on a thread of its own: a pipe, a file, or one encoder after another.
 
-mod backlog;
+mod dating;
 mod ffmpeg;
 mod file;
 pub mod hls;
@@ -33,11 +33,13 @@ use swarmcast_media::{
     Damage, FrameSizeReader, InputError, InputHealth, InputWarning, KeyframeReader, Part,
     TsHandling,
 };
-use swarmcast_proto::{Instant, Rate};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
+use self::dating::{Dates, HangUp};
 use self::file::Recording;
 pub use self::ladder::Rung;
 use self::operator::Operator;
+pub use self::operator::WORRYING_LAG;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::sender::{IngestSender, Pacing, Report};
 use self::source::{PipeReader, Source, TimestampedBytes};
@@ -121,6 +123,7 @@ pub struct IngestBuilder {
     ingest: Ingest,
     subtitles: Subtitles,
     repackages: bool,
+    hang_up: Option<HangUp>,
     reports: SyncSender<Report>,
     source_keyframes: SyncSender<TimestampedBytes>,
     waker: Waker,
@@ -141,6 +144,13 @@ impl IngestBuilder {
     /// Something is broadcast that is not saved, so the log is its only recording.
     fn keep_log(&self) {
         self.ingest.tap.iter().for_each(InputTap::keep_log);
+    }
+
+    /// Gives the origin's delay bound, and says whether to hang up on an encoder that stays too far
+    /// behind for it. Call it before opening any input.
+    pub fn set_max_delay(&mut self, max_delay: TimeDelta, hangs_up: bool) {
+        self.ingest.too_old = Some(dating::too_old(max_delay));
+        self.hang_up = hangs_up.then(|| HangUp::new(max_delay));
     }
 
     /// Adds a track of WebVTT, from a file or a named pipe. Call it before opening any input.
@@ -207,6 +217,8 @@ impl IngestBuilder {
             operator: self.ingest.operator.clone(),
             rendition: self.ingest.open,
         };
+        // A sender of datagrams would never know, and its backlog would pass for a new encoder's.
+        let hang_up = self.hang_up.filter(|_| !matches!(protocol, Protocol::Udp(_)));
         let bound = match protocol {
             Protocol::Srt(passphrase, cipher, used, egress) => {
                 srt::listen(address, (passphrase, cipher), used, egress, sessions)
@@ -214,7 +226,7 @@ impl IngestBuilder {
             Protocol::Rtmp(key, tls, egress) => rtmp::listen(address, key, tls, egress, sessions),
             Protocol::Udp(senders) => udp::listen(address, senders, sessions),
         }?;
-        self.sender().run(move |sender| {
+        IngestSender { hang_up, ..self.sender() }.run(move |sender| {
             sender.read_sessions(&admitted, end_after);
             Ok(())
         });
@@ -238,6 +250,8 @@ impl IngestBuilder {
     fn sender(&mut self) -> IngestSender {
         self.ingest.damage.push(Damage::default());
         self.ingest.open += 1;
+        let dates = Dates::default();
+        self.ingest.dates.push(dates.clone());
         IngestSender {
             index: self.ingest.open - 1,
             is_one_of_several: self.ingest.renditions == Renditions::Inputs,
@@ -252,7 +266,8 @@ impl IngestBuilder {
             waker: self.waker.clone(),
             damage: Damage::default(),
             restamper: Default::default(),
-            races: Default::default(),
+            dates,
+            hang_up: None,
             failed_starts: 0,
             subtitles: self.subtitles.clone(),
             tap: self.ingest.tap.clone(),
@@ -275,6 +290,9 @@ pub struct Ingest {
     /// How many inputs have not ended.
     open: usize,
     damage: Vec<Damage>,
+    dates: Vec<Dates>,
+    /// Input that lags by this much is not sent to viewers.
+    too_old: Option<TimeDelta>,
     health: InputHealth,
     tap: Option<InputTap>,
 }
@@ -297,6 +315,8 @@ impl Ingest {
             earliest: clock::now(),
             open: 0,
             damage: Vec::new(),
+            dates: Vec::new(),
+            too_old: None,
             health: InputHealth::default(),
             tap: None,
         };
@@ -304,6 +324,7 @@ impl Ingest {
             ingest,
             subtitles: Subtitles::default(),
             repackages: false,
+            hang_up: None,
             reports,
             source_keyframes,
             waker,
@@ -327,8 +348,9 @@ impl Ingest {
             match outcome {
                 Ok((part, damage)) => {
                     self.damage[index] = damage;
-                    if let Some(part) = part {
+                    if let Some(mut part) = part {
                         self.health.observe(&part);
+                        part.came = self.dates[index].of(part.came);
                         return Ok(Some(Input::Media(part)));
                     }
                 }
@@ -346,7 +368,10 @@ impl Ingest {
     /// by `part`. Call it with every part, or with none.
     pub fn source_keyframe(&mut self, part: &Part) -> Option<(Instant, Vec<u8>)> {
         match self.renditions {
-            Renditions::Ladder(_) => self.source_keyframes.try_recv().ok(),
+            Renditions::Ladder(_) => {
+                let (came, picture) = self.source_keyframes.try_recv().ok()?;
+                Some((self.dates[0].of(came), picture))
+            }
             _ if part.rendition == 0 => self.keyframes.push(part),
             _ => None,
         }
@@ -372,6 +397,17 @@ impl Ingest {
     /// Whether an encoder's timestamps have leapt ahead of our clock, or begun afresh, since the last call.
     pub fn take_leap(&self) -> bool {
         self.operator.take_leap()
+    }
+
+    /// How late the video of the latest live input comes, by its timestamps.
+    pub fn lag(&self) -> Option<TimeDelta> {
+        self.dates.iter().filter_map(Dates::lag).max()
+    }
+
+    /// Whether all that live inputs bring is too old to be sent to viewers.
+    pub fn is_too_old(&self) -> bool {
+        let least = self.dates.iter().filter_map(Dates::lag).min();
+        least.zip(self.too_old).is_some_and(|(lag, too_old)| lag >= too_old)
     }
 
     /// What has had to be left out.

@@ -15,6 +15,8 @@ const MAX_NOTICES: usize = 16;
 const REFUSAL_INTERVAL: TimeDelta = TimeDelta::secs(1);
 /// A warning stands for this long after its cause was last seen.
 const WARNING_LIFETIME: TimeDelta = TimeDelta::secs(30);
+/// An input that lags by this much leaves viewers little time for repairs. Fragments of 2 s stay under it.
+pub const WORRYING_LAG: TimeDelta = TimeDelta::secs(3);
 
 /// Clones share what has been said.
 #[derive(Clone, Default)]
@@ -58,6 +60,18 @@ impl Operator {
         let text = "Video waited too long for ffmpeg, so some seconds of it were dropped. \
             If this goes on, give the origin more processor, or make --ladder smaller.";
         self.warn("backlog_dropped", text.into());
+    }
+
+    /// Warns of an input's `lag`, if that is long enough to matter.
+    pub fn warn_of_lag(&self, lag: TimeDelta) {
+        if lag >= WORRYING_LAG {
+            let text = format!(
+                "Video came {:.0} s late from the encoder. What is too old to play is recorded and \
+                 skipped. Lower the encoder's bitrate, check its link and its processor, or restart it.",
+                lag.as_secs_f64()
+            );
+            self.warn("input_lag", text);
+        }
     }
 
     pub fn warn_of_restart(&self, cause: &str) {

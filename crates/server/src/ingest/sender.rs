@@ -9,7 +9,7 @@ use swarmcast_media::ts::Restamper;
 use swarmcast_media::{Container, Damage, InputError, InputReader, Part, TimedEvent, TsHandling};
 use swarmcast_proto::TimeDelta;
 
-use super::backlog::{Races, date_backlogs};
+use super::dating::{self, Dates, HangUp};
 use super::file::Recording;
 use super::operator::Operator;
 use super::source::{Source, TimestampedBytes};
@@ -48,7 +48,9 @@ pub struct IngestSender {
     pub waker: Waker,
     pub damage: Damage,
     pub restamper: Restamper,
-    pub races: Races,
+    pub dates: Dates,
+    /// `None` if its source cannot be hung up on, or the operator would rather keep it.
+    pub hang_up: Option<HangUp>,
     /// How often ffmpeg has failed since the last part was sent.
     pub failed_starts: u8,
     pub subtitles: Subtitles,
@@ -109,8 +111,8 @@ impl IngestSender {
 
     /// ffmpeg comes between for a ladder, and for codecs that only MPEG-TS can carry for us.
     pub fn read_live(&mut self, input: Box<dyn Source>, ts: TsHandling) -> Result<(), IngestError> {
-        let operator = self.operator.clone();
-        let mut input = date_backlogs(input, self.races.clone(), move || operator.note_leap());
+        let mut input =
+            dating::follow(input, self.dates.clone(), self.hang_up, self.operator.clone());
         let (mut replay, mut len) = (Vec::new(), 0);
         if self.ladder.is_empty() {
             let kept = input.by_ref().inspect(|read| {
@@ -249,7 +251,6 @@ impl IngestSender {
                     let run_began = *first_came.get_or_insert(part.came);
                     self.subtitles.add_to(&mut part, run_began);
                 }
-                part.came = self.races.date(part.came);
                 if !self.send(Ok(Some(part))) {
                     return Ok(());
                 }

@@ -147,6 +147,8 @@ impl Pipeline {
             has_ended: self.ingest.is_none(),
             read_bytes: self.read_bytes,
             damage: self.damage,
+            input_lag: self.ingest.as_ref().and_then(Ingest::lag),
+            is_too_old: self.ingest.as_ref().is_some_and(Ingest::is_too_old),
             input_warnings: self.ingest.iter().flat_map(Ingest::warnings).collect(),
             declared_rates: self.declared_rates,
             is_disk_slow: self.recorder.is_slow(),

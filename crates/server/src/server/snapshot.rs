@@ -51,6 +51,10 @@ pub struct PipelineSnapshot {
     pub read_bytes: u64,
     /// What was lost of them.
     pub damage: Damage,
+    /// How late live video comes, by its timestamps.
+    pub input_lag: Option<TimeDelta>,
+    /// It comes too late to be sent to viewers.
+    pub is_too_old: bool,
     /// What is wrong with the input.
     pub input_warnings: Vec<InputWarning>,
     /// By rendition.

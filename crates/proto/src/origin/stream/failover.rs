@@ -332,7 +332,12 @@ impl Failover {
         }
         // These take it to have come at once.
         if is_prompt {
-            self.has_leapt |= self.partners_clock.leaps(now, heartbeat.stamp as i64);
+            self.has_leapt |= self.partners_clock.read(now, heartbeat.stamp as i64);
+            // It came at once, so it is the partner's clock that has stood still.
+            if self.partners_clock.lag() > self.params.timeout {
+                self.partners_clock =
+                    OtherClock::lagging(now, heartbeat.stamp as i64, TimeDelta::ZERO);
+            }
             self.lag.on_heartbeat(now, heartbeat);
         }
         let latest =

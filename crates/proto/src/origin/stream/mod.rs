@@ -370,7 +370,8 @@ impl Stream {
         }
         let manifests = || self.seeders.iter().filter_map(|it| it.cache.newest());
         let newest = manifests().map(|it| it.time).max();
-        let is_within = |age| newest.is_some_and(|it| now - self.signer.clock_began - it < age);
+        let present = self.signer.input_date(now) - self.signer.clock_began;
+        let is_within = |age| newest.is_some_and(|it| present - it < age);
         // Keyframes are held for children, and all of those may be asking for a rendition that has gone.
         if !self.is_active() || !is_within(STOPPED_AFTER + self.params.seeding.keyframe_hold) {
             self.off_air = now;

@@ -1,107 +1,183 @@
-//! Noticing by another clock that our own has stood still, as a frozen virtual machine's does.
-//! See journals 590 and 741.
+//! Another machine's clock, set beside ours. See journal 1020.
+//!
+//! A reading cannot arrive before it is made. So the one that came soonest after its own time shows
+//! best how the two clocks stand, and every other is late by the difference.
 
 use crate::{Instant, TimeDelta};
 
-/// Delays on the way here vary by less than this.
-const LEAST_GAIN: TimeDelta = TimeDelta::secs(1);
-/// A clock that gains or loses more than this has been replaced.
-const MOST_GAIN: TimeDelta = TimeDelta::secs(30 * 86_400);
-/// The best lead is that of at least this many readings. An encoder holds back far fewer frames.
-const MEMORY: u32 = 1_024;
-/// A clock that gains over a third of each second is racing, once it has this much more than that.
-const RACE: TimeDelta = TimeDelta::millis(500);
-/// No one reading counts for more of a race than this.
+/// How much slower than ours the clock may run. It covers 29.97 frames a second stamped as 30.
+const DRIFT: f64 = 0.0015;
+/// None of a lag this long is put down to drift, or a backlog that never shrank would in the end pass for new.
+const BEYOND_DRIFT: TimeDelta = TimeDelta::secs(8);
+/// A healthy feed is this much late at times, with reordered frames and a muxer's buffer.
+const JITTER: TimeDelta = TimeDelta::millis(300);
+/// A reading has leapt if it comes this much sooner than seemed possible.
+const LEAP: TimeDelta = TimeDelta::secs(1);
+/// A clock that steps by more than this has been replaced.
+const LONGEST_STEP: TimeDelta = TimeDelta::secs(30 * 86_400);
+/// Readings that keep coming sooner than seemed possible are a backlog, once they have gained this much...
+const BACKLOG_GAIN: TimeDelta = TimeDelta::millis(500);
+/// ...beyond this share of the time...
+const FAST_CLOCK: f64 = 0.02;
+/// ...counting no more than this for any one of them...
 const LONGEST_STRIDE: TimeDelta = TimeDelta::millis(200);
-/// A writer may begin with a backlog of its own.
+/// ...and until they have gained nothing for this long. A thin link gains only between keyframes.
+const SETTLING: TimeDelta = TimeDelta::secs(2);
+/// An encoder may begin with what it made while it connected.
 const WARM_UP: TimeDelta = TimeDelta::secs(5);
 
-/// A clock elsewhere whose readings we get often, such as the encoder's or the other origin's.
-///
-/// A reading can only be late, so it is a new best lead over our clock that shows lost time. A
-/// return to an earlier one shows only that some readings were held up.
+/// A clock elsewhere whose readings we get often, such as an encoder's timestamps or the other
+/// origin's heartbeats. It dates each reading, and shows when our own clock may have stood still.
 #[derive(Default)]
 pub struct OtherClock(Option<Readings>);
 
 struct Readings {
-    /// When the first came, and what it was. Leads are counted from that.
-    first: (Instant, i64),
-    /// When the last came, and its lead.
-    last: (Instant, TimeDelta),
-    count: u32,
-    /// The best lead in the last [`MEMORY`] readings, and in those that make up the next.
-    best: [TimeDelta; 2],
-    /// What it has lately gained beyond a third of the time, up to [`RACE`].
-    haste: TimeDelta,
-    /// When a reading last came before that began, and the best lead then.
-    calm: (Instant, TimeDelta),
-    is_backlog: bool,
+    first_came: Instant,
+    /// The highest so far, in microseconds, and when it came.
+    latest: i64,
+    came: Instant,
+    /// The latest that it can have been made, by our clock.
+    made: Instant,
+    /// What the readings have lately gained on the best before them, and since when.
+    gain: TimeDelta,
+    gaining_since: Instant,
 }
 
 impl OtherClock {
-    /// Takes in a reading, in `micros` from any start. Returns whether it has leapt ahead of our
-    /// clock, or has just been found to race ahead of it.
-    pub fn leaps(&mut self, now: Instant, micros: i64) -> bool {
-        if let Some(readings) = &mut self.0 {
-            let (began, first) = readings.first;
-            let lead = micros.wrapping_sub(first).wrapping_sub((now - began).as_micros());
-            if lead.abs_diff(readings.last.1.as_micros()) < MOST_GAIN.as_micros() as u64 {
-                return readings.leaps(now, TimeDelta::micros(lead));
-            }
-        }
-        let (level, (count, best, haste)) = ((now, TimeDelta::ZERO), Default::default());
-        let first = (now, micros);
-        self.0 = Some(Readings {
-            first,
-            last: level,
-            count,
-            best,
-            haste,
-            calm: level,
-            is_backlog: false,
-        });
-        false
+    /// One whose first reading, in `micros` from any start, is known to have come late by `lag`.
+    pub fn lagging(now: Instant, micros: i64, lag: TimeDelta) -> Self {
+        Self(Some(Readings {
+            first_came: now,
+            latest: micros,
+            came: now,
+            made: now - lag,
+            gain: TimeDelta::ZERO,
+            gaining_since: now,
+        }))
     }
 
-    /// While it races ahead of our clock, the latest date that what comes may be given. That may be a
-    /// backlog of unknown age, from time that our clock has not counted.
+    /// Takes in a reading, in `micros` from any start. Returns whether it shows that our clock may
+    /// have stood still: it has leapt ahead, or has just been found to be part of a backlog.
+    pub fn read(&mut self, now: Instant, micros: i64) -> bool {
+        let is_same_clock = |it: &&mut Readings| {
+            micros.wrapping_sub(it.latest).unsigned_abs() < LONGEST_STEP.as_micros() as u64
+        };
+        let Some(readings) = self.0.as_mut().filter(is_same_clock) else {
+            *self = Self::lagging(now, micros, TimeDelta::ZERO);
+            return false;
+        };
+        micros.wrapping_sub(readings.latest) > 0 && readings.advance(now, micros)
+    }
+
+    /// How late the highest reading came.
+    pub fn lag(&self) -> TimeDelta {
+        self.0.as_ref().map_or(TimeDelta::ZERO, |it| it.came - it.made)
+    }
+
+    /// The latest date that the highest reading may be given. Within the jitter of a healthy feed,
+    /// this is after its arrival, which then dates it.
+    pub fn date(&self) -> Instant {
+        self.0.as_ref().map_or(Instant::NEVER, |it| it.made + JITTER)
+    }
+
+    /// While the readings keep gaining, nothing shows how old they are: our clock may have stood
+    /// still while they piled up. They must then be dated no later than this, when that began.
     pub fn backlog_date(&self) -> Option<Instant> {
-        self.0.as_ref().filter(|it| it.is_backlog).map(|it| it.calm.0)
+        self.0.as_ref().filter(|it| it.is_backlog()).map(|it| it.gaining_since)
     }
 }
 
 impl Readings {
-    fn leaps(&mut self, now: Instant, lead: TimeDelta) -> bool {
-        let (then, earlier) = std::mem::replace(&mut self.last, (now, lead));
-        let best = self.best[0].max(self.best[1]);
-        self.count = (self.count + 1) % MEMORY;
-        self.best = match self.count {
-            0 => [self.best[1], lead],
-            _ => [self.best[0], self.best[1].max(lead)],
-        };
-        let has_leapt = lead - best >= LEAST_GAIN;
-        let haste = self.haste + (lead - earlier).min(LONGEST_STRIDE) - (now - then) / 3;
-        self.haste = if has_leapt { TimeDelta::ZERO } else { haste.clamp(TimeDelta::ZERO, RACE) };
-        if self.haste == TimeDelta::ZERO {
-            (self.calm, self.is_backlog) = ((then, best.max(lead)), false);
-        } else if self.haste == RACE && !self.is_backlog {
-            let (calm, best) = self.calm;
-            self.is_backlog = lead - best >= RACE && calm - self.first.0 >= WARM_UP;
-            return self.is_backlog;
+    fn advance(&mut self, now: Instant, micros: i64) -> bool {
+        let step = TimeDelta::micros(micros.wrapping_sub(self.latest));
+        let drift = if self.came - self.made < BEYOND_DRIFT { DRIFT } else { 0.0 };
+        let expected = self.made + step + step.scaled(drift);
+        let (early_by, elapsed) = ((expected - now).max(TimeDelta::ZERO), now - self.came);
+        (self.latest, self.came, self.made) = (micros, now, expected.min(now));
+
+        let was_backlog = self.is_backlog();
+        let left = self.gain - elapsed.scaled(FAST_CLOCK);
+        let has_settled = left <= TimeDelta::ZERO || (left..=self.gain).contains(&BACKLOG_GAIN);
+        if has_settled {
+            self.gaining_since = now;
         }
-        has_leapt
+        let gain = if has_settled { TimeDelta::ZERO } else { left } + early_by.min(LONGEST_STRIDE);
+        let most = BACKLOG_GAIN + SETTLING.scaled(FAST_CLOCK);
+        self.gain = if (self.gain..=gain).contains(&BACKLOG_GAIN) { most } else { gain.min(most) };
+        early_by >= LEAP || (self.is_backlog() && !was_backlog)
+    }
+
+    fn is_backlog(&self) -> bool {
+        self.gain >= BACKLOG_GAIN && self.gaining_since - self.first_came >= WARM_UP
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixtures::at;
 
     /// Whether anything is reported of frames that are made and then arrive at these times, in ms.
     fn is_reported(frames: impl IntoIterator<Item = (i64, i64)>) -> bool {
         let mut clock = OtherClock::default();
-        let at = |ms| Instant::ZERO + TimeDelta::millis(ms);
-        frames.into_iter().any(|(made, came)| clock.leaps(at(came), made * 1_000))
+        frames.into_iter().any(|(made, came)| clock.read(at(came), made * 1_000))
+    }
+
+    /// Each frame's timestamp, arrival and date, in ms, in a stream of so many `seconds`.
+    fn dates(seconds: i64, arrival: impl Fn(i64) -> Option<i64>) -> Vec<(i64, i64, i64)> {
+        let mut clock = OtherClock::default();
+        let frames = (0..seconds * 1_000).step_by(40).filter_map(|stamp| {
+            let came = arrival(stamp)?;
+            clock.read(at(came), stamp * 1_000);
+            let date = clock.date().min(clock.backlog_date().unwrap_or(at(came)));
+            Some((stamp, came, (date - at(0)).as_millis()))
+        });
+        frames.collect()
+    }
+
+    /// The stream stalls for 20 s, and then comes at so many thousandths of real time.
+    fn after_a_stall(speed: i64) -> impl Fn(i64) -> Option<i64> {
+        move |made| match made {
+            ..2_000 => Some(made),
+            _ => Some(made.max(22_000 + (made - 2_000) * 1_000 / speed)),
+        }
+    }
+
+    fn is_dated_truly(dates: &[(i64, i64, i64)]) -> bool {
+        dates.iter().all(|&(made, _, date)| (made - 100..made + 400).contains(&date))
+    }
+
+    #[test]
+    fn a_backlog_is_dated_by_when_it_was_made_however_slowly_it_is_made_up() {
+        for speed in [1_002, 1_010, 1_050, 1_090, 1_250, 2_000, 10_000, 1_000_000] {
+            assert!(is_dated_truly(&dates(80, after_a_stall(speed))), "{speed}");
+        }
+    }
+
+    #[test]
+    fn a_writer_that_never_catches_up_is_never_believed() {
+        for speed in [1_000, 800] {
+            assert!(is_dated_truly(&dates(4 * 3_600, after_a_stall(speed))), "{speed}");
+        }
+    }
+
+    #[test]
+    fn a_link_that_is_too_thin_from_the_start_makes_nothing_new() {
+        assert!(is_dated_truly(&dates(600, |made| Some(made * 5 / 4))));
+    }
+
+    #[test]
+    fn a_healthy_feed_is_dated_by_its_arrival_all_day_though_its_clock_drifts() {
+        for ppm in [-1_200, -50, 0, 50, 1_200] {
+            let arrival = |stamp| Some(stamp + stamp * ppm / 1_000_000 + stamp * 7_919 % 997 % 35);
+            assert!(dates(86_400, arrival).iter().all(|&(_, came, date)| date == came), "{ppm}");
+        }
+    }
+
+    #[test]
+    fn what_follows_a_gap_that_the_timestamps_show_is_new() {
+        let dates = dates(80, |made| (!(2_000..22_000).contains(&made)).then_some(made));
+        assert!(dates.iter().all(|&(_, came, date)| date == came));
     }
 
     #[test]
@@ -120,5 +196,18 @@ mod tests {
         assert!(!is_reported(made().map(|it| (it, it / 6_000 * 6_000))), "in fragments");
         assert!(!is_reported(made().map(|it| (it, (it - 4_000).max(it / 100)))), "at its start");
         assert!(is_reported(made().map(|it| (it, it.min(9_000 + it / 100)))));
+    }
+
+    #[test]
+    fn a_feed_that_has_stopped_gaining_is_believed_again() {
+        let jitter = |stamp: i64| stamp * 7_919 % 997 % 20;
+        let arrival = |it: i64| Some(it.min(5_000 + it / 2).max(it - 6_000) + jitter(it));
+        for (_, came, date) in dates(60, arrival) {
+            match came {
+                11_000..16_000 => assert!(date < 10_100, "{came} is dated {date}"),
+                19_000.. => assert_eq!(date, came),
+                _ => {}
+            }
+        }
     }
 }

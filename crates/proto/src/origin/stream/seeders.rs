@@ -196,7 +196,7 @@ impl Seeders {
                 present_excess: signer.scene_rate(now, id).ratio(seeder.reported_price).max(1.0)
                     - 1.0,
                 copies_at_edge,
-                is_sending: newest.is_some_and(|ingested| now - ingested < IDLE_AFTER),
+                is_sending: newest.is_some_and(|it| signer.input_date(now) - it < IDLE_AFTER),
             };
             let bitrate = match seeder.mean_rate.get() {
                 _ if rate == Rate::ZERO => Rate::ZERO,

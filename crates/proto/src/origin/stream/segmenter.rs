@@ -42,6 +42,9 @@ pub(super) struct Segmenter {
     /// When our clock was last found to have lost time. A backlog of any length may follow under
     /// one earlier date, so no cut that is dated before this counts towards the rate.
     pub lost_time: Option<Instant>,
+    /// The latest date of the input, and how late the last two dates first came.
+    latest: Instant,
+    lags: [TimeDelta; 2],
     /// A keyframe has come, so there is somewhere to start playing.
     started: bool,
     /// See [`Manifest::small_mtu`](crate::Manifest::small_mtu).
@@ -59,6 +62,9 @@ impl Segmenter {
             self.close();
         }
         self.started |= keyframe;
+        if std::mem::replace(&mut self.latest, came) != came {
+            self.lags = [self.lags[1], (now - came).max(TimeDelta::ZERO)];
+        }
 
         while self.started && !packets.is_empty() {
             let keyframe = std::mem::take(&mut keyframe);
@@ -81,6 +87,11 @@ impl Segmenter {
                 self.close();
             }
         }
+    }
+
+    /// How far the input's dates run behind our clock. A backlog under one date does not count.
+    pub fn lag(&self) -> TimeDelta {
+        self.lags[0].min(self.lags[1])
     }
 
     /// What comes next is in place of a keyframe.
@@ -155,6 +166,7 @@ impl Segmenter {
     }
 
     fn rate_over(&self, now: Instant, window: TimeDelta) -> Rate {
+        let now = now - self.lag();
         // A backlog is dated from when it began to wait, and is no busy scene.
         let end = self.open.as_ref().map_or(now, |open| open.began.max(now - GENERATION_TIME * 2));
         let scene = self.recent.iter().filter(|&&(began, _)| end - began <= window);

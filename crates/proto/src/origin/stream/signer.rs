@@ -59,7 +59,7 @@ pub(super) struct Signer {
     pub has_lost_time: bool,
     /// When another clock last showed that it may have.
     pub leapt: Instant,
-    /// The latest date of any input.
+    /// When input last arrived. A feed that lags is dated earlier than that.
     pub last_input: Instant,
     max_delay: TimeDelta,
     /// It signs nothing, and keeps the last few seconds of input in case it must take over.
@@ -146,8 +146,8 @@ impl Signer {
         if self.ended.is_some() {
             return;
         }
-        self.input(rendition);
-        self.last_input = self.last_input.max(came);
+        let arrived = now.min(came + self.input(rendition).segmenter.lag());
+        self.last_input = self.last_input.max(arrived);
         if std::mem::take(&mut self.has_lost_time) {
             self.leapt = now;
             self.inputs.iter_mut().for_each(|it| it.segmenter.lost_time = Some(now));
@@ -177,6 +177,14 @@ impl Signer {
     pub fn true_since(&self, now: Instant) -> Option<Instant> {
         let leapt = if self.has_lost_time { now } else { self.leapt };
         (now < leapt + self.max_delay).then_some(leapt)
+    }
+
+    /// The date that input would have if it came `now`. A feed that lags has not stopped, unless it is
+    /// too late to be sent.
+    pub fn input_date(&self, now: Instant) -> Instant {
+        let lags = self.inputs.iter().map(|it| it.segmenter.lag());
+        let too_late = self.max_delay.scaled(self.params.stale_age);
+        now - lags.filter(|&it| it < too_late).max().unwrap_or_default()
     }
 
     /// The oldest generation that the log is busy with.
@@ -240,7 +248,8 @@ impl Signer {
     }
 
     fn sign_segments(&mut self, now: Instant) {
-        let until = if self.is_passive { now - KEPT_INPUT } else { Instant::NEVER };
+        let until =
+            if self.is_passive { self.input_date(now) - KEPT_INPUT } else { Instant::NEVER };
         for index in 0..self.inputs.len() {
             while let Some(segment) = self.inputs[index].segmenter.pop_before(until) {
                 // A passive origin's tracker admits viewers too, so it must know the stream as well.

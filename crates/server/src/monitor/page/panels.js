@@ -218,7 +218,10 @@ export const panels = [
     format: rate,
     least: 4e5,
     aside: (it) =>
-      it.input_faults_total ? `damaged in ${several(it.input_faults_total, "place")}` : "no damage",
+      (it.input_lag_seconds == null ? "" : `${seconds(it.input_lag_seconds)} late, `) +
+      (it.input_faults_total
+        ? `damaged in ${several(it.input_faults_total, "place")}`
+        : "no damage"),
     lines: [
       { name: "From the encoder", colour: "violet", read: (it) => bits(it.input_bytes_per_second) },
       {

@@ -1,0 +1,105 @@
+//! When to hang up on an encoder that is too far behind. See journal 1020.
+//!
+//! It then connects again and sends the present, but the backlog that it held is never recorded.
+
+use swarmcast_proto::{Instant, Params, TimeDelta};
+
+/// Nothing must have been playable for this long. It is judged again after each such period.
+const PATIENCE: TimeDelta = TimeDelta::secs(10);
+/// It is kept if at that pace it will be playable within this long.
+const CATCH_UP_TIME: TimeDelta = TimeDelta::secs(60);
+/// Its pace is taken over no less than this, since the lag also rises and falls with each keyframe.
+const SHORTEST_SPAN: TimeDelta = TimeDelta::secs(2);
+/// Input that has waited this long for us says nothing of how fast the encoder can send.
+const OWN_STALL: TimeDelta = TimeDelta::secs(1);
+
+/// Watches one connection.
+#[derive(Clone, Copy)]
+pub struct HangUp {
+    /// Video that lags by this much is not sent to viewers.
+    too_old: TimeDelta,
+    /// While nothing is playable: its lag as this period began, and its worst since.
+    watched: Option<[Sample; 2]>,
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    taken: Instant,
+    lag: TimeDelta,
+}
+
+/// The lag from which an origin that signs this `max_delay` sends viewers nothing.
+pub fn too_old(max_delay: TimeDelta) -> TimeDelta {
+    max_delay.scaled(Params::DEFAULT.seeding.stale_age)
+}
+
+impl HangUp {
+    pub fn new(max_delay: TimeDelta) -> Self {
+        Self { too_old: too_old(max_delay), watched: None }
+    }
+
+    /// Takes in the `lag` of input that is read `now`, and `came` no earlier than that.
+    pub fn is_due(&mut self, now: Instant, came: Instant, lag: TimeDelta) -> bool {
+        if lag < self.too_old || now - came > OWN_STALL {
+            self.watched = None;
+            return false;
+        }
+        let sample = Sample { taken: now, lag };
+        let [first, worst] = self.watched.get_or_insert([sample; 2]);
+        if lag > worst.lag {
+            *worst = sample;
+        }
+        if now - first.taken < PATIENCE {
+            return false;
+        }
+        // A link that has recovered within the period is judged by its pace since then.
+        let span = (now - worst.taken).max(SHORTEST_SPAN);
+        let gain = (worst.lag - lag).scaled(CATCH_UP_TIME.as_secs_f64() / span.as_secs_f64());
+        self.watched = Some([sample; 2]);
+        lag - gain >= self.too_old
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After how many seconds an encoder is hung up on, if `lag_ms` gives its lag at each millisecond,
+    /// and all of its input waits `waited_ms` for us.
+    fn hung_up(waited_ms: i64, lag_ms: impl Fn(i64) -> i64) -> Option<i64> {
+        let mut hang_up = HangUp::new(TimeDelta::secs(8));
+        let at = |ms| Instant::ZERO + TimeDelta::millis(ms);
+        let is_due =
+            |&ms: &i64| hang_up.is_due(at(ms), at(ms - waited_ms), TimeDelta::millis(lag_ms(ms)));
+        (0..300_000).step_by(40).find(is_due).map(|ms| ms / 1_000)
+    }
+
+    #[test]
+    fn an_encoder_that_stays_too_far_behind_is_hung_up_on_after_ten_seconds() {
+        assert_eq!(hung_up(0, |_| 12_000), Some(10));
+        assert_eq!(hung_up(0, |ms| ms / 5), Some(42));
+    }
+
+    #[test]
+    fn one_that_will_be_playable_within_a_minute_is_kept_for_as_long_as_that_holds() {
+        assert_eq!(hung_up(0, |ms| 20_000 - ms / 5), None);
+        assert_eq!(hung_up(0, |ms| 20_000 - ms / 6), Some(10));
+        assert_eq!(hung_up(0, |ms| 20_000 - ms.min(20_000) / 5), Some(30));
+    }
+
+    #[test]
+    fn one_whose_link_has_only_just_recovered_is_kept() {
+        assert_eq!(hung_up(0, |ms| ms.min(15_000 - (ms - 15_000) / 2)), None);
+    }
+
+    #[test]
+    fn one_of_which_anything_is_playable_is_kept() {
+        assert_eq!(hung_up(0, |_| 5_000), None);
+        assert_eq!(hung_up(0, |ms| if ms % 9_000 == 0 { 5_000 } else { 12_000 }), None);
+    }
+
+    #[test]
+    fn one_that_we_are_too_slow_to_read_is_kept() {
+        assert_eq!(hung_up(2_000, |ms| ms), None);
+    }
+}

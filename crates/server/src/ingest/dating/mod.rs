@@ -1,0 +1,246 @@
+//! Dates live input by its timestamps, so that video which was held up on its way is never taken
+//! for new. See journal 1020.
+//!
+//! Bytes keep their time of arrival through ffmpeg and the packager, whose queues drop what has waited
+//! too long for *them*. Only on its way to the origin is that exchanged for a date, in [`Dates`].
+
+mod hang_up;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use swarmcast_media::{MediaTime, Piece, Splitter};
+use swarmcast_proto::{Instant, OtherClock, TimeDelta};
+
+pub use self::hang_up::{HangUp, too_old};
+use super::operator::Operator;
+use super::source::Source;
+use crate::clock;
+
+/// What came this long ago is too old to play, whatever its date.
+const KEPT: TimeDelta = TimeDelta::secs(30);
+/// Pictures that are further apart than this are slides, of which an encoder may write several at once.
+const LONGEST_FRAME: TimeDelta = TimeDelta::millis(300);
+
+/// The dates of one input's recent reads. Clones share them.
+#[derive(Clone, Default)]
+pub struct Dates(Arc<Mutex<Table>>);
+
+#[derive(Default)]
+struct Table {
+    by_timestamps: Entries,
+    /// Reads that came together are told apart by a microsecond each, and must still get one date.
+    by_arrival: Entries,
+    lag: Option<TimeDelta>,
+}
+
+/// In the order of their arrival.
+#[derive(Default)]
+struct Entries(VecDeque<Entry>);
+
+/// What `came` then or later, up to the next entry, may be dated no later than `date`.
+#[derive(Clone, Copy)]
+struct Entry {
+    came: Instant,
+    date: Instant,
+}
+
+impl Dates {
+    /// The date for what `came` then.
+    pub fn of(&self, came: Instant) -> Instant {
+        let table = self.0.lock();
+        table.by_timestamps.date(came).min(table.by_arrival.date(came))
+    }
+
+    /// How late the latest input came, by its timestamps, while a live source is connected.
+    pub fn lag(&self) -> Option<TimeDelta> {
+        self.0.lock().lag
+    }
+
+    fn note(&self, entry: Entry) {
+        self.0.lock().by_timestamps.push(entry);
+    }
+}
+
+impl Entries {
+    fn date(&self, came: Instant) -> Instant {
+        let nth = self.0.partition_point(|it| it.came <= came).saturating_sub(1);
+        self.0.get(nth).map_or(came, |it| it.date.min(came))
+    }
+
+    fn push_if_new(&mut self, entry: Entry) {
+        if self.0.back().is_none_or(|last| last.date != entry.date) {
+            self.push(entry);
+        }
+    }
+
+    /// The first date that a read is given stands.
+    fn push(&mut self, entry: Entry) {
+        let entries = &mut self.0;
+        if entries.back().is_none_or(|last| last.came < entry.came) {
+            entries.push_back(entry);
+        }
+        while entries.get(1).is_some_and(|it| entry.came - it.came > KEPT) {
+            entries.pop_front();
+        }
+    }
+}
+
+/// One connection's or pipe's `input`, whose `dates` are noted as it is read. It ends early if
+/// `hang_up` says so.
+pub fn follow(
+    input: impl Source,
+    dates: Dates,
+    mut hang_up: Option<HangUp>,
+    operator: Operator,
+) -> impl Source {
+    let (mut input, mut dater) = (Some(input), Dater::new(dates, hang_up.is_some()));
+    std::iter::from_fn(move || {
+        Some(input.as_mut()?.next()?.map(|(came, bytes)| {
+            let now = clock::now();
+            let came = dater.read(now, came, &bytes);
+            if std::mem::take(&mut dater.has_leapt) {
+                operator.note_leap();
+            }
+            operator.warn_of_lag(dater.lag);
+            if hang_up.as_mut().is_some_and(|it| it.is_due(now, came, dater.lag)) {
+                operator.notify(format!(
+                    "Hung up on the encoder, which was {:.0} s behind and not catching up, so that it \
+                     can return at the present. --keep-late-encoder turns that off.",
+                    dater.lag.as_secs_f64()
+                ));
+                input = None;
+            }
+            (came, bytes)
+        }))
+    })
+}
+
+/// Follows the timestamps of one connection or pipe.
+struct Dater {
+    dates: Dates,
+    /// `None` once the input has proved unreadable. Whoever reads on reports that.
+    splitter: Option<Splitter>,
+    /// A lag outlasts timestamps that begin again. Where we cannot hang up, that is its only cure.
+    keeps_lag: bool,
+    picture: Option<Track>,
+    /// Sound dates the input while the picture is still. Each track may jump at its own moment.
+    sounds: BTreeMap<u32, Track>,
+    last_came: Option<Instant>,
+    /// The latest date that any timestamp has given.
+    latest: Instant,
+    lag: TimeDelta,
+    /// The timestamps have shown that our clock may have stood still.
+    has_leapt: bool,
+}
+
+impl Dater {
+    fn new(dates: Dates, keeps_lag: bool) -> Self {
+        let (splitter, latest) = (Some(Splitter::default()), Instant::LONG_AGO);
+        let (picture, sounds, last_came, lag, has_leapt) = Default::default();
+        Self { dates, splitter, keeps_lag, picture, sounds, last_came, latest, lag, has_leapt }
+    }
+
+    /// Takes in bytes that are read `now`, and `came` no earlier than that. Returns a time of arrival
+    /// that no other read has, by which [`Dates`] knows them.
+    fn read(&mut self, now: Instant, came: Instant, bytes: &[u8]) -> Instant {
+        let date = came;
+        let came = self.last_came.map_or(came, |last| came.max(last + TimeDelta::micros(1)));
+        self.dates.0.lock().by_arrival.push_if_new(Entry { came, date });
+        let is_first = self.last_came.replace(came).is_none();
+        let split = self.split(came, bytes);
+        if is_first || split.is_none() {
+            self.dates.note(Entry { came, date: Instant::NEVER });
+        }
+        let (pieces, sounds) = split.unwrap_or_default();
+        pieces.iter().for_each(|piece| self.on_pictures(now, piece));
+        let heard = sounds.into_iter().filter_map(|(id, time)| self.on_sound(now, id, time)).max();
+        if let Some((first, (date, lag))) = pieces.first().zip(heard)
+            && pieces.iter().all(|it| it.frames.is_empty())
+        {
+            self.note(first.came, date, lag);
+        }
+        came
+    }
+
+    /// The pieces that `bytes` complete, and how far each track of sound has got.
+    fn split(&mut self, came: Instant, bytes: &[u8]) -> Option<(Vec<Piece>, SoundTimes)> {
+        let mut splitter = self.splitter.take()?;
+        let pieces = splitter.push(came, bytes).ok()?;
+        // It would keep them for as long as the encoder stays.
+        splitter.take_events();
+        Some((pieces, self.splitter.insert(splitter).sound_times()))
+    }
+
+    fn on_pictures(&mut self, now: Instant, piece: &Piece) {
+        for (nth, &time) in piece.frames.iter().enumerate() {
+            // Reordered frames also go back, but are no discontinuity.
+            let has_restarted =
+                |it: &mut Track| piece.is_discontinuity && time.ticks_after(it.latest) < 0;
+            if self.picture.take_if(has_restarted).is_some() && !self.keeps_lag {
+                (self.lag, self.sounds) = Default::default();
+            }
+            let track = self.picture.get_or_insert_with(|| Track::new(now, time, self.lag));
+            let is_moving = track.last_step.is_some_and(|it| it < LONGEST_FRAME);
+            self.has_leapt |= track.advance(now, time) == Some(true) && is_moving;
+            let (date, lag) = (track.clock.date(), track.clock.lag());
+            if nth == 0 {
+                self.note(piece.came, date, lag);
+            }
+        }
+    }
+
+    /// The date and the lag of a track of sound, if it has advanced.
+    fn on_sound(&mut self, now: Instant, id: u32, time: MediaTime) -> Option<(Instant, TimeDelta)> {
+        let Some(track) = self.sounds.get_mut(&id).filter(|it| time.ticks_after(it.latest) >= 0)
+        else {
+            self.sounds.insert(id, Track::new(now, time, self.lag));
+            return Some((self.sounds[&id].clock.date(), self.lag));
+        };
+        track.advance(now, time).map(|_| (track.clock.date(), track.clock.lag()))
+    }
+
+    fn note(&mut self, came: Instant, date: Instant, lag: TimeDelta) {
+        if date >= self.latest {
+            (self.latest, self.lag) = (date, lag);
+        }
+        let backlog = self.picture.as_ref().and_then(|it| it.clock.backlog_date());
+        self.dates.note(Entry { came, date: self.latest.min(backlog.unwrap_or(Instant::NEVER)) });
+        self.dates.0.lock().lag = Some(self.lag);
+    }
+}
+
+impl Drop for Dater {
+    fn drop(&mut self) {
+        self.dates.0.lock().lag = None;
+    }
+}
+
+type SoundTimes = Vec<(u32, MediaTime)>;
+
+/// One track's timestamps, which wrap, on a clock that does not.
+struct Track {
+    clock: OtherClock,
+    latest: MediaTime,
+    /// From the first to the latest, at 90 kHz.
+    ticks: i64,
+    last_step: Option<TimeDelta>,
+}
+
+impl Track {
+    fn new(now: Instant, first: MediaTime, lag: TimeDelta) -> Self {
+        Self { clock: OtherClock::lagging(now, 0, lag), latest: first, ticks: 0, last_step: None }
+    }
+
+    /// If `time` is the latest so far, returns what [`OtherClock::read`] makes of it.
+    fn advance(&mut self, now: Instant, time: MediaTime) -> Option<bool> {
+        let micros = |ticks: i64| ticks.wrapping_mul(100) / 9;
+        let step = Some(time.ticks_after(self.latest)).filter(|&it| it > 0)?;
+        (self.latest, self.ticks) = (time, self.ticks.wrapping_add(step));
+        self.last_step = Some(TimeDelta::micros(micros(step)));
+        Some(self.clock.read(now, micros(self.ticks)))
+    }
+}
