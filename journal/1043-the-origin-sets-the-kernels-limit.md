@@ -19,7 +19,7 @@ An origin that cannot set it warns after 3 s, and says so in `/status`, so that 
 | 0.4.0 | 1,795 | 102.1% | 1 of 12 |
 | Now | 205 | 95.2% | 0 of 12 |
 
-**What it costs.** One idle process. During a flood, honest callers' handshakes share the limit with it, as they did under systemd.
+**What it costs.** One idle process, which two rigs would have taken for the origin's ffmpeg. If it is killed, the limit goes and the origin warns. During a flood, honest callers' handshakes share the limit with it, as they did under systemd.
 Tests run with privilege in their namespaces, so the audit's floods now meet the limit too, and say less about an origin that has none.
 
 **What is left.** A tracker that is started by hand neither sets a limit nor warns.

@@ -14,4 +14,6 @@ With the origin run only every 0.28, 0.48 or 1 s, and the edge slowed with it, t
 
 **What is left.** Until its first answer from the starved origin, a viewer still counts the wait for it against its line. And an origin whose uplink is full, or whose socket overflows while its timers keep time, does not set the bit.
 
+The audit's `ailing` broadcast could not confirm the fix, at a load of over 180 on 32 cores. Its offices decoded 98.0% and were never told that their lines were slow, against 95.0% with 0.4.0, but many other checks missed in both runs. So its mark stays.
+
 **The test** is `a_viewer_is_not_told_that_its_line_is_slow_while_the_origin_is_starved`.

@@ -37,7 +37,7 @@ def pair(name, *options, host="127.0.0.1"):
 
 def signal_ffmpeg(show, *signals):
     """Sends the origin's ffmpeg these signals, 6 s apart, for as long as it lives."""
-    children = sp.run(["ps", "-o", "pid=", "--ppid", str(show.origin.pid)], capture_output=True, check=True)
+    children = sp.run(["pgrep", "-P", str(show.origin.pid), "ffmpeg"], capture_output=True, check=True)
     handle = os.pidfd_open(int(children.stdout.split()[0]))
     for number in signals:
         try:

@@ -184,7 +184,7 @@ def encoders(binary, seed):
     publish = lambda secret: s.spawn(a, "encoder", f"ffmpeg -v error -re -i {WORK}/clip.ts -c copy -f mpegts srt://127.0.0.1:9000?passphrase={secret}".split())
     viewer, reads = s.spawn(home, "viewer", [s.binary, "watch", f"{WORK}/a/link", "--no-port-mapping", "--quality", "lowest", "--output", "-"], stdout=sp.PIPE), []
     s.listen(viewer.process.stdout, lambda data, at: data and reads.append(at))
-    transcoders = lambda: sh(f"cat /proc/{origin.process.pid}/task/*/children").split()
+    transcoders = lambda: sh(f"pgrep -P {origin.process.pid} ffmpeg || true").split()
     stranger = publish("not-the-passphrase")
     time.sleep(6)
     was_refused, encoder = not reads and stranger.process.poll(), publish(key)
