@@ -27,8 +27,8 @@ def show(name, jumps):
     def run():
         s = Show(name, "udp", "--ladder", "300kbit", watch=None)
         s.send_udp(packets)
-        got, sent = len(times(s.stop(8).export(), "a:0")), frames_on(0x101, packets)
-        print(f"{name}: {got} of {sent} frames of sound were recorded")
+        got, sent = len(times(s.stop(8).sent(), "a:0")), frames_on(0x101, packets)
+        print(f"{name}: {got} of {sent} frames of sound were sent on")
         return sent - got
     return run
 

@@ -1,8 +1,8 @@
 //! The containers that an encoder sends, and that a viewer takes apart.
 
 use swarmcast_media::{
-    Assembler, Container, Format, FrameSizeReader, InputHealth, InputReader, Remuxer, Splitter,
-    TsHandling,
+    Assembler, Container, EnhancedFlv, Format, FrameSizeReader, InputHealth, InputReader, Remuxer,
+    Splitter, TsHandling,
 };
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -10,9 +10,12 @@ use swarmcast_proto::{Instant, TimeDelta};
 /// The first byte chooses how much is read at a time.
 pub fn input(input: &[u8]) {
     let Some((&step, stream)) = input.split_first() else { return };
-    let mut splitter = Splitter::default();
-    let _ = splitter.push(Instant::ZERO, stream).and_then(|_| splitter.finish());
+    for mut splitter in [Splitter::default(), Splitter::for_decoder()] {
+        let _ = splitter.push(Instant::ZERO, stream).and_then(|_| splitter.finish());
+    }
+    EnhancedFlv::default().push(Instant::ZERO, stream.into());
     let (mut reader, mut health) = (InputReader::new(TsHandling::Package), InputHealth::default());
+    reader.keep_sound_in_step();
     let (mut now, mut remuxer) = (Instant::ZERO, Remuxer::default());
     let mut sizes = FrameSizeReader::default();
     for bytes in stream.chunks(1 + usize::from(step).pow(2) / 16).map(Some).chain([None]) {

@@ -38,6 +38,33 @@ impl Config {
         SAMPLE_RATES[usize::from(self.rate_index)]
     }
 
+    /// A raw frame of silence: each element that its layout calls for, with no band in any channel.
+    pub fn silent_frame(&self) -> Vec<u8> {
+        // Each element's type, and how many bits follow that. All of those are zero but for its number.
+        const SINGLE: (u8, usize) = (0, 26);
+        const PAIR: (u8, usize) = (1, 49);
+        const LOW_FREQUENCY: (u8, usize) = (3, 26);
+        const END: (u8, usize) = (7, 0);
+        let elements: &[_] = match self.channels {
+            1 => &[SINGLE, END],
+            2 => &[PAIR, END],
+            3 => &[SINGLE, PAIR, END],
+            4 => &[SINGLE, PAIR, SINGLE, END],
+            5 => &[SINGLE, PAIR, PAIR, END],
+            6 => &[SINGLE, PAIR, PAIR, LOW_FREQUENCY, END],
+            _ => &[SINGLE, PAIR, PAIR, PAIR, LOW_FREQUENCY, END],
+        };
+        let mut bits = Vec::new();
+        for (nth, element @ &(kind, len)) in elements.iter().enumerate() {
+            let number = elements[..nth].iter().filter(|&it| it == element).count() as u8;
+            let end = bits.len() + 3 + len;
+            bits.extend((0..7).rev().map(|shift| (kind << 4 | number) >> shift & 1));
+            bits.resize(end, 0);
+        }
+        bits.resize(bits.len().next_multiple_of(8), 0);
+        bits.chunks(8).map(|byte| byte.iter().fold(0, |high, bit| high << 1 | bit)).collect()
+    }
+
     /// A raw frame with its ADTS header, unless it is too long for one.
     pub fn adts(&self, frame: &[u8]) -> Option<Vec<u8>> {
         let len = Some(ADTS_HEADER_BYTES + frame.len()).filter(|&len| len <= MAX_ADTS_BYTES)?;

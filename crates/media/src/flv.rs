@@ -9,6 +9,7 @@ use crate::{aac, h264};
 pub const SIGNATURE: &[u8] = b"FLV\x01";
 /// The file's header, which announces picture and sound, and the length of the tag before the first.
 pub const HEADER: &[u8] = b"FLV\x01\x05\0\0\0\x09\0\0\0\0";
+const TAG_HEADER_BYTES: usize = 11;
 const AUDIO_TAG: u64 = 8;
 const VIDEO_TAG: u64 = 9;
 const SCRIPT_TAG: u64 = 18;
@@ -19,6 +20,7 @@ const LEGACY_AAC: u8 = 10;
 const ENHANCED_AUDIO: u8 = 9;
 const ENHANCED_VIDEO: u8 = 0x80;
 const KEYFRAME: u8 = 1;
+const INTER_FRAME: u8 = 2;
 const COMMAND_FRAME: u8 = 5;
 
 /// The types of packet. The first two are the same in legacy tags.
@@ -71,6 +73,11 @@ impl Default for Framer {
 }
 
 impl Framer {
+    /// When the tag that is not yet whole began to come, if one has.
+    pub fn pending_since(&self) -> Option<Instant> {
+        (!self.pending.is_empty()).then_some(self.pending_since)
+    }
+
     pub fn push(&mut self, came: Instant, bytes: &[u8], mut on_tag: impl FnMut(Tag)) {
         let (header, bytes) = bytes.split_at(bytes.len().min(self.header_left));
         self.header_left -= header.len();
@@ -106,7 +113,63 @@ fn take_tag<'a>(input: &mut &'a [u8]) -> Option<(u64, i64, &'a [u8])> {
     Some((kind?, (time_high? << 24 | time_low?) as i64, body))
 }
 
-impl Tag<'_> {
+/// Adds `ticks` to the timestamp of each of these whole tags.
+pub fn shift_timestamps(mut tags: &mut [u8], ticks: i64) {
+    while let Some((_, time_ms, body)) = take_tag(&mut &*tags) {
+        let len = TAG_HEADER_BYTES + body.len() + 4;
+        tags[4..8].copy_from_slice(&time_field(millis(time_ms) + ticks));
+        tags = &mut tags[len..];
+    }
+}
+
+/// A tag for a sample of H.264 that is not a keyframe.
+pub fn h264_tag(dts: i64, sample: &[u8]) -> Vec<u8> {
+    let body = [&[INTER_FRAME << 4 | LEGACY_AVC, CODED_FRAMES, 0, 0, 0], sample].concat();
+    let kind_and_len = ((VIDEO_TAG as u32) << 24 | body.len() as u32).to_be_bytes();
+    let whole_len = ((TAG_HEADER_BYTES + body.len()) as u32).to_be_bytes();
+    [&kind_and_len[..], &time_field(dts), &[0; 3], &body, &whole_len].concat()
+}
+
+/// Milliseconds, with their highest byte last.
+fn time_field(ticks: i64) -> [u8; 4] {
+    ((ticks / millis(1)) as u32).rotate_left(8).to_be_bytes()
+}
+
+/// A sequence header or a frame.
+pub struct Coded<'a> {
+    /// As Enhanced RTMP names it. `None` for a legacy codec other than H.264, H.265 and AAC.
+    pub codec: Option<[u8; 4]>,
+    /// FLV as it was first specified has no such tag, so older demuxers cannot read it.
+    pub is_extension: bool,
+    pub data: &'a [u8],
+}
+
+impl<'a> Tag<'a> {
+    /// For a tag whose [role](Self::role) is a sequence header or a frame.
+    pub fn coded(self) -> Option<Coded<'a>> {
+        let (&first, mut data) = self.body.split_first()?;
+        let (codec, is_extension, header_len) = match (self.is_video(), first >> 4, first & 15) {
+            (true, _, packet_type) if first & ENHANCED_VIDEO != 0 => {
+                let has_offset = skip_modifiers(packet_type, &mut data)? == CODED_FRAMES;
+                let codec = data.first_chunk()?;
+                (
+                    Some(*codec),
+                    true,
+                    if has_offset && matches!(codec, b"avc1" | b"hvc1") { 7 } else { 4 },
+                )
+            }
+            (true, _, LEGACY_AVC) => (Some(*b"avc1"), false, 4),
+            (true, _, LEGACY_HEVC) => (Some(*b"hvc1"), true, 4),
+            (false, LEGACY_AAC, _) => (Some(*b"mp4a"), false, 1),
+            (false, ENHANCED_AUDIO, SEQUENCE_START | CODED_FRAMES) => {
+                (Some(*data.first_chunk()?), true, 4)
+            }
+            (false, ENHANCED_AUDIO, _) => return None,
+            _ => (None, false, 0),
+        };
+        Some(Coded { codec, is_extension, data: data.get(header_len..)? })
+    }
+
     pub fn is_video(self) -> bool {
         self.kind == VIDEO_TAG
     }

@@ -6,7 +6,7 @@
 use swarmcast_proto::Instant;
 
 use crate::mp4::{Chunk, Init};
-use crate::ts::Packet;
+use crate::ts::{MapFinder, Packet};
 use crate::{Container, Part};
 
 /// This much of a picture stands for it. It has come before the keyframe's first generation is full.
@@ -26,10 +26,10 @@ impl KeyframeReader {
             self.open = None;
             return first_sample(&part.bytes).map(|picture| (part.came, picture));
         }
-        let (mut ended, mut leading) = (None, None);
+        let (mut ended, mut leading, mut maps) = (None, None, MapFinder::default());
         for packet in part.bytes.as_chunks().0.iter().map(Packet) {
             if part.keyframe {
-                leading = leading.or(packet.leading_pid().map(Some));
+                leading = leading.or_else(|| maps.push(packet)?.leading_pid().map(Some));
             }
             match &mut self.open {
                 Some((pid, ..)) if *pid != packet.pid() => {}

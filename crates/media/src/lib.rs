@@ -15,21 +15,26 @@ mod aac;
 mod assembler;
 mod bytes;
 mod captions;
+mod enhanced_flv;
 mod event;
 mod exporter;
 mod flv;
 mod frame;
 mod frame_sizes;
 mod h264;
+mod h265;
 mod header_keeper;
 mod health;
 mod input;
 mod input_exporter;
+mod jumps;
 mod keyframes;
 mod mp4;
 pub mod objects;
 mod packager;
 mod remuxer;
+mod shape;
+mod sound_clock;
 mod splitter;
 #[cfg(test)]
 mod tests;
@@ -37,6 +42,7 @@ pub mod ts;
 
 pub use assembler::{Assembler, Segment};
 pub use captions::CaptionPair;
+pub use enhanced_flv::{EnhancedCodec, EnhancedFlv};
 pub use event::TimedEvent;
 pub use exporter::{Exported, Exporter};
 pub use frame_sizes::FrameSizeReader;
@@ -50,6 +56,7 @@ pub use mp4::{
     boxes::take_header as take_box_header, is_fragmented_mp4, picture_height, sound_tracks,
 };
 pub use remuxer::{Format, Output, Remuxer};
+pub use shape::PictureShape;
 pub use splitter::{MediaTime, Piece, Splitter};
 
 /// What a stream is carried in.

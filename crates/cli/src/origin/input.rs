@@ -130,10 +130,15 @@ fn parse_source(text: &str) -> Result<Source, &'static str> {
             );
         }
     };
+    if rest.split(['?', '&']).any(|it| matches!(it, "mode=caller" | "mode=rendezvous")) {
+        return Err("the origin only listens, and cannot call an encoder; pipe the feed in with: \
+            ffmpeg -i URL -map 0 -c copy -f mpegts -");
+    }
     // Encoders are told to publish to /live, so that may be written here too.
     let address = rest.trim_end_matches('/').trim_end_matches("/live").parse();
     address.map(|address| Source::Encoder(scheme, address)).map_err(|_| {
-        "write only where to listen, such as srt://0.0.0.0:9000, and set a key with --input-key"
+        "write only where to listen, such as srt://0.0.0.0:9000, and set a key with --input-key; \
+         to call another machine, pipe its feed in from ffmpeg"
     })
 }
 

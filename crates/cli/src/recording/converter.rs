@@ -6,12 +6,16 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
+use swarmcast_media::EnhancedFlv;
+use swarmcast_proto::Instant;
+
 const COPY: &str = "-v warning -i pipe:0 -map 0:V:0? -map 0:a? -c copy -f mpegts pipe:1";
 /// ffmpeg only warns of a codec that MPEG-TS has no type for, though no player will find that track.
 const UNPLAYABLE: &str = "muxed as a private data stream";
 
 /// One ffmpeg, which is stopped when this is dropped.
 pub struct Converter {
+    enhanced: EnhancedFlv,
     ffmpeg: Child,
     warnings: File,
     reads: Receiver<Vec<u8>>,
@@ -35,16 +39,20 @@ impl Converter {
                 }
             }
         });
-        Ok(Self { ffmpeg, warnings, reads })
+        Ok(Self { enhanced: EnhancedFlv::default(), ffmpeg, warnings, reads })
     }
 
     /// Returns what has come out so far. `None` ends the input, and waits for the rest.
     pub fn push(&mut self, bytes: Option<&[u8]>) -> io::Result<Vec<Vec<u8>>> {
+        let readable = match bytes {
+            Some(bytes) => self.enhanced.push(Instant::ZERO, bytes.into()),
+            None => self.enhanced.finish(),
+        };
+        if let Some((_, bytes)) = readable {
+            self.ffmpeg.stdin.as_mut().expect("it has not ended").write_all(&bytes)?;
+        }
         match bytes {
-            Some(bytes) => {
-                self.ffmpeg.stdin.as_mut().expect("it has not ended").write_all(bytes)?;
-                Ok(self.reads.try_iter().collect())
-            }
+            Some(_) => Ok(self.reads.try_iter().collect()),
             None if self.ffmpeg.wait()?.success() && !self.has_lost_a_track()? => {
                 Ok(self.reads.iter().collect())
             }

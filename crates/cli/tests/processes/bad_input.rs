@@ -39,6 +39,8 @@ fn a_mistake_in_the_command_gets_one_line_with_the_remedy() {
             "--require-tickets, or --public-input",
         ),
         (&format!("{origin} data --public-input"), "is for an HLS playlist"),
+        (&format!("{origin} data --input srt://127.0.0.1:1?mode=caller"), "cannot call an encoder"),
+        (&format!("{origin} data --input srt://192.0.2.1:9000"), "cannot call an encoder"),
         (&format!("{origin} data --input srt://0.0.0.0:1?passphrase=x"), "--input-key"),
         (&format!("{origin} data --input srt://127.0.0.1:0 --input-key short"), "10 to 64"),
         (&format!("{origin} data --subtitles match.vtt"), "as in fr=match.vtt"),

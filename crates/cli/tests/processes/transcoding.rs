@@ -385,3 +385,49 @@ fn a_ladder_takes_up_sound_that_begins_late_in_a_file_of_mpeg_ts() {
     let viewers = rig.viewers(1);
     wait_until("there is a second sound", || frames_in(&viewers[0].output(), SOUND + 1) > 10);
 }
+
+/// What a viewer has played, once that is so many `pictures`, of a minute's clip that a ladder is given
+/// in real time. An ffmpeg that paced it would hold pictures back itself.
+fn through_ladder(rig: &Rig, options: &str, pictures: usize) -> Vec<u8> {
+    record(rig, &format!("-t 60 {options} -c:a mp2"), "feed.ts");
+    let clip = fs::read(rig.path("feed.ts")).unwrap();
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 90p:300kbit");
+    let viewers = rig.viewers(1);
+    origin.wait_to_say("to 1 directly");
+    let (began, mut sent) = (std::time::Instant::now(), 0);
+    wait_until("they have been played", || {
+        let due = clip.len() * began.elapsed().as_millis().min(60_000) as usize / 60_000;
+        origin.child.stdin.as_mut().unwrap().write_all(&clip[sent..due]).unwrap();
+        sent = due;
+        frames_in(&viewers[0].output(), PICTURE) >= pictures
+    });
+    viewers[0].output()
+}
+
+#[test]
+fn a_ladder_puts_out_each_slide_without_waiting_for_the_next() {
+    let rig = Rig::new();
+    let options = format!("-vf fps=1/2,trim=end_frame=3 {H264} -tune zerolatency");
+    assert_eq!(frames_in(&through_ladder(&rig, &options, 3), PICTURE), 3);
+}
+
+#[test]
+fn a_ladder_deinterlaces_and_makes_pixels_square() {
+    let rig = Rig::new();
+    // One field is white and the other black, so that the two together would be grey.
+    let fields = "scale=160:180,format=gray,geq=255*mod(Y+1\\,2),setsar=2,setfield=tff";
+    let options =
+        format!("-vf trim=end_frame=1,{fields},loop=-1:1,setpts=N/25/TB {H264} -flags +ildct+ilme");
+    fs::write(rig.path("played.ts"), through_ladder(&rig, &options, 5)).unwrap();
+    let mut decoder = ffmpeg("-i played.ts -frames:v 1 -pix_fmt gray -f rawvideo first.raw");
+    Process::spawn(decoder.current_dir(rig.path(""))).succeeds();
+    let picture = fs::read(rig.path("first.raw")).unwrap();
+    assert!(picture.len() == 160 * 90 && picture.iter().all(|&it| it > 220));
+}
+
+#[test]
+fn a_ladder_does_not_wait_to_make_sure_of_smpte_302m() {
+    let rig = Rig::new();
+    record(&rig, &format!("-t 6 {H264} -c:a s302m -strict -2 -ar 48000 -ac 2"), "feed.ts");
+    assert_plays_while_the_pipe_is_open(&rig, "feed.ts");
+}

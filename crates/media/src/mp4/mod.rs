@@ -16,7 +16,7 @@ pub use chunk::{Chunk, Sample};
 pub use framer::{Framer, Unit};
 pub use heard::{HeardTracks, Mp4Headers};
 pub use init::{Codec, Init, Kind, Track};
-pub use shift::shifted;
+pub use shift::{shifted, shifted_by_track};
 pub use sound_files::SoundFiles;
 pub use write::{AudioTrack, TrackRun, audio_id, write_chunk, write_init};
 

@@ -7,8 +7,17 @@ use crate::frame::TICKS_PER_S;
 
 /// A chunk and the `emsg` boxes before it, `ticks` later. `None` if a time no longer fits its field.
 pub fn shifted(chunk: &[u8], init: &Init, ticks: i64) -> Option<Vec<u8>> {
+    shifted_by_track(chunk, init, |_| ticks)
+}
+
+/// The same, by the `ticks` for each track's id. Events have none.
+pub fn shifted_by_track(
+    chunk: &[u8],
+    init: &Init,
+    ticks: impl Fn(Option<u32>) -> i64,
+) -> Option<Vec<u8>> {
     let mut shifted = chunk.to_vec();
-    let mut shift = |field: &[u8], timescale: u32| {
+    let mut shift = |field: &[u8], timescale: u32, ticks: i64| {
         // Rounded up, so that no track steps back.
         let step = -(-i128::from(ticks) * i128::from(timescale)).div_euclid(TICKS_PER_S.into());
         let time = (i128::from(take_uint(&mut &field[..], field.len())?) + step).max(0);
@@ -18,25 +27,27 @@ pub fn shifted(chunk: &[u8], init: &Init, ticks: i64) -> Option<Vec<u8>> {
         })
     };
     for traf in boxes::all(boxes::find(chunk, &[b"moof"])?, b"traf") {
-        if let Some((field, timescale)) = decoding_time(traf, init) {
-            shift(field, timescale)?;
+        if let Some((id, field)) = decoding_time(traf)
+            && let Some(timescale) = init.timescale_of(id)
+        {
+            shift(field, timescale, ticks(Some(id)))?;
         }
     }
     for (field, timescale) in boxes::all(chunk, b"emsg").filter_map(event_time) {
-        shift(field, timescale)?;
+        shift(field, timescale, ticks(None))?;
     }
     Some(shifted)
 }
 
-/// The field that dates a track's part of a chunk, and its timescale.
-fn decoding_time<'a>(traf: &'a [u8], init: &Init) -> Option<(&'a [u8], u32)> {
+/// A track's id, and the field that dates its part of a chunk.
+fn decoding_time(traf: &[u8]) -> Option<(u32, &[u8])> {
     let id = take_u32(&mut boxes::find(traf, &[b"tfhd"])?.get(4..)?)?;
     let mut tfdt = boxes::find(traf, &[b"tfdt"])?;
     let (version, _) = take_version_and_flags(&mut tfdt)?;
-    Some((tfdt.get(..if version == 0 { 4 } else { 8 })?, init.timescale_of(id)?))
+    Some((id, tfdt.get(..if version == 0 { 4 } else { 8 })?))
 }
 
-/// The same for an event. One of version 0 is dated from its chunk, and moves with it.
+/// The field that dates an event, and its timescale. One of version 0 is dated from its chunk, and moves with it.
 fn event_time(mut emsg: &[u8]) -> Option<(&[u8], u32)> {
     take_version_and_flags(&mut emsg).filter(|&(version, _)| version == 1)?;
     let timescale = take_u32(&mut emsg)?;

@@ -1,10 +1,12 @@
 //! Hand-made FLV, through the origin's side and out of the viewer's. Real encoders and players are
 //! in the tests of the program.
 
+mod decoder;
 mod health;
 mod keyframes;
 mod muxers;
 mod players;
+mod television;
 mod tracks;
 
 use swarmcast_proto::{Instant, TimeDelta};

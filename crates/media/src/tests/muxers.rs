@@ -7,20 +7,20 @@ use crate::frame::{Elementary, Frame};
 use crate::ts::samples::{AAC, AUDIO_PID, H264, VIDEO_PID, pes, tables, time_signal};
 use crate::ts::{PACKET_BYTES, Packet};
 
-const USUAL: &[(u8, u16)] = &[(H264, VIDEO_PID), (AAC, AUDIO_PID)];
+pub(super) const USUAL: &[(u8, u16)] = &[(H264, VIDEO_PID), (AAC, AUDIO_PID)];
 const PARAMETER_SETS: &[u8] = b"\0\0\0\x01\x67\x42\0\x0a\xf8\x41\xa2\0\0\0\x01\x68\xce\x38\x80";
 const RECOVERY_POINT: &[u8] = b"\0\0\0\x01\x06\x06\x01\xc4\x80";
 /// How the first slices of an IDR picture, of another intra picture and of a predicted one begin.
 const IDR: [u8; 2] = [0x65, 0x88];
 const INTRA: [u8; 2] = [0x41, 0x88];
 const PREDICTED: [u8; 2] = [0x41, 0x9a];
-const GOP: u64 = 10;
+pub(super) const GOP: u64 = 10;
 
 fn slice(start: [u8; 2], number: u64) -> Vec<u8> {
     [&[0, 0, 0, 1][..], &start, &[1 + number as u8; 400]].concat()
 }
 
-fn coded(number: u64) -> Vec<u8> {
+pub(super) fn coded(number: u64) -> Vec<u8> {
     match number % GOP {
         0 => [PARAMETER_SETS, &slice(IDR, number)].concat(),
         _ => slice(PREDICTED, number),
@@ -28,16 +28,20 @@ fn coded(number: u64) -> Vec<u8> {
 }
 
 /// One frame of sound lasts as long as one picture, near enough.
-fn at(number: u64) -> Option<(u64, u64)> {
+pub(super) fn at(number: u64) -> Option<(u64, u64)> {
     Some((90_000 + 1_920 * number, 90_000 + 1_920 * number))
 }
 
-fn sound(number: u64) -> Vec<u8> {
+pub(super) fn sound(number: u64) -> Vec<u8> {
     aac::Config::parse(AAC_RECORD).unwrap().adts(&[number as u8; 20]).unwrap()
 }
 
 /// The picture is on the first of `streams`, as `video` packs it, and the sound is on the second.
-fn muxed(streams: &[(u8, u16)], numbers: Range<u64>, video: impl Fn(u64) -> Vec<u8>) -> Vec<u8> {
+pub(super) fn muxed(
+    streams: &[(u8, u16)],
+    numbers: Range<u64>,
+    video: impl Fn(u64) -> Vec<u8>,
+) -> Vec<u8> {
     let frame = |n: u64| {
         let tables = if n.is_multiple_of(GOP) { tables(streams) } else { Vec::new() };
         [tables, video(n), pes(streams[1].1, false, at(n), &sound(n))].concat()
@@ -45,16 +49,16 @@ fn muxed(streams: &[(u8, u16)], numbers: Range<u64>, video: impl Fn(u64) -> Vec<
     numbers.flat_map(frame).collect()
 }
 
-fn ordinary(streams: &[(u8, u16)], numbers: Range<u64>) -> Vec<u8> {
+pub(super) fn ordinary(streams: &[(u8, u16)], numbers: Range<u64>) -> Vec<u8> {
     muxed(streams, numbers, |n| pes(streams[0].1, n % GOP == 0, at(n), &coded(n)))
 }
 
-fn packaged(input: &[u8]) -> Vec<Part> {
+pub(super) fn packaged(input: &[u8]) -> Vec<Part> {
     read(TsHandling::Package, input.chunks(1_316).map(Vec::from).collect()).unwrap()
 }
 
 /// The decoding times and bytes of the picture's samples, and of the sound's.
-fn contents(input: &[u8]) -> [Vec<(i64, i64, Vec<u8>)>; 2] {
+pub(super) fn contents(input: &[u8]) -> [Vec<(i64, i64, Vec<u8>)>; 2] {
     [Kind::Video, Kind::Audio].map(|kind| samples(&concat(&packaged(input)), kind))
 }
 
@@ -510,7 +514,8 @@ fn sound_that_begins_between_keyframes_is_whole_in_mpeg_ts() {
         assert!((130..).zip(times).all(|(n, pts)| pts.abs_diff(at(n).unwrap().0 as i64) < 1_200));
         let ts = as_ts(&parts).concat();
         let before = ts.as_chunks().0.iter().map(Packet).take_while(|it| it.pid() != AUDIO_PID);
-        let map = before.filter(|it| it.pid() == 0x1000).last().unwrap();
+        let mut maps = ts::MapFinder::default();
+        let map = before.filter_map(|it| maps.push(it)).last().unwrap();
         assert!(map.sound_streams().eq([(AAC, AUDIO_PID)]), "it is listed before it comes");
     }
 }
@@ -545,7 +550,6 @@ fn the_map_that_gives_a_late_tracks_language_has_a_new_version() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn sound_that_lags_behind_a_short_jump_back_is_not_put_seconds_late() {
     let longest_step = |back: u64| {
         let frame = |n: u64| {
@@ -557,7 +561,7 @@ fn sound_that_lags_behind_a_short_jump_back_is_not_put_seconds_late() {
         times.windows(2).map(|it| it[1].abs_diff(it[0])).max().unwrap()
     };
     assert!(longest_step(1_400) < 45_000, "a jump of 30 s only leaves a short gap");
-    assert!(longest_step(375) < 45_000, "known issue: one of 8 s does not");
+    assert!(longest_step(375) < 45_000, "so does one of 8 s");
 }
 
 #[test]

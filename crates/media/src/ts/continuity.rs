@@ -2,10 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::packet::Packet;
-
-/// Stuffing, whose counter means nothing.
-const NULL_PID: u16 = 0x1fff;
+use super::packet::{NULL_PID, Packet};
 
 /// The last continuity counter of each PID.
 #[derive(Default)]

@@ -2,6 +2,8 @@
 
 use swarmcast_proto::{Instant, MAX_RENDITIONS};
 
+use super::map::ProgramMap;
+use super::mux::BARE_HEADER;
 use super::packet::{
     AAC_STREAM, H264_STREAM, Packet, SCTE35_STREAM, TICKS_MASK, may_be_sound, read_timestamp,
 };
@@ -15,8 +17,6 @@ const MAX_ADTS_BYTES: usize = 1 << 13;
 
 /// A video PES packet is taken to be over once this much sound has come since any of it did.
 const PES_PAUSE_TICKS: i64 = millis(500);
-/// The header of a PES packet with no length and no timestamp.
-const BARE_HEADER: [u8; 9] = [0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0];
 
 const UNLISTED: &str =
     "an MPEG-TS track that is not H.264, AAC or SCTE-35, or is not in the program map";
@@ -73,10 +73,10 @@ impl Program {
         program_map(packets).map(Self::listed_in)
     }
 
-    fn listed_in(map: Packet<'_>) -> Self {
+    fn listed_in(map: ProgramMap) -> Self {
         let mut program =
             Self { tracks: Vec::new(), has_other_streams: false, may_have_other_sound: false };
-        for (stream_type, pid, language) in map.described_streams().into_iter().flatten() {
+        for (stream_type, pid, language) in map.described_streams() {
             let is_video = stream_type == H264_STREAM;
             let most = if is_video { MAX_RENDITIONS } else { MAX_AUDIO_TRACKS };
             let number = program.count(is_video);
@@ -119,8 +119,8 @@ impl Demuxer {
     /// Takes whole packets, of which the first that matter are the program tables.
     pub fn push(&mut self, came: Instant, packets: &[u8], out: &mut Vec<Elementary>) {
         for packet in packets.as_chunks().0.iter().map(Packet) {
-            if self.map_finder.is_map(packet) {
-                self.follow(Program::listed_in(packet).tracks, out);
+            if let Some(map) = self.map_finder.push(packet) {
+                self.follow(Program::listed_in(map).tracks, out);
             }
             let Some(index) = self.streams.iter().position(|it| it.track.pid == packet.pid())
             else {

@@ -20,6 +20,7 @@ pub struct SoundHandover {
     renditions: usize,
     awaited_pictures: usize,
     held: Vec<u8>,
+    takes_over: bool,
     /// It takes over from no other, and has put out no picture yet.
     is_starting: bool,
 }
@@ -33,7 +34,13 @@ impl SoundHandover {
         } else {
             renditions + usize::from(renditions > 0)
         };
-        Self { renditions, awaited_pictures, held: Vec::new(), is_starting: !takes_over }
+        Self {
+            renditions,
+            awaited_pictures,
+            held: Vec::new(),
+            takes_over,
+            is_starting: !takes_over,
+        }
     }
 
     /// Takes whole packets, and returns those that are to go on now.
@@ -46,6 +53,10 @@ impl SoundHandover {
             let is_sound = (self.renditions..self.renditions + MAX_AUDIO_TRACKS).contains(&nth);
             if let Some((dts, _)) = packet.dts_and_pts().filter(|_| nth < self.renditions) {
                 self.on_picture(MediaTime::from_ticks(dts));
+            }
+            // Sound after every rendition's first picture shows as well as a second slide that those are whole.
+            if is_sound && self.awaited_pictures == 1 && !self.takes_over {
+                self.awaited_pictures = 0;
             }
             if self.awaited_pictures == 0 || self.held.len() > MAX_HELD_BYTES {
                 out.splice(end_of_picture..end_of_picture, self.held.drain(..));

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::handover::{FIRST_PID, MAX_HELD_BYTES, PICTURES_TO_AWAIT};
+use super::map::MAP_TABLE;
 use super::mux::section;
 use super::packet::{HAS_PAYLOAD, length_at, pid_at};
 use super::{PACKET_BYTES, Packet};
@@ -13,7 +14,6 @@ use crate::frame::millis;
 
 /// Where ffmpeg puts its program map.
 const MAP_PID: u16 = 0x1000;
-const MAP_TABLE: u8 = 0x02;
 /// What one packet can hold of a map, after its header and before its checksum.
 const MAX_MAP_BYTES: usize = PACKET_BYTES - 17;
 /// Sound is quicker to encode. If it were far ahead, the packager would think that the picture had stopped.
@@ -146,7 +146,8 @@ impl SoundMerger {
 /// For a map of one stream: its PID and its entry.
 fn only_entry(packet: Packet<'_>) -> Option<(u16, &[u8])> {
     let map = packet.table(MAP_TABLE).filter(|_| packet.pid() == MAP_PID)?;
-    Some((packet.leading_pid()?, map.get(4 + length_at(map.get(2..4)?)..)?))
+    let entry = map.get(4 + length_at(map.get(2..4)?)..)?;
+    Some((pid_at(entry.get(1..5)?), entry))
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ mod continuity;
 mod demux;
 mod framer;
 mod handover;
+mod map;
 mod merge;
 mod mux;
 mod order;
@@ -19,6 +20,7 @@ mod restamp;
 #[doc(hidden)]
 pub mod samples;
 mod scte35;
+mod stale;
 #[cfg(test)]
 mod tests;
 mod timestamped;
@@ -26,43 +28,66 @@ mod timestamped;
 pub(crate) use demux::{Demuxer, Program};
 use framer::Framer;
 pub use handover::SoundHandover;
+pub(crate) use map::ProgramMap;
 pub use merge::SoundMerger;
-pub(crate) use mux::Muxer;
+pub(crate) use mux::{Muxer, untimed_picture};
+use packet::Codec;
 pub(crate) use packet::count_video_frames;
-pub(crate) use packet::{H264_STREAM, may_be_sound};
+pub(crate) use packet::{H264_STREAM, H265_STREAM, NULL_PID, shift_timestamps};
 pub use packet::{PACKET_BYTES, PAT_PID, Packet, SYNC};
 pub(crate) use parameter_sets::ParameterSetKeeper;
 pub use pcr::{PcrStep, PcrTracker};
-pub(crate) use program::program_map;
+pub(crate) use program::{MapFinder, program_map};
 use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
 pub(crate) use scte35::CueReader;
+pub use stale::StalePictures;
 pub(crate) use timestamped::TimestampedReader;
 
-use crate::{Damage, InputError, captions};
+use crate::{Damage, InputError, PictureShape, captions};
 
 /// Whether the stream that has these packets at a keyframe has more than one picture and one sound.
 pub(crate) fn has_further_tracks(keyframe: &[u8]) -> bool {
     /// Captions come before the picture's own data.
     const SEARCHED_PACKETS: usize = 32;
     let packets = keyframe.as_chunks().0.iter().map(Packet);
-    let video = packets.clone().find_map(Packet::leading_pid);
-    let start = packets.clone().filter(|it| Some(it.pid()) == video).take(SEARCHED_PACKETS);
+    let Some(map) = program_map(keyframe) else { return false };
+    let video = map.leading_pid();
+    let start = packets.filter(|it| Some(it.pid()) == video).take(SEARCHED_PACKETS);
     let start = start.map(Packet::payload).collect::<Vec<_>>().concat();
     start.windows(captions::SIGNATURE.len()).any(|it| it == captions::SIGNATURE)
-        || packets.filter_map(Packet::streams).any(|it| it.count() > 2)
+        || map.streams().count() > 2
 }
 
 /// The first bytes of the keyframe that these packets have after their tables, if that is H.264.
 pub(crate) fn h264_keyframe_start(keyframe: &[u8]) -> Option<Vec<u8>> {
+    keyframe_start(keyframe).filter(|(codec, _)| *codec == Codec::H264).map(|(_, start)| start)
+}
+
+/// The shape of that keyframe, if its headers are among these packets.
+pub(crate) fn keyframe_shape(keyframe: &[u8]) -> Option<PictureShape> {
+    match keyframe_start(keyframe)? {
+        (Codec::H264, start) => PictureShape::of_h264(&start),
+        (Codec::H265, start) => PictureShape::of_h265(&start),
+        (Codec::Mpeg2, start) => PictureShape::of_mpeg2(&start),
+        _ => None,
+    }
+}
+
+/// The packets that are not padding.
+pub(crate) fn without_padding(packets: &[u8]) -> Vec<u8> {
+    let kept = packets.as_chunks().0.iter().filter(|it| Packet(it).pid() != NULL_PID);
+    kept.copied().collect::<Vec<_>>().into_flattened()
+}
+
+fn keyframe_start(keyframe: &[u8]) -> Option<(Codec, Vec<u8>)> {
     /// The headers that come before a slice are shorter.
     const PACKETS: usize = 16;
     let map = program_map(keyframe)?;
     let track = map.leading_track()?;
-    map.streams()?.find(|&it| it == (H264_STREAM, track.pid))?;
     let video = keyframe.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == track.pid);
     let from_keyframe = video.skip_while(|it| !(it.starts_unit() && it.starts_keyframe(track)));
-    Some(from_keyframe.take(PACKETS).flat_map(Packet::payload).copied().collect())
+    Some((track.codec, from_keyframe.take(PACKETS).flat_map(Packet::payload).copied().collect()))
 }
 
 /// Whole packets, in the order in which they came.

@@ -10,6 +10,8 @@ use crate::mp4::{Chunk, Codec, Init, Kind, Sample, Track};
 use crate::{TimedEvent, h264};
 
 const PAYLOAD_BYTES: usize = PACKET_BYTES - 4;
+/// The header of a PES packet with no length and no timestamp.
+pub(super) const BARE_HEADER: [u8; 9] = [0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0];
 /// Sound may come this long after the picture that it goes with, and must not be late by the clock.
 const PCR_LEAD_TICKS: i64 = millis(400);
 /// Two B-frames at four pictures a second. It and the clock's lead fit in before a timeline begins.
@@ -109,11 +111,12 @@ impl Muxer {
                 self.make_room_to_reorder(pts - (dts + offset), *keyframe);
                 // Another rendition may reorder more frames, and so decode them earlier.
                 self.last_dts = (dts + offset - self.dts_lead).max(self.last_dts + 1);
-                let pes = pes(0xe0, pts, self.last_dts.min(pts), &video.annex_b(data, *keyframe));
-                let pcr = (self.last_dts - PCR_LEAD_TICKS) as u64 & TICKS_MASK;
-                let flags = HAS_PCR | (u8::from(*keyframe) * RANDOM_ACCESS);
-                let adaptation = [&[flags], &(pcr << 15 | 0x7e00).to_be_bytes()[2..]].concat();
-                self.packetise(Stream::Video, adaptation, &pes, out);
+                self.write_picture(
+                    &video.annex_b(data, *keyframe),
+                    *keyframe,
+                    (self.last_dts, pts),
+                    out,
+                );
             } else if let Some(nth) = audio.iter().position(|track| track.id == *track_id)
                 && let Codec::Aac(config) = &audio[nth].codec
                 && let Some(frame) = config.adts(data)
@@ -132,6 +135,33 @@ impl Muxer {
             let Some(section) = scte35::retimed(cue.data, time) else { continue };
             self.packetise(Stream::Cues, Vec::new(), &section_payload(&section), out);
         }
+    }
+
+    /// One picture, with start codes.
+    pub fn write_picture(
+        &mut self,
+        picture: &[u8],
+        keyframe: bool,
+        (dts, pts): (i64, i64),
+        out: &mut Vec<u8>,
+    ) {
+        let pcr = (dts - PCR_LEAD_TICKS) as u64 & TICKS_MASK;
+        let flags = HAS_PCR | (u8::from(keyframe) * RANDOM_ACCESS);
+        let adaptation = [&[flags], &(pcr << 15 | 0x7e00).to_be_bytes()[2..]].concat();
+        self.packetise(Stream::Video, adaptation, &pes(0xe0, pts, dts.min(pts), picture), out);
+    }
+
+    /// One ADTS frame of the first track of sound.
+    pub fn write_sound(&mut self, frame: &[u8], pts: i64, out: &mut Vec<u8>) {
+        self.packetise(Stream::Audio(0), Vec::new(), &pes(0xc0, pts, pts, frame), out);
+    }
+
+    /// The tables for video of this type, and perhaps one track of AAC.
+    pub fn write_plain_tables(&mut self, video_type: u8, has_sound: bool, out: &mut Vec<u8>) {
+        let mut map =
+            [described(Stream::Video, &[]), entry(video_type, Stream::Video, &[])].concat();
+        map.extend(entry(AAC_STREAM, Stream::Audio(0), &[]).into_iter().filter(|_| has_sound));
+        self.write_map(has_sound.into(), &map, out);
     }
 
     /// Puts each track that has begun since the keyframe among the declared `audio`, where the next
@@ -208,12 +238,6 @@ impl Muxer {
     }
 
     fn write_tables(&mut self, audio: &[Track], out: &mut Vec<u8>) {
-        let described = |stream: Stream, descriptors: &[u8]| {
-            [&stream.pid_field(), &[0xf0, descriptors.len() as u8], descriptors].concat()
-        };
-        let entry = |kind, stream, descriptors: &[u8]| {
-            [vec![kind], described(stream, descriptors)].concat()
-        };
         // The video has the clock. A registration descriptor says what type the cues' stream is.
         let mut map = described(Stream::Video, if self.has_cues { b"\x05\x04CUEI" } else { b"" });
         map.extend(entry(H264_STREAM, Stream::Video, &[]));
@@ -229,15 +253,19 @@ impl Muxer {
         if self.has_cues {
             map.extend(entry(SCTE35_STREAM, Stream::Cues, &[]));
         }
-        let association = section(0x00, 0, &[[0, 1], Stream::Map.pid_field()].concat());
-        self.packetise(Stream::Association, Vec::new(), &association, out);
         // Each set of streams has a version of its own, so that players notice a change.
         // Those from 10 to 15 are for maps in which a late track has no language yet.
         let tracks = audio.len() as u8;
         let version = if self.late_tracks.is_empty() { tracks ^ 1 } else { 10 + tracks % 6 };
         let version = version | u8::from(self.has_cues) << 4;
-        self.packetise(Stream::Map, Vec::new(), &section(0x02, version, &map), out);
+        self.write_map(version, &map, out);
         self.last_tables = self.last_dts;
+    }
+
+    fn write_map(&mut self, version: u8, map: &[u8], out: &mut Vec<u8>) {
+        let association = section(0x00, 0, &[[0, 1], Stream::Map.pid_field()].concat());
+        self.packetise(Stream::Association, Vec::new(), &association, out);
+        self.packetise(Stream::Map, Vec::new(), &section(0x02, version, map), out);
     }
 
     /// The first packet gets the `adaptation` field, and the last is stuffed.
@@ -274,6 +302,24 @@ impl Muxer {
             rest = later;
         }
     }
+}
+
+fn described(stream: Stream, descriptors: &[u8]) -> Vec<u8> {
+    [&stream.pid_field(), &[0xf0, descriptors.len() as u8], descriptors].concat()
+}
+
+fn entry(stream_type: u8, stream: Stream, descriptors: &[u8]) -> Vec<u8> {
+    [vec![stream_type], described(stream, descriptors)].concat()
+}
+
+/// One packet, with a picture that is short enough for it and has no timestamp.
+pub fn untimed_picture(pid: u16, counter: u8, picture: &[u8]) -> Vec<u8> {
+    let ([high, low], pes) = (pid.to_be_bytes(), [&BARE_HEADER, picture].concat());
+    let control = HAS_ADAPTATION | HAS_PAYLOAD | counter & 15;
+    let mut packet =
+        vec![SYNC, 0x40 | high, low, control, (PAYLOAD_BYTES - 1 - pes.len()) as u8, 0];
+    packet.resize(PACKET_BYTES - pes.len(), 0xff);
+    [packet, pes].concat()
 }
 
 fn pes(stream_id: u8, pts: i64, dts: i64, payload: &[u8]) -> Vec<u8> {

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use crate::bytes::take_prefixed;
-use crate::frame::Language;
-
 /// The length of every transport packet.
 pub const PACKET_BYTES: usize = 188;
 /// Where the program association table is, with which the program tables begin.
 pub const PAT_PID: u16 = 0;
+/// Padding, which brings a stream up to a constant rate.
+pub(crate) const NULL_PID: u16 = 0x1fff;
 /// The types of stream in a program map.
 pub const H264_STREAM: u8 = 0x1b;
 pub const AAC_STREAM: u8 = 0x0f;
-const PRIVATE_STREAM: u8 = 0x06;
+pub const H265_STREAM: u8 = 0x24;
+pub(super) const PRIVATE_STREAM: u8 = 0x06;
 pub(super) const SCTE35_STREAM: u8 = 0x86;
 pub(super) const SCTE35_TABLE: u8 = 0xfc;
 /// Every packet begins with it.
@@ -32,11 +32,11 @@ pub struct Packet<'a>(pub &'a [u8; PACKET_BYTES]);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Track {
     pub pid: u16,
-    codec: Codec,
+    pub codec: Codec,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Codec {
+pub(super) enum Codec {
     Mpeg2,
     H264,
     H265,
@@ -117,60 +117,6 @@ impl<'a> Packet<'a> {
         Some(([program[0], program[1]], pid_at(&program[2..])))
     }
 
-    /// Whether it begins the map of the program with this number, as in force now and not in future.
-    pub(super) fn is_current_map_of(self, program: [u8; 2]) -> bool {
-        let is_it = |section: &[u8]| section[3..5] == program && section[5] & 1 == 1;
-        self.streams().and(self.section()).is_some_and(is_it)
-    }
-
-    /// For a program map table: the type and PID of each stream.
-    pub(crate) fn streams(self) -> Option<impl Iterator<Item = (u8, u16)>> {
-        Some(self.described_streams()?.map(|(stream_type, pid, _)| (stream_type, pid)))
-    }
-
-    /// The same, with each one's language.
-    pub(super) fn described_streams(self) -> Option<impl Iterator<Item = (u8, u16, Language)>> {
-        let language = |descriptors| language_in(descriptors).unwrap_or_default();
-        Some(self.entries()?.map(move |(stream_type, pid, it)| (stream_type, pid, language(it))))
-    }
-
-    /// For a program map table: the type and PID of each stream that is known to be sound.
-    pub(crate) fn sound_streams(self) -> impl Iterator<Item = (u8, u16)> {
-        let is_sound = |&(stream_type, _, descriptors): &(u8, u16, &[u8])| match stream_type {
-            PRIVATE_STREAM => tagged(descriptors).any(describes_sound),
-            _ => may_be_sound(stream_type),
-        };
-        self.entries().into_iter().flatten().filter(is_sound).map(|(it, pid, _)| (it, pid))
-    }
-
-    /// For a program map table: the type, PID and descriptors of each stream.
-    fn entries(self) -> Option<impl Iterator<Item = (u8, u16, &'a [u8])>> {
-        let table = self.table(0x02)?;
-        let mut rest = table.get(4 + length_at(table.get(2..4)?)..)?;
-        Some(std::iter::from_fn(move || {
-            let entry = rest.split_off(..5)?;
-            let descriptors = rest.split_off(..length_at(&entry[3..]).min(rest.len()))?;
-            Some((entry[0], pid_at(&entry[1..]), descriptors))
-        }))
-    }
-
-    /// For a program map table: its video, or else its audio, or else its first stream.
-    pub(super) fn leading_track(self) -> Option<Track> {
-        let tracks =
-            self.streams()?.map(|(it, pid)| Track { pid, codec: Codec::of_stream_type(it) });
-        tracks.min_by_key(|track| (track.codec == Codec::Unknown, track.codec == Codec::Audio))
-    }
-
-    /// The PID of that track.
-    pub(crate) fn leading_pid(self) -> Option<u16> {
-        self.leading_track().map(|track| track.pid)
-    }
-
-    /// For a program map table: whether it lists video of a kind that we know.
-    pub(crate) fn lists_video(self) -> bool {
-        self.leading_track().is_some_and(|it| !matches!(it.codec, Codec::Audio | Codec::Unknown))
-    }
-
     /// Whether the muxer says that decoding can begin here.
     pub(super) fn is_random_access(self) -> bool {
         self.adaptation().first().is_some_and(|flags| flags & RANDOM_ACCESS != 0)
@@ -216,11 +162,11 @@ impl<'a> Packet<'a> {
 }
 
 impl Codec {
-    fn of_stream_type(stream_type: u8) -> Self {
+    pub fn of_stream_type(stream_type: u8) -> Self {
         match stream_type {
             0x01 | 0x02 => Self::Mpeg2,
             H264_STREAM => Self::H264,
-            0x24 => Self::H265,
+            H265_STREAM => Self::H265,
             0x10 | 0x33 => Self::OtherVideo,
             0x03 | 0x04 | AAC_STREAM | 0x11 | 0x81 | 0x87 => Self::Audio,
             _ => Self::Unknown,
@@ -246,27 +192,6 @@ pub(crate) fn count_video_frames(packets: &[u8]) -> u32 {
 /// Private data, type 6, may be Opus or AC-3.
 pub(crate) fn may_be_sound(stream_type: u8) -> bool {
     stream_type == PRIVATE_STREAM || Codec::of_stream_type(stream_type) == Codec::Audio
-}
-
-/// The tag and body of each descriptor.
-fn tagged(mut descriptors: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
-    std::iter::from_fn(move || {
-        Some((*descriptors.split_off_first()?, take_prefixed(&mut descriptors, 1)?))
-    })
-}
-
-fn language_in(descriptors: &[u8]) -> Option<Language> {
-    const ISO_639_LANGUAGE: u8 = 0x0a;
-    let (_, body) = tagged(descriptors).find(|&(tag, _)| tag == ISO_639_LANGUAGE)?;
-    Language::from_letters(*body.first_chunk()?)
-}
-
-fn describes_sound((tag, body): (u8, &[u8])) -> bool {
-    const REGISTRATION: u8 = 0x05;
-    /// Those of AC-3, E-AC-3, DTS and AAC.
-    const DVB_SOUND: [u8; 4] = [0x6a, 0x7a, 0x7b, 0x7c];
-    let is_sound = matches!(body.get(..4), Some(b"AC-3" | b"EAC3" | b"Opus" | b"BSSD"));
-    DVB_SOUND.contains(&tag) || (tag == REGISTRATION && is_sound)
 }
 
 pub(super) fn pid_at(bytes: &[u8]) -> u16 {
@@ -296,4 +221,12 @@ pub(super) fn write_timestamp(field: &mut [u8], ticks: u64) {
 
 pub(super) fn read_40_bits(field: &[u8]) -> u64 {
     field[..5].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
+}
+
+/// Adds `ticks` to the PTS and the DTS of any frame that begins in a packet.
+pub(crate) fn shift_timestamps(packet: &mut [u8; PACKET_BYTES], ticks: i64) {
+    for at in Packet(packet).timestamp_offsets() {
+        let shifted = read_timestamp(&packet[at..]).wrapping_add_signed(ticks);
+        write_timestamp(&mut packet[at..], shifted & TICKS_MASK);
+    }
 }

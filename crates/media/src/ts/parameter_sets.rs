@@ -57,7 +57,7 @@ impl ParameterSetKeeper {
             return None;
         }
         let association = packets.as_chunks().0.iter().find(|it| Packet(it).pid() == PAT_PID)?;
-        let mut out = [&association[..], program_map(packets)?.0].concat();
+        let mut out = [&association[..], &program_map(packets)?.packets].concat();
         // Its length is left open, and zeros may follow any unit.
         let mut unit = [&header[..4], &[0, 0], &header[6..], &self.sets].concat();
         unit.resize(unit.len().next_multiple_of(PAYLOAD_BYTES), 0);

@@ -6,7 +6,7 @@ use std::mem;
 
 use super::Chunk;
 use super::packet::{PAT_PID, Packet, Track};
-use super::program::TableCheck;
+use super::program::{MapReader, TableCheck};
 
 /// Half a second, the longest gap between tables that DVB allows, at 16 Mbit/s.
 const LONGEST_HOLD_BYTES: usize = 1_000_000;
@@ -17,6 +17,7 @@ const KEYFRAMES_TO_REGAIN_TRUST: u8 = 8;
 pub(super) struct RandomAccessDetector {
     check: TableCheck,
     map_pid: Option<u16>,
+    maps: MapReader,
     track: Option<Track>,
     hold: Hold,
     held: Vec<u8>,
@@ -46,7 +47,7 @@ impl RandomAccessDetector {
         let pid = packet.pid();
         if pid == PAT_PID
             && let Some(map_pid) = packet.program_map_pid()
-            && !self.check.is_damaged(packet)
+            && !packet.whole_section().is_some_and(|it| self.check.is_damaged(it))
         {
             // A keyframe may come before the next PMT, and would then need the tables that are held.
             if self.has_tables() && self.map_pid == Some(map_pid) {
@@ -56,8 +57,7 @@ impl RandomAccessDetector {
                 (self.map_pid, self.hold) = (Some(map_pid), Hold::Association);
             }
         } else if Some(pid) == self.map_pid
-            && let Some(track) = packet.leading_track()
-            && !self.check.is_damaged(packet)
+            && let Some(track) = self.maps.push(packet).iter().find_map(|it| it.leading_track())
         {
             self.track = Some(track);
             if let Some((at, place)) = self.next_association {

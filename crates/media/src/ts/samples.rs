@@ -21,20 +21,34 @@ fn packet(pid: u16, starts_unit: bool, adaptation: &[u8], payload: &[u8]) -> Vec
 }
 
 fn table(pid: u16, table_id: u8, body: &[u8]) -> Vec<u8> {
-    let section = [&[table_id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1, 0, 0], body].concat();
-    packet(
-        pid,
-        true,
-        &[],
-        &[&[0], &section[..], &super::mux::crc32(&section).to_be_bytes()].concat(),
-    )
+    let [high, low] = (0xb009 + body.len() as u16).to_be_bytes();
+    in_packets(pid, &[&[table_id, high, low, 0, 1, 0xc1, 0, 0], body].concat())
+}
+
+/// A section with its checksum, in as many packets as that takes.
+fn in_packets(pid: u16, section: &[u8]) -> Vec<u8> {
+    let payload = [&[0], section, &super::mux::crc32(section).to_be_bytes()].concat();
+    let packets = payload.chunks(PACKET_BYTES - 4).enumerate();
+    packets.flat_map(|(nth, bytes)| packet(pid, nth == 0, &[], bytes)).collect()
 }
 
 /// A PAT that lists the network's table first, and a PMT with these streams.
 pub fn tables(streams: &[(u8, u16)]) -> Vec<u8> {
+    described_tables(streams, &[0xbb, 0])
+}
+
+/// The same, with these descriptors on each stream.
+pub fn described_tables(streams: &[(u8, u16)], descriptors: &[u8]) -> Vec<u8> {
     let mut map = vec![0xe1, 0x00, 0xf0, 2, 0xaa, 0];
     for (stream_type, pid) in streams {
-        map.extend([*stream_type, 0xe0 | (pid >> 8) as u8, *pid as u8, 0xf0, 2, 0xbb, 0]);
+        map.extend([
+            *stream_type,
+            0xe0 | (pid >> 8) as u8,
+            *pid as u8,
+            0xf0,
+            descriptors.len() as u8,
+        ]);
+        map.extend(descriptors);
     }
     [table(0, 0x00, &[0, 0, 0xe0, 0x10, 0, 1, 0xf0, 0x00]), table(MAP_PID, 0x02, &map)].concat()
 }
@@ -79,9 +93,7 @@ pub fn time_signal(ticks: Option<u64>, padding: usize) -> Vec<u8> {
     let head = [0, 0, 0, 0, 0, 0, 0, 0xff, 0xf0, time.len() as u8, 6];
     let body = [&head, &time[..], &(padding as u16).to_be_bytes(), &vec![0; padding]].concat();
     let section = [&[0xfc][..], &(0x3004 + body.len() as u16).to_be_bytes(), &body].concat();
-    let payload = [&[0], &section[..], &super::mux::crc32(&section).to_be_bytes()].concat();
-    let packets = payload.chunks(PACKET_BYTES - 4).enumerate();
-    packets.flat_map(|(nth, bytes)| packet(0x1f4, nth == 0, &[], bytes)).collect()
+    in_packets(0x1f4, &section)
 }
 
 fn timestamps(pts: u64, dts: u64) -> Vec<u8> {

@@ -100,7 +100,7 @@ impl Recording {
             Self::Open(file) => has_event_boxes(file),
         };
         let (_, mut ffmpeg) =
-            Ffmpeg::spawn(seek.chain(["-i", &url]), stdin, ladder, None, operator)?;
+            Ffmpeg::spawn(seek.chain(["-i", &url]), stdin, ladder, Default::default(), operator)?;
         ffmpeg.unlisted_loss = has_events.then_some("a file's emsg cues, unless you pipe it in");
         Ok(ffmpeg)
     }

@@ -2,19 +2,41 @@
 
 use std::ops::RangeInclusive;
 
+use swarmcast_media::PictureShape;
+use swarmcast_media::ts::StalePictures;
 use swarmcast_proto::Rate;
 
 /// Every rendition has the same sound, so that a switch cannot be heard. This is for each track of it.
 const AUDIO_KBPS: u64 = 64;
 /// What the chunks' headers and the initialisation segments take.
 pub(super) const CONTAINER_KBPS: u64 = 24;
-/// A viewer can start or switch once a second, and a gap in the input is not made up for with more
-/// keyframes. No rendition may add a keyframe at a scene cut.
+/// No rendition may add a keyframe at a scene cut.
 const ENCODING: &str = "-map 0:a:u? -c:v libx264 -preset veryfast \
-    -tune zerolatency -pix_fmt yuv420p -force_key_frames:v expr:not(lte(floor(t),floor(prev_forced_t))) -g 1000 -sc_threshold 0";
+    -tune zerolatency -pix_fmt yuv420p -g 1000 -sc_threshold 0";
 /// Every picture keeps its own time, where ffmpeg would hold all to the frame rate of the first second.
 /// x264 must then share out its bits by those times, or it overshoots several times over.
 const ANY_FRAME_RATE: &str = "-enc_time_base:v 1/90000 -x264-params force-cfr=0";
+
+/// One picture from each pair of fields, and other pictures as they are. It holds a picture back, so
+/// input that cannot be interlaced goes without it. See journal 1030.
+const DEINTERLACE: &str = "bwdif=mode=send_frame:deint=interlaced,";
+/// Gives every picture twice, with no copy and no wait. The last two filters undo the side effects: a
+/// mark of 3D, and twice the nominal frame rate, by which x264 picks its level.
+const DOUBLE: &str = "split,framepack=frameseq,sidedata=delete:STEREO3D,framestep=2:enable=0";
+/// A picture that comes this many seconds after the one before may be a slide, and so may the first.
+/// It is no whole number of ticks, so that rounding cannot make two filters disagree.
+const SLIDE_S: f64 = 0.901_239;
+/// Proportions that differ by less than this are the same but for rounding.
+const ASPECT_TOLERANCE: f64 = 0.02;
+
+/// What one ffmpeg is told of the pictures with which it begins.
+#[derive(Default)]
+pub(super) struct Opening {
+    /// `None` if it is not known.
+    pub shape: Option<PictureShape>,
+    /// Those that are shown in these ticks are decoded, and not encoded.
+    pub skipped: Option<RangeInclusive<i64>>,
+}
 
 /// One rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,9 +64,26 @@ impl Rung {
     }
 }
 
-/// ffmpeg's options for one output with a video track for each rung. The pictures at its start
-/// that are shown in the `skipped` ticks are decoded, and not encoded.
-pub(super) fn options(ladder: &[Rung], skipped: Option<RangeInclusive<i64>>) -> String {
+/// Whether an ffmpeg that began with pictures of the `first` shape would spoil those of the `next`.
+/// It keeps its output's size and proportions for as long as it runs.
+pub(super) fn is_outgrown(
+    ladder: &[Rung],
+    first: Option<PictureShape>,
+    next: PictureShape,
+) -> bool {
+    let aspect = |it: PictureShape| it.shown_width() / f64::from(it.height);
+    ladder.iter().any(|rung| {
+        first.is_none_or(|first| {
+            rung.height.min(next.height) > first.height
+                || (aspect(next) / aspect(first) - 1.0).abs() > ASPECT_TOLERANCE
+                || (next.may_be_interlaced && !first.may_be_interlaced)
+        })
+    })
+}
+
+/// ffmpeg's options for one output with a video track for each rung, in square pixels.
+pub(super) fn options(ladder: &[Rung], Opening { shape, skipped }: Opening) -> String {
+    let deinterlace = if shape.is_none_or(|it| it.may_be_interlaced) { DEINTERLACE } else { "" };
     let skip = skipped.map_or(String::new(), |ticks| {
         // A millisecond allows for rounding. The same times may come round again after a wrap.
         let [from, to] = [ticks.start() - 90, ticks.end() + 90].map(|it| it as f64 / 90_000.0);
@@ -52,16 +91,68 @@ pub(super) fn options(ladder: &[Rung], skipped: Option<RangeInclusive<i64>>) -> 
     });
     let tracks = ladder.iter().enumerate().map(|(n, Rung { height, rate })| {
         let kbps = (rate.as_bytes_per_sec() / 125).saturating_sub(AUDIO_KBPS + CONTAINER_KBPS);
+        let scale = format!("scale='max(round(oh*dar/2),1)*2':'trunc(min({height},ih)/2)*2'");
+        let filters = with_slides_repeated(&format!("{deinterlace}{skip}{scale},setsar=1"));
         format!(
-            "-map 0:V:0 -filter:v:{n} {skip}scale=-2:'trunc(min({height},ih)/2)*2' \
+            "-map 0:V:0 -filter:v:{n} {filters} \
              -b:v:{n} {kbps}k -maxrate:v:{n} {kbps}k -bufsize:v:{n} {}k ",
             kbps / 2
         )
     });
-    format!("{}{ENCODING} {ANY_FRAME_RATE} {}", tracks.collect::<String>(), sound_options())
+    let (tracks, keyframes) = (tracks.collect::<String>(), keyframe_rule());
+    format!(
+        "{tracks}{ENCODING} -force_key_frames:v expr:{keyframes} {ANY_FRAME_RATE} {}",
+        sound_options()
+    )
+}
+
+/// x264 holds each picture until the next shows how long it lasts. So these filters repeat each slide
+/// at once, and [`StalePictures`] takes the repeat out again. See journal 1033.
+///
+/// In each expression, variable 0 says whether the picture before was a slide, and 1 holds its time.
+/// The last filters are listed first, so that they run first. Otherwise ffmpeg 5 would leave one
+/// more picture waiting before them at each slide.
+fn with_slides_repeated(filters: &str) -> String {
+    let note = |n, t| format!("st(0,not({n}*lt({t}-ld(1),{SLIDE_S})));st(1,{t})");
+    let select = format!("if(mod(n,2),ld(0),{};1)", note("n", "t"));
+    let step = StalePictures::REPEAT_TICKS;
+    let time = format!("if(ld(0),st(0,0);PREV_INPTS+{step},{};PTS)", note("N", "T"));
+    format!("[kept]settb=1/90000,setpts='{time}';{filters},{DOUBLE},select='{select}'[kept]")
+}
+
+/// A viewer can start or switch once a second, and a gap in the input is not made up for with more
+/// keyframes. One also follows each repeat, so that no picture depends on that.
+///
+/// Variable 0 says whether the picture before was a repeat, and 1 holds its time.
+fn keyframe_rule() -> String {
+    let is_repeat = format!("eq(round((t-ld(1))*90000),{})", StalePictures::REPEAT_TICKS);
+    format!("st(2,ld(0));st(0,{is_repeat});st(1,t);ld(2)+not(lte(floor(t),floor(prev_forced_t)))")
 }
 
 /// Those for its sound, of which each frame is put out as soon as it is made.
 pub(super) fn sound_options() -> String {
     format!("-c:a aac -ac 2 -ar 48000 -b:a {AUDIO_KBPS}k -pes_payload_size 0")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ffmpeg_is_replaced_only_for_a_change_that_it_would_spoil() {
+        let shape = |width, height| PictureShape {
+            width,
+            height,
+            pixel_aspect: [1, 1],
+            may_be_interlaced: false,
+        };
+        let is_replaced =
+            |first, next| is_outgrown(&[Rung::at(Rate::kbps(2_000))], Some(first), next);
+        let hd = shape(1_280, 720);
+        assert!(is_replaced(shape(320, 180), hd) && is_replaced(hd, shape(960, 720)));
+        assert!(is_replaced(hd, PictureShape { may_be_interlaced: true, ..hd }));
+        assert!(
+            [hd, shape(854, 480), shape(1_920, 1_080)].iter().all(|&next| !is_replaced(hd, next))
+        );
+    }
 }

@@ -65,9 +65,12 @@ mod tests {
                 came: Instant::ZERO,
                 bytes: Vec::new(),
                 start: None,
+                shape: None,
                 frames: vec![MediaTime::from_ticks(9_000 * tenth)],
                 cuts: vec![0],
                 sounds: Vec::from_iter(tenths.contains(&tenth).then_some(7)),
+                heard: None,
+                is_still: false,
                 lacks_picture: false,
                 is_discontinuity: false,
             });

@@ -1,5 +1,6 @@
 //! Reads the origin's inputs, each on a thread of its own: a pipe, a file, or one encoder after another.
 
+mod arrivals;
 mod dating;
 mod ffmpeg;
 mod file;
@@ -91,6 +92,22 @@ pub enum IngestError {
         "the input's {0} cannot be carried; encode H.264 and AAC, or add --ladder to have that done"
     )]
     Uncarriable(String),
+    /// The ffmpeg that is installed is too old to read it.
+    #[error(
+        "{codec} by Enhanced RTMP needs ffmpeg {release} or later; install that, or encode H.264 and AAC"
+    )]
+    EnhancedRtmp {
+        /// What the encoder sends.
+        codec: String,
+        /// The first ffmpeg that reads it.
+        release: &'static str,
+    },
+    /// Its address is another machine's.
+    #[error(
+        "{0} is not an address of this machine, and the origin cannot call an encoder; listen on \
+         0.0.0.0 with --input, or pipe the feed in with: ffmpeg -i URL -map 0 -c copy -f mpegts -"
+    )]
+    NotLocal(SocketAddr),
     /// Its address cannot be listened on.
     #[error("cannot listen for an encoder on {0}: {1}; choose another address with --input")]
     Listen(SocketAddr, io::Error),
@@ -225,7 +242,13 @@ impl IngestBuilder {
             }
             Protocol::Rtmp(key, tls, egress) => rtmp::listen(address, key, tls, egress, sessions),
             Protocol::Udp(senders) => udp::listen(address, senders, sessions),
-        }?;
+        };
+        let bound = bound.map_err(|error| match error {
+            IngestError::Listen(_, why) if why.kind() == io::ErrorKind::AddrNotAvailable => {
+                IngestError::NotLocal(address)
+            }
+            other => other,
+        })?;
         IngestSender { hang_up, ..self.sender() }.run(move |sender| {
             sender.read_sessions(&admitted, end_after);
             Ok(())

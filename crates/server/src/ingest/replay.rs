@@ -83,7 +83,10 @@ mod tests {
             start: numbers.starts_with(&[0]).then(Vec::new),
             frames: numbers.iter().map(|it| MediaTime::from_ticks(3_600 * it)).collect(),
             cuts: (0..numbers.len()).map(|nth| 10 * nth).collect(),
+            shape: None,
             sounds: Vec::new(),
+            heard: None,
+            is_still: false,
             lacks_picture: false,
             is_discontinuity: false,
         }

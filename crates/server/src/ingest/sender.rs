@@ -213,6 +213,7 @@ impl IngestSender {
     ) -> Result<(), IngestError> {
         let ts = if self.needs_cmaf() { TsHandling::Repackage } else { ts };
         let (mut reader, began, earlier) = (InputReader::new(ts), clock::now(), self.damage);
+        reader.keep_sound_in_step();
         if !self.ladder.is_empty() {
             reader.expect_ladder();
         }

@@ -16,17 +16,20 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use swarmcast_media::ts::{SoundHandover, SoundMerger};
-use swarmcast_media::{MediaTime, Mp4Headers, Piece, Splitter, TimedEvent};
+use swarmcast_media::ts::{SoundHandover, SoundMerger, StalePictures};
+use swarmcast_media::{
+    EnhancedFlv, MediaTime, Mp4Headers, PictureShape, Piece, Splitter, TimedEvent,
+};
 use swarmcast_proto::{Instant, TimeDelta};
 
-use super::ffmpeg::{Ffmpeg, Process};
+use super::arrivals::{Arrivals, MAX_WAIT, OUTPUT_OFFSET_TICKS};
+use super::ffmpeg::{self, Ffmpeg, Process};
+use super::ladder::{self, Opening};
 use super::late_sound::LateSound;
 use super::operator::Operator;
 use super::replay::{self, Replay};
 use super::sound_encoder::{SoundEncoder, SoundInput};
 use super::source::{Source, TimestampedBytes};
-use super::watchdog::Watchdog;
 use super::{IngestError, Rung};
 use crate::clock;
 
@@ -34,27 +37,18 @@ use crate::clock;
 const PROBE_MICROS: i64 = 1_000_000;
 /// Timestamps pass unchanged,
 /// even near their wrap, but for an offset that keeps the first of the sound from being negative.
-/// Each thread of the decoder holds a frame back, so they are few.
-const READ_PIPE: &str = "-threads 4 -copyts -correct_ts_overflow 0 -i pipe:0 \
+/// Each thread of the decoder holds a frame back, so they are few. ffmpeg would hold everything back
+/// for 2,500 packets of SMPTE 302M, to make sure of its codec. Fillers count as errors, and may outnumber slides.
+const READ_PIPE: &str = "-threads 4 -max_probe_packets 5 -max_error_rate 1 \
+    -copyts -correct_ts_overflow 0 -i pipe:0 \
     -mpegts_copyts 1 -avoid_negative_ts disabled -output_ts_offset 10";
 /// Sound alone gets the PID that it would have after a picture, so that players can follow if one begins.
 const SOUND_ALONE: &str = "-mpegts_start_pid 0x101";
-const OUTPUT_OFFSET_TICKS: i64 = 10 * 90_000;
 /// ffmpeg shows MP4 with negative composition offsets later than it says, by less than this, 0.25 s.
 const MAX_SHIFT_TICKS: i64 = 22_500;
-/// Half a frame at 24 a second.
-const ROUNDING_TICKS: i64 = 1_875;
-/// ffmpeg may hold this much video, 1.5 s, while it waits for more: to probe, or to decode in parallel.
-const PIPELINE_TICKS: i64 = 135_000;
-/// A longer step between frames than this, 0.2 s, is a gap in the input, and no more for it to hold.
-const MAX_FRAME_TICKS: i64 = 18_000;
-/// It is behind once input has waited this long in our queue, or beyond its pipeline.
-const MAX_WAIT: TimeDelta = TimeDelta::secs(3);
-/// It is then given nothing until a keyframe that is this fresh.
+/// An ffmpeg that is behind is given nothing until a keyframe that is this fresh.
 const RESUME_AGE: TimeDelta = TimeDelta::secs(1);
-/// It has hung if this many frames have come since its last output, and it still gives none.
-const HANG_FRAMES: usize = 50;
-/// Or if this many pieces await its pipe.
+/// It has hung if this many pieces await its pipe.
 const QUEUE: usize = 16_384;
 /// This many reads of its output may await their reader, so that neither thread waits for the other to run.
 const READS: usize = 16;
@@ -67,6 +61,9 @@ const MAX_SOUNDS: usize = 8;
 /// Events that may await ffmpeg's next output.
 const MAX_EVENTS: usize = 64;
 
+const SLIDES_WARNING: &str = "The input's pictures are seconds apart, and --ladder holds these too long for viewers to play them. \
+    Have the encoder repeat each slide, or send progressive H.264 with no B-frames by RTMP or as MPEG-TS.";
+
 /// Starts to read `input`, and yields the output of each ffmpeg in turn. ffmpeg loses timed events, so
 /// those are yielded apart, on the clock of its output.
 pub fn start(
@@ -77,13 +74,16 @@ pub fn start(
     let ((outputs, receiver), (events, bypassed)) =
         (mpsc::channel(), mpsc::sync_channel(MAX_EVENTS));
     thread::spawn(move || {
+        // With no ladder, ffmpeg would copy what is meant for a decoder.
+        let splitter =
+            if ladder.is_empty() { Splitter::default() } else { Splitter::for_decoder() };
         let mut feeder = Feeder {
             ladder,
             operator,
             outputs,
             events,
             run: None,
-            splitter: Splitter::default(),
+            splitter,
             replay: None,
             last_read: clock::now(),
         };
@@ -94,68 +94,6 @@ pub fn start(
         }
     });
     (receiver, bypassed)
-}
-
-/// When the frames came that one ffmpeg has been given.
-struct Arrivals {
-    /// Each frame that is to be shown later than all before it, from the last that has come out.
-    frames: VecDeque<(MediaTime, Instant)>,
-    /// Nothing that is still to come out came before this.
-    earliest: Instant,
-    watchdog: Watchdog,
-    /// How many sound tracks come out, once any picture has.
-    encoded_sounds: Option<usize>,
-    /// The input's id for each of those.
-    sound_ids: Vec<u32>,
-    /// Once other ffmpegs add sound: the PID on which each track comes out, in the input's order.
-    sound_order: Vec<u16>,
-    last_output: Option<MediaTime>,
-}
-
-impl Arrivals {
-    fn since(earliest: Instant) -> Self {
-        Self {
-            frames: VecDeque::new(),
-            earliest,
-            watchdog: Watchdog::new(HANG_FRAMES),
-            encoded_sounds: None,
-            sound_ids: Vec::new(),
-            sound_order: Vec::new(),
-            last_output: None,
-        }
-    }
-
-    fn on_input(&mut self, came: Instant, frame: MediaTime) {
-        if self.frames.back().is_none_or(|&(last, _)| frame.ticks_after(last) > 0) {
-            self.frames.push_back((frame, came));
-        }
-    }
-
-    /// Frames go in out of order, but none came before the first that is to be shown as late as it.
-    /// An encoder may round a timestamp up, which must not make a frame pass for the next one.
-    fn on_output(&mut self, frame: MediaTime) {
-        let is_past = |&(it, _): &(MediaTime, _)| {
-            frame.ticks_after(it) > OUTPUT_OFFSET_TICKS + ROUNDING_TICKS
-        };
-        while self.frames.len() > 1 && self.frames.front().is_some_and(is_past) {
-            self.frames.pop_front();
-        }
-        self.earliest = self.frames.front().map_or(self.earliest, |&(_, came)| came);
-        self.last_output = Some(frame);
-        self.watchdog.on_output();
-    }
-
-    fn is_behind(&self, now: Instant) -> bool {
-        // Until it puts anything out it may be probing, which takes a second's worth of frames even of slides.
-        let probed = if self.last_output.is_some() { 0 } else { HANG_FRAMES };
-        let mut held = 0;
-        let steps = self.frames.iter().zip(self.frames.iter().skip(1));
-        let mut beyond = steps.filter_map(|(&(before, _), next)| {
-            held += next.0.ticks_after(before).min(MAX_FRAME_TICKS);
-            (held > PIPELINE_TICKS).then_some(next)
-        });
-        self.frames.len() > probed && beyond.next().is_some_and(|&(_, came)| now - came > MAX_WAIT)
-    }
 }
 
 /// What has been read from one of a run's processes.
@@ -176,6 +114,7 @@ pub struct Output {
     active_at: Instant,
     merger: SoundMerger,
     handover: SoundHandover,
+    stale: StalePictures,
     /// Dropping this tells the feeder that all has been read.
     _reader: Sender<()>,
     arrivals: Arc<Mutex<Arrivals>>,
@@ -210,9 +149,9 @@ impl Output {
         (!sound.is_empty()).then(|| (self.arrivals.lock().earliest, sound))
     }
 
-    fn pass(&mut self, Piece { bytes, start, frames, .. }: Piece) -> TimestampedBytes {
+    fn pass(&mut self, Piece { bytes, start, frames, heard, .. }: Piece) -> TimestampedBytes {
         let mut arrivals = self.arrivals.lock();
-        let bytes = self.handover.apply(&bytes);
+        let bytes = self.handover.apply(&self.stale.apply(&bytes));
         let bytes = self.merger.push_ladder(bytes, start.is_some(), &arrivals.sound_order);
         self.active_at = clock::now();
         arrivals.encoded_sounds = self.splitter.listed_sounds();
@@ -220,6 +159,9 @@ impl Output {
         start.and(frames.first()).into_iter().for_each(|&frame| arrivals.on_output(frame));
         let came = arrivals.earliest;
         frames.into_iter().for_each(|frame| arrivals.on_output(frame));
+        if let Some(time) = heard.and_then(|it| arrivals.on_sound_output(it)) {
+            self.stale.drop_until(time);
+        }
         (came, bytes)
     }
 }
@@ -280,6 +222,8 @@ struct Run {
     pipe: SyncSender<Queued>,
     arrivals: Arc<Mutex<Arrivals>>,
     until_read: Receiver<()>,
+    /// Of its first picture.
+    shape: Option<PictureShape>,
     late_sound: LateSound,
     /// What it was told of MP4, and the tracks that this lacks in which sound has since come.
     mp4: Option<Mp4Headers>,
@@ -343,8 +287,20 @@ impl Run {
 
 impl Feeder {
     fn feed(&mut self, input: impl Source) -> Result<(), IngestError> {
-        for read in input {
-            let (came, bytes) = read?;
+        let (mut enhanced, mut has_begun) = (EnhancedFlv::default(), false);
+        for read in input.map(Some).chain([None]) {
+            let read = match read.transpose()? {
+                Some((came, bytes)) => enhanced.push(came, bytes),
+                None => enhanced.finish(),
+            };
+            let Some((came, bytes)) = read else { continue };
+            if !mem::replace(&mut has_begun, true) {
+                enhanced
+                    .codecs_left()
+                    .into_iter()
+                    .rev()
+                    .try_for_each(ffmpeg::require_enhanced_rtmp)?;
+            }
             self.last_read = came;
             self.splitter.push(came, &bytes)?.into_iter().try_for_each(|piece| self.pass(piece))?;
             for event in self.splitter.take_events() {
@@ -352,7 +308,7 @@ impl Feeder {
                     MediaTime::from_ticks(event.time.ticks().saturating_add(OUTPUT_OFFSET_TICKS));
                 let _ = self.events.try_send(TimedEvent { time, ..event });
             }
-            if self.splitter.drops_tracks() {
+            if self.splitter.drops_tracks() || enhanced.drops_tracks() {
                 self.operator.warn_of_dropped("RTMP's further tracks");
             }
         }
@@ -365,7 +321,10 @@ impl Feeder {
             run.process.has_exited() || run.arrivals.lock().watchdog.has_hung(now, frames)
         };
         self.run.take_if(is_over).into_iter().for_each(|run| run.process.kill());
-        if piece.is_discontinuity {
+        let is_outgrown =
+            |(run, shape): (&Run, _)| ladder::is_outgrown(&self.ladder, run.shape, shape);
+        let shape = piece.shape.filter(|_| piece.start.is_some());
+        if piece.is_discontinuity || self.run.as_ref().zip(shape).is_some_and(is_outgrown) {
             self.finish_run();
         }
         if let Some(Run { mp4: Some(headers), withheld, .. }) = &mut self.run {
@@ -493,8 +452,13 @@ impl Feeder {
         };
         let sound_alone = SOUND_ALONE.split(' ').filter(|_| first.lacks_picture);
         let options = probe.split(' ').chain(READ_PIPE.split(' ')).chain(sound_alone);
-        let (stdin, mut ffmpeg) =
-            Ffmpeg::spawn(options, Stdio::piped(), &self.ladder, skipped, &self.operator)?;
+        let (stdin, mut ffmpeg) = Ffmpeg::spawn(
+            options,
+            Stdio::piped(),
+            &self.ladder,
+            Opening { shape: first.shape, skipped },
+            &self.operator,
+        )?;
         ffmpeg.is_live = true;
         let (stdin, process) = (stdin.expect("it was piped"), ffmpeg.process.clone());
         let (pipe, queued) = mpsc::sync_channel(QUEUE);
@@ -513,6 +477,7 @@ impl Feeder {
             active_at: clock::now(),
             merger: SoundMerger::new(self.ladder.len()),
             handover,
+            stale: StalePictures::new(self.ladder.len()),
             _reader: reader,
             arrivals: arrivals.clone(),
         };
@@ -523,6 +488,7 @@ impl Feeder {
             pipe,
             arrivals,
             until_read,
+            shape: first.shape,
             late_sound,
             mp4,
             withheld,
@@ -551,7 +517,8 @@ fn write_fresh(
 ) -> io::Result<()> {
     let mut is_dropping = false;
     for (nth, Queued { completed, piece, for_sound }) in queued.into_iter().enumerate() {
-        let (now, Piece { came, bytes, start, frames, .. }) = (clock::now(), piece);
+        let (now, Piece { came, bytes, start, frames, heard, is_still, .. }) =
+            (clock::now(), piece);
         // The first piece has the headers. One with no picture costs ffmpeg little, however old it is.
         let may_drop = nth > 0 && !frames.is_empty();
         if may_drop && (now - completed > MAX_WAIT || arrivals.lock().is_behind(now)) {
@@ -562,6 +529,13 @@ fn write_fresh(
         }
         if !is_dropping {
             frames.into_iter().for_each(|frame| arrivals.lock().on_input(came, frame));
+            if let Some(due) = heard.filter(|_| is_still) {
+                let mut arrivals = arrivals.lock();
+                arrivals.on_lone_sound(came, due);
+                if arrivals.holds_slides(came) {
+                    operator.warn("slides_held", SLIDES_WARNING.into());
+                }
+            }
             for_sound.into_iter().for_each(|(input, bytes)| input.write(bytes));
             stdin.write_all(&bytes)?;
         }
@@ -572,35 +546,6 @@ fn write_fresh(
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// The clock wraps at the tenth frame.
-    fn frame(number: i64) -> MediaTime {
-        MediaTime::from_ticks(((1 << 33) + (number - 10) * 3_600) % (1 << 33))
-    }
-
-    fn output_of(number: i64) -> MediaTime {
-        frame(number + OUTPUT_OFFSET_TICKS / 3_600)
-    }
-
-    fn at(ms: i64) -> Instant {
-        Instant::ZERO + TimeDelta::millis(ms)
-    }
-
-    fn arrivals(frames: impl IntoIterator<Item = i64>) -> Arrivals {
-        let mut arrivals = Arrivals::since(at(0));
-        (0..).zip(frames).for_each(|(nth, number)| arrivals.on_input(at(40 * nth), frame(number)));
-        arrivals
-    }
-
-    #[test]
-    fn a_frame_is_dated_no_later_than_it_came_though_frames_come_out_of_order() {
-        let mut arrivals = arrivals([8, 11, 9, 10, 14, 12, 13]);
-        let dates = [8, 9, 10, 11, 12, 13, 14].map(|number| {
-            arrivals.on_output(output_of(number));
-            arrivals.earliest
-        });
-        assert_eq!(dates, [0, 40, 40, 40, 160, 160, 160].map(at));
-    }
 
     /// The reads are dated here. A pipe's would be dated before the pause if the machine was busy during it.
     #[test]
@@ -621,24 +566,5 @@ mod tests {
         let reads = outputs.into_iter().flat_map(Result::unwrap);
         let encoded = Vec::from_iter(reads.flat_map(|read| read.unwrap().1));
         assert_eq!(encoded.chunks(188).filter(|packet| packet[1..3] == [0x41, 0]).count(), 60);
-    }
-
-    #[test]
-    fn ffmpeg_is_not_behind_while_it_probes_slides() {
-        assert!(!arrivals((0..25).map(|n| 25 * n)).is_behind(at(25_000)));
-    }
-
-    #[test]
-    fn a_gap_in_the_input_is_not_taken_for_video_that_ffmpeg_holds() {
-        assert!(!arrivals((0..4).chain(66..68)).is_behind(at(60_000)));
-    }
-
-    #[test]
-    fn ffmpeg_is_behind_only_if_it_is_not_waiting_for_input() {
-        assert!(!arrivals(0..25).is_behind(at(60_000)));
-        let mut arrivals = arrivals(0..125);
-        assert!(arrivals.is_behind(at(5_000)));
-        arrivals.on_output(output_of(25));
-        assert!(!arrivals.is_behind(at(5_000)));
     }
 }

@@ -2,7 +2,6 @@
 
 mod log;
 
-use std::ops::RangeInclusive;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -10,6 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use swarmcast_media::EnhancedCodec;
 use swarmcast_proto::TimeDelta;
 
 use self::log::{Kind, Log, Track};
@@ -43,6 +43,29 @@ pub fn require(feature: &str) -> Result<(), IngestError> {
     Err(IngestError::NoFfmpeg(format!("and this one was built without {feature}")))
 }
 
+/// Checks that ffmpeg is new enough for a codec of Enhanced RTMP. An older one would only wait for ever.
+pub fn require_enhanced_rtmp(
+    EnhancedCodec { name, is_video }: EnhancedCodec,
+) -> Result<(), IngestError> {
+    // Each release, and its version of libavformat.
+    let (release, needed) = if is_video { ("6.1", (60, 16)) } else { ("8.0", (61, 9)) };
+    let listing =
+        Command::new("ffmpeg").arg("-version").output().map(|it| it.stdout).unwrap_or_default();
+    match libavformat_version(&String::from_utf8_lossy(&listing)) {
+        Some(version) if version < needed => {
+            Err(IngestError::EnhancedRtmp { codec: name, release })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// From a line such as `libavformat    59. 27.100 / 59. 27.100`.
+fn libavformat_version(listing: &str) -> Option<(u32, u32)> {
+    let mut numbers = listing.lines().find_map(|it| it.strip_prefix("libavformat"))?.split('.');
+    let mut next = || numbers.next()?.trim().parse().ok();
+    Some((next()?, next()?))
+}
+
 /// What one ffmpeg writes. It ends with an error unless ffmpeg exits with success, and ffmpeg is
 /// killed when this is dropped. If we die, its pipes break, and it exits by itself.
 pub struct Ffmpeg {
@@ -61,15 +84,14 @@ pub struct Ffmpeg {
 
 impl Ffmpeg {
     /// Encodes `rungs` from what `input` names, or with none copies the first picture and all sound.
-    /// No picture is encoded that is shown in the `skipped` ticks.
     pub fn spawn<'a>(
         input: impl IntoIterator<Item = &'a str>,
         stdin: Stdio,
         rungs: &[Rung],
-        skipped: Option<RangeInclusive<i64>>,
+        opening: ladder::Opening,
         operator: &Operator,
     ) -> Result<(Option<ChildStdin>, Self), IngestError> {
-        let tracks = if rungs.is_empty() { COPY.into() } else { ladder::options(rungs, skipped) };
+        let tracks = if rungs.is_empty() { COPY.into() } else { ladder::options(rungs, opening) };
         let options = input.into_iter().map(String::from).chain(tracks.split(' ').map(Into::into));
         Self::start(options, stdin, rungs.is_empty(), operator)
     }

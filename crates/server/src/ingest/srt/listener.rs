@@ -13,7 +13,7 @@ use super::keys::{Cipher, Keys};
 use super::packet::{
     self, Control, Handshake, Kind, Packet, SEQ_MASK, extension, take_words, words,
 };
-use super::receiver::{Receiver, WINDOW};
+use super::receiver::{MAX_LATENCY_MS, Receiver, WINDOW};
 use super::used::UsedHandshakes;
 use crate::Egress;
 use crate::ingest::source::TimestampedBytes;
@@ -36,7 +36,6 @@ const STREAM_MODE_FLAG: u32 = 0x40;
 pub const MAX_MTU: u32 = 1_500;
 /// Latency delays only what follows a loss, so we wait longer than the usual 120 ms.
 const MIN_LATENCY_MS: u32 = 500;
-const MAX_LATENCY_MS: u32 = 4_000;
 /// The protocol's own timeout, but keepalives do not count.
 const SILENCE: TimeDelta = TimeDelta::secs(5);
 /// A cookie is good for one to two of these.
@@ -54,10 +53,25 @@ pub enum Event {
     Connected(SocketAddr),
     /// More of its stream.
     Payload(TimestampedBytes),
+    /// Part of its stream never came.
+    Lost(Loss),
     /// It has gone, or has been replaced.
     Disconnected,
     /// A caller was turned away.
     Refused(SocketAddr, Refusal),
+}
+
+/// Why packets never came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Loss {
+    /// It has said that it no longer has them.
+    #[error(
+        "the encoder threw packets away that it could not deliver in 4 s. Check the load on its machine and on this one"
+    )]
+    Discarded,
+    /// They were asked for in vain.
+    #[error("packets were lost on the way. Raise the encoder's latency, or lower its bitrate")]
+    OnTheWay,
 }
 
 /// Why a caller may not publish.
@@ -122,6 +136,8 @@ struct Publisher {
     receiver: Receiver,
     connected: Instant,
     last_data: Instant,
+    /// When it last said that it had thrown packets away.
+    last_discard: Instant,
     /// That of the last packet that AES-GCM proved.
     last_seq: Option<u32>,
 }
@@ -242,7 +258,8 @@ impl Listener {
 
         let latency_ms =
             (latencies >> 16).max(latencies & 0xffff).clamp(MIN_LATENCY_MS, MAX_LATENCY_MS);
-        let options = words(&[own_version, LIVE_FLAGS, latency_ms << 16 | latency_ms]);
+        // An encoder throws away what it has not managed to send within the latency that it is told. See journal 1034.
+        let options = words(&[own_version, LIVE_FLAGS, MAX_LATENCY_MS << 16 | MAX_LATENCY_MS]);
         let extensions =
             [extension(packet::HSRSP, &options), extension(packet::KMRSP, key_message)];
         // Secret, so that one who forges the encoder's address cannot end its connection. Ids have 30 bits.
@@ -269,6 +286,7 @@ impl Listener {
             receiver: Receiver::new(request.first_seq, TimeDelta::millis(latency_ms.into())),
             connected: now,
             last_data: now,
+            last_discard: Instant::LONG_AGO,
             last_seq: None,
         });
         Ok(())
@@ -293,6 +311,9 @@ impl Listener {
             Kind::Control { control_type: packet::KEY_REQUEST, .. } => {
                 self.on_new_keys(now, packet.body);
             }
+            Kind::Control { control_type: packet::DROP_REQUEST, .. } => {
+                publisher.last_discard = now
+            }
             Kind::Control { control_type: packet::SHUTDOWN, .. } => self.forget_publisher(),
             Kind::Control { .. } => {}
         }
@@ -312,8 +333,16 @@ impl Listener {
     }
 
     fn flush(&mut self, now: Instant) {
-        let Some(Publisher { receiver, .. }) = &mut self.publisher else { return };
+        let Some(Publisher { receiver, last_discard, .. }) = &mut self.publisher else { return };
         self.events.extend(std::iter::from_fn(|| receiver.poll_payload(now)).map(Event::Payload));
+        if std::mem::take(&mut receiver.has_skipped) {
+            let was_told = (now - *last_discard).as_millis() <= MAX_LATENCY_MS.into();
+            self.events.push_back(Event::Lost(if was_told {
+                Loss::Discarded
+            } else {
+                Loss::OnTheWay
+            }));
+        }
         let due: Vec<_> = std::iter::from_fn(|| receiver.poll_control(now)).collect();
         due.iter().for_each(|control| self.send_to_publisher(now, control));
     }

@@ -73,6 +73,12 @@ impl Port {
         }
     }
 
+    fn warn_of_loss(&self, why: impl std::fmt::Display) {
+        self.sessions
+            .operator
+            .warn("input_lost", format!("The SRT input is damaged, because {why}."));
+    }
+
     fn on_event(&mut self, event: Event) {
         match event {
             // What is lost is asked for again.
@@ -86,10 +92,17 @@ impl Port {
             }
             Event::Payload(payload) => {
                 let outcome = self.stream.as_ref().map(|stream| stream.try_send(payload));
-                if let Some(Err(TrySendError::Disconnected(_))) = outcome {
-                    self.listener.disconnect(clock::now());
+                match outcome {
+                    Some(Err(TrySendError::Disconnected(_))) => {
+                        self.listener.disconnect(clock::now())
+                    }
+                    Some(Err(TrySendError::Full(_))) => self.warn_of_loss(
+                        "the origin could not keep up with it. Give it more processor",
+                    ),
+                    Some(Ok(())) | None => {}
                 }
             }
+            Event::Lost(why) => self.warn_of_loss(why),
             Event::Disconnected => self.stream = None,
             Event::Refused(from, why) => self.sessions.refuse("SRT", from, why),
         }

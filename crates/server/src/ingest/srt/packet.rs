@@ -11,6 +11,7 @@ pub const HANDSHAKE: u32 = 0;
 pub const ACK: u32 = 2 << 16;
 pub const NAK: u32 = 3 << 16;
 pub const SHUTDOWN: u32 = 5 << 16;
+pub const DROP_REQUEST: u32 = 7 << 16;
 pub const ACKACK: u32 = 6 << 16;
 pub const KEY_REQUEST: u32 = 0x7fff << 16 | KMREQ as u32;
 pub const KEY_RESPONSE: u32 = 0x7fff << 16 | KMRSP as u32;

@@ -20,6 +20,11 @@ const MIN_NAK_INTERVAL: TimeDelta = TimeDelta::millis(10);
 /// The oldest gaps are reported first, and the rest as those are filled.
 const MAX_GAPS_PER_NAK: usize = 64;
 const MAX_UNANSWERED_ACKS: usize = 64;
+/// We are called every 10 ms or so, and the encoder answers each acknowledgement. If either has not
+/// happened for this long, that end is standing still.
+const STALL: TimeDelta = TimeDelta::millis(250);
+/// No packet is waited for longer, and an encoder is asked to keep each for this long.
+pub const MAX_LATENCY_MS: u32 = 4_000;
 /// In a loss report, this marks the first of a range.
 const RANGE_FLAG: u32 = 1 << 31;
 
@@ -30,6 +35,12 @@ pub struct Receiver {
     /// What has come, by sequence number, and when we read it.
     held: BTreeMap<u64, (Instant, TimestampedBytes)>,
     has_new_gap: bool,
+    last_poll: Instant,
+    last_answer: Option<Instant>,
+    /// When the last stall of either end was over.
+    awake_since: Instant,
+    /// Packets have been given up since this was last cleared.
+    pub has_skipped: bool,
     last_nak: Instant,
     last_ack: (u32, Instant),
     unanswered_acks: VecDeque<(u32, Instant)>,
@@ -44,6 +55,10 @@ impl Receiver {
             next: (first_seq & SEQ_MASK).into(),
             held: BTreeMap::new(),
             has_new_gap: false,
+            last_poll: Instant::LONG_AGO,
+            last_answer: None,
+            awake_since: Instant::LONG_AGO,
+            has_skipped: false,
             last_nak: Instant::LONG_AGO,
             last_ack: (0, Instant::LONG_AGO),
             unanswered_acks: VecDeque::new(),
@@ -67,6 +82,7 @@ impl Receiver {
     pub fn on_ack_answered(&mut self, now: Instant, answered: u32) {
         let mut acks = self.unanswered_acks.iter();
         let Some(index) = acks.position(|&(number, _)| number == answered) else { return };
+        self.last_answer = Some(now);
         let sample = now - self.unanswered_acks[index].1;
         self.unanswered_acks.drain(..=index);
         let deviation = (sample - self.rtt).max(self.rtt - sample);
@@ -75,12 +91,20 @@ impl Receiver {
     }
 
     /// The next payload in order. Packets that have been missing for the whole latency are skipped.
+    /// That counts afresh after a stall, in which none could have been sent again, or read.
     pub fn poll_payload(&mut self, now: Instant) -> Option<TimestampedBytes> {
+        let last_poll = std::mem::replace(&mut self.last_poll, now);
+        if now - self.last_answer.map_or(last_poll, |it| it.min(last_poll)) > STALL {
+            self.awake_since = now;
+        }
         let (&number, &(read, _)) = self.held.first_key_value()?;
-        if number > self.next && now - read < self.latency && self.held.len() <= WINDOW as usize {
+        let may_come = now - read.max(self.awake_since) < self.latency
+            && (now - read).as_millis() < MAX_LATENCY_MS.into();
+        if number > self.next && may_come && self.held.len() <= WINDOW as usize {
             return None;
         }
         let (_, (came, bytes)) = self.held.remove(&number)?;
+        self.has_skipped |= number > self.next;
         self.next = number + 1;
         // A retransmitted packet is no newer than the one after it.
         let later = self.held.first_key_value().map_or(came, |(_, (_, (came, _)))| *came);

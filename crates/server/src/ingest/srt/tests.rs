@@ -263,6 +263,46 @@ fn lost_packets_are_asked_for_and_skipped_only_after_the_latency() {
 }
 
 #[test]
+fn an_encoder_is_told_to_keep_its_packets_for_four_seconds() {
+    let events = Rig::new().call(host(1), 5, &extensions(&key_message(PASSPHRASE, 1, 1)));
+    let options = events.iter().find_map(handshake_in).unwrap().extension(packet::HSRSP);
+    assert!(options.unwrap().ends_with(&words(&[4_000 << 16 | 4_000])));
+}
+
+#[test]
+fn a_packet_that_was_sent_again_while_the_origin_stood_still_is_not_given_up() {
+    let mut rig = Rig::new();
+    let encoder = rig.connect(host(1), 1);
+    assert_eq!(rig.publish(&encoder, &[0, 2]), [0]);
+    rig.now += TimeDelta::secs(2);
+    assert_eq!(rig.publish(&encoder, &[3, 1]), [1, 2, 3]);
+}
+
+#[test]
+fn nor_is_one_that_the_encoder_could_not_send_again_while_it_stood_still() {
+    let mut rig = Rig::new();
+    let encoder = rig.connect(host(1), 1);
+    assert_eq!(rig.publish(&encoder, &[0, 2]), [0]);
+    let answer = Control { control_type: packet::ACKACK, argument: 1, body: Vec::new() };
+    rig.send(encoder.address, &answer.encode(0, encoder.listener_id));
+    assert_eq!(payloads(&rig.wait(3_000)), [0_u8; 0]);
+    assert_eq!(rig.publish(&encoder, &[1]), [1, 2]);
+}
+
+#[test]
+fn a_loss_is_blamed_on_the_encoder_only_if_it_says_that_it_threw_packets_away() {
+    use super::listener::Loss;
+    let mut rig = Rig::new();
+    let encoder = rig.connect(host(1), 1);
+    rig.publish(&encoder, &[0, 2]);
+    assert!(rig.wait(600).contains(&Event::Lost(Loss::OnTheWay)));
+    rig.publish(&encoder, &[4]);
+    let notice = Control::new(packet::DROP_REQUEST, words(&[1, 1]));
+    rig.send(encoder.address, &notice.encode(0, encoder.listener_id));
+    assert!(rig.wait(600).contains(&Event::Lost(Loss::Discarded)));
+}
+
+#[test]
 fn a_flood_of_handshakes_is_answered_within_the_budget_and_an_encoder_still_connects() {
     let (mut rig, mut sent, mut checked) = (Rig::new(), 0, 0);
     let guess = extensions(&key_message("another-passphrase", 9, 1));

@@ -1,17 +1,22 @@
-//! Finds, without changing the stream, where a decoder can start and how far the stream has got.
+//! Finds where a decoder can start and how far the stream has got.
 //!
 //! That is what it takes to feed a transcoder, to restart it, and to match its output to its input.
+
+mod retime;
+mod stills;
 
 use std::collections::BTreeMap;
 use std::mem;
 
 use swarmcast_proto::Instant;
 
+use self::stills::Stills;
 use crate::frame::{Elementary, millis};
 use crate::input::SIGNATURE_BYTES;
+use crate::jumps::JumpCloser;
 use crate::mp4::{self, Unit};
 use crate::ts::{self, Packet};
-use crate::{Container, InputError, TimedEvent, flv, h264};
+use crate::{Container, InputError, PictureShape, TimedEvent, flv, h264};
 
 /// A longer step between frames is a jump in the timestamps.
 const MAX_STEP_TICKS: i64 = millis(10_000);
@@ -50,15 +55,17 @@ impl MediaTime {
     }
 }
 
-/// Whole packets, tags or chunks, as they came.
+/// Whole packets, tags or chunks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     /// The earliest that its first byte can have come.
     pub came: Instant,
-    /// The stream's own bytes.
+    /// The stream's own bytes, unless they are [for a decoder](Splitter::for_decoder).
     pub bytes: Vec<u8>,
     /// If it begins with a keyframe: the headers that a new decoder must be given first.
     pub start: Option<Vec<u8>>,
+    /// Of its pictures, if their codec is one whose headers we read.
+    pub shape: Option<PictureShape>,
     /// When each frame of the leading track that begins in it is to be shown.
     pub frames: Vec<MediaTime>,
     /// For each of those, how many of its bytes a decoder needs for all that comes before that frame.
@@ -66,6 +73,10 @@ pub struct Piece {
     /// The sound tracks of which a frame begins in it, by numbers of no other meaning. Those of
     /// MP4 are left out, since a decoder knows them from `start`.
     pub sounds: Vec<u16>,
+    /// When the last frame of sound that begins in it is due.
+    pub heard: Option<MediaTime>,
+    /// It is [for a decoder](Splitter::for_decoder), and the sound is going on over a picture that has stopped.
+    pub is_still: bool,
     /// It is FLV in which no picture has come yet.
     pub lacks_picture: bool,
     /// The timestamps jump, or the tracks change, so the decoder of what came before cannot go on.
@@ -84,6 +95,8 @@ pub struct Splitter {
     /// ffmpeg would put out none of that sound until it had made up the jump. See journal 951.
     has_sound_gone_back: bool,
     has_started: bool,
+    /// Only for a decoder.
+    mending: Option<(JumpCloser, Stills)>,
 }
 
 enum State {
@@ -104,6 +117,7 @@ struct Unchecked {
     came: Instant,
     bytes: Vec<u8>,
     start: Option<Vec<u8>>,
+    shape: Option<PictureShape>,
     times: Vec<(i64, i64)>,
     cuts: Vec<usize>,
     /// Each track with its frame's time, if that is given.
@@ -112,6 +126,12 @@ struct Unchecked {
 }
 
 impl Splitter {
+    /// One that also closes jumps in the timestamps, and has a decoder of H.264 give up the pictures
+    /// that it holds whenever no more are coming. See journals 1032 and 1033.
+    pub fn for_decoder() -> Self {
+        Self { mending: Some(Default::default()), ..Self::default() }
+    }
+
     /// Takes any number of bytes that `came` no earlier than that, and returns what is whole.
     pub fn push(&mut self, came: Instant, bytes: &[u8]) -> Result<Vec<Piece>, InputError> {
         let pieces = match &mut self.state {
@@ -149,11 +169,14 @@ impl Splitter {
 
     /// The SCTE-35 cues and `emsg` events that have come since the last call.
     pub fn take_events(&mut self) -> Vec<TimedEvent> {
-        match &mut self.state {
+        let mut events = match &mut self.state {
             State::Ts(ts) => mem::take(&mut ts.events),
             State::Mp4(mp4) => mem::take(&mut mp4.events),
             State::Unknown(_) | State::Flv(_) => Vec::new(),
-        }
+        };
+        let offset = self.mending.as_ref().map_or(0, |(jumps, _)| jumps.offset());
+        events.iter_mut().for_each(|it| it.time.0 = it.time.0.saturating_add(offset));
+        events
     }
 
     /// For a decoder of MP4 that is to begin now: a piece's `start`, less the sound that is silent.
@@ -211,10 +234,15 @@ impl Splitter {
         }
     }
 
-    fn check(
-        &mut self,
-        Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks }: Unchecked,
-    ) -> Piece {
+    fn check(&mut self, mut piece: Unchecked) -> Piece {
+        let (mut heard, mut is_still) =
+            (piece.sounds.iter().rev().find_map(|&(_, due)| due), false);
+        if let Some((jumps, stills)) = &mut self.mending {
+            let sounds = retime::close_jumps(jumps, &self.state, &mut piece);
+            heard = sounds.last().map(|&(_, due)| due);
+            is_still = stills.follow(&self.state, &mut piece, &sounds);
+        }
+        let Unchecked { came, bytes, start, shape, times, cuts, sounds, has_new_tracks } = piece;
         self.has_started |= start.is_some();
         let mut is_discontinuity = has_new_tracks || (start.is_some() && self.has_sound_gone_back);
         for dts in times.iter().map(|&(dts, _)| MediaTime(dts)) {
@@ -235,7 +263,19 @@ impl Splitter {
         let sounds = sounds.into_iter().map(|(track, _)| track).collect();
         let frames = times.into_iter().map(|(_, pts)| MediaTime(pts)).collect();
         let lacks_picture = matches!(&self.state, State::Flv(flv) if flv.last_picture.is_none());
-        Piece { came, bytes, start, frames, cuts, sounds, lacks_picture, is_discontinuity }
+        Piece {
+            came,
+            bytes,
+            start,
+            shape,
+            frames,
+            cuts,
+            sounds,
+            heard: heard.map(MediaTime),
+            is_still,
+            lacks_picture,
+            is_discontinuity,
+        }
     }
 }
 
@@ -245,6 +285,7 @@ struct TsSplitter {
     /// As at the last keyframe.
     tracks: Option<TsTracks>,
     tables: Vec<u8>,
+    shape: Option<PictureShape>,
     parameter_sets: ts::ParameterSetKeeper,
     cue_reader: ts::CueReader,
     events: Vec<TimedEvent>,
@@ -258,8 +299,8 @@ struct TsTracks {
 }
 
 impl TsTracks {
-    fn listed_in(map: Packet<'_>) -> Option<Self> {
-        let leading = map.streams()?.find(|&(_, pid)| Some(pid) == map.leading_pid())?;
+    fn listed_in(map: ts::ProgramMap) -> Option<Self> {
+        let leading = map.streams().find(|&(_, pid)| Some(pid) == map.leading_pid())?;
         Some(Self { leading, sounds: map.sound_streams().collect() })
     }
 }
@@ -271,8 +312,9 @@ impl TsSplitter {
             self.events.extend(self.cue_reader.read(&bytes));
             let map = keyframe.then(|| ts::program_map(&bytes)).flatten();
             let association = bytes.as_chunks().0.iter().find(|it| Packet(it).pid() == ts::PAT_PID);
-            if let Some((association, map)) = association.zip(map) {
-                self.tables = [*association, *map.0].concat();
+            if let Some((association, map)) = association.zip(map.as_ref()) {
+                self.tables = [association, &map.packets[..]].concat();
+                self.shape = ts::keyframe_shape(&bytes).or(self.shape);
             }
             let new =
                 map.and_then(TsTracks::listed_in).filter(|it| Some(it) != self.tracks.as_ref());
@@ -289,8 +331,17 @@ impl TsSplitter {
                 }
             }
             let leading = self.tracks.as_ref().map_or((0, 0), |it| it.leading);
-            let start = self.parameter_sets.push(&bytes, keyframe, leading);
-            pieces.push(Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks });
+            let (start, shape) = (self.parameter_sets.push(&bytes, keyframe, leading), self.shape);
+            pieces.push(Unchecked {
+                came,
+                bytes,
+                start,
+                shape,
+                times,
+                cuts,
+                sounds,
+                has_new_tracks,
+            });
         }
         pieces
     }
@@ -311,6 +362,7 @@ struct FlvSplitter {
     audio_tags: usize,
     drops_tracks: bool,
     h264: Option<h264::Config>,
+    shape: Option<PictureShape>,
     has_intra_refresh: bool,
     /// It is added to the highest byte of each timestamp, so that none wraps between two keyframes.
     turns: u8,
@@ -331,7 +383,9 @@ impl FlvSplitter {
                 tag.demux(&mut items);
             }
             match (items.pop(), &self.h264) {
-                (Some(Elementary::VideoConfig(_, config)), _) => self.h264 = Some(config),
+                (Some(Elementary::VideoConfig(_, config)), _) => {
+                    (self.shape, self.h264) = (config.shape(), Some(config))
+                }
                 (Some(Elementary::Video(_, frame)), Some(config)) => {
                     self.has_intra_refresh |= h264::is_predicted(config.units(&frame.data));
                 }
@@ -348,7 +402,7 @@ impl FlvSplitter {
                     if tag.is_video() {
                         // The wrap of its 32 bits looks like no step on the clock of MPEG-TS.
                         let last = self.last_picture.replace(tag.dts);
-                        has_new_tracks = last.is_none_or(|last| tag.dts < last);
+                        has_new_tracks = last.is_none_or(|last| last - tag.dts > millis(1 << 31));
                     } else {
                         if mem::take(&mut self.owes_audio_config) {
                             bytes.clone_from(&self.audio_config);
@@ -376,6 +430,7 @@ impl FlvSplitter {
                 came: tag.came,
                 bytes,
                 start,
+                shape: self.shape,
                 times,
                 cuts,
                 sounds,
@@ -393,6 +448,7 @@ struct Mp4Splitter {
     since: Option<Instant>,
     /// The initialisation segment of the last chunk.
     init: Vec<u8>,
+    shape: Option<PictureShape>,
     heard: mp4::HeardTracks,
     has_intra_refresh: bool,
     /// The first chunks of that, until it is known which of its sound tracks are silent.
@@ -413,6 +469,10 @@ impl Mp4Splitter {
                 self.last_sounds.clear();
                 pieces.append(&mut self.held);
                 (self.init, self.heard) = (init.bytes.clone(), mp4::HeardTracks::default());
+                self.shape = match &init.tracks[0].codec {
+                    mp4::Codec::H264(config) => config.shape(),
+                    _ => None,
+                };
             }
             self.heard.note(&chunk, init);
             self.events.extend(chunk.events());
@@ -428,9 +488,18 @@ impl Mp4Splitter {
             let mut cuts = Vec::from_iter(leading.clone().map(|it| it.data.start));
             cuts.first_mut().into_iter().for_each(|first| *first = 0);
             let times = leading.map(|it| (it.dts, it.pts)).collect();
-            let start = chunk.keyframe.then(|| init.bytes.clone());
+            let (start, shape) = (chunk.keyframe.then(|| init.bytes.clone()), self.shape);
             let (bytes, sounds, has_new_tracks) = (chunk.bytes, Vec::new(), is_new_init);
-            self.held.push(Unchecked { came, bytes, start, times, cuts, sounds, has_new_tracks });
+            self.held.push(Unchecked {
+                came,
+                bytes,
+                start,
+                shape,
+                times,
+                cuts,
+                sounds,
+                has_new_tracks,
+            });
             let held_bytes: usize = self.held.iter().map(|it| it.bytes.len()).sum();
             let is_full = self.held.len() >= MAX_HELD_CHUNKS || held_bytes >= MAX_HELD_BYTES;
             if is_full || !self.heard.is_undecided() {

@@ -1,0 +1,90 @@
+//! Leaves out of a ladder the pictures that ffmpeg held through a still. See journal 1033.
+//!
+//! The sound has gone on without them, so by the time that they come out they are too old to show.
+//! The repeats that push slides out of the encoder are left out too.
+
+use super::Packet;
+use super::handover::FIRST_PID;
+use crate::MediaTime;
+
+/// Follows the output of one ffmpeg.
+pub struct StalePictures(Vec<Rendition>);
+
+#[derive(Clone, Default)]
+struct Rendition {
+    until: Option<MediaTime>,
+    last: Option<MediaTime>,
+    is_dropping: bool,
+    /// Taken from each continuity counter, so that no packet seems to have been lost.
+    dropped_packets: u8,
+}
+
+impl StalePictures {
+    /// A repeat is known by following its slide by so many ticks, which no real picture does.
+    pub const REPEAT_TICKS: i64 = 7;
+
+    /// For a ladder with so many renditions.
+    pub fn new(renditions: usize) -> Self {
+        Self(vec![Rendition::default(); renditions])
+    }
+
+    /// Drops the pictures that are shown up to this time, and those after them up to a keyframe.
+    pub fn drop_until(&mut self, time: MediaTime) {
+        self.0.iter_mut().for_each(|it| it.until = Some(time));
+    }
+
+    /// Takes whole packets, and returns those that are kept.
+    pub fn apply(&mut self, packets: &[u8]) -> Vec<u8> {
+        let mut out = Vec::with_capacity(packets.len());
+        for mut bytes in packets.as_chunks().0.iter().copied() {
+            let packet = Packet(&bytes);
+            if let Some(it) = self.0.get_mut(usize::from(packet.pid().wrapping_sub(FIRST_PID))) {
+                if let Some((_, pts)) = packet.dts_and_pts() {
+                    let time = MediaTime::from_ticks(pts);
+                    let is_repeat = it
+                        .last
+                        .replace(time)
+                        .is_some_and(|last| time.ticks_after(last) == Self::REPEAT_TICKS);
+                    it.until.take_if(|until| time.ticks_after(*until) > 0);
+                    it.is_dropping = is_repeat
+                        || it.until.is_some()
+                        || (it.is_dropping && !packet.is_random_access());
+                }
+                if it.is_dropping {
+                    it.dropped_packets =
+                        it.dropped_packets.wrapping_add((!packet.payload().is_empty()).into());
+                    continue;
+                }
+                bytes[3] = bytes[3] & 0xf0 | bytes[3].wrapping_sub(it.dropped_packets) & 15;
+            }
+            out.extend(bytes);
+        }
+        out
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ts::samples::{AUDIO_PID, VIDEO_PID, pes};
+
+    #[test]
+    fn the_repeat_of_a_slide_is_left_out() {
+        let mut stale = StalePictures::new(1);
+        let is_kept = |n| !stale.apply(&pes(VIDEO_PID, n != 7, Some((n, n)), &[])).is_empty();
+        assert_eq!([0, 7, 90_000, 93_600].map(is_kept), [true, false, true, true]);
+    }
+
+    #[test]
+    fn pictures_go_on_from_the_first_keyframe_that_is_not_stale() {
+        let mut stale = StalePictures::new(1);
+        stale.drop_until(MediaTime::from_ticks(3));
+        let mut kept = |pid| {
+            let is_kept =
+                |&n: &u64| !stale.apply(&pes(pid, n % 3 == 0, Some((n, n)), &[0; 400])).is_empty();
+            Vec::from_iter((1..8).filter(is_kept))
+        };
+        assert_eq!(kept(AUDIO_PID).len(), 7);
+        assert_eq!(kept(VIDEO_PID), [6, 7]);
+    }
+}
