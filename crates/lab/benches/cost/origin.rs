@@ -2,6 +2,8 @@
 //!
 //! Its children book and pull as viewers do, over real links, but decode nothing. What it sends is
 //! counted as they read it, so a machine too busy to read in time can overstate the peak.
+//!
+//! An origin sends only what its audience needs. So they tell its tracker that they can upload nothing.
 
 use std::io::Write;
 use std::iter::{repeat, repeat_with};
@@ -14,7 +16,8 @@ use swarmcast_lab::source::{PACKET_LEN, Source};
 use swarmcast_node::{Driver, Udp, clock, fresh_seed};
 use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::wire::{
-    Downstream, Pull, ReceiverReport, RequestHeader, Status, TrackerMessage, Upstream, Wants,
+    Announcement, Downstream, Pull, ReceiverReport, RequestHeader, Status, TrackerMessage,
+    Upstream, Wants,
 };
 use swarmcast_proto::{
     CONNECTION_OVERHEAD, ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Role, StreamKey,
@@ -37,6 +40,7 @@ const END: TimeDelta = TimeDelta::secs(22);
 const CHILDREN_EACH: i64 = 240;
 const THREADS: usize = 6;
 const REPORT_EVERY: TimeDelta = TimeDelta::millis(100);
+const ANNOUNCE_EVERY: TimeDelta = TimeDelta::secs(1);
 const BIN: TimeDelta = TimeDelta::millis(10);
 
 pub fn measure() -> Fallible {
@@ -120,7 +124,16 @@ fn run_children(stream: StreamKey, origin: PeerAddress, meter: Meter) -> Fallibl
     let mut children = Vec::new();
     for nth in 0..CHILDREN_EACH {
         let next_report = clock::now() + TimeDelta::secs(2) / CHILDREN_EACH * nth;
-        let child = Child { origin, meter, conn: None, status: None, ticket: 0, next_report };
+        let child = Child {
+            origin,
+            meter,
+            conn: None,
+            status: None,
+            ticket: 0,
+            next_report,
+            cookie: 0,
+            next_announce: next_report,
+        };
         let config = NodeConfig { stream, seed: fresh_seed()?, cap: None, max_connections: 1 };
         children.push(Driver::new(child, config, Udp::bind((Ipv4Addr::LOCALHOST, 0).into())?));
     }
@@ -151,6 +164,8 @@ struct Child<'a> {
     status: Option<Status>,
     ticket: u8,
     next_report: Instant,
+    cookie: u64,
+    next_announce: Instant,
 }
 
 impl Role for Child<'_> {
@@ -175,13 +190,31 @@ impl Role for Child<'_> {
         self.status = Downstream::parse(message).map(|down| down.status);
     }
 
-    fn on_unconnected(&mut self, _: Instant, _: SocketAddr, _: &[u8], _: &mut impl Net) {}
+    fn on_unconnected(&mut self, _: Instant, _: SocketAddr, payload: &[u8], _: &mut impl Net) {
+        if let Some(TrackerMessage::Cookie { cookie, .. }) = TrackerMessage::parse(payload) {
+            self.cookie = cookie;
+        }
+    }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         if now < self.next_report {
             return;
         }
         self.next_report = now + REPORT_EVERY;
+        if now >= self.next_announce {
+            self.next_announce = now + ANNOUNCE_EVERY;
+            let header = RequestHeader {
+                cookie: self.cookie,
+                admitted: true,
+                upload_lanes: Some(0),
+                ..RequestHeader::default()
+            };
+            let no_room = Announcement { key: net.key(), room: 0, defaulter: None };
+            net.send_unconnected(
+                self.origin.address,
+                &TrackerMessage::Announce(header, no_room).write(),
+            );
+        }
         self.conn = self.conn.or_else(|| net.connect(self.origin));
         let Some((conn, Status { epoch, have, .. })) = self.conn.zip(self.status) else { return };
         self.ticket = self.ticket % u8::MAX + 1;
