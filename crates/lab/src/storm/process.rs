@@ -1,5 +1,6 @@
 //! Child processes that end with their owner.
 
+use std::ffi::OsStr;
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result, ensure};
@@ -23,6 +24,13 @@ impl Drop for Process {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+/// A command whose process ends with this thread, even if we are killed.
+pub fn command(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", "KILL"]).arg(program);
+    command
 }
 
 /// Runs `command` to its end, which must be a success.

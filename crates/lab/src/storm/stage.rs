@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::part::Part;
 use super::plan::Plan;
+use super::process;
 use super::schedule::Schedule;
 
 /// One part's view of the storm.
@@ -28,7 +29,7 @@ impl Stage {
 
     /// `swarmcast` with this `verb`, writing to the part's log.
     pub fn swarmcast(&self, verb: &str) -> Result<Command> {
-        let mut command = Command::new(&self.program);
+        let mut command = process::command(&self.program);
         command.arg(verb).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(File::create(self.scratch("log"))?);
         Ok(command)

@@ -7,10 +7,11 @@ mod network;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
-use signal_hook::consts::SIGINT;
+use signal_hook::consts::{SIGINT, SIGTERM};
 use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -30,6 +31,7 @@ const INSIDE: &str = "SWARMCAST_STORM_SEALED";
 const UNSHARE: [&str; 5] = ["--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"];
 /// A part that is still running this long after the end has hung.
 const GRACE: TimeDelta = TimeDelta::secs(60);
+const POLL_INTERVAL: TimeDelta = TimeDelta::millis(100);
 
 /// A storm, and the machines that it is to have.
 #[derive(clap::Args)]
@@ -93,12 +95,6 @@ pub fn run(options: &Options) -> Result<Outcome> {
     if env::var_os(INSIDE).is_none() {
         return run_inside_namespaces();
     }
-    // A namespace's first process ignores the signals that it has no handler for.
-    signal_hook::flag::register_conditional_shutdown(
-        SIGINT,
-        Outcome::Failed as i32,
-        Arc::new(true.into()),
-    )?;
     let folder = options.keep.clone().unwrap_or_else(|| env::temp_dir().join("plan"));
     let plan = Plan::create(&folder, options.load.clone(), options.addresses())?;
     let (program, mut cores) = (find_program(options.program.as_deref())?, options.cores()?);
@@ -125,14 +121,21 @@ fn run_inside_namespaces() -> Result<Outcome> {
     let scratch = tempfile::Builder::new().prefix("storm").tempdir()?;
     process::run(Command::new("unshare").args(UNSHARE).arg("true"))
         .context("this machine does not let us make namespaces")?;
-    let mut command = Command::new("setpriv");
-    command.args(["--pdeathsig", "KILL", "unshare"]);
+    let mut command = process::command("unshare");
     command.args(UNSHARE).arg(env::current_exe()?).args(env::args_os().skip(1));
     command.env(INSIDE, "1").env("TMPDIR", scratch.path());
     command.env("PATH", env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin");
-    // Ctrl-C ends the parts, and this process stays to remove their files.
-    signal_hook::flag::register(SIGINT, Default::default())?;
-    let status = Process::start(&mut command)?.0.wait()?;
+    // After a signal, this process stays to remove the parts' files.
+    let is_stopped = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, is_stopped.clone())?;
+    }
+    let mut inside = Process::start(&mut command)?;
+    while !inside.has_ended() {
+        ensure!(!is_stopped.load(Relaxed), "the storm was stopped");
+        sleep_until(clock::now() + POLL_INTERVAL);
+    }
+    let status = inside.0.wait()?;
     let outcomes = [Outcome::Kept, Outcome::Violated, Outcome::BadInput];
     Ok(outcomes.into_iter().find(|&it| status.code() == Some(it as i32)).unwrap_or(Outcome::Failed))
 }
@@ -142,7 +145,7 @@ fn wait_for_all(mut running: Vec<(Part, Process)>, deadline: Instant) -> Result<
         if clock::now() > deadline {
             bail!("{part} did not end");
         }
-        sleep_until(clock::now() + TimeDelta::millis(100));
+        sleep_until(clock::now() + POLL_INTERVAL);
         for (part, mut process) in running.extract_if(.., |(_, process)| process.has_ended()) {
             ensure!(process.0.wait()?.success(), "{part} failed; --keep DIR keeps its log");
         }
