@@ -18,6 +18,8 @@ use crate::job::Outcome;
 /// The generator has kept up if it did all but a hundredth of its work within this time of when it
 /// was due. That is less than the shortest time after which a browser repeats anything.
 const MOST_LATENESS: TimeDelta = TimeDelta::millis(200);
+/// If others used more cores than this of a server's, the reader is told.
+const SHARED: f64 = 0.5;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -271,6 +273,9 @@ impl fmt::Display for Report {
             "Violations",
             &[if is_clean { "none".into() } else { format!("{:?}", self.violations) }],
         )?;
+        for (name, _) in self.servers.iter().filter(|(_, it)| it.cores_used_by_others > SHARED) {
+            writeln!(f, "Other programs used the cores of {name}, which may do better by itself.")?;
+        }
         self.doubts.iter().try_for_each(|doubt| writeln!(f, "THIS RUN PROVES NOTHING: {doubt}."))
     }
 }
