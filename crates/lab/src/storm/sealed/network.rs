@@ -21,8 +21,8 @@ pub const CROWD: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(16, 0, 0, 0), 6);
 const ROUTER: Ipv4Addr = Ipv4Addr::new(11, 255, 0, 1);
 const PORT: u16 = 7350;
 /// One pair of TUN devices carries the packets of this many arrivals a second.
-const RATE_PER_DEVICE: u32 = 500;
-const MOST_DEVICES: u32 = 16;
+const RATE_PER_DEVICE: u32 = 150;
+const MOST_DEVICES: u32 = 32;
 /// In packets. It holds what comes while a link's thread waits for a core.
 const TUN_QUEUE: usize = 30_000;
 
