@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import threading
 import time
 
 import network
@@ -33,10 +34,10 @@ def certify(folder, names):
     return root, store, server
 
 
-def keep_full(filler):
-    """Takes whatever room the origin makes for itself too, until the file is deleted."""
+def keep_full(filler, is_over):
+    """Takes whatever room the origin makes for itself too, until the event is set."""
     with filler.open("wb", buffering=0) as file:
-        while filler.exists():
+        while not is_over.is_set():
             with contextlib.suppress(OSError):
                 while file.write(bytes(1 << 20)):
                     pass
@@ -184,10 +185,11 @@ class Ailing(Internet):
         filler = self.data_folder(side).with_name("filler")
         self.note("takeover", "its disk filled")
         self.active().pin_log()
-        in_background(lambda: keep_full(filler))
+        is_over = threading.Event()
+        filling = in_background(lambda: keep_full(filler, is_over))
         self.later(5, self.kill_origin, side, 0, "full")
         self.later(20, self.pause_origin, self.pair[1 - side], 5)
-        self.later(40, filler.unlink)
+        self.later(40, lambda: (is_over.set(), filling.join(), filler.unlink()))
         self.later(40, self.kill_origin, side, 0, "freed")
         self.later(65, self.kill_origin, 1 - side, 5, "kept")
 
