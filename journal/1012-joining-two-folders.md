@@ -28,6 +28,8 @@ Two faults of the first version were found by reading it, and each has a test:
 [971](971-two-limits-of-slide-shows.md) could not tell a long slide from a jump in the timestamps. Arrival times can: a step that agrees with the wait is kept. For a pipe with no pacing, a long step is kept if the one before it was long too.
 Slides 12 s apart were exported 0.04 s apart, and now keep their times. An origin's restart under a running encoder now shows as a pause too, which keeps the match's clock right. Ten minutes is the limit, so that a night between two matches does not.
 
+Other jumps are closed for each track, as they are for a ladder's ffmpeg. At first that was done only for an export as MPEG-TS. An MP4 then lost 17 frames of sound that lagged behind a leap forward, so it is now done before packaging too.
+
 ## What is left
 
 If one origin starts less than a group of pictures before the other dies, neither has that group whole. The rest of it is left out, and `export` names the gap.

@@ -1,10 +1,10 @@
 //! Turns saved input into files. It may be in many takes, from one origin or from two, and each is
 //! put where it belongs on one timeline. See journal 1012.
 
-use swarmcast_proto::Instant;
+use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::frame::millis;
-use crate::ts::{self, Packet, Restamper};
+use crate::ts::{self, Packet, Restamper, Retimer};
 use crate::{Container, Exported, Exporter, Format, MediaTime, Part};
 
 /// No file is given a longer pause than this, whatever happened.
@@ -61,7 +61,12 @@ impl PictureTime {
 /// One recording, made of saved input and of runs that only the log has.
 pub struct InputExporter {
     exporter: Exporter,
+    /// Puts each take of MPEG-TS after the one before.
     restamper: Restamper,
+    /// Closes the jumps within it, unless it is to stay as it came.
+    retimer: Option<Retimer>,
+    /// The pauses between slides, in all. The retimer is told that they took that long to come.
+    slide_pauses: TimeDelta,
     last: Option<LastPicture>,
 }
 
@@ -76,7 +81,13 @@ struct LastPicture {
 impl InputExporter {
     /// For a recording of which nothing has been written yet.
     pub fn new(format: Format) -> Self {
-        Self { exporter: Exporter::new(format), restamper: Restamper::default(), last: None }
+        Self {
+            exporter: Exporter::new(format),
+            restamper: Restamper::default(),
+            retimer: None,
+            slide_pauses: TimeDelta::ZERO,
+            last: None,
+        }
     }
 
     /// Takes the next part. After a break, that must be a keyframe.
@@ -90,10 +101,16 @@ impl InputExporter {
             match joint {
                 Joint::Follows(lead) => self.restamper.move_back(lead),
                 _ if is_in_time => {}
-                Joint::Break => self.restamper.splice(),
-                Joint::CarriedBreak => self.restamper = Restamper::default(),
+                Joint::Break => {
+                    self.restamper.splice();
+                    self.retimer.get_or_insert_with(Retimer::new);
+                }
+                Joint::CarriedBreak => (self.restamper, self.retimer) = Default::default(),
             }
             self.restamper.apply(&mut part.bytes);
+            if let Some(retimer) = &mut self.retimer {
+                retimer.apply(part.came + self.slide_pauses, &mut part.bytes, part.keyframe);
+            }
         }
         self.exporter.push_bytes(&part.bytes, part.keyframe)
     }
@@ -128,9 +145,14 @@ impl InputExporter {
         let is_slide = part.frames == 1
             && self.last.as_ref().is_none_or(|it| step(it) >= SLIDE_TICKS || !follows);
         let ticks = millis(part.duration.as_millis() as i64);
-        self.last.replace(LastPicture { time, ticks, is_slide }).is_some_and(|last| {
-            step(&last) >= last.ticks
-                && (lead != 0 || on_old_clock.follows_in_time(last.time, last.is_slide && follows))
-        })
+        let Some(last) = self.last.replace(LastPicture { time, ticks, is_slide }) else {
+            return false;
+        };
+        let is_in_time = step(&last) >= last.ticks
+            && (lead != 0 || on_old_clock.follows_in_time(last.time, last.is_slide && follows));
+        if is_in_time && last.is_slide {
+            self.slide_pauses += TimeDelta::micros(step(&last) * 100 / 9);
+        }
+        is_in_time
     }
 }

@@ -4,7 +4,7 @@
 //! origin:  FLV, MPEG-TS or fragmented MP4 → InputReader → Parts, for each rendition → generations
 //! browser: generations → Assembler → initialisation segments and chunks → Media Source Extensions
 //! native:  generations → Remuxer → one endless MPEG-TS stream
-//! export:  saved input → InputReader → InputExporter, or generations → Exporter → files
+//! export:  saved input → SavedReader → InputExporter, or generations → Exporter → files
 //! ```
 //!
 //! The swarm carries MPEG-TS or CMAF chunks. Each keyframe generation begins with all that a player
@@ -33,6 +33,7 @@ mod mp4;
 pub mod objects;
 mod packager;
 mod remuxer;
+mod saved_reader;
 mod shape;
 mod sound_clock;
 mod splitter;
@@ -56,6 +57,7 @@ pub use mp4::{
     boxes::take_header as take_box_header, is_fragmented_mp4, picture_height, sound_tracks,
 };
 pub use remuxer::{Format, Output, Remuxer};
+pub use saved_reader::SavedReader;
 pub use shape::PictureShape;
 pub use splitter::{MediaTime, Piece, Splitter};
 

@@ -3,7 +3,7 @@
 use std::mem;
 
 use anyhow::{Context, Result};
-use swarmcast_media::{InputError, InputReader, Part, TsHandling};
+use swarmcast_media::{EnhancedFlv, InputError, Part, SavedReader, TsHandling};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::converter::Converter;
@@ -16,7 +16,8 @@ const NOT_COPIED: &str = "it is not H.264 and AAC, and ffmpeg is missing or cann
 pub struct TakeReader {
     take: Take,
     began: Instant,
-    reader: InputReader,
+    enhanced: EnhancedFlv,
+    reader: SavedReader,
     unused: Vec<u8>,
     converter: Option<Converter>,
     has_keyframe: bool,
@@ -26,10 +27,11 @@ pub struct TakeReader {
 
 impl TakeReader {
     pub fn new(take: Take, began: Instant, handling: TsHandling) -> Self {
-        let (reader, unused) = (InputReader::new(handling), Vec::new());
+        let (reader, unused) = (SavedReader::new(handling), Vec::new());
         Self {
             take,
             began,
+            enhanced: EnhancedFlv::default(),
             reader,
             unused,
             converter: None,
@@ -59,15 +61,12 @@ impl TakeReader {
         if !self.has_keyframe && self.unused.len() < MAX_UNUSED_BYTES {
             self.unused.extend(bytes.unwrap_or_default());
         }
-        let parts = match read {
-            Some((came, bytes)) => self.reader.push(came, bytes),
-            None => self.reader.finish(),
-        };
+        let parts = self.reader.push(read);
         if parts != Err(InputError::UnsupportedCodec) {
             return Ok(parts?);
         }
         self.converter = Some(Converter::start().context(NOT_COPIED)?);
-        self.reader = InputReader::new(TsHandling::Carry);
+        self.reader = SavedReader::new(TsHandling::Carry);
         let unused = mem::take(&mut self.unused);
         let mut parts = self.read(Some((self.began, &unused)))?;
         if read.is_none() {
@@ -78,11 +77,20 @@ impl TakeReader {
 
     fn convert(&mut self, bytes: Option<&[u8]>) -> Result<Vec<Part>> {
         let mut parts = Vec::new();
-        for read in self.converter.as_mut().expect("it was started").push(bytes)? {
-            parts.extend(self.reader.push(self.began, &read)?);
+        let converter = self.converter.as_mut().expect("it was started");
+        let readable = match bytes {
+            Some(bytes) => self.enhanced.push(self.began, bytes.into()),
+            None => self.enhanced.finish(),
+        };
+        let mut reads = converter.push(Some(&readable.map(|(_, it)| it).unwrap_or_default()))?;
+        if bytes.is_none() {
+            reads.extend(converter.push(None)?);
+        }
+        for read in reads {
+            parts.extend(self.reader.push(Some((self.began, &read)))?);
         }
         if bytes.is_none() {
-            parts.extend(self.reader.finish()?);
+            parts.extend(self.reader.push(None)?);
         }
         // ffmpeg does not say what it made each part from.
         for part in &mut parts {

@@ -221,6 +221,35 @@ fn a_ladders_input_that_mpeg_ts_cannot_hold_is_not_lost_in_silence() {
 }
 
 #[test]
+fn sound_that_lags_behind_a_jump_in_the_timestamps_is_exported_whole_and_in_step() {
+    let source = "-f lavfi -i testsrc2=size=160x90:rate=25 -f lavfi -i sine=sample_rate=48000 -t 4 \
+        -c:v libx264 -g 25 -bf 0 -c:a aac -pes_payload_size 0 -f mpegts -output_ts_offset";
+    let starting_at =
+        |seconds: u32| ffmpeg(&format!("{source} {seconds} -")).output().unwrap().stdout;
+    let before = starting_at(100);
+    let from_first_picture = before.chunks(188).skip_while(|it| it[1..3] != [0x41, 0]);
+    let frames_of_sound = from_first_picture.filter(|it| it[1..3] == [0x41, 1]).count();
+    for (start, after) in [92, 50, 400].map(|it| (it, starting_at(it))) {
+        let count = before.len() / 188;
+        let packets = before.chunks(188).zip(after.chunks(188)).enumerate();
+        let input = packets.flat_map(|(nth, (before, after))| {
+            let is_sound = before[1] & 31 == 1 && before[2] == 1;
+            if nth < count * if is_sound { 45 } else { 35 } / 100 { before } else { after }
+        });
+        let rig = Rig::new();
+        record(&rig, &Vec::from_iter(input.copied()), "--ladder 90p:200kbit");
+        for arguments in ["data", "data --format mp4"] {
+            assert_eq!(exported_steps(&rig, arguments, "v"), [40; 99], "{arguments}");
+            let sound = exported_steps(&rig, arguments, "a");
+            assert!(
+                sound.len() + 1 == frames_of_sound && sound.iter().all(|it| (21..=22).contains(it)),
+                "{arguments}, to {start}: {sound:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn slides_with_no_sound_keep_their_times() {
     let slides = "-f lavfi -i testsrc2=size=160x90:rate=1/12 -frames 4 -c:v libx264 -g 1 -bf 0";
     for (container, flags) in [("mpegts", "--ladder 90p:200kbit"), ("flv", "")] {

@@ -16,6 +16,7 @@ mod pictures;
 mod program;
 mod random_access;
 mod restamp;
+mod retimer;
 #[cfg(any(test, feature = "samples"))]
 #[doc(hidden)]
 pub mod samples;
@@ -40,6 +41,7 @@ pub use pcr::{PcrStep, PcrTracker};
 pub(crate) use program::{MapFinder, program_map};
 use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
+pub(crate) use retimer::Retimer;
 pub(crate) use scte35::CueReader;
 pub use stale::StalePictures;
 pub(crate) use timestamped::TimestampedReader;
