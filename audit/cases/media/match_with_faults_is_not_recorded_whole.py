@@ -49,6 +49,10 @@ first.stop(5)
 SPANS = (20, 60), (70, 120), (130, 221), (231, 298)
 played = [min(moving(looks, began + since, began + until)[0] for _, looks in tabs) for since, until in SPANS]
 print("between the faults, the worst browser's picture moved", ", ".join(f"{it:.0%}" for it in played), "of the time")
+for nth, (_, looks) in enumerate(tabs):
+    stills = [(at, *moving(looks, began + at, began + at + 5)) for at in range(0, 300, 5)]
+    print(f"browser {nth} stood still at", [(at, f"{1 - it:.0%}", states) for at, it, states in stills if it < 0.8])
+print("the standby said", [line[:60] for line in second.log().splitlines() if line.startswith(("Warning", "This"))])
 sent, own, standbys = map(frames_in, (path("in.ts"), first.export(), second.export()))
 print(f"sent: {sent}\nthe origin has {own}\nthe standby has {standbys}")
 both = frames_in(first.export("both.ts", other=second))
