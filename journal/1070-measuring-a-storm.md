@@ -12,7 +12,7 @@ That generator copied the viewer's timers, called one server, sent STUN on a fix
 | Copy the timers | It is light, but it goes stale with the next change to the protocol |
 | A whole `Viewer` with no parents | Not built. It never announces and goes on asking for parents, so servers would see a crowd that has failed |
 | Whole viewers with video | Journal 32 has 150 to 190 on a core. One storm has 150,000 |
-| **The viewer's own `Registration`, clock, credentials and `Lease`, with the real `TrackerSocket` and `Signalling`** | Chosen. `ScriptedViewer` is the 250 lines that join them, behind the `simulation` feature |
+| **The viewer's own `Registration`, clock, credentials and `Lease`, with the real `TrackerSocket` and `Signalling`** | Chosen. `ScriptedViewer` joins them, behind the `simulation` feature |
 
 STUN follows from that: each connection that `Signalling` asks for has a port, which asks as Chromium does. A browser that joins makes 33 to 36 connections, and one that is never answered makes 17.
 
