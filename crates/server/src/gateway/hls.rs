@@ -19,6 +19,9 @@ const SEGMENTS_PER_SECOND: u64 = 3;
 /// Breaks are numbered likewise, but by the seconds since this, the start of 2020. Android's player
 /// reads their number as a signed 32-bit integer, which lasts until 2088.
 const BREAKS_SINCE_UNIX_S: u64 = 1_577_836_800;
+/// An edge keeps segments, but a browser must not: Chromium's own player fails if it has loaded them
+/// all before it begins to play, as it does from its cache. See journal 1050.
+const SEGMENT_LIFETIME: &str = "public, max-age=0, s-maxage=60";
 
 struct Run {
     epoch: Epoch,
@@ -119,7 +122,7 @@ impl Hls {
             let lifetime = if awaited.is_some() { "max-age=6" } else { "max-age=1" };
             ("application/vnd.apple.mpegurl", lifetime, playlist.into())
         } else {
-            ("video/mp2t", "public, max-age=60, immutable", self.file(uri.path()).await?)
+            ("video/mp2t", SEGMENT_LIFETIME, self.file(uri.path()).await?)
         };
         hyper::Response::builder()
             .header(header::CONTENT_TYPE, media_type)
