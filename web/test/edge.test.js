@@ -11,6 +11,7 @@ import { read, until } from "./rig/browser.js";
 import { ageOf } from "./rig/clip.js";
 import { here } from "./rig/network.js";
 import { Nginx } from "./rig/nginx.js";
+import { download, eventually } from "./rig/polling.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
 const OFFICE = { blocks_udp: true };
@@ -117,7 +118,9 @@ test("nginx holds to the budget viewers who ignore it, and strangers get nothing
   const { origin, nginx } = await broadcast(stage);
   await expectOutput(watch(await stage.host(OFFICE), origin.link), origin);
   const base = `http://${nginx.host.ip}:8080/live`;
-  await sleep(1_100);
+  // nginx writes its log in batches.
+  const played = Date.now() / 1000;
+  await eventually(() => nginx.log().some(({ at }) => at >= played));
   const [{ path }] = nginx.log().sort((a, b) => b.bytes - a.bytes);
   const wrongKey = path.replace(/\w{8}\.bin$/, "00000000.bin");
   const guessed = path.replace(/\w{16}\.bin$/, "0000000000000000.bin");
@@ -203,7 +206,8 @@ test("stock hls.js and ffmpeg play low-latency HLS through nginx", async (t) => 
      </script>`,
   );
   const site = await stage.site(folder, here("../../node_modules/hls.js/dist"));
-  await sleep(7_000);
+  const atOrigin = `http://${origin.host.ip}:7350/hls/stream.m3u8`;
+  await eventually(async () => (await download(origin.host, atOrigin)).length);
   const page = await stage.visit(`${site}/`, OFFICE);
   const decode = ["-v", "fatal", "-xerror", "-i", playlist, "-t", "8", "-f", "null", "-"];
   const options = { stdio: "inherit", env: { ...process.env, http_proxy: "" } };
@@ -219,6 +223,10 @@ test("stock hls.js and ffmpeg play low-latency HLS through nginx", async (t) => 
   );
   const refused = nginx.log().filter(({ status }) => status >= 400 && status < 499);
   assert.deepEqual(refused, []);
+
+  const segment = `${await download(nginx.host, playlist)}`.match(/^\S+\.ts$/gm).at(-1);
+  for (let times = 0; times < 2; times++) await download(nginx.host, new URL(segment, playlist));
+  await eventually(() => nginx.log().some((it) => it.path.endsWith(segment) && it.cache === "HIT"));
 });
 
 test("a page fetches its first video before the core has come, if a lease allows it", async (t) => {
@@ -230,14 +238,19 @@ test("a page fetches its first video before the core has come, if a lease allows
     const edge = ["--edge", `http://${host.ip}:8080`, "--edge-budget", budget];
     const origin = await stage.origin("--page", DIST, ...edge, ...flags);
     await Nginx.start(host, readFileSync(`${origin.data}/edge-nginx.conf`, "utf8"));
-    await sleep(3000);
+    const figures = () => download(origin.host, "http://127.0.0.1:7390/metrics");
+    // About three seconds of video.
+    await eventually(
+      async () => /^swarmcast_generations_total (\d+)/m.exec(await figures())?.[1] >= 24,
+    );
     const [page, objects] = [await profile.newPage(), []];
     page.on("request", (it) => it.url().includes("/edge/") && objects.push(it.url()));
     const core = new Promise((resolve) => page.route("**/swarmcast.wasm", resolve));
-    const socket = page.waitForEvent("websocket");
+    let isOpen = false;
+    page.on("websocket", (it) => it.on("framesent", () => (isOpen = true)));
     const ticket = flags.length > 0 ? /ticket=\S+/.exec(origin.run("ticket"))[0] : "";
     await page.goto(`http://${origin.host.ip}:7350/#${ticket}`, { waitUntil: "commit" });
-    await socket;
+    await eventually(() => isOpen);
     for (let waited = 0; objects.length < 2 && waited < 2000; waited += 50) await sleep(50);
     const early = [...objects];
     await (await core).continue();

@@ -97,7 +97,8 @@ test("destroy frees everything, and the element can be used again", async (t) =>
       player.destroy();
       [window.gone, window.player, window.states] = [new WeakRef(player), undefined, []];
     });
-    await page.waitForTimeout(1500);
+    // The page's own timer cannot overtake the player's, however late they both are.
+    await page.evaluate(() => new Promise((resolve) => setTimeout(resolve, 1500)));
     assert.deepEqual(await page.evaluate(() => [held(), states]), [[], []]);
     await page.requestGC();
     assert(await page.evaluate(() => gone.deref() === undefined), "nothing refers to it");
@@ -108,7 +109,7 @@ test("destroy frees everything, and the element can be used again", async (t) =>
 
 test("with no WebAssembly SIMD it plays and forwards, until its upload is limited", async (t) => {
   const stage = new Stage(t);
-  const origin = await stage.origin("--cap", "4Mbit");
+  const origin = await stage.origin("--cap", "8Mbit");
   const url = await siteFor(stage, origin.link);
   // V8 then has no SIMD, as on an old processor.
   const flags = "--js-flags=--no-enable-sse4-1 --no-enable-ssse3";
@@ -116,7 +117,7 @@ test("with no WebAssembly SIMD it plays and forwards, until its upload is limite
   await expectMotion(page);
   const simd = [...readFileSync(here("../../dist/swarmcast.wasm"))];
   assert(!(await page.evaluate((it) => WebAssembly.validate(new Uint8Array(it)), simd)));
-  await expectMotion(await stage.visit(url));
+  await expectMotion(await stage.visit(`${await stage.site()}/?peers=take#${origin.link}`));
   await until(page, ({ uploadRate }) => uploadRate > 500_000);
   await page.evaluate(() => (player.maxUpload = 0));
   await until(page, ({ uploadRate }) => uploadRate === 0);

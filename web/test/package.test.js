@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { cpSync } from "node:fs";
 import { test } from "node:test";
-import { open, until } from "./rig/browser.js";
+import { open } from "./rig/browser.js";
 import { Project } from "./rig/project.js";
-import { Stage, expectMotion } from "./rig/stage.js";
+import { Stage, expectMotion, giverAmong } from "./rig/stage.js";
 
 async function expectToPlay(profile, url) {
   const page = await open(profile, url);
@@ -34,11 +34,11 @@ test("two pages that Vite built from the package feed each other by RTP", async 
   project.write("index.html", project.readme("html", link)[0]);
   project.write("main.js", `${project.readme("js", link)[0]} window.player = player;`);
   const url = await stage.site(project.build());
-  const giver = await stage.profile();
-  await expectMotion(await open(giver, url));
-  await expectMotion(await stage.visit(url));
-  const [page] = giver.pages();
-  await until(page, ({ forwarded }) => forwarded > 500_000);
+  const first = await stage.visit(url);
+  await expectMotion(first);
+  const second = await stage.visit(url);
+  await expectMotion(second);
+  const giver = (await giverAmong([first, second], 500_000)).context();
   assert((await giver.host.traffic()).kinds["video rtp"][1] > 400_000);
 });
 

@@ -4,7 +4,7 @@ import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { DIST, Origin, scratchFolder } from "./rig/broadcast.js";
 import { open, read, until } from "./rig/browser.js";
-import { Stage, expectMotion, expectState } from "./rig/stage.js";
+import { Stage, expectMotion, expectState, giverAmong } from "./rig/stage.js";
 
 test("the origin's own page plays over HTTPS, with sound and full screen, to the end", async (t) => {
   const stage = new Stage(t);
@@ -85,8 +85,7 @@ test("a script tag and an element embed it, and it talks to nobody but the broad
   });
   const page = await open(profile, site);
   await expectMotion(page);
-  await open(profile, site);
-  await until(page, ({ forwarded }) => forwarded > 0);
+  await giverAmong([page, await open(profile, site)], 0);
   assert.deepEqual(contacted, new Set([site.slice(7), scripts.slice(7), origin.host.ip]));
 
   // In so small an audience the origin hears from every tab, but on one connection each.

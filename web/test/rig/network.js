@@ -7,6 +7,7 @@ import { mkdirSync, mkdtempSync, writeFileSync } from "node:fs";
 import { basename } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
+import { StarvationMeter } from "./starvation.js";
 
 export const here = (path) => fileURLToPath(new URL(path, import.meta.url));
 
@@ -79,9 +80,20 @@ export class Processes {
     this.#log.push(`${new Date().toISOString().slice(11, 23)} ${name}: ${line}`);
   }
 
-  /** Closes when `test` ends. If that has failed, the log is saved and its end is printed. */
+  /**
+   * Closes when `test` ends. If that has failed, the log is saved and its end is printed.
+   * A run that the machine starved never passes, since its faults and times were not the test's.
+   */
   closeAfter(test) {
+    const meter = new StarvationMeter();
     test.after(() => {
+      const { isStarved, summary } = meter.stop(this.routerPid);
+      test.diagnostic(summary);
+      if (isStarved) {
+        console.error(`STARVED: "${test.name}" shows nothing, since ${summary}`);
+        // To throw would skip the test's other hooks, and leave their programs running.
+        process.exitCode = 1;
+      }
       this.hasFailed = test.passed === false;
       // Node 18 does not say whether it passed, so there the log is always saved.
       if (!test.passed) {
@@ -110,6 +122,7 @@ export class Network extends Processes {
   #replies = createInterface(this.#router.stdout)[Symbol.asyncIterator]();
   #turn = Promise.resolve();
   #hosts = 0;
+  routerPid = this.#router.pid;
 
   /** `link` may have `kbps` up, `delay_ms` each way, `loss`, `filters` like a home router's, and `blocks_udp`. */
   async addHost(link = {}) {

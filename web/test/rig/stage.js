@@ -3,9 +3,10 @@
 import assert from "node:assert/strict";
 import { mkdirSync } from "node:fs";
 import { DIST, Origin, startSite } from "./broadcast.js";
-import { launch, newProfile, open, until } from "./browser.js";
+import { launch, newProfile, open, read, until } from "./browser.js";
 import { loadClip } from "./clip.js";
 import { Network, here } from "./network.js";
+import { eventually } from "./polling.js";
 
 const LINK = { delay_ms: 5 };
 const SCREENS = { desktop: { width: 1280, height: 800 }, phone: { width: 375, height: 667 } };
@@ -52,6 +53,17 @@ export async function expectMotion(page) {
   assert(frames.at(-1) > frames[before]);
   assert.equal(page.errors, undefined);
   return seen;
+}
+
+/**
+ * Whichever of `pages` first forwards `bytes` more. The origin divides its seeding by their uplinks,
+ * so the first to come may be the one that is fed. See journal 870.
+ */
+export async function giverAmong(pages, bytes) {
+  const totals = () => Promise.all(pages.map(async (page) => (await read(page)).forwarded ?? 0));
+  const before = await totals();
+  const hasGiven = (total, nth) => total > before[nth] + bytes;
+  return pages[(await eventually(totals, (now) => now.some(hasGiven))).findIndex(hasGiven)];
 }
 
 /** Waits for a state, checks its words, and keeps pictures of it in reports/browser. */

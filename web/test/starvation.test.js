@@ -1,0 +1,21 @@
+// The rig's own verdict on a machine that stops it.
+
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { test } from "node:test";
+import { here } from "./rig/network.js";
+
+test("a test that the machine stopped for two seconds fails, and says why", () => {
+  const script = `
+    import { execSync } from "node:child_process";
+    import { test } from "node:test";
+    import { Processes } from ${JSON.stringify(here("network.js"))};
+    test("it asserts nothing", (t) => {
+      new Processes().closeAfter(t);
+      execSync("sleep 2; kill -STOP $PPID; sleep 2; kill -CONT $PPID; sleep 1");
+    });`;
+  const options = { encoding: "utf8", env: { ...process.env, NODE_TEST_CONTEXT: undefined } };
+  const run = spawnSync(process.execPath, ["--input-type=module", "-e", script], options);
+  assert.equal(run.status, 1);
+  assert.match(run.stderr, /STARVED.*up to \d{4,} ms late/);
+});
