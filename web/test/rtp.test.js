@@ -68,6 +68,21 @@ async function broadcast(t, link = {}, ...flags) {
   return { stage, origin, watch, giver: await watch(await stage.profile(link)), newTaker };
 }
 
+/** Runs in the page. A tracker's messages reach it at least `gapMs` apart, as on a busy machine. */
+function spaceOutMessages(gapMs) {
+  const { set } = Object.getOwnPropertyDescriptor(WebSocket.prototype, "onmessage");
+  let due = 0;
+  const delayed = (handler) => (event) => {
+    due = Math.max(due + gapMs, Date.now());
+    setTimeout(() => handler(event), due - Date.now());
+  };
+  Object.defineProperty(WebSocket.prototype, "onmessage", {
+    set(handler) {
+      set.call(this, handler && delayed(handler));
+    },
+  });
+}
+
 describe("RTP and its fallback", { concurrency: true }, () => {
   test("a link whose RTP fails goes on by its channel with no gap, and comes back", async (t) => {
     const { origin, watch, giver, newTaker } = await broadcast(t);
@@ -116,6 +131,7 @@ describe("RTP and its fallback", { concurrency: true }, () => {
     configure("all");
     await until(giver, () => origin.process.log.some((it) => /every browser/.test(it)));
     await first.close();
+    await safari.addInitScript(spaceOutMessages, 80);
     const second = await watch(safari);
     await settlesOn("rtp", giver.host);
 
