@@ -19,6 +19,7 @@ The figures before are from the review of 0.4.0. Those after are single runs wit
 
 **A rising size.** Always scaling to the rung is one word, but enlarges every small feed, and does nothing for a change from 4:3 to 16:9.
 So the origin reads the headers of H.264, H.265 and MPEG-2, and replaces ffmpeg only if its output would be too small, the wrong shape, or combed. A size that falls is scaled up, as before.
+Replacing it needs some spare processor. With a load of about 150 on 32 cores, six of eight changes lost 24 to 100 of 200 pictures, and one of two controls lost 43. With a load of 40, none lost any.
 
 **Deinterlacing** holds one picture back, even a progressive one. That would add a frame of delay to every ladder, and undo [1033](1033-pushing-slides-through-a-ladder.md), so it is left out where the headers rule fields out.
 A picture for each field would be smoother, but doubles the encoder's work at the same bitrate. It was not tried.
@@ -32,3 +33,5 @@ A picture for each field would be smoother, but doubles the encoder's work at th
 ## Found on the way
 
 A feed with teletext and no sound was taken to have sound, and so got no `no_sound`. Sound is now told by its descriptors there too.
+
+No ladder or conversion started with ffmpeg 9.0, in 0.4.0 either, since it refuses `-map 0:a:u?`. It wants `0:a:u:?`, which 5.1 refuses. The origin now goes by the version. We tried only those two, and recall that the change came with 7.1.

@@ -17,7 +17,7 @@ An error of 0.15 to 1 s is mended at once. A longer one is a pause or a jump, wh
 |---|---|---|---|
 | 35 ms | 31 ms | 49 ms | 46 ms |
 
-In unit tests of an hour, at seven sample rates from 8 to 96 kHz, the error stays under one frame.
+Through a ladder they were 37, 45, 43 and 49 ms. In unit tests of an hour, at seven sample rates from 8 to 96 kHz, the error stays under one frame.
 
 **The cost.** At 200 ppm one frame of 21 ms is dropped or silent every 107 s. Nobody has listened to that. Only what is sent is mended, so an export of the saved input has every frame.
 

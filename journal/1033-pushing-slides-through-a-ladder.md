@@ -55,5 +55,5 @@ Frames of sound that a viewer played, of 1,220. Each is one run, on a busy machi
 
 ## What is left
 
-Slides are still held if they are in another codec or in MP4, which get no fillers, or are interlaced, or have B-frames. At one in 2 s, viewers played none in H.265, interlaced, or with B-frames by UDP, and 1,125 frames with B-frames by RTMP.
+Slides are still held if they are in another codec or in MP4, which get no fillers, or are interlaced, or have B-frames. At one in 2 s, viewers played no sound in H.265 or with B-frames by UDP, 897 frames if interlaced, and with B-frames by RTMP 1,125 twice and none once.
 The origin warns with `slides_held`, if there is sound. `ladder_skips_slides_in_h265.py` shows it.

@@ -120,12 +120,11 @@ impl Arrivals {
         self.given_up
     }
 
-    /// Whether ffmpeg has held a slide for so long that viewers will skip it.
+    /// Whether ffmpeg holds slides, and what it puts out is so old that viewers may skip it.
     pub fn holds_slides(&self, now: Instant) -> bool {
-        let steps = self.frames.iter().zip(self.frames.iter().skip(1));
-        let mut slides = steps.filter(|(before, next)| next.0.ticks_after(before.0) > SLIDE_TICKS);
-        slides.next().is_some_and(|(_, &(_, came))| now - came > MAX_HOLD)
-            && slides.next().is_some()
+        let step = self.frames.front().zip(self.frames.get(1));
+        now - self.earliest > MAX_HOLD
+            && step.is_some_and(|(before, next)| next.0.ticks_after(before.0) > SLIDE_TICKS)
     }
 
     pub fn is_behind(&self, now: Instant) -> bool {
@@ -200,6 +199,7 @@ mod tests {
     #[test]
     fn slides_that_ffmpeg_holds_are_told_from_the_end_of_a_moving_picture() {
         assert!(arrivals([0, 50, 100]).holds_slides(at(4_000)));
+        assert!(!arrivals([0, 50]).holds_slides(at(3_000)));
         assert!(!arrivals([0, 1, 2, 3, 100]).holds_slides(at(9_000)));
     }
 

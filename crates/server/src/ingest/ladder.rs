@@ -11,7 +11,7 @@ const AUDIO_KBPS: u64 = 64;
 /// What the chunks' headers and the initialisation segments take.
 pub(super) const CONTAINER_KBPS: u64 = 24;
 /// No rendition may add a keyframe at a scene cut.
-const ENCODING: &str = "-map 0:a:u? -c:v libx264 -preset veryfast \
+const ENCODING: &str = "-c:v libx264 -preset veryfast \
     -tune zerolatency -pix_fmt yuv420p -g 1000 -sc_threshold 0";
 /// Every picture keeps its own time, where ffmpeg would hold all to the frame rate of the first second.
 /// x264 must then share out its bits by those times, or it overshoots several times over.

@@ -4,7 +4,7 @@ mod log;
 
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use super::{IngestError, IngestTimestamper, Rung, ladder};
 use crate::clock;
 
 const LOGGING: &str = "-nostdin -hide_banner -nostats -loglevel level+info";
-const COPY: &str = "-map 0:V:0? -map 0:a:u? -c copy";
+const COPY: &str = "-map 0:V:0? -c copy";
 /// Each packet as soon as it is made, and each frame with its length, so that its end is known.
 /// A track that has stopped holds the others back for half a second, and not for ten.
 const WRITE_TS: &str =
@@ -49,9 +49,7 @@ pub fn require_enhanced_rtmp(
 ) -> Result<(), IngestError> {
     // Each release, and its version of libavformat.
     let (release, needed) = if is_video { ("6.1", (60, 16)) } else { ("8.0", (61, 9)) };
-    let listing =
-        Command::new("ffmpeg").arg("-version").output().map(|it| it.stdout).unwrap_or_default();
-    match libavformat_version(&String::from_utf8_lossy(&listing)) {
+    match *LIBAVFORMAT {
         Some(version) if version < needed => {
             Err(IngestError::EnhancedRtmp { codec: name, release })
         }
@@ -59,11 +57,18 @@ pub fn require_enhanced_rtmp(
     }
 }
 
-/// From a line such as `libavformat    59. 27.100 / 59. 27.100`.
-fn libavformat_version(listing: &str) -> Option<(u32, u32)> {
+/// The version of that library, from a line such as `libavformat    59. 27.100 / 59. 27.100`.
+static LIBAVFORMAT: LazyLock<Option<(u32, u32)>> = LazyLock::new(|| {
+    let listing = Command::new("ffmpeg").arg("-version").output().ok()?.stdout;
+    let listing = String::from_utf8_lossy(&listing);
     let mut numbers = listing.lines().find_map(|it| it.strip_prefix("libavformat"))?.split('.');
     let mut next = || numbers.next()?.trim().parse().ok();
     Some((next()?, next()?))
+});
+
+/// Selects every track of sound that has begun, if there is any. ffmpeg 7.1 changed the syntax, and no form suits both.
+fn sound_map() -> &'static str {
+    if *LIBAVFORMAT >= Some((61, 7)) { "-map 0:a:u:?" } else { "-map 0:a:u?" }
 }
 
 /// What one ffmpeg writes. It ends with an error unless ffmpeg exits with success, and ffmpeg is
@@ -92,6 +97,7 @@ impl Ffmpeg {
         operator: &Operator,
     ) -> Result<(Option<ChildStdin>, Self), IngestError> {
         let tracks = if rungs.is_empty() { COPY.into() } else { ladder::options(rungs, opening) };
+        let tracks = format!("{tracks} {}", sound_map());
         let options = input.into_iter().map(String::from).chain(tracks.split(' ').map(Into::into));
         Self::start(options, stdin, rungs.is_empty(), operator)
     }
