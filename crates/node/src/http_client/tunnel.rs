@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
 use swarmcast_proto::webrtc::{SocketAction, TabSecret, TrackerSocket, UDP_PATIENCE};
 use swarmcast_proto::{Instant, StreamUrl, ViewerConfig};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_tungstenite::client_async_with_config;
 use tokio_tungstenite::tungstenite::Message;
@@ -52,6 +52,7 @@ struct Tunnel {
 struct Link {
     outgoing: mpsc::Sender<Vec<u8>>,
     incoming: Arc<Mutex<Vec<Vec<u8>>>>,
+    opened: oneshot::Receiver<()>,
 }
 
 impl<S> Tunnelled<S> {
@@ -105,8 +106,11 @@ impl<S> Tunnelled<S> {
 
 impl Tunnel {
     fn receive(&mut self, deliver: &mut impl FnMut(SocketAddr, &mut [u8])) {
-        let Some(link) = &self.link else { return };
+        let Some(link) = &mut self.link else { return };
         let (now, arrivals) = (clock::now(), std::mem::take(&mut *link.incoming.lock()));
+        if link.opened.try_recv().is_ok() {
+            self.state.on_open(now);
+        }
         for mut datagram in arrivals.into_iter().filter(|it| unconnected_payload(it).is_some()) {
             self.state.on_message(now, &datagram);
             deliver(self.address, &mut datagram);
@@ -123,9 +127,8 @@ impl Tunnel {
         }
         if self.state.on_send(now, datagram) == SocketAction::Open {
             self.open();
-            // What is written meanwhile waits its turn, so it can count as open from now.
-            self.state.on_open(now);
         }
+        // What is written while it opens waits its turn.
         self.link.iter().for_each(|link| _ = link.outgoing.try_send(datagram.to_vec()));
     }
 
@@ -133,7 +136,8 @@ impl Tunnel {
         let (outgoing, queue) = mpsc::channel(MAX_QUEUED);
         let _ = outgoing.try_send(self.secret.to_vec());
         let (incoming, driver) = (Arc::<Mutex<Vec<_>>>::default(), self.driver.clone());
-        self.link = Some(Link { outgoing, incoming: incoming.clone() });
+        let (tell_opened, opened) = oneshot::channel();
+        self.link = Some(Link { outgoing, incoming: incoming.clone(), opened });
         let deliver = move |datagram| {
             let mut incoming = incoming.lock();
             if incoming.len() < MAX_QUEUED {
@@ -142,7 +146,7 @@ impl Tunnel {
             driver.wake_by_ref();
         };
         let url = self.url.clone();
-        self.thread.spawn(async move { _ = carry(&url, queue, deliver).await });
+        self.thread.spawn(async move { _ = carry(&url, queue, tell_opened, deliver).await });
     }
 }
 
@@ -150,6 +154,7 @@ impl Tunnel {
 async fn carry(
     origin: &str,
     mut queue: mpsc::Receiver<Vec<u8>>,
+    opened: oneshot::Sender<()>,
     deliver: impl Fn(Vec<u8>),
 ) -> Option<()> {
     let open = async {
@@ -160,6 +165,7 @@ async fn carry(
         client_async_with_config(url, stream, Some(config)).await.ok()
     };
     let (mut socket, _) = timeout(OPEN_TIMEOUT, open).await.ok()??;
+    opened.send(()).ok()?;
     loop {
         let datagram = match select(pin!(queue.recv()), socket.next()).await {
             Either::Left((datagram, _)) => datagram?,

@@ -17,29 +17,55 @@ const LEAST: usize = 4;
 /// allows a page only 500.
 const LIFETIME: TimeDelta = TimeDelta::secs(25);
 
-/// When each was made, oldest first.
-pub(super) struct Spares(VecDeque<Instant>);
+/// What has come of the tab's attempts to open a WebSocket.
+#[derive(Clone, Copy, PartialEq)]
+enum Contact {
+    Unknown,
+    Refused,
+    Made,
+}
+
+pub(super) struct Spares {
+    /// When each was made, oldest first.
+    made: VecDeque<Instant>,
+    contact: Contact,
+}
 
 impl Spares {
     pub fn new(now: Instant, steps: &mut VecDeque<Step>) -> Self {
-        let mut spares = Self(VecDeque::new());
+        let mut spares = Self { made: VecDeque::new(), contact: Contact::Unknown };
         spares.add(now, AT_FIRST, steps);
         spares
     }
 
+    /// A tab that is kept waiting keeps none, or a waiting crowd's STUN would swamp the origin.
+    pub fn on_socket_closed(&mut self, steps: &mut VecDeque<Step>) {
+        if self.contact == Contact::Unknown {
+            self.contact = Contact::Refused;
+            steps.extend(self.made.drain(..).map(|_| Step::DropSpare));
+        }
+    }
+
+    pub fn on_socket_open(&mut self, now: Instant, steps: &mut VecDeque<Step>) {
+        if std::mem::replace(&mut self.contact, Contact::Made) == Contact::Refused {
+            self.add(now, AT_FIRST, steps);
+        }
+    }
+
     fn add(&mut self, now: Instant, count: usize, steps: &mut VecDeque<Step>) {
-        self.0.extend(repeat_n(now, count));
+        self.made.extend(repeat_n(now, count));
         steps.extend(repeat_n(Step::AddSpare, count));
     }
 
     /// A connection has been needed. If there was no spare, more are about to be.
     pub fn take(&mut self, now: Instant, steps: &mut VecDeque<Step>) {
-        let count = if self.0.pop_front().is_some() { (self.0.len() < LEAST).into() } else { 2 };
+        let count =
+            if self.made.pop_front().is_some() { (self.made.len() < LEAST).into() } else { 2 };
         self.add(now, count, steps);
     }
 
     pub fn tick(&mut self, now: Instant, steps: &mut VecDeque<Step>) {
-        let expired = self.0.partition_point(|&made| now - made > LIFETIME);
-        steps.extend(self.0.drain(..expired).map(|_| Step::DropSpare));
+        let expired = self.made.partition_point(|&made| now - made > LIFETIME);
+        steps.extend(self.made.drain(..expired).map(|_| Step::DropSpare));
     }
 }

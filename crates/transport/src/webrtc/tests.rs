@@ -296,6 +296,22 @@ fn a_tab_keeps_a_few_spare_connections_while_it_is_busy_and_none_once_it_is_not(
     assert_eq!(spares, 0);
 }
 
+#[test]
+fn a_tab_has_no_spares_while_trackers_refuse_it() {
+    let (mut signalling, mut spares) = (Signalling::in_tab(96, Instant::ZERO), 0);
+    let held = [false, false, true, false, true].map(|opens| {
+        match opens {
+            true => signalling.on_socket_open(Instant::ZERO),
+            false => signalling.on_socket_closed(),
+        }
+        while let Some(step) = signalling.poll() {
+            spares += if step == Step::AddSpare { 1 } else { -1 };
+        }
+        spares
+    });
+    assert_eq!(held, [0, 0, 16, 16, 16]);
+}
+
 fn response(decision: crate::wire::AdmissionDecision, wait_s: i64) -> Vec<u8> {
     let retry_after = TimeDelta::secs(wait_s);
     let response = crate::wire::PeerResponse {
@@ -337,7 +353,42 @@ fn a_socket_that_brings_no_reply_is_replaced_but_a_refusing_tracker_is_not_calle
     );
     socket.on_closed(at(5_010));
     assert_eq!(
-        [5_100, 5_600].map(|ms| socket.on_send(at(ms), &[4])),
+        [5_249, 5_750].map(|ms| socket.on_send(at(ms), &[4])),
         [SocketAction::Wait, SocketAction::Open]
     );
+}
+
+/// When a caller that begins at `first_ms` tries to open a socket, in a minute in which all fail.
+fn attempts_ms(mut socket: TrackerSocket, first_ms: i64, is_refused: bool) -> Vec<i64> {
+    let tries = |&ms: &i64| {
+        let now = crate::fixtures::at(first_ms + ms);
+        let opens = socket.on_send(now, &[4]) == SocketAction::Open;
+        if opens && is_refused {
+            socket.on_closed(now);
+        }
+        opens
+    };
+    (0..60_000).step_by(50).filter(tries).collect()
+}
+
+#[test]
+fn newcomers_that_are_refused_or_ignored_call_ever_less_often_and_not_together() {
+    for is_refused in [true, false] {
+        let crowd = (0..200).map(|ms| attempts_ms(TrackerSocket::default(), ms, is_refused));
+        let mut calls_by_second = [0; 60];
+        for attempts in crowd {
+            assert!((4..=10).contains(&attempts.len()), "{attempts:?}");
+            attempts.iter().for_each(|ms| calls_by_second[*ms as usize / 1_000] += 1);
+        }
+        assert!(calls_by_second[12..].iter().all(|&calls| calls < 70), "{calls_by_second:?}");
+    }
+}
+
+#[test]
+fn a_viewer_that_has_got_in_before_finds_a_restarted_tracker_within_a_second() {
+    let (at, mut socket) = (crate::fixtures::at, TrackerSocket::default());
+    socket.on_open(at(0));
+    socket.on_closed(at(0));
+    let attempts = attempts_ms(socket, 0, true);
+    assert!(attempts.len() > 100 && attempts.windows(2).all(|it| it[1] - it[0] <= 750));
 }

@@ -15,8 +15,11 @@ const LINGER: TimeDelta = TimeDelta::secs(3);
 /// A socket that takes this long to open, or to bring a reply, is replaced. After an outage, TCP
 /// would back off for longer than a new one takes.
 const PATIENCE: TimeDelta = TimeDelta::secs(4);
-/// The least time between attempts, for a tracker that refuses them.
+/// The mean time between attempts, for a tracker that refuses them.
 const RETRY: TimeDelta = TimeDelta::millis(500);
+/// The same after each failure of a caller that has never got in, since a busy tracker refuses
+/// newcomers. One that has got in before goes first, and may have a picture standing still. See journal 1080.
+const BACK_OFF: [TimeDelta; 3] = [TimeDelta::secs(1), TimeDelta::secs(4), TimeDelta::secs(16)];
 
 /// A native viewer that has had no reply by UDP for this long opens a WebSocket to the origin too.
 pub const UDP_PATIENCE: TimeDelta = TimeDelta::millis(1_500);
@@ -59,31 +62,56 @@ pub enum SocketAction {
 
 #[derive(Clone, Copy)]
 enum State {
-    Closed { attempted: Instant },
+    Closed { next_attempt: Instant },
     Opening { attempted: Instant },
     Open { unanswered_since: Instant, needed_until: Instant },
 }
 
+/// From half of `mean` to one and a half times it. Callers' clocks differ in their last digits, so
+/// a hash of the time of an attempt spreads them as well as a random number would.
+fn jittered(mean: TimeDelta, attempted: Instant) -> TimeDelta {
+    let hash = blake3::hash(&attempted.as_micros().to_le_bytes());
+    mean.scaled(0.5 + f64::from(hash.as_bytes()[0]) / 256.0)
+}
+
 /// When a tab opens and closes its WebSocket to one tracker.
-pub struct TrackerSocket(State);
+pub struct TrackerSocket {
+    state: State,
+    /// The mean wait after the latest attempt, should it fail.
+    retry: TimeDelta,
+    has_ever_opened: bool,
+}
 
 impl Default for TrackerSocket {
     fn default() -> Self {
-        Self(State::Closed { attempted: Instant::LONG_AGO })
+        let state = State::Closed { next_attempt: Instant::LONG_AGO };
+        Self { state, retry: TimeDelta::ZERO, has_ever_opened: false }
     }
 }
 
 impl TrackerSocket {
     /// One that the driver has begun to open by itself.
     pub fn opening(now: Instant) -> Self {
-        Self(State::Opening { attempted: now })
+        let mut socket = Self::default();
+        socket.attempt(now);
+        socket
+    }
+
+    fn attempt(&mut self, now: Instant) {
+        let longer = BACK_OFF.into_iter().find(|&wait| wait > self.retry).unwrap_or(self.retry);
+        self.retry = if self.has_ever_opened { RETRY } else { longer };
+        self.state = State::Opening { attempted: now };
     }
 
     /// The node has a datagram for the tracker.
     pub fn on_send(&mut self, now: Instant, datagram: &[u8]) -> SocketAction {
-        match &mut self.0 {
-            State::Closed { attempted } if now < *attempted + RETRY => SocketAction::Wait,
-            State::Opening { attempted } if now < *attempted + PATIENCE => SocketAction::Wait,
+        match &mut self.state {
+            State::Closed { next_attempt } if now < *next_attempt => SocketAction::Wait,
+            State::Opening { attempted }
+                if now < *attempted + PATIENCE + jittered(self.retry - RETRY, *attempted) =>
+            {
+                SocketAction::Wait
+            }
             State::Open { unanswered_since, needed_until }
                 if now - PATIENCE < *unanswered_since =>
             {
@@ -95,7 +123,7 @@ impl TrackerSocket {
                 SocketAction::Send
             }
             _ => {
-                *self = Self::opening(now);
+                self.attempt(now);
                 SocketAction::Open
             }
         }
@@ -103,12 +131,13 @@ impl TrackerSocket {
 
     /// The driver now sends the secret, and calls [`Role::on_tracker_connected`](crate::Role::on_tracker_connected).
     pub fn on_open(&mut self, now: Instant) {
-        self.0 = State::Open { unanswered_since: Instant::NEVER, needed_until: now };
+        self.state = State::Open { unanswered_since: Instant::NEVER, needed_until: now };
+        self.has_ever_opened = true;
     }
 
     /// A datagram has come from the tracker.
     pub fn on_message(&mut self, now: Instant, datagram: &[u8]) {
-        let State::Open { unanswered_since, needed_until } = &mut self.0 else { return };
+        let State::Open { unanswered_since, needed_until } = &mut self.state else { return };
         let reply = unconnected_payload(datagram).and_then(TrackerMessage::parse);
         let wait = reply.and_then(|it| it.next_request_after()).unwrap_or_default();
         let wait = if wait + LINGER < SOCKET_IDLE_TIMEOUT { wait } else { TimeDelta::ZERO };
@@ -117,15 +146,18 @@ impl TrackerSocket {
 
     /// It has closed, or failed to open.
     pub fn on_closed(&mut self, now: Instant) {
-        let attempted =
-            if let State::Opening { attempted } = self.0 { attempted } else { now - RETRY };
-        self.0 = State::Closed { attempted };
+        let next_attempt = match self.state {
+            State::Closed { next_attempt } => next_attempt,
+            State::Opening { attempted } => attempted + jittered(self.retry, attempted),
+            State::Open { .. } => now,
+        };
+        self.state = State::Closed { next_attempt };
     }
 
     /// Whether the driver is to close it now. Ask every tenth of a second or so.
     pub fn poll_close(&mut self, now: Instant) -> bool {
         let is_idle =
-            matches!(self.0, State::Open { needed_until, .. } if now > needed_until + LINGER);
+            matches!(self.state, State::Open { needed_until, .. } if now > needed_until + LINGER);
         if is_idle {
             self.on_closed(now);
         }

@@ -113,15 +113,21 @@ impl TrackerLinks {
                 self.https.send(now, link.socket, datagram, FRAME_BYTES.0 + secret);
             }
             Some((SocketAction::Wait, _)) => {}
-            closed => {
-                closed.iter().for_each(|(_, link)| self.https.close(link.socket));
-                self.open(now, to);
+            Some((SocketAction::Open, link)) => {
+                self.https.close(link.socket);
+                let state = std::mem::take(&mut link.state);
+                self.connect(now, to, state);
             }
+            None => self.open(now, to),
         }
     }
 
     pub fn open(&mut self, now: Instant, tracker: SocketAddr) {
-        let (socket, state) = (self.https.connect(now, tracker), TrackerSocket::opening(now));
+        self.connect(now, tracker, TrackerSocket::opening(now));
+    }
+
+    fn connect(&mut self, now: Instant, tracker: SocketAddr, state: TrackerSocket) {
+        let socket = self.https.connect(now, tracker);
         self.https.send(now, socket, UPGRADE, REQUEST_HEADER_BYTES);
         self.links.insert(tracker, Link { socket, heard: Instant::NEVER, state });
     }

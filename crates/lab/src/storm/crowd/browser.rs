@@ -104,13 +104,15 @@ impl Browser {
                 match event {
                     SocketEvent::Open => {
                         core.viewer.on_tracker_connected(now, from);
+                        core.peers.on_socket_open(now);
                         self.next_tick = now;
                     }
                     SocketEvent::Datagram(it) if is_signal(&it) => {
                         core.peers.on_signal(now, from, &it)
                     }
                     SocketEvent::Datagram(it) => core.viewer.on_datagram(now, from, &it),
-                    SocketEvent::Connecting | SocketEvent::Closed => {}
+                    SocketEvent::Closed => core.peers.on_socket_closed(),
+                    SocketEvent::Connecting => {}
                 }
             }
             _ => {}

@@ -100,6 +100,14 @@ impl Peers {
         }
     }
 
+    pub fn on_socket_open(&mut self, now: Instant) {
+        self.signalling.on_socket_open(now);
+    }
+
+    pub fn on_socket_closed(&mut self) {
+        self.signalling.on_socket_closed();
+    }
+
     pub fn on_signal(&mut self, now: Instant, from: SocketAddr, signal: &[u8]) {
         self.signalling.on_signal(now, from, signal, |_| true);
     }
