@@ -2,40 +2,19 @@
 
 mod dns_refresh;
 mod dual_stack;
+mod error;
 mod resolve;
 
-use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
 
 use swarmcast_proto::{Params, Profile, Rate, StreamUrl, TimeDelta, ViewerConfig};
 
 pub use self::dns_refresh::{DnsRefresh, OriginNames};
 pub use self::dual_stack::Ipv6Routes;
+pub use self::error::BootstrapError;
 use self::resolve::resolve_origins;
 pub use self::resolve::{is_private, nowhere, resolve};
 use crate::{Udp, any_port_like, fresh_seed, local_ip_towards};
-
-/// Why the swarm cannot even be looked for.
-#[derive(Debug, thiserror::Error)]
-#[non_exhaustive]
-#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
-pub enum BootstrapError {
-    /// Neither the origin's name nor its standby's could be looked up.
-    #[error("cannot find {name}: {source}; check the link and the network")]
-    Resolve { name: String, source: io::Error },
-    /// The origin has no address in the version of IP that the socket is to listen on.
-    #[error("{name} uses another version of IP; check the link and the address to listen on")]
-    IpVersion { name: String },
-    /// The UDP socket could not be opened.
-    #[error("cannot listen on {address}: {source}")]
-    Listen { address: SocketAddr, source: io::Error },
-    /// This host is offline, or lacks the origin's version of IP.
-    #[error("there is no route to {origin}: {source}; check the link and the network")]
-    NoRoute { origin: SocketAddr, source: io::Error },
-    /// The operating system failed at something else.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 /// Finds the swarm and opens a socket to it.
 pub fn prepare(

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use swarmcast_proto::StreamUrl;
 
-use super::BootstrapError;
+use super::error::BootstrapError;
 use crate::{any_port_like, local_ip_towards};
 
 const DISCARD_PORT: u16 = 9;

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+/// A keyframe sooner than this does not begin a segment.
+pub(super) const MIN_DURATION: Duration = Duration::from_millis(400);
 const SHORT_TARGET: Duration = Duration::from_secs(1);
 /// With no keyframe by now, the next short segment begins at the next program tables.
 const OVERDUE: Duration = Duration::from_millis(1_050);
@@ -48,7 +50,7 @@ impl Lengths {
         match self {
             Self::Short if follows_break => FIRST_DURATION,
             Self::Short => OVERDUE,
-            Self::Measuring | Self::Keyframes(_) => self.target() + super::MIN_DURATION,
+            Self::Measuring | Self::Keyframes(_) => self.target() + MIN_DURATION,
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod lengths;
 mod low_latency;
+mod parts;
 
 use std::collections::VecDeque;
 use std::fmt::Write;
@@ -14,12 +15,10 @@ use swarmcast_proto::{Generation, GenerationId};
 use swarmcast_media::ts::{PAT_PID, Packet, PcrStep, PcrTracker};
 use swarmcast_media::{Container, Remuxer};
 
-use self::lengths::Lengths;
+use self::lengths::{Lengths, MIN_DURATION};
 pub use self::low_latency::PartNumber;
-use self::low_latency::Parts;
+use self::parts::Parts;
 
-/// A keyframe sooner than this does not begin a segment.
-const MIN_DURATION: Duration = Duration::from_millis(400);
 /// For a stream with no program clock.
 const MAX_BYTES: usize = 16 << 20;
 /// Segments in the playlist. Twice as many are kept, for players that hold an older playlist.
