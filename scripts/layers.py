@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks the layering of the core that the compiler cannot.
 
-Between crates, Cargo refuses a cycle. Within each of the core's crates, this checks that a top-level
+Between crates, Cargo refuses a cycle. Within each of the core's crates and node, this checks that a top-level
 module imports only from the layers below its own, and that no files import each other in a circle.
 An import counts against the file that defines the name, however it is re-exported. Tests are exempt.
 """
@@ -23,6 +23,14 @@ LAYERS = {
         "auth congestion fixtures",
         "sender tracker edge",
         "origin viewer simulation",
+    ],
+    "node": [
+        "clock socket socket_options samples",
+        "bpf egress throttle",
+        "admission udp",
+        "driver tcp port_map hls",
+        "webrtc",
+        "bootstrap http_client player",
     ],
 }
 

@@ -7,7 +7,10 @@
 //! Driver<Viewer> → player::Queue → pipe, file or HTTP
 //! ```
 
+mod admission;
 pub mod bootstrap;
+#[cfg(target_os = "linux")]
+mod bpf;
 pub mod clock;
 mod driver;
 mod egress;
@@ -18,11 +21,14 @@ mod port_map;
 #[cfg(test)]
 mod samples;
 mod socket;
+#[cfg(target_os = "linux")]
+mod socket_options;
 pub mod tcp;
 mod throttle;
 mod udp;
 mod webrtc;
 
+pub use admission::Admission;
 pub use driver::{Driver, Wakeups, fresh_seed};
 pub use egress::{Class, Egress, MIN_BUDGET_SHARE};
 pub use port_map::{Forward, PortMap};

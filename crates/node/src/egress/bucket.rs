@@ -2,7 +2,7 @@
 
 use swarmcast_proto::Instant;
 
-pub(super) struct TokenBucket {
+pub(crate) struct TokenBucket {
     per_sec: f64,
     depth: f64,
     level: f64,
@@ -34,6 +34,15 @@ impl TokenBucket {
     pub fn take(&mut self, now: Instant, bytes: usize) {
         self.refill(now);
         self.level -= bytes as f64;
+    }
+
+    /// Takes so many `tokens`, if it has them.
+    pub fn try_take(&mut self, now: Instant, tokens: usize) -> bool {
+        let has_them = self.has(now, tokens, 0.0);
+        if has_them {
+            self.take(now, tokens);
+        }
+        has_them
     }
 
     /// Forgets what could not be repaid within a second.

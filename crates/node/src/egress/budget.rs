@@ -28,10 +28,10 @@ const CEILING_MARGIN: f64 = 0.03;
 const LIGHT_SHARE: f64 = 0.6;
 
 #[cfg(not(test))]
-type CounterHasher = std::hash::RandomState;
+pub(crate) type CounterHasher = std::hash::RandomState;
 /// With a secret key, any two prefixes of a test would share a counter in one run of 4,096.
 #[cfg(test)]
-type CounterHasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
+pub(crate) type CounterHasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
 
 /// A kind of traffic that strangers can cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,7 +110,7 @@ impl Account {
 
 /// An exponentially weighted rate, in bytes a second, with a time constant of one second.
 #[derive(Clone, Copy, Default)]
-pub(super) struct RateMeter {
+pub(crate) struct RateMeter {
     rate: f64,
     at: Instant,
 }
@@ -123,6 +123,13 @@ impl RateMeter {
     pub fn add(&mut self, now: Instant, bytes: usize) {
         *self = Self { rate: self.read(now) + bytes as f64, at: now };
     }
+}
+
+/// What the player's files have taken lately, and the most that they may.
+#[derive(Clone, Copy)]
+pub(crate) struct Downloads {
+    pub used: Rate,
+    pub allowed: Rate,
 }
 
 pub(super) struct Budget {
@@ -160,6 +167,13 @@ impl Budget {
     pub fn set_rate(&mut self, now: Instant, rate: Rate) {
         self.per_sec = rate.as_bytes_per_sec().max(1) as f64;
         self.bucket.set_rate(now, self.per_sec, (self.per_sec * self.burst_s).max(MIN_BURST_BYTES));
+    }
+
+    pub fn downloads(&self, now: Instant) -> Downloads {
+        let used = self.classes[Class::Download as usize].read(now);
+        let [used, allowed] = [used, self.per_sec * Class::Download.ceiling()]
+            .map(|bytes| Rate::bytes_per_sec(bytes as u64));
+        Downloads { used, allowed }
     }
 
     fn counter(&self, Account { class, prefix }: Account) -> Option<usize> {

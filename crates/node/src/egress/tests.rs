@@ -48,6 +48,22 @@ fn the_stream_comes_first() {
 }
 
 #[test]
+fn room_that_is_kept_for_resends_comes_out_of_a_large_budget() {
+    let (egress, reserved) = (Egress::new(Some(CAP)), CAP.as_bytes_per_sec() as usize / 5);
+    let began = clock::now();
+    egress.reserve(began, 0, reserved);
+    egress.set_stranger_budget(CAP.scaled(0.8));
+    let mut sent = 0;
+    for ms in 0..10_000 {
+        let (now, account) = (began + TimeDelta::millis(ms), from(Class::Download, ms as u8));
+        while egress.admit(now, account.unwrap(), PACKET_BYTES) {
+            sent += PACKET_BYTES;
+        }
+    }
+    assert!((reserved..=3 * reserved).contains(&(sent / 10)), "{sent}");
+}
+
+#[test]
 fn the_edge_is_filled_in_full_whatever_strangers_ask_for() {
     let flood = |prefix| (from(Class::Download, prefix), 20_000);
     let got = granted([flood(1), flood(2), flood(3), (None, 7_000), (from(Class::Edge, 1), 2_500)]);

@@ -64,10 +64,6 @@ impl Upkeep {
 
     /// Whether it covers `bytes`. If so, they are counted.
     pub fn take(&mut self, now: Instant, bytes: usize) -> bool {
-        let is_covered = self.0.has(now, bytes, 0.0);
-        if is_covered {
-            self.0.take(now, bytes);
-        }
-        is_covered
+        self.0.try_take(now, bytes)
     }
 }

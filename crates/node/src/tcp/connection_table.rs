@@ -9,6 +9,8 @@ use swarmcast_proto::IpPrefix;
 
 /// Enough for a browser. A prefix that holds no more than this loses none.
 const FEW: usize = 4;
+/// Enough for a viewer on HTTP. So many of a prefix's connections can be [protected](ConnectionTable::protect).
+const MOST_PROTECTED: usize = 8;
 /// A large cap allows more connections than a small machine has memory for, at up to 20 kB each.
 /// So that one attacker cannot bring that about, a prefix has no more than this, room or not.
 const MOST_PER_PREFIX: usize = 8_192;
@@ -18,11 +20,12 @@ pub(crate) struct ConnectionTable<T> {
     /// Those with no prefix are not rationed, and so are not listed.
     by_prefix: HashMap<IpPrefix, BTreeMap<u64, T>>,
     by_count: BTreeSet<(usize, IpPrefix)>,
+    protected: BTreeSet<(IpPrefix, u64)>,
 }
 
 impl<T> Default for ConnectionTable<T> {
     fn default() -> Self {
-        Self { by_prefix: HashMap::new(), by_count: BTreeSet::new() }
+        Self { by_prefix: HashMap::new(), by_count: BTreeSet::new(), protected: BTreeSet::new() }
     }
 }
 
@@ -32,7 +35,16 @@ impl<T> ConnectionTable<T> {
     }
 
     pub fn remove(&mut self, prefix: Option<IpPrefix>, serial: u64) -> Option<T> {
+        self.protected.remove(&(prefix?, serial));
         self.change(prefix, |held| held.remove(&serial))
+    }
+
+    /// Stops counting a connection that someone is watching by, so that no newcomer displaces it.
+    pub fn protect(&mut self, prefix: IpPrefix, serial: u64) {
+        let count = self.protected.range((prefix, 0)..=(prefix, u64::MAX)).count();
+        if count < MOST_PROTECTED && self.change(Some(prefix), |it| it.remove(&serial)).is_some() {
+            self.protected.insert((prefix, serial));
+        }
     }
 
     fn held_by(&self, prefix: Option<IpPrefix>) -> usize {
@@ -58,9 +70,14 @@ impl<T> ConnectionTable<T> {
         self.heaviest().is_some_and(|(most, _)| self.held_by(prefix) + 1 >= most)
     }
 
+    /// The prefix that is to make room for a connection from `prefix`, if any should.
+    pub fn displaced_for(&self, prefix: Option<IpPrefix>) -> Option<IpPrefix> {
+        self.heaviest().filter(|_| !self.holds_most(prefix)).map(|(_, heaviest)| heaviest)
+    }
+
     /// Takes out the connection that is to make room for one from `prefix`, if any should.
     pub fn displace_for(&mut self, prefix: Option<IpPrefix>) -> Option<T> {
-        let (_, heaviest) = self.heaviest().filter(|_| !self.holds_most(prefix))?;
+        let heaviest = self.displaced_for(prefix)?;
         self.change(Some(heaviest), |held| held.pop_last().map(|(_, closer)| closer))
     }
 
@@ -120,6 +137,20 @@ mod tests {
     fn a_prefix_with_only_a_few_loses_none() {
         let held = held_after([FEW; 256]);
         assert!(held[..LIMIT / FEW].iter().all(|&count| count == FEW));
+    }
+
+    #[test]
+    fn a_viewer_on_http_loses_none_but_a_hoarder_with_a_lease_keeps_only_a_dozen() {
+        for (held, lost) in [(7, 0), (100, 88)] {
+            let mut table = ConnectionTable::default();
+            for serial in 0..held {
+                table.insert(prefix(1), serial, ());
+                table.protect(prefix(1).unwrap(), serial);
+            }
+            assert_eq!(std::iter::from_fn(|| table.displace_for(prefix(2))).count(), lost);
+            (0..held).for_each(|serial| _ = table.remove(prefix(1), serial));
+            assert!(table.protected.is_empty());
+        }
     }
 
     #[test]

@@ -2,23 +2,58 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use socket2::{SockRef, Socket};
 use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 
-use super::flood::{FloodControl, Sampling};
+use super::flood::FloodControl;
 use super::gauge::{Attribution, Gauge};
 use super::half_open::HalfOpenMeter;
 use super::handshakes::HandshakeMeter;
 use super::os::{self, HostCounters};
-use super::{HEADER_BYTES, Shared, TICK};
+use super::rules::ListenerRules;
+use super::shared::Shared;
+use super::syn_shedder::SynShedder;
+use super::units::{HEADER_BYTES, TICK};
+use crate::Egress;
+use crate::admission::AddressBits;
 use crate::egress::{Account, Class};
 
 /// A filter must fit the 20 KiB that older kernels allow a socket's options.
 const MAX_BLOCKED: usize = 24;
 
+/// The filters of each node in this process that has a listener, by the cap that they keep.
+static NODES: Mutex<Vec<(Egress, Weak<Mutex<ListenerFilters>>)>> = Mutex::new(Vec::new());
+
+/// One listener's place among its node's filters.
+pub(super) struct ListenerFilter {
+    all: Arc<Mutex<ListenerFilters>>,
+    index: usize,
+}
+
+impl ListenerFilter {
+    pub fn new(listener: SockRef, backlog: usize, egress: &Egress) -> io::Result<Self> {
+        let mut nodes = NODES.lock();
+        nodes.retain(|(_, filters)| filters.strong_count() > 0);
+        let ours = nodes.iter().find(|(other, _)| other.is_same(egress));
+        let all = ours.and_then(|(_, filters)| filters.upgrade()).unwrap_or_else(|| {
+            let filters = Arc::new(Mutex::new(ListenerFilters::new()));
+            nodes.push((egress.clone(), Arc::downgrade(&filters)));
+            filters
+        });
+        let index = all.lock().add(listener, backlog)?;
+        Ok(Self { all, index })
+    }
+
+    pub fn tick(&self, now: Instant, shared: &Shared) {
+        self.all.lock().tick(now, self.index, shared);
+    }
+}
+
 /// All of a node's listeners share one, because the kernel counts their replies together.
-pub(crate) struct ListenerFilters {
+struct ListenerFilters {
     counters: Option<HostCounters>,
     flood: FloodControl,
     attribution: Attribution,
@@ -35,26 +70,12 @@ struct Filtered {
     /// An address from each prefix that is over its share, and may open no connections for now.
     blocked: Vec<IpAddr>,
     half_open: HalfOpenMeter,
+    syns: SynShedder,
+    shedding: Option<(f64, AddressBits)>,
     /// The kernel's count, when it was last read.
     drops: u32,
     attached: ListenerRules,
     gauge: Option<Gauge>,
-}
-
-/// What a listener's socket filter does.
-#[derive(Clone, PartialEq)]
-pub(super) struct ListenerRules {
-    pub sampling: Sampling,
-    /// SYNs from these addresses' prefixes are dropped.
-    pub blocked: Vec<IpAddr>,
-    /// Data is stripped from every segment, and FINs are dropped.
-    pub only_handshakes: bool,
-}
-
-impl Default for ListenerRules {
-    fn default() -> Self {
-        Self { sampling: FloodControl::new().sampling, blocked: Vec::new(), only_handshakes: false }
-    }
 }
 
 impl Filtered {
@@ -66,7 +87,7 @@ impl Filtered {
 }
 
 impl ListenerFilters {
-    pub fn new() -> Self {
+    fn new() -> Self {
         let (flood, next_tick) = (FloodControl::new(), Instant::LONG_AGO);
         let (attribution, own_resets, accepted, handshakes, listeners) = Default::default();
         Self {
@@ -82,12 +103,14 @@ impl ListenerFilters {
     }
 
     /// Returns the listener's index.
-    pub(super) fn add(&mut self, listener: SockRef, backlog: usize) -> io::Result<usize> {
+    fn add(&mut self, listener: SockRef, backlog: usize) -> io::Result<usize> {
         self.counters = self.counters.take().or_else(HostCounters::open);
         self.listeners.push(Filtered {
             socket: listener.try_clone()?,
             blocked: Vec::new(),
             half_open: HalfOpenMeter::new(backlog),
+            syns: SynShedder::new(backlog),
+            shedding: None,
             drops: 0,
             attached: ListenerRules::default(),
             gauge: None,
@@ -96,14 +119,16 @@ impl ListenerFilters {
     }
 
     /// Each listener calls this once a tick.
-    pub(super) fn tick(&mut self, now: Instant, index: usize, shared: &Shared) {
+    fn tick(&mut self, now: Instant, index: usize, shared: &Shared) {
         let offenders = {
             let mut held = shared.held.lock();
             self.own_resets += std::mem::take(&mut held.resets);
             self.accepted += std::mem::take(&mut held.accepted);
             std::mem::take(&mut held.offenders)
         };
-        let blocked = &mut self.listeners[index].blocked;
+        let Filtered { socket, blocked, syns, shedding, .. } = &mut self.listeners[index];
+        syns.tick(os::unaccepted((&*socket).into()));
+        *shedding = syns.pass_share().map(|share| (share, shared.admission.fetchers()));
         let prefix_of = |ip: IpAddr| IpPrefix::of((ip, 0).into());
         for ip in offenders {
             let is_new = blocked.iter().all(|&it| prefix_of(it) != prefix_of(ip));
@@ -117,11 +142,14 @@ impl ListenerFilters {
             self.next_tick = now + TimeDelta::micros(TICK.as_micros() as i64);
             self.pay_for_replies(now, shared);
         }
-        for Filtered { socket, blocked, half_open, attached, gauge, .. } in &mut self.listeners {
+        for Filtered { socket, blocked, half_open, shedding, attached, gauge, .. } in
+            &mut self.listeners
+        {
             let rules = ListenerRules {
                 sampling: self.flood.sampling,
                 blocked: blocked.clone(),
                 only_handshakes: half_open.takes_only_handshakes(),
+                shedding: *shedding,
             };
             if rules != *attached {
                 os::set_filter((&*socket).into(), &rules);

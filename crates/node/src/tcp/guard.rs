@@ -8,10 +8,13 @@ use socket2::SockRef;
 use swarmcast_proto::IpPrefix;
 use tokio::sync::Semaphore;
 
+use super::filter::ListenerFilter;
+use super::info::TcpInfo;
 use super::mute::Mute;
-use super::outgoing::LOOKUP_BYTES;
-use super::stream::TcpInfo;
-use super::{HEADER_BYTES, Shared, os, set_backlog};
+use super::options::set_backlog;
+use super::os;
+use super::shared::Shared;
+use super::units::{HEADER_BYTES, LOOKUP_BYTES};
 use crate::egress::{Account, Class};
 use crate::{Egress, clock};
 
@@ -69,14 +72,14 @@ impl SentMeter {
     }
 
     fn unpaid(&self, sent: &TcpInfo) -> usize {
-        (sent.bytes_sent + sent.segments_sent * HEADER_BYTES).saturating_sub(self.paid)
+        sent.ip_bytes_sent().saturating_sub(self.paid)
     }
 }
 
 /// Guards one listener.
 pub struct ListenerGuard {
     shared: Shared,
-    filter_index: usize,
+    filter: ListenerFilter,
 }
 
 impl ListenerGuard {
@@ -85,9 +88,9 @@ impl ListenerGuard {
         let backlog = set_backlog(&listener.into(), &egress)?;
         // A connection that is closed in the usual way lives on in the kernel, and goes on acknowledging.
         SockRef::from(listener).set_linger(Some(Duration::ZERO))?;
-        let filter_index = egress.filters().add(listener.into(), backlog)?;
+        let filter = ListenerFilter::new(listener.into(), backlog, &egress)?;
         let shared = Shared::new(egress, Semaphore::MAX_PERMITS);
-        Ok(Self { shared, filter_index })
+        Ok(Self { shared, filter })
     }
 
     /// Pays for a new connection. A prefix that is over its share is filtered out at the next tick.
@@ -113,6 +116,6 @@ impl ListenerGuard {
 
     /// Call it after accepting, and every 10 ms.
     pub fn tick(&self) {
-        self.shared.egress.filters().tick(clock::now(), self.filter_index, &self.shared);
+        self.filter.tick(clock::now(), &self.shared);
     }
 }

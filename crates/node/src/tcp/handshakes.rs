@@ -6,7 +6,7 @@
 
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
-use super::HEADER_BYTES;
+use super::units::HEADER_BYTES;
 
 /// Of the strangers' budget. A caller that is served costs at least five times its handshake, so
 /// the budget could not serve more than this anyway.

@@ -3,21 +3,23 @@
 use std::fs::File;
 use std::io;
 use std::net::IpAddr;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use nix::libc::{
-    self, BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGT, BPF_JMP,
-    BPF_JSET, BPF_LD, BPF_LSH, BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_W, BPF_X,
-    SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
+    self, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_JSET,
+    BPF_LD, BPF_LSH, BPF_MEM, BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_W, BPF_X,
+    BPF_XOR, SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::{SockFilter, SockRef, Socket, Type};
 use swarmcast_proto::TimeDelta;
 
-use super::filter::ListenerRules;
 use super::flood::{CLEAR_SAMPLE, Sampling};
-use super::stream::TcpInfo;
+use super::info::TcpInfo;
+use super::rules::ListenerRules;
+use crate::admission::AddressBits;
+use crate::bpf::{load, op, skip_if, skip_unless, steer_port};
+use crate::socket_options::{read_option, write_option};
 
 /// A connection ends once its peer has acknowledged nothing, or had no room, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,26 +29,6 @@ pub fn tune(listener: SockRef) -> io::Result<()> {
     // The kernel takes no more from us until it has sent what it has.
     listener.set_tcp_notsent_lowat(1)?;
     listener.set_tcp_user_timeout(Some(STALL_TIMEOUT))
-}
-
-/// The first `N` bytes of a socket option, if it has so many.
-fn read_option<const N: usize>(socket: SockRef, level: i32, name: i32) -> Option<[u8; N]> {
-    let (mut raw, mut len) = ([0_u8; N], N as libc::socklen_t);
-    // No safe wrapper in `rustix`, `nix` or `socket2` offers the options that we read.
-    #[allow(unsafe_code)]
-    // SAFETY: the kernel writes at most `len` bytes to `raw`, and any bytes are valid there.
-    let status = unsafe {
-        libc::getsockopt(socket.as_raw_fd(), level, name, raw.as_mut_ptr().cast(), &mut len)
-    };
-    (status == 0 && len as usize == N).then_some(raw)
-}
-
-fn write_option<T>(socket: &SockRef, level: i32, name: i32, value: &T) -> io::Result<()> {
-    let (value, len) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
-    #[allow(unsafe_code)]
-    // SAFETY: the kernel only reads, and no more than `len` bytes, which is the size of the value.
-    let status = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, len) };
-    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// Has the kernel drop every segment that has crossed a router, or stop doing so (RFC 5082).
@@ -65,6 +47,13 @@ pub fn dropped_segments(listener: SockRef) -> Option<u32> {
     // `SK_MEMINFO_DROPS` is the ninth counter.
     let counters: [u8; 9 * 4] = read_option(listener, libc::SOL_SOCKET, libc::SO_MEMINFO)?;
     counters.last_chunk().copied().map(u32::from_ne_bytes)
+}
+
+/// How many connections wait in a listener's queue.
+pub fn unaccepted(listener: SockRef) -> usize {
+    // That is what `tcpi_unacked` means for a listener.
+    let info: Option<[u8; 28]> = read_option(listener, libc::IPPROTO_TCP, libc::TCP_INFO);
+    info.and_then(|it| it.last_chunk().copied()).map_or(0, u32::from_ne_bytes) as usize
 }
 
 /// `struct tcp_info`, as far as `tcpi_bytes_sent`. `None` before Linux 4.19, which added that.
@@ -88,24 +77,6 @@ pub fn tcp_info(socket: SockRef) -> Option<TcpInfo> {
 const FLAGS: i32 = 13;
 const FIN: u32 = 1;
 const SYN: u32 = 2;
-
-// The instructions of a socket filter, in classic BPF.
-
-fn op(code: u32, k: u32) -> SockFilter {
-    SockFilter::new(code as u16, 0, 0, k)
-}
-
-fn load(size: u32, offset: i32) -> SockFilter {
-    op(BPF_LD | size | BPF_ABS, offset as u32)
-}
-
-fn skip_unless(test: u32, k: u32, skip: u8) -> SockFilter {
-    SockFilter::new((BPF_JMP | test) as u16, 0, skip, k)
-}
-
-fn skip_if(test: u32, k: u32, skip: u8) -> SockFilter {
-    SockFilter::new((BPF_JMP | test) as u16, skip, 0, k)
-}
 
 fn discard() -> SockFilter {
     op(BPF_RET, 0)
@@ -147,6 +118,45 @@ fn load_group() -> impl Iterator<Item = SockFilter> {
     ])
 }
 
+/// Discards all but a `pass_share` of segments, unless their source is among the `spared`.
+fn shed(pass_share: f64, spared: &AddressBits) -> Vec<SockFilter> {
+    let mut program = Vec::from(load_ip_version());
+    program.extend([
+        // The source's place, as `AddressBits::insert` finds it.
+        skip_unless(BPF_JEQ, 4, 2),
+        load(BPF_W, SKF_NET_OFF + 12),
+        op(BPF_JMP | BPF_JA, 4),
+        load(BPF_W, SKF_NET_OFF + 8),
+        op(BPF_MISC | BPF_TAX, 0),
+        load(BPF_W, SKF_NET_OFF + 12),
+        op(BPF_ALU | BPF_XOR | BPF_X, 0),
+        op(BPF_ALU | BPF_MUL, AddressBits::MULTIPLIER),
+        op(BPF_ALU | BPF_RSH, 27 - AddressBits::INDEX_BITS),
+        op(BPF_ST, 0),
+        // Its bit goes in X, and its word's index in A.
+        op(BPF_ALU | BPF_AND, 31),
+        op(BPF_MISC | BPF_TAX, 0),
+        op(BPF_LD | BPF_IMM, 1),
+        op(BPF_ALU | BPF_LSH | BPF_X, 0),
+        op(BPF_MISC | BPF_TAX, 0),
+        op(BPF_LD | BPF_MEM, 0),
+        op(BPF_ALU | BPF_RSH, 5),
+    ]);
+    // A filter has no arrays, so each word is a branch.
+    for (index, &word) in (0..).zip(&spared.0) {
+        let to_end = op(BPF_JMP | BPF_JA, 3 * (spared.0.len() as u32 - 1 - index));
+        program.extend([skip_unless(BPF_JEQ, index, 2), op(BPF_LD | BPF_IMM, word), to_end]);
+    }
+    program.push(skip_if(BPF_JSET | BPF_X, 0, 3));
+    program.extend(discard_all_but(pass_share));
+    program
+}
+
+fn discard_all_but(share: f64) -> [SockFilter; 3] {
+    let most = (share * f64::from(u32::MAX)) as u32;
+    [load(BPF_W, SKF_AD_OFF + SKF_AD_RANDOM), skip_unless(BPF_JGT, most, 1), discard()]
+}
+
 /// A sandbox may forbid filters. Connections over their limits are then reset instead.
 fn attach(socket: SockRef, program: &[SockFilter]) {
     let _ = socket.attach_filter(program);
@@ -162,7 +172,7 @@ pub fn drop_fins(socket: SockRef) {
 
 /// A connection inherits this filter, and has it until it is accepted and [cleared](clear_filter).
 pub fn set_filter(listener: SockRef, rules: &ListenerRules) {
-    let ListenerRules { sampling, blocked, only_handshakes } = rules;
+    let ListenerRules { sampling, blocked, only_handshakes, shedding } = rules;
     let accept = if *only_handshakes { keep_header } else { keep_whole };
 
     let mut program = if *only_handshakes { Vec::from(discard_if_fin()) } else { Vec::new() };
@@ -171,9 +181,9 @@ pub fn set_filter(listener: SockRef, rules: &ListenerRules) {
         // Suspects pass only if sampled.
         skip_unless(BPF_JSET, sampling.suspects, 4),
         skip_unless(BPF_JSET, sampling.sampled, 2),
-        load(BPF_W, SKF_AD_OFF + SKF_AD_RANDOM),
-        skip_unless(BPF_JGT, (sampling.pass_share * f64::from(u32::MAX)) as u32, 1),
-        discard(),
+    ]);
+    program.extend(discard_all_but(sampling.pass_share));
+    program.extend([
         // Handshakes that have begun may finish.
         load(BPF_B, FLAGS),
         skip_if(BPF_JSET, SYN, 1),
@@ -198,6 +208,7 @@ pub fn set_filter(listener: SockRef, rules: &ListenerRules) {
         }
         program.push(discard());
     }
+    program.extend(shedding.iter().flat_map(|(pass_share, spared)| shed(*pass_share, spared)));
     program.push(accept());
     attach(listener, &program);
 }
@@ -227,10 +238,7 @@ pub fn steer(listener: &SockRef, sampling: &Sampling) -> io::Result<()> {
     program.extend(one_in(CLEAR_SAMPLE, 2));
     program.push(skip_unless(BPF_JSET, sampling.sampled, 3));
     program.extend(one_in(2, 1));
-    // A `SockFilter` is a `sock_filter` and nothing more.
-    let program =
-        libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr().cast() };
-    write_option(listener, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+    steer_port(listener, &mut program)
 }
 
 pub fn clear_filter(socket: SockRef) {

@@ -8,7 +8,8 @@
 use socket2::SockRef;
 use swarmcast_proto::Instant;
 
-use super::{HEADER_BYTES, os};
+use super::os;
+use super::units::HEADER_BYTES;
 use crate::Egress;
 use crate::egress::Account;
 

@@ -9,16 +9,15 @@ use socket2::SockRef;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 
-use super::stream::MeteredStream;
-use super::{Connection, HEADER_BYTES, Shared, TICK};
+use super::shared::Shared;
+use super::stream::{Connection, MeteredStream};
+use super::units::{HEADER_BYTES, LOOKUP_BYTES, TICK};
 use crate::egress::{Account, Class};
 use crate::{Egress, clock};
 
 /// Linux sends a SYN after 0, 1, 2, 3 and 4 s at most, so this bounds what an attempt costs.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(4_500);
 const SYN_BYTES: usize = 5 * (HEADER_BYTES + 8);
-/// The system's resolver cannot be metered. This allows for asking twice for each kind of address.
-pub(super) const LOOKUP_BYTES: usize = 4 * 150;
 
 /// Connects to the first address of `host` that answers. It must be called inside a Tokio runtime,
 /// which goes on counting until the stream is dropped.
@@ -42,8 +41,8 @@ fn meter(stream: TcpStream, peer: SocketAddr, egress: Egress) -> io::Result<Mete
     // Dropping it then resets it, so that the kernel sends nothing that we could not count.
     SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
     let shared = Arc::new(Shared::new(egress, 1));
-    let connection = Arc::new(Connection::new(stream, peer, 0, shared.clone()));
-    connection.pay_for_handshake();
+    let connection = Arc::new(Connection::new(stream, peer, shared.clone()));
+    shared.egress.charge(clock::now(), Account::new(Class::Signalling, peer), HEADER_BYTES);
     let metered = connection.stream();
     let connection = Arc::downgrade(&connection);
     // As a listener does: pay for what the kernel sent by itself, and keep room for what it may resend.

@@ -4,9 +4,9 @@ use std::io;
 
 use socket2::{SockRef, Socket};
 
-use super::filter::ListenerRules;
 use super::flood::Sampling;
-use super::stream::TcpInfo;
+use super::info::TcpInfo;
+use super::rules::ListenerRules;
 
 pub fn tune(_: SockRef) -> io::Result<()> {
     Ok(())
@@ -18,6 +18,10 @@ pub fn tcp_info(_: SockRef) -> Option<TcpInfo> {
 
 pub fn dropped_segments(_: SockRef) -> Option<u32> {
     None
+}
+
+pub fn unaccepted(_: SockRef) -> usize {
+    0
 }
 
 pub fn set_filter(_: SockRef, _: &ListenerRules) {}

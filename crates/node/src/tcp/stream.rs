@@ -5,25 +5,31 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
-use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
+use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Sleep, sleep};
 
 use super::mute::Mute;
-use super::{HEADER_BYTES, Shared, os};
-use crate::clock;
+use super::os;
+use super::shared::Shared;
+use super::units::HEADER_BYTES;
 use crate::egress::{Account, Class, Payee};
+use crate::{Admission, clock};
 
-/// One segment is written at a time, so that each can be paid for.
+/// Headers are paid for as if no segment were longer than this.
 const SEGMENT_BYTES: usize = 1_200;
+/// One write is at most this many segments, and at most one for each so many bytes of the window.
+/// A small cap is thus shared out finely, and a large one is spared most of its system calls.
+const MOST_SEGMENTS: usize = 8;
+const WINDOW_PER_SEGMENT: usize = 2 << 20;
 /// The kernel may send this much unasked, plus as much again as we have written. A lossy path
 /// needs far less, so beyond that the peer is provoking it.
 const UNASKED_ALLOWANCE_BYTES: usize = 3_000;
@@ -40,18 +46,7 @@ const LOAN_TIME: TimeDelta = TimeDelta::secs(1);
 
 const MAX_CONNECTION_TIME: Duration = Duration::from_secs(120);
 
-/// What the kernel says of a connection. Byte counts are of payload.
-pub(super) struct TcpInfo {
-    pub is_closed: bool,
-    pub mss: usize,
-    pub min_rtt: TimeDelta,
-    pub bytes_acked: usize,
-    /// These two include retransmissions.
-    pub segments_sent: usize,
-    pub bytes_sent: usize,
-    /// Those of the segments that had no data.
-    pub bare_segments: usize,
-}
+static NEXT_SERIAL: AtomicU64 = AtomicU64::new(0);
 
 /// One accepted connection.
 pub struct Connection {
@@ -94,12 +89,7 @@ impl Counts {
 }
 
 impl Connection {
-    pub(super) fn new(
-        stream: TcpStream,
-        peer: SocketAddr,
-        serial: u64,
-        shared: Arc<Shared>,
-    ) -> Self {
+    pub(super) fn new(stream: TcpStream, peer: SocketAddr, shared: Arc<Shared>) -> Self {
         let mss = os::tcp_info((&stream).into()).map_or(SEGMENT_BYTES, |it| it.mss);
         let counts = Mutex::new(Counts {
             class: Class::Signalling,
@@ -113,15 +103,9 @@ impl Connection {
             unacked: 0,
             mute: Mute::default(),
         });
+        let serial = NEXT_SERIAL.fetch_add(1, Ordering::Relaxed);
         let (displaced, is_long_lived) = Default::default();
         Self { stream, peer, serial, displaced, shared, counts, is_long_lived }
-    }
-
-    /// Pays for the SYN-ACK, which has gone already. Returns the prefix that paid.
-    pub(super) fn pay_for_handshake(&self) -> Option<IpPrefix> {
-        let account = self.counts.lock().account();
-        self.shared.egress.charge(clock::now(), account, HEADER_BYTES);
-        account.prefix
     }
 
     /// Counts it among its prefix's connections. What is returned tells when it has been displaced.
@@ -142,7 +126,20 @@ impl Connection {
     /// Says what is written from now on.
     pub fn set_class(&self, class: Class) {
         let counts = &mut *self.counts.lock();
+        if class == counts.class {
+            return;
+        }
         self.reassign(counts, class, counts.prefix);
+        if let (Class::Leased, Some(prefix)) = (class, counts.prefix)
+            && self.shared.egress.allowance(Payee::Holders(Some(prefix))) > Rate::ZERO
+        {
+            self.shared.held.lock().connections.protect(prefix, self.serial);
+        }
+    }
+
+    /// Its listener's.
+    pub fn admission(&self) -> &Admission {
+        &self.shared.admission
     }
 
     /// Says whose share it counts against from now on, in place of the peer's.
@@ -230,7 +227,7 @@ impl Connection {
         let (info, mut counts) = (os::tcp_info((&self.stream).into()), self.counts.lock());
         let mut unacked = 0;
         if let Some(info) = info {
-            let sent = info.bytes_sent + info.segments_sent * HEADER_BYTES;
+            let sent = info.ip_bytes_sent();
             let (egress, account) = (&self.shared.egress, counts.account());
             let owed = sent.saturating_sub(counts.prepaid + counts.unasked);
             if owed > 0 {
@@ -276,12 +273,14 @@ impl Connection {
         }
     }
 
-    /// Writes a segment if the budget and the kernel both allow. `None` means that the budget did not.
+    /// Writes a few segments if the budget and the kernel both allow. `None` means that the budget did not.
     fn try_write(&self, bytes: &[u8]) -> Option<io::Result<usize>> {
         let (now, Shared { egress, .. }) = (clock::now(), &*self.shared);
         let Counts { class, prefix, unacked, .. } = *self.counts.lock();
         let account = Account::of_prefix(class, prefix);
-        let has_window = || self.shared.has_window(now, prefix, Payee::of(account));
+        let window = self.shared.window();
+        let has_window =
+            || window.is_none_or(|it| self.shared.has_room_in(it, now, prefix, Payee::of(account)));
         // Room that the peer has just made by acknowledging need not wait for the next tick.
         if unacked > 0 && !has_window() {
             self.settle(now);
@@ -291,13 +290,15 @@ impl Connection {
             return None;
         }
         let mut counts = self.counts.lock();
-        let segment = &bytes[..bytes.len().min(SEGMENT_BYTES / counts.mss * counts.mss)];
-        let cost = counts.ip_bytes(segment.len());
+        let most =
+            SEGMENT_BYTES * (window.unwrap_or(0) / WINDOW_PER_SEGMENT).clamp(1, MOST_SEGMENTS);
+        let segments = &bytes[..bytes.len().min(most / counts.mss * counts.mss)];
+        let cost = counts.ip_bytes(segments.len());
         if !(egress.admit(now, account, cost) && egress.take(now, cost)) {
             return None;
         }
         (counts.prepaid, counts.last_write) = (counts.prepaid + cost, now);
-        let written = self.stream.try_write(segment);
+        let written = self.stream.try_write(segments);
         if let Ok(len) = written {
             counts.written += len;
             let unacked = counts.unacked + counts.ip_bytes(len);
@@ -310,6 +311,9 @@ impl Connection {
     /// write that fails, and that would have been paid for.
     fn check_writable(&self) -> io::Result<()> {
         use rustix::event::{PollFd, PollFlags, Timespec, poll};
+        if self.counts.lock().unacked == 0 && cfg!(target_os = "linux") {
+            return Ok(());
+        }
         self.stream.try_io(tokio::io::Interest::WRITABLE, || {
             let mut watched = [PollFd::new(&self.stream, PollFlags::OUT)];
             match poll(&mut watched, Some(&Timespec::default()))? {
@@ -426,9 +430,9 @@ impl AsyncWrite for MeteredStream {
         context: &mut Context<'_>,
         parts: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let (mut segment, mut len) = ([0; SEGMENT_BYTES], 0);
+        let (mut segment, mut len) = ([0; MOST_SEGMENTS * SEGMENT_BYTES], 0);
         for part in parts {
-            let taken = part.len().min(SEGMENT_BYTES - len);
+            let taken = part.len().min(segment.len() - len);
             segment[len..][..taken].copy_from_slice(&part[..taken]);
             len += taken;
         }

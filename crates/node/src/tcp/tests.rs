@@ -1,13 +1,22 @@
 //! On loopback. `make audit` has the attacks that need a network, and counts on the wire.
 
-use std::io::Read;
-use std::net::{SocketAddr, TcpStream};
+use std::io::{self, Read};
+use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
 
-use socket2::{Domain, Socket, Type};
-use swarmcast_proto::Rate;
+use socket2::{Domain, SockRef, Socket, Type};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+use tokio::runtime::Builder;
 
+use super::shared::{Shared, WINDOW};
+use super::units::{HEADER_BYTES, TICK};
 use super::*;
+use crate::egress::{Account, Class};
+use crate::{Egress, clock};
 
 const FILE_BYTES: usize = 100_000;
 
@@ -84,7 +93,8 @@ fn the_filter_keeps_out_a_blocked_prefix_and_no_other() {
         let gets_through = |(suspects, sampled), blocked: &str, patience_ms| {
             let sampling = flood::Sampling { suspects, sampled, pass_share: 1.0 };
             let blocked = vec![blocked.parse().unwrap(); 24];
-            let rules = filter::ListenerRules { sampling, blocked, only_handshakes: true };
+            let rules =
+                rules::ListenerRules { sampling, blocked, only_handshakes: true, shedding: None };
             os::set_filter((&listener).into(), &rules);
             let patience = Duration::from_millis(patience_ms);
             TcpStream::connect_timeout(&listener.local_addr().unwrap(), patience).is_ok()
@@ -96,28 +106,94 @@ fn the_filter_keeps_out_a_blocked_prefix_and_no_other() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn one_prefix_may_fill_a_listener_and_then_loses_its_newest_connection_to_another() {
-    const LIMIT: usize = 16;
+fn a_filter_that_sheds_syns_spares_those_who_fetch_video() {
+    for (ip, other) in [("127.0.0.1", "127.0.0.2"), ("::1", "0:0:0:1::1")] {
+        let Ok(listener) = std::net::TcpListener::bind((ip, 0)) else { continue };
+        let gets_through = |pass_share, fetcher: &str, patience_ms| {
+            let mut spared = crate::admission::AddressBits::EMPTY;
+            spared.insert(fetcher.parse().unwrap());
+            let rules =
+                rules::ListenerRules { shedding: Some((pass_share, spared)), ..Default::default() };
+            os::set_filter((&listener).into(), &rules);
+            let patience = Duration::from_millis(patience_ms);
+            TcpStream::connect_timeout(&listener.local_addr().unwrap(), patience).is_ok()
+        };
+        assert!(!gets_through(0.0, other, 100));
+        assert!(gets_through(0.0, ip, 30_000) && gets_through(1.0, other, 30_000));
+    }
+}
+
+/// It greets each caller, and keeps the connection. Loopback has no prefixes, so 127.0.0.N stands
+/// for the public 64.0.N.0/24.
+#[cfg(target_os = "linux")]
+fn greeter(max_connections: usize, on_served: fn(&Connection)) -> SocketAddr {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    let greet = |connection: Arc<Connection>| {
-        // Loopback has no prefixes, so 127.0.0.N stands for the public 64.0.N.0/24.
-        let IpAddr::V4(peer) = connection.peer.ip() else { unreachable!() };
-        connection.set_caller([64, 0, peer.octets()[3], 1].into());
-        async move {
-            connection.stream().write_all(&[7]).await.unwrap();
-            std::future::pending::<()>().await
-        }
+    let caller_of = |peer| {
+        let IpAddr::V4(peer) = peer else { unreachable!() };
+        [64, 0, peer.octets()[3], 1].into()
     };
-    serve("test", listener, Egress::new(None), LIMIT, greet).unwrap();
-    let call = |host: u8| {
-        let source = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        source.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
-        source.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        source.connect(&address.into())?;
-        let mut stream = TcpStream::from(source);
-        stream.read_exact(&mut [0]).map(|()| stream)
+    let greet = move |connection: Arc<Connection>| async move {
+        on_served(&connection);
+        connection.stream().write_all(&[7]).await.unwrap();
+        std::future::pending::<()>().await
     };
+    serve_callers("test", listener, Egress::new(None), max_connections, caller_of, greet).unwrap();
+    address
+}
+
+#[cfg(target_os = "linux")]
+fn call(greeter: SocketAddr, host: u8) -> io::Result<TcpStream> {
+    let mut stream = dial(greeter, host)?;
+    stream.read_exact(&mut [0]).map(|()| stream)
+}
+
+#[cfg(target_os = "linux")]
+fn dial(greeter: SocketAddr, host: u8) -> io::Result<TcpStream> {
+    let source = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    source.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
+    source.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    source.connect(&greeter.into()).map(|()| source.into())
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn newcomers_leave_the_last_connections_to_those_who_have_been_served() {
+    let address = greeter(64, |it| it.admission().remember([64, 0, 2, 1].into()));
+    let crowd = Vec::from_iter((2..100).map_while(|host| call(address, host).ok()));
+    assert_eq!(crowd.len(), 62);
+    assert!(call(address, 2).is_ok());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_listener_whose_threads_are_behind_resets_the_heaviest_caller_and_keeps_a_light_one() {
+    static BUSY: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    if !is_sealed(
+        "a_listener_whose_threads_are_behind_resets_the_heaviest_caller_and_keeps_a_light_one",
+    ) {
+        return;
+    }
+    let (busy, most) = (BUSY.lock(), affordable_connections(16_000) / 2);
+    let address = greeter(2 * most, |_| drop(BUSY.lock()));
+    let is_reset = |it: &io::Result<TcpStream>| !it.as_ref().is_ok_and(|it| it.peer_addr().is_ok());
+    let mut calls = Vec::new();
+    while !calls.iter().any(is_reset) {
+        assert!(calls.len() + 200 < most, "nobody was refused");
+        calls.extend((0..200).map(|_| dial(address, 2)));
+        thread::sleep(20 * TICK);
+    }
+    let mut light = dial(address, 3).unwrap();
+    drop(busy);
+    light.read_exact(&mut [0]).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn one_prefix_may_fill_a_listener_and_then_loses_its_newest_connection_to_another() {
+    const LIMIT: usize = 16;
+    let address = greeter(LIMIT, |_| {});
+    let call = |host| call(address, host);
     let mut crowd: Vec<_> = (0..LIMIT).map(|_| call(2).unwrap()).collect();
     assert_eq!(call(2).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
 
@@ -133,7 +209,7 @@ fn a_listener_that_takes_only_handshakes_gets_an_early_request_when_it_is_sent_a
     use std::io::Write;
 
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let rules = filter::ListenerRules { only_handshakes: true, ..Default::default() };
+    let rules = rules::ListenerRules { only_handshakes: true, ..Default::default() };
     os::set_filter((&listener).into(), &rules);
     let mut client = connect(listener.local_addr().unwrap(), |_| Ok(()));
     client.write_all(&[7]).unwrap();
@@ -177,13 +253,13 @@ fn what_an_idle_connection_acknowledges_is_paid_for_once_the_host_has_sent_enoug
     let (stream, peer) = runtime.block_on(socket.accept()).unwrap();
     let egress = Egress::new(Some(Rate::kbps(20_000)));
     let shared = Arc::new(Shared::new(egress.clone(), 1));
-    let connection = Arc::new(Connection::new(stream, peer, 0, shared.clone()));
+    let connection = Arc::new(Connection::new(stream, peer, shared.clone()));
     let task = runtime.spawn(async {}).abort_handle();
-    let open = Open { connection: Arc::downgrade(&connection), task, measured_at: None };
-    let listener = Listener { socket, shared, open: Mutex::new([open].into()) };
+    let listener = meter::ListenerMeter::new(shared);
+    listener.add(Arc::downgrade(&connection), task);
     let pays = |host_segments| {
         let before = egress.sent();
-        listener.settle_connections(clock::now(), || host_segments, UNMEASURED);
+        listener.settle_connections(clock::now(), 1, host_segments, UNMEASURED);
         egress.sent() > before
     };
     let mut provoke = || {

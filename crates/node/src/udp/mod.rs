@@ -5,6 +5,8 @@ mod batch;
 mod poller;
 mod send_thread;
 mod source;
+#[cfg(target_os = "linux")]
+mod steering;
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind, IoSliceMut};
@@ -68,6 +70,28 @@ impl Udp {
         // Systems differ in whether an IPv6 socket carries IPv4 too, and a few cannot.
         let _ = address.is_ipv6().then(|| socket.set_only_v6(false));
         socket.bind(&address.into())?;
+        Self::of_bound(socket, address.is_ipv6())
+    }
+
+    /// A second socket on the same port, to which the kernel gives browsers' requests for their own
+    /// address from now on. It has a buffer of its own, so they crowd nothing else out.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn split_off_stun(&self) -> io::Result<Self> {
+        let socket = steering::open_for_stun((&self.port.socket).into())?;
+        let mut second = Self::of_bound(socket, self.is_ipv6)?;
+        if self.sources.is_some() {
+            second.answer_from_called_address()?;
+        }
+        Ok(second)
+    }
+
+    /// Other kernels cannot choose a socket by what a datagram holds.
+    #[cfg(not(target_os = "linux"))]
+    pub(crate) fn split_off_stun(&self) -> io::Result<Self> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn of_bound(socket: socket2::Socket, is_ipv6: bool) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         // Some systems refuse a size that Linux would trim. Their default will do.
         let _ = socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES);
@@ -81,7 +105,7 @@ impl Udp {
         Ok(Self {
             poller: Poller::new(&socket)?,
             port: Arc::new(Port { socket, state }),
-            is_ipv6: address.is_ipv6(),
+            is_ipv6,
             maybe_readable: false,
             send_thread: None,
             sources: None,

@@ -63,3 +63,24 @@ fn a_wake_up_sent_before_the_wait_is_not_lost_and_is_heard_once() {
     socket.wait(nap).unwrap();
     assert!(began.elapsed() >= nap);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn requests_for_an_address_have_a_socket_apart_on_the_same_port_which_stays_taken() {
+    let mut first = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (mut second, address) = (first.split_off_stun().unwrap(), first.local_addr().unwrap());
+    let (chromium, firefox, check) = ([0, 1, 0, 0], [0, 1, 0, 8], [0, 1, 0, 76]);
+    let caller = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for datagram in [&chromium[..], &check, &[4], &firefox] {
+        caller.send_to(datagram, address).unwrap();
+    }
+    let mut received = [Vec::new(), Vec::new()];
+    while received.iter().map(Vec::len).sum::<usize>() < 4 {
+        for (socket, received) in [&mut first, &mut second].into_iter().zip(&mut received) {
+            socket.receive(|_, datagram| received.push(datagram.to_vec())).unwrap();
+            received.sort();
+        }
+    }
+    assert_eq!(received, [[&check[..], &[4]], [&chromium, &firefox]]);
+    assert!(Udp::bind(address).is_err());
+}

@@ -12,7 +12,7 @@ use ring::digest::{SHA256, digest};
 use swarmcast_proto::Instant;
 use swarmcast_proto::webrtc::{Candidate, Description, Fallback, Route};
 
-use super::RTP;
+use super::first_byte::RTP;
 use super::sctp::{Association, Phase};
 use super::send_queue::SendQueue;
 use super::signing_key::RingKeys;

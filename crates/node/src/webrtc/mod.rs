@@ -5,6 +5,7 @@
 
 mod channel;
 mod channels;
+mod first_byte;
 mod named_tabs;
 mod offer_cookies;
 mod recent_peers;
@@ -15,6 +16,7 @@ mod signing_key;
 mod srtp;
 mod stun;
 mod stun_server;
+mod stun_thread;
 #[cfg(test)]
 mod tests;
 mod unproven;
@@ -22,7 +24,6 @@ mod unused;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
@@ -33,6 +34,7 @@ use swarmcast_proto::webrtc::{
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use self::channels::Channels;
+use self::first_byte::{DTLS, OURS, RTP, STUN};
 use self::named_tabs::NamedTabs;
 use self::offer_cookies::{OfferCookies, Verdict};
 use self::recent_peers::RecentPeers;
@@ -40,14 +42,10 @@ use self::send_queue::SendQueue;
 use self::signal_quota::SignalQuota;
 use self::stun::Binding;
 use self::stun_server::StunServer;
+use self::stun_thread::StunThread;
 use crate::egress::{Account, Class};
-use crate::{Egress, Socket, Udp, clock};
+use crate::{Admission, Egress, Socket, Udp, clock};
 
-// First bytes, as RFC 7983 shares them out. A signal's lies just beyond ours.
-const STUN: RangeInclusive<u8> = 0..=3;
-const OURS: RangeInclusive<u8> = 4..=14;
-const DTLS: RangeInclusive<u8> = 20..=63;
-const RTP: RangeInclusive<u8> = 128..=191;
 /// Nobody honest sends more than fits an Ethernet frame. Longer datagrams reach no parser.
 const MAX_DATAGRAM_BYTES: usize = 1_500;
 /// How often channels' timers are looked at.
@@ -55,8 +53,13 @@ const TICK: TimeDelta = TimeDelta::millis(25);
 
 /// The WebSockets by which tabs reach a server, apart from their data channels.
 pub trait TabSockets: Send {
-    /// What tabs have sent since the last call.
+    /// A batch of what tabs have sent, small enough that UDP need not wait long for its turn.
     fn take_incoming(&self) -> Vec<(SocketAddr, Vec<u8>)>;
+
+    /// How soon that must be called again, if they will not wake the driver for it.
+    fn longest_wait(&self) -> Duration {
+        Duration::MAX
+    }
 
     /// Where this tab's socket comes from, if it has one.
     fn caller(&self, tab: SocketAddr) -> Option<IpAddr>;
@@ -73,6 +76,7 @@ pub struct WebRtc<S = Udp> {
     signalling: Signalling,
     /// What only an origin or a tracker has.
     gateway: Option<(Box<dyn TabSockets>, StunServer)>,
+    stun_thread: Option<StunThread>,
     recent_peers: RecentPeers,
     offer_cookies: OfferCookies,
     named_tabs: NamedTabs,
@@ -87,6 +91,17 @@ pub struct WebRtc<S = Udp> {
     next_tick: Instant,
 }
 
+impl WebRtc {
+    /// Gives the STUN server of a node that [accepts tabs](Self::accept_tabs) a socket and a thread
+    /// of its own. Where the system does not allow that, it stays on the node's.
+    pub fn answer_stun_apart(&mut self, admission: Admission) -> io::Result<()> {
+        let Some((_, server)) = &self.gateway else { return Ok(()) };
+        let (socket, egress) = (self.socket.split_off_stun()?, self.egress().clone());
+        self.stun_thread = Some(StunThread::start(socket, server.sibling(), egress, admission)?);
+        Ok(())
+    }
+}
+
 impl<S: Socket> WebRtc<S> {
     /// Keeps up to `max_channels`, and everything that it sends within `cap`.
     pub fn new(socket: S, max_channels: usize, cap: Option<Rate>) -> io::Result<Self> {
@@ -96,6 +111,7 @@ impl<S: Socket> WebRtc<S> {
             channels: Channels::new(max_channels)?,
             signalling: Signalling::new(max_channels),
             gateway: None,
+            stun_thread: None,
             recent_peers: RecentPeers::default(),
             offer_cookies: OfferCookies::new()?,
             named_tabs: NamedTabs::default(),
@@ -158,8 +174,7 @@ impl<S: Socket> WebRtc<S> {
         if request.ufrag().is_some() {
             self.channels.on_check(now, from, (&request, datagram.len()), &mut self.queue);
         } else if let Some((_, stun_server)) = &mut self.gateway
-            && let Some(reply) = request.reply(from, None)
-            && stun_server.answers(now, from, Transmit::new(from, &reply).ip_len())
+            && let Some(reply) = stun_server.reply(now, from, datagram, || true)
         {
             self.queue.send(now, from, &reply);
         }
@@ -294,7 +309,8 @@ impl<S: Socket> WebRtc<S> {
 impl<S: Socket> Socket for WebRtc<S> {
     fn wait(&mut self, timeout: Duration) -> io::Result<()> {
         let tick = if self.channels.is_empty() { Instant::NEVER } else { self.next_tick };
-        self.socket.wait(timeout.min(clock::until(tick)))
+        let sockets = self.gateway.as_ref().map_or(Duration::MAX, |it| it.0.longest_wait());
+        self.socket.wait(timeout.min(clock::until(tick)).min(sockets))
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {

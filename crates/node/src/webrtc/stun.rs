@@ -57,6 +57,11 @@ impl Binding {
             .is_some_and(|integrity| integrity.check_short_term_credential(password).is_ok())
     }
 
+    /// The length of a [reply](Self::reply) that has no password.
+    pub fn unsigned_reply_len(from: SocketAddr) -> usize {
+        HEADER_BYTES + if from.ip().to_canonical().is_ipv4() { 12 } else { 24 }
+    }
+
     /// The reply to a request that came `from` there.
     pub fn reply(&self, from: SocketAddr, password: Option<&str>) -> Option<Vec<u8>> {
         let mut reply: Message<Attribute> =
@@ -84,6 +89,14 @@ mod tests {
             request.add_attribute(Fingerprint::new(&request).unwrap());
         }
         MessageEncoder::new().encode_into_bytes(request).unwrap()
+    }
+
+    #[test]
+    fn a_reply_is_as_long_as_was_paid_for() {
+        let request = Binding::parse(&request_with_fingerprints(1)).unwrap();
+        for from in ["64.0.0.1:1", "[2001:db8::1]:1"].map(|it| it.parse().unwrap()) {
+            assert_eq!(request.reply(from, None).unwrap().len(), Binding::unsigned_reply_len(from));
+        }
     }
 
     #[test]

@@ -8,9 +8,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
+use swarmcast_proto::connection::ip_len;
 use swarmcast_proto::webrtc::STUN_KEEPALIVE_SHARE;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
+use super::stun::Binding;
 use crate::Egress;
 use crate::egress::{Account, Class};
 
@@ -44,12 +46,36 @@ impl StunServer {
         }
     }
 
+    /// Another, for a second socket, that shares this one's budgets.
+    pub fn sibling(&self) -> Self {
+        Self { keepalives: self.keepalives.clone(), ..Self::new(self.egress.clone()) }
+    }
+
     pub fn set_cap(&self, cap: Rate) {
         self.keepalives.set_cap(cap.scaled(STUN_KEEPALIVE_SHARE));
     }
 
+    /// The reply to a datagram that came `from` there, if it is a request and is to have one.
+    pub fn reply(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+        is_welcome: impl FnOnce() -> bool,
+    ) -> Option<Vec<u8>> {
+        // Most go unanswered, and so need not be decoded.
+        self.answers(now, from, ip_len(from, Binding::unsigned_reply_len(from)), is_welcome)
+            .then(|| Binding::parse(datagram)?.reply(from, None))?
+    }
+
     /// Whether to send a reply of `ip_len` bytes to a request that came `from` there.
-    pub fn answers(&mut self, now: Instant, from: SocketAddr, ip_len: usize) -> bool {
+    fn answers(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        ip_len: usize,
+        is_welcome: impl FnOnce() -> bool,
+    ) -> bool {
         if now >= self.period_ends || self.recent.len() == MOST {
             (self.older, self.period_ends) = (std::mem::take(&mut self.recent), now + PERIOD);
         }
@@ -57,6 +83,7 @@ impl StunServer {
         let first = self.recent.get(&port).or(self.older.get(&port)).copied().unwrap_or(now);
         let is_keepalive = now - first > GATHERING;
         let answers = (!is_keepalive || self.keepalives.take(now, ip_len))
+            && is_welcome()
             && self.egress.admit(now, Account::new(Class::Stun, from), ip_len);
         // New ports are remembered only once answered, so the budget bounds the memory too.
         if answers || is_keepalive {
@@ -83,7 +110,7 @@ mod tests {
             for asker in (0..=number).rev().step_by(10_000 * NEW_EACH_MS as usize) {
                 let from = (asker.to_be_bytes(), 1).into();
                 answered[usize::from(asker != number)] +=
-                    u32::from(stun_server.answers(now, from, 60));
+                    u32::from(stun_server.answers(now, from, 60, || true));
             }
         }
         assert_eq!(answered[0], 60_000 * NEW_EACH_MS);

@@ -49,7 +49,7 @@ impl Callers {
         caller.map_or(UNKNOWN, |ip| self.ration(ip, false))
     }
 
-    fn is_trusted(&self, ip: IpAddr) -> bool {
+    pub(super) fn is_trusted(&self, ip: IpAddr) -> bool {
         self.trusted_proxies.iter().any(|network| network.contains(&ip.to_canonical()))
     }
 

@@ -1,8 +1,10 @@
 //! Where a tab first reaches a tracker: a WebSocket, with or without TLS, on threads of their own.
 
 mod callers;
+mod come_back;
 mod edge_certificate;
 mod hls;
+mod inbox;
 mod objects;
 mod page;
 mod status;
@@ -11,6 +13,7 @@ mod websocket;
 
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +22,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{HeaderMap, Method, StatusCode, Uri, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use swarmcast_node::{Class, WebRtc};
+use swarmcast_node::{Class, Egress, WebRtc, clock};
 use swarmcast_proto::edge::ObjectName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
@@ -69,6 +72,7 @@ pub struct GatewayConfig {
 
 /// A server's TCP port.
 pub struct Gateway {
+    egress: Egress,
     sockets: WebSockets,
     status: PublicStatus,
     tls: Option<Tls>,
@@ -86,17 +90,27 @@ impl Gateway {
         }
         let egress = socket.egress().clone();
         let sockets = WebSockets::new(socket.beneath().waker(), egress.clone());
-        let gateway =
-            Arc::new(Self { sockets: sockets.clone(), status, tls, page, objects, callers });
+        let gateway = Arc::new(Self {
+            egress: egress.clone(),
+            sockets: sockets.clone(),
+            status,
+            tls,
+            page,
+            objects,
+            callers,
+        });
         let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
         let wanted = (cap / BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
         let max_connections = tcp::affordable_connections(wanted as usize);
-        let handle = move |connection: Arc<Connection>| {
-            connection.set_caller(gateway.callers.of_connection(connection.peer.ip()));
-            gateway.clone().accept(connection)
-        };
-        tcp::serve("gateway", listener, egress, max_connections, handle)?;
+        let callers = gateway.callers.clone();
+        let caller_of = move |peer| callers.of_connection(peer);
+        let handle = move |connection| gateway.clone().accept(connection);
+        let admission =
+            tcp::serve_callers("gateway", listener, egress, max_connections, caller_of, handle)?;
         socket.accept_tabs(sockets);
+        if let Err(error) = socket.answer_stun_apart(admission) {
+            tracing::debug!("STUN shares the video's thread: {error}");
+        }
         Ok(())
     }
 
@@ -125,6 +139,9 @@ impl Gateway {
             let is_signalling = request.uri().path() == "/signal";
             connection.set_class(if is_signalling { Class::Signalling } else { Class::Download });
             let response = match (request.method(), request.uri().path()) {
+                _ if is_signalling && !self.admits_forwarded(connection, caller) => {
+                    Err(StatusCode::SERVICE_UNAVAILABLE)
+                }
                 (&Method::GET, _) if is_signalling => websocket::accept(&request).inspect(|_| {
                     *upgrade.lock() = Some((hyper::upgrade::on(&mut request), caller))
                 }),
@@ -135,7 +152,7 @@ impl Gateway {
                     self.hls(request.uri(), request.headers(), connection).await
                 }
                 (&Method::GET | &Method::HEAD, PublicStatus::PATH) => self.status.get(),
-                (&Method::GET | &Method::HEAD, path) => self.file(path),
+                (&Method::GET | &Method::HEAD, path) => self.file(path, connection, caller),
                 _ => Err(StatusCode::NOT_FOUND),
             };
             let mut response = response.unwrap_or_else(|status| {
@@ -146,6 +163,9 @@ impl Gateway {
                 refusal.headers_mut().insert(header::CACHE_CONTROL, no_store);
                 refusal
             });
+            if !response.status().is_client_error() && !response.status().is_server_error() {
+                connection.admission().remember(caller);
+            }
             let anyone = header::HeaderValue::from_static("*");
             response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, anyone);
             Ok::<_, Infallible>(response)
@@ -168,6 +188,12 @@ impl Gateway {
         Ok(())
     }
 
+    /// A trusted proxy's connections are all accepted, so its callers are judged once it has named them.
+    fn admits_forwarded(&self, connection: &Connection, caller: IpAddr) -> bool {
+        !self.callers.is_trusted(connection.peer.ip())
+            || connection.admission().admits_connection(clock::now(), caller)
+    }
+
     async fn object(
         &self,
         path: &str,
@@ -178,6 +204,7 @@ impl Gateway {
         let is_from_edge = objects.is_from_edge(headers);
         if is_from_edge {
             connection.set_class(Class::Edge);
+            connection.admission().remember_edge(connection.peer.ip());
         }
         if let Some(answer) = objects.answer_probe(path, headers) {
             return answer;
@@ -187,6 +214,7 @@ impl Gateway {
         if !is_from_edge {
             connection.set_class(Class::Leased);
         }
+        connection.admission().remember_fetcher(clock::now(), connection.peer.ip());
         connection.extend_life();
         Ok(response)
     }
@@ -205,9 +233,20 @@ impl Gateway {
         objects.hls.as_ref().ok_or(StatusCode::NOT_FOUND)?.get(uri, is_from_edge).await
     }
 
-    fn file(&self, path: &str) -> Result<Response, StatusCode> {
-        let file = self.page.as_ref().and_then(|page| page.file(path));
-        let file = file.ok_or(StatusCode::NOT_FOUND)?;
+    fn file(
+        &self,
+        path: &str,
+        connection: &Connection,
+        caller: IpAddr,
+    ) -> Result<Response, StatusCode> {
+        let page = self.page.as_ref().ok_or(StatusCode::NOT_FOUND)?;
+        let file = page.file(path).ok_or(StatusCode::NOT_FOUND)?;
+        if let Some(bytes) = page.visit_bytes(file)
+            && let Err(wait) =
+                connection.admission().admit_visit(clock::now(), caller, bytes, &self.egress)
+        {
+            return come_back::after(wait);
+        }
         hyper::Response::builder()
             .header(header::CONTENT_TYPE, file.media_type)
             .header(header::CONTENT_ENCODING, "gzip")

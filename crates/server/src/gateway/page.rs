@@ -47,6 +47,13 @@ impl Page {
         FILES.into_iter().filter(is_there).map(load).collect::<io::Result<_>>().map(Self)
     }
 
+    /// If `file` is the one that begins a visit, the bytes of all that the visit will download.
+    pub(super) fn visit_bytes(&self, file: &File) -> Option<usize> {
+        // No browser fetches both cores.
+        let fetched = self.0.iter().filter(|it| it.name != FILES[3].0);
+        (file.name == FILES[0].0).then(|| fetched.map(|it| it.gzipped.len()).sum())
+    }
+
     pub(super) fn file(&self, path: &str) -> Option<&File> {
         let name = if path == "/" { FILES[0].0 } else { path.strip_prefix('/')? };
         self.0.iter().find(|file| file.name == name)

@@ -1,0 +1,123 @@
+//! The connections and the unacknowledged bytes that a listener shares out among its callers.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::thread;
+
+use parking_lot::Mutex;
+use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use super::connection_table::ConnectionTable;
+use super::window::Window;
+use crate::egress::{Account, Class, Payee};
+use crate::{Admission, Egress};
+
+/// Unacknowledged bytes are limited to what the strangers' budget allows in this round trip.
+pub(super) const WINDOW: TimeDelta = TimeDelta::millis(250);
+/// One in this many connections is kept for addresses that have been served before.
+const KEPT_FOR_KNOWN: usize = 32;
+/// One thread can do the TLS handshakes that this much pays for.
+const CAP_PER_THREAD: Rate = Rate::kbps(150_000);
+
+/// How many threads serve the connections.
+pub(super) fn thread_count(egress: &Egress) -> usize {
+    match egress.cap().map_or(1.0, |cap| cap.ratio(CAP_PER_THREAD)) as usize {
+        ..2 => 1,
+        wanted => (thread::available_parallelism().map_or(1, |cores| cores.get() * 3 / 4))
+            .clamp(1, wanted),
+    }
+}
+
+/// What a listener and its connections have in common.
+pub(super) struct Shared {
+    pub egress: Egress,
+    pub admission: Admission,
+    max_connections: usize,
+    /// One for each connection that may yet be opened.
+    permits: Arc<Semaphore>,
+    pub held: Mutex<Held>,
+}
+
+#[derive(Default)]
+pub(super) struct Held {
+    pub connections: ConnectionTable<Arc<Notify>>,
+    pub unacked: Window,
+    /// The IP bytes of one bare segment on each connection.
+    pub one_reply_each: usize,
+    /// Since the last tick: who connected while over their share, and how many we accepted and reset.
+    pub offenders: Vec<IpAddr>,
+    pub accepted: usize,
+    pub resets: usize,
+    /// The segments that went to callers who were refused, all of them paid for.
+    pub refusal_segments: usize,
+}
+
+impl Shared {
+    pub fn new(egress: Egress, max_connections: usize) -> Self {
+        let permits = Semaphore::new(max_connections).into();
+        let admission = Admission::new(thread_count(&egress));
+        Self { egress, admission, max_connections, permits, held: Mutex::default() }
+    }
+
+    pub fn open_connections(&self) -> usize {
+        self.max_connections - self.permits.available_permits()
+    }
+
+    /// How many bytes strangers may leave unacknowledged, if there is a cap.
+    pub fn window(&self) -> Option<usize> {
+        self.egress.stranger_budget().map(|rate| rate.bytes_in(WINDOW) as usize)
+    }
+
+    pub fn has_room_in(
+        &self,
+        window: usize,
+        now: Instant,
+        prefix: Option<IpPrefix>,
+        payee: Option<Payee>,
+    ) -> bool {
+        // However much strangers leave unacknowledged, there is room for an allowance.
+        let own = payee.map(|it| (it, self.egress.allowance(it).bytes_in(WINDOW) as usize));
+        let unacked = &self.held.lock().unacked;
+        unacked.has_room(now, prefix, window)
+            || own.is_some_and(|(payee, own)| unacked.sent_to(payee) < own)
+    }
+
+    pub fn is_over_share(&self, now: Instant, prefix: Option<IpPrefix>) -> bool {
+        let is_full = self.permits.available_permits() <= self.max_connections / KEPT_FOR_KNOWN;
+        let has_too_many = {
+            let connections = &self.held.lock().connections;
+            connections.is_at_bound(prefix) || (is_full && connections.holds_most(prefix))
+        };
+        let account = Account { class: Class::Signalling, prefix };
+        prefix.is_some() && (has_too_many || self.egress.is_over_share(now, account))
+    }
+
+    /// Waits until a caller could be given a connection. Until then callers wait in the kernel's
+    /// queue, where they cost no descriptor.
+    pub async fn wait_for_room(&self) {
+        if !self.held.lock().connections.has_displaceable() {
+            drop(self.permits.acquire().await);
+        }
+    }
+
+    /// Whether to serve a new connection from `caller`. That may cost a heavier prefix one.
+    pub fn admits(&self, now: Instant, caller: IpAddr) -> bool {
+        let (prefix, free) = (IpPrefix::of((caller, 0).into()), self.permits.available_permits());
+        let is_newcomer = || prefix.is_some() && !self.admission.knows(caller);
+        let is_full = free == 0 || (free <= self.max_connections / KEPT_FOR_KNOWN && is_newcomer());
+        let table = &mut self.held.lock().connections;
+        let has_room =
+            !table.is_at_bound(prefix) && (!is_full || table.displaced_for(prefix).is_some());
+        let is_admitted = has_room && self.admission.admits_connection(now, caller);
+        if is_admitted && is_full {
+            table.displace_for(prefix).inspect(|displaced| displaced.notify_one());
+        }
+        is_admitted
+    }
+
+    /// For a caller that has been admitted. It waits if a displaced connection has yet to close.
+    pub async fn permit(&self) -> OwnedSemaphorePermit {
+        self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+}
