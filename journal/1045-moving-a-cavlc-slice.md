@@ -13,6 +13,6 @@ That had been reasoned, but never run. With x264 at `cabac=0:psy=0:subme=7:qp=6`
 The walk checks itself: unless the last macroblock ends exactly where the slice does, the slice is left as it was signed. With it, no picture was wrong at those 12 joins, nor at 12 more with `qp` 1 and 38 and at 1080p.
 
 **What it costs.** It runs once for each join, on open GOPs in CAVLC only. A second of 1080p at 6 Mbit/s took 161 ms where it had taken 86, in single runs on a busy machine.
-The walk knows 8-bit 4:2:0 without MBAFF. Other slices are no longer changed, so Chromium may not start on them. Field pictures were not tried, since x264 makes none.
+The walk at first knew only 8-bit 4:2:0 without MBAFF, and [learned the rest later](1047-walking-every-kind-of-cavlc-slice.md). Field pictures were not tried, since x264 makes none.
 
 **The test** is "so do those in CAVLC whose macroblocks are partly uncompressed", in `web/test/recovery-points.test.js`.

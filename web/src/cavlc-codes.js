@@ -23,9 +23,14 @@ export const TOKENS = [
     1030, 1025, 1028, 1027, 1026,
   ],
 ];
-export const CHROMA_DC_TOKENS = [
-  5, 0, 0, 0, 71, 3, 0, 0, 68, 70, 9, 0, 67, 131, 130, 69, 66, 259, 258, 128,
-];
+/** @type {Record<number, number[]>} By the block's size, which is 4 in 4:2:0 and 8 in 4:2:2. */
+export const CHROMA_DC_TOKENS = {
+  4: [5, 0, 0, 0, 71, 3, 0, 0, 68, 70, 9, 0, 67, 131, 130, 69, 66, 259, 258, 128],
+  8: [
+    3, 0, 0, 0, 143, 5, 0, 0, 142, 141, 9, 0, 519, 140, 139, 33, 518, 517, 138, 65, 1031, 1030, 516,
+    137, 2055, 2054, 1029, 136, 4103, 4102, 2053, 1028, 8199, 4101, 4100, 2052,
+  ],
+};
 
 /** By the count of coefficients, from one. */
 export const TOTAL_ZEROS = [
@@ -45,11 +50,23 @@ export const TOTAL_ZEROS = [
   [4, 5, 3],
   [2, 3],
 ];
-export const CHROMA_DC_TOTAL_ZEROS = [
-  [3, 5, 9, 8],
-  [3, 5, 4],
-  [3, 2],
-];
+/** @type {Record<number, number[][]>} By the block's size, and then the same. */
+export const CHROMA_DC_TOTAL_ZEROS = {
+  4: [
+    [3, 5, 9, 8],
+    [3, 5, 4],
+    [3, 2],
+  ],
+  8: [
+    [3, 10, 11, 18, 19, 17, 33, 32],
+    [8, 5, 9, 12, 13, 14, 15],
+    [8, 9, 5, 6, 14, 15],
+    [14, 4, 5, 6, 15],
+    [4, 5, 6, 7],
+    [4, 5, 3],
+    [2, 3],
+  ],
+};
 
 /** By the count of zeros that are left, from one. The last is for seven or more. */
 export const RUNS = [

@@ -19,7 +19,10 @@ import {
  *
  * @typedef {object} Slice
  * @property {number} type 0 for P, 1 for B and 2 for I.
- * @property {number} first The number of its first macroblock.
+ * @property {boolean} hasPairs Whether it is MBAFF, whose macroblocks come in pairs that may each be two fields.
+ * @property {number} first The number of its first macroblock, or pair.
+ * @property {number} chroma 0 for none, 1 for 4:2:0 and 2 for 4:2:2.
+ * @property {number[]} depths The bits in a sample of luma, and of chroma.
  * @property {number} width In macroblocks.
  * @property {number[]} lists How many pictures each of its reference lists has.
  * @property {boolean} hasLargeTransform
@@ -31,7 +34,8 @@ import {
 /** By the type of slice, the first type of macroblock that is not predicted from another picture. */
 const FIRST_INTRA = [5, 23, 0];
 const [SMALL_INTRA, UNCOMPRESSED] = [0, 25];
-const UNCOMPRESSED_BITS = 8 * 384;
+/** The type of P macroblock whose quarters all use the first reference picture, and so name none. */
+const QUARTERS_OF_FIRST = 4;
 /** No level of the standard allows a larger picture. */
 const MOST_MACROBLOCKS = 139_264;
 /** The masks of a B macroblock's two halves, for each pair of types from 4. */
@@ -112,56 +116,120 @@ function skipLevels(bits, count, ones) {
  */
 function skipBlock(bits, size, expected) {
   const isChromaDc = expected === undefined;
-  const codes = isChromaDc ? CHROMA_DC_TOKENS : TOKENS[Math.floor(Math.log2(expected || 1))];
+  const codes = isChromaDc ? CHROMA_DC_TOKENS[size] : TOKENS[Math.floor(Math.log2(expected || 1))];
   let token = codes ? readCode(bits, codes) : bits.fixed(6) + 4;
   // Three ones among one coefficient stand for an empty block.
   if (token === 7) token = 0;
   const count = token >> 2;
   skipLevels(bits, count, token & 3);
   if (count === 0 || count === size) return count;
-  let zeros = readCode(bits, lookUp(isChromaDc ? CHROMA_DC_TOTAL_ZEROS : TOTAL_ZEROS, count - 1));
+  let zeros = readCode(
+    bits,
+    lookUp(isChromaDc ? CHROMA_DC_TOTAL_ZEROS[size] : TOTAL_ZEROS, count - 1),
+  );
   for (let nth = 1; nth < count && zeros > 0; nth++)
     zeros -= readCode(bits, RUNS[Math.min(zeros, RUNS.length) - 1]);
   return count;
+}
+
+/** Where the walk has got to. The two macroblocks of a pair take two rows, even if they are fields. */
+class Place {
+  column = 0;
+  row = 0;
+  /** @type {boolean[][]} Which pairs are two fields, by their row and column. */
+  #areFields = [];
+  #slice;
+  #next;
+
+  /** @param {Slice} slice */
+  constructor(slice) {
+    this.#slice = slice;
+    this.#next = slice.first * (slice.hasPairs ? 2 : 1);
+  }
+
+  advance() {
+    const [{ hasPairs, width }, nth] = [this.#slice, this.#next++];
+    if (nth >= MOST_MACROBLOCKS) throw new RangeError("it is too large");
+    const rows = hasPairs ? 2 : 1;
+    this.column = Math.floor(nth / rows) % width;
+    this.row = rows * Math.floor(nth / rows / width) + (nth % rows);
+  }
+
+  /**
+   * The first macroblock of a pair that is not skipped says whether both are fields.
+   * @param {Bits} bits
+   */
+  readFieldFlag(bits) {
+    (this.#areFields[this.row >> 1] ??= [])[this.column] ??= bits.fixed() === 1;
+  }
+
+  /** Of this pair, or of one that many to the `left` or `up`. It makes no difference in one that is all skipped. */
+  isField({ left = 0, up = 0 } = {}) {
+    return this.#areFields[(this.row >> 1) - up]?.[this.column - left] ?? false;
+  }
 }
 
 /** The counts of coefficients in the blocks of one colour plane, which choose their neighbours' codes. */
 class Plane {
   /** @type {number[][]} By row. Blocks outside the slice have none. */
   #counts = [];
-  #left = 0;
-  #top = 0;
 
-  /** @param {number} side The blocks along a macroblock's side. */
-  constructor(side) {
-    this.side = side;
+  /**
+   * @param {Place} place
+   * @param {number} width A macroblock's, in blocks.
+   * @param {number} height
+   */
+  constructor(place, width, height) {
+    this.place = place;
+    this.width = width;
+    this.height = height;
   }
 
   /**
-   * Begins the macroblock at this place, with the same `count` in all its blocks.
-   * @param {number} column
-   * @param {number} row
+   * Begins a macroblock, with the same `count` in all its blocks.
    * @param {number} count
    */
-  begin(column, row, count) {
-    [this.#left, this.#top] = [column * this.side, row * this.side];
-    for (let y = this.#top; y < this.#top + this.side; y++) {
-      for (let x = this.#left; x < this.#left + this.side; x++) (this.#counts[y] ??= [])[x] = count;
+  begin(count) {
+    for (let block = 0; block < this.width * this.height; block++) {
+      const [x, y] = this.#placeOf(block);
+      (this.#counts[y] ??= [])[x] = count;
     }
   }
 
-  /** @param {number} block Blocks are numbered quarter by quarter. */
+  /** @param {number} block Blocks are numbered in squares of four, which are luma's quarters. */
   #placeOf(block) {
+    const [square, across] = [block >> 2, this.width / 2];
     return [
-      this.#left + (block & 1) + ((block >> 1) & 2),
-      this.#top + ((block >> 1) & 1) + ((block >> 2) & 2),
+      this.place.column * this.width + 2 * (square % across) + (block & 1),
+      this.place.row * this.height + 2 * Math.floor(square / across) + ((block >> 1) & 1),
     ];
+  }
+
+  /**
+   * The row, in the macroblock to the left, that is beside row `y`. See table 6-4.
+   * @param {number} y
+   */
+  #rowToTheLeft(y) {
+    const [isField, inPair] = [this.place.isField(), y % (2 * this.height)];
+    if (isField === this.place.isField({ left: 1 })) return y;
+    return y - inPair + (isField ? 2 * (inPair % this.height) : inPair >> 1);
+  }
+
+  /**
+   * Both fields of a pair go on from the pair above.
+   * @param {number} y
+   */
+  #rowAbove(y) {
+    if (y % this.height > 0 || !this.place.isField()) return y - 1;
+    const isBottom = this.place.row % 2 === 1;
+    return y - 1 - (isBottom || this.place.isField({ up: 1 }) ? this.height : 0);
   }
 
   /** @param {number} block */
   expected(block) {
     const [x, y] = this.#placeOf(block);
-    const [left, above] = [this.#counts[y][x - 1], this.#counts[y - 1]?.[x]];
+    const left = this.#counts[x % this.width > 0 ? y : this.#rowToTheLeft(y)]?.[x - 1];
+    const above = this.#counts[this.#rowAbove(y)]?.[x];
     return ((left ?? above ?? 0) + (above ?? left ?? 0) + 1) >> 1;
   }
 
@@ -197,11 +265,14 @@ function readPartitions(bits, slice, type) {
  * @param {Bits} bits
  * @param {Slice} slice
  * @param {number} type
+ * @param {boolean} isField If it is one of a pair's two fields, it can use either field of each frame.
  */
-function skipMotion(bits, slice, type) {
+function skipMotion(bits, slice, type, isField) {
   const partitions = readPartitions(bits, slice, type);
   const users = slice.lists.map((_, list) => partitions.filter(([mask]) => mask & (1 << list)));
-  slice.lists.forEach((pictures, list) => {
+  const namesPictures = slice.type !== 0 || type !== QUARTERS_OF_FIRST;
+  (namesPictures ? slice.lists : []).forEach((length, list) => {
+    const pictures = isField ? 2 * length : length;
     if (pictures === 2) bits.fixed(users[list].length);
     if (pictures > 2) bits.skipNumbers(users[list].length);
   });
@@ -218,53 +289,60 @@ function skipMotion(bits, slice, type) {
 function skipCompressed(bits, slice, type, [luma, ...chromas]) {
   const intra = type - FIRST_INTRA[slice.type];
   const hasLumaDc = intra > SMALL_INTRA;
+  /** @param {number[]} all */
+  const readPattern = (all) =>
+    lookUp(slice.chroma ? all : all.filter((it) => it < 16), bits.number());
   let pattern;
   if (intra < 0) {
-    const mayBeLarge = skipMotion(bits, slice, type) && slice.hasLargeTransform;
-    pattern = lookUp(INTER_PATTERNS, bits.number());
+    const mayBeLarge =
+      skipMotion(bits, slice, type, luma.place.isField()) && slice.hasLargeTransform;
+    pattern = readPattern(INTER_PATTERNS);
     if (mayBeLarge && pattern & 15) bits.fixed();
   } else {
     const modes = hasLumaDc ? 0 : slice.hasLargeTransform && bits.fixed() ? 4 : 16;
     for (let nth = 0; nth < modes; nth++) if (!bits.fixed()) bits.fixed(3);
-    bits.number();
+    if (slice.chroma) bits.number();
     pattern = hasLumaDc
       ? 16 * (((intra - 1) >> 2) % 3) + (intra > 12 ? 15 : 0)
-      : lookUp(INTRA_PATTERNS, bits.number());
+      : readPattern(INTRA_PATTERNS);
   }
   if (pattern || hasLumaDc) bits.number();
   if (hasLumaDc) skipBlock(bits, 16, luma.expected(0));
   for (const quarter of [0, 1, 2, 3]) {
     if (pattern & (1 << quarter)) luma.skipQuarter(bits, quarter, hasLumaDc ? 15 : 16);
   }
-  if (pattern >= 16) chromas.forEach(() => skipBlock(bits, 4));
-  if (pattern >= 32) chromas.forEach((plane) => plane.skipQuarter(bits, 0, 15));
+  if (pattern >= 16) chromas.forEach(() => skipBlock(bits, 4 * slice.chroma));
+  for (const plane of pattern >= 32 ? chromas : []) {
+    for (let square = 0; square < slice.chroma; square++) plane.skipQuarter(bits, square, 15);
+  }
 }
 
 /**
  * Where the first padding before an uncompressed macroblock begins, if the slice has any. `bits` must be at the
- * first macroblock, of 4:2:0 video in 8 bits. It throws a `RangeError` unless the last ends just where the slice does.
+ * first macroblock. It throws a `RangeError` unless the last ends just where the slice does.
  * @param {Bits} bits
  * @param {Slice} slice
  */
 export function firstPadding(bits, slice) {
-  const [end, planes] = [bits.text.lastIndexOf("1"), [4, 2, 2].map((side) => new Plane(side))];
-  let [next, padding] = [slice.first, Infinity];
-  /** @param {number} count */
-  const begin = (count) => {
-    planes.forEach((plane) =>
-      plane.begin(next % slice.width, Math.floor(next / slice.width), count),
-    );
-    if (++next > MOST_MACROBLOCKS) throw new RangeError("it is too large");
+  const [end, place] = [bits.text.lastIndexOf("1"), new Place(slice)];
+  const chromas = slice.chroma ? [0, 1].map(() => new Plane(place, 2, 2 * slice.chroma)) : [];
+  const planes = [new Plane(place, 4, 4), ...chromas];
+  const uncompressedBits = 256 * slice.depths[0] + 128 * slice.chroma * slice.depths[1];
+  let padding = Infinity;
+  const begin = () => {
+    place.advance();
+    planes.forEach((plane) => plane.begin(0));
   };
   while (bits.at < end) {
-    for (let skipped = slice.lists.length && bits.number(); skipped > 0; skipped--) begin(0);
+    for (let skipped = slice.lists.length && bits.number(); skipped > 0; skipped--) begin();
     if (bits.at === end) break;
+    begin();
+    if (slice.hasPairs) place.readFieldFlag(bits);
     const type = bits.number();
-    const isUncompressed = type === FIRST_INTRA[slice.type] + UNCOMPRESSED;
-    begin(isUncompressed ? 16 : 0);
-    if (isUncompressed) {
+    if (type === FIRST_INTRA[slice.type] + UNCOMPRESSED) {
+      planes.forEach((plane) => plane.begin(16));
       padding = Math.min(padding, bits.at);
-      bits.at = 8 * Math.ceil(bits.at / 8) + UNCOMPRESSED_BITS;
+      bits.at = 8 * Math.ceil(bits.at / 8) + uncompressedBits;
     } else skipCompressed(bits, slice, type, planes);
   }
   if (bits.at !== end) throw new RangeError("it is cut short");

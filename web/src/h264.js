@@ -61,11 +61,11 @@ function skipScalingList(bits, length) {
 export function readSequence(unit) {
   const bits = new Bits(unit);
   const profile = bits.fixed(24) >> 16;
-  const sequence = { id: bits.number(), chroma: 1, extraDepth: 0 };
+  const sequence = { id: bits.number(), chroma: 1, depths: [8, 8] };
   if (!PROFILES_WITHOUT_CHROMA_FORMAT.includes(profile)) {
     sequence.chroma = bits.number();
     if (sequence.chroma === 3) throw new RangeError("4:4:4 is not read");
-    sequence.extraDepth = bits.number() + bits.number();
+    sequence.depths = [8 + bits.number(), 8 + bits.number()];
     const lists = bits.fixed(2) & 1 ? 8 : 0;
     for (let nth = 0; nth < lists; nth++)
       if (bits.fixed()) skipScalingList(bits, nth < 6 ? 16 : 64);
@@ -119,8 +119,6 @@ function skipPrediction(bits, type, picture, sequence) {
 
 /** The slice in CAVLC that is `unit`, with `start` in place of its first `replaced` bits. */
 function movedSlice(unit, start, replaced, slice) {
-  if (slice.chroma !== 1 || slice.extraDepth || (slice.mixesFields && !slice.isField))
-    throw new RangeError("its macroblocks are not read");
   const bits = Object.assign(new Bits(unit, unit.length), { at: slice.headerBits });
   const end = bits.text.lastIndexOf("1") + 1;
   const padding = firstPadding(bits, slice) ?? end;
@@ -166,7 +164,8 @@ export function readSlice(unit, sequences, pictures) {
   bits.skipNumbers(picture.isCabac && lists.length > 0 ? 2 : 1);
   if (picture.hasDeblocking && bits.number() !== 1) bits.skipNumbers(2);
   if (!picture.isCabac) {
-    const layout = { ...sequence, ...picture, type, first, lists, isField, headerBits: bits.at };
+    const hasPairs = sequence.mixesFields && !isField;
+    const layout = { ...sequence, ...picture, type, first, lists, hasPairs, headerBits: bits.at };
     const headerWith = (kept) => movedSlice(unit, startWith(kept), commandsEnd, layout);
     return { ...slice, forgets, length: unit.length, headerWith, isAllHeader: true };
   }

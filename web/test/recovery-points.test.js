@@ -108,6 +108,32 @@ for (const [name, { format, cuts, apply }] of Object.entries(CONTAINERS)) {
   });
 }
 
+test("open GOPs in CAVLC decode exactly if they are interlaced, deep, grey or 4:2:2", () => {
+  const { format, cuts, apply } = CONTAINERS["MPEG-TS"];
+  // Moving fields make MBAFF mix both kinds of pair, and noise is left uncompressed.
+  const source = `-f lavfi -i testsrc2=size=320x96:rate=50 -t 3 -vf
+    tinterlace,split[a][b];[a]crop=48:96:0:0,noise=alls=100:allf=t[n];[b][n]overlay=96:48`;
+  for (const [pixels, more] of [
+    ["yuv420p", "qp=6:tff=1:slices=2"],
+    ["yuv420p", "qp=30:tff=1"],
+    ["yuv420p10le", "qp=6"],
+    ["yuv422p", "qp=24"],
+    ["yuv422p10le", "qp=6:tff=1"],
+    ["gray", "qp=6"],
+  ]) {
+    const codec = x264(`${OPEN_GOPS}:cabac=0:psy=0:subme=7:ref=3:partitions=all:${more}`);
+    const whole = ffmpeg(`${source} -pix_fmt ${pixels} ${codec} -f ${format} -`);
+    const [{ pictures }, later] = [decode(whole), cuts(whole).slice(1)];
+    assert(later.some((it) => decode(it).isUpset));
+    for (const bytes of later) {
+      apply(bytes);
+      const after = decode(bytes);
+      const expected = { pictures: pictures.slice(-after.pictures.length), isUpset: false };
+      assert.deepEqual(after, expected, `${pixels} ${more}`);
+    }
+  }
+});
+
 test("a slice in CAVLC is changed whole, wherever a generation ends", () => {
   const { format, cuts, apply } = CONTAINERS["MPEG-TS"];
   const cut = cuts(ffmpeg(`${SOURCE} ${x264(`${OPEN_GOPS}:cabac=0`)} -f ${format} -`))[1];
@@ -240,6 +266,7 @@ test("open GOPs whose changes would touch encrypted bytes decode with no error",
 describe("Chromium starts on a stream that has no IDR picture", () => {
   for (const [params, flags] of [
     [OPEN_GOPS, ["--repackage"]],
+    [`${OPEN_GOPS}:cabac=0:tff=1`, ["--repackage"]],
     ["intra-refresh=1", []],
   ]) {
     test(`with ${[params, ...flags].join(" ")}`, async (t) => {
