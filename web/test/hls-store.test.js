@@ -80,9 +80,9 @@ test("names have the host, and leave out the viewer's tokens, as the origin's do
 
 /** Whether the object with this `name` is given to a player that asks for `url`. */
 function isServed(name, url, { playlist = "https://cdn.example/live/v.m3u8", mirrors } = {}) {
-  const store = new Store();
+  const store = new Store(mirrors);
   store.add({ name, digest: "", total: 1, offset: 0, bytes: [1] }, 0);
-  const scheduler = new Scheduler({ levels: [] }, store, { ignoreQuery: true, mirrors });
+  const scheduler = new Scheduler({ levels: [] }, store, { ignoreQuery: true });
   scheduler.root = rootOf(playlist);
   const frag = { type: "main", duration: 2 };
   return Boolean(scheduler.find(scheduler.describe({ url, frag }, 0)));
@@ -112,8 +112,43 @@ test("the hosts that a site lists as mirrors share segments, and no others do", 
   assert.ok(isServed(MATCH, "https://b.example/token/live/9.ts", site));
   assert.ok(!isServed(MATCH, "https://b.example/token/live/9.ts", { ...site, mirrors: [] }));
   assert.ok(!isServed(MATCH, "https://ads.example/token/live/9.ts", site));
-  for (const bad of ["b.example", "b.example:443", "https://b.example/live/"]) {
-    assert.throws(() => isServed(MATCH, "https://b.example/9.ts", { mirrors: [bad] }), TypeError);
+  for (const bad of [
+    "b.example",
+    "b.example:443",
+    "https://b.example/live/",
+    "https://b*.example",
+    "https://a.example,b.example",
+  ]) {
+    assert.throws(
+      () => isServed(MATCH, "https://b.example/9.ts", { mirrors: [bad] }),
+      /TypeError: write a mirror as/,
+    );
+  }
+});
+
+test("a CDN that redirects each viewer to a host of its own is listed by a wildcard", () => {
+  const isServedBy = (host, name = "https://edge-1.cdn.example 9.ts") =>
+    isServed(name, `${host}/live/9.ts`, {
+      playlist: `${host}/live/v.m3u8`,
+      mirrors: ["https://*.cdn.example"],
+    });
+  assert.ok(isServedBy("https://edge-7.cdn.example"));
+  for (const other of [
+    "https://cdn.example",
+    "https://adcdn.example",
+    "https://a.cdn.example.ads.example",
+    "https://a.cdn.example:8443",
+    "http://a.cdn.example",
+  ]) {
+    assert.ok(!isServedBy(other), other);
+    assert.ok(!isServedBy("https://edge-7.cdn.example", `${other} 9.ts`), other);
+  }
+});
+
+test("a playlist that the page made itself has no folder, and is no error", () => {
+  for (const playlist of ["blob:https://cdn.example/1", "data:audio/mpegurl,%23EXTM3U"]) {
+    assert.ok(isServed("https://cdn.example /a/9.ts", "https://cdn.example/a/9.ts", { playlist }));
+    assert.ok(!isServed(MATCH, "https://cdn.example/9.ts", { playlist }));
   }
 });
 

@@ -23,6 +23,7 @@ export interface SwarmOptions {
   mediaRoot?: string;
   /**
    * Hosts that all have the same video at the same path, such as `["https://a.example", "https://b.example"]`.
+   * `https://*.a.example` stands for all its subdomains.
    * Without it, the swarm serves only requests to the very host that the origin fetched from. Never list an ad server.
    */
   mirrors?: string[];

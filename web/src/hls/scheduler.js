@@ -2,7 +2,7 @@
 // See journal 204.
 
 import { CdnMeter } from "./cdn-meter.js";
-import { mayBeOtherVideo, namesOf, readMirrors } from "./names.js";
+import { mayBeOtherVideo, namesOf } from "./names.js";
 
 /** The buffer that is left when the CDN's answer is due: half of what is asked for, within these. */
 const RESERVE_S = { least: 0.7, most: 2 };
@@ -32,14 +32,11 @@ export class Scheduler {
   #store;
   /** The site vouches that no query chooses other video. No sample could show that: see journal 921. */
   #ignoresQuery;
-  /** The site vouches that these hosts have the same video at the same path. See journal 1041. */
-  #mirrors;
   /** The requests that have been answered, newest first. */
   #loaded = [];
 
-  constructor(hls, store, { ignoreQuery = false, mirrors = [] } = {}) {
+  constructor(hls, store, { ignoreQuery = false } = {}) {
     [this.#hls, this.#store, this.#ignoresQuery] = [hls, store, ignoreQuery];
-    this.#mirrors = readMirrors(mirrors);
   }
 
   /** What we need to know of an hls.js loader's `context`, or nothing if the swarm never has such. */
@@ -49,7 +46,7 @@ export class Scheduler {
     this.meter.assume(this.#hls);
     const [isMain, media] = [frag.type === "main", part ?? frag];
     const isUsable = (name) => this.#ignoresQuery || !mayBeOtherVideo(name, context.url);
-    const names = namesOf(context, this.root, this.#mirrors).filter(isUsable);
+    const names = namesOf(context, this.root, this.#store.hostOf).filter(isUsable);
     // A second request is a retry or a rewind, or its name has been used again for other video.
     const isRepeat = this.#loaded.some((earlier) => earlier.names.includes(names[0]));
     const rate = isMain ? this.#hls.levels[frag.level]?.bitrate : AUDIO_RATE;

@@ -1,5 +1,7 @@
 // The segments and parts that the swarm has lately brought, whole or in part.
 
+import { readMirrors } from "./mirrors.js";
+
 /** A player that is this far behind the swarm is not watching live. */
 const KEPT_MS = 40_000;
 const MAX_KEPT_BYTES = 96 << 20;
@@ -45,12 +47,18 @@ export class Store {
   heardAt = -Infinity;
   receivedBytes = 0;
 
+  constructor(mirrors) {
+    /** What an origin is called in the names by which objects are found. */
+    this.hostOf = readMirrors(mirrors);
+  }
+
   add(piece, now) {
-    let object = this.#objects.get(piece.name);
+    const name = piece.name.replace(/^\S+(?= )/, this.hostOf);
+    let object = this.#objects.get(name);
     if (object?.digest !== piece.digest || object.total !== piece.total) {
-      this.#objects.delete(piece.name);
+      this.#objects.delete(name);
       this.#forgetOld(now, piece.total);
-      this.#objects.set(piece.name, (object = new StoredObject(piece)));
+      this.#objects.set(name, (object = new StoredObject(piece)));
     }
     object.add(piece, now);
     this.heardAt = now;
