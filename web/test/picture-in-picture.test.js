@@ -45,13 +45,28 @@ test("a browser that cannot pass frames through a worker is refused the window u
   await page.evaluate(() => delete window.MediaStreamTrackGenerator);
   await page.waitForFunction(() => video.disablePictureInPicture);
   assert.equal(await page.evaluate(ask), "InvalidStateError");
-  // A site that lifts the ban has its window closed.
-  await page.evaluate(`video.disablePictureInPicture = false; (${ask})()`);
-  await page.waitForFunction(
-    () => video.disablePictureInPicture && !document.pictureInPictureElement,
-  );
+  // A site that lifts the ban has its window closed at once, since its script may then be busy.
+  await page.evaluate(() => {
+    window.hide = (event) => event.stopPropagation();
+    addEventListener("timeupdate", window.hide, true);
+    video.disablePictureInPicture = false;
+  });
+  assert.equal(await page.evaluate(ask), "opened");
+  await page.waitForFunction(() => !document.pictureInPictureElement);
+  await page.evaluate(() => removeEventListener("timeupdate", window.hide, true));
+  await page.waitForFunction(() => video.disablePictureInPicture);
   await expectMotion(page);
   assert.equal(await page.evaluate(() => (player.destroy(), video.disablePictureInPicture)), false);
+  const isForbiddenAtOnce = (link) => {
+    const next = new Swarmcast();
+    next.attachMedia(video);
+    next.loadSource(link);
+    addEventListener("timeupdate", window.hide, true);
+    const hasPicture = new Promise((done) => video.addEventListener("loadedmetadata", done));
+    return hasPicture.then(() => video.disablePictureInPicture);
+  };
+  const [link] = /swarmcast:[^"]+/.exec(await page.content());
+  assert(await page.evaluate(isForbiddenAtOnce, link));
 });
 
 test("a site hears once of each opening and closing of picture-in-picture, and can toggle it", async (t) => {
