@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use ipnet::IpNet;
 use swarmcast_node::WebRtc;
+use swarmcast_node::http_client::probe;
 use swarmcast_proto::StreamUrl;
 use swarmcast_server::CertificateFiles;
 use swarmcast_server::acme::{Acme, AcmeConfig};
@@ -61,8 +62,28 @@ pub struct Certificate {
 }
 
 impl Args {
-    pub fn has_certificate_file(&self) -> bool {
-        self.tls_cert.is_some()
+    /// Whether a paid link should send apps to `name` by TLS. They never fall back, so with a
+    /// certificate that they refuse, those who need HTTP would get nothing. See journal 1048.
+    pub fn offers_apps_tls(&self, name: &str, status: &Status) -> bool {
+        let Some(file) = &self.tls_cert else { return false };
+        let (host, port) = name.rsplit_once(':').unwrap_or((name, ""));
+        let (flaw, remedy) = match probe::certificate_in(file, host) {
+            // There apps use TLS whatever the link says.
+            _ if port == "443" => return true,
+            probe::Certificate::WrongName => {
+                (format!("is not for {host}"), "Give its name to --advertise")
+            }
+            probe::Certificate::Untrusted(_) => (
+                "is not from a trusted authority".into(),
+                "Give the whole chain, and set SSL_CERT_FILE to a private authority's here and for apps",
+            ),
+            // A renewal on air cures an expired one, and the link must outlast that.
+            _ => return true,
+        };
+        status.note(format!(
+            "Apps that need HTTP will fetch this paid stream in the clear, since --tls-cert {flaw}. {remedy}."
+        ));
+        false
     }
 
     /// With `acme`, the server gets its own.

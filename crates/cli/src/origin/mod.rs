@@ -129,10 +129,10 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let mut socket = listen(args)?;
     socket.answer_from_called_address()?;
     let name = own_name(args, socket.local_addr()?);
-    let link = make_link(args, stream, name.clone())?;
+    let status = Status::start_as(args.log.log_format);
+    let link = make_link(args, stream, name.clone(), &status)?;
     let (partner, partner_watch) = args.standby.find(socket.local_addr()?).unzip();
     link_file::write(&args.data, &link)?;
-    let status = Status::start_as(args.log.log_format);
     let host = args.advertised().and(name.rsplit_once(':')).map(|(host, _port)| host);
     let cap = socket.prepare_for(args.cap)?;
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
@@ -269,17 +269,23 @@ fn own_name(args: &Args, bound: SocketAddr) -> String {
     }
 }
 
-fn make_link(args: &Args, stream: StreamKey, own_name: String) -> Result<StreamUrl> {
-    let (origin, standby) = args.standby.names(own_name);
+fn make_link(
+    args: &Args,
+    stream: StreamKey,
+    own_name: String,
+    status: &Status,
+) -> Result<StreamUrl> {
     let (trackers, paid) = (args.trackers.clone(), args.tickets.require_tickets);
+    // With --domain the port is 443, where apps use TLS anyway.
+    let tls = paid && args.browsers.offers_apps_tls(&own_name, status);
+    let (origin, standby) = args.standby.names(own_name);
     let text = StreamUrl {
         standby,
         stream,
         origin,
         trackers,
         paid,
-        // With --domain the port is 443, where apps use TLS anyway.
-        tls: paid && args.browsers.has_certificate_file(),
+        tls,
         edge: args.edge.edge.clone(),
         ticket: None,
     }

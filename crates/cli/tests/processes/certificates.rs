@@ -3,8 +3,7 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use crate::homes::origin_on;
-use crate::rig::internet::Internet;
+use crate::rig::internet::{Host, Internet};
 use crate::rig::*;
 
 pub fn openssl(rig: &Rig, arguments: &str) -> String {
@@ -39,6 +38,37 @@ fn a_renewed_certificate_is_used_without_a_restart_and_a_bad_one_is_not() {
     assert!(presents("second"));
 }
 
+fn origin_trusting(authority: &str, host: &Host, rig: &Rig, flags: &str) -> Process {
+    let mut command = host.adopt(&rig.command(&format!("origin --data data {flags}")));
+    let origin =
+        Process::spawn(command.env("SSL_CERT_FILE", rig.path(authority)).stdin(Stdio::piped()));
+    origin.wait_to_say("Watch with");
+    origin
+}
+
+#[test]
+fn an_app_is_not_locked_out_of_a_paid_stream_by_a_certificate_that_it_would_refuse() {
+    Internet::run(0, |internet| {
+        let (server, home) = (internet.server("50mbit"), internet.server("50mbit"));
+        internet.set_names("11.1.0.2 live.test");
+        for (authority, address, flaw) in [
+            ("none", "--advertise live.test", "is not from a trusted authority"),
+            ("ca.crt", "--listen 11.1.0.2:7351", "is not for 11.1.0.2"),
+        ] {
+            let rig = Rig::new();
+            crate::check::issue(&rig, "live.test", 90);
+            let flags =
+                format!("--cap 30Mbit --require-tickets --tls-cert crt --tls-key key {address}");
+            let mut origin = origin_trusting(authority, &server, &rig, &flags);
+            let _encoder = Encoder::start(&mut origin);
+            let link = String::from_utf8(rig.output_of("ticket --data data")).unwrap();
+            let command = home.adopt(&rig.command(""));
+            watch_on(&[Viewer::recording_with(command, link.trim(), "--peers none")], 10);
+            origin.wait_to_say(&format!("in the clear, since --tls-cert {flaw}"));
+        }
+    });
+}
+
 #[test]
 fn an_app_fetches_a_paid_stream_over_tls_on_any_port() {
     Internet::run(0, |internet| {
@@ -48,7 +78,7 @@ fn an_app_fetches_a_paid_stream_over_tls_on_any_port() {
         crate::check::issue(&rig, "live.test", 90);
         let flags =
             "--cap 30Mbit --require-tickets --tls-cert crt --tls-key key --advertise live.test";
-        let mut origin = origin_on(&server, &rig, flags);
+        let mut origin = origin_trusting("ca.crt", &server, &rig, flags);
         let _encoder = Encoder::start(&mut origin);
         // Counts the segments that begin with "GET ", after a header with timestamps.
         server.sh("nft add table inet clear

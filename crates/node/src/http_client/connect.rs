@@ -19,16 +19,20 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 pub(super) static TLS: LazyLock<TlsConnector> = LazyLock::new(|| Arc::new(tls_config()).into());
 
-/// Trusts Mozilla's roots, and those in the file that `SSL_CERT_FILE` names.
-pub(super) fn tls_config() -> ClientConfig {
+/// Mozilla's roots, and those in the file that `SSL_CERT_FILE` names.
+pub(super) fn trusted_roots() -> RootCertStore {
     let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
     let own = std::env::var_os("SSL_CERT_FILE").map(CertificateDer::pem_file_iter);
     roots.add_parsable_certificates(own.into_iter().flatten().flatten().flatten());
+    roots
+}
+
+pub(super) fn tls_config() -> ClientConfig {
     #[allow(deprecated, reason = "see the gateway's provider")]
     ClientConfig::builder_with_provider(ring::default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("ring supports them")
-        .with_root_certificates(roots)
+        .with_root_certificates(trusted_roots())
         .with_no_client_auth()
 }
 

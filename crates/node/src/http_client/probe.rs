@@ -1,6 +1,7 @@
 //! Single blocking requests, for finding out what is wrong with a server.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +10,15 @@ use hyper::body::Bytes;
 use hyper::client::conn::http1::handshake;
 use hyper::{Request, Uri, header};
 use hyper_util::rt::TokioIo;
-use tokio_rustls::rustls::pki_types::UnixTime;
+use tokio_rustls::rustls::client::WebPkiServerVerifier;
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use tokio_rustls::rustls::time_provider::TimeProvider;
 use tokio_rustls::rustls::{CertificateError, Error};
 
 pub use super::connect::origin_url;
-use super::connect::{connect, connect_with, tls_config};
+use super::connect::{connect, connect_with, tls_config, trusted_roots};
 use crate::clock;
 
 const TIMEOUT: Duration = Duration::from_secs(4);
@@ -92,10 +96,27 @@ pub fn certificate_after(url: &str, time: Duration) -> Certificate {
     let Err(error) = block_on(connect_with(&url, || Arc::new(config).into())) else {
         return Certificate::Good;
     };
-    let Some(Error::InvalidCertificate(why)) = error.get_ref().and_then(|it| it.downcast_ref())
-    else {
-        return Certificate::None;
+    error.get_ref().and_then(|it| it.downcast_ref()).map_or(Certificate::None, verdict_of)
+}
+
+/// Judges the PEM chain in `file` as an app would that was shown it by `host`.
+pub fn certificate_in(file: &Path, host: &str) -> Certificate {
+    let chain: Vec<_> =
+        CertificateDer::pem_file_iter(file).into_iter().flatten().map_while(Result::ok).collect();
+    let Some((own, issuers)) = chain.split_first() else { return Certificate::None };
+    let Ok(name) = ServerName::try_from(host.trim_matches(['[', ']'])) else {
+        return Certificate::WrongName;
     };
+    let provider = tls_config().crypto_provider().clone();
+    WebPkiServerVerifier::builder_with_provider(trusted_roots().into(), provider)
+        .build()
+        .expect("there are roots")
+        .verify_server_cert(own, issuers, &name, &[], UnixTime::since_unix_epoch(clock::wall()))
+        .map_or_else(|error| verdict_of(&error), |_| Certificate::Good)
+}
+
+fn verdict_of(error: &Error) -> Certificate {
+    let Error::InvalidCertificate(why) = error else { return Certificate::None };
     match why {
         CertificateError::Expired | CertificateError::ExpiredContext { .. } => Certificate::Expired,
         CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. } => {
