@@ -6,6 +6,7 @@
 
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::process::CommandExt;
 use std::process::{self, Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,6 +26,8 @@ const SCRIPTS_NOTE: &str = "/run/swarmcast-limit-origin";
 /// A service runs that script only once we have started.
 const PATIENCE: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// `nft` lives on after an old kernel has refused our table, so we look for that only this long.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// About the size of a reply.
 const REPLY_BYTES: u64 = 60;
 
@@ -53,7 +56,8 @@ impl KernelLimit {
                 }
                 let is_set = table.as_mut().is_some_and(Table::is_in_force);
                 if began.elapsed() >= PATIENCE {
-                    table.take_if(|it| !is_set && it.has_failed());
+                    let is_overdue = began.elapsed() >= SETUP_TIMEOUT;
+                    table.take_if(|it| !is_set && (is_overdue || it.has_failed()));
                     is_missing.store(!is_set && !is_set_by_script(), Ordering::Relaxed);
                 }
             }
@@ -90,10 +94,11 @@ struct Table {
 
 impl Table {
     fn open(listeners: Vec<SocketAddr>, cap: Rate) -> io::Result<Self> {
-        // No other program has this address, though one in another container may have our process id.
+        // An origin in another container may have our process id. One that was just killed had our
+        // address, and its table may not have gone yet.
         let address = listeners[0].to_string().replace(|c: char| !c.is_alphanumeric(), "_");
         let owner = nft().arg("-i").stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
-        let name = format!("inet swarmcast_{address}");
+        let name = format!("inet swarmcast_{address}_{}", process::id());
         let mut table = Self { name, listeners, owner, was_seen: false };
         table.set(cap);
         Ok(table)
@@ -151,6 +156,8 @@ fn nft() -> Command {
     let mut command = Command::new("nft");
     // With a home, it would keep a history there.
     command.env("PATH", path).env("HOME", "/dev/null").stderr(Stdio::null());
+    // A SIGHUP to our whole group, which we outlive, must not end it.
+    command.process_group(0);
     command
 }
 

@@ -1,9 +1,10 @@
 //! The kernel's limit on an origin's replies, in network namespaces of the test's own.
 
-use std::fs;
+use std::os::unix::process::CommandExt;
 use std::process::Stdio;
+use std::{env, fs};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, test_kill_process_group};
 
 use crate::check::problems;
 use crate::homes::origin_on;
@@ -24,7 +25,9 @@ fn an_origin_with_privilege_limits_its_own_ports_by_its_cap_and_leaves_no_rule_w
         let origin =
             origin_on(&server, &rig, &format!("--config config --listen 11.1.0.2:7350 {input}"));
         let other = origin_on(&server, &other_rig, "--cap 6Mbit --listen [::]:7351");
-        wait_until("both have set it", || rules().contains(AT_12_MBIT) && rules().contains("7351"));
+        wait_until("both have set it", || {
+            rules().contains(AT_12_MBIT) && rules().contains("sport 7351")
+        });
         assert!(rules().contains("ip saddr 11.1.0.2 tcp sport 7350 "));
         assert!(rules().contains("tcp sport 1935 "));
 
@@ -33,10 +36,39 @@ fn an_origin_with_privilege_limits_its_own_ports_by_its_cap_and_leaves_no_rule_w
         assert!(!rules().contains(AT_12_MBIT) && rules().matches("tcp sport").count() == 3);
 
         origin.signal(Signal::KILL);
-        wait_until("its rules have gone", || !rules().contains("7350"));
+        wait_until("its rules have gone", || !rules().contains("sport 7350"));
         assert!(rules().contains("tcp sport 7351 "));
         other.signal(Signal::TERM);
         wait_until("all have gone", || rules() == before);
+    });
+}
+
+#[test]
+fn an_origin_gets_its_limit_though_the_table_of_the_one_before_has_not_yet_gone() {
+    Internet::run(0, |internet| {
+        let (rig, server) = (Rig::new(), internet.server("50mbit"));
+        let tables = || server.sh("nft list ruleset").matches(AT_12_MBIT).count();
+        // The first one's `nft` is slow to learn that its input has closed.
+        let slow_nft = r#"#!/bin/sh
+            [ "$1" = -i ] || exec /usr/sbin/nft "$@"
+            { cat; until [ -e go ]; do sleep 0.1; done; } | /usr/sbin/nft -i"#;
+        fs::write(rig.path("script"), slow_nft).unwrap();
+        server.sh(&format!("cd {}; install script nft", rig.path("").display()));
+        let mut command = server.adopt(&rig.command("origin --data data --cap 12Mbit"));
+        command.env("PATH", format!("{}:{}", rig.path("").display(), env::var("PATH").unwrap()));
+        let mut first = Process::spawn(command.stdin(Stdio::piped()).process_group(0));
+        wait_until("it has set its limit", || tables() == 1);
+        first.signal(Signal::KILL);
+        first.exit();
+        let group = Pid::from_child(&first.child);
+        wait_until("no signal to its group could end its nft", || {
+            test_kill_process_group(group).is_err()
+        });
+
+        let _second = origin_on(&server, &rig, "--cap 12Mbit");
+        wait_until("the next has set its own", || tables() == 2);
+        fs::write(rig.path("go"), "").unwrap();
+        wait_until("only that is left", || tables() == 1);
     });
 }
 
