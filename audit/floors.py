@@ -26,6 +26,8 @@ def breaches(floors: list[Floor], printed: str) -> list[str]:
     for floor in floors:
         least, most = floor.get("at_least", 0), floor.get("at_most", float("inf"))
         matches = list(re.finditer(floor["figure"], printed))
+        if not re.compile(floor["figure"]).groups or not {"at_least", "at_most"} & floor.keys():
+            found.append(f"the floor on {floor['figure']} needs a group and a bound, or anything would pass")
         if not matches:
             found.append(f"it printed nothing like {floor['figure']}")
         for match in matches:

@@ -20,6 +20,6 @@ An origin that cannot set it warns after 3 s, and says so in `/status`, so that 
 | Now | 205 | 95.2% | 0 of 12 |
 
 **What it costs.** One idle process, which two rigs would have taken for the origin's ffmpeg. If it is killed, the limit goes and the origin warns. During a flood, honest callers' handshakes share the limit with it, as they did under systemd.
-Tests run with privilege in their namespaces, so the audit's floods now meet the limit too, and say less about an origin that has none.
+Tests run with privilege in their namespaces, so the audit's floods met the limit too, [until they were kept from it](1048-origins-that-lack-a-certificate-or-a-privilege.md#floods).
 
 **What is left.** A tracker that is started by hand neither sets a limit nor warns.

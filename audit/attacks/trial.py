@@ -28,6 +28,8 @@ MAX_CORES = 0.5
 MAX_RECONNECT_S = 3
 MAX_RESUME_S = 5
 INIT_BYTES = 2048
+# An origin with a working nft has the kernel limit its replies, which would hide a fault in its own defences.
+NO_KERNEL_LIMIT = "env", f"PATH={Path(__file__).resolve().parent.parent}/failing-nft:{os.environ['PATH']}"
 NETWORK = "198.18"
 ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER, RELAY, STANDBY, EDGE = 1, 2, 3, 4, 198, 199, 200
 
@@ -131,7 +133,7 @@ class Tee(list):
 
 def launch(program, host, flags, said, environment=None):
     origin = subprocess.Popen(
-        [*host.enter, program, "origin", *flags],
+        [*host.enter, *NO_KERNEL_LIMIT, program, "origin", *flags],
         stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(said, "w"), bufsize=0, env=environment,
     )
     while "Watch with" not in said.read_text():

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Pulses of SYNs put a busy origin over its cap if it was started by hand, and so without the kernel's limit.
+"""Pulses of SYNs put a busy origin over its cap if it has no nftables, and so lacks the kernel's limit.
 
 This is syn_pulses_exceed_the_cap.py, with the same pulses and the same control, but it does not install the limit.
 
