@@ -12,7 +12,8 @@ Each origin lacks whatever came while it was down, and may lack packets that the
 One cut at a common keyframe would do for an origin that died. Choosing the better copy of every group costs little more, and also mends lost packets and origins that die in turn. It reads each folder twice. One folder with no `--from` or `--for` is read once.
 
 In `match_with_faults_is_not_recorded_whole.py`, five live minutes went through a ladder while ffmpeg, the origin and then the standby were killed. The folders had 6,718 and 5,532 of 7,500 pictures.
-Joined, they had all of those and all 14,064 frames of sound, with their own timestamps. That is one run.
+Joined, they had all of those and all 14,064 frames of sound, with their own timestamps. That held in three runs of three.
+In the second, at a load of 120 on 32 cores, the worst browser's picture moved only 85% of the time between the two kills, so the case failed. That is not traced: a third run, made to trace it, had 100% as the first did.
 
 ## Pictures that come twice
 
