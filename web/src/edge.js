@@ -1,6 +1,12 @@
 // Fetching the stream's objects, from an edge or from the origin. The core decides what and when.
 
 const FAILED = [0, new Uint8Array()];
+const REFUSED = [429, new Uint8Array()];
+/** A server that has answered this lately is taken to be up. */
+const UP_MS = 3_000;
+
+/** When each server last gave an answer that we could read. */
+const answered = new Map();
 
 /** Resolves to the status and the body. The status is 0 if it failed, or took or brought too much. */
 export async function fetchObject(url, range, mostBytes, timeoutMs, signal) {
@@ -8,9 +14,11 @@ export async function fetchObject(url, range, mostBytes, timeoutMs, signal) {
   const abort = () => aborter.abort();
   const timer = setTimeout(abort, timeoutMs);
   signal.addEventListener("abort", abort);
+  let server, response;
   try {
+    server = new URL(url).origin;
     // The browser's own cache would keep a corrupt copy, and write the whole stream to disk.
-    const response = await fetch(url, {
+    response = await fetch(url, {
       headers: range ? { Range: range } : {},
       cache: "no-store",
       credentials: "omit",
@@ -19,6 +27,7 @@ export async function fetchObject(url, range, mostBytes, timeoutMs, signal) {
       referrerPolicy: "no-referrer",
       signal: aborter.signal,
     });
+    answered.set(server, performance.now());
     const [body, reader] = [new Uint8Array(mostBytes), response.body.getReader()];
     for (let length = 0; ;) {
       const { done, value } = await reader.read();
@@ -28,8 +37,11 @@ export async function fetchObject(url, range, mostBytes, timeoutMs, signal) {
       length += value.length;
     }
   } catch {
+    // A CDN's own refusal has no CORS header, so all that a page sees of it is a failure with no head.
+    const isUp = performance.now() - answered.get(server) < UP_MS;
+    const isRefusal = isUp && !response && !aborter.signal.aborted;
     abort();
-    return FAILED;
+    return isRefusal ? REFUSED : FAILED;
   } finally {
     clearTimeout(timer);
     signal.removeEventListener("abort", abort);
