@@ -151,7 +151,7 @@ test("nginx holds to the budget viewers who ignore it, and strangers get nothing
   assert(answers(wrongKey).length > 0 && answers(wrongKey).every((it) => it.status === 410));
   const verdicts = answers(`/live${guessed}`).map((it) => `${it.status} ${it.cache}`);
   assert.deepEqual(verdicts, Array(cheats.length).fill("404 -"));
-  assert(answers(unmade).every((it) => it.status === 404 && it.cache === "MISS"));
+  assert(answers(unmade).every((it) => it.status === 409 && it.cache === "MISS"));
   assert.equal(answers(path).filter((it) => it.cache === "MISS").length, 1);
 });
 

@@ -1,5 +1,6 @@
 //! `swarmcast check`: tries each thing that watching needs, and says how to fix what fails.
 
+mod cdn;
 mod finding;
 mod https_only;
 mod old_link;

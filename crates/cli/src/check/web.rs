@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
-use swarmcast_node::http_client::probe::{self, Certificate};
+use swarmcast_node::http_client::probe::{self, Certificate, Reply};
 use swarmcast_proto::edge::{HLS_PLAYLIST, ObjectName};
 use swarmcast_proto::{Epoch, StreamUrl};
 
+use super::cdn::Cdn;
 use super::finding::{Check, Finding};
 use super::servers;
 
 /// Automatic renewal has failed if a certificate is this near to its end.
 const RENEWAL_MARGIN: Duration = Duration::from_secs(7 * 24 * 3_600);
-const INSTALL: &str = "Install edge-nginx.conf and edge-trust.pem from the origin's data folder there, and reload nginx.";
+/// CloudFront's own timeouts are longer than a viewer waits, and nothing shows them from outside.
+const CLOUDFRONT_FAILOVER: &str = "this cannot be seen from here: give each origin 1 connection attempt, a connection timeout of 1 s, and an error caching minimum TTL of 0";
 
 /// What an origin says when it is asked for the object that [`check_edge`] asks for.
 #[derive(serde::Deserialize)]
@@ -50,13 +52,33 @@ pub fn check_hls(link: &StreamUrl) -> Option<Finding> {
     let edge = link.edge.as_ref().filter(|_| servers::serves_hls(link))?;
     let (check, url) = (Check("edge", "hls"), format!("{edge}{HLS_PLAYLIST}"));
     let problem = match probe::get(&url) {
-        Ok(reply) if reply.body.starts_with(b"#EXTM3U") => return Some(check.ok(url)),
+        Ok(reply) if reply.body.starts_with(b"#EXTM3U") => {
+            return Some(judge_playlist(check, &url, &reply));
+        }
         Ok(reply) => format!("{url} answers {}", reply.status),
         Err(error) => format!("no answer from {url}: {error}"),
     };
     let remedy =
         "Start the encoder, give every origin --hls, and install the newest edge-nginx.conf.";
     Some(check.fail(problem, remedy))
+}
+
+/// Whether the edge keeps the playlist at `url`, and lets players wait for its next part.
+fn judge_playlist(check: Check, url: &str, reply: &Reply) -> Finding {
+    if matches!(reply.header("cf-cache-status"), "DYNAMIC" | "BYPASS") {
+        return check.fail(
+            format!("{url} is not cached, so every player reaches the origin"),
+            "Add a Cache Rule that makes /hls/ eligible for cache, with Edge TTL and Browser TTL from the origin.",
+        );
+    }
+    // An origin refuses to wait for a segment that is so far ahead.
+    match probe::get(&format!("{url}?_HLS_msn={}", u64::MAX / 2)) {
+        Ok(ahead) if ahead.status == 200 => check.warn(
+            format!("{url} loses its query, which players need for low latency"),
+            Cdn::of(reply).pass_hls_queries(),
+        ),
+        _ => check.ok(url),
+    }
 }
 
 /// Asks for an object that does not exist, which no cache may keep, so each origin must answer.
@@ -70,51 +92,82 @@ pub fn check_edge(link: &StreamUrl) -> Vec<Finding> {
             "Give the cache a certificate, and name it with https:// in --edge.",
         ),
     };
-    let reach = |(what, nonce): (&'static str, u64)| {
+    let (mut findings, mut cdn) = (vec![certificate], Cdn::Other);
+    // The highest bit of an epoch's nonce says that the standby made it.
+    let origins = [("origin", 0), ("standby", u64::MAX)].into_iter();
+    for (role, nonce) in origins.take(1 + usize::from(link.standby.is_some())) {
         let name = ObjectName { epoch: Epoch { nonce, ..Epoch::default() }, number: 0, key: 0 };
-        match probe::get(&format!("{edge}{name}")) {
-            Err(error) => check(what).fail(
+        let url = format!("{edge}{name}");
+        findings.push(match probe::get(&url) {
+            Err(error) => check(role).fail(
                 format!("no answer from {edge}: {error}"),
                 "See that its name is in DNS, that the cache runs, and that its port is open.",
             ),
-            Ok(reply) if matches!(reply.status, 404 | 410) && reply.allows_any_origin => {
-                judge_answer(check(what), link, what, &reply.body)
+            Ok(reply) => {
+                cdn = Cdn::of(&reply);
+                judge_reply(check(role), link, &url, &reply)
             }
-            Ok(reply) if reply.status >= 500 => check(what).fail(
-                format!("{edge} cannot reach the {what}: it answers {}", reply.status),
-                format!(
-                    "Let the cache connect to the {what}'s TCP port. Reload it if that has moved. It fetches by HTTPS, so the {what} must be newer than 0.3, and a proxy before it must show edge-certificate.pem."
-                ),
-            ),
-            Ok(reply) => check(what)
-                .fail(format!("{edge} answers {}, and not as an edge does", reply.status), INSTALL),
-        }
-    };
-    // The highest bit of an epoch's nonce says that the standby made it.
-    let origins = [("origin", 0), ("standby", u64::MAX)].into_iter();
-    let origins = origins.take(1 + usize::from(link.standby.is_some()));
-    std::iter::once(certificate).chain(origins.map(reach)).collect()
+        });
+    }
+    if cdn == Cdn::CloudFront && link.standby.is_some() {
+        findings.push(check("failover").skip(CLOUDFRONT_FAILOVER));
+    }
+    findings
 }
 
-/// Any server may answer 404, so the `body` must show that it is the origin in this `role`.
-fn judge_answer(check: Check, link: &StreamUrl, role: &str, body: &[u8]) -> Finding {
-    let edge = link.edge.as_deref().unwrap_or_default();
-    let problem = match serde_json::from_slice::<Answer>(body) {
-        Err(_) if body.is_empty() => {
-            let detail = format!("{edge} reaches a server that does not say who it is");
-            return check.warn(detail, format!("Upgrade the {role}, if it is older than this."));
+/// Judges the edge's `reply` for `url`, which the origin that `check` names should have made.
+fn judge_reply(check: Check, link: &StreamUrl, url: &str, reply: &Reply) -> Finding {
+    let Check(_, role) = check;
+    let (edge, cdn) = (link.edge.as_deref().unwrap_or_default(), Cdn::of(reply));
+    match reply.status {
+        404 | 409 | 410 => judge_answer(check, link, url, reply),
+        300..=399 => check.fail(
+            format!("{edge} redirects, and viewers follow no redirect"),
+            "Give --edge the final address, with https:// if it needs that. Have the CDN steer by DNS.",
+        ),
+        status @ (401 | 403 | 429) => check.fail(format!("{edge} refuses apps: it answers {status}"), cdn.admit_apps()),
+        status @ 500.. => check.fail(format!("{edge} cannot reach the {role}: it answers {status}"), cdn.connect(role)),
+        status => check.fail(format!("{edge} answers {status}, and not as an edge does"), cdn.set_origin()),
+    }
+}
+
+/// Any server may answer with an error, so the body must show that it is the right origin's.
+fn judge_answer(check: Check, link: &StreamUrl, url: &str, reply: &Reply) -> Finding {
+    let Check(_, role) = check;
+    let (edge, cdn) = (link.edge.as_deref().unwrap_or_default(), Cdn::of(reply));
+    let fail = |problem: &str, remedy: &str| check.fail(format!("{edge} {problem}"), remedy);
+    let allows_pages = reply.header("access-control-allow-origin") == "*";
+    match serde_json::from_slice::<Answer>(&reply.body) {
+        Err(_) if reply.body.is_empty() && allows_pages => check.warn(
+            format!("{edge} reaches a server that does not say who it is"),
+            format!("Upgrade the {role}, if it is older than this."),
+        ),
+        Err(_) => {
+            fail(&format!("answers by itself, and does not ask the {role}"), cdn.set_origin())
         }
-        Err(_) => format!("answers by itself, and does not ask the {role}"),
-        Ok(it) if !servers::is_of(link, &it.stream) => "reaches another stream's origin".into(),
-        Ok(it) if it.role != role => format!("asks the {} in place of the {role}", it.role),
-        Ok(Answer { edge_key: Some(false), .. }) => "was set up for another key".into(),
-        Ok(Answer { edge_key: None, .. }) => {
-            return check.warn(
-                format!("{edge} reaches the {role}, but is served as any stranger is"),
-                "Have it send the header Swarmcast-Edge-Key, with what is in the file edge-key.",
-            );
+        Ok(it) if !servers::is_of(link, &it.stream) => {
+            fail("reaches another stream's origin", cdn.set_origin())
         }
-        Ok(_) => return check.ok(format!("{edge} reaches the {role}")),
-    };
-    check.fail(format!("{edge} {problem}"), INSTALL)
+        Ok(it) if it.role != role => {
+            fail(&format!("asks the {} in place of the {role}", it.role), cdn.route())
+        }
+        Ok(Answer { edge_key: Some(false), .. }) => {
+            fail("was set up for another key", cdn.set_origin())
+        }
+        Ok(_) if !allows_pages => fail(
+            "lets no page read its answers",
+            "Have it pass on the origin's header Access-Control-Allow-Origin.",
+        ),
+        Ok(_)
+            if reply.status == 409
+                && probe::get(url).is_ok_and(|again| again.body == reply.body) =>
+        {
+            fail("keeps errors, so viewers lose video after any pause", cdn.keep_no_errors())
+        }
+        Ok(Answer { edge_key: None, .. }) => check.warn(
+            format!("{edge} reaches the {role}, but is served as any stranger is"),
+            cdn.send_key(),
+        ),
+        Ok(_) => check.ok(format!("{edge} reaches the {role}")),
+    }
 }

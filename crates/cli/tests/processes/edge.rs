@@ -18,7 +18,7 @@ const OBJECT: &str = "/edge/0-0000000000000000/0/0-0000000000000000.bin";
 /// Nothing listens there.
 const STANDBY: &str = "127.0.0.2:9";
 
-fn address(rig: &Rig) -> String {
+pub fn address(rig: &Rig) -> String {
     rig.address().split('?').next().unwrap().to_owned()
 }
 

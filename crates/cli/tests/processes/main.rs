@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod broadcast;
+mod cdn;
 mod certificates;
 #[cfg(target_os = "linux")]
 mod check;

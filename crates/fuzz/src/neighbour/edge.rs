@@ -10,7 +10,7 @@ use crate::script::Script;
 
 /// Long enough for the viewer with no path to have given up on the swarm, and to be playing.
 const WARM_UP_STEPS: usize = 600;
-const STATUSES: [u16; 8] = [0, 200, 206, 304, 404, 410, 429, 502];
+const STATUSES: [u16; 8] = [0, 200, 206, 304, 409, 410, 429, 502];
 
 /// What an honest cache would answer. `None` while it would hold the request.
 fn honest_response(swarm: &Swarm, fetch: &Fetch) -> Option<Response> {

@@ -8,15 +8,15 @@ use std::time::Duration;
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::body::Bytes;
 use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper::{Request, Uri, header};
+use hyper::{Uri, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Response, Server};
 use swarmcast_proto::{StreamUrl, Viewer};
 use tokio::time::timeout;
 
-use super::HttpThread;
 use super::connect::{connect, origin_url_for};
+use super::{HttpThread, get_request};
 
 const TIMEOUT: Duration = Duration::from_micros(FETCH_TIMEOUT.as_micros() as u64);
 
@@ -85,12 +85,10 @@ impl Shared {
                 connection
             }
         };
-        let host = url.authority().map_or("", |authority| authority.as_str());
-        let request = Request::get(url.path()).header(header::HOST, host);
         let request = fetch
             .range_header()
             .into_iter()
-            .fold(request, |it, range| it.header(header::RANGE, range));
+            .fold(get_request(&url), |it, range| it.header(header::RANGE, range));
         connection.ready().await?;
         let (head, body) = connection.send_request(request.body(Empty::new())?).await?.into_parts();
         let body = Limited::new(body, Fetch::MAX_BODY_LEN).collect().await?.to_bytes().into();

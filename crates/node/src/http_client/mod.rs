@@ -11,10 +11,22 @@ mod tunnel;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
+use hyper::http::request;
+use hyper::{Request, Uri, header};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::fetcher::Fetcher;
 pub use self::tunnel::Tunnelled;
+
+/// Some CDNs and firewalls refuse a request that has none.
+const USER_AGENT: &str = concat!("swarmcast/", env!("CARGO_PKG_VERSION"));
+
+/// A GET of `url`, for a connection that is open to its server.
+fn get_request(url: &Uri) -> request::Builder {
+    Request::get(url.path_and_query().map_or("/", |it| it.as_str()))
+        .header(header::HOST, url.authority().map_or("", |it| it.as_str()))
+        .header(header::USER_AGENT, USER_AGENT)
+}
 
 /// Clones share the thread, which ends with the last of them.
 #[derive(Clone, Default)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::body::Bytes;
 use hyper::client::conn::http1::handshake;
-use hyper::{Request, Uri, header};
+use hyper::{HeaderMap, Uri};
 use hyper_util::rt::TokioIo;
 use tokio_rustls::rustls::client::WebPkiServerVerifier;
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
@@ -19,6 +19,7 @@ use tokio_rustls::rustls::{CertificateError, Error};
 
 pub use super::connect::origin_url;
 use super::connect::{connect, connect_with, tls_config, trusted_roots};
+use super::get_request;
 use crate::clock;
 
 const TIMEOUT: Duration = Duration::from_secs(4);
@@ -28,10 +29,16 @@ const MAX_BODY_BYTES: usize = 64 << 10;
 pub struct Reply {
     /// The HTTP status.
     pub status: u16,
-    /// Pages on any site may read it.
-    pub allows_any_origin: bool,
+    headers: HeaderMap,
     /// The body.
     pub body: Vec<u8>,
+}
+
+impl Reply {
+    /// The value of a header, which is empty if there is none.
+    pub fn header(&self, name: &str) -> &str {
+        self.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default()
+    }
 }
 
 /// What a TLS handshake showed.
@@ -64,16 +71,13 @@ pub fn get(url: &str) -> io::Result<Reply> {
         let stream = TokioIo::new(connect(&url).await?);
         let (mut connection, task) = handshake(stream).await.map_err(io::Error::other)?;
         tokio::spawn(task);
-        let host = url.authority().map_or("", |authority| authority.as_str());
-        let request = Request::get(url.path()).header(header::HOST, host);
-        let request = request.body(Empty::<Bytes>::new()).map_err(io::Error::other)?;
+        let request = get_request(&url).body(Empty::<Bytes>::new()).map_err(io::Error::other)?;
         let response = connection.send_request(request).await.map_err(io::Error::other)?;
         let (head, body) = response.into_parts();
         let body = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(io::Error::other)?;
-        let allowed = head.headers.get(header::ACCESS_CONTROL_ALLOW_ORIGIN);
         Ok(Reply {
             status: head.status.as_u16(),
-            allows_any_origin: allowed.is_some_and(|it| it == "*"),
+            headers: head.headers,
             body: body.to_bytes().into(),
         })
     })

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use futures_util::{SinkExt, StreamExt};
+use hyper::header;
 use parking_lot::Mutex;
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
 use swarmcast_proto::webrtc::{SocketAction, TabSecret, TrackerSocket, UDP_PATIENCE};
@@ -17,6 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_tungstenite::client_async_with_config;
 use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 use super::HttpThread;
@@ -162,7 +164,11 @@ async fn carry(
         let config = WebSocketConfig::default().max_message_size(Some(MAX_DATAGRAM_BYTES));
         let config = config.max_frame_size(Some(MAX_DATAGRAM_BYTES));
         let url = format!("{}/signal", origin.replacen("http", "ws", 1));
-        client_async_with_config(url, stream, Some(config)).await.ok()
+        let mut request = url.into_client_request().ok()?;
+        request
+            .headers_mut()
+            .insert(header::USER_AGENT, header::HeaderValue::from_static(super::USER_AGENT));
+        client_async_with_config(request, stream, Some(config)).await.ok()
     };
     let (mut socket, _) = timeout(OPEN_TIMEOUT, open).await.ok()??;
     opened.send(()).ok()?;

@@ -3,10 +3,13 @@
 mod callers;
 mod come_back;
 mod edge_certificate;
+mod fills;
 mod hls;
+mod idle_timer;
 mod inbox;
 mod objects;
 mod page;
+mod refusal;
 mod status;
 mod tls;
 mod websocket;
@@ -20,7 +23,7 @@ use std::time::Duration;
 use http_body_util::Full;
 use hyper::body::{Bytes, Incoming};
 use hyper::{HeaderMap, Method, StatusCode, Uri, header};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use swarmcast_node::{Class, Egress, WebRtc, clock};
 use swarmcast_proto::edge::ObjectName;
@@ -30,8 +33,10 @@ use tokio::time::timeout;
 pub use self::callers::Callers;
 pub use self::edge_certificate::EdgeCertificate;
 pub use self::hls::Hls;
+use self::idle_timer::IdleTimer;
 pub use self::objects::Objects;
 pub use self::page::Page;
+use self::refusal::refusal;
 pub use self::status::PublicStatus;
 pub use self::tls::Tls;
 use self::websocket::WebSockets;
@@ -133,9 +138,16 @@ impl Gateway {
         connection: &Connection,
     ) -> io::Result<()> {
         let upgrade = &Mutex::new(None);
+        let idle_timer = &IdleTimer::default();
         let respond = |mut request: hyper::Request<Incoming>| async move {
             let caller = self.callers.of_request(connection.peer.ip(), request.headers());
             connection.set_caller(caller);
+            let is_from_edge =
+                self.objects.as_ref().is_some_and(|it| it.is_from_edge(request.headers()));
+            idle_timer.set_edge(is_from_edge);
+            if is_from_edge {
+                connection.extend_life();
+            }
             let is_signalling = request.uri().path() == "/signal";
             connection.set_class(if is_signalling { Class::Signalling } else { Class::Download });
             let response = match (request.method(), request.uri().path()) {
@@ -155,14 +167,7 @@ impl Gateway {
                 (&Method::GET | &Method::HEAD, path) => self.file(path, connection, caller),
                 _ => Err(StatusCode::NOT_FOUND),
             };
-            let mut response = response.unwrap_or_else(|status| {
-                let mut refusal = Response::default();
-                *refusal.status_mut() = status;
-                // What is not there yet may be there in a moment.
-                let no_store = header::HeaderValue::from_static("no-store");
-                refusal.headers_mut().insert(header::CACHE_CONTROL, no_store);
-                refusal
-            });
+            let mut response = response.unwrap_or_else(refusal);
             if !response.status().is_client_error() && !response.status().is_server_error() {
                 connection.admission().remember(caller);
             }
@@ -171,7 +176,7 @@ impl Gateway {
             Ok::<_, Infallible>(response)
         };
         let requests = hyper::server::conn::http1::Builder::new()
-            .timer(TokioTimer::new())
+            .timer(idle_timer.clone())
             .header_read_timeout(IDLE_TIMEOUT)
             .max_buf_size(MAX_REQUEST_BYTES)
             // Otherwise each connection would hold a copy of the file that it asked for.
@@ -209,7 +214,7 @@ impl Gateway {
         if let Some(answer) = objects.answer_probe(path, headers) {
             return answer;
         }
-        let response = objects.get(path, headers).await?;
+        let response = objects.get(path, headers, connection.peer).await?;
         // Only those who have had a lease know its name, and they will go on asking.
         if !is_from_edge {
             connection.set_class(Class::Leased);

@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use hyper::body::Bytes;
 use hyper::{StatusCode, header};
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use swarmcast_proto::StreamUrl;
 
 use super::Response;
+use super::refusal::NEVER_KEEP;
 use crate::monitor::Reading;
 
 /// Enough of the stream key for a page to recognise its own broadcast, and too little to make a link from.
@@ -25,6 +26,7 @@ pub struct PublicStatus {
     is_paid: Arc<AtomicBool>,
     /// It has been ready at some time, so a lack of input now is an interruption.
     has_begun: Arc<AtomicBool>,
+    probes: Arc<AtomicU64>,
     /// The origin was started with `--hls`.
     pub serves_hls: bool,
     /// The origin was started with `--standby-for`.
@@ -73,11 +75,21 @@ impl PublicStatus {
     }
 
     /// Tells `swarmcast check` whom it has reached through an edge, and whether that edge showed
-    /// the right key. It is an error, so that no cache keeps it.
-    pub(super) fn answer_probe(&self, edge_key: Option<bool>) -> Result<Response, StatusCode> {
+    /// the right key. No two answers are alike, which shows a cache that keeps errors.
+    pub(super) fn answer_probe(
+        &self,
+        status: StatusCode,
+        edge_key: Option<bool>,
+    ) -> Result<Response, StatusCode> {
         let role = if self.is_standby { "standby" } else { "origin" };
-        let body = serde_json::json!({ "stream": self.stream, "role": role, "edge_key": edge_key });
-        json(StatusCode::NOT_FOUND, body.to_string().into())
+        let serial = self.probes.fetch_add(1, Ordering::Relaxed);
+        let body = serde_json::json!({
+            "stream": self.stream,
+            "role": role,
+            "edge_key": edge_key,
+            "serial": serial,
+        });
+        json(status, body.to_string().into())
     }
 
     pub(super) fn get(&self) -> Result<Response, StatusCode> {
@@ -90,7 +102,7 @@ fn json(status: StatusCode, body: Bytes) -> Result<Response, StatusCode> {
     hyper::Response::builder()
         .status(status)
         .header(header::CONTENT_TYPE, "application/json")
-        .header(header::CACHE_CONTROL, "no-store")
+        .header(header::CACHE_CONTROL, NEVER_KEEP)
         .body(body.into())
         .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
 }
