@@ -219,7 +219,7 @@ audit: $(if $(ATTACKS),,web)
 PROFILE ?= debug
 .PHONY: cases programs
 cases: web programs
-	@scripts/setup.sh chromium faketime ffmpeg firefox namespaces nginx pebble players routers strace
+	@scripts/setup.sh chromium faketime ffmpeg firefox namespaces nginx pebble players routers strace varnish
 	python3 -B audit/run_cases.py target/$(PROFILE)/swarmcast $(JOBS:%=--jobs %) $(CASES)
 
 # The cases that audit/cases/quick.txt lists. A /run of their own lets them name networks without being root.

@@ -2,7 +2,7 @@
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
 # c++, chromium, cross, docs, emulators, faketime, kotlin,
 # ffmpeg, firefox, licences, linters, make, namespaces, nginx, obs, pebble, players, prometheus,
-# recent-ffmpeg, routers, script-linters, shaka-packager, strace, web, windows.
+# recent-ffmpeg, routers, script-linters, shaka-packager, strace, varnish, web, windows.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -95,6 +95,7 @@ if wants strace && ! has strace; then packages+=(strace); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants firefox && ! has firefox-esr; then packages+=(firefox-esr); fi
 if wants nginx && ! PATH=$PATH:/usr/sbin has nginx; then packages+=(nginx); fi
+if wants varnish && ! PATH=$PATH:/usr/sbin has varnishd; then packages+=(varnish); fi
 if wants pebble; then
     for tool in pebble:pebble curl:curl certutil:libnss3-tools; do
         has "${tool%:*}" || packages+=("${tool#*:}")
