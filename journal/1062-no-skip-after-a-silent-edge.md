@@ -23,5 +23,5 @@ The last is no new rule: the schedule already jumps when a generation is too old
 
 ## What is left
 
-In one of nine runs since, the median viewer behind nginx still waited 10.4 s. It did not recur in 20 more runs of nginx alone, so there is no log of it.
+In one of ten runs since, the median viewer behind nginx still waited 10.4 s. It did not recur in 20 more runs of nginx alone, so there is no log of it.
 The likely cause is the other jump: it too passes over generations that playout then waits for.
