@@ -10,7 +10,7 @@ Viewers have no peers, the stream is 1 Mbit/s (0.6 for the browser), and the cap
 |---|---|---|---|
 | The first origin returns to stand by, behind CloudFront | No video for 18.8 s of 20 | 0.2 s | 404 for the other origin's objects |
 | A stall of 4 s, behind Varnish, with 40 viewers | The median viewer waits 19.7 s | 3.9 to 4.8 s in nine runs; 2.9 to 3.6 for the control | One copy for a crowd, and [1062](1062-no-skip-after-a-silent-edge.md) |
-| A stall of 2.6 s, with 12 viewers | The worst loses 11.0 s behind CloudFront, 6.1 behind Cloudflare, 16.3 behind Fastly, and 22.9 if that passes on `no-store` | At most 1.3 s | 409 with `max-age=0`, and one copy for a crowd |
+| A stall of 2.6 s, with 12 viewers | The worst loses 11.0 s behind CloudFront, 6.1 behind Cloudflare, 16.3 behind Fastly, and 22.9 if that passes on `no-store` | Up to 2.1 s in five runs, which was added delay in the two that were examined | 409 with `max-age=0`, and one copy for a crowd |
 | Three requests in ten get a 429 with no CORS header | Chromium stands still for 19.4 s of 42 | 0 | A failure with no head, from a server that has just answered, is a refusal |
 | A User-Agent is required | 2 of 8 apps play | 8 | Sending one |
 
@@ -43,6 +43,10 @@ An empty 200 that is kept for a second would keep every cache merging, at any si
 | No answer to a preflight | Left. Caches pass `OPTIONS` on, so each repair would reach the origin. A page now takes the failure for a refusal. |
 | The page is always gzipped | Left. It does not come from the edge. |
 | Requests are billed; there may be no spending cap | The guide says so. |
+
+The case of the shorter stall first counted generations played in 24 s, which cannot tell loss from delay, and it missed its limit of 2 s once, by 0.1.
+It now allows no skip at all, and at most 2 s more delay than the control. In three runs nothing was skipped, and up to 1.4 s was added; 0.4.0 skips 4 to 85 generations.
+Where waiting requests all come on to the origin, the added delay is real: they are held twice, and probably time out.
 
 With 100 viewers, the median wait behind Varnish was 4.5 s, against 3.4 for the control (one run).
 

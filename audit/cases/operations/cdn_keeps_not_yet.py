@@ -18,11 +18,15 @@ def trial(name, cache):
     viewers = audience(origin, 12)
     stalled = time.time()
     origin.stall(2.6)
-    time.sleep(JUDGED_S + 1)
-    plays = [sum(at < stalled + JUDGED_S for at in viewer.plays(stalled)) for viewer in viewers]
-    copies = max(cache.copies.values())
-    print(f"{name}: viewers played {min(plays)} to {max(plays)} generations; at most {copies} copies of one object")
-    return min(plays)
+    time.sleep(JUDGED_S)
+    skipped, behind = 0, 0
+    for viewer in viewers:
+        events = [it for it in viewer.events() if it["unix_ms"] / 1000 > stalled - 2]
+        last = [it for it in events if it["event"] == "played"][-1]
+        skipped = max(skipped, sum(it["event"] == "skipped" for it in events))
+        behind = max(behind, time.time() - (last["unix_ms"] - last["delay_ms"]) / 1000)
+    print(f"{name}: the origin sent at most {max(cache.copies.values())} copies of one object")
+    return skipped, round(behind, 1)
 
 
 rules = {
@@ -32,9 +36,9 @@ rules = {
     "fastly": FASTLY,
     "fastly-that-passes": FASTLY_THAT_PASSES,
 }
-plays = side_by_side(trial, {name: StandIn(it) for name, it in rules.items()})
-# There are about six generations in a second.
-if plays["control"] < 5 * JUDGED_S:
-    failed("the control's viewers stood still")
-lost = {name: round(JUDGED_S * (1 - count / plays["control"]), 1) for name, count in plays.items()}
-verdict(max(lost.values()) > 2, f"seconds of video that the worst viewer lost: {lost}")
+results = side_by_side(trial, {name: StandIn(it) for name, it in rules.items()})
+control_skipped, control_behind = results["control"]
+if control_skipped or control_behind > 4:
+    failed(f"the control gave {results['control']}")
+is_there = any(skipped or behind > control_behind + 2 for skipped, behind in results.values())
+verdict(is_there, f"the worst viewer's skips, and its seconds behind at the end: {results}")
