@@ -26,6 +26,7 @@ use crate::{MAX_DELAY, address};
 const KEY_FILE: &str = "input-key";
 /// Other users can read a command line, but not this.
 const KEY_VARIABLE: &str = "SWARMCAST_INPUT_KEY";
+const SCHEDULE_FILE: &str = "schedule";
 const HANDSHAKES_FILE: &str = "srt-handshakes";
 /// Ends a standby's SRT passphrase. If the two origins had the same, a handshake that was recorded on
 /// its way to one would be good at the other.
@@ -192,6 +193,10 @@ pub fn start(
     let mut ingest = Ingest::builder(renditions(args, needs_tickets)?, socket.beneath().waker())?;
     ingest.save_through(tap);
     ingest.set_repackage(args.repackage);
+    let schedule = data.join(SCHEDULE_FILE);
+    ingest.keep_schedule(&schedule).map_err(|error| {
+        anyhow!("cannot use {}: {error}; delete it to play from the beginning", schedule.display())
+    })?;
     ingest.set_max_delay(max_delay, !args.keep_late_encoder);
     for (language, path) in &args.subtitles {
         let added = ingest.add_subtitles(language, path);

@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::thread;
 
 use swarmcast_media::{
-    InputError, InputReader, TsHandling, is_fragmented_mp4, take_box_header, ts,
+    InputError, InputReader, Part, TsHandling, is_fragmented_mp4, take_box_header, ts,
 };
 use swarmcast_proto::TimeDelta;
 
@@ -45,9 +45,10 @@ impl Recording {
     }
 
     /// Its bytes in real time, as an encoder would send them, if it is MPEG-TS with sound that
-    /// begins late. One ffmpeg that read it all would leave that sound out.
+    /// begins late. One ffmpeg that read it all would leave that sound out. It begins `from` that far in.
     pub fn as_live(
         &self,
+        from: TimeDelta,
         ladder: &[Rung],
         operator: &Operator,
     ) -> Result<Option<impl Source + use<>>, IngestError> {
@@ -62,7 +63,7 @@ impl Recording {
             return Ok(None);
         }
         input.rewind()?;
-        let (mut reader, began) = (InputReader::new(TsHandling::Carry), clock::now());
+        let (mut reader, began) = (InputReader::new(TsHandling::Carry), clock::now() - from);
         let reads = PipeReader { input, timestamper: IngestTimestamper::since(began) };
         let parts = reads.map(Some).chain([None]).flat_map(move |read| {
             let parts = match read {
@@ -74,9 +75,16 @@ impl Recording {
                 Err(error) => vec![Err(error)],
             }
         });
+        let due = move |part: &Part| began + TimeDelta::micros(part.start.as_micros() as i64);
+        let is_past = move |part: &Part| from > TimeDelta::ZERO && due(part) < clock::now();
+        let mut parts = parts.skip_while(move |it| it.as_ref().is_ok_and(is_past)).peekable();
+        // The schedule has passed the end, which ffmpeg will find too.
+        if parts.peek().is_none() {
+            return Ok(None);
+        }
         Ok(Some(parts.map(move |part| {
             let part = part?;
-            let due = began + TimeDelta::micros(part.start.as_micros() as i64);
+            let due = due(&part);
             thread::sleep(clock::until(due));
             Ok((due, part.bytes))
         })))

@@ -10,6 +10,7 @@ mod late_sound;
 mod operator;
 mod replay;
 mod rtmp;
+mod schedule;
 mod sender;
 mod sound_encoder;
 mod source;
@@ -22,7 +23,7 @@ mod udp;
 mod watchdog;
 
 use std::fmt::Display;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
@@ -42,6 +43,7 @@ pub use self::ladder::Rung;
 use self::operator::Operator;
 pub use self::operator::WORRYING_LAG;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
+use self::schedule::Schedule;
 use self::sender::{IngestSender, Pacing, Report};
 use self::source::{PipeReader, Source, TimestampedBytes};
 pub use self::srt::{
@@ -108,6 +110,9 @@ pub enum IngestError {
          0.0.0.0 with --input, or pipe the feed in with: ffmpeg -i URL -map 0 -c copy -f mpegts -"
     )]
     NotLocal(SocketAddr),
+    /// When a file began cannot be kept on disk.
+    #[error("cannot keep the file's schedule: {0}; check the space and permissions of --data")]
+    Schedule(io::Error),
     /// Its address cannot be listened on.
     #[error("cannot listen for an encoder on {0}: {1}; choose another address with --input")]
     Listen(SocketAddr, io::Error),
@@ -170,6 +175,27 @@ impl IngestBuilder {
         self.hang_up = hangs_up.then(|| HangUp::new(max_delay));
     }
 
+    /// Keeps at `path` when each file went on air, and resumes one that did in an earlier run.
+    /// Call it before opening any input.
+    pub fn keep_schedule(&mut self, path: &Path) -> io::Result<()> {
+        self.ingest.schedule = Schedule::open(path)?;
+        Ok(())
+    }
+
+    /// Where in this `file` a `sender` is to begin.
+    fn position(&mut self, sender: &IngestSender, file: &Metadata) -> TimeDelta {
+        let position = self.ingest.schedule.add(sender.index, file);
+        if let Some(path) = self.ingest.schedule.path().filter(|_| position > TimeDelta::ZERO) {
+            sender.operator.notify(format!(
+                "The file went on air {:.0} s ago, so it goes on from there, or ends if it is shorter. \
+                 It plays from the beginning once it has ended, or if you delete {}.",
+                position.as_secs_f64(),
+                path.display()
+            ));
+        }
+        position
+    }
+
     /// Adds a track of WebVTT, from a file or a named pipe. Call it before opening any input.
     pub fn add_subtitles(&mut self, language: &str, path: &Path) -> io::Result<()> {
         self.keep_log();
@@ -179,7 +205,9 @@ impl IngestBuilder {
     /// Reads a pipe, which is paced by its writer, or a file, which is paced by its timestamps.
     pub fn read(&mut self, input: File, timestamper: IngestTimestamper) {
         let sender = self.sender();
-        let is_file = input.metadata().is_ok_and(|it| it.is_file());
+        let file = input.metadata().ok().filter(Metadata::is_file);
+        let is_file = file.is_some();
+        let from = file.map(|it| self.position(&sender, &it)).unwrap_or_default();
         if is_file {
             self.keep_log();
         } else {
@@ -190,14 +218,15 @@ impl IngestBuilder {
             (false, _) => {
                 sender.read_live(sender.saved(PipeReader { input, timestamper }, ts, true), ts)
             }
-            (true, []) => sender.read(PipeReader { input, timestamper }, ts, Pacing::File),
+            (true, []) => sender.read(PipeReader { input, timestamper }, ts, Pacing::File { from }),
             (true, _) => {
                 let recording = Recording::Open(input);
-                if let Some(live) = recording.as_live(&sender.ladder, &sender.operator)? {
+                if let Some(live) = recording.as_live(from, &sender.ladder, &sender.operator)? {
+                    sender.subtitles.resume(from);
                     return sender.read_live(Box::new(live), ts);
                 }
                 let output = sender.start_recording(&recording)?;
-                sender.read_recording(&recording, output)
+                sender.read_recording(&recording, from, output)
             }
         });
     }
@@ -206,16 +235,20 @@ impl IngestBuilder {
     pub fn play(&mut self, path: &Path) -> Result<(), IngestError> {
         self.keep_log();
         let sender = self.sender();
+        let from = self.position(&sender, &path.metadata()?);
         if let Some(input) = file::open_as_it_is(path)?.filter(|_| sender.ladder.is_empty()) {
-            sender.run(move |sender| sender.read(input, sender.pipe_handling(), Pacing::File));
+            sender.run(move |sender| {
+                sender.read(input, sender.pipe_handling(), Pacing::File { from })
+            });
         } else {
             let recording = Recording::at(path)?;
-            if let Some(live) = recording.as_live(&sender.ladder, &sender.operator)? {
+            if let Some(live) = recording.as_live(from, &sender.ladder, &sender.operator)? {
+                sender.subtitles.resume(from);
                 sender.run(move |sender| sender.read_live(Box::new(live), TsHandling::Package));
                 return Ok(());
             }
             let output = sender.start_recording(&recording)?;
-            sender.run(move |sender| sender.read_recording(&recording, output));
+            sender.run(move |sender| sender.read_recording(&recording, from, output));
         }
         Ok(())
     }
@@ -314,6 +347,7 @@ pub struct Ingest {
     open: usize,
     damage: Vec<Damage>,
     dates: Vec<Dates>,
+    schedule: Schedule,
     /// Input that lags by this much is not sent to viewers.
     too_old: Option<TimeDelta>,
     health: InputHealth,
@@ -339,6 +373,7 @@ impl Ingest {
             open: 0,
             damage: Vec::new(),
             dates: Vec::new(),
+            schedule: Schedule::default(),
             too_old: None,
             health: InputHealth::default(),
             tap: None,
@@ -374,6 +409,7 @@ impl Ingest {
                     if let Some(mut part) = part {
                         self.health.observe(&part);
                         part.came = self.dates[index].of(part.came);
+                        self.schedule.on_air(index, part.came).map_err(IngestError::Schedule)?;
                         return Ok(Some(Input::Media(part)));
                     }
                 }
@@ -382,6 +418,7 @@ impl Ingest {
             }
             self.open -= 1;
             if self.open == 0 {
+                self.schedule.end().map_err(IngestError::Schedule)?;
                 return Ok(Some(Input::End));
             }
         }

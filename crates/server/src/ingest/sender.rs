@@ -33,8 +33,10 @@ pub type Report = (usize, Result<(Option<Part>, Damage), IngestError>);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pacing {
     Writer,
-    /// We do, by its timestamps.
-    File,
+    /// We do, by its timestamps, as if it had begun so long ago.
+    File {
+        from: TimeDelta,
+    },
 }
 
 pub struct IngestSender {
@@ -160,32 +162,52 @@ impl IngestSender {
         Ok(iter::once(Ok(ffmpeg.next().ok_or(InputError::Empty)??)).chain(ffmpeg))
     }
 
-    /// Plays what ffmpeg makes of a file, beginning with `first`. Another ffmpeg takes over from one
-    /// that fails, at the place that the schedule has reached.
+    /// Plays what ffmpeg makes of a file, `from` that far in. `first` is its output from the start.
+    /// Another ffmpeg takes over from one that fails, at the place that the schedule has reached.
     pub fn read_recording(
         &mut self,
         recording: &Recording,
+        from: TimeDelta,
         first: impl Iterator<Item = Result<TimestampedBytes, IngestError>>,
     ) -> Result<(), IngestError> {
-        let (mut began, mut ts) = (clock::now(), TsHandling::Package);
-        let mut outcome = self.read(first, ts, Pacing::File);
+        let (mut began, mut ts) = (clock::now() - from, TsHandling::Package);
+        self.subtitles.resume(from);
+        let mut outcome = match Some(first).filter(|_| from == TimeDelta::ZERO) {
+            Some(first) => self.read(first, ts, Pacing::File { from }),
+            None => self.read_from(recording, from, ts),
+        };
         // Nothing of it has been sent, and MPEG-TS can carry what our CMAF cannot.
         if matches!(outcome, Err(IngestError::Format(InputError::UnsupportedCodec))) {
-            (began, ts) = (clock::now(), TsHandling::Carry);
-            let again = self.start_recording(recording)?;
-            outcome = self.read(again, ts, Pacing::File);
+            (began, ts) = (clock::now() - from, TsHandling::Carry);
+            outcome = self.read_from(recording, from, ts);
         }
         while let Err(error) = outcome {
             self.survive(error)?;
             self.restamper.splice();
-            let ffmpeg = recording.convert(clock::now() - began, &self.ladder, &self.operator)?;
-            outcome = match self.read(ffmpeg, ts, Pacing::File) {
-                // The schedule has passed the end.
-                Err(IngestError::Format(InputError::Empty | InputError::NoStart)) => Ok(()),
-                outcome => outcome,
-            };
+            outcome = self.read_from(recording, clock::now() - began, ts);
         }
         Ok(())
+    }
+
+    /// Plays what one ffmpeg makes of a file, from this `position` on.
+    fn read_from(
+        &mut self,
+        recording: &Recording,
+        position: TimeDelta,
+        ts: TsHandling,
+    ) -> Result<(), IngestError> {
+        // An ffmpeg that only copies would seek to the keyframe before, which has been played.
+        let seek = if self.ladder.is_empty() { TimeDelta::ZERO } else { position };
+        let ffmpeg = recording.convert(seek, &self.ladder, &self.operator)?;
+        match self.read(ffmpeg, ts, Pacing::File { from: position - seek }) {
+            // The schedule has passed the end.
+            Err(IngestError::Format(InputError::Empty | InputError::NoStart))
+                if position > TimeDelta::ZERO =>
+            {
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 
     /// Reports why an ffmpeg has stopped, and hands the reason back. Fails if another would do no better.
@@ -212,7 +234,9 @@ impl IngestSender {
         pacing: Pacing,
     ) -> Result<(), IngestError> {
         let ts = if self.needs_cmaf() { TsHandling::Repackage } else { ts };
-        let (mut reader, began, earlier) = (InputReader::new(ts), clock::now(), self.damage);
+        let from = if let Pacing::File { from } = pacing { from } else { TimeDelta::ZERO };
+        let (began, mut is_seeking) = (clock::now() - from, from > TimeDelta::ZERO);
+        let (mut reader, earlier) = (InputReader::new(ts), self.damage);
         reader.keep_sound_in_step();
         if !self.ladder.is_empty() {
             reader.expect_ladder();
@@ -236,8 +260,13 @@ impl IngestSender {
                     continue;
                 }
                 part.rendition += self.index as u8;
-                if pacing == Pacing::File {
+                if pacing != Pacing::Writer {
                     part.came = after(part.start);
+                    is_seeking &= part.came < clock::now();
+                    if is_seeking {
+                        first_came.get_or_insert(part.came);
+                        continue;
+                    }
                     if !self.ladder.is_empty() && clock::now() - part.came > MAX_FILE_LAG {
                         return Err(IngestError::Backlog);
                     }

@@ -73,6 +73,13 @@ impl Subtitles {
         Ok(())
     }
 
+    /// The video goes on now from this `position` in its file, unless that is its start.
+    pub fn resume(&self, position: TimeDelta) {
+        if position > TimeDelta::ZERO {
+            self.0.lock().began = Some(clock::now() - position);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.lock().tracks.is_empty()
     }
