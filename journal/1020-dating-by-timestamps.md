@@ -58,3 +58,4 @@ A pipe that pauses, with no gap in its timestamps and no catching up, stays that
 - A steady lag of under 8 s is put down to drift at 5.4 s an hour.
 
 **The tests** are in `other_clock.rs`, `crates/server/src/ingest/dating` and `crates/proto/tests/hostile/late_feeds.rs`. The case is `media/slow_encoder_link_plays_old_video.py`.
+`fault_sequences.rs` now also runs at the default bound of 8 s, with lags that arise after a connection's first frame. Lags from the first frame keep their bound of 6 s.

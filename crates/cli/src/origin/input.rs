@@ -85,6 +85,10 @@ pub struct Args {
     /// recorded, but viewers see nothing until it catches up
     #[arg(long)]
     keep_late_encoder: bool,
+    /// With an encoder for each origin: the most that this one's can be behind the other's. A takeover
+    /// skips that much, unless the origins can measure the lag [default: 8]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u8).range(..=30))]
+    pub max_feed_lag: Option<u8>,
 }
 
 impl Args {

@@ -197,6 +197,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let renewals = args.browsers.open(&mut socket, &name, served, certificate, &status)?;
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     origin.set_rtp_policy(args.rtp.into());
+    if let Some(seconds) = args.input.max_feed_lag {
+        origin.set_max_feed_lag(TimeDelta::secs(seconds.into()));
+    }
     origin.set_when_full(args.when_full.into());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);

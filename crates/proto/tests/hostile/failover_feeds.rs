@@ -122,7 +122,6 @@ fn two_encoders_whose_frames_follow_the_picture_in_size_repeat_nothing() {
 
 /// Every frame is of one size, so nothing tells the origins that their pictures are the same.
 #[test]
-#[should_panic = "known issue"]
 fn a_standby_whose_own_encoder_lags_repeats_nothing() {
     let (mut swarm, lag) = (pair_with(3, |_| {}), TimeDelta::millis(2_500));
     let studio = swarm.origin_at(STANDBY).1;
@@ -130,7 +129,56 @@ fn a_standby_whose_own_encoder_lags_repeats_nothing() {
     studio.connect_with_lag(lag);
     swarm.run(TimeDelta::secs(9));
     swarm.hosts.remove(&ORIGIN);
-    assert_eq!(repeats_at_takeover(&mut swarm), 0, "known issue: video was played twice");
+    assert_eq!(repeats_at_takeover(&mut swarm), 0);
+}
+
+#[test]
+fn nor_does_one_that_is_parted_from_the_origin_or_has_never_heard_it() {
+    for (lag_ms, has_heard) in [(0, true), (4_000, true), (600, false), (4_000, false)] {
+        let mut swarm = pair_with(3, |_| {});
+        let is_parted = cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+        swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
+        let studio = swarm.origin_at(STANDBY).1;
+        studio.has_own_encoder = true;
+        studio.connect_with_lag(TimeDelta::millis(lag_ms));
+        if has_heard {
+            is_parted.set(false);
+            swarm.run(TimeDelta::secs(9));
+            is_parted.set(true);
+        }
+        // The standby waits out the lag, and viewers who played on meanwhile wait again.
+        swarm.run(TimeDelta::secs(22));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+fn a_standby_that_is_told_how_far_its_encoder_can_lag_skips_no_more_than_that() {
+    let mut swarm = pair_with(3, |_| {});
+    swarm.start_origin(STANDBY, None, WALL_CLOCK);
+    let (standby, studio) = swarm.origin_at(STANDBY);
+    standby.role.set_max_feed_lag(TimeDelta::secs(1));
+    studio.has_own_encoder = true;
+    studio.connect_with_lag(TimeDelta::millis(900));
+    swarm.run(TimeDelta::secs(9));
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(TimeDelta::secs(5));
+    assert_all_follow(&swarm, STANDBY);
+}
+
+#[test]
+fn a_standby_that_lags_in_a_looped_clip_repeats_nothing() {
+    for loop_s in [10, 25, 45] {
+        let mut swarm = pair_with(1, |_| {});
+        for origin in [ORIGIN, STANDBY] {
+            swarm.origin_at(origin).1.loop_length = Some(TimeDelta::secs(loop_s));
+        }
+        swarm.origin_at(STANDBY).1.connect_with_lag(TimeDelta::millis(2_500));
+        swarm.run(TimeDelta::secs(75));
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::millis(7_500));
+        assert_all_follow(&swarm, STANDBY);
+    }
 }
 
 /// Nobody knows the lag, and the newcomer has not played the keyframe at which the standby begins.

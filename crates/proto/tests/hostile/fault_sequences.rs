@@ -16,7 +16,7 @@ use crate::rig::*;
 
 /// This long after the last fault, one origin broadcasts, and everyone plays or knows why not.
 const RECOVERY: TimeDelta = TimeDelta::secs(20);
-/// Viewers' delay bound leaves this much room for a feed that lags.
+/// The most that a feed lags.
 const LONGEST_LAG_MS: i64 = 2_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +45,15 @@ enum Freezes {
     OfAllClocks,
 }
 
+/// How a feed comes to lag. Either way, nothing may be played over 8 s after it was filmed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lag {
+    /// From its first frame, which no timestamp shows. The delay bound is set to leave room for that.
+    Hidden,
+    /// After its first frame. The delay bound is the default.
+    Shown,
+}
+
 struct Sequence {
     swarm: Swarm,
     rng: ChaCha8Rng,
@@ -52,16 +61,18 @@ struct Sequence {
     faults: Rc<RefCell<[Option<Fault>; 2]>>,
     /// How much later than the camera each gets the video.
     lags: [TimeDelta; 2],
+    lag: Lag,
     freezes: Freezes,
 }
 
 const ORIGINS: [SocketAddr; 2] = [ORIGIN, STANDBY];
 
 impl Sequence {
-    fn new(seed: u64, freezes: Freezes) -> Self {
+    fn new(seed: u64, lag: Lag, freezes: Freezes) -> Self {
         let (mut swarm, mut rng) = (Swarm::default(), ChaCha8Rng::seed_from_u64(seed));
         swarm.has_standby = true;
-        swarm.max_delay = Some(MAX_DELAY - TimeDelta::millis(LONGEST_LAG_MS));
+        swarm.max_delay =
+            (lag == Lag::Hidden).then_some(MAX_DELAY - TimeDelta::millis(LONGEST_LAG_MS));
         let faults = Rc::new(RefCell::new([None; 2]));
         let present = faults.clone();
         swarm.meddler = Some(Box::new(move |it| {
@@ -76,7 +87,7 @@ impl Sequence {
         if rng.random() {
             lags[rng.random_range(0..2)] = TimeDelta::millis(rng.random_range(0..LONGEST_LAG_MS));
         }
-        let mut sequence = Self { swarm, rng, faults, lags, freezes };
+        let mut sequence = Self { swarm, rng, faults, lags, lag, freezes };
         (0..2).for_each(|nth| sequence.start(nth));
         sequence
     }
@@ -86,7 +97,9 @@ impl Sequence {
         self.swarm.start_origin(ORIGINS[nth], None, wall_clock);
         let (studio, lag) = (self.swarm.origin_at(ORIGINS[nth]).1, self.lags[nth]);
         studio.ladder = [6, 3][..self.rng.random_range(0..=2)].into();
-        studio.path = Some(Box::new(move |filmed| Some(filmed + lag)));
+        let mut next_lag = if self.lag == Lag::Hidden { lag } else { TimeDelta::ZERO };
+        studio.path =
+            Some(Box::new(move |filmed| Some(filmed + std::mem::replace(&mut next_lag, lag))));
     }
 
     /// Ends an origin's fault, and begins the `next`.
@@ -197,12 +210,12 @@ fn assert_nothing_repeated(swarm: &Swarm) {
 
 /// The seeds that fail, each with the reason.
 #[expect(clippy::disallowed_methods, reason = "the seeds may come from the environment")]
-fn failures(usual_seeds: &str, freezes: Freezes) -> Vec<(u64, String)> {
+fn failures(usual_seeds: &str, lag: Lag, freezes: Freezes) -> Vec<(u64, String)> {
     let seeds = std::env::var("SEQUENCES").unwrap_or(usual_seeds.into());
     let (from, to) = seeds.split_once("..").unwrap();
     let failure = |seed: u64| {
         println!("seed {seed}");
-        let panic = std::panic::catch_unwind(|| Sequence::new(seed, freezes).play()).err()?;
+        let panic = std::panic::catch_unwind(|| Sequence::new(seed, lag, freezes).play()).err()?;
         Some((seed, panic.downcast_ref::<String>().cloned().unwrap_or_default()))
     };
     (from.parse().unwrap()..to.parse().unwrap()).filter_map(failure).collect()
@@ -210,15 +223,20 @@ fn failures(usual_seeds: &str, freezes: Freezes) -> Vec<(u64, String)> {
 
 #[test]
 fn after_any_sequence_of_faults_the_picture_comes_back_and_no_frame_is_repeated() {
-    assert_eq!(failures("0..40", Freezes::None), []);
+    assert_eq!(failures("0..40", Lag::Hidden, Freezes::None), []);
+}
+
+#[test]
+fn so_it_does_at_the_default_delay_bound() {
+    assert_eq!(failures("0..40", Lag::Shown, Freezes::None), []);
 }
 
 #[test]
 fn so_it_does_if_machines_are_frozen_and_their_wall_clocks_are_put_right() {
-    assert_eq!(failures("0..20", Freezes::ShownByWallClock), []);
+    assert_eq!(failures("0..20", Lag::Hidden, Freezes::ShownByWallClock), []);
 }
 
 #[test]
 fn so_it_does_if_all_their_clocks_stand_still() {
-    assert_eq!(failures("0..20", Freezes::OfAllClocks), []);
+    assert_eq!(failures("0..20", Lag::Hidden, Freezes::OfAllClocks), []);
 }

@@ -52,3 +52,16 @@ fn a_feed_that_stays_a_few_seconds_behind_is_played_by_newcomers_too() {
         swarm.gather(2);
     }
 }
+
+/// It gets the same bytes at the same times as from an encoder that began 10 s later.
+#[test]
+#[should_panic = "known issue"]
+fn a_feed_that_is_late_from_its_first_frame_is_not_played_late() {
+    let mut swarm = Swarm::default();
+    swarm.promises.late = Some(Default::default());
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.origin().1.connect_with_lag(TimeDelta::secs(10));
+    swarm.run(TimeDelta::secs(10));
+    swarm.gather(1);
+    assert!(swarm.promises.late.unwrap().is_empty(), "known issue: it was taken for new");
+}

@@ -2,17 +2,20 @@
 //!
 //! Dates say when video reached an origin, so two origins' dates for one picture may be seconds
 //! apart. Each therefore names its keyframes by their content, and tells the other. With two encoders
-//! no name is the same, and [`FrameSizes`] is all that there is to go by.
+//! no name is the same, and [`FrameSizes`] is all that there is to go by. If that shows nothing, the
+//! worst is assumed, since a skip is better than a repeat. See journal 1021.
 
 use std::collections::VecDeque;
 
 use super::frame_sizes::FrameSizes;
-use crate::tuning::SKEW;
+use crate::tuning::{SKEW, UNKNOWN_FEED_LAG};
 use crate::wire::{Heartbeat, KeyframeReport, SizeReport};
 use crate::{Instant, TimeDelta};
 
 /// Bounds each list, whatever the interval between keyframes.
 const MOST_KEPT: usize = 512;
+/// Either encoder may be changed, so only this many of the latest keyframes show whether there are two.
+const LATEST: usize = 3;
 /// Viewers take a keyframe for the next if it is dated up to 0.4 s before the start of their last
 /// generation. Another encoder's may be anywhere up to its end, so its lag is signed as this much more.
 const OTHER_PHASE: TimeDelta = TimeDelta::millis(650);
@@ -32,12 +35,14 @@ pub(super) struct FeedLag {
     /// What the last of those was made from.
     last_report: Option<KeyframeReport>,
     pub sizes: FrameSizes,
+    /// The most that our own encoder's feed is taken to lag, if nothing shows how much it does.
+    pub bound: TimeDelta,
 }
 
 impl FeedLag {
     pub fn new(history: TimeDelta) -> Self {
         let (own, partners, last_report, sizes) = Default::default();
-        Self { history, own, partners, last_report, sizes }
+        Self { history, own, partners, last_report, sizes, bound: UNKNOWN_FEED_LAG }
     }
 
     /// Returns a name for the picture, unless it is one that recurs.
@@ -59,7 +64,7 @@ impl FeedLag {
 
     /// The same for our frames' sizes, if the other's latest keyframes are not ours. Its encoder may have changed.
     pub fn report_sizes(&mut self, stamp: impl Fn(Instant) -> u64) -> Option<SizeReport> {
-        self.shares_none_of(3).then(|| self.sizes.report(stamp))?
+        self.shares_none_of(LATEST).then(|| self.sizes.report(stamp))?
     }
 
     /// Takes in what a fresh heartbeat says of the other's feed.
@@ -96,8 +101,28 @@ impl FeedLag {
         both.filter(|&(own, partners)| own - partners <= self.history)
     }
 
+    /// The lag by either's latest keyframe, if that recurs. A loop hides whole rounds, so this is the
+    /// least that fits. No picture shows a lag of a whole round more.
+    fn in_a_loop(&self) -> Option<TimeDelta> {
+        let with_ours = self
+            .own
+            .back()
+            .into_iter()
+            .flat_map(|own| self.partners.iter().map(move |partners| (own, partners)));
+        let with_partners = self
+            .partners
+            .back()
+            .into_iter()
+            .flat_map(|partners| self.own.iter().map(move |own| (own, partners)));
+        let same =
+            with_ours.chain(with_partners).filter(|(own, partners)| own.hash == partners.hash);
+        same.map(|(own, partners)| own.came - partners.came).min_by_key(|it| it.as_micros().abs())
+    }
+
+    /// With one encoder, whichever origin is behind has lately had keyframes that the other had before.
     fn has_other_encoder(&self) -> bool {
-        self.shares_none_of(MOST_KEPT)
+        let is_partners = |it: &Keyframe| self.partners.iter().any(|other| other.hash == it.hash);
+        self.shares_none_of(LATEST) && !self.own.iter().rev().take(LATEST).any(is_partners)
     }
 
     /// Whether both have had keyframes, and we have had none of the other's `latest`.
@@ -110,15 +135,28 @@ impl FeedLag {
 
     /// Zero if we are level or ahead, or if nothing shows it.
     pub fn get(&self) -> TimeDelta {
-        let by_name = self.matches().next().map(|(own, partners)| own - partners);
-        // Frames come in chunks and are reordered, so that one is less exact.
-        let by_size = || self.sizes.lag.filter(|_| self.has_other_encoder()).map(|it| it + SKEW);
-        by_name.or_else(by_size).unwrap_or_default().max(TimeDelta::ZERO)
+        self.measured().unwrap_or_default()
+    }
+
+    /// The same, but the bound if there are two encoders and nothing shows it.
+    pub fn at_worst(&self) -> TimeDelta {
+        self.measured().or(self.has_other_encoder().then_some(self.bound)).unwrap_or_default()
+    }
+
+    fn measured(&self) -> Option<TimeDelta> {
+        let lag = if self.has_other_encoder() {
+            // Frames come in chunks and are reordered, so this is less exact.
+            self.sizes.lag.map(|it| it + SKEW)
+        } else {
+            let by_name = self.matches().next().map(|(own, partners)| own - partners);
+            by_name.or_else(|| self.in_a_loop().filter(|&it| it <= self.history))
+        };
+        lag.map(|it| it.max(TimeDelta::ZERO))
     }
 
     /// What viewers are to take off the dates of our keyframes.
     pub fn to_sign(&self) -> TimeDelta {
-        self.get() + if self.has_other_encoder() { OTHER_PHASE } else { TimeDelta::ZERO }
+        self.at_worst() + if self.has_other_encoder() { OTHER_PHASE } else { TimeDelta::ZERO }
     }
 
     /// Whether the other has lately named no keyframe at all.
@@ -126,10 +164,10 @@ impl FeedLag {
         self.partners.is_empty()
     }
 
-    /// From when on our keyframes are ones that the other had not had before `since`.
-    pub fn own_date(&self, since: Instant) -> Instant {
+    /// From when on our keyframes are ones that the other had not had before `since`, given our `lag`.
+    pub fn own_date(&self, since: Instant, lag: TimeDelta) -> Instant {
         let had = self.matches().find(|&(_, partners)| partners < since);
-        (since + self.get()).max(had.map_or(since, |(own, _)| own + SKEW))
+        (since + lag).max(had.map_or(since, |(own, _)| own + SKEW))
     }
 }
 

@@ -112,6 +112,11 @@ impl Stream {
         self.failover.iter_mut().for_each(|it| it.partner.address = address);
     }
 
+    /// Says how much later than the partner's our own encoder's feed can be.
+    pub fn set_max_feed_lag(&mut self, lag: TimeDelta) {
+        self.failover.iter_mut().for_each(|it| it.lag.bound = lag);
+    }
+
     pub fn declare_rate(&mut self, rendition: u8, rate: Option<Rate>) {
         self.signer.contract(rendition).declared = rate;
     }
@@ -319,7 +324,10 @@ impl Stream {
         if let Some((since, cause)) = failover.takeover_from(now, has_children) {
             self.signer.feed_lag = failover.lag.to_sign();
             self.signer.is_lag_unknown = failover.lag.is_unknown();
-            let since = failover.lag.own_date(since - TAKEOVER_OVERLAP);
+            // If the other has sent nothing, there is nothing to repeat.
+            let has_sent = failover.is_partner_broadcasting();
+            let lag = if has_sent { failover.lag.at_worst() } else { failover.lag.get() };
+            let since = failover.lag.own_date(since - TAKEOVER_OVERLAP, lag);
             has_taken_over = self.signer.take_over(now, since, failover.highest);
             if has_taken_over {
                 failover.take_over(now, cause);

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use crate::tuning::{HANDOVER, SKEW};
+use crate::tuning::{HANDOVER, SKEW, UNKNOWN_FEED_LAG};
 use crate::viewer::event::{Event, SkipReason};
 use crate::{Epoch, Generation, GenerationId, Instant, Manifest, TimeDelta};
 
@@ -17,9 +17,6 @@ const CLEAR: TimeDelta = TimeDelta::millis(450);
 /// A keyframe is remembered by name for this long. In a looped video it comes again by right, and
 /// an origin leaves out only the names that recur within half a minute.
 const NAME_MEMORY: TimeDelta = TimeDelta::secs(20);
-
-/// An origin that could not measure how far its feed lags is taken to lag by up to this much.
-const UNKNOWN_LAG: TimeDelta = TimeDelta::secs(8);
 
 /// A point in the broadcast that is the same in every rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,8 +39,6 @@ struct LastPlay {
     position: Position,
     at: Instant,
     delay: TimeDelta,
-    /// The date since which it has played with no gap, and so knows the keyframes by name.
-    named_since: Instant,
 }
 
 /// A switch that has yet to reach its keyframe.
@@ -105,14 +100,14 @@ impl Splicer {
         generation.manifest().keyframe && follows && !is_repeat && now + HANDOVER <= *deadline
     }
 
-    /// Whether a keyframe of another run has been played, or may be older than all that we know by name.
+    /// Whether a keyframe of another run has been played, or may be older than what has.
     fn may_go_back(&self, now: Instant, manifest: &Manifest, delay: TimeDelta) -> bool {
         let run = manifest.id.epoch.run();
         let Some(last) = self.last.filter(|last| last.position.0 != run) else { return false };
         let is_it = |&(id, at): &_| manifest.picture_id() == Some(id) && now - at < NAME_MEMORY;
         let may_be_older = manifest.is_lag_unknown()
             && last.position.0.is_standby() != run.is_standby()
-            && now - delay - UNKNOWN_LAG < last.named_since;
+            && now - delay - UNKNOWN_FEED_LAG < last.at - last.delay;
         may_be_older || self.names.iter().any(is_it)
     }
 
@@ -226,11 +221,8 @@ impl Splicer {
                     self.names.retain(|&(_, at)| now - at < NAME_MEMORY);
                     self.names.extend(generation.manifest().picture_id().map(|id| (id, now)));
                 }
-                let (delay, date) = (*delay, now - *delay);
-                let unbroken = self.last.filter(|last| date - (last.at - last.delay) < CLEAR);
-                let named_since = unbroken.map_or(date, |last| last.named_since);
                 self.last =
-                    Some(LastPlay { expected: id.next(), position, at: now, delay, named_since });
+                    Some(LastPlay { expected: id.next(), position, at: now, delay: *delay });
             }
             _ => {}
         }
