@@ -37,14 +37,17 @@ def show(name, down_s, *source):
         has_ended, took = s.origin.wait(60) == 0, time.time() - s.began
         got = numbers(s.stop().output)
         steps = [after - before for before, after in zip(got, got[1:], strict=False)]
+        # A ladder's ffmpeg that starts between two pictures shows the first for two frames.
+        held = steps.index(max(steps)) + 1 if "--ladder" in source else None
         faults = {
-            "pictures were repeated": min(steps) < 1,
+            "pictures were repeated": any(step < (0 if nth == held else 1) for nth, step in enumerate(steps)),
             "more was skipped than a start and a keyframe take": max(steps) > 25 * (down_s + 8),
             "it did not play to the end": not has_ended or (down_s < 10 and got[-1] < 25 * SECONDS - 5),
             "the next start would not begin afresh": os.path.exists(f"{s.data}/schedule"),
         }
         faults = [what for what, is_so in faults.items() if is_so]
-        print(f"{name}: {len(got)} pictures, in steps of {min(steps)} to {max(steps)}; ended at {took:.0f} s; {faults}")
+        jumps = [(got[nth], got[nth + 1]) for nth, step in enumerate(steps) if step != 1]
+        print(f"{name}: {len(got)} pictures, with jumps {jumps}; ended at {took:.0f} s; faults {faults}")
         return faults
 
     return run
