@@ -231,6 +231,12 @@ fn so_it_does_at_the_default_delay_bound() {
     assert_eq!(failures("0..40", Lag::Shown, Freezes::None), []);
 }
 
+/// See journal 1023.
+#[test]
+fn so_it_does_for_a_newcomer_who_waits_for_a_rendition_that_only_the_lost_origin_had() {
+    assert_eq!(failures("20335..20336", Lag::Hidden, Freezes::None), []);
+}
+
 #[test]
 fn so_it_does_if_machines_are_frozen_and_their_wall_clocks_are_put_right() {
     assert_eq!(failures("0..20", Lag::Hidden, Freezes::ShownByWallClock), []);
