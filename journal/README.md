@@ -568,10 +568,46 @@ their figures are of their day, and a later entry may replace an earlier one's d
 
 <!-- Made by `make lists`. -->
 
+- [1000. Floors for marks](1000-floors-for-marks.md)
+- [1001. Paired runs against a release, and quick cases](1001-paired-runs.md)
 - [1002. A short manual, and lists made from files](1002-a-short-manual.md)
 - [1003. The verdicts on releases 0.3 and 0.4](1003-verdicts-on-0.3-and-0.4.md)
 - [1004. Simulated results of releases 0.1 and 0.2](1004-simulated-results-of-0.1-and-0.2.md)
 - [1005. Real results of releases 0.1 and 0.2](1005-real-results-of-0.1-and-0.2.md)
 - [1006. Simulated results of releases 0.3 and 0.4](1006-simulated-results-of-0.3-and-0.4.md)
+- [1010. Saving the input as it came](1010-saving-the-input.md)
+- [1011. A disk that fills](1011-a-disk-that-fills.md)
+- [1012. Joining two origins' folders](1012-joining-two-folders.md)
+- [1020. Dating by timestamps](1020-dating-by-timestamps.md)
+- [1021. An unknown lag is skipped](1021-an-unknown-lag-is-skipped.md)
+- [1022. Resuming a file](1022-resuming-a-file.md)
+- [1023. A waiting viewer follows a takeover](1023-a-waiting-viewer-follows-a-takeover.md)
+- [1030. Television feeds](1030-television-feeds.md)
+- [1031. Sound that drifts from the picture](1031-sound-that-drifts.md)
+- [1032. Closing a jump for each track](1032-closing-jumps-for-each-track.md)
+- [1033. Pushing slides through a ladder](1033-pushing-slides-through-a-ladder.md)
+- [1034. SRT input on a busy machine](1034-srt-on-a-busy-machine.md)
+- [1040. RTMPS is the way in](1040-rtmps.md)
+- [1041. An HLS name always has its host](1041-a-name-has-its-host.md)
+- [1042. No picture-in-picture without a twin](1042-no-window-without-a-twin.md)
+- [1043. The origin sets the kernel's limit itself](1043-the-origin-sets-the-kernels-limit.md)
+- [1044. A starved origin says so](1044-a-starved-origin-says-so.md)
+- [1045. Moving a CAVLC slice without damage](1045-moving-a-cavlc-slice.md)
+- [1046. Apps fetch a paid stream over TLS on any port](1046-paid-objects-over-tls.md)
+- [1047. Walking every kind of CAVLC slice](1047-walking-every-kind-of-cavlc-slice.md)
+- [1048. Origins that lack a trusted certificate, or a privilege](1048-origins-that-lack-a-certificate-or-a-privilege.md)
+- [1049. Mirrors by wildcard](1049-mirrors-by-wildcard.md)
+- [1050. Each of the origin's HLS segments begins at a keyframe](1050-segments-that-stand-alone.md)
+- [1051. Figures and messages that were false](1051-false-reports.md)
+- [1052. Browser tests say who feeds whom, and when they were starved](1052-browser-tests-and-a-busy-machine.md)
+- [1060. The origin in parts](1060-the-origin-in-parts.md)
+- [1061. Any CDN as the edge](1061-any-cdn-as-the-edge.md)
+- [1062. No skip after a silent edge](1062-no-skip-after-a-silent-edge.md)
+- [1070. Measuring a storm on real servers](1070-measuring-a-storm.md)
+- [1071. Why the origin's benchmark showed 0.4% of the cap](1071-the-origins-benchmark.md)
+- [1080. Callers back off](1080-callers-back-off.md)
+- [1081. Admitting callers](1081-admitting-callers.md)
+- [1082. Visits and the cap](1082-visits-and-the-cap.md)
+- [1083. Video never waits for newcomers](1083-video-never-waits-for-newcomers.md)
 
 <!-- End of the list. -->

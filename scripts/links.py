@@ -21,7 +21,8 @@ def anchors(page):
 
 
 def broken(file):
-    if file.suffix == ".md":
+    # The links of a change start from the root, and are checked in the changelog.
+    if file.suffix == ".md" and ROOT / "changes" not in file.parents:
         for path, anchor in LINK.findall(prose(file)):
             target = file.parent / path if path else file
             if not target.exists() or (anchor and target.suffix == ".md" and anchor not in anchors(target)):
