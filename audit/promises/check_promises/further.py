@@ -71,9 +71,9 @@ def deaf_log(binary, seed):
     back = s.now()
     s.until(70)
     r = capped(s.finish(), 12000, a)
-    verified = command(s, a, "verify", f"{WORK}/a")
+    verified, warned = command(s, a, "verify", f"{WORK}/a"), told(r.servers[0], "NOT being recorded", full)
     return r, [*decoded(r, r.lives, 0, full - 2, promise="P79", who="viewers, while the origin's standard error was full,")[:1],
-               ("P40", bool(told(r.servers[0], "(?i)no space|disk", full)), f"on a full disk the origin exited with {had_exited}, and said: {r.servers[0].said[-1][1][:120]}"),
+               ("P40 P137", had_exited is None and bool(warned), f"on a full disk the origin {'went on' if had_exited is None else 'exited'}, and said {len(warned)} times that it was not recording"),
                resumed_within("P37 P40", r, r.lives, full, back, 5, "after a restart with room on the disk"),
                ("P69 P72", verified[0] == 0, f"verify then exited with {verified[0]}: {verified[1][-150:]!r}")]
 
