@@ -198,7 +198,11 @@ pub fn start(
     ingest.save_through(tap);
     ingest.set_repackage(args.repackage);
     let schedule = data.join(SCHEDULE_FILE);
-    ingest.keep_schedule(&schedule).map_err(|error| {
+    let files = Vec::from_iter(args.input.iter().filter_map(|source| match source {
+        Source::Path(path) => path.metadata().ok(),
+        _ => None,
+    }));
+    ingest.keep_schedule(&schedule, &files).map_err(|error| {
         anyhow!("cannot use {}: {error}; delete it to play from the beginning", schedule.display())
     })?;
     ingest.set_max_delay(max_delay, !args.keep_late_encoder);

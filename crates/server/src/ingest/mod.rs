@@ -176,9 +176,10 @@ impl IngestBuilder {
     }
 
     /// Keeps at `path` when each file went on air, and resumes one that did in an earlier run.
-    /// Call it before opening any input.
-    pub fn keep_schedule(&mut self, path: &Path) -> io::Result<()> {
+    /// Call it with all the `files`, before opening any input.
+    pub fn keep_schedule(&mut self, path: &Path, files: &[Metadata]) -> io::Result<()> {
         self.ingest.schedule = Schedule::open(path)?;
+        self.ingest.schedule.keep_in_step(files);
         Ok(())
     }
 

@@ -36,13 +36,22 @@ impl Schedule {
         Ok(Self { path: Some(path.into()), earlier, files: BTreeMap::new() })
     }
 
+    /// Renditions must show the same moment, so a new one among these `files` joins those that resume.
+    pub fn keep_in_step(&mut self, files: &[Metadata]) {
+        if let Some(&began) = files.iter().find_map(|it| self.earlier.get(&identity(it))) {
+            for file in files {
+                self.earlier.entry(identity(file)).or_insert(began);
+            }
+        }
+    }
+
     pub fn path(&self) -> Option<&Path> {
         self.path.as_deref()
     }
 
     /// Notes that `input` is this `file`. Returns how far in its schedule has got.
     pub fn add(&mut self, input: usize, file: &Metadata) -> TimeDelta {
-        let identity = format!("{} {}.{:09}", file.len(), file.mtime(), file.mtime_nsec());
+        let identity = identity(file);
         let began = self.earlier.get(&identity).copied();
         self.files.insert(input, (identity, began));
         let since_ms = began.map_or(0, |it| (clock::wall().as_millis() as u64).saturating_sub(it));
@@ -74,9 +83,31 @@ impl Schedule {
     }
 }
 
+fn identity(file: &Metadata) -> String {
+    format!("{} {}.{:09}", file.len(), file.mtime(), file.mtime_nsec())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_rendition_that_is_added_at_a_restart_begins_where_the_others_are() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = ["added", "old"].map(|name| {
+            fs::write(folder.path().join(name), name).unwrap();
+            folder.path().join(name).metadata().unwrap()
+        });
+        let open = || Schedule::open(&folder.path().join("schedule")).unwrap();
+        let mut first = open();
+        first.add(0, &files[1]);
+        first.on_air(0, clock::now() - TimeDelta::secs(7_201)).unwrap();
+        for (count, hours) in [(2, 2), (1, 0)] {
+            let mut next = open();
+            next.keep_in_step(&files[..count]);
+            assert_eq!(next.add(0, &files[0]).as_millis() / 3_600_000, hours);
+        }
+    }
 
     #[test]
     fn a_file_is_resumed_only_if_it_has_been_on_air_is_unchanged_and_has_not_ended() {
