@@ -3,7 +3,7 @@
 
 This is syn_pulses_with_no_kernel_limit.py, but the origin has no capabilities.
 
-    python3 syn_pulses_at_an_origin_run_as_root.py target/release/swarmcast
+    python3 syn_pulses_at_an_unprivileged_origin.py target/release/swarmcast
 """
 
 import os
