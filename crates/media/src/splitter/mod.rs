@@ -68,6 +68,8 @@ pub struct Piece {
     pub shape: Option<PictureShape>,
     /// When each frame of the leading track that begins in it is to be shown.
     pub frames: Vec<MediaTime>,
+    /// When each of those is decoded. These are never reordered.
+    pub decode_times: Vec<MediaTime>,
     /// For each of those, how many of its bytes a decoder needs for all that comes before that frame.
     pub cuts: Vec<usize>,
     /// The sound tracks of which a frame begins in it, by numbers of no other meaning. Those of
@@ -261,6 +263,7 @@ impl Splitter {
             self.has_sound_gone_back |= last.ticks_after(due) > MAX_SOUND_OVERLAP_TICKS;
         }
         let sounds = sounds.into_iter().map(|(track, _)| track).collect();
+        let decode_times = times.iter().map(|&(dts, _)| MediaTime(dts)).collect();
         let frames = times.into_iter().map(|(_, pts)| MediaTime(pts)).collect();
         let lacks_picture = matches!(&self.state, State::Flv(flv) if flv.last_picture.is_none());
         Piece {
@@ -269,6 +272,7 @@ impl Splitter {
             start,
             shape,
             frames,
+            decode_times,
             cuts,
             sounds,
             heard: heard.map(MediaTime),

@@ -67,6 +67,7 @@ mod tests {
                 start: None,
                 shape: None,
                 frames: vec![MediaTime::from_ticks(9_000 * tenth)],
+                decode_times: Vec::new(),
                 cuts: vec![0],
                 sounds: Vec::from_iter(tenths.contains(&tenth).then_some(7)),
                 heard: None,

@@ -82,6 +82,7 @@ mod tests {
             bytes: vec![0; 10 * numbers.len()],
             start: numbers.starts_with(&[0]).then(Vec::new),
             frames: numbers.iter().map(|it| MediaTime::from_ticks(3_600 * it)).collect(),
+            decode_times: Vec::new(),
             cuts: (0..numbers.len()).map(|nth| 10 * nth).collect(),
             shape: None,
             sounds: Vec::new(),

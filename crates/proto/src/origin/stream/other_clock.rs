@@ -25,6 +25,8 @@ const LONGEST_STRIDE: TimeDelta = TimeDelta::millis(200);
 const SETTLING: TimeDelta = TimeDelta::secs(2);
 /// An encoder may begin with what it made while it connected.
 const WARM_UP: TimeDelta = TimeDelta::secs(5);
+/// A clock that has gained from its start for this long runs fast, until it has kept level for as long.
+const HABIT: TimeDelta = TimeDelta::secs(15);
 
 /// A clock elsewhere whose readings we get often, such as an encoder's timestamps or the other
 /// origin's heartbeats. It dates each reading, and shows when our own clock may have stood still.
@@ -41,6 +43,8 @@ struct Readings {
     /// What the readings have lately gained on the best before them, and since when.
     gain: TimeDelta,
     gaining_since: Instant,
+    /// How much longer it must keep level before a gain is news. A stall does not cure a fast clock.
+    habit: TimeDelta,
 }
 
 impl OtherClock {
@@ -53,6 +57,7 @@ impl OtherClock {
             made: now - lag,
             gain: TimeDelta::ZERO,
             gaining_since: now,
+            habit: TimeDelta::ZERO,
         }))
     }
 
@@ -85,6 +90,11 @@ impl OtherClock {
     pub fn backlog_date(&self) -> Option<Instant> {
         self.0.as_ref().filter(|it| it.is_backlog()).map(|it| it.gaining_since)
     }
+
+    /// Whether the readings of a backlog are still coming.
+    pub fn is_racing(&self, now: Instant) -> bool {
+        self.0.as_ref().is_some_and(|it| it.gain >= BACKLOG_GAIN && now - it.came < SETTLING)
+    }
 }
 
 impl Readings {
@@ -100,15 +110,21 @@ impl Readings {
         let has_settled = left <= TimeDelta::ZERO || (left..=self.gain).contains(&BACKLOG_GAIN);
         if has_settled {
             self.gaining_since = now;
+            self.habit = (self.habit - elapsed.min(SETTLING)).max(TimeDelta::ZERO);
         }
         let gain = if has_settled { TimeDelta::ZERO } else { left } + early_by.min(LONGEST_STRIDE);
         let most = BACKLOG_GAIN + SETTLING.scaled(FAST_CLOCK);
         self.gain = if (self.gain..=gain).contains(&BACKLOG_GAIN) { most } else { gain.min(most) };
+        if self.gain >= BACKLOG_GAIN && !self.is_backlog() && now - self.gaining_since >= HABIT {
+            self.habit = HABIT;
+        }
         early_by >= LEAP || (self.is_backlog() && !was_backlog)
     }
 
     fn is_backlog(&self) -> bool {
-        self.gain >= BACKLOG_GAIN && self.gaining_since - self.first_came >= WARM_UP
+        let is_news =
+            self.habit == TimeDelta::ZERO && self.gaining_since - self.first_came >= WARM_UP;
+        self.gain >= BACKLOG_GAIN && is_news
     }
 }
 

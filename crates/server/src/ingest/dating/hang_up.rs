@@ -20,6 +20,9 @@ pub struct HangUp {
     too_old: TimeDelta,
     /// While nothing is playable: its lag as this period began, and its worst since.
     watched: Option<[Sample; 2]>,
+    last_read: Instant,
+    /// When this period is judged, if it ran out while the link was silent.
+    put_off_until: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -35,13 +38,19 @@ pub fn too_old(max_delay: TimeDelta) -> TimeDelta {
 
 impl HangUp {
     pub fn new(max_delay: TimeDelta) -> Self {
-        Self { too_old: too_old(max_delay), watched: None }
+        Self {
+            too_old: too_old(max_delay),
+            watched: None,
+            last_read: Instant::LONG_AGO,
+            put_off_until: None,
+        }
     }
 
     /// Takes in the `lag` of input that is read `now`, and `came` no earlier than that.
     pub fn is_due(&mut self, now: Instant, came: Instant, lag: TimeDelta) -> bool {
+        let was_silent = std::mem::replace(&mut self.last_read, now) < now - SHORTEST_SPAN;
         if lag < self.too_old || now - came > OWN_STALL {
-            self.watched = None;
+            (self.watched, self.put_off_until) = (None, None);
             return false;
         }
         let sample = Sample { taken: now, lag };
@@ -49,13 +58,18 @@ impl HangUp {
         if lag > worst.lag {
             *worst = sample;
         }
-        if now - first.taken < PATIENCE {
+        // A link that has just come back has yet to show its pace.
+        let due = first.taken + PATIENCE;
+        if was_silent && now + SHORTEST_SPAN > due {
+            self.put_off_until.get_or_insert(now + SHORTEST_SPAN);
+        }
+        if now < self.put_off_until.unwrap_or(due) {
             return false;
         }
         // A link that has recovered within the period is judged by its pace since then.
         let span = (now - worst.taken).max(SHORTEST_SPAN);
         let gain = (worst.lag - lag).scaled(CATCH_UP_TIME.as_secs_f64() / span.as_secs_f64());
-        self.watched = Some([sample; 2]);
+        (self.watched, self.put_off_until) = (Some([sample; 2]), None);
         lag - gain >= self.too_old
     }
 }
@@ -101,5 +115,19 @@ mod tests {
     #[test]
     fn one_that_we_are_too_slow_to_read_is_kept() {
         assert_eq!(hung_up(2_000, |ms| ms), None);
+    }
+
+    #[test]
+    fn one_whose_link_comes_back_from_silence_is_given_time_to_show_its_pace() {
+        let is_hung_up = |speed: i64, step_ms: usize| {
+            let mut hang_up = HangUp::new(TimeDelta::secs(8));
+            let after = (0..20_000).step_by(step_ms).map(|it| (it, it.max(20_000 + it / speed)));
+            [(0, 7_000)].into_iter().chain(after).any(|(made, came)| {
+                let now = Instant::ZERO + TimeDelta::millis(came);
+                hang_up.is_due(now, now, TimeDelta::millis(came - made))
+            })
+        };
+        assert!(!is_hung_up(2, 40) && !is_hung_up(20, 40));
+        assert!(is_hung_up(1, 40) && is_hung_up(1, 4_000));
     }
 }

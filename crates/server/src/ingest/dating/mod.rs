@@ -105,7 +105,7 @@ pub fn follow(
             if std::mem::take(&mut dater.has_leapt) {
                 operator.note_leap();
             }
-            operator.warn_of_lag(dater.lag);
+            operator.warn_of_lag(dater.dates.lag().unwrap_or_default());
             if hang_up.as_mut().is_some_and(|it| it.is_due(now, came, dater.lag)) {
                 operator.notify(format!(
                     "Hung up on the encoder, which was {:.0} s behind and not catching up, so that it \
@@ -161,7 +161,7 @@ impl Dater {
         if let Some((first, (date, lag))) = pieces.first().zip(heard)
             && pieces.iter().all(|it| it.frames.is_empty())
         {
-            self.note(first.came, date, lag);
+            self.note(now, first.came, date, lag);
         }
         came
     }
@@ -176,10 +176,8 @@ impl Dater {
     }
 
     fn on_pictures(&mut self, now: Instant, piece: &Piece) {
-        for (nth, &time) in piece.frames.iter().enumerate() {
-            // Reordered frames also go back, but are no discontinuity.
-            let has_restarted =
-                |it: &mut Track| piece.is_discontinuity && time.ticks_after(it.latest) < 0;
+        for (nth, &time) in piece.decode_times.iter().enumerate() {
+            let has_restarted = |it: &mut Track| time.ticks_after(it.latest) < 0;
             if self.picture.take_if(has_restarted).is_some() && !self.keeps_lag {
                 (self.lag, self.sounds) = Default::default();
             }
@@ -188,7 +186,7 @@ impl Dater {
             self.has_leapt |= track.advance(now, time) == Some(true) && is_moving;
             let (date, lag) = (track.clock.date(), track.clock.lag());
             if nth == 0 {
-                self.note(piece.came, date, lag);
+                self.note(now, piece.came, date, lag);
             }
         }
     }
@@ -203,13 +201,17 @@ impl Dater {
         track.advance(now, time).map(|_| (track.clock.date(), track.clock.lag()))
     }
 
-    fn note(&mut self, came: Instant, date: Instant, lag: TimeDelta) {
+    fn note(&mut self, now: Instant, came: Instant, date: Instant, lag: TimeDelta) {
         if date >= self.latest {
             (self.latest, self.lag) = (date, lag);
         }
         let backlog = self.picture.as_ref().and_then(|it| it.clock.backlog_date());
+        // A picture that has gone still cannot show that its backlog is over.
+        let mut tracks = self.picture.iter().chain(self.sounds.values());
+        let backlog = backlog.filter(|_| tracks.any(|it| it.clock.is_racing(now)));
         self.dates.note(Entry { came, date: self.latest.min(backlog.unwrap_or(Instant::NEVER)) });
-        self.dates.0.lock().lag = Some(self.lag);
+        // Viewers skip a long backlog too, and the operator must hear of that.
+        self.dates.0.lock().lag = Some(backlog.map_or(self.lag, |it| self.lag.max(came - it)));
     }
 }
 

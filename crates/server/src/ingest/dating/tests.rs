@@ -119,3 +119,94 @@ fn neither_cues_nor_dates_pile_up() {
     assert!(dater.splitter.as_mut().unwrap().take_events().is_empty());
     assert!(dater.dates.0.lock().by_timestamps.0.len() < 40);
 }
+
+fn reordered(decoded_ms: i64, shown_ms: i64) -> Vec<u8> {
+    pes(VIDEO_PID, false, Some((shown_ms as u64 * 90, decoded_ms as u64 * 90)), &[])
+}
+
+#[test]
+fn slides_that_are_reordered_are_new_when_they_come() {
+    let mut dater = dater();
+    age(&mut dater, 0, &picture(0));
+    for (nth, shown) in (1..).zip([6, 4, 3, 5, 7, 8, 9, 10]) {
+        assert_eq!(age(&mut dater, nth * 3_000, &reordered(nth * 3_000, shown * 3_000)), 0);
+    }
+}
+
+#[test]
+fn one_stray_timestamp_does_not_make_a_healthy_feed_old() {
+    for (decoded_ms, shown_ms) in [(9_000, 3_600_000), (3_600_000, 3_600_000), (0, 0)] {
+        let mut dater = dater();
+        for ms in (0..30_000).step_by(40) {
+            let bytes = if ms == 9_000 { reordered(decoded_ms, shown_ms) } else { picture(ms) };
+            assert_eq!(age(&mut dater, ms, &bytes), 0, "at {ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_lag_outlasts_timestamps_that_wrap() {
+    let (mut dater, wrap) = (Dater::new(Dates::default(), false), 1 << 33);
+    let first_ms = wrap / 90 - 2_000;
+    age(&mut dater, 0, &picture(first_ms));
+    for ms in (40..4_000).step_by(40) {
+        let ticks = ((first_ms + ms) * 90 % wrap) as u64;
+        let bytes = pes(VIDEO_PID, false, Some((ticks, ticks)), &[]);
+        assert!(is_12_s(age(&mut dater, ms + 12_000, &bytes)));
+    }
+}
+
+#[test]
+fn sound_is_new_again_after_a_burst_that_ends_in_a_still_picture() {
+    let mut dater = dater();
+    (0..10_000).step_by(40).for_each(|ms| _ = age(&mut dater, ms.min(9_000), &picture(ms)));
+    for ms in (9_020..30_000).step_by(20) {
+        let age = age(&mut dater, ms, &frame(SOUND_PID, ms + 1_000));
+        assert!(ms < 11_100 || age == 0, "{age} ms old at {ms} ms");
+    }
+}
+
+#[test]
+fn but_not_while_it_races_too() {
+    let mut dater = dater();
+    (0..10_000).step_by(40).for_each(|ms| _ = age(&mut dater, ms.min(9_000), &picture(ms)));
+    for ms in (20..20_000).step_by(20) {
+        assert!(age(&mut dater, 9_000 + ms, &frame(SOUND_PID, 10_000 + 2 * ms)) >= ms - 1);
+    }
+}
+
+#[test]
+fn a_feed_that_is_skipped_for_racing_shows_a_lag() {
+    let mut dater = dater();
+    for ms in (0..40_000).step_by(40) {
+        let age = age(&mut dater, ms.min(4_500 + ms / 2), &picture(ms));
+        assert!(dater.dates.lag().unwrap().as_millis() >= age);
+    }
+    assert_eq!(dater.lag, TimeDelta::ZERO, "it is catching up, and must not be hung up on");
+}
+
+/// ffmpeg stamps a camera's raw 30 frames a second as 25, unless it is told otherwise.
+#[test]
+fn a_feed_that_has_always_run_fast_is_still_played_after_a_stall() {
+    for (percent, stall_ms) in [(104, 2_500), (120, 2_500), (120, 60_000)] {
+        let mut dater = dater();
+        for stamp in (0..240_000).step_by(40) {
+            let made = stamp * 100 / percent;
+            let came = if made < 60_000 { made } else { made.max(60_000 + stall_ms) };
+            let age = age(&mut dater, came, &picture(stamp));
+            assert!(age <= came - made + 2, "{percent}%: {age} ms old at {came} ms");
+        }
+    }
+}
+
+#[test]
+fn what_came_in_a_race_is_dated_from_its_start_though_another_has_begun_since() {
+    let (mut dater, mut stamp) = (dater(), 0);
+    for ms in (0..25_000).step_by(40) {
+        stamp +=
+            if (9_000..11_000).contains(&ms) || (17_000..19_000).contains(&ms) { 160 } else { 40 };
+        age(&mut dater, ms, &picture(stamp));
+    }
+    let dates = [8_000, 10_800, 15_000, 18_800, 24_000].map(|ms| dater.dates.of(at(ms)));
+    assert_eq!(dates, [8_000, 9_000, 15_000, 17_000, 24_000].map(at));
+}
