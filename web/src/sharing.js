@@ -15,6 +15,19 @@ function withStorage(use) {
   }
 }
 
+/** A choice that could not be stored. It must still hold for a player that restarts, or is added. */
+let unsaved;
+
+function saveChoice(value) {
+  unsaved = value;
+  withStorage((storage) => {
+    storage.setItem(STORAGE_KEY, value);
+    unsaved = undefined;
+  });
+}
+
+const loadChoice = () => unsaved ?? withStorage((storage) => storage.getItem(STORAGE_KEY));
+
 /** Keeps a `<select>`, whose values are "auto" or kbit/s, and calls `changed` when the limit does. */
 export class Sharing {
   #select;
@@ -25,7 +38,7 @@ export class Sharing {
     this.#select = select;
     const chosen = () => {
       this.spared = false;
-      withStorage((storage) => storage.setItem(STORAGE_KEY, select.value));
+      saveChoice(select.value);
       choices.dispatchEvent(new CustomEvent("choice", { detail: select.value }));
     };
     const follow = (value) => {
@@ -33,9 +46,14 @@ export class Sharing {
       select.value = value;
       changed();
     };
-    const followStorage = () => follow(withStorage((it) => it.getItem(STORAGE_KEY)));
+    const followStorage = () => follow(loadChoice());
     choices.addEventListener("choice", ({ detail }) => follow(detail), { signal });
-    addEventListener("storage", ({ key }) => key === STORAGE_KEY && followStorage(), { signal });
+    const stored = ({ key, newValue }) => {
+      if (key !== STORAGE_KEY || newValue === null) return;
+      unsaved = undefined;
+      followStorage();
+    };
+    addEventListener("storage", stored, { signal });
     // A page that the browser kept for its Back button has heard nothing meanwhile.
     addEventListener("pageshow", ({ persisted }) => persisted && followStorage(), { signal });
     let wasMetered = isMetered();
@@ -52,7 +70,7 @@ export class Sharing {
 
   #reset() {
     this.spared = isMetered();
-    this.#select.value = this.spared ? "0" : withStorage((it) => it.getItem(STORAGE_KEY));
+    this.#select.value = this.spared ? "0" : loadChoice();
     this.#select.value ||= "auto";
   }
 
