@@ -120,3 +120,16 @@ test("a newcomer gets the site's HLS while the origin has no input, until it has
   await until(page, ({ state }) => state === "live");
   assert(!(await showsFallback(page)));
 });
+
+test("a newcomer with no ticket gets no fallback, though the origin has no input", async (t) => {
+  const stage = new Stage(t);
+  const origin = await Origin.start(await stage.host(), undefined, ["--require-tickets"]);
+  const [, ticket] = /ticket=(\S+)/.exec(origin.run("ticket"));
+  const hlsJs = 'hls-js="hls.min.js"';
+  const pages = { unpaid: hlsJs, paid: `${hlsJs} ticket="${ticket}"` };
+  const [site, profile] = [await siteWithHls(stage, origin.link, pages), await stage.profile()];
+  const unpaid = await open(profile, `${site}/unpaid.html`);
+  await expectFallback(await open(profile, `${site}/paid.html`));
+  assert.equal((await read(unpaid)).state, "ticket-missing");
+  assert(!(await showsFallback(unpaid)));
+});

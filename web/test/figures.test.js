@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { PassThrough } from "node:stream";
 import { test } from "node:test";
 import { Origin } from "./rig/broadcast.js";
-import { open, until } from "./rig/browser.js";
+import { open, read, until } from "./rig/browser.js";
 import { loadClip, playClip } from "./rig/clip.js";
 import { download, eventually } from "./rig/polling.js";
 import { Stage, expectMotion, expectState } from "./rig/stage.js";
@@ -45,6 +45,19 @@ test("viewers who reload, go elsewhere or close the tab are no failed starts", a
   await until(glance, ({ sightings }) => sightings?.length > 0);
   await glance.close();
   assert.equal((await reading(origin, (it) => it.sampled_viewers === 0)).failed_start_ratio, 0);
+});
+
+test("a viewer who waits in vain and then leaves is a failed start", async (t) => {
+  const stage = new Stage(t);
+  const [origin, profile] = [await stage.origin(), await stage.profile({ blocks_udp: true })];
+  await profile.route("**/edge/**", (request) => request.abort());
+  const page = await open(profile, `${await stage.site()}/#${origin.link}`);
+  await reading(origin, (it) => it.sampled_viewers === 1);
+  await page.waitForTimeout(10_000);
+  assert.deepEqual((await read(page)).sightings, []);
+  await page.close();
+  const left = await reading(origin, (it) => it.sampled_viewers === 0);
+  assert.deepEqual([left.sampled_starts, left.failed_start_ratio], [1, 1]);
 });
 
 test("a pause and a stopped encoder are shown as what they are", async (t) => {

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { BareTab } from "./rig/bare.js";
 import { scratchFolder, start } from "./rig/broadcast.js";
 import { open, read, until } from "./rig/browser.js";
-import { Stage, expectMotion, giverAmong } from "./rig/stage.js";
+import { Stage, expectMotion, expectToCarry, giverAmong } from "./rig/stage.js";
 
 const MEGABYTE = 1e6;
 
@@ -50,7 +50,7 @@ test("a tab that may not play sound plays without, and goes on forwarding by RTP
   await giver.hide();
   const taker = await stage.visit(takerUrl);
   await expectForwarding(giver);
-  await expectMotion(taker);
+  await expectToCarry(giver, taker);
   assert((await host.traffic()).kinds["video rtp"][1] > 0.8 * MEGABYTE);
 });
 

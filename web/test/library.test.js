@@ -7,7 +7,7 @@ import { Origin, scratchFolder } from "./rig/broadcast.js";
 import { launch, newProfile, open, read, until } from "./rig/browser.js";
 import { ageOf, clipPath } from "./rig/clip.js";
 import { here } from "./rig/network.js";
-import { Stage, expectMotion } from "./rig/stage.js";
+import { Stage, expectMotion, expectToCarry } from "./rig/stage.js";
 
 /** A site whose page imports the ES module as it is, and has it play `link` as `player`. */
 function siteFor(stage, link, attributes = "autoplay") {
@@ -117,7 +117,7 @@ test("with no WebAssembly SIMD it plays and forwards, until its upload is limite
   await expectMotion(page);
   const simd = [...readFileSync(here("../../dist/swarmcast.wasm"))];
   assert(!(await page.evaluate((it) => WebAssembly.validate(new Uint8Array(it)), simd)));
-  await expectMotion(await stage.visit(`${await stage.site()}/?peers=take#${origin.link}`));
+  await expectToCarry(page, await stage.visit(`${await stage.site()}/?peers=take#${origin.link}`));
   await until(page, ({ uploadRate }) => uploadRate > 500_000);
   await page.evaluate(() => (player.maxUpload = 0));
   await until(page, ({ uploadRate }) => uploadRate === 0);

@@ -5,17 +5,27 @@ import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { here } from "./rig/network.js";
 
-test("a test that the machine stopped for two seconds fails, and says why", () => {
+/** Runs a test whose own thread waits for this shell `command`. */
+function runTestOf(command) {
   const script = `
     import { execSync } from "node:child_process";
     import { test } from "node:test";
     import { Processes } from ${JSON.stringify(here("network.js"))};
     test("it asserts nothing", (t) => {
       new Processes().closeAfter(t);
-      execSync("sleep 2; kill -STOP $PPID; sleep 2; kill -CONT $PPID; sleep 1");
+      execSync(${JSON.stringify(command)});
     });`;
   const options = { encoding: "utf8", env: { ...process.env, NODE_TEST_CONTEXT: undefined } };
-  const run = spawnSync(process.execPath, ["--input-type=module", "-e", script], options);
+  return spawnSync(process.execPath, ["--input-type=module", "-e", script], options);
+}
+
+test("a test that the machine stopped for two seconds fails, and says why", () => {
+  const run = runTestOf("sleep 2; kill -STOP $PPID; sleep 2; kill -CONT $PPID; sleep 1");
   assert.equal(run.status, 1);
   assert.match(run.stderr, /STARVED.*up to \d{4,} ms late/);
+});
+
+test("a test that only waits for a program of its own is not starved", () => {
+  const run = runTestOf("sleep 3");
+  assert.equal(run.status, 0, run.stderr);
 });

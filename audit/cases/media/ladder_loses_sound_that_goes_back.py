@@ -28,8 +28,9 @@ def show(name, jumps):
         s = Show(name, "udp", "--ladder", "300kbit", watch=None)
         s.send_udp(packets)
         got, sent = len(times(s.stop(8).sent(), "a:0")), frames_on(0x101, packets)
-        print(f"{name}: {got} of {sent} frames of sound were sent on")
-        return sent - got
+        recorded = len(times(s.export(), "a:0"))
+        print(f"{name}: of {sent} frames of sound, {got} were sent on and {recorded} recorded")
+        return sent - min(got, recorded)
     return run
 
 

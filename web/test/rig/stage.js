@@ -66,6 +66,17 @@ export async function giverAmong(pages, bytes) {
   return pages[(await eventually(totals, (now) => now.some(hasGiven))).findIndex(hasGiven)];
 }
 
+/**
+ * Waits until over half of all that `taker` has received is from `giver`, and checks that it plays so.
+ * Its picture alone proves nothing of the giver, if the origin has room for both.
+ */
+export async function expectToCarry(giver, taker) {
+  await expectMotion(taker);
+  const totals = async () => [(await read(giver)).forwarded, (await read(taker)).received];
+  await eventually(totals, ([given, received]) => given > received / 2 && received > 1e6);
+  await expectMotion(taker);
+}
+
 /** Waits for a state, checks its words, and keeps pictures of it in reports/browser. */
 export async function expectState(page, state, words) {
   await until(page, (seen) => seen.state === state);
