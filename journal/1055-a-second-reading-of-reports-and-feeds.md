@@ -16,6 +16,8 @@ New tests hold the other side of three fixes: a real failed start counts, a view
 
 **"Upload off" was forgotten** where storage is forbidden or full, as soon as the site moved the player, changed its ticket or added another. The page now keeps a choice that it could not store.
 
+**A PAT of over 42 programs** spans packets, and the tables that were kept for a new ffmpeg had only its first. They now have all. We found that by reading, and saw no harm from it on air.
+
 **Keyframes that grow rarer** still give segments with none. With four keyframes 0.6 s apart and then gaps of 4 s, the target was 2 s and 5 segments of 12 had none. Some of those do not begin with the program's tables.
 A target of 4 s for every stream would cover that, but put players of whole segments 12 s behind, not 6. So it is a known issue. The target never changed within a run, and no segment was over it.
 

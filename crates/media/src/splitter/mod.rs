@@ -315,9 +315,8 @@ impl TsSplitter {
         for (came, ts::Chunk { packets: bytes, keyframe }) in chunks {
             self.events.extend(self.cue_reader.read(&bytes));
             let map = keyframe.then(|| ts::program_map(&bytes)).flatten();
-            let association = bytes.as_chunks().0.iter().find(|it| Packet(it).pid() == ts::PAT_PID);
-            if let Some((association, map)) = association.zip(map.as_ref()) {
-                self.tables = [association, &map.packets[..]].concat();
+            if let Some(tables) = keyframe.then(|| ts::program_tables(&bytes)).flatten() {
+                self.tables = tables;
                 self.shape = ts::keyframe_shape(&bytes).or(self.shape);
             }
             let new =

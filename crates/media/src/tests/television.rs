@@ -72,6 +72,16 @@ fn a_program_map_that_spans_packets_loses_no_track() {
 }
 
 #[test]
+fn a_new_decoder_is_given_all_of_an_association_table_that_spans_packets() {
+    let tables = [&ts::samples::association(60), &tables(USUAL)[PACKET_BYTES..]].concat();
+    let input = with_tables(&tables);
+    assert!(contents(&input) == contents(&ordinary(USUAL, 0..40)));
+    let mut splitter = Splitter::default();
+    splitter.push(at_ms(0), &input).unwrap();
+    assert!(splitter.tables() == tables);
+}
+
+#[test]
 fn a_program_map_may_end_in_the_packet_where_the_next_begins() {
     let tables = described_tables(USUAL, &[vec![0x80, 98], vec![0; 98]].concat());
     let [association, first, second] = *tables.as_chunks::<PACKET_BYTES>().0 else { panic!() };

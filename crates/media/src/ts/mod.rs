@@ -38,7 +38,7 @@ pub(crate) use packet::{H264_STREAM, H265_STREAM, NULL_PID, shift_timestamps};
 pub use packet::{PACKET_BYTES, PAT_PID, Packet, SYNC};
 pub(crate) use parameter_sets::ParameterSetKeeper;
 pub use pcr::{PcrStep, PcrTracker};
-pub(crate) use program::{MapFinder, program_map};
+pub(crate) use program::{MapFinder, program_map, program_tables};
 use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
 pub(crate) use retimer::Retimer;

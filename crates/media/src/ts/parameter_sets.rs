@@ -1,6 +1,6 @@
 //! Keeps H.264's parameter sets for a decoder that begins at a keyframe which lacks them. See journal 633.
 
-use super::{H264_STREAM, PACKET_BYTES, PAT_PID, Packet, SYNC, program_map};
+use super::{H264_STREAM, PACKET_BYTES, Packet, SYNC, program_tables};
 use crate::h264;
 
 /// The headers that come before a keyframe's first slice are shorter.
@@ -56,8 +56,7 @@ impl ParameterSetKeeper {
         {
             return None;
         }
-        let association = packets.as_chunks().0.iter().find(|it| Packet(it).pid() == PAT_PID)?;
-        let mut out = [&association[..], &program_map(packets)?.packets].concat();
+        let mut out = program_tables(packets)?;
         // Its length is left open, and zeros may follow any unit.
         let mut unit = [&header[..4], &[0, 0], &header[6..], &self.sets].concat();
         unit.resize(unit.len().next_multiple_of(PAYLOAD_BYTES), 0);

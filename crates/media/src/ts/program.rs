@@ -93,3 +93,12 @@ pub(crate) fn program_map(packets: &[u8]) -> Option<ProgramMap> {
     let mut finder = MapFinder::default();
     packets.as_chunks().0.iter().find_map(|packet| finder.push(Packet(packet)))
 }
+
+/// Those tables alone, for a new decoder. It ignores an association table that lacks its later packets.
+pub(crate) fn program_tables(packets: &[u8]) -> Option<Vec<u8>> {
+    let mut association = packets.as_chunks().0.iter().filter(|it| Packet(it).pid() == PAT_PID);
+    let mut tables = association.next()?.to_vec();
+    tables.extend(association.take_while(|it| !Packet(it).starts_unit()).flatten());
+    tables.extend(program_map(packets)?.packets);
+    Some(tables)
+}

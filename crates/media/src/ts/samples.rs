@@ -32,6 +32,12 @@ fn in_packets(pid: u16, section: &[u8]) -> Vec<u8> {
     packets.flat_map(|(nth, bytes)| packet(pid, nth == 0, &[], bytes)).collect()
 }
 
+/// A PAT of so many programs. The map of the first is where [`tables`] puts it.
+pub fn association(programs: u8) -> Vec<u8> {
+    let body: Vec<_> = (0..programs).flat_map(|nth| [0, nth + 1, 0xf0, nth]).collect();
+    table(0, 0x00, &body)
+}
+
 /// A PAT that lists the network's table first, and a PMT with these streams.
 pub fn tables(streams: &[(u8, u16)]) -> Vec<u8> {
     described_tables(streams, &[0xbb, 0])
