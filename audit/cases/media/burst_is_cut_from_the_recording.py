@@ -17,7 +17,7 @@ def recorded(title, name, feed, *options):
         feed(s)
         s.origin.stdin.close()
         count = (lambda file: len(decoded(file))) if "--ladder" in options else lambda file: intact(source, file)
-        kept = intact(source, s.stop(3).export())
+        kept = min(intact(source, s.stop(3).export()), count(s.sent()))
         print(f"{title}: {kept} of {len(source)} pictures were recorded, and {count(s.output)} played")
         return kept
     return run

@@ -30,7 +30,7 @@ def run(n):
     options = re.search(r"Publish to srt://\S+\?(\S+)", s.log())[1].replace("KEY", KEY)
     ffmpeg(f"-re -i clip.mkv -c copy -f mpegts srt://127.0.0.1:{near.getsockname()[1]}?{options}")
     s.origin.wait(30)
-    out = s.export()
+    out = s.sent()
     got = sum(payloads.values()), len(times(out, "v:0")), len(times(out, "a:0"))
     print(f"{got[0]} of {WHOLE[0]} bytes left ffmpeg; {got[1]} of {WHOLE[1]} pictures and {got[2]} of {WHOLE[2]} frames of sound were recorded")
     return got

@@ -38,7 +38,10 @@ fn fragmented_mp4_as_ffmpeg_writes_it_by_default_comes_out_as_mpeg_ts_with_every
     let viewer = broadcast(&rig, ffmpeg(&format!("-re -i {} {mux}", footage.path.display())), "");
     assert_eq!(viewer.output()[0], 0x47);
     assert_eq!(pictures(&rig, &viewer.output()), footage.pictures);
-    assert_eq!(pictures(&rig, &rig.output_of("export data --format mp4")), footage.pictures);
+    for export in crate::recording::EXPORTS {
+        let exported = rig.output_of(&format!("{export} --format mp4"));
+        assert_eq!(pictures(&rig, &exported), footage.pictures);
+    }
 }
 
 #[test]

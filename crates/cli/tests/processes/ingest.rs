@@ -200,7 +200,7 @@ fn srt_needs_no_ffmpeg_and_loses_no_picture_to_lost_packets_or_a_change_of_key()
     Process::spawn(&mut ffmpeg(&publisher)).succeeds();
     origin.succeeds();
 
-    rig.output_of("export data --output aired.ts");
+    rig.output_of("export data --rendition 0 --output aired.ts");
     let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
     screen.process.exit();
     assert!(screen.pictures().starts_with(&footage.pictures));
@@ -218,7 +218,7 @@ fn the_srt_address_that_is_given_out_loses_nothing_as_the_encoder_ends() {
     Process::spawn(&mut ffmpeg(&publisher)).succeeds();
     origin.succeeds();
 
-    rig.output_of("export data --output aired.ts");
+    rig.output_of("export data --rendition 0 --output aired.ts");
     let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
     screen.process.exit();
     assert!(screen.pictures() == footage.pictures);

@@ -132,7 +132,7 @@ fn what_lay_in_the_pipe_before_the_origin_started_is_recorded_but_not_played() {
     watch_on(&viewers, 20);
     let tape = encoder.finish();
     origin.succeeds();
-    assert!(rig.output_of("export data").starts_with(stale));
+    assert!(crate::recording::EXPORTS.iter().all(|it| rig.output_of(it).starts_with(stale)));
     for viewer in &mut viewers {
         viewer.process.succeeds();
         viewer.assert_kept_its_promises(&viewer.output(), &tape);

@@ -12,6 +12,16 @@ use crate::saved_input::input_files;
 
 const ORIGIN: &str = "origin --data data --listen 127.0.0.1:0 --cap 1Mbit";
 
+/// The commands that export the saved input, and the log.
+pub const EXPORTS: [&str; 2] = ["export data", "export data --rendition 0"];
+
+#[track_caller]
+fn assert_both_export(rig: &Rig, expected: &[u8]) {
+    for export in EXPORTS {
+        assert!(rig.output_of(export) == expected, "{export}");
+    }
+}
+
 /// Broadcasts `input` to nobody, as fast as the origin takes it.
 pub fn record(rig: &Rig, input: &[u8], flags: &str) -> Process {
     let mut origin = rig.origin(&format!("--listen 127.0.0.1:0 --cap 12Mbit {flags}"));
@@ -51,7 +61,7 @@ fn damage_in_the_input_is_counted_and_the_rest_is_recorded_exactly() {
     let (before, after) = clip.split_at(1_000 * 188);
     let origin = record(&rig, &[before, &[0; 777], after].concat(), "");
     assert!(origin.said().contains("777 damaged input bytes"));
-    assert!(rig.output_of("export data") == clip);
+    assert_both_export(&rig, &clip);
 }
 
 #[test]
@@ -88,6 +98,7 @@ fn verify_finds_a_flipped_bit_and_export_goes_on_from_the_next_keyframe() {
     fs::write(&segment, bytes).unwrap();
 
     rig.spawn("verify data").fails_with("swarmcast export");
+    assert!(rig.output_of("export data") == clip);
     let exported = rig.output_of("export data --rendition 0");
     let same = exported.iter().zip(&clip).take_while(|(a, b)| a == b).count() / 188 * 188;
     assert!(same > clip.len() / 4 && exported.len() - same > clip.len() / 4);
@@ -202,6 +213,7 @@ fn a_segment_that_cannot_be_read_stops_neither_an_export_nor_a_start() {
     fs::remove_file(&unreadable).unwrap();
     fs::create_dir_all(unreadable.join("filler")).unwrap();
     assert!(rig.output_of("export data --rendition 0") == clip);
+    assert!(rig.output_of("export data") == clip.repeat(2));
     rig.spawn("verify data").fails_with("has flaws");
 
     fs::rename(&unreadable, rig.path("data/log/000000000002.seg")).unwrap();
@@ -209,6 +221,7 @@ fn a_segment_that_cannot_be_read_stops_neither_an_export_nor_a_start() {
     assert!(
         rig.output_of("export data --rendition 0") == clip.repeat(2) && rig.segments().len() == 3
     );
+    assert!(rig.output_of("export data") == clip.repeat(3));
 }
 
 #[test]
@@ -235,13 +248,17 @@ fn an_export_destroys_nothing_that_it_cannot_replace() {
 
 #[test]
 fn an_export_as_mp4_has_one_timeline_and_goes_on_in_another_file_if_it_must() {
+    EXPORTS.into_iter().for_each(assert_one_timeline);
+}
+
+fn assert_one_timeline(export: &str) {
     let rig = Rig::new();
     let (footage, clip) = (Footage::shoot(&rig, 1), clip(1));
     let remux = format!("-i {} -c copy -f mpegts -", footage.path.display());
     let take = ffmpeg(&remux).stdout(Stdio::piped()).output().unwrap().stdout;
     (0..2).for_each(|_| drop(record(&rig, &take, "--repackage")));
     record(&rig, &clip, "");
-    rig.output_of("export data --output aired.mp4");
+    rig.output_of(&format!("{export} --output aired.mp4"));
 
     // Left to itself, ffmpeg drops pictures that are dated before one that it has shown.
     let decode = format!("-i {} -an -f framemd5 -", rig.path("aired.mp4").display());
@@ -251,7 +268,7 @@ fn an_export_as_mp4_has_one_timeline_and_goes_on_in_another_file_if_it_must() {
     shown.dedup();
     assert_eq!(shown, [&footage.pictures[..]; 2].concat());
     assert!(fs::read(rig.path("aired-2.ts")).unwrap() == clip);
-    let piped = rig.command("export data --format mp4").output().unwrap();
+    let piped = rig.command(&format!("{export} --format mp4")).output().unwrap();
     assert!(String::from_utf8_lossy(&piped.stderr).contains("--output") && !piped.status.success());
 }
 
@@ -292,11 +309,10 @@ fn a_segment_whose_length_cannot_be_read_stops_neither_an_export_nor_a_start() {
     record(&rig, &clip, "");
     let unreadable = rig.path("data/log/000000000001.seg");
     std::os::unix::fs::symlink(&unreadable, &unreadable).unwrap();
-    assert!(rig.output_of("export data --rendition 0") == clip);
+    assert_both_export(&rig, &clip);
     assert!(record(&rig, &clip, "").said().contains("cannot be read"));
-    assert!(
-        rig.output_of("export data --rendition 0") == clip.repeat(2) && unreadable.is_symlink()
-    );
+    assert_both_export(&rig, &clip.repeat(2));
+    assert!(unreadable.is_symlink());
     rig.spawn("verify data").fails_with("has flaws");
 }
 

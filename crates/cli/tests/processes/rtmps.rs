@@ -30,7 +30,7 @@ fn publisher(rig: &Rig, footage: &Footage, authority: &str, url: &str) -> Comman
 }
 
 fn aired(rig: &Rig) -> Vec<String> {
-    rig.output_of("export data --output aired.ts");
+    rig.output_of("export data --rendition 0 --output aired.ts");
     let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
     screen.process.exit();
     screen.pictures()
