@@ -1,6 +1,6 @@
 //! `swarmcast export`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, SendError, SyncSender};
@@ -74,7 +74,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         has_ts: false,
     };
     let notes = match &args.data[..] {
-        folders if args.raw => writer.write_raw(folders, input).map(|()| Vec::new())?,
+        folders if args.raw => writer.write_raw(folders, input)?,
         [data] if args.window.is_everything() => {
             let notes = folder_reader::read(data, choice, |slice| writer.push(slice, None))?;
             notes.losses.into_iter().chain(notes.breaks).collect()
@@ -233,9 +233,12 @@ impl Writer {
         exported.iter().try_for_each(|it| self.destination.write(it))
     }
 
-    fn write_raw(&mut self, folders: &[PathBuf], input: u8) -> Result<()> {
+    /// Returns what the user should know.
+    fn write_raw(&mut self, folders: &[PathBuf], input: u8) -> Result<Vec<String>> {
         ensure!(folders.len() == 1, "--raw joins nothing; name one folder");
+        let mut losses = BTreeSet::new();
         replay_input(&folders[0], |finding| {
+            losses.extend(folder_reader::losses_in(&finding));
             let InputFinding::Intact(record) = finding else { return Ok(()) };
             match record.content {
                 _ if record.session.input != input => Ok(()),
@@ -251,6 +254,7 @@ impl Writer {
                 }),
                 _ => Ok(()),
             }
-        })
+        })?;
+        Ok(Vec::from_iter(losses))
     }
 }

@@ -23,6 +23,10 @@ const USUAL_LAG: TimeDelta = TimeDelta::secs(3);
 const FLAWED: &str = "Damaged or missing parts were left out; `swarmcast verify` lists them.";
 const TRY_THE_LOG: &str =
     "The log may have video that the saved input lacks: export that with --rendition 0.";
+const TRY_THE_INPUT: &str = "The saved input may have video that the log lacks: export that with no \
+    --rendition, and no `rendition` in the configuration file.";
+const ONLY_IN_THE_LOG: &str =
+    "Any --subtitles are in the log only: export that with --rendition 0.";
 
 /// Which video is wanted.
 #[derive(Clone, Copy)]
@@ -48,13 +52,19 @@ pub fn read(data: &Path, choice: Choice, visit: impl FnMut(Slice) -> Result<()>)
         visit,
         losses: BTreeSet::new(),
         covered: BTreeMap::new(),
+        partly_covered: BTreeSet::new(),
         log: LogPlace::default(),
         sessions: Sessions::default(),
         open: None,
     };
     match choice {
         Choice::Input(input, format) => reader.read_all(input, format)?,
-        Choice::Rendition(rendition) => reader.read_log(0..u64::MAX, rendition)?,
+        Choice::Rendition(rendition) => {
+            reader.read_log(0..u64::MAX, rendition)?;
+            if !reader.losses.is_empty() && !Cover::with_input_in(data, &[]).is_empty() {
+                reader.losses.insert(TRY_THE_INPUT.into());
+            }
+        }
     }
     let FolderReader { losses, log: LogPlace { runs, .. }, sessions, .. } = reader;
     let mut breaks = Vec::from_iter(runs.describe().chain(sessions.describe()));
@@ -64,6 +74,16 @@ pub fn read(data: &Path, choice: Choice, visit: impl FnMut(Slice) -> Result<()>)
     Ok(Notes { losses, breaks })
 }
 
+/// Sentences for what a `finding` shows to be missing from the saved input.
+pub fn losses_in(finding: &InputFinding) -> Vec<String> {
+    match finding {
+        InputFinding::Intact(_) => Vec::new(),
+        InputFinding::Unsaved(time) => vec![unsaved(*time), TRY_THE_LOG.into()],
+        InputFinding::Other(Finding::Flawed { .. }) => vec![FLAWED.into(), TRY_THE_LOG.into()],
+        InputFinding::Other(finding) => Vec::from_iter(deletion(finding, "saved input")),
+    }
+}
+
 struct FolderReader<'a, V> {
     data: &'a Path,
     stream: StreamKey,
@@ -71,6 +91,8 @@ struct FolderReader<'a, V> {
     losses: BTreeSet<String>,
     /// The runs whose input is here, each with the signed time up to which that is certain.
     covered: BTreeMap<Epoch, TimeDelta>,
+    /// Those of them whose log also has something that was not saved.
+    partly_covered: BTreeSet<Epoch>,
     log: LogPlace,
     sessions: Sessions,
     open: Option<OpenSession>,
@@ -96,32 +118,56 @@ struct OpenSession {
 
 impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
     fn read_all(&mut self, input: u8, format: Format) -> Result<()> {
-        for Cover { run, until, .. } in Cover::with_input_in(self.data) {
+        let segments = runs_by_segment(self.data, &self.stream);
+        let runs = Vec::from_iter(segments.iter().filter_map(|&(_, run)| run));
+        for Cover { run, until, is_partial, .. } in Cover::with_input_in(self.data, &runs) {
+            self.partly_covered.extend(is_partial.then_some(run));
             let known = self.covered.entry(run).or_insert(until);
             *known = until.max(*known);
         }
-        let segments = runs_by_segment(self.data, &self.stream);
         let mut uncovered = self.uncovered(&segments);
-        replay_input(self.data, |finding| match finding {
-            InputFinding::Intact(record) if record.session.input == input => {
-                self.read_log_below(record.session.log_segment, &mut uncovered, input)?;
-                self.read_record(&record, format)
+        // Where the log stood at the last start that saved this input, and at the first since that saved only others.
+        let (mut own_start, mut others_start) = (None, None);
+        replay_input(self.data, |finding| {
+            self.losses.extend(losses_in(&finding));
+            let InputFinding::Intact(record) = finding else { return Ok(()) };
+            let start = record.session.log_segment;
+            if record.session.input != input {
+                others_start = others_start.or(Some(start).filter(|&it| Some(it) > own_start));
+                return Ok(());
             }
-            InputFinding::Intact(_) => Ok(()),
-            InputFinding::Unsaved(time) => {
-                self.losses.extend([unsaved(time), TRY_THE_LOG.into()]);
-                Ok(())
+            own_start = Some(start);
+            if let Some(from) = others_start.take() {
+                self.uncover(from..start, &segments, &mut uncovered);
             }
-            InputFinding::Other(finding) => {
-                if self.note(&finding, "saved input") {
-                    self.losses.insert(TRY_THE_LOG.into());
-                }
-                Ok(())
-            }
+            self.read_log_below(start, &mut uncovered, input)?;
+            self.read_record(&record, format)
         })?;
         self.end_take()?;
+        if let Some(from) = others_start {
+            self.uncover(from..u64::MAX, &segments, &mut uncovered);
+        }
         self.read_log_below(u64::MAX, &mut uncovered, input)?;
+        self.losses.extend(self.partly_covered.first().map(|_| ONLY_IN_THE_LOG.into()));
         self.compare_ends(&segments)
+    }
+
+    /// Only other inputs were saved with these `numbers` of the log. Ours may have been a file, which is in the log.
+    fn uncover(
+        &mut self,
+        numbers: Range<u64>,
+        segments: &[(u64, Option<Epoch>)],
+        stretches: &mut VecDeque<Range<u64>>,
+    ) {
+        let within = segments.iter().filter(|(number, _)| numbers.contains(number));
+        for run in within.filter_map(|&(_, run)| run) {
+            if self.partly_covered.remove(&run) {
+                self.covered.remove(&run);
+            }
+        }
+        let unread = stretches.front().map_or(numbers.start, |it| it.start.min(numbers.start));
+        let all = self.uncovered(segments).into_iter().map(|it| it.start.max(unread)..it.end);
+        *stretches = all.filter(|it| !it.is_empty()).collect();
     }
 
     /// The stretches of the log whose input is not here. A segment that cannot be read goes with the one before.
@@ -161,7 +207,8 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
     fn read_log(&mut self, segments: Range<u64>, rendition: u8) -> Result<()> {
         replay_segments(self.data, &self.stream.clone(), segments, |finding| {
             let (Finding::Intact(generation) | Finding::Misnumbered(generation)) = finding else {
-                self.note(&finding, "log");
+                let is_flaw = matches!(finding, Finding::Flawed { .. });
+                self.losses.extend(deletion(&finding, "log").or(is_flaw.then(|| FLAWED.into())));
                 return Ok(());
             };
             if self.covered.contains_key(&generation.id().epoch.run()) {
@@ -235,13 +282,6 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
             })?;
         }
         Ok(())
-    }
-
-    /// Returns whether it is a flaw.
-    fn note(&mut self, finding: &Finding, name: &str) -> bool {
-        let is_flaw = matches!(finding, Finding::Flawed { .. });
-        self.losses.extend(deletion(finding, name).or(is_flaw.then(|| FLAWED.into())));
-        is_flaw
     }
 }
 

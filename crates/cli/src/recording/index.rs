@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use swarmcast_media::{KeyframeReader, MediaTime, Part, PictureTime};
+use swarmcast_media::{KeyframeReader, MediaTime, Part, PictureTime, SoundReader};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::folder_reader::{self, Choice, Notes};
@@ -36,6 +36,8 @@ pub struct Group {
     pub id: GroupId,
     /// A hash of the keyframe's coded picture.
     pub picture: Option<[u8; 16]>,
+    /// A hash of the first sound after it. Two muxers may not agree on which that is.
+    pub sound: Option<[u8; 16]>,
     /// The keyframe's timestamp.
     pub due: Option<MediaTime>,
     /// When it began and ended coming.
@@ -54,7 +56,7 @@ pub struct Group {
 
 pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, Notes)> {
     let (mut groups, mut keyframes) = (Vec::<Group>::new(), KeyframeReader::default());
-    let mut began = TimeDelta::ZERO;
+    let (mut began, mut sounds) = (TimeDelta::ZERO, SoundReader::default());
     let notes = folder_reader::read(data, choice, |slice| {
         let (take, part) = (slice.take, &slice.part);
         let [start, duration] =
@@ -75,6 +77,7 @@ pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, 
         }
         let group = groups.last_mut().expect("a take begins with a keyframe");
         group.identify(&mut keyframes, part);
+        group.sound = group.sound.or_else(|| short_hash(&sounds.first_in(part)?));
         (group.end, group.length) = (part.came + duration, start + duration - began);
         group.frames += part.frames;
         group.bytes += part.bytes.len();
@@ -90,6 +93,7 @@ impl Group {
             folder,
             id,
             picture: None,
+            sound: None,
             due: None,
             start: id.came,
             end: id.came,
@@ -115,7 +119,11 @@ impl Group {
             && matches!(self.id.take, Take::Saved { .. })
             && let Some((_, picture)) = keyframes.push(part)
         {
-            self.picture = blake3::hash(&picture).as_bytes().first_chunk().copied();
+            self.picture = short_hash(&picture);
         }
     }
+}
+
+fn short_hash(bytes: &[u8]) -> Option<[u8; 16]> {
+    blake3::hash(bytes).as_bytes().first_chunk().copied()
 }

@@ -3,13 +3,14 @@
 //! Where both have the same keyframe, the better copy of its group is taken. What only one has goes
 //! between those. Two encoders have no keyframe in common, so there the origins' clocks decide.
 
-use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::cmp::{Ordering, Reverse};
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 
 use swarmcast_proto::TimeDelta;
 
 use super::index::Group;
+use super::overlap::{Overlap, next_twins};
 use super::slice::Take;
 
 /// A picture that is shown again and again, such as an advert's, reaches both origins within this.
@@ -20,11 +21,9 @@ const STILL_GROUPS: usize = 2;
 const OVERRUN: TimeDelta = TimeDelta::millis(400);
 /// Two arrivals that are this close are not told apart.
 const JITTER: TimeDelta = TimeDelta::millis(100);
-/// RTMP's timestamps are rounded to a millisecond.
-const ROUNDING_TICKS: u64 = 90;
 
 /// The groups to export, in order, with their times on the first origin's clock.
-pub fn join(first: Vec<Group>, mut second: Vec<Group>) -> Vec<Group> {
+pub fn join(mut first: Vec<Group>, mut second: Vec<Group>) -> Vec<Group> {
     if first.iter().chain(&second).all(|it| matches!(it.id.take, Take::Sent(_))) {
         // One origin broadcast at a time, and each takeover began a higher epoch.
         let mut runs = [first, second].concat();
@@ -32,12 +31,11 @@ pub fn join(first: Vec<Group>, mut second: Vec<Group>) -> Vec<Group> {
         runs.dedup_by_key(|it| it.id);
         return runs;
     }
-    let twins = clock_skew(&first, &second).map_or(Vec::new(), |skew| {
-        for group in &mut second {
-            (group.start, group.end) = (group.start - skew, group.end - skew);
-        }
-        twins(&first, &second)
+    let twins = surest_likeness(&first, &second).map_or(Vec::new(), |surest| {
+        move_back(&mut second, surest.lag);
+        twins(&first, &second, surest.overlap(&first, &second).has_same_sound())
     });
+    order_sent_runs([&mut first, &mut second]);
     let (mut joined, mut done) = (Vec::new(), (0, 0));
     for (ours, theirs) in twins {
         join_by_clock([&first[done.0..ours], &second[done.1..theirs]], &mut joined);
@@ -56,20 +54,68 @@ pub fn join(first: Vec<Group>, mut second: Vec<Group>) -> Vec<Group> {
     joined
 }
 
-/// Where each picture is among some groups.
-struct Places(BTreeMap<[u8; 16], Vec<usize>>);
+fn move_back(groups: &mut [Group], span: TimeDelta) {
+    for group in groups {
+        (group.start, group.end) = (group.start - span, group.end - span);
+    }
+}
+
+/// A log has no dates but its epochs', which a takeover makes too late by any amount. Each run is
+/// moved back to end before what is known to follow it, or else one would pass for a copy of the other.
+fn order_sent_runs(mut folders: [&mut [Group]; 2]) {
+    let mut runs = Vec::new();
+    for (side, groups) in folders.iter().enumerate() {
+        let mut start = 0;
+        for take in groups.chunk_by(|one, next| one.id.take == next.id.take) {
+            if let Take::Sent(epoch) = take[0].id.take {
+                runs.push((epoch, side, start..start + take.len()));
+            }
+            start += take.len();
+        }
+    }
+    runs.sort_by_key(|&(epoch, ..)| Reverse(epoch));
+    let mut next_run = None;
+    // One folder may have begun as a copy of the other.
+    for copies in runs.chunk_by(|(one, ..), (other, ..)| one == other) {
+        let after = next_run;
+        for (_, side, places) in copies {
+            let groups = &mut folders[*side];
+            let (end, own_next) = (groups[places.end - 1].end, groups.get(places.end));
+            let latest = after.into_iter().chain(own_next.map(|it| it.start)).fold(end, Ord::min);
+            move_back(&mut groups[places.clone()], end - latest);
+            next_run = Some(groups[places.start].start);
+        }
+    }
+}
+
+/// Hashes of a group's picture, and perhaps of its sound.
+type Mark = [[u8; 16]; 2];
+
+/// Where each mark is among some groups.
+struct Places {
+    mark_of: fn(&Group) -> Option<Mark>,
+    places: BTreeMap<Mark, Vec<usize>>,
+}
 
 impl Places {
-    fn in_groups(groups: &[Group]) -> Self {
+    fn by_picture(groups: &[Group]) -> Self {
+        Self::new(groups, |it| Some([it.picture?, [0; 16]]))
+    }
+
+    fn by_picture_and_sound(groups: &[Group]) -> Self {
+        Self::new(groups, |it| Some([it.picture?, it.sound?]))
+    }
+
+    fn new(groups: &[Group], mark_of: fn(&Group) -> Option<Mark>) -> Self {
         let mut places = BTreeMap::<_, Vec<_>>::new();
         for (nth, group) in groups.iter().enumerate() {
-            group.picture.into_iter().for_each(|it| places.entry(it).or_default().push(nth));
+            mark_of(group).into_iter().for_each(|it| places.entry(it).or_default().push(nth));
         }
-        Self(places)
+        Self { mark_of, places }
     }
 
     fn of(&self, group: &Group) -> &[usize] {
-        group.picture.and_then(|it| self.0.get(&it)).map_or(&[], Vec::as_slice)
+        (self.mark_of)(group).and_then(|it| self.places.get(&it)).map_or(&[], Vec::as_slice)
     }
 }
 
@@ -84,9 +130,18 @@ struct Likeness {
     has_same_timestamp: bool,
 }
 
+impl Likeness {
+    fn overlap<'a>(&self, first: &'a [Group], second: &'a [Group]) -> Overlap<'a> {
+        Overlap::around(first, second, (self.ours, self.theirs))
+    }
+}
+
 fn likenesses(first: &[Group], second: &[Group]) -> Vec<Likeness> {
-    let places = [first, second].map(Places::in_groups);
+    let places = [first, second].map(Places::by_picture);
+    let with_sound = [first, second].map(Places::by_picture_and_sound);
     let likeness = |(ours, group): (usize, &Group)| {
+        let is_told_by_sound = with_sound.iter().all(|it| it.of(group).len() == 1);
+        let places = if is_told_by_sound { &with_sound } else { &places };
         let [own, others] = places.each_ref().map(|it| it.of(group));
         let has_same_timestamp = |nth: usize| group.due.is_some() && second[nth].due == group.due;
         let lag = |nth: usize| second[nth].start - group.start;
@@ -106,31 +161,33 @@ fn likenesses(first: &[Group], second: &[Group]) -> Vec<Likeness> {
     first.iter().enumerate().filter_map(likeness).collect()
 }
 
-/// How far the second origin's clock is ahead, with its feed's delay, by the surest picture in common.
+/// Its lag is how far the second origin's clock is ahead, with its feed's delay.
 /// `None` unless much of what both have after that is the same: two encoders may begin with one slate.
-fn clock_skew(first: &[Group], second: &[Group]) -> Option<TimeDelta> {
+fn surest_likeness(first: &[Group], second: &[Group]) -> Option<Likeness> {
     let is_near = |it: &Likeness| size(it.lag) <= MAX_LAG;
     let doubt =
         |it: &Likeness| (!it.has_same_timestamp && !is_near(it), !it.is_unique, size(it.lag));
-    let likely = likenesses(first, second).into_iter().filter(|it| it.is_unique || is_near(it));
-    let (surest, places) = (likely.min_by_key(doubt)?, Places::in_groups(second));
+    let mut likely = likenesses(first, second);
+    likely.retain(|it| it.is_unique || is_near(it));
+    likely.sort_by_key(doubt);
+    // Those at the same distance in the same two takes stand or fall together.
+    let mut seen = BTreeSet::new();
+    likely.retain(|it| {
+        let takes = (first[it.ours].id.take, second[it.theirs].id.take);
+        seen.insert((takes, it.ours.wrapping_sub(it.theirs)))
+            && !it.overlap(first, second).diverges()
+    });
+    let surest = likely.into_iter().min_by_key(|it| !it.overlap(first, second).has_same_sound())?;
+    let places = Places::by_picture(second);
     let later = first[surest.ours..].iter().zip(&second[surest.theirs..]);
     let later = later.take_while(|(ours, theirs)| ours.is_closed && theirs.is_closed);
     let shared = later.clone().filter(|(ours, _)| !places.of(ours).is_empty()).count();
-    (4 * shared >= later.count()).then_some(surest.lag)
+    (4 * shared >= later.count()).then_some(surest)
 }
 
 /// The places of the groups that both folders have, in order. The clocks must agree.
-fn twins(first: &[Group], second: &[Group]) -> Vec<(usize, usize)> {
-    // Timestamps tell that the next two are the same, even if a keyframe is damaged or cut short.
-    let step = |groups: &[Group], nth: usize| {
-        let next = groups.get(nth + 1).filter(|_| groups[nth].is_closed)?;
-        Some(next.due?.ticks_after(groups[nth].due?))
-    };
-    let next_twins = |&(ours, theirs): &(usize, usize)| {
-        (step(first, ours)?.abs_diff(step(second, theirs)?) <= ROUNDING_TICKS)
-            .then_some((ours + 1, theirs + 1))
-    };
+/// If the folders are known to `share_sound`, still pictures are the same only where their sound is.
+fn twins(first: &[Group], second: &[Group], share_sound: bool) -> Vec<(usize, usize)> {
     let mut twins = Vec::<(usize, usize)>::new();
     for it in likenesses(first, second) {
         let longer = first[it.ours].length.max(second[it.theirs].length);
@@ -138,8 +195,14 @@ fn twins(first: &[Group], second: &[Group]) -> Vec<(usize, usize)> {
             true => size(it.lag) + size(it.lag) <= longer,
             false => size(it.lag) <= MAX_LAG || (it.is_unique && it.has_same_timestamp),
         };
-        if is_same && twins.last().is_none_or(|last| last.0 < it.ours && last.1 < it.theirs) {
-            twins.extend(iter::successors(Some((it.ours, it.theirs)), next_twins));
+        if !is_same || twins.last().is_some_and(|last| last.0 >= it.ours || last.1 >= it.theirs) {
+            continue;
+        }
+        let overlap = it.overlap(first, second);
+        let needs_sound = it.is_still && share_sound;
+        if !overlap.diverges() && (!needs_sound || overlap.has_same_sound()) {
+            let next = |&places: &_| next_twins(first, second, places);
+            twins.extend(iter::successors(Some((it.ours, it.theirs)), next));
         }
     }
     twins
@@ -181,7 +244,7 @@ mod tests {
     use std::ops::Range;
 
     use swarmcast_media::MediaTime;
-    use swarmcast_proto::Instant;
+    use swarmcast_proto::{Epoch, Instant};
 
     use super::super::index::GroupId;
     use super::*;
@@ -235,6 +298,38 @@ mod tests {
         for picture in pictures {
             assert_whole(&join(take(0, 0..30, 0, picture), take(1, 25..55, 300, picture)), 55);
         }
+    }
+
+    #[test]
+    fn a_slate_does_not_hide_that_the_clocks_differ() {
+        let pictures: [fn(u32) -> u32; 2] =
+            [|it| if it < 30 { it % 2 } else { it }, |it| if it < 20 { it + 2 } else { it % 2 }];
+        for (picture, clock_ms) in pictures.into_iter().flat_map(|it| [(it, 20_000), (it, -20_000)])
+        {
+            assert_whole(&join(take(0, 0..50, 0, picture), take(1, 3..70, clock_ms, picture)), 70);
+        }
+    }
+
+    #[test]
+    fn two_encoders_are_not_taken_for_one_however_long_their_slate() {
+        let first = take(0, 0..40, 0, |it| if it < 30 { it % 2 } else { it });
+        let second = take(1, 0..60, 300, |it| if it < 30 { it % 2 } else { it + 100 });
+        assert!(join(first, second).iter().all(|it| it.twin.is_none()));
+    }
+
+    #[test]
+    fn a_run_of_the_log_that_a_takeover_dated_too_late_is_kept_beside_saved_input() {
+        let run = |folder, count, numbers, late_ms| {
+            let mut groups = take(folder, numbers, late_ms, |it| it);
+            for group in &mut groups {
+                group.id.take = Take::Sent(Epoch { count, ..Epoch::default() });
+                (group.picture, group.due) = (None, None);
+            }
+            groups
+        };
+        let first = [run(0, 1, 0..10, 0), run(0, 3, 20..60, 0), take(0, 60..70, 0, |it| it)];
+        let joined = join(first.concat(), run(1, 2, 10..20, 40_000));
+        assert_eq!(Vec::from_iter(joined.iter().map(|it| it.id.nth)), Vec::from_iter(0..70));
     }
 
     #[test]

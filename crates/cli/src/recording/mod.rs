@@ -11,6 +11,7 @@ mod export;
 mod folder_reader;
 mod index;
 mod join;
+mod overlap;
 mod runs;
 mod slice;
 mod take_reader;

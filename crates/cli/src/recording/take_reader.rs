@@ -3,7 +3,7 @@
 use std::mem;
 
 use anyhow::{Context, Result};
-use swarmcast_media::{EnhancedFlv, InputError, Part, SavedReader, TsHandling};
+use swarmcast_media::{InputError, Part, SavedReader, TsHandling};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::converter::Converter;
@@ -16,7 +16,6 @@ const NOT_COPIED: &str = "it is not H.264 and AAC, and ffmpeg is missing or cann
 pub struct TakeReader {
     take: Take,
     began: Instant,
-    enhanced: EnhancedFlv,
     reader: SavedReader,
     unused: Vec<u8>,
     converter: Option<Converter>,
@@ -31,7 +30,6 @@ impl TakeReader {
         Self {
             take,
             began,
-            enhanced: EnhancedFlv::default(),
             reader,
             unused,
             converter: None,
@@ -78,15 +76,7 @@ impl TakeReader {
     fn convert(&mut self, bytes: Option<&[u8]>) -> Result<Vec<Part>> {
         let mut parts = Vec::new();
         let converter = self.converter.as_mut().expect("it was started");
-        let readable = match bytes {
-            Some(bytes) => self.enhanced.push(self.began, bytes.into()),
-            None => self.enhanced.finish(),
-        };
-        let mut reads = converter.push(Some(&readable.map(|(_, it)| it).unwrap_or_default()))?;
-        if bytes.is_none() {
-            reads.extend(converter.push(None)?);
-        }
-        for read in reads {
+        for read in converter.push(bytes)? {
             parts.extend(self.reader.push(Some((self.began, &read)))?);
         }
         if bytes.is_none() {

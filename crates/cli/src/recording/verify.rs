@@ -4,8 +4,8 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use swarmcast_server::log::input::{InputFinding, replay_input};
-use swarmcast_server::log::{Finding, replay};
+use swarmcast_server::log::input::{Cover, InputFinding, replay_input};
+use swarmcast_server::log::{Finding, Flaw, replay};
 
 use super::runs::{Runs, Sessions, deletion, unsaved};
 use crate::link_file;
@@ -63,6 +63,10 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
         }
         Ok(())
     })?;
+    for (file, len) in Cover::damaged_in(&args.data) {
+        let flaw = Flaw::Damaged(len as usize);
+        input.report(&Finding::Flawed { file, offset: 0, flaw }, &mut out)?;
+    }
     sessions.describe().try_for_each(|session| writeln!(out, "{session}"))?;
 
     let (mut generations, mut bytes, mut runs) = (0_u64, 0, Runs::default());

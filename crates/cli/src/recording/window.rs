@@ -15,8 +15,8 @@ const LONGEST: Duration = Duration::from_secs(1 << 35);
 
 #[derive(clap::Args)]
 pub struct Window {
-    /// Where to begin: so far into the recording, such as 45m or 1:02:30, or at a time in UTC, such
-    /// as 2027-01-09T15:00:00Z. It begins at the last keyframe by then
+    /// Where to begin: so far into the recording, such as 45m or 1:02:30, or at a time, such as
+    /// 2027-01-09T15:00:00Z. It begins at the last keyframe by then
     #[arg(long, value_name = "TIME", value_parser = parse_start)]
     from: Option<Start>,
     /// How much to write, such as 90s or 45m. It goes on to the next keyframe
@@ -89,11 +89,22 @@ fn step(group: &Group, next: &Group) -> Option<TimeDelta> {
 }
 
 fn parse_start(text: &str) -> Result<Start, &'static str> {
-    let date =
-        humantime::parse_rfc3339_weak(text).ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    let at = date.and_then(delta).map(|since| Start::At(Instant::ZERO + since));
-    (at.or(parse_span(text).map(Start::After)))
+    (parse_date(text).map(Start::At).or(parse_span(text).map(Start::After)))
         .ok_or("write how far in, such as 45m or 1:02:30, or a time such as 2027-01-09T15:00:00Z")
+}
+
+/// In UTC, unless it ends in an offset such as `+01:00`, which humantime refuses or ignores.
+fn parse_date(text: &str) -> Option<Instant> {
+    let (local, zone) = text.split_at_checked(text.len().checked_sub("+01:00".len())?)?;
+    let offset = |zone: &str| parse_span(&format!("{zone}:00")).filter(|_| zone.contains(':'));
+    let (local, start) = match zone.split_at_checked(1)? {
+        ("+", zone) => (local, Instant::ZERO - offset(zone)?),
+        ("-", zone) => (local, Instant::ZERO + offset(zone)?),
+        _ => (text, Instant::ZERO),
+    };
+    Some(
+        start + delta(humantime::parse_rfc3339_weak(local).ok()?.duration_since(UNIX_EPOCH).ok()?)?,
+    )
 }
 
 fn parse_length(text: &str) -> Result<TimeDelta, &'static str> {
@@ -126,7 +137,9 @@ mod tests {
             assert_eq!(parse_start(text), Ok(Start::After(TimeDelta::secs(90))), "{text}");
         }
         let noon = Start::At(Instant::ZERO + TimeDelta::secs(43_200));
-        assert_eq!(parse_start("1970-01-01T12:00:00Z"), Ok(noon));
+        for time in ["T12:00:00Z", " 12:00:00", "T13:00:00.0+01:00", "T06:30:00-05:30"] {
+            assert_eq!(parse_start(&format!("1970-01-01{time}")), Ok(noon), "{time}");
+        }
         for text in ["", "-5", "1:-5", "NaN", "inf", "1e30", "1:2:3:4", "half time"] {
             assert!(parse_start(text).is_err() && parse_length(text).is_err(), "{text}");
         }

@@ -76,6 +76,20 @@ fn a_disk_that_another_program_fills_stops_the_recording_and_not_the_broadcast()
 }
 
 #[test]
+fn a_run_that_began_and_ended_on_a_full_disk_is_reported_as_not_recorded() {
+    on_small_disk(|rig| {
+        let clip = clip(1);
+        record(rig, &clip, "");
+        fs::write(rig.path("data/filler"), vec![1; 28 << 20]).unwrap();
+        record(rig, &clip, "");
+        fs::remove_file(rig.path("data/filler")).unwrap();
+        record(rig, &clip, "");
+        assert_eq!(stops_reported(rig), [1, 1]);
+        assert!(rig.output_of("export data") == clip.repeat(3), "its short log stands in");
+    });
+}
+
+#[test]
 fn viewers_play_on_while_the_saving_of_the_input_hangs_and_none_of_it_is_lost() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let file = rig.path("").canonicalize().unwrap().join("data/input/000000000000.rec");
@@ -108,5 +122,8 @@ fn retain_bounds_the_input_and_the_log_together_and_says_what_it_deletes() {
     assert!(clip.ends_with(&export.stdout) && export.stdout.len() > 400_000);
     assert!(String::from_utf8_lossy(&export.stderr).contains("beginning of the saved input"));
     assert_decodes(&export.stdout);
+    // Release 0.4's configuration file asks for this, and the log is now the shorter of the two.
+    let of_log = rig.command("export data --rendition 0").output().unwrap();
+    assert!(String::from_utf8_lossy(&of_log.stderr).contains("with no --rendition"));
     rig.output_of("verify data");
 }

@@ -121,6 +121,65 @@ fn folders_whose_timestamps_differ_are_joined_on_one_timeline() {
 }
 
 #[test]
+fn commentary_over_a_still_picture_is_joined_by_its_sound() {
+    let source = "-f lavfi -i smptebars=size=160x90:rate=25 -f lavfi -i anoisesrc=seed=1 -t 12 \
+        -pix_fmt yuv420p -c:v libx264 -qp 25 -g 25 -bf 0 -bsf:v filter_units=remove_types=6 -c:a aac";
+    for flags in ["--key key", "--key key --repackage"] {
+        let rig = Rig::new();
+        let show = ffmpeg(&format!("{source} -f mpegts -")).output().unwrap().stdout;
+        let third = show.len() / 188 / 3 * 188;
+        for (name, input) in [("a", &show[..2 * third]), ("b", &show[third..]), ("all", &show)] {
+            record(&rig, input, flags);
+            fs::rename(rig.path("data"), rig.path(name)).unwrap();
+        }
+        for stream in ["v", "a"] {
+            let [joined, whole] = ["a b", "all"]
+                .map(|it| exported_steps(&rig, &format!("{it} --format mp4"), stream).len());
+            assert_eq!(joined, whole, "{flags}");
+        }
+    }
+}
+
+#[test]
+fn a_damaged_cover_is_found_and_its_run_is_still_exported_once() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    record(&rig, &clip, "");
+    let mut paths = fs::read_dir(rig.path("data/input")).unwrap().map(|it| it.unwrap().path());
+    let cover = paths.find(|it| it.extension().unwrap() == "cover").unwrap();
+    let mut bytes = fs::read(&cover).unwrap();
+    bytes[30] ^= 1;
+    fs::write(cover, bytes).unwrap();
+    assert!(rig.output_of("export data") == clip);
+    rig.spawn("verify data").fails_with("the saved input has flaws");
+}
+
+#[test]
+fn a_file_that_was_played_beside_a_pipe_is_exported_from_the_log() {
+    let rig = Rig::new();
+    let footage = Footage::shoot(&rig, 1);
+    let input = remuxed(&footage, "-f mpegts");
+    fs::write(rig.path("film.ts"), &input).unwrap();
+    record(&rig, &input, "--repackage");
+    let both = "origin --data data --listen 127.0.0.1:0 --cap 12Mbit --input film.ts --input -";
+    let mut origin = Process::spawn(rig.command(both).stdin(Stdio::piped()));
+    origin.wait_to_say("Watch with");
+    origin.child.stdin.take().unwrap().write_all(&input).unwrap();
+    origin.succeeds();
+    record(&rig, &input, "--repackage");
+    assert_eq!(exported_pictures(&rig, "data"), [&footage.pictures[..]; 3].concat());
+    assert_eq!(exported_pictures(&rig, "data --input 1"), footage.pictures);
+}
+
+#[test]
+fn an_export_that_lacks_the_subtitles_says_where_they_are() {
+    let rig = Rig::new();
+    fs::write(rig.path("en.vtt"), "WEBVTT\n\n00:00.500 --> 00:02.000\nGoal\n").unwrap();
+    record(&rig, &remuxed(&Footage::shoot(&rig, 1), "-f flv"), "--subtitles en=en.vtt");
+    assert!(export_notes(&rig, "data").contains("--subtitles are in the log"));
+    assert_eq!(export_notes(&rig, "data --rendition 0"), "");
+}
+
+#[test]
 fn from_and_for_choose_the_groups_of_pictures_that_they_touch() {
     let rig = Rig::new();
     let footage = Footage::shoot(&rig, 1);
@@ -157,6 +216,7 @@ fn a_flipped_bit_is_found_and_costs_only_its_group_in_every_container() {
         rig.spawn("verify data").fails_with("the saved input has flaws");
         assert_eq!(exported_pictures(&rig, "data"), footage.pictures[25..], "{options}");
         assert!(export_notes(&rig, "data").contains("--rendition 0"));
+        assert!(export_notes(&rig, "data --raw").contains("missing parts"));
     }
 }
 

@@ -41,9 +41,10 @@ pub fn replay_input<E: From<LogError>>(
         };
         let flawed = |flaw| InputFinding::Other(place.flawed(flaw));
         let Some(record) = record else { return visit(flawed(Flaw::Unknown)) };
+        let is_first = !sessions.contains_key(&record.session.id);
         let (reached, is_excused) = sessions.entry(record.session.id).or_insert((0, true));
         if record.content == Content::Unsaved {
-            if !std::mem::replace(is_excused, true) || *reached == 0 {
+            if !std::mem::replace(is_excused, true) || is_first {
                 visit(InputFinding::Unsaved(record.time))?;
             }
             return Ok(());

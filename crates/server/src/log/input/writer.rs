@@ -116,6 +116,7 @@ impl WriterThread {
             shared: shared.clone(),
             stretch: None,
             unnoted_stop: None,
+            is_stop_known: false,
             offsets: BTreeMap::new(),
             uncovered_below: log_segment,
             open_log_segment: None,
@@ -151,6 +152,8 @@ struct Writer {
     stretch: Option<Stretch>,
     /// The record that says where saving stopped, until there is room for it.
     unnoted_stop: Option<Record>,
+    /// Saving has stopped, and that has been noted or is about to be.
+    is_stop_known: bool,
     /// How far each open session has been saved.
     offsets: BTreeMap<u64, u64>,
     /// The log's segments below this one may have been made from input that was not saved.
@@ -223,8 +226,14 @@ impl Writer {
     }
 
     fn append(&mut self, record: Record) -> io::Result<()> {
-        let Some(stretch) = &mut self.stretch else { return Ok(()) };
         let unsaved_from = |offset| Record { offset, content: Content::Unsaved, ..record };
+        let Some(stretch) = &mut self.stretch else {
+            // Saving may have stopped while no session was open, and this one may end before it resumes.
+            if !record.bytes().is_empty() && !mem::replace(&mut self.is_stop_known, true) {
+                self.unnoted_stop = Some(unsaved_from(record.offset));
+            }
+            return Ok(());
+        };
         let saved = self.offsets.remove(&record.session.id).unwrap_or(0);
         if saved != record.offset {
             stretch.segments.append([unsaved_from(saved).encode()])?;
@@ -247,7 +256,7 @@ impl Writer {
             let log = if keeps_log { 0..0 } else { self.uncovered_below..open_segment };
             let input = stretch.first_segment..stretch.segments.next_number();
             stretch.covers.retain(|it| it.run != run);
-            stretch.covers.push(Cover { run, log, input, until: time });
+            stretch.covers.push(Cover { run, log, input, until: time, is_partial: keeps_log });
         }
     }
 
@@ -289,7 +298,7 @@ impl Writer {
     fn resume(&mut self) -> io::Result<()> {
         let segments = self.open()?;
         // Two writers must never have the folder open. The next record shows the gap instead.
-        self.unnoted_stop = None;
+        (self.unnoted_stop, self.is_stop_known) = (None, false);
         let first_segment = segments.next_number();
         self.stretch =
             Some(Stretch { segments, first_segment, last: None, is_dirty: false, covers: vec![] });
@@ -308,7 +317,7 @@ impl Writer {
 
     fn stop(&mut self, fault: String) {
         if let Some(last) = self.stretch.take().and_then(|it| it.last) {
-            self.unnoted_stop = Some(last);
+            (self.unnoted_stop, self.is_stop_known) = (Some(last), true);
         }
         // A warning shows only once it has stood for some seconds, and a briefer loss matters too.
         let mut news = self.shared.news.lock();
