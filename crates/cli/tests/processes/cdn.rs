@@ -6,11 +6,14 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use serde_json::Value;
+use swarmcast_node::http_client::probe;
+use swarmcast_proto::edge::HLS_PLAYLIST;
 
 use crate::edge::address;
 use crate::rig::*;
 
 const FLAGS: &str = "--listen 127.0.0.1:0 --cap 12Mbit --edge-budget 1Gbit";
+const CLOUDFRONT: &str = "Via: 1.1 a.cloudfront.net (CloudFront)";
 
 fn origin(rig: &Rig, edge: &str) -> Process {
     let origin = rig.origin(&format!("{FLAGS} --edge {edge}"));
@@ -49,11 +52,28 @@ fn an_edges_idle_connection_outlasts_a_strangers_and_its_errors_have_no_lifetime
 /// What `check` says of a CDN that sends this `header`, and which `answers` given a request and the origin's response.
 fn finding(
     header: &'static str,
-    mut answers: impl FnMut(&str, String) -> String + Send + 'static,
+    answers: impl FnMut(&str, String) -> String + Send + 'static,
 ) -> String {
+    let [found] = findings("", ["origin"], header, answers);
+    found
+}
+
+/// The same for the edge's checks of these `names`, given the origin's `flags`. One that was not made is empty.
+fn findings<const N: usize>(
+    flags: &str,
+    names: [&str; N],
+    header: &'static str,
+    mut answers: impl FnMut(&str, String) -> String + Send + 'static,
+) -> [String; N] {
     let (rig, listener) = (Rig::new(), TcpListener::bind("127.0.0.1:0").unwrap());
-    let _origin = origin(&rig, &format!("http://{}", listener.local_addr().unwrap()));
+    let mut origin = origin(&rig, &format!("http://{} {flags}", listener.local_addr().unwrap()));
     let server = address(&rig);
+    let _encoder = flags.contains("--hls").then(|| {
+        let encoder = Encoder::start(&mut origin);
+        let playlist = format!("http://{server}{HLS_PLAYLIST}");
+        wait_until("it has a playlist", || probe::get(&playlist).is_ok_and(|it| it.status == 200));
+        encoder
+    });
     thread::spawn(move || {
         for mut caller in listener.incoming().map_while(Result::ok) {
             let request = read_head(&caller);
@@ -69,8 +89,11 @@ fn finding(
     });
     let output = rig.command(&format!("check --json {}", rig.link())).output().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-    let mut checks = report["checks"].as_array().unwrap().iter();
-    checks.find(|it| it["subject"] == "edge" && it["check"] == "origin").unwrap().to_string()
+    names.map(|name| {
+        let mut checks = report["checks"].as_array().unwrap().iter();
+        let found = checks.find(|it| it["subject"] == "edge" && it["check"] == name);
+        found.map(Value::to_string).unwrap_or_default()
+    })
 }
 
 fn bare(status: &str) -> String {
@@ -95,7 +118,7 @@ fn check_fails_a_cdn_that_keeps_errors() {
 
 #[test]
 fn check_names_the_firewall_that_refuses_apps() {
-    let found = finding("Via: 1.1 a.cloudfront.net (CloudFront)", |_, _| bare("403 Forbidden"));
+    let found = finding(CLOUDFRONT, |_, _| bare("403 Forbidden"));
     assert!(found.contains("refuses apps") && found.contains("AWS WAF"), "{found}");
 }
 
@@ -110,4 +133,38 @@ fn check_fails_a_cdn_that_drops_the_cors_header() {
     let found =
         finding("Via: 1.1 varnish", |_, response| response.replace("access-control-", "x-"));
     assert!(found.contains("lets no page read"), "{found}");
+}
+
+#[test]
+fn check_fails_a_playlist_only_if_the_cdn_does_not_keep_it() {
+    let found = |header| findings("--hls", ["hls"], header, |_, response| response);
+    let [[kept], [passed]] = ["CF-Cache-Status: MISS", "CF-Cache-Status: DYNAMIC"].map(found);
+    assert!(kept.contains(r#""ok""#), "{kept}");
+    assert!(passed.contains(r#""failed""#) && passed.contains("Cache Rule"), "{passed}");
+}
+
+#[test]
+fn check_warns_of_a_cdn_that_ignores_a_playlists_query() {
+    let mut kept = None;
+    let answers = move |request: &str, response| match request.contains(HLS_PLAYLIST) {
+        true => String::clone(kept.get_or_insert(response)),
+        false => response,
+    };
+    let [found] = findings("--hls", ["hls"], CLOUDFRONT, answers);
+    assert!(found.contains(r#""warning""#) && found.contains("cache policy"), "{found}");
+}
+
+#[test]
+fn check_names_the_timeouts_for_failing_over_only_for_cloudfront_with_a_standby() {
+    // It closes each connection, so that `check` need not wait for it.
+    let standby = TcpListener::bind("127.0.0.1:0").unwrap();
+    let flags = format!("--standby {}", standby.local_addr().unwrap());
+    thread::spawn(move || standby.incoming().for_each(drop));
+    let [[both], [lone], [other]] = thread::scope(|scope| {
+        [(&*flags, CLOUDFRONT), ("", CLOUDFRONT), (&*flags, "Via: 1.1 varnish")]
+            .map(|(flags, via)| scope.spawn(move || findings(flags, ["failover"], via, |_, it| it)))
+            .map(|check| check.join().unwrap())
+    });
+    assert!(both.contains(r#""skipped""#) && both.contains("1 connection attempt"), "{both}");
+    assert_eq!([lone, other], ["", ""]);
 }
