@@ -392,3 +392,13 @@ fn a_viewer_that_has_got_in_before_finds_a_restarted_tracker_within_a_second() {
     let attempts = attempts_ms(socket, 0, true);
     assert!(attempts.len() > 100 && attempts.windows(2).all(|it| it[1] - it[0] <= 750));
 }
+
+#[test]
+fn a_caller_that_finds_the_port_closed_keeps_calling_and_still_backs_off_if_it_is_then_refused() {
+    let (at, mut socket) = (crate::fixtures::at, TrackerSocket::default());
+    for ms in (0..30_000).step_by(750) {
+        assert_eq!(socket.on_send(at(ms), &[4]), SocketAction::Open);
+        socket.on_port_closed(at(ms));
+    }
+    assert!(attempts_ms(socket, 30_000, true).len() <= 10);
+}

@@ -144,6 +144,12 @@ impl TrackerSocket {
         (*unanswered_since, *needed_until) = (Instant::NEVER, (now + wait).max(*needed_until));
     }
 
+    /// Nothing listens on the tracker's port, so there is no load to spare it. A page cannot learn this.
+    pub fn on_port_closed(&mut self, now: Instant) {
+        self.retry = RETRY;
+        self.on_closed(now);
+    }
+
     /// It has closed, or failed to open.
     pub fn on_closed(&mut self, now: Instant) {
         let next_attempt = match self.state {
