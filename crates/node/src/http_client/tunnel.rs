@@ -54,7 +54,13 @@ struct Tunnel {
 struct Link {
     outgoing: mpsc::Sender<Vec<u8>>,
     incoming: Arc<Mutex<Vec<Vec<u8>>>>,
-    opened: oneshot::Receiver<()>,
+    outcome: oneshot::Receiver<Outcome>,
+}
+
+/// What has come of a call. Any other failure may be a busy origin's refusal.
+enum Outcome {
+    Opened,
+    PortClosed,
 }
 
 impl<S> Tunnelled<S> {
@@ -106,13 +112,21 @@ impl<S> Tunnelled<S> {
     }
 }
 
+impl Link {
+    fn report(&mut self, now: Instant, state: &mut TrackerSocket) {
+        match self.outcome.try_recv() {
+            Ok(Outcome::Opened) => state.on_open(now),
+            Ok(Outcome::PortClosed) => state.on_port_closed(now),
+            Err(_) => {}
+        }
+    }
+}
+
 impl Tunnel {
     fn receive(&mut self, deliver: &mut impl FnMut(SocketAddr, &mut [u8])) {
         let Some(link) = &mut self.link else { return };
         let (now, arrivals) = (clock::now(), std::mem::take(&mut *link.incoming.lock()));
-        if link.opened.try_recv().is_ok() {
-            self.state.on_open(now);
-        }
+        link.report(now, &mut self.state);
         for mut datagram in arrivals.into_iter().filter(|it| unconnected_payload(it).is_some()) {
             self.state.on_message(now, &datagram);
             deliver(self.address, &mut datagram);
@@ -123,8 +137,8 @@ impl Tunnel {
     }
 
     fn send(&mut self, now: Instant, datagram: &[u8]) {
-        if self.link.as_ref().is_some_and(|link| link.outgoing.is_closed()) {
-            self.link = None;
+        if let Some(mut link) = self.link.take_if(|link| link.outgoing.is_closed()) {
+            link.report(now, &mut self.state);
             self.state.on_closed(now);
         }
         if self.state.on_send(now, datagram) == SocketAction::Open {
@@ -138,8 +152,8 @@ impl Tunnel {
         let (outgoing, queue) = mpsc::channel(MAX_QUEUED);
         let _ = outgoing.try_send(self.secret.to_vec());
         let (incoming, driver) = (Arc::<Mutex<Vec<_>>>::default(), self.driver.clone());
-        let (tell_opened, opened) = oneshot::channel();
-        self.link = Some(Link { outgoing, incoming: incoming.clone(), opened });
+        let (tell, outcome) = oneshot::channel();
+        self.link = Some(Link { outgoing, incoming: incoming.clone(), outcome });
         let deliver = move |datagram| {
             let mut incoming = incoming.lock();
             if incoming.len() < MAX_QUEUED {
@@ -148,7 +162,7 @@ impl Tunnel {
             driver.wake_by_ref();
         };
         let url = self.url.clone();
-        self.thread.spawn(async move { _ = carry(&url, queue, tell_opened, deliver).await });
+        self.thread.spawn(async move { _ = carry(&url, queue, tell, deliver).await });
     }
 }
 
@@ -156,11 +170,14 @@ impl Tunnel {
 async fn carry(
     origin: &str,
     mut queue: mpsc::Receiver<Vec<u8>>,
-    opened: oneshot::Sender<()>,
+    tell: oneshot::Sender<Outcome>,
     deliver: impl Fn(Vec<u8>),
 ) -> Option<()> {
+    let mut is_port_closed = false;
     let open = async {
-        let stream = connect(&origin.parse().ok()?).await.ok()?;
+        let stream = connect(&origin.parse().ok()?).await;
+        is_port_closed =
+            stream.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
         let config = WebSocketConfig::default().max_message_size(Some(MAX_DATAGRAM_BYTES));
         let config = config.max_frame_size(Some(MAX_DATAGRAM_BYTES));
         let url = format!("{}/signal", origin.replacen("http", "ws", 1));
@@ -168,10 +185,14 @@ async fn carry(
         request
             .headers_mut()
             .insert(header::USER_AGENT, header::HeaderValue::from_static(super::USER_AGENT));
-        client_async_with_config(request, stream, Some(config)).await.ok()
+        client_async_with_config(request, stream.ok()?, Some(config)).await.ok()
     };
-    let (mut socket, _) = timeout(OPEN_TIMEOUT, open).await.ok()??;
-    opened.send(()).ok()?;
+    let opened = timeout(OPEN_TIMEOUT, open).await.ok()?;
+    if is_port_closed {
+        return tell.send(Outcome::PortClosed).ok();
+    }
+    let (mut socket, _) = opened?;
+    tell.send(Outcome::Opened).ok()?;
     loop {
         let datagram = match select(pin!(queue.recv()), socket.next()).await {
             Either::Left((datagram, _)) => datagram?,
