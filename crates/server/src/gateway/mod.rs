@@ -147,6 +147,7 @@ impl Gateway {
             idle_timer.set_edge(is_from_edge);
             if is_from_edge {
                 connection.extend_life();
+                connection.admission().remember_edge(connection.peer.ip());
             }
             let is_signalling = request.uri().path() == "/signal";
             connection.set_class(if is_signalling { Class::Signalling } else { Class::Download });
@@ -209,7 +210,6 @@ impl Gateway {
         let is_from_edge = objects.is_from_edge(headers);
         if is_from_edge {
             connection.set_class(Class::Edge);
-            connection.admission().remember_edge(connection.peer.ip());
         }
         if let Some(answer) = objects.answer_probe(path, headers) {
             return answer;
