@@ -23,7 +23,7 @@ def trial(name, cache):
     for viewer in viewers:
         events = [it for it in viewer.events() if it["unix_ms"] / 1000 > stalled - 2]
         last = [it for it in events if it["event"] == "played"][-1]
-        skipped = max(skipped, sum(it["event"] == "skipped" for it in events))
+        skipped = max(skipped, sum(it["event"] != "played" for it in events))
         behind = max(behind, time.time() - (last["unix_ms"] - last["delay_ms"]) / 1000)
     print(f"{name}: the origin sent at most {max(cache.copies.values())} copies of one object")
     return skipped, round(behind, 1)
