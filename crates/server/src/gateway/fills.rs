@@ -13,6 +13,9 @@ use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 
 /// So many requests at once for one object are not merged. Two may be those of a pair of caches.
 const CROWD: usize = 3;
+/// That holds only this soon after the network was told that an object had not been made. At other
+/// times they come from separate caches, and each needs a copy. See journal 1065.
+const UNMERGED_TIME: TimeDelta = TimeDelta::secs(5);
 /// Time for a copy to begin to reach the cache. A cache that asks after that has not kept it.
 const FILL_TIME: TimeDelta = TimeDelta::millis(500);
 /// An object is forgotten once nobody has waited for it for this long.
@@ -21,7 +24,10 @@ const MEMORY: TimeDelta = TimeDelta::secs(30);
 /// The objects that each cache has waited for. A CDN's site calls from many addresses, so a cache is
 /// known by its network. Only callers that have shown the edge's key are noted.
 #[derive(Default)]
-pub(super) struct Fills(BTreeMap<(Option<IpPrefix>, ObjectName), Fill>);
+pub(super) struct Fills {
+    awaited: BTreeMap<(Option<IpPrefix>, ObjectName), Fill>,
+    last_refused: BTreeMap<Option<IpPrefix>, Instant>,
+}
 
 #[derive(Default)]
 struct Fill {
@@ -36,23 +42,31 @@ struct Fill {
 pub(super) type Waiter = Arc<()>;
 
 impl Fills {
+    /// `peer` has been told that an object has not been made.
+    pub fn note_refusal(&mut self, now: Instant, peer: SocketAddr) {
+        if self.last_refused.insert(IpPrefix::of(peer), now).is_none() {
+            self.last_refused.retain(|_, &mut refused| now - refused < UNMERGED_TIME);
+        }
+    }
+
     /// `peer` has asked for an object that is about to be made.
     pub fn wait(&mut self, now: Instant, peer: SocketAddr, name: ObjectName) -> Waiter {
         let key = (IpPrefix::of(peer), name);
-        if !self.0.contains_key(&key) {
-            self.0.retain(|_, fill| now - fill.last_asked < MEMORY);
+        if !self.awaited.contains_key(&key) {
+            self.awaited.retain(|_, fill| now - fill.last_asked < MEMORY);
         }
-        let fill = self.0.entry(key).or_default();
+        let fill = self.awaited.entry(key).or_default();
         let waiter = fill.waiters.clone();
         let waiting = Arc::strong_count(&waiter) - 1;
-        fill.had_crowd |= waiting >= CROWD;
+        let was_refused = self.last_refused.get(&key.0).is_some_and(|&it| now - it < UNMERGED_TIME);
+        fill.had_crowd |= was_refused && waiting >= CROWD;
         fill.last_asked = now;
         waiter
     }
 
     /// Whether `peer` is to be sent a copy of an object that has been made.
     pub fn admit(&mut self, now: Instant, peer: SocketAddr, name: ObjectName) -> bool {
-        let fill = self.0.get_mut(&(IpPrefix::of(peer), name)).filter(|fill| fill.had_crowd);
+        let fill = self.awaited.get_mut(&(IpPrefix::of(peer), name)).filter(|fill| fill.had_crowd);
         let Some(fill) = fill else { return true };
         let is_admitted = fill.first_sent.is_none_or(|sent| now - sent >= FILL_TIME);
         fill.first_sent.get_or_insert(now);
@@ -82,6 +96,7 @@ mod tests {
     #[test]
     fn a_crowd_gets_one_copy_until_its_cache_has_had_time_to_fill() {
         let mut fills = Fills::default();
+        fills.note_refusal(Instant::ZERO, peer(1, 1));
         drop([1, 2, 3].map(|host| fills.wait(Instant::ZERO, peer(1, host), name())));
         assert_eq!(copies(&mut fills, TimeDelta::ZERO, 2), 40);
         let times = [TimeDelta::ZERO, FILL_TIME / 2, FILL_TIME];
@@ -89,8 +104,20 @@ mod tests {
     }
 
     #[test]
+    fn many_caches_in_one_network_each_get_a_copy_while_nothing_stalls() {
+        let mut fills = Fills::default();
+        fills.note_refusal(Instant::ZERO, peer(1, 1));
+        drop(
+            [1, 2, 3, 4]
+                .map(|host| fills.wait(Instant::ZERO + UNMERGED_TIME, peer(1, host), name())),
+        );
+        assert_eq!(copies(&mut fills, UNMERGED_TIME, 1), 40);
+    }
+
+    #[test]
     fn a_pair_of_caches_that_merge_is_never_refused() {
         let mut fills = Fills::default();
+        fills.note_refusal(Instant::ZERO, peer(1, 1));
         for _ in 0..10 {
             drop([1, 2].map(|host| fills.wait(Instant::ZERO, peer(1, host), name())));
         }
