@@ -1,4 +1,4 @@
-//! Notices that the picture has stopped, and pushes the last of it through a decoder. See journal 1033.
+//! Notices that the picture has stopped, and pushes the last of it through a decoder. See journals 1033 and 1035.
 //!
 //! ffmpeg holds five pictures or more until others follow. So it is given H.264 that passes for
 //! pictures at every stage but the last, where it is thrown away and changes nothing.
@@ -16,6 +16,8 @@ use crate::{flv, h264};
 const STILL_TICKS: i64 = millis(500);
 /// It must have taken about as long to come, since a run of sound can be muxed into the middle of a picture.
 const STILL_TIME: TimeDelta = TimeDelta::millis(400);
+/// A slide that shows no end is taken to be whole after this long, if the one before it was.
+const UNSURE_TIME: TimeDelta = TimeDelta::millis(2_500);
 /// More than a decoder holds. It is also one whole turn of MPEG-TS's continuity counter.
 const FILLERS: u8 = 16;
 /// A delimiter, and a slice whose picture parameter set, number 255, does not exist.
@@ -29,6 +31,9 @@ pub(super) struct Stills {
     came: Option<Instant>,
     /// In MPEG-TS, the continuity counter of the packet that had them.
     counter: u8,
+    end: ts::PesEnd,
+    /// The picture before the last was pushed through while sound went on.
+    follows_still: bool,
     last_dts: Option<i64>,
     /// When the last picture is to be shown.
     latest_pts: Option<MediaTime>,
@@ -53,21 +58,27 @@ impl Stills {
         if piece.has_new_tracks {
             *self = Self::default();
         }
-        let counter = counters(state, &piece.bytes).next_back();
+        picture_packets(state, &piece.bytes).for_each(|it| self.end.push(it));
+        let counter = picture_packets(state, &piece.bytes).next_back().map(counter_of);
         if counter.is_some() || !piece.times.is_empty() {
             self.on_picture(state, piece);
             self.counter = counter.unwrap_or(0);
             return false;
         }
-        let has_waited = self.came.is_some_and(|came| piece.came - came >= STILL_TIME);
+        let waited = piece.came - self.came.unwrap_or(piece.came);
+        // Fillers in the middle of a picture would cut it short, and spoil all that depend on it.
+        let is_whole = !matches!(state, State::Ts(_))
+            || self.end.is_reached().unwrap_or(self.follows_still && waited >= UNSURE_TIME);
         let mut is_still = false;
         for &(track, due) in sounds {
             let (first, due) = (*self.first_sounds.entry(track).or_insert(due), MediaTime(due));
-            if has_waited && due.ticks_after(MediaTime(first)) >= STILL_TICKS {
+            if waited >= STILL_TIME && due.ticks_after(MediaTime(first)) >= STILL_TICKS {
                 let are_all_due =
                     self.latest_pts.is_some_and(|it| due.ticks_after(it) >= STILL_TICKS);
                 let wanted = if are_all_due { Pushed::All } else { Pushed::InOrder };
-                piece.bytes.extend(self.push(state, wanted));
+                if is_whole {
+                    piece.bytes.extend(self.push(state, wanted));
+                }
                 is_still = true;
             }
         }
@@ -80,10 +91,13 @@ impl Stills {
         let is_slide = step.is_some_and(|(&(dts, _), last)| {
             MediaTime(dts).ticks_after(MediaTime(last)) >= STILL_TICKS
         });
-        // Until this one began, MPEG-TS gave no sign that the one before was whole.
-        let first_counter =
-            piece.cuts.first().and_then(|&at| counters(state, &piece.bytes[at..]).next());
-        if let Some(counter) = first_counter.filter(|_| is_slide) {
+        if !piece.times.is_empty() {
+            self.follows_still = piece.times.len() == 1 && self.pushed > Pushed::None;
+        }
+        // Now that this one has begun, the one before is whole.
+        let first =
+            piece.cuts.first().and_then(|&at| picture_packets(state, &piece.bytes[at..]).next());
+        if let Some(counter) = first.map(counter_of).filter(|_| is_slide) {
             self.counter = counter.wrapping_sub(1);
             let (at, fillers) = (piece.cuts[0], self.push(state, Pushed::InOrder));
             piece.cuts.iter_mut().for_each(|cut| *cut += fillers.len());
@@ -127,12 +141,17 @@ impl Stills {
     }
 }
 
-/// In MPEG-TS, the continuity counter of each packet that has part of a picture.
-fn counters<'a>(state: &State, bytes: &'a [u8]) -> impl DoubleEndedIterator<Item = u8> + use<'a> {
+/// In MPEG-TS, each packet that has part of a picture.
+fn picture_packets<'a>(
+    state: &State,
+    bytes: &'a [u8],
+) -> impl DoubleEndedIterator<Item = Packet<'a>> + use<'a> {
     let pid =
         if let State::Ts(ts) = state { ts.tracks.as_ref().map(|it| it.leading.1) } else { None };
     let packets = bytes.as_chunks().0.iter().map(Packet);
-    packets
-        .filter(move |it| Some(it.pid()) == pid && !it.payload().is_empty())
-        .map(|it| it.0[3] & 15)
+    packets.filter(move |it| Some(it.pid()) == pid && !it.payload().is_empty())
+}
+
+fn counter_of(packet: Packet<'_>) -> u8 {
+    packet.0[3] & 15
 }

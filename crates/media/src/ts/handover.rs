@@ -43,6 +43,11 @@ impl SoundHandover {
         }
     }
 
+    /// It begins at the keyframe where another ended, so sound that was muxed behind its picture is its to keep.
+    pub fn keep_early_sound(&mut self) {
+        self.is_starting = false;
+    }
+
     /// Takes whole packets, and returns those that are to go on now.
     pub fn apply(&mut self, packets: &[u8]) -> Vec<u8> {
         let mut out = Vec::with_capacity(packets.len());

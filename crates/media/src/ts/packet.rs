@@ -132,6 +132,19 @@ impl<'a> Packet<'a> {
         flagged || track.codec == Codec::Audio || units.any(|unit| track.codec.opens_key(unit[3]))
     }
 
+    /// Whether its adaptation field takes up room that the muxer had no payload for.
+    pub(super) fn is_stuffed(self) -> bool {
+        let field = self.adaptation();
+        let Some(&flags @ 1..) = field.first() else { return self.0[3] & HAS_ADAPTATION != 0 };
+        // Two clocks and a countdown, and then private data and an extension, which give their lengths.
+        let parts = [(HAS_PCR, Some(6)), (8, Some(6)), (4, Some(1)), (2, None), (1, None)];
+        let used =
+            parts.into_iter().filter(|(flag, _)| flags & flag != 0).fold(1, |at, (_, len)| {
+                at + len.unwrap_or_else(|| 1 + field.get(at).map_or(0, |&it| usize::from(it)))
+            });
+        field.len() > used
+    }
+
     fn adaptation(self) -> &'a [u8] {
         let len = if self.0[3] & HAS_ADAPTATION == 0 { 0 } else { usize::from(self.0[4]) };
         self.0.get(5..5 + len).unwrap_or_default()

@@ -20,8 +20,9 @@ struct Rendition {
 }
 
 impl StalePictures {
-    /// A repeat is known by following its slide by so many ticks, which no real picture does.
-    pub const REPEAT_TICKS: i64 = 7;
+    /// A repeat is known by following its slide by so many ticks, which no real picture does. It is just
+    /// short of a frame at 120 a second, since x264 limits a slide's size by it. See journal 1037.
+    pub const REPEAT_TICKS: i64 = 653;
 
     /// For a ladder with so many renditions.
     pub fn new(renditions: usize) -> Self {
@@ -71,8 +72,8 @@ mod tests {
     #[test]
     fn the_repeat_of_a_slide_is_left_out() {
         let mut stale = StalePictures::new(1);
-        let is_kept = |n| !stale.apply(&pes(VIDEO_PID, n != 7, Some((n, n)), &[])).is_empty();
-        assert_eq!([0, 7, 90_000, 93_600].map(is_kept), [true, false, true, true]);
+        let is_kept = |n| !stale.apply(&pes(VIDEO_PID, n != 653, Some((n, n)), &[])).is_empty();
+        assert_eq!([0, 653, 90_000, 93_600].map(is_kept), [true, false, true, true]);
     }
 
     #[test]

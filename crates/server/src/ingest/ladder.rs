@@ -6,6 +6,8 @@ use swarmcast_media::PictureShape;
 use swarmcast_media::ts::StalePictures;
 use swarmcast_proto::Rate;
 
+use super::ffmpeg;
+
 /// Every rendition has the same sound, so that a switch cannot be heard. This is for each track of it.
 const AUDIO_KBPS: u64 = 64;
 /// What the chunks' headers and the initialisation segments take.
@@ -16,6 +18,8 @@ const ENCODING: &str = "-c:v libx264 -preset veryfast \
 /// Every picture keeps its own time, where ffmpeg would hold all to the frame rate of the first second.
 /// x264 must then share out its bits by those times, or it overshoots several times over.
 const ANY_FRAME_RATE: &str = "-enc_time_base:v 1/90000 -x264-params force-cfr=0";
+/// With no nominal frame rate x264 would assume 90,000, begin grey, and ask decoders for level 6.2. See journal 1037.
+const ASSUMED_FRAME_RATE: &str = ":fps=60";
 
 /// One picture from each pair of fields, and other pictures as they are. It holds a picture back, so
 /// input that cannot be interlaced goes without it. See journal 1030.
@@ -100,8 +104,9 @@ pub(super) fn options(ladder: &[Rung], Opening { shape, skipped }: Opening) -> S
         )
     });
     let (tracks, keyframes) = (tracks.collect::<String>(), keyframe_rule());
+    let fps = if ffmpeg::forgets_frame_rate() { ASSUMED_FRAME_RATE } else { "" };
     format!(
-        "{tracks}{ENCODING} -force_key_frames:v expr:{keyframes} {ANY_FRAME_RATE} {}",
+        "{tracks}{ENCODING} -force_key_frames:v expr:{keyframes} {ANY_FRAME_RATE}{fps} {}",
         sound_options()
     )
 }

@@ -324,8 +324,13 @@ impl Feeder {
         let is_outgrown =
             |(run, shape): (&Run, _)| ladder::is_outgrown(&self.ladder, run.shape, shape);
         let shape = piece.shape.filter(|_| piece.start.is_some());
-        if piece.is_discontinuity || self.run.as_ref().zip(shape).is_some_and(is_outgrown) {
+        let is_reshaped =
+            !piece.is_discontinuity && self.run.as_ref().zip(shape).is_some_and(is_outgrown);
+        if piece.is_discontinuity {
             self.finish_run();
+        } else if is_reshaped && let Some(Run { process, .. }) = self.close_run() {
+            // The next starts meanwhile, or the two waits together could pass for a backlog. See journal 1036.
+            thread::spawn(move || process.wait());
         }
         if let Some(Run { mp4: Some(headers), withheld, .. }) = &mut self.run {
             withheld.extend(headers.lacking_sounds(&piece.bytes));
@@ -344,7 +349,7 @@ impl Feeder {
                 self.operator.warn_of_backlog();
                 return Ok(());
             } else if self.run.is_none() {
-                lead = self.start_run(&piece, headers, None)?;
+                lead = self.start_run(&piece, headers, None, is_reshaped)?;
             }
         }
         // Without a ladder nothing is encoded, so no picture could be left out.
@@ -394,7 +399,7 @@ impl Feeder {
             for_sound: Vec::new(),
         });
         let skipped = self.finish_run().map(|run| run.encoded(shown));
-        let mut lead = self.start_run(piece, &replay.headers, skipped)?;
+        let mut lead = self.start_run(piece, &replay.headers, skipped, true)?;
         for mut bytes in self.replay.insert(replay).pieces.iter().map(|it| it.bytes.clone()) {
             self.run.iter().for_each(|run| run.withhold_from(&mut bytes));
             lead.extend(bytes);
@@ -434,15 +439,20 @@ impl Feeder {
     }
 
     /// Starts an ffmpeg that encodes no picture in the `skipped` ticks. Returns the headers to give it.
+    /// If it `continues` from where another ended, none of its sound is too early to keep.
     fn start_run(
         &mut self,
         first: &Piece,
         headers: &[u8],
         skipped: Option<RangeInclusive<i64>>,
+        continues: bool,
     ) -> Result<Vec<u8>, IngestError> {
         let mp4 = self.splitter.mp4_headers(headers);
         let headers = mp4.as_ref().map_or(headers, Mp4Headers::bytes).into();
-        let handover = SoundHandover::new(self.ladder.len(), skipped.is_some());
+        let mut handover = SoundHandover::new(self.ladder.len(), skipped.is_some());
+        if continues {
+            handover.keep_early_sound();
+        }
         let probe = match &skipped {
             None => format!("-analyzeduration {PROBE_MICROS}"),
             Some(ticks) => {
@@ -498,12 +508,15 @@ impl Feeder {
         Ok(headers)
     }
 
-    /// Closes ffmpeg's input, and lets it put out what it holds.
+    /// Closes ffmpeg's input, and waits while it puts out what it holds.
     fn finish_run(&mut self) -> Option<Run> {
+        self.close_run().inspect(|run| _ = run.process.wait())
+    }
+
+    fn close_run(&mut self) -> Option<Run> {
         let mut run = self.run.take()?;
         (run.pipe, run.reads) = (mpsc::sync_channel(0).0, mpsc::sync_channel(0).0);
         mem::take(&mut run.sound_encoders).into_values().for_each(SoundEncoder::finish);
-        run.process.wait();
         Some(run)
     }
 }

@@ -71,6 +71,11 @@ fn sound_map() -> &'static str {
     if *LIBAVFORMAT >= Some((61, 7)) { "-map 0:a:u:?" } else { "-map 0:a:u?" }
 }
 
+/// Whether its `setpts` filter forgets the nominal frame rate, as it does from ffmpeg 7.0.
+pub fn forgets_frame_rate() -> bool {
+    *LIBAVFORMAT >= Some((61, 0))
+}
+
 /// What one ffmpeg writes. It ends with an error unless ffmpeg exits with success, and ffmpeg is
 /// killed when this is dropped. If we die, its pipes break, and it exits by itself.
 pub struct Ffmpeg {

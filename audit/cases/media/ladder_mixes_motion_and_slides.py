@@ -1,0 +1,47 @@
+"""Motion alternates with slides, through three rungs. Each rung must have every picture once, and no filler or repeat.
+The control is motion throughout. A viewer's pictures are printed, not judged: a switch at a slide is a known issue.
+
+    python3 ladder_mixes_motion_and_slides.py target/release/swarmcast
+"""
+
+from pathlib import Path
+
+from feed_rig import numbered, probe
+from media_rig import X264, Show, ffmpeg, flv_tags, path, publish_rtmp, seal, timed_packets, together, tone, verdict
+from picture_rig import compare
+
+seal()
+LADDER = "180p:800kbit,144p:600kbit,108p:400kbit"
+FILLER = b"\x01\x98\x04\x02"
+# Steps of 2 s, 0.6 s, 0.88 s and 0.92 s lie on each side of what counts as a still, and as a slide.
+MIXED = ",select='lt(n,50)+eq(n,99)+between(n,149,175)+eq(n,190)+eq(n,212)+between(n,235,236)+eq(n,286)+gt(n,335)'"
+
+
+def trial(name, clip, then, options):
+    ffmpeg(f"{numbered(then=then)} {tone()} -t 16 -fps_mode passthrough {X264} -c:a aac {options} {clip}")
+
+    def run():
+        is_flv = clip.endswith("flv")
+        show = Show(name, "rtmp" if is_flv else "udp", "--ladder", LADDER)
+        publish_rtmp(show, flv_tags(clip)) if is_flv else show.send_udp(timed_packets(clip))
+        show.stop(8)
+        rungs = [show.export(f"{n}.ts", "--rendition", str(n)) for n in range(3)]
+        whole = [compare(f"{name} {n}", [path(clip)], it) == ([], []) for n, it in enumerate(rungs)]
+        compare(f"{name} viewer", [path(clip)], show.output)
+        keyframes = [[it["flags"] for it in probe(rung, "packet=flags")] for rung in rungs]
+        has_filler = any(FILLER in Path(it).read_bytes() for it in [*rungs, show.output, show.export()])
+        print(f"{name}: keyframes agree: {keyframes == keyframes[:1] * 3}; a filler came out: {has_filler}")
+        return all(whole) and not has_filler and keyframes == keyframes[:1] * 3
+
+    return run
+
+
+TS = "-muxrate 1500k -pes_payload_size 0"
+r = together(
+    control=trial("control", "control.flv", "", "-bf 0"),
+    rtmp=trial("rtmp", "mixed.flv", MIXED, "-bf 0"),
+    udp=trial("udp", "mixed.ts", MIXED, f"-bf 0 {TS}"),
+    rtmp_b=trial("rtmp_b", "b.flv", MIXED, "-bf 2"),
+    udp_b=trial("udp_b", "b.ts", MIXED, f"-bf 2 {TS}"),
+)
+verdict(r["control"], not all(r.values()))
