@@ -40,5 +40,9 @@ Wrong guesses:
 **The aim was 1,200 of 7,500, and it is missed.** At that rate the four cores go to STUN (0.93), accepting and refusing (0.50), the driver (0.54) and the joins' own sockets (1.87).
 The profile is flat, with `malloc` first at 6%. Fewer STUN requests and fewer messages for each join are the way on. Naming fewer parents would raise the figure, and [costs `served`](96-one-websocket.md), so it was not done.
 
+In the audit's `costly_handshakes` the origin now uses 0.53 to 0.70 cores, against 0.42 to 0.54 beside it before, and the limit is 0.5. The attacker also gets about a fifth more handshakes done. The machine was crowded, and the cause is not traced.
+
 With other programs taking over half of the origin's cores, viewers on HTTP stood still for 12 s, before SYNs were shed.
-The only runs with a round trip of 100 ms were of the first two rows, with 1% loss. The emulated links overflowed, so they prove nothing, but almost nobody joined in them.
+
+**With a round trip of 100 ms it still collapses.** Of 4,444 a second, 86 joined, and viewers on HTTP stood still for 26 s. The swarm lost nothing. Each browser that got in sent about 170 messages, against 43, so offers were being repeated.
+That is not traced. One guess is that STUN is answered too late for those who have just got in. Another is that a download waits for a busy thread after each write, since the kernel is given no backlog.

@@ -49,6 +49,7 @@ fn the_stream_comes_first() {
 
 #[test]
 fn room_that_is_kept_for_resends_comes_out_of_a_large_budget() {
+    const CAP: Rate = Rate::kbps(100_000);
     let (egress, reserved) = (Egress::new(Some(CAP)), CAP.as_bytes_per_sec() as usize / 5);
     let began = clock::now();
     egress.reserve(began, 0, reserved);

@@ -15,6 +15,8 @@ const MAX_QUEUED: usize = 1 << 14;
 const BATCH: usize = 64;
 /// While datagrams keep coming, the driver looks this often, and is not woken for each.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// After a smaller batch, looking again would mostly be a wake-up for nothing.
+const BUSY_BATCH: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(super) enum Sender {
@@ -60,7 +62,7 @@ impl Inbox {
     pub fn take_batch(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
         let heads = self.queues.iter_mut().flat_map(|it| it.drain(..it.len().min(BATCH)));
         let batch = Vec::from_iter(heads.map(|it| (it.tab, it.datagram)));
-        self.is_polled = batch.len() > 1;
+        self.is_polled = batch.len() >= BUSY_BATCH;
         batch
     }
 
