@@ -40,7 +40,8 @@ pub struct Sent {
 #[derive(Default)]
 pub(super) struct Queue {
     records: Vec<Record>,
-    sent: Vec<Sent>,
+    /// Each with the number of `records` that came before it.
+    sent: Vec<(usize, Sent)>,
     /// Of the records here, and of those that are being written.
     bytes: usize,
     /// Bytes have been refused since the writer last looked.
@@ -130,7 +131,9 @@ impl WriterThread {
 
     pub fn note(&mut self, sent: Sent) {
         self.last_sent = Some(sent);
-        self.shared.queue.lock().sent.push(sent);
+        let mut queue = self.shared.queue.lock();
+        let records_before = queue.records.len();
+        queue.sent.push((records_before, sent));
     }
 
     /// Returns once all that has come is durable. The log has no segment from `log_end` on.
@@ -187,8 +190,15 @@ impl Writer {
             let Queue { is_closed, keeps_log, .. } = *queue;
             let has_overflowed = mem::take(&mut queue.has_overflowed);
             drop(queue);
-            self.open_log_segment = sent.last().map(|it| it.open_segment).or(self.open_log_segment);
-            for record in records {
+            let last_sent = sent.last().map(|&(_, sent)| sent);
+            self.open_log_segment = last_sent.map(|it| it.open_segment).or(self.open_log_segment);
+            let mut sent = sent.into_iter().peekable();
+            for (saved, record) in records.into_iter().enumerate() {
+                // The log is covered as a backlog is saved, so that trimming it makes room for the rest.
+                let is_covered = |&(before, _): &(usize, Sent)| before <= saved && !has_overflowed;
+                while let Some((_, sent)) = sent.next_if(is_covered) {
+                    self.on_sent(sent, keeps_log);
+                }
                 let len = record.bytes().len();
                 self.save(record);
                 self.shared.queue.lock().bytes -= len;
@@ -198,8 +208,8 @@ impl Writer {
                 self.stop("cannot keep up".into());
             }
             // Until a run has a cover, `export` would read it from the log as well.
-            let is_new_run = sent.last().is_some_and(|it| run.replace(it.run) != Some(it.run));
-            sent.into_iter().for_each(|sent| self.on_sent(sent, keeps_log));
+            let is_new_run = last_sent.is_some_and(|it| run.replace(it.run) != Some(it.run));
+            sent.for_each(|(_, sent)| self.on_sent(sent, keeps_log));
             if is_closed || is_new_run || self.is_checkpoint_due() {
                 self.checkpoint();
             }
