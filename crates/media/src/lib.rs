@@ -50,7 +50,7 @@ pub use exporter::{Exported, Exporter};
 pub use first_sound::SoundReader;
 pub use frame_sizes::FrameSizeReader;
 pub use header_keeper::HeaderKeeper;
-pub use health::{InputHealth, InputWarning};
+pub use health::{InputHealth, InputWarning, WORRYING_LAG};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use input_exporter::{InputExporter, Joint, PictureTime};
 pub use keyframes::KeyframeReader;

@@ -27,7 +27,7 @@ pub use certificate_files::CertificateFiles;
 pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};
 pub use ingest::{
     Ingest, IngestBuilder, IngestError, IngestTimestamper, Input, Protocol, Renditions, RtmpError,
-    RtmpSession, Rung, SrtCipher, SrtEvent, SrtListener, UsedHandshakes, WORRYING_LAG,
+    RtmpSession, Rung, SrtCipher, SrtEvent, SrtListener, UsedHandshakes,
 };
 pub use recorder::{Progress, Recorder};
 pub use server::{

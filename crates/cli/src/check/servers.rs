@@ -2,11 +2,11 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 
+use swarmcast_media::WORRYING_LAG;
 use swarmcast_node::http_client::probe;
 use swarmcast_node::local_ip_towards;
 use swarmcast_proto::StreamUrl;
 use swarmcast_proto::wire::Versions;
-use swarmcast_server::WORRYING_LAG;
 
 use super::finding::{Check, Finding};
 use super::{udp, web};

@@ -41,7 +41,6 @@ use self::dating::{Dates, HangUp};
 use self::file::Recording;
 pub use self::ladder::Rung;
 use self::operator::Operator;
-pub use self::operator::WORRYING_LAG;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::schedule::Schedule;
 use self::sender::{IngestSender, Pacing, Report};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_media::InputWarning;
+use swarmcast_media::{InputWarning, WORRYING_LAG};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::clock;
@@ -15,8 +15,6 @@ const MAX_NOTICES: usize = 16;
 const REFUSAL_INTERVAL: TimeDelta = TimeDelta::secs(1);
 /// A warning stands for this long after its cause was last seen.
 const WARNING_LIFETIME: TimeDelta = TimeDelta::secs(30);
-/// An input that lags by this much leaves viewers little time for repairs. Fragments of 2 s stay under it.
-pub const WORRYING_LAG: TimeDelta = TimeDelta::secs(3);
 
 /// Clones share what has been said.
 #[derive(Clone, Default)]
