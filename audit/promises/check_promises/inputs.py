@@ -227,7 +227,8 @@ def late_encoder(binary, seed):
     link = EncoderLink(origin)
     s.join(homes, 2, 4)
     s.churn(homes, 10, 92)
-    stalled = 14 + s.random.uniform(0, 2)
+    # Forgeries are made from a hundred generations that were played before it.
+    stalled = 18 + s.random.uniform(0, 2)
     for at, kbit in (stalled, 0), (stalled + 14, 2 * USUAL), (48, link.AMPLE), (54, USUAL // 2), (84, link.AMPLE):
         s.at(at, setattr, link, "kbit", kbit)
     s.at(60, origin.process.send_signal, signal.SIGSTOP)
@@ -258,7 +259,7 @@ def late_encoder(binary, seed):
     return r, [
         ("P139", oldest <= 8, f"with the input up to 15 s late, the oldest play was {oldest:.2f} s old"),
         ("P139", recorded == [(0, s.length * FPS)], f"of {s.length * FPS:.0f} frames, export gave {recorded}"),
-        ("P140", error < 0.5 if errors else None, f"{len(errors)} plays of video that came over 1 s late counted that"),
+        ("P140", error < 0.5 if errors else None, f"{len(errors)} plays of late input left out {error:.1f} s of it"),
         ("P12", error < 0.05 if errors else None, f"their reported delay was under the truth by {error:.3f} s"),
         ("P140", is_warned and still_stands, f"input_lag was warned of at {warned} s"),
         ("P140", abs(shown - lag) < 2 and ready == 503, f"at a lag of {lag:.0f} s: metrics {shown}, /readyz {ready}"),
