@@ -582,11 +582,15 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1021. An unknown lag is skipped](1021-an-unknown-lag-is-skipped.md)
 - [1022. Resuming a file](1022-resuming-a-file.md)
 - [1023. A waiting viewer follows a takeover](1023-a-waiting-viewer-follows-a-takeover.md)
+- [1026. Healthy feeds that were taken for old](1026-healthy-feeds-that-were-taken-for-old.md)
 - [1030. Television feeds](1030-television-feeds.md)
 - [1031. Sound that drifts from the picture](1031-sound-that-drifts.md)
 - [1032. Closing a jump for each track](1032-closing-jumps-for-each-track.md)
 - [1033. Pushing slides through a ladder](1033-pushing-slides-through-a-ladder.md)
 - [1034. SRT input on a busy machine](1034-srt-on-a-busy-machine.md)
+- [1035. No filler within a picture](1035-no-filler-within-a-picture.md)
+- [1036. Replacing ffmpeg at an advert](1036-replacing-ffmpeg-at-an-advert.md)
+- [1037. Grey slides](1037-grey-slides.md)
 - [1040. RTMPS is the way in](1040-rtmps.md)
 - [1041. An HLS name always has its host](1041-a-name-has-its-host.md)
 - [1042. No picture-in-picture without a twin](1042-no-window-without-a-twin.md)
@@ -600,14 +604,19 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1050. Each of the origin's HLS segments begins at a keyframe](1050-segments-that-stand-alone.md)
 - [1051. Figures and messages that were false](1051-false-reports.md)
 - [1052. Browser tests say who feeds whom, and when they were starved](1052-browser-tests-and-a-busy-machine.md)
+- [1055. A second reading of the false reports, the HLS segments and the television feeds](1055-a-second-reading-of-reports-and-feeds.md)
 - [1060. The origin in parts](1060-the-origin-in-parts.md)
 - [1061. Any CDN as the edge](1061-any-cdn-as-the-edge.md)
 - [1062. No skip after a silent edge](1062-no-skip-after-a-silent-edge.md)
+- [1065. Several caches in one network](1065-several-caches-in-one-network.md)
+- [1066. An absent origin is not a busy one](1066-an-absent-origin-is-not-a-busy-one.md)
 - [1070. Measuring a storm on real servers](1070-measuring-a-storm.md)
 - [1071. Why the origin's benchmark showed 0.4% of the cap](1071-the-origins-benchmark.md)
 - [1080. Callers back off](1080-callers-back-off.md)
 - [1081. Admitting callers](1081-admitting-callers.md)
 - [1082. Visits and the cap](1082-visits-and-the-cap.md)
 - [1083. Video never waits for newcomers](1083-video-never-waits-for-newcomers.md)
+- [1090. A second reading of the recording](1090-a-second-reading-of-the-recording.md)
+- [1095. Checking the recording, the dating and the ways in](1095-checking-the-recording-and-the-dating.md)
 
 <!-- End of the list. -->
