@@ -73,6 +73,9 @@ pub struct Space {
     short_from: Option<u64>,
     /// A file with no name, which is let go if another program fills the disk.
     reserve: Option<File>,
+    has_had_reserve: bool,
+    /// Something has been deleted since the log last found no room.
+    has_deleted: bool,
     /// Written since the folder was last held against `--retain`.
     uncounted_bytes: u64,
     said: Vec<&'static str>,
@@ -99,6 +102,8 @@ impl Space {
             short_from: names.find_map(|it| it.to_str()?.strip_suffix(".short")?.parse().ok()),
             first_own_segment,
             reserve: None,
+            has_had_reserve: false,
+            has_deleted: false,
             uncounted_bytes: 0,
             said: Vec::new(),
         }
@@ -129,12 +134,12 @@ impl Space {
         self.said[said..].iter().map(|&it| it.into()).collect()
     }
 
-    /// The log has found no room at all. Returns whether it now has some.
+    /// The log has found no room at all. Returns whether it may now have some, which the input's
+    /// writer may have made while the log waited for its turn here.
     pub fn make_room(&mut self) -> bool {
-        let free = |space: &Self| Capacity::of(&space.data).ok().flatten().map(|it| it.free);
-        let (before, had_reserve) = (free(self), self.reserve.take().is_some());
+        let had_reserve = self.reserve.take().is_some();
         let _ = self.keep_room();
-        had_reserve || free(self) > before
+        std::mem::take(&mut self.has_deleted) || had_reserve
     }
 
     /// `None` if the disk does not say.
@@ -181,6 +186,7 @@ impl Space {
             };
             let Some(&(number, len)) = segments.split_off_first() else { break };
             folder.remove(number)?;
+            self.has_deleted = true;
             excess = excess.saturating_sub(len);
             log_bytes -= if is_logs_turn { len } else { 0 };
             self.say(RETAINING);
@@ -214,14 +220,19 @@ impl Space {
             }
             Some(from) => {
                 let log = self.log.list()?;
-                let mut old = all_but_newest(&log).iter().filter(|&&(number, _)| number >= from);
-                old.try_for_each(|&(number, _)| trim::remove(&mut self.log, number))?;
+                for &(number, _) in all_but_newest(&log).iter().filter(|it| it.0 >= from) {
+                    trim::remove(&mut self.log, number)?;
+                    self.has_deleted = true;
+                }
             }
             None => {}
         }
         // To ask for more than `ulimit -f` allows is fatal.
         let is_allowed = getrlimit(Resource::Fsize).current.is_none_or(|it| it >= reserve_bytes);
-        if has_room && is_allowed && self.reserve.is_none() {
+        // A run that starts on a nearly full disk needs its reserve most.
+        let is_due = has_room || (!self.has_had_reserve && free >= reserve_bytes);
+        if is_due && is_allowed && self.reserve.is_none() {
+            self.has_had_reserve = true;
             let file = self.reserve.insert(tempfile::tempfile_in(self.log.path())?);
             rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, reserve_bytes)?;
         }
@@ -244,6 +255,7 @@ impl Space {
                     false => trim::remove(&mut self.log, number)?,
                 }
                 freed += len;
+                self.has_deleted = true;
             }
             if freed >= wanted {
                 break;
