@@ -25,6 +25,7 @@ These are of a development build, at a load of 55 to 140 on 32 cores.
 - We first judged the reported delay by plays over 4 s old, and it passed. Most of those were of prompt input, which viewers had yet to catch up with. It is now judged by the video that came late.
 - Allowing 4 s for the second encoder's lag made the check blind to a forged delay. Its frames are now dated by when they were sent.
 - A stall at 14 s left too few generations to forge on one seed, so it now comes at 18 s.
+- `restarted_file` called P5 broken in three runs of five. The last frame was synced 4 to 8 ms before our schedule had made it, so the rig ignored that sync. Our schedule now begins 0.1 s sooner.
 - We looked for the word "disk" in the forecast, which does not have it.
 
 ## Older runs

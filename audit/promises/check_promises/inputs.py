@@ -280,8 +280,8 @@ def restarted_file(binary, seed):
         origin.muted.add(0)
         return origin
 
-    # Our schedule begins just before the origin's, so no age errs young.
-    s.until(0)
+    # Our schedule begins before the origin's, so no age errs young, and no frame is synced before we count it as made.
+    s.until(0.1)
     origin, outages = start(), []
     s.join(homes, 2, 4)
     s.churn(homes, 10, 66)
