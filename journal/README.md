@@ -578,10 +578,12 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1010. Saving the input as it came](1010-saving-the-input.md)
 - [1011. A disk that fills](1011-a-disk-that-fills.md)
 - [1012. Joining two origins' folders](1012-joining-two-folders.md)
+- [1013. Two races on a filling disk](1013-two-races-on-a-filling-disk.md)
 - [1020. Dating by timestamps](1020-dating-by-timestamps.md)
 - [1021. An unknown lag is skipped](1021-an-unknown-lag-is-skipped.md)
 - [1022. Resuming a file](1022-resuming-a-file.md)
 - [1023. A waiting viewer follows a takeover](1023-a-waiting-viewer-follows-a-takeover.md)
+- [1024. The allowance for jitter makes a late feed seem younger](1024-the-allowance-for-jitter.md)
 - [1026. Healthy feeds that were taken for old](1026-healthy-feeds-that-were-taken-for-old.md)
 - [1030. Television feeds](1030-television-feeds.md)
 - [1031. Sound that drifts from the picture](1031-sound-that-drifts.md)
