@@ -65,8 +65,11 @@ impl Admission {
     /// Whether to serve a new connection from `ip`. If so, it is counted.
     pub fn admits_connection(&self, now: Instant, ip: IpAddr) -> bool {
         let state = &mut *self.0.lock();
-        let Some(per_sec) = state.capacity.limit() else { return true };
         let Some(caller) = state.caller(ip) else { return true };
+        let Some(per_sec) = state.capacity.limit() else {
+            state.capacity.on_unlimited_caller();
+            return true;
+        };
         let is_admitted =
             state.connections.admit(now, caller, Quota { per_sec, burst: CONNECTION_BURST });
         if !is_admitted {
@@ -78,6 +81,12 @@ impl Admission {
     /// Whether callers have been refused in the last moments, for want of processor time.
     pub fn is_shedding(&self, now: Instant) -> bool {
         self.0.lock().capacity.is_shedding(now)
+    }
+
+    /// Whether it is [shedding](Self::is_shedding), and work is still waiting too long.
+    pub fn is_swamped(&self, now: Instant) -> bool {
+        let capacity = &self.0.lock().capacity;
+        capacity.is_shedding(now) && capacity.is_behind()
     }
 
     /// Counts a visit that will download so many `bytes`, or says after how long to come back.

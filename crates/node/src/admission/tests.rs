@@ -67,6 +67,32 @@ fn an_overloaded_server_stays_busy_with_a_short_queue_and_forgets_its_limit_afte
 }
 
 #[test]
+fn a_rush_is_limited_before_the_bulk_of_its_work_has_come() {
+    let mut server = Server::new();
+    let mut step = |ms| {
+        server.due_ms.clear();
+        server.backlog_ms = 10.0;
+        server.step(ms, 5)
+    };
+    let admitted = [0..1_000, 1_000..5_000].map(|span| span.map(&mut step).sum::<u32>());
+    assert!(admitted[0] > 2_500 && (1_400..1_700).contains(&(admitted[1] / 4)), "{admitted:?}");
+}
+
+#[test]
+fn a_server_is_swamped_from_its_first_refusal_until_it_has_caught_up() {
+    let mut server = Server { backlog_ms: 1e6, ..Server::new() };
+    let is_swamped_after = |server: &mut Server, span: std::ops::Range<u32>, newcomers| {
+        span.clone().for_each(|ms| _ = server.step(ms, newcomers));
+        server.admission.is_swamped(at(span.end))
+    };
+    assert!(!is_swamped_after(&mut server, 0..1_000, 0));
+    assert!(is_swamped_after(&mut server, 1_000..2_000, 8));
+    assert!(is_swamped_after(&mut server, 2_000..20_000, 0));
+    server.backlog_ms = 0.0;
+    assert!(!is_swamped_after(&mut server, 20_000..20_100, 0));
+}
+
+#[test]
 fn viewers_and_the_edge_get_in_through_a_crowd() {
     let mut server = Server::new();
     (0..10_000).for_each(|number| server.admission.remember(host(number)));

@@ -23,12 +23,19 @@ use crate::socket_options::{read_option, write_option};
 
 /// A connection ends once its peer has acknowledged nothing, or had no room, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Like all that is unacknowledged, it has room kept for it in the cap.
+const BACKLOG_BYTES: u32 = 256 << 10;
 
 /// Options for a listener, which its connections inherit.
 pub fn tune(listener: SockRef) -> io::Result<()> {
     // The kernel takes no more from us until it has sent what it has.
     listener.set_tcp_notsent_lowat(1)?;
     listener.set_tcp_user_timeout(Some(STALL_TIMEOUT))
+}
+
+/// Has the kernel take a whole object ahead of sending it, or stop doing so.
+pub fn take_backlog(socket: SockRef, takes: bool) {
+    let _ = socket.set_tcp_notsent_lowat(if takes { BACKLOG_BYTES } else { 1 });
 }
 
 /// Has the kernel drop every segment that has crossed a router, or stop doing so (RFC 5082).

@@ -40,6 +40,8 @@ pub fn steer(_: &SockRef, _: &Sampling) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
+pub fn take_backlog(_: SockRef, _: bool) {}
+
 pub fn clear_filter(_: SockRef) {}
 
 pub struct HostCounters;

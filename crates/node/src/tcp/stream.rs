@@ -67,6 +67,8 @@ struct Counts {
     /// The caller's, which behind a proxy is not the peer's.
     prefix: Option<IpPrefix>,
     is_in_table: bool,
+    /// The kernel takes more than it can send at once.
+    takes_backlog: bool,
     last_write: Instant,
     mss: usize,
     written: usize,
@@ -95,6 +97,7 @@ impl Connection {
             class: Class::Signalling,
             prefix: IpPrefix::of(peer),
             is_in_table: false,
+            takes_backlog: false,
             last_write: Instant::LONG_AGO,
             mss: mss.clamp(1, SEGMENT_BYTES),
             written: 0,
@@ -130,6 +133,12 @@ impl Connection {
             return;
         }
         self.reassign(counts, class, counts.prefix);
+        // In a rush, video would otherwise wait for a thread after each write. See journal 1084.
+        let takes_backlog = matches!(class, Class::Leased | Class::Edge)
+            && self.admission().is_shedding(clock::now());
+        if std::mem::replace(&mut counts.takes_backlog, takes_backlog) != takes_backlog {
+            os::take_backlog((&self.stream).into(), takes_backlog);
+        }
         if let (Class::Leased, Some(prefix)) = (class, counts.prefix)
             && self.shared.egress.allowance(Payee::Holders(Some(prefix))) > Rate::ZERO
         {

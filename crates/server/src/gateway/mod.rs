@@ -10,6 +10,7 @@ mod inbox;
 mod objects;
 mod page;
 mod refusal;
+mod repeats;
 mod status;
 mod tls;
 mod websocket;
