@@ -618,7 +618,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1081. Admitting callers](1081-admitting-callers.md)
 - [1082. Visits and the cap](1082-visits-and-the-cap.md)
 - [1083. Video never waits for newcomers](1083-video-never-waits-for-newcomers.md)
+- [1084. A distant rush](1084-a-distant-rush.md)
 - [1090. A second reading of the recording](1090-a-second-reading-of-the-recording.md)
 - [1095. Checking the recording, the dating and the ways in](1095-checking-the-recording-and-the-dating.md)
+- [1096. The check on seed 15](1096-the-check-on-seed-15.md)
 
 <!-- End of the list. -->
