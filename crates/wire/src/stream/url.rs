@@ -131,7 +131,7 @@ impl StreamUrl {
     }
 }
 
-fn host_and_port(text: &str) -> Result<String, StreamUrlError> {
+pub(crate) fn host_and_port(text: &str) -> Result<String, StreamUrlError> {
     let in_name = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
     let valid = text.rsplit_once(':').is_some_and(|(host, port)| {
         let named = !host.is_empty() && host.chars().all(in_name);

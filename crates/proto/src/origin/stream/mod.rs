@@ -9,6 +9,7 @@ mod failover;
 mod feed_lag;
 mod frame_sizes;
 mod heartbeat_key;
+mod list_signer;
 mod other_clock;
 mod progress;
 mod publish_queue;
@@ -38,7 +39,10 @@ use crate::congestion::vote::Voter;
 use crate::diagnostics::{ChildDrop, Diagnostic};
 use crate::edge::{ObjectMaker, ObjectStore, Published};
 use crate::webrtc::RtpPolicy;
-use crate::wire::{Feedback, Heartbeat, SignedExtensions, SignedTime, TrackerMessage, Upstream};
+use crate::wire::{
+    Feedback, Heartbeat, ListedTracker, SignedExtensions, SignedTime, TrackerList, TrackerMessage,
+    Upstream,
+};
 use crate::{
     ConnectionId, Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, Manifest, Net, Params,
     Rate, Rendition, TimeDelta,
@@ -106,6 +110,15 @@ impl Stream {
 
     pub fn set_rtp_policy(&mut self, policy: RtpPolicy) {
         self.signer.rtp_policy = policy;
+    }
+
+    /// See [`Origin::set_trackers`](crate::Origin::set_trackers).
+    pub fn set_trackers(&mut self, trackers: &[ListedTracker]) {
+        self.signer.trackers.set(self.signer.epoch, trackers);
+    }
+
+    pub fn tracker_list(&self) -> Option<&TrackerList> {
+        self.signer.trackers.list()
     }
 
     pub fn set_partner(&mut self, address: SocketAddr) {

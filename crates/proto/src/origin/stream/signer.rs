@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use super::cadence::Cadence;
 use super::contract::Contract;
 use super::failover::FrameCounts;
+use super::list_signer::ListSigner;
 use super::segmenter::{Segment, Segmenter};
 use crate::origin::OriginConfig;
 use crate::params::SeedingParams;
@@ -46,6 +47,7 @@ pub(super) struct Signer {
     pub feed_lag: TimeDelta,
     /// And this. See [`Manifest::is_lag_unknown`].
     pub is_lag_unknown: bool,
+    pub trackers: ListSigner,
     key: SigningKey,
     params: &'static SeedingParams,
     catch_ups: u8,
@@ -87,6 +89,7 @@ impl Signer {
             softens: false,
             feed_lag: TimeDelta::ZERO,
             is_lag_unknown: false,
+            trackers: ListSigner::new(config.key.clone()),
             key: config.key.clone(),
             params: &config.params.seeding,
             catch_ups: 0,
@@ -299,6 +302,10 @@ impl Signer {
                 cutoff.age_ms.saturating_add_signed((cut.began - as_of).as_millis() as i32);
             fields = Cutoff { age_ms, ..cutoff }.add_to(fields);
         }
+        // A keyframe's manifest has enough to carry.
+        if let Some(entry) = self.trackers.entry_for(id).filter(|_| !cut.keyframe) {
+            fields = entry.add_to(fields);
+        }
         let manifest = Manifest {
             id,
             time: cut.began - self.clock_began,
@@ -342,6 +349,7 @@ impl Signer {
         self.epoch =
             Epoch::draw(count, self.epoch.is_standby(), [other, self.epoch], &mut self.rng);
         self.inputs.iter_mut().for_each(|it| it.next_seq = 0);
+        self.trackers.on_new_epoch(self.epoch);
     }
 
     pub fn give_way(&mut self) {
