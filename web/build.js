@@ -41,6 +41,13 @@ await build({
   minify: true,
   conditions: ["script-tag"],
 });
+await build({
+  ...common,
+  entryPoints: ["src/transmuxer-script.js"],
+  outfile: "dist/swarmcast-ts.js",
+  format: "esm",
+  minify: true,
+});
 writeFileSync("core/core_bg.wasm.gz", gzipSync(readFileSync("core/core_bg.wasm"), { level: 9 }));
 rmSync("lib", { recursive: true, force: true });
 await build({
@@ -65,9 +72,10 @@ writeFileSync(
 writeFileSync("dist/notices.txt", notices());
 
 const downloaded = ["index.html", "swarmcast.js", "swarmcast.wasm"];
-const sizes = downloaded.map((name) => gzipSync(readFileSync(`dist/${name}`)).length);
-const total = sizes.reduce((sum, size) => sum + size);
-console.log(`web/dist is ${Math.round(total / 1000)} kB gzipped.`);
+const sizeOf = (name) => gzipSync(readFileSync(`dist/${name}`)).length;
+const total = downloaded.map(sizeOf).reduce((sum, size) => sum + size);
+const kB = (bytes) => `${Math.round(bytes / 1000)} kB`;
+console.log(`web/dist is ${kB(total)} gzipped. MPEG-TS adds ${kB(sizeOf("swarmcast-ts.js"))}.`);
 if (total > MOST_GZIPPED_BYTES) {
   throw new Error(`the bundle may be ${MOST_GZIPPED_BYTES / 1000} kB at most`);
 }

@@ -10,3 +10,5 @@ export async function readCore(hasSimd) {
   const stream = new Blob([gzipped]).stream().pipeThrough(new DecompressionStream("gzip"));
   return new Response(stream, { headers: { "Content-Type": "application/wasm" } });
 }
+
+export const importTransmuxer = () => import("mpegts.js");

@@ -1,16 +1,9 @@
-// Feeds a video element MPEG-TS, by way of mpegts.js.
+// Feeds a video element MPEG-TS, by way of mpegts.js, which must have been loaded.
 
 import { RecoveryPoints } from "./recovery-points.js";
+import { mpegts } from "./transmuxer.js";
 import { packetsOf, pidOf, readTimestamps } from "./ts-packets.js";
 import { Slides } from "./ts-slides.js";
-
-let mpegts;
-
-/** It is imported on demand, since it cannot be on a server. A `TsSource` needs it to have come. */
-export async function loadTransmuxer() {
-  mpegts = (await import("mpegts.js")).default;
-  mpegts.LoggingControl.enableAll = false;
-}
 
 export class TsSource {
   #player;

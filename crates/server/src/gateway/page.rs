@@ -6,12 +6,15 @@ use std::{fs, io};
 use hyper::body::Bytes;
 
 /// The bundle, and what each file is.
-const FILES: [(&str, &str); 4] = [
+const FILES: [(&str, &str); 5] = [
     ("index.html", "text/html; charset=utf-8"),
     ("swarmcast.js", "text/javascript"),
     ("swarmcast.wasm", "application/wasm"),
     ("swarmcast-portable.wasm", "application/wasm"),
+    ("swarmcast-ts.js", "text/javascript"),
 ];
+/// Every visit needs the first so many files. A bundle may leave the others out.
+const NEEDED_FILES: usize = 3;
 /// Where `index.html` has room for the watch link.
 const LINK_SLOT: &str = "link=\"\"";
 
@@ -42,12 +45,11 @@ impl Page {
             io::Write::write_all(&mut gzip, &bytes)?;
             Ok(File { name, media_type, gzipped: gzip.finish()?.into() })
         };
-        // Only old browsers need the portable core, so a bundle may leave it out.
-        let is_there = |(name, _): &(&str, _)| *name != FILES[3].0 || read(name).is_ok();
+        let is_there = |file: &(_, _)| FILES[..NEEDED_FILES].contains(file) || read(file.0).is_ok();
         FILES.into_iter().filter(is_there).map(load).collect::<io::Result<_>>().map(Self)
     }
 
-    /// If `file` is the one that begins a visit, the bytes of all that the visit will download.
+    /// If `file` is the one that begins a visit, the bytes of all that the visit may download.
     pub(super) fn visit_bytes(&self, file: &File) -> Option<usize> {
         // No browser fetches both cores.
         let fetched = self.0.iter().filter(|it| it.name != FILES[3].0);
