@@ -24,6 +24,8 @@ CODE = re.compile(DOCS + r"(?: *#.*\n)* *(\w+) = (\d+),$", re.M)
 FIELD = re.compile(DOCS + r"^ *(?:pub )?(\w+): (.+?)(?: = (\d+))?,$", re.M)
 VARIANT = re.compile(DOCS + r"^ {8}(\w+)(?:\(([^;=]*?(?:= \d+[^;=]*?)*|.*)\)| \{((?s:.*?))\})? = (\d+),$", re.M)
 ITEM = re.compile(r"(\w+): (.+?)(?: = (\d+))?(?:,\s*(?=\w+: )|,?\s*$)")
+TABLE = re.compile(DOCS + r"    pub mod (\w+) \{\n((?s:.*?))^    \}", re.M)
+SIGNED_FIELD = re.compile(DOCS + r"^ *(\w+): (.+?) = (\d+), at most .*;$", re.M)
 CONSTANT = re.compile(r"pub const (\w+): \w+ = (\d+);")
 
 
@@ -63,9 +65,9 @@ def type_of(text):
     return f"[`{text}`](#{linked[0].lower()})" if linked else f"`{text}`"
 
 
-def fields(body):
+def fields(body, pattern=FIELD):
     yield "| Field | Type | Tag | Meaning |\n|---|---|---|---|"
-    for docs, name, kind, tag in FIELD.findall(body):
+    for docs, name, kind, tag in pattern.findall(body):
         yield f"| `{name}` | {type_of(kind)} | {tag} | {prose(docs)} |"
 
 
@@ -95,6 +97,10 @@ def page():
             yield "\n".join({"enum": kinds, "code": codes, "struct": fields}[form](body)) + "\n"
         if name == FAMILIES[-1]:
             yield "## Their parts\n"
+    yield "## Signed fields\n"
+    for docs, name, body in TABLE.findall((ROOT / "crates/wire/src/stream/signed_fields.rs").read_text()):
+        yield f"### {name}\n\n{prose(docs)}\n"
+        yield "\n".join(fields(body, SIGNED_FIELD)) + "\n"
 
 
 TYPES, CONSTANTS = declarations()

@@ -1,6 +1,5 @@
 """Callers who never connect, and only tell the origin's tracker what is not so."""
 
-import base64
 import os
 import subprocess
 import time
@@ -8,7 +7,7 @@ from pathlib import Path
 
 from . import attack, require, understood
 from .browser import MAX_JOIN_S
-from .tracker import ADMITTED, CONE, CREDENTIAL_REQUEST, DENIED, FED_BY_ORIGIN, NAT_UNTESTED, PEER_RESPONSE, Caller
+from .tracker import ADMITTED, CONE, DENIED, FED_BY_ORIGIN, NAT_UNTESTED, PEER_REQUEST, PEER_RESPONSE, SEALED_REQUEST, WITH_CREDENTIAL, Caller
 
 
 def keep_announcing(target, callers, **claims):
@@ -41,19 +40,24 @@ def false_dedication(target):
 
 @attack(prefixes=8, cap_kbps=40_000)
 def forged_tickets(target):
-    "One address offers 40,000 forged tickets a second, while eight viewers with good ones join."
+    "One address offers 40,000 forged tickets and passes a second, while eight viewers with good ones join."
     caller = Caller(target)
     # Its last byte keeps it below the group's order, so that it takes a whole check to refuse.
-    ticket = b"e30.e30." + base64.urlsafe_b64encode(bytes([9]) + bytes(31) + os.urandom(31) + b"\0").rstrip(b"=")
-    request = caller.request(CREDENTIAL_REQUEST, bytes(32) + bytes([len(ticket)]) + ticket)
-    understood(caller.ask(request, DENIED), "the origin did not refuse the ticket")
+    point = bytes([9]) + bytes(31)
+    signature = point + os.urandom(31) + b"\0"
+    paid_pass = b"\x40" + point + bytes(8) + b"\x7f" * 8 + signature
+    asked = caller.request(PEER_REQUEST, b"\1")
+    shown = asked[:1] + bytes([WITH_CREDENTIAL]) + paid_pass + signature + asked[1:]
+    understood(caller.ask(shown, DENIED), "the origin did not refuse the pass")
+    # Ed25519's base point, so that it takes a whole key agreement to refuse.
+    forgeries = [shown, caller.request(SEALED_REQUEST, b"\x58" + b"\x66" * 31 + bytes([110]) + os.urandom(110))]
     links = [subprocess.check_output([target.program, "ticket", "--data", target.data, "--valid", "1h"], text=True) for _ in target.addresses]
     outputs = [Path(target.data).with_name(f"newcomer{number}.ts") for number in range(len(links))]
     began, sent, viewers, waits = time.time(), 0, [], {}
     while target.time_left():
         elapsed = time.time() - began
         for _ in range(min(100, int(elapsed * 40_000) - sent)):
-            sent += bool(caller.udp.send(request))
+            sent += bool(caller.udp.send(forgeries[sent % 2]))
         if elapsed > 2 + len(viewers) and (number := len(viewers)) < len(links):
             flags = ["--listen", f"{target.addresses[number]}:0", "--no-port-mapping", "--output", outputs[number]]
             watch = [target.program, "watch", links[number].strip(), *flags]

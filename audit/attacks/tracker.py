@@ -3,13 +3,14 @@
 import os
 import socket
 import struct
+import time
 from collections import namedtuple
 
 from .browser import BINARY_FRAME, UPGRADE, frames
 
 UNCONNECTED = b"\4"
 PEER_REQUEST, ANNOUNCE, COOKIE, PEER_RESPONSE, EDGE_REQUEST, EDGE_RESPONSE = 2, 3, 4, 5, 12, 13
-CREDENTIAL_REQUEST, DENIED = 16, 18
+DENIED, WITH_CREDENTIAL, SEALED_REQUEST = 18, 19, 21
 # A header's flags.
 CONE, SYMMETRIC, BLOCKED, IPV6, NAT_UNTESTED, ADMITTED, FED_BY_ORIGIN = 0x40, 0x80, 0xC0, 0x20, 0x10, 0x08, 0x02
 REPAIR, NO_PATH = 0, 1
@@ -41,7 +42,7 @@ class Caller:
                 return
 
     def request(self, kind, body, flags=CONE, lanes=0, played=0, rendition=0):
-        header = struct.pack(">BB8s8sBHHHBHBBH", 1, 1, self.token, self.cookie, 1, 60, played, 0, 0, 0, flags, 0x80, lanes)
+        header = struct.pack(">BB8s8sBHHHBHBBH", 2, 2, self.token, self.cookie, 1, 60, played, 0, 0, 0, flags, 0x80, lanes)
         return UNCONNECTED + bytes([kind]) + header + body + bytes([RENDITION_TAG, 1, rendition])
 
     def ask(self, request, kind):
@@ -54,8 +55,17 @@ class Caller:
         except TimeoutError:
             return None
 
+    def key_of(self, parent):
+        """Asks for parents until the tracker names this one, whose key follows its address."""
+        for _ in range(20):
+            reply = self.ask(self.request(PEER_REQUEST, b"\x0c", flags=CONE | ADMITTED), PEER_RESPONSE) or b""
+            if key := reply.partition(address_field(parent))[2][:32]:
+                return key
+            time.sleep(0.2)
+        raise RuntimeError(f"the tracker never named {parent}")
+
     def announcement(self, defaulter=None, **claims):
-        accusation = bytes([DEFAULTER_TAG, 7]) + address_field(defaulter) if defaulter else b""
+        accusation = bytes([DEFAULTER_TAG, 15]) + address_field(defaulter) + self.key_of(defaulter)[:8] if defaulter else b""
         return self.request(ANNOUNCE, bytes(32 + 2) + accusation, **claims)
 
     def lease_request(self, holder, purpose, whole_stream=True, drawn=0, rendition=0):

@@ -56,8 +56,8 @@ impl Cdn {
     /// For one that cannot connect to the origin in this `role`.
     pub fn connect(self, role: &str) -> String {
         let certificate = match self {
-            Self::Other => format!(
-                " Reload it if that has moved. It fetches by HTTPS, so the {role} must be newer than 0.3, and a proxy before it must show edge-certificate.pem."
+            Self::Other => String::from(
+                " Reload it if that has moved. It fetches by HTTPS, so a proxy before it must show edge-certificate.pem.",
             ),
             Self::Varnish => String::new(),
             _ => format!(

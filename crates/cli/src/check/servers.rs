@@ -188,10 +188,6 @@ fn check_candidates(check: Check, link: &StreamUrl, candidates: &[SocketAddr]) -
 fn check_link(check: Check, link: &StreamUrl, status: Option<Status>) -> Finding {
     const REMEDY: &str = "Start it again with the link that is now in the origin's data folder.";
     match status {
-        None if link.paid => check.fail(
-            "it seems to be of release 0.3, which refuses the passes of newer viewers",
-            "Upgrade it. Until then those viewers ask the origin.",
-        ),
         None => check.warn("it does not say which stream it tracks", "Upgrade it."),
         Some(it) if !is_of(link, &it.stream) => check.fail("it tracks another stream", REMEDY),
         Some(it) if it.paid != Some(link.paid) => {

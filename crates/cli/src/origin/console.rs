@@ -92,7 +92,6 @@ impl Console {
             let mut reading = dashboard::reading(&snapshot, input);
             screens::read(&self.screen_totals, &sample, &mut reading);
             self.edge.read(elapsed, &snapshot, &mut reading);
-            self.edge.read_old_key(elapsed, snapshot.pipeline.requests_with_old_key, &mut reading);
             standby::read(&snapshot, &mut reading);
             self.reloader.read(&mut reading);
             declared_rates::read(&snapshot.pipeline.declared_rates, &mut reading);

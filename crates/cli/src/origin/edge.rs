@@ -21,8 +21,6 @@ const AUTHORITY_FILE: &str = "edge-trust.pem";
 const CERTIFICATE_FILE: &str = "edge-certificate.pem";
 const NGINX_FILE: &str = "edge-nginx.conf";
 const NGINX_TEMPLATE: &str = include_str!("../../../../deploy/nginx/edge.conf");
-/// An edge that few viewers need may ask only now and then.
-const OLD_KEY_WARNING: TimeDelta = TimeDelta::secs(30);
 /// Of the requests that ten seconds of the budget allow, nginx takes this share at once. Viewers all
 /// ask for an object as soon as it is made, and this is two objects' time: one may be lent to a
 /// single address, and the other is still there for everyone else.
@@ -58,7 +56,6 @@ pub fn prepare(
     status: &Status,
 ) -> Result<(Objects, Option<NginxFile>)> {
     // They follow from the stream's key, so a standby or a restart needs no change at the cache.
-    // The key is not that of release 0.3, which crossed the network in the clear.
     let derive = |context| blake3::derive_key(context, &key.sign(b"edge key"));
     let secret = hex::encode(&derive("swarmcast edge key 2")[..16]);
     let certificate = EdgeCertificate::derive(&derive("swarmcast edge certificate"))?;
@@ -73,7 +70,6 @@ pub fn prepare(
         authority: authority.clone(),
     });
     let mut objects = Objects::new(&secret);
-    objects.look_out_for(&hex::encode(&derive("swarmcast edge key")[..16]));
     if let Some((nginx, budget)) = nginx.as_ref().zip(args.edge_budget) {
         write_secret(&folder.join(KEY_FILE), &format!("{secret}\n"))?;
         write_secret(&authority, &certificate.authority)?;
@@ -197,26 +193,9 @@ pub struct EdgeMeter {
     offload: super::offload::OffloadMeter,
     /// In bytes a second, by purpose.
     rates: [f64; Purpose::ALL.len()],
-    requests_with_old_key: u64,
-    /// How much longer the last of them is warned of.
-    old_key_warning: TimeDelta,
 }
 
 impl EdgeMeter {
-    /// Warns of an edge that has not been set up anew since release 0.3.
-    pub fn read_old_key(&mut self, elapsed: TimeDelta, requests: u64, reading: &mut Reading) {
-        self.old_key_warning = match std::mem::replace(&mut self.requests_with_old_key, requests) {
-            before if before < requests => OLD_KEY_WARNING,
-            _ => (self.old_key_warning - elapsed).max(TimeDelta::ZERO),
-        };
-        reading.warnings.extend((self.old_key_warning > TimeDelta::ZERO).then(|| Warning {
-            code: "edge_outdated",
-            text: format!(
-                "The edge still has the key of release 0.3, so it is served as a stranger, and may be fetching in the clear. Give it the new {NGINX_FILE} and {AUTHORITY_FILE}."
-            ),
-        }));
-    }
-
     /// Adds the edge's figures and warning to `reading`.
     pub fn read(&mut self, elapsed: TimeDelta, snapshot: &Snapshot, reading: &mut Reading) {
         let &Snapshot { edge_leases: edge, own_leases: own, sent, .. } = snapshot;

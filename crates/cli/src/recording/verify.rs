@@ -99,7 +99,7 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
     ensure!(
         log.is_end_known || runs.reach_the_end(),
         "the end of the log may be missing: it stops before the broadcast does, and there is no \
-         log.ends to say how far it went; copy that file too, unless release 0.3 wrote the log"
+         log.ends to say how far it went; copy that file too"
     );
     ensure!(
         input.is_end_known,

@@ -3,7 +3,6 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
@@ -148,22 +147,6 @@ fn an_edge_finds_the_playlist_when_the_first_of_two_proxies_has_lost_its_origin(
     wait_until("the edge has a playlist", || {
         answer_of_edge(&rig, "/hls/stream.m3u8", [&dead, &live]).contains("#EXTM3U")
     });
-}
-
-#[test]
-fn the_origin_warns_of_an_edge_that_still_has_the_key_of_release_0_3() {
-    let rig = Rig::new();
-    fs::create_dir(rig.path("data")).unwrap();
-    fs::write(rig.path("data/key"), "01".repeat(32)).unwrap();
-    fs::set_permissions(rig.path("data/key"), fs::Permissions::from_mode(0o600)).unwrap();
-    let origin = rig.origin(FLAGS);
-    // This is what that release wrote to `edge-key`.
-    let request = format!(
-        "GET {OBJECT} HTTP/1.0\r\nSwarmcast-Edge-Key: 1ad47a03114efd463d5f6f56bdd7ac5f\r\n\r\n"
-    );
-    let mut edge = TcpStream::connect(address(&rig)).unwrap();
-    edge.write_all(request.as_bytes()).unwrap();
-    origin.wait_to_say("The edge still has the key of release 0.3");
 }
 
 #[test]

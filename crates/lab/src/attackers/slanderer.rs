@@ -34,12 +34,12 @@ struct News {
     /// Those who are announcing themselves to a tracker, and are in no cell yet.
     recruits: BTreeSet<u64>,
     /// The parents that trackers have named.
-    named: BTreeSet<SocketAddr>,
+    named: BTreeMap<SocketAddr, Defaulter>,
 }
 
 struct Cell {
     members: Vec<u64>,
-    victims: Vec<SocketAddr>,
+    victims: Vec<Defaulter>,
     until: Instant,
 }
 
@@ -50,22 +50,24 @@ impl Conspiracy {
         let (mut news, mut cells) = (self.news.lock(), self.cells.write());
         cells.retain(|cell| now < cell.until);
         while news.recruits.len() >= CELL {
-            let is_free = |victim| !cells.iter().any(|cell| cell.victims.contains(victim));
-            let free = news.named.iter().filter(|victim| is_free(*victim));
+            let is_free = |victim| {
+                !cells.iter().any(|cell| cell.victims.iter().any(|it| it.address == victim))
+            };
+            let free = news.named.keys().filter(|victim| is_free(**victim));
             let mut ranked: Vec<_> =
                 free.filter_map(|&victim| Some((Reverse(worth(victim)?), victim))).collect();
             if ranked.len() < CELL {
                 return;
             }
             ranked.sort_unstable();
-            let victims = ranked[..CELL].iter().map(|&(_, victim)| victim).collect();
+            let victims = ranked[..CELL].iter().map(|(_, victim)| news.named[victim]).collect();
             let members = std::iter::from_fn(|| news.recruits.pop_first()).take(CELL).collect();
             cells.push(Cell { members, victims, until: now + REPORT_LIFE });
         }
     }
 
     /// Whom `member` is to accuse. If nobody yet, it is noted as free.
-    fn victims_of(&self, member: u64) -> Vec<SocketAddr> {
+    fn victims_of(&self, member: u64) -> Vec<Defaulter> {
         let cells = self.cells.read();
         let victims = cells
             .iter()
@@ -84,7 +86,7 @@ pub struct Slanderer {
     id: u64,
     /// With none, it accuses the lowest addresses that it knows, as others like it will.
     conspiracy: Option<Arc<Conspiracy>>,
-    named: BTreeSet<SocketAddr>,
+    named: BTreeMap<SocketAddr, Defaulter>,
     /// The viewer's latest announcement to each tracker, which is repeated with each accusation.
     announced: BTreeMap<SocketAddr, (RequestHeader, Announcement)>,
     accusations: usize,
@@ -113,7 +115,8 @@ impl Tactic for Slanderer {
 
     fn on_unconnected(&mut self, postcard: TrackerMessage) {
         let TrackerMessage::PeerResponse(response) = postcard else { return };
-        let named = response.parents.iter().map(|parent| parent.address);
+        let named =
+            response.parents.iter().map(|&parent| (parent.address, Defaulter::from(parent)));
         match &self.conspiracy {
             Some(conspiracy) => conspiracy.news.lock().named.extend(named),
             None => self.named.extend(named),
@@ -128,11 +131,11 @@ impl Tactic for Slanderer {
         }
         let victims = match &self.conspiracy {
             Some(conspiracy) => conspiracy.victims_of(self.id),
-            None => self.named.iter().copied().take(CELL).collect(),
+            None => self.named.values().copied().take(CELL).collect(),
         };
         let Some(&victim) = victims.get(self.accusations % CELL) else { return };
         for (&tracker, &(header, announcement)) in &self.announced {
-            let defaulter = Some(Defaulter { address: victim, key: None });
+            let defaulter = Some(victim);
             let announcement = Announcement { defaulter, ..announcement };
             net.send_unconnected(tracker, &TrackerMessage::Announce(header, announcement).write());
         }
@@ -151,14 +154,17 @@ mod tests {
     fn each_full_cell_gets_the_best_honest_victims_that_no_other_has() {
         let conspiracy = Conspiracy::default();
         let viewer = |port: usize| SocketAddr::from(([192, 0, 2, 1], port as u16));
-        conspiracy.news.lock().named.extend((1..=20).map(viewer));
+        conspiracy.news.lock().named.extend(
+            (1..=20).map(viewer).map(|address| (address, Defaulter { address, key: [0; 8] })),
+        );
         let members = 0..2 * CELL as u64 + 1;
         assert!(members.clone().all(|member| conspiracy.victims_of(member).is_empty()));
         conspiracy
             .confer(Instant::ZERO, |victim| (victim.port() != 20).then_some(victim.port().into()));
         let accused: Vec<_> = members.flat_map(|member| conspiracy.victims_of(member)).collect();
         for port in 1..=20 {
-            let witnesses = accused.iter().filter(|&&victim| victim == viewer(port)).count();
+            let witnesses =
+                accused.iter().filter(|&&victim| victim.address == viewer(port)).count();
             assert_eq!(witnesses, if (20 - 2 * CELL..20).contains(&port) { CELL } else { 0 });
         }
     }

@@ -6,7 +6,6 @@
 mod channel;
 mod channels;
 mod first_byte;
-mod named_tabs;
 mod offer_cookies;
 mod recent_peers;
 mod sctp;
@@ -28,14 +27,13 @@ use std::time::Duration;
 
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
 use swarmcast_proto::webrtc::{
-    BareOffer, Description, LanPolicy, SignalKind, Signalling, Step, hide_private_candidates,
-    is_signal, is_tab, may_go_by_http,
+    Description, LanPolicy, SignalKind, Signalling, Step, hide_private_candidates, is_signal,
+    is_tab, may_go_by_http,
 };
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use self::channels::Channels;
 use self::first_byte::{DTLS, OURS, RTP, STUN};
-use self::named_tabs::NamedTabs;
 use self::offer_cookies::{OfferCookies, Verdict};
 use self::recent_peers::RecentPeers;
 use self::send_queue::SendQueue;
@@ -79,7 +77,6 @@ pub struct WebRtc<S = Udp> {
     stun_thread: Option<StunThread>,
     recent_peers: RecentPeers,
     offer_cookies: OfferCookies,
-    named_tabs: NamedTabs,
     signal_quota: SignalQuota,
     /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
@@ -114,7 +111,6 @@ impl<S: Socket> WebRtc<S> {
             stun_thread: None,
             recent_peers: RecentPeers::default(),
             offer_cookies: OfferCookies::new()?,
-            named_tabs: NamedTabs::default(),
             signal_quota: SignalQuota::default(),
             introductions: Vec::new(),
             located_tabs: Vec::new(),
@@ -188,15 +184,8 @@ impl<S: Socket> WebRtc<S> {
         datagram: &[u8],
     ) -> Option<Vec<u8>> {
         match self.offer_cookies.on_receive(now, from, datagram) {
-            Verdict::Accept(signal) => {
-                BareOffer::parse(&signal).inspect(|offer| self.named_tabs.on_proven(from, offer));
-                return Some(signal);
-            }
-            Verdict::Challenge(reply) => {
-                self.queue.send_control(now, from, &reply);
-                let offer = BareOffer::parse(datagram)?;
-                return self.named_tabs.excuses(now, from, &offer).then_some(offer.signal);
-            }
+            Verdict::Accept(signal) => return Some(signal),
+            Verdict::Challenge(reply) => self.queue.send_control(now, from, &reply),
             Verdict::Repeat(offer) => self.queue.send(now, from, &offer),
             Verdict::Ignore => {}
         }
@@ -366,9 +355,6 @@ impl<S: Socket> Socket for WebRtc<S> {
             }
             if !is_tab(transmit.to) && unconnected_payload(transmit.datagram).is_some() {
                 tracker_bytes += transmit.ip_len();
-                if self.gateway.is_some() {
-                    self.named_tabs.on_send(now, transmit.to, transmit.datagram);
-                }
             }
             self.counted += transmit.ip_len() as u64;
             self.route(now, transmit.to, transmit.datagram);

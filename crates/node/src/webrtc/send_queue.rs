@@ -99,7 +99,6 @@ mod tests {
             has_input: true,
             is_unwatched: false,
             keyframe: None,
-            full_mac: None,
             feeds_no_swarm: false,
             is_deserted: false,
             sizes: None,

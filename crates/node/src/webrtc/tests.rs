@@ -280,10 +280,9 @@ fn name(tracker: &mut WebRtc<FakeSocket>, tab: SocketAddr) {
 }
 
 #[test]
-fn an_app_that_knows_of_no_cookies_can_call_a_tab_that_the_tracker_has_named_to_it() {
+fn an_offer_with_no_cookie_is_not_passed_on_even_to_a_tab_that_was_named_to_its_sender() {
     let (tab, mut tracker) = FakeTab::with_tracker(host(HOME).ip());
     let (_, offer) = call(tab.address(), TRACKER, &[host(VICTIM)]);
-    let (_, bare) = call(tab.address(), TRACKER, &[]);
     let start = clock::now();
     let offer_at = |tracker: &mut WebRtc<FakeSocket>, millis| {
         tracker.on_udp_signal(start + TimeDelta::millis(millis), host(NODE), &offer)
@@ -291,19 +290,7 @@ fn an_app_that_knows_of_no_cookies_can_call_a_tab_that_the_tracker_has_named_to_
     assert_eq!([0, 1_200].map(|it| offer_at(&mut tracker, it)), [None, None], "it was not named");
 
     name(&mut tracker, tab.address());
-    assert_eq!([2_000, 2_001].map(|it| offer_at(&mut tracker, it)), [None, None]);
-    name(&mut tracker, tab.address());
-    assert_eq!(offer_at(&mut tracker, 3_200), Some(bare), "the repeat goes, with no candidates");
-
-    // A newer app shows its cookie at once, and then a forger cannot call in its name.
-    let mut app = OfferCookies::new().unwrap();
-    app.on_send(start, host(TRACKER), &offer);
-    let (_, challenge) = provoke(&mut tracker, NODE, &offer).pop().unwrap();
-    let Verdict::Repeat(shown) = app.on_receive(start, host(TRACKER), &challenge) else {
-        panic!("no cookie")
-    };
-    provoke(&mut tracker, NODE, &shown);
-    assert_eq!([4_000, 5_200].map(|it| offer_at(&mut tracker, it)), [None, None]);
+    assert_eq!([2_000, 3_200].map(|it| offer_at(&mut tracker, it)), [None, None]);
 }
 
 #[test]

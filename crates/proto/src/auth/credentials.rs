@@ -6,8 +6,7 @@
 
 use super::{CredentialVerifier, HolderKey, seal};
 use crate::wire::{
-    Challenge, Credential, CredentialProof, CredentialRequest, RequestHeader, SealedReply,
-    SignedTime, TrackerMessage,
+    Challenge, Credential, CredentialProof, RequestHeader, SealedReply, SignedTime, TrackerMessage,
 };
 use crate::{Instant, PeerKey, SigningKey, StreamKey, Ticket, TimeDelta};
 
@@ -37,8 +36,6 @@ pub(crate) struct Credentials {
     is_paid: Option<bool>,
     /// The origin has refused our ticket, but its stream is free.
     goes_without: bool,
-    /// The origin has signed that it is of a release that cannot open a sealed ticket.
-    is_origin_old: bool,
     /// Its clock is set from the pass's time of issue, so the viewer's own wall clock plays no
     /// part.
     verifier: CredentialVerifier,
@@ -57,7 +54,7 @@ impl Credentials {
         let key = SigningKey::from_bytes(secret);
         let holder_key = HolderKey::agree(&key, &stream, &key.stream().0);
         let next_relay_proof = Instant::LONG_AGO;
-        let (pass, is_paid, goes_without, is_origin_old) = Default::default();
+        let (pass, is_paid, goes_without) = Default::default();
         Self {
             ticket,
             key,
@@ -66,7 +63,6 @@ impl Credentials {
             pass,
             is_paid,
             goes_without,
-            is_origin_old,
             verifier,
             next_relay_proof,
         }
@@ -79,11 +75,7 @@ impl Credentials {
 
     /// What to send to the origin whose cookie is in `header`, while we want a pass.
     pub fn request(&self, header: RequestHeader) -> Option<TrackerMessage> {
-        let request = self.credential_request()?;
-        if self.is_origin_old {
-            return Some(TrackerMessage::CredentialRequest(header, Box::new(request)));
-        }
-        self.sealed_request(&self.key, header)
+        self.wants_pass().then(|| self.sealed_request(&self.key, header))?
     }
 
     /// What to send to an origin that seems to have refused our pass at this network, if it is time to.
@@ -103,11 +95,6 @@ impl Credentials {
         // That is of no use here, and the longest ticket needs the room for its tag.
         let header = RequestHeader { ipv6_address: None, ..header };
         Some(TrackerMessage::SealedRequest(header, Box::new(sealed)))
-    }
-
-    pub(super) fn credential_request(&self) -> Option<CredentialRequest> {
-        let holder = self.key.stream().0;
-        self.wants_pass().then(|| CredentialRequest { holder, ticket: self.ticket.clone() })
     }
 
     /// Keeps a pass, if we want one and the origin signed it for our key. Returns whether it was kept.
@@ -142,7 +129,7 @@ impl Credentials {
     /// Follows a fresh signed time. It has the origin's wall clock if, and only if, the stream is paid for.
     pub fn on_time(&mut self, now: Instant, time: &SignedTime) {
         let wall_clock = time.wall_clock();
-        (self.is_paid, self.is_origin_old) = (Some(wall_clock.is_some()), !time.opens_seals());
+        self.is_paid = Some(wall_clock.is_some());
         if let Some(unix_s) = wall_clock {
             (self.verifier.wall_clock, self.goes_without) = ((unix_s, now), false);
         }
@@ -189,14 +176,13 @@ impl Credentials {
 
     /// Whether an origin would have sealed `reply`, so that it is forged or out of date.
     pub fn expects_sealed(&self, reply: &TrackerMessage) -> bool {
-        !self.is_origin_old
-            && match reply {
-                TrackerMessage::Denied(..) => true,
-                TrackerMessage::PeerResponse(_) | TrackerMessage::EdgeResponse(_) => {
-                    self.wants_pass() || (self.is_paid() && self.mac_key().is_some())
-                }
-                _ => false,
+        match reply {
+            TrackerMessage::Denied(..) => true,
+            TrackerMessage::PeerResponse(_) | TrackerMessage::EdgeResponse(_) => {
+                self.wants_pass() || (self.is_paid() && self.mac_key().is_some())
             }
+            _ => false,
+        }
     }
 
     /// A proof of our pass for the origin that gave us `cookie`, if the stream is paid for or we

@@ -5,7 +5,9 @@ use std::net::IpAddr;
 
 use super::first_seen::FirstSeen;
 use super::{CredentialVerifier, HolderKey, TicketPolicy, seal};
-use crate::wire::{Credential, CredentialRequest, Denial, SealedRequest, SignedExtensions};
+use crate::wire::{
+    Credential, CredentialRequest, Denial, SealedRequest, SignedExtensions, pass_fields,
+};
 use crate::{Instant, SigningKey, StreamKey, TimeDelta};
 
 /// A ticket works from this many networks: enough for one person's home and phone, and too few for
@@ -80,27 +82,24 @@ impl CredentialIssuer {
     }
 
     /// Checks a ticket and signs a pass for it. The viewer must already have proved that it is at
-    /// `from`. It has a `key` if its request was sealed.
+    /// `from`.
     pub(super) fn exchange(
         &mut self,
         now: Instant,
         from: IpAddr,
         CredentialRequest { holder, ticket }: &CredentialRequest,
-        key: Option<HolderKey>,
+        key: HolderKey,
         verifier: &CredentialVerifier,
     ) -> Result<Credential, Denial> {
         let (stream, issued_s) = (&verifier.stream, verifier.unix_s(now));
         let claims = ticket.check(stream, &self.policy.issuers, issued_s)?;
         let hash = blake3::hash(ticket.as_str().as_bytes());
         let id: [u8; 8] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-        let home = if key.is_some() { self.note_caller(holder, from) } else { network_of(from) };
+        let home = self.note_caller(holder, from);
         let mut extensions = SignedExtensions::default();
         if self.policy.required {
-            let home_tag = key.map(|it| it.home_tag(home));
-            let sealed = home_tag.as_ref().map(|it| (Credential::SEALED_TAG, &it[..]));
-            for (tag, value) in [(Credential::TICKET_ID_TAG, &id[..])].into_iter().chain(sealed) {
-                extensions = extensions.with(tag, value).expect("they are short");
-            }
+            extensions.set(pass_fields::TICKET_ID, &id);
+            extensions.set(pass_fields::HOME, &key.home_tag(home));
         }
         if !claims.relay && self.policy.required && self.uses.len() < MAX_TICKETS {
             let unused =

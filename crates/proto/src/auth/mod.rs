@@ -32,18 +32,13 @@ pub struct TicketPolicy {
     pub issuers: Vec<IssuerKey>,
 }
 
-/// Whether `shown` proves that the node with this connection `key` is a relay. Expiry is checked by
-/// `dated`, unless the origin is of a release that does not give the date.
+/// Whether `shown` proves that the node with this connection `key` is a relay.
 pub(crate) fn proves_relay(
     now: Instant,
     shown: &CredentialProof,
-    (key, stream): (PeerKey, StreamKey),
-    dated: Option<CredentialVerifier>,
+    key: PeerKey,
+    verifier: CredentialVerifier,
 ) -> Result<(), Denial> {
-    let (verifier, now) = match dated {
-        Some(verifier) => (verifier, now),
-        None => (CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) }, Instant::ZERO),
-    };
     shown.pass.relay.then_some(()).ok_or(Denial::Invalid)?;
     verifier.inspect(now, shown, Challenge::Relay(key))
 }
@@ -74,23 +69,12 @@ impl CredentialVerifier {
         shown: &CredentialProof,
         challenge: Challenge,
     ) -> Result<(), Denial> {
-        self.inspect_any(now, shown, &[challenge])
-    }
-
-    /// The same, where the holder may have signed any of `challenges`.
-    fn inspect_any(
-        &self,
-        now: Instant,
-        shown: &CredentialProof,
-        challenges: &[Challenge],
-    ) -> Result<(), Denial> {
         let CredentialProof { pass, proof } = shown;
         if pass.expires_s <= self.unix_s(now) {
             return Err(Denial::Expired);
         }
         let holder = StreamKey(pass.holder);
-        let good = self.is_genuine(pass)
-            && challenges.iter().any(|it| holder.verify(&it.signed_bytes(), proof));
+        let good = self.is_genuine(pass) && holder.verify(&challenge.signed_bytes(), proof);
         good.then_some(()).ok_or(Denial::Invalid)
     }
 }

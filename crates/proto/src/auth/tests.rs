@@ -57,8 +57,32 @@ fn credentials(secret: u8) -> Credentials {
     Credentials::new(for_an_hour(), origin().stream(), &[secret; 32])
 }
 
+fn exchange(
+    gate: &mut TrackerAuthorizer,
+    now: Instant,
+    from: SocketAddr,
+    credentials: &Credentials,
+) -> Result<Credential, Denial> {
+    let Some(TrackerMessage::SealedRequest(header, sealed)) =
+        credentials.request(Default::default())
+    else {
+        panic!("it wants no pass")
+    };
+    gate.exchange_sealed(now, from, header.cookie, &sealed).unwrap()
+}
+
+/// An empty request, with the MAC of the holder that has this `secret`.
+fn request_of(secret: u8) -> crate::wire::Message {
+    let holder = SigningKey::from_bytes(&[secret; 32]);
+    let mut request = Default::default();
+    HolderKey::agree(&holder, &origin().stream(), &holder.stream().0)
+        .unwrap()
+        .add_mac(&mut request);
+    request
+}
+
 fn pass_for(credentials: &Credentials) -> Credential {
-    gate().exchange(START, host(1), &credentials.credential_request().unwrap()).unwrap().unwrap()
+    exchange(&mut gate(), START, host(1), credentials).unwrap()
 }
 
 fn wallet_with_a_pass(secret: u8) -> Credentials {
@@ -121,10 +145,8 @@ fn only_the_origins_own_key_can_name_a_relay() {
 fn one_ticket_works_from_five_networks_however_often_it_is_used_there() {
     // Each viewer makes its own key.
     let (mut gate, mut viewers) = (gate(), (7..).map(credentials));
-    let mut from = |number| {
-        let request = viewers.next().unwrap().credential_request().unwrap();
-        gate.exchange(START, host(number), &request).unwrap().map(|_| ())
-    };
+    let mut from =
+        |number| exchange(&mut gate, START, host(number), &viewers.next().unwrap()).map(|_| ());
     assert!([1, 2, 3, 4, 5, 1, 5].into_iter().all(|number| from(number).is_ok()));
     assert_eq!(from(6), Err(Denial::Shared));
 }
@@ -133,8 +155,13 @@ fn one_ticket_works_from_five_networks_however_often_it_is_used_there() {
 fn a_tickets_silent_networks_give_way_to_one_newcomer_in_five_minutes() {
     let (mut gate, mut viewers) = (gate(), (7..).map(credentials));
     let mut is_given = |number, seconds| {
-        let request = viewers.next().unwrap().credential_request().unwrap();
-        gate.exchange(START + TimeDelta::secs(seconds), host(number), &request).unwrap().is_ok()
+        exchange(
+            &mut gate,
+            START + TimeDelta::secs(seconds),
+            host(number),
+            &viewers.next().unwrap(),
+        )
+        .is_ok()
     };
     assert!((1..=5).all(|number| is_given(number, 0)));
     let later = [(6, 89), (6, 90), (7, 91), (7, 389), (7, 390)];
@@ -178,24 +205,34 @@ fn whoever_is_shown_a_pass_cannot_show_it_on() {
 #[test]
 fn a_tracker_admits_a_pass_only_from_its_holder_and_until_it_expires() {
     let (mut gate, shown) = (gate(), wallet_with_a_pass(7).show_tracker(11).unwrap());
-    assert_eq!(gate.admit(START, host(1), 11, Some(&shown), &[]), Some(Ok(false)));
-    assert_eq!(gate.admit(START, host(1), 11, None, &[]), Some(Err(Denial::Missing)));
-    assert_eq!(gate.admit(START, host(2), 22, Some(&shown), &[]), Some(Err(Denial::Invalid)));
+    assert_eq!(gate.admit(START, host(1), 11, Some(&shown), &request_of(7)), Some(Ok(false)));
+    assert_eq!(gate.admit(START, host(1), 11, None, &request_of(7)), Some(Err(Denial::Missing)));
+    assert_eq!(
+        gate.admit(START, host(2), 22, Some(&shown), &request_of(7)),
+        Some(Err(Denial::Invalid))
+    );
     let promoted =
         CredentialProof { pass: Credential { relay: true, ..shown.pass.clone() }, ..*shown };
-    assert_eq!(gate.admit(START, host(3), 11, Some(&promoted), &[]), Some(Err(Denial::Invalid)));
+    assert_eq!(
+        gate.admit(START, host(3), 11, Some(&promoted), &request_of(7)),
+        Some(Err(Denial::Invalid))
+    );
     let later = START + TimeDelta::secs(3_600);
-    assert_eq!(gate.admit(later, host(1), 11, Some(&shown), &[]), Some(Err(Denial::Expired)));
+    assert_eq!(
+        gate.admit(later, host(1), 11, Some(&shown), &request_of(7)),
+        Some(Err(Denial::Expired))
+    );
 }
 
 #[test]
 fn a_flood_of_bad_passes_is_checked_only_so_fast_and_known_callers_are_not_held_up() {
     let (mut gate, shown) = (gate(), wallet_with_a_pass(7).show_tracker(11).unwrap());
-    gate.admit(START, host(1), 11, Some(&shown), &[]);
-    let checked =
-        (0..10_000).filter_map(|_| gate.admit(START, host(2), 22, Some(&shown), &[])).count();
+    gate.admit(START, host(1), 11, Some(&shown), &request_of(7));
+    let checked = (0..10_000)
+        .filter_map(|_| gate.admit(START, host(2), 22, Some(&shown), &request_of(7)))
+        .count();
     assert!((1..=300).contains(&checked), "{checked}");
-    assert_eq!(gate.admit(START, host(1), 11, Some(&shown), &[]), Some(Ok(false)));
+    assert_eq!(gate.admit(START, host(1), 11, Some(&shown), &request_of(7)), Some(Ok(false)));
 }
 
 proptest! {
@@ -210,8 +247,8 @@ proptest! {
 
     #[test]
     fn the_longest_ticket_crosses_the_wire_whole(text in "[a-z]{1,20}\\.[A-Z_]{916}\\.[0-9-]{86}") {
-        let credential_request = crate::wire::CredentialRequest { holder: [5; 32], ticket: text.parse().unwrap() };
-        let payload = TrackerMessage::CredentialRequest(Default::default(), Box::new(credential_request));
+        let credentials = Credentials::new(text.parse().unwrap(), origin().stream(), &[5; 32]);
+        let payload = credentials.request(Default::default()).unwrap();
         prop_assert_eq!(TrackerMessage::parse(&payload.write()), Some(payload));
     }
 }
@@ -227,10 +264,18 @@ fn a_crowd_of_callers_without_a_pass_is_thinned_at_once_and_the_oldest_go_first(
 
 #[test]
 fn passes_that_one_buyer_fetches_for_friends_work_from_five_networks_at_a_time() {
-    let (mut gate, mut friends) = (gate(), (7..).map(wallet_with_a_pass));
+    let (mut gate, mut friends) = (gate(), 7..);
     let mut from = |number, seconds| {
-        let shown = friends.next().unwrap().show_tracker(11).unwrap();
-        gate.admit(START + TimeDelta::secs(seconds), host(number), 11, Some(&shown), &[]).unwrap()
+        let friend = friends.next().unwrap();
+        let shown = wallet_with_a_pass(friend).show_tracker(11).unwrap();
+        gate.admit(
+            START + TimeDelta::secs(seconds),
+            host(number),
+            11,
+            Some(&shown),
+            &request_of(friend),
+        )
+        .unwrap()
     };
     assert!([2, 3, 4, 5, 6, 2].into_iter().all(|number| from(number, 0).is_ok()));
     assert_eq!(from(7, 60), Err(Denial::Shared));
@@ -239,10 +284,11 @@ fn passes_that_one_buyer_fetches_for_friends_work_from_five_networks_at_a_time()
     assert_eq!([from(7, 100), from(8, 100)], [Ok(false), Err(Denial::Shared)]);
 }
 
-/// A sealed pass would be refused for want of a MAC, whatever had been signed.
 #[test]
-fn an_origin_refuses_what_was_shown_to_a_separate_tracker_even_if_no_mac_is_due() {
+fn an_origin_refuses_what_was_shown_to_a_separate_tracker_even_with_the_holders_mac() {
     let shown = wallet_with_a_pass(7).show_separate_tracker(11).unwrap();
-    assert!(!shown.pass.is_sealed());
-    assert_eq!(gate().admit(START, host(1), 11, Some(&shown), &[]), Some(Err(Denial::Invalid)));
+    assert_eq!(
+        gate().admit(START, host(1), 11, Some(&shown), &request_of(7)),
+        Some(Err(Denial::Invalid))
+    );
 }

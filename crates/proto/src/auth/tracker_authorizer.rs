@@ -7,9 +7,7 @@ use super::check_budget::CheckBudget;
 use super::issuer::{MEMORY, beginning_of, network_of};
 use super::whereabouts::{Place, Whereabouts};
 use super::{CredentialIssuer, CredentialVerifier, HolderKey};
-use crate::wire::{
-    Challenge, Credential, CredentialProof, CredentialRequest, Denial, SealedRequest,
-};
+use crate::wire::{Challenge, Credential, CredentialProof, Denial, SealedRequest, pass_fields};
 use crate::{Instant, TimeDelta};
 
 /// The most callers remembered. Once the table is full, a new pass is checked each time that it is
@@ -37,8 +35,7 @@ impl Authorized {
         let (key, Credential { expires_s, relay, .. }) = (key.filter(|_| pass.is_sealed()), pass);
         let here = key.map(|it| it.home_tag(network_of(from.ip())));
         Self {
-            is_home: here
-                .is_some_and(|it| pass.extensions.get(Credential::SEALED_TAG) == Some(&it)),
+            is_home: here.is_some_and(|it| pass.extensions.value(pass_fields::HOME) == Some(it)),
             pass_id: id_of(pass),
             ticket_id: pass.ticket_id(),
             holder: beginning_of(&pass.holder),
@@ -169,10 +166,11 @@ impl TrackerAuthorizer {
             return Some(Ok(peer));
         }
         self.checks.take(now, from)?;
-        // Release 0.3 shows a pass to a separate tracker as it does to an origin.
-        let challenges = [Challenge::SeparateTracker(cookie), Challenge::Tracker(cookie)];
-        let challenges = &challenges[usize::from(self.issuer.is_some())..];
-        Some(self.verifier.inspect_any(now, shown, challenges).map(|()| {
+        let challenge = match self.issuer {
+            Some(_) => Challenge::Tracker(cookie),
+            None => Challenge::SeparateTracker(cookie),
+        };
+        Some(self.verifier.inspect(now, shown, challenge).map(|()| {
             self.checks.note_good(from, &shown.pass.holder);
             let issuer = self.issuer.as_ref().filter(|_| shown.pass.is_sealed());
             Authorized::new(
@@ -203,19 +201,8 @@ impl TrackerAuthorizer {
         !self.paid || self.authorized.contains_key(&caller)
     }
 
-    /// A pass for a ticket. `None` if we are too busy, or are not the origin.
-    pub fn exchange(
-        &mut self,
-        now: Instant,
-        from: SocketAddr,
-        credential_request: &CredentialRequest,
-    ) -> Option<Result<Credential, Denial>> {
-        self.issuer.as_ref()?;
-        self.checks.take(now, from)?;
-        self.issue(now, from, credential_request, None)
-    }
-
-    /// The same for a ticket that is sealed with the caller's `cookie`. `None` too if it does not open.
+    /// A pass for a ticket that is sealed with the caller's `cookie`. `None` if it does not open,
+    /// or we are too busy, or are not the origin.
     pub fn exchange_sealed(
         &mut self,
         now: Instant,
@@ -226,23 +213,13 @@ impl TrackerAuthorizer {
         let issuer = self.issuer.as_ref()?;
         self.checks.take(now, from)?;
         let credential_request = issuer.open(sealed, cookie)?;
-        let key = issuer.key_with(&sealed.holder);
-        self.issue(now, from, &credential_request, key)
-    }
-
-    fn issue(
-        &mut self,
-        now: Instant,
-        from: SocketAddr,
-        credential_request: &CredentialRequest,
-        key: Option<HolderKey>,
-    ) -> Option<Result<Credential, Denial>> {
+        let key = issuer.key_with(&sealed.holder)?;
         let issuer = self.issuer.as_mut()?;
-        self.caller = Some((from, key));
-        let outcome = issuer.exchange(now, from.ip(), credential_request, key, &self.verifier);
+        self.caller = Some((from, Some(key)));
+        let outcome = issuer.exchange(now, from.ip(), &credential_request, key, &self.verifier);
         Some(outcome.inspect(|pass| {
             self.checks.note_good(from, credential_request.ticket.as_str().as_bytes());
-            self.remember(from, Authorized::new(now, from, pass, key));
+            self.remember(from, Authorized::new(now, from, pass, Some(key)));
         }))
     }
 

@@ -64,7 +64,6 @@ impl Tracker {
         };
         let (TrackerMessage::PeerRequest(header, _)
         | TrackerMessage::Announce(header, _)
-        | TrackerMessage::CredentialRequest(header, _)
         | TrackerMessage::SealedRequest(header, _)) = payload
         else {
             return;
@@ -172,9 +171,6 @@ impl Tracker {
             })
         };
         let reply = match payload {
-            TrackerMessage::CredentialRequest(_, credential_request) => {
-                self.authorizer.exchange(now, from, &credential_request).map(pass_or_denial)
-            }
             TrackerMessage::SealedRequest(_, sealed) => self
                 .authorizer
                 .exchange_sealed(now, from, header.cookie, &sealed)

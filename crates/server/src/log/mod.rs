@@ -49,8 +49,7 @@ pub enum LogError {
     Unusable(PathBuf, io::Error),
     /// The records are intact, but not this stream's.
     #[error(
-        "the log in {0} was signed with another key, or is from release 0.1; \
-         use that key, or choose another data folder"
+        "the log in {0} was signed with another key; use that key, or choose another data folder"
     )]
     OtherKey(PathBuf),
     /// A write or a sync failed.
@@ -240,15 +239,14 @@ mod tests {
         assert!(DataFolder::lock(data.path()).is_ok());
     }
 
-    /// Release 0.1 framed its records as we do, and laid their manifests out otherwise.
     #[test]
-    fn a_log_of_an_older_layout_is_left_alone_and_not_only_blamed_on_the_key() {
+    fn a_log_whose_records_are_intact_but_not_ours_is_left_alone() {
         let data = tempfile::tempdir().unwrap();
         let folder = DataFolder::lock(data.path()).unwrap();
         let segment = Folder::new(&segments_in(data.path())).path_of(0);
         fs::write(&segment, frame::frame(b"an older manifest")).unwrap();
         let error = Log::open(folder, &crate::samples::key().stream(), 0).err().unwrap();
-        assert!(error.to_string().contains("release 0.1"), "{error}");
+        assert!(error.to_string().contains("another key"), "{error}");
         assert_eq!(fs::read(segment).unwrap(), frame::frame(b"an older manifest"));
     }
 }

@@ -39,7 +39,7 @@ pub enum Finding {
     Overtaken,
     /// What came next was deleted to make room on the disk.
     Trimmed,
-    /// Nothing says how far the log went: `log.ends` is missing, as from a log of release 0.3.
+    /// Nothing says how far the log went: `log.ends` is missing.
     EndUnknown,
 }
 

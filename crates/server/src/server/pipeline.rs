@@ -153,7 +153,6 @@ impl Pipeline {
             declared_rates: self.declared_rates,
             is_disk_slow: self.recorder.is_slow(),
             disk_fault: self.disk.fault(),
-            requests_with_old_key: self.objects.requests_with_old_key(),
         }
     }
 }

@@ -63,8 +63,6 @@ pub struct PipelineSnapshot {
     pub is_disk_slow: bool,
     /// Why the disk is not fit to record on.
     pub disk_fault: Option<String>,
-    /// How many requests for objects have shown the key that is no longer accepted.
-    pub requests_with_old_key: u64,
 }
 
 /// The rate that a rendition's encoder is said to be set to. See journal 178.

@@ -7,7 +7,7 @@
 
 use std::net::SocketAddr;
 
-use super::{Candidate, Description, LanPolicy, is_tab};
+use super::{Candidate, Description, LanPolicy};
 use crate::Instant;
 use crate::prefix::{IpPrefix, Principal, is_public};
 use crate::token_bucket::TokenBucket;
@@ -84,14 +84,12 @@ impl CheckQuota {
             return;
         }
         let (is_by_tracker, seen_in) = (policy.trackers.contains(&via), IpPrefix::of(peer));
-        // An offer that reached a tracker of 0.3 by UDP may have had a forged source.
-        let is_proven = is_by_tracker && (is_tab(peer) || !is_offer);
         let source = Party::Source(Principal::of(if is_by_tracker { peer } else { via }));
         let mut has_version = [false; 2];
         candidates.retain(|candidate| {
             let Some(address) = public_address(candidate) else { return true };
             let Some(prefix) = IpPrefix::of(address) else { return true };
-            if is_proven && seen_in == Some(prefix) {
+            if is_by_tracker && seen_in == Some(prefix) {
                 return true;
             }
             // Anyone can send an offer, whereas we choose whom to call.
@@ -196,11 +194,9 @@ mod tests {
 
     #[test]
     fn no_lie_aims_more_than_a_trickle_of_checks_at_a_bystander() {
-        let forged = SocketAddr::new(BYSTANDER.parse().unwrap(), 5_000);
         let lies = [
             (tab(IPV6), TRACKER, true),
             (tab(BYSTANDER), NEIGHBOUR, true),
-            (forged, TRACKER, true),
             (tab(CALLER), TRACKER, false),
         ];
         let (mut browser, mut checked) = (Browser::default(), 0);

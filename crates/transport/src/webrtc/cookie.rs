@@ -1,10 +1,8 @@
 //! The signals by which a native node proves its address to one that is to pass its offer on.
 
-use std::net::SocketAddr;
-
 use super::signal::{Leg, SIGNAL, Signal};
 
-/// The second bytes, which follow those of ordinary signals. Older nodes ignore both.
+/// The second bytes, which follow those of ordinary signals.
 const ASKED: u8 = 6;
 const SHOWN: u8 = 7;
 
@@ -47,24 +45,4 @@ impl<'a> CookieSignal<'a> {
 pub fn offer_to_pass_on(datagram: &[u8]) -> Option<u64> {
     let signal = Signal::parse(datagram)?;
     (matches!(signal.leg, Leg::To(_)) && !signal.is_answer).then_some(signal.session)
-}
-
-/// An offer that its receiver is asked to pass on, cut down to what a forger can aim at nobody else.
-pub struct BareOffer {
-    /// Whom it is for.
-    pub to: SocketAddr,
-    /// Its session.
-    pub session: u64,
-    /// The signal, with no candidates. A tab then checks only the address that it came from.
-    pub signal: Vec<u8>,
-}
-
-impl BareOffer {
-    /// `None` for any other datagram.
-    pub fn parse(datagram: &[u8]) -> Option<Self> {
-        let mut offer = Signal::parse(datagram).filter(|it| !it.is_answer)?;
-        let Leg::To(to) = offer.leg else { return None };
-        offer.description.candidates.retain(|it| !it.is_address());
-        Some(Self { to, session: offer.session, signal: offer.write() })
-    }
 }

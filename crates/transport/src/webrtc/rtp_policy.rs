@@ -1,9 +1,7 @@
 //! The broadcaster's choice of which browsers carry datagrams in RTP.
 
 use crate::wire::SignedExtensions;
-
-/// Its tag among the signed fields of a manifest, and of the origin's time.
-const TAG: u8 = 16;
+use crate::wire::manifest_fields::RTP_POLICY;
 
 /// Which browsers may use RTP. The others use data channels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,21 +18,19 @@ pub enum RtpPolicy {
 impl RtpPolicy {
     /// The policy that the origin signed. A value from a later version counts as [`Self::Off`].
     pub fn read(fields: &SignedExtensions) -> Self {
-        match fields.get(TAG) {
+        match fields.value(RTP_POLICY) {
             None => Self::Tested,
-            Some([1]) => Self::All,
+            Some(1) => Self::All,
             Some(_) => Self::Off,
         }
     }
 
-    /// `fields` with this policy added, if there is room. The default takes no bytes.
-    pub fn add_to(self, fields: SignedExtensions) -> SignedExtensions {
-        let added = match self {
-            Self::Tested => None,
-            Self::Off => fields.with(TAG, &[0]),
-            Self::All => fields.with(TAG, &[1]),
-        };
-        added.unwrap_or(fields)
+    /// `fields` with this policy added. The default takes no bytes.
+    pub fn add_to(self, mut fields: SignedExtensions) -> SignedExtensions {
+        if self != Self::Tested {
+            fields.set(RTP_POLICY, &u8::from(self == Self::All));
+        }
+        fields
     }
 }
 

@@ -1,6 +1,7 @@
 //! The extension area, which follows the fixed part of every message: a run of fields, each a tag,
 //! a length and a value. It takes no bytes when it is empty.
 
+use std::marker::PhantomData;
 use std::sync::Arc;
 
 use super::{Field, Message, PADDING, Reader};
@@ -33,6 +34,39 @@ pub(crate) fn read_extensions<'a>(
     Some(())
 }
 
+/// One row of a table of `signed_fields`.
+pub struct SignedField<T> {
+    pub(crate) tag: u8,
+    pub(crate) max_len: usize,
+    pub(crate) value: PhantomData<T>,
+}
+
+/// Declares the signed fields of one struct, and checks that they have distinct tags and all fit.
+macro_rules! signed_fields {
+    ($(#[$about:meta])* pub mod $table:ident {
+        $($(#[$doc:meta])* $name:ident: $value:ty = $tag:literal, at most $max_len:expr;)*
+    }) => {
+        $(#[$about])*
+        pub mod $table {
+            #[allow(unused_imports)]
+            use super::*;
+            $(
+                $(#[$doc])*
+                pub const $name: $crate::format::SignedField<$value> = $crate::format::SignedField {
+                    tag: $tag,
+                    max_len: $max_len,
+                    value: std::marker::PhantomData,
+                };
+            )*
+            const _: $crate::format::Tags =
+                $crate::format::Tags::NONE$(.and($crate::format::Tags::of($tag)))*;
+            const _: () =
+                assert!(0 $(+ 2 + $name.max_len)* <= $crate::format::SignedExtensions::MAX_LEN);
+        }
+    };
+}
+pub(crate) use signed_fields;
+
 /// The extension area of a signed struct. It is kept as the bytes that were signed, so a node can
 /// verify and forward fields that it does not know.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -42,7 +76,26 @@ impl SignedExtensions {
     /// The most bytes that the fields may take, with their tags and lengths.
     pub const MAX_LEN: usize = 255;
 
-    /// The value of the field with this tag.
+    /// The value of `field`, unless it is absent or malformed.
+    pub fn value<'a, T: Field<'a>>(&'a self, field: SignedField<T>) -> Option<T> {
+        T::read_value(&mut Reader::new(self.get(field.tag)?))
+    }
+
+    /// Whether `field` is present.
+    pub fn has<T>(&self, field: SignedField<T>) -> bool {
+        self.get(field.tag).is_some()
+    }
+
+    /// Adds `field`, which must not be present yet. Its table has left room for it.
+    pub fn set<'a, T: Field<'a>>(&mut self, field: SignedField<T>, value: &T) {
+        let mut bytes = Message::default();
+        value.write_value(&mut bytes);
+        assert!(bytes.len() <= field.max_len, "a signed field is longer than its declaration");
+        assert!(self.get(field.tag).is_none(), "a signed field is set twice");
+        *self = self.with(field.tag, &bytes).expect("the fields of one table all fit");
+    }
+
+    /// The bytes of the field with this tag, known or not.
     pub fn get(&self, tag: u8) -> Option<&[u8]> {
         let mut found = None;
         read_extensions(self.as_bytes(), &mut Skipped::default(), |other, value| {
@@ -52,7 +105,7 @@ impl SignedExtensions {
         found
     }
 
-    /// These fields and one more, unless that makes them too long.
+    /// These fields and one more, known or not, unless that makes them too long.
     pub fn with(&self, tag: u8, value: &[u8]) -> Option<Self> {
         if tag == PADDING || value.len() > Self::MAX_LEN {
             return None;

@@ -93,6 +93,25 @@ macro_rules! integers {
 }
 integers!(u8, u16, u32, u64);
 
+impl Field<'_> for i16 {
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.array().map(Self::from_be_bytes)
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.bytes(&self.to_be_bytes());
+    }
+}
+
+/// No bytes: the value of a signed field that says all by being there.
+impl Field<'_> for () {
+    fn read(_: &mut Reader) -> Option<Self> {
+        Some(())
+    }
+
+    fn write(&self, _: &mut Message) {}
+}
+
 /// One bit.
 impl Field<'_> for bool {
     #[inline(always)]

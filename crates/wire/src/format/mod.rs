@@ -9,8 +9,8 @@ mod tags;
 
 pub use bytes::{CONNECTION_OVERHEAD, MAX_MESSAGE, Message, Reader, UDP_OVERHEAD};
 pub(crate) use declare::{wire_code, wire_enum, wire_field, wire_newtype, wire_struct};
-pub(crate) use extension::read_extensions;
-pub use extension::{SignedExtensions, Skipped};
+pub use extension::{SignedExtensions, SignedField, Skipped};
+pub(crate) use extension::{read_extensions, signed_fields};
 pub use field::Field;
 pub(crate) use field::{Aligned, AtMost, Bits, Encoding, Micros, Millis};
 pub(crate) use tags::{PADDING, Tags};

@@ -2,21 +2,20 @@
 
 use crate::format::{Field, Message, Millis, Reader, SignedExtensions, wire_struct};
 use crate::stream::keys::signed_bytes;
+use crate::stream::signed_fields::pass_fields as fields;
 use crate::{PeerKey, Signature, StreamKey, Ticket, TimeDelta};
 
-wire_struct! {
-    /// A ticket, offered to the origin in exchange for a [`Credential`].
-    #[derive(Clone, Debug, PartialEq, Eq)]
-    pub struct CredentialRequest {
-        /// An Ed25519 public key that the viewer has just made.
-        pub holder: [u8; 32],
-        /// The ticket.
-        pub ticket: Ticket,
-    }
+/// A ticket, offered in exchange for a [`Credential`]. It travels only as a [`SealedRequest`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CredentialRequest {
+    /// An Ed25519 public key that the viewer has just made.
+    pub holder: [u8; 32],
+    /// The ticket.
+    pub ticket: Ticket,
 }
 
 wire_struct! {
-    /// A [`CredentialRequest`] that only the origin can read.
+    /// A ticket, offered in exchange for a pass, that only the origin can read.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub struct SealedRequest {
         /// An Ed25519 public key that the viewer has just made.
@@ -67,9 +66,7 @@ wire_struct! {
         pub relay: bool,
         /// The stream needs tickets, so the holder must ask its own children for passes.
         pub paid: bool,
-        /// Signed fields. Tag 1 is 8 bytes that are the same in every pass for one ticket. Tag 2 says
-        /// that the holder's requests to an origin have a MAC, and the replies are sealed. Its 4 bytes
-        /// stand for the network from which the holder was first heard.
+        /// Those of `pass_fields` that apply.
         pub extensions: SignedExtensions,
         /// The holder's Ed25519 public key.
         pub holder: [u8; 32],
@@ -109,17 +106,6 @@ pub enum Challenge {
     Relay(PeerKey),
 }
 
-/// A length, then the text of a JWT.
-impl Field<'_> for Ticket {
-    fn read(from: &mut Reader) -> Option<Self> {
-        str::from_utf8(from.sized()?).ok()?.parse().ok()
-    }
-
-    fn write(&self, to: &mut Message) {
-        to.sized(|to| _ = to.bytes(self.as_str().as_bytes()));
-    }
-}
-
 /// A length, then an encrypted ticket and its 16-byte tag.
 impl Field<'_> for SealedTicket {
     fn read(from: &mut Reader) -> Option<Self> {
@@ -132,20 +118,15 @@ impl Field<'_> for SealedTicket {
 }
 
 impl Credential {
-    /// The extension that holds [`Self::ticket_id`].
-    pub const TICKET_ID_TAG: u8 = 1;
-    /// The extension of a pass that [is sealed](Self::is_sealed).
-    pub const SEALED_TAG: u8 = 2;
-
-    /// What passes for one ticket have in common. In release 0.3 each holder stands for itself.
+    /// What passes for one ticket have in common. On a free stream each holder stands for itself.
     pub fn ticket_id(&self) -> [u8; 8] {
-        let id = self.extensions.get(Self::TICKET_ID_TAG).and_then(|it| it.first_chunk());
-        *id.or(self.holder.first_chunk()).expect("a key has 32 bytes")
+        let id = self.extensions.value(fields::TICKET_ID);
+        id.or(self.holder.first_chunk().copied()).expect("a key has 32 bytes")
     }
 
     /// Whether its holder's requests to an origin have a MAC, and the replies are sealed.
     pub fn is_sealed(&self) -> bool {
-        self.extensions.get(Self::SEALED_TAG).is_some()
+        self.extensions.has(fields::HOME)
     }
 
     /// The bytes that the signature covers.

@@ -1,7 +1,7 @@
 //! A tracker's decision on a viewer, and the parents that it names.
 
-use super::swarm_load::SwarmLoad;
 use crate::format::{AtMost, Bits, Field, Message, Millis, Reader, wire_struct};
+use crate::stream::swarm_load::SwarmLoad;
 use crate::{PeerAddress, PeerKey, TimeDelta};
 
 /// A tracker's decision.

@@ -185,10 +185,9 @@ fn call() -> impl Strategy<Value = TrackerMessage> {
     let announcement = any::<([u8; 32], u16)>().prop_map(|(key, room)| Announcement {
         key: PeerKey(key),
         room,
-        defaulter: room.is_multiple_of(2).then_some(Defaulter {
-            address: ([192, 0, 2, 7], room).into(),
-            key: room.is_multiple_of(4).then_some([9; 8]),
-        }),
+        defaulter: room
+            .is_multiple_of(2)
+            .then_some(Defaulter { address: ([192, 0, 2, 7], room).into(), key: [9; 8] }),
     });
     prop_oneof![
         (header(), any::<u8>())
@@ -249,7 +248,6 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                     has_input,
                     is_unwatched: echo & 2 > 0,
                     keyframe: (echo & 4 > 0).then_some(KeyframeReport { hash: echo, stamp }),
-                    full_mac: (echo & 8 > 0).then_some(mac),
                     feeds_no_swarm: echo & 16 > 0,
                     is_deserted: echo & 32 > 0,
                     sizes: (echo & 64 > 0).then_some(SizeReport {
@@ -280,14 +278,6 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
         (any::<u64>(), denial).prop_map(|(token, why)| TrackerMessage::Denied(token, why)),
         any::<(u64, u8, u8)>().prop_map(|(token, oldest, newest)| {
             TrackerMessage::UnsupportedVersion { token, versions: Versions { oldest, newest } }
-        }),
-        (header(), any::<[u8; 32]>()).prop_map(|(header, holder)| {
-            let claims = Claims { expires_s: 2_000_000_000, subject: None, relay: false };
-            let ticket = Ticket::mint(&claims, &key().stream(), &key()).unwrap();
-            TrackerMessage::CredentialRequest(
-                header,
-                Box::new(CredentialRequest { holder, ticket }),
-            )
         }),
         (header(), any::<[u8; 32]>(), prop::collection::vec(any::<u8>(), 0..80)).prop_map(
             |(header, holder, ticket)| {

@@ -1,9 +1,12 @@
 //! The stream itself: generations, their numbers, their signatures, their division into lanes, and
 //! the links and tickets that lead to it.
 
+pub(crate) mod cutoff;
 pub mod generation;
 pub(crate) mod id;
 pub(crate) mod keys;
 pub mod lanes;
+pub mod signed_fields;
+pub(crate) mod swarm_load;
 pub(crate) mod ticket;
 pub(crate) mod url;

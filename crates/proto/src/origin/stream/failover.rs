@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 
 use super::delivery::Delivery;
 use super::feed_lag::FeedLag;
-use super::heartbeat_key::{self, HeartbeatKey};
+use super::heartbeat_key::HeartbeatKey;
 use super::other_clock::OtherClock;
 use super::progress::{FeedHistory, RelayedProgress};
 use super::standstills::Standstills;
@@ -115,7 +115,7 @@ pub(super) struct Failover {
 
 /// Reads times on the clock of our heartbeats.
 fn stamper(offset: u64) -> impl Fn(Instant) -> u64 {
-    move |time| heartbeat_key::marked(offset.wrapping_add(time.as_micros() as u64))
+    move |time| offset.wrapping_add(time.as_micros() as u64)
 }
 
 impl Failover {
@@ -190,7 +190,6 @@ impl Failover {
             is_unwatched: self.is_unwatched,
             keyframe: self.lag.report(&stamp),
             sizes: self.lag.report_sizes(&stamp),
-            full_mac: None,
             feeds_no_swarm: self.delivery.feeds_no_swarm(),
             is_deserted: self.delivery.is_deserted(now),
             places_on_edge: places_on_edge.as_bytes_per_sec(),

@@ -13,7 +13,7 @@ use crate::origin::OriginConfig;
 use crate::params::SeedingParams;
 use crate::tuning::SKEW;
 use crate::webrtc::RtpPolicy;
-use crate::wire::{Cutoff, SignedExtensions, SwarmLoad};
+use crate::wire::{Cutoff, SignedExtensions, SwarmLoad, manifest_fields as field};
 use crate::{Epoch, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
 /// A run steps past a later epoch only this often, so that two origins with one key cannot
@@ -272,35 +272,42 @@ impl Signer {
         let bitrate = input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE);
         let mut fields = self.extensions.clone();
         if let Some(true_since) = true_since {
-            fields = Manifest::with_true_since(&fields, true_since - cut.began).unwrap_or(fields);
+            let after_ms = (true_since - cut.began).as_millis() + 1;
+            let after_ms = after_ms.clamp(i16::MIN.into(), i16::MAX.into()) as i16;
+            fields.set(field::TRUE_SINCE_MS, &after_ms);
         }
         if cut.is_keyframe_missing {
-            fields = Manifest::with_missing_keyframe(&fields).unwrap_or(fields);
+            fields.set(field::KEYFRAME_MISSING, &());
         }
         if cut.keyframe {
             if let Some(id) = cut.picture_id {
-                fields = Manifest::with_picture_id(&fields, id).unwrap_or(fields);
+                fields.set(field::PICTURE_ID, &id);
                 if self.is_lag_unknown {
-                    fields = Manifest::with_unknown_lag(&fields).unwrap_or(fields);
+                    fields.set(field::LAG_UNKNOWN, &());
                 }
             }
             if self.feed_lag > SKEW {
-                fields = Manifest::with_feed_lag(&fields, self.feed_lag).unwrap_or(fields);
+                let lag_ms = u16::try_from(self.feed_lag.as_millis()).unwrap_or(u16::MAX);
+                fields.set(field::FEED_LAG_MS, &lag_ms);
             }
             if input.keyframe.replace(cut.began).is_some_and(|last| cut.began - last <= SKEW * 2) {
-                fields = Manifest::with_shared_date(&fields).unwrap_or(fields);
+                fields.set(field::SHARED_DATE, &());
             }
             if self.softens {
-                fields = Manifest::with_softening(&fields).unwrap_or(fields);
+                fields.set(field::SOFTENS, &());
             }
             let contract = input.contract.lane_price(self.params);
-            fields = Manifest::with_contract(&fields, contract).unwrap_or(fields);
-            fields = SwarmLoad::add_all(&self.loads, fields);
+            let [_, kbps @ ..] =
+                (contract.min(Manifest::MAX_BITRATE).as_kbps() as u32).to_be_bytes();
+            fields.set(field::CONTRACT_KBPS, &kbps);
+            if !self.loads.is_empty() {
+                fields.set(field::SWARM_LOADS, &self.loads);
+            }
         }
         if let Some((cutoff, as_of)) = input.cutoff {
             let age_ms =
                 cutoff.age_ms.saturating_add_signed((cut.began - as_of).as_millis() as i32);
-            fields = Cutoff { age_ms, ..cutoff }.add_to(fields);
+            fields.set(field::CUTOFF, &Cutoff { age_ms, ..cutoff });
         }
         // A keyframe's manifest has enough to carry.
         if let Some(entry) = self.trackers.entry_for(id).filter(|_| !cut.keyframe) {

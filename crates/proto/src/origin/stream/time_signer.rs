@@ -37,7 +37,6 @@ impl TimeSigner {
             extensions: signer.rtp_policy.add_to(Default::default()),
             signature: [0; 64],
         };
-        signed.set_opens_seals();
         if self.is_outbid {
             signed.set_outbid();
         }

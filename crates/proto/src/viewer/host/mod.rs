@@ -41,8 +41,8 @@ pub(super) struct Host {
     pub trackers: TrackerClient,
     pub latest_epoch: LatestEpoch,
     /// What checks relays' passes by the origin's date. It is `None` until the origin has signed its
-    /// time, and has `None` in it if that gave no date.
-    pub calendar: Option<Option<CredentialVerifier>>,
+    /// time.
+    pub calendar: Option<CredentialVerifier>,
     /// The origin's last signed time said that the stream is paid for.
     pub is_paid: bool,
     /// What its owner said that it may upload, which is all that a relay has to go by.
@@ -115,9 +115,8 @@ impl Host {
     pub fn take_time(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) -> bool {
         let is_taken = self.clock.on_time(now, time, stream);
         if is_taken {
-            let dated = |unix_s| CredentialVerifier { stream: *stream, wall_clock: (unix_s, now) };
-            (self.calendar, self.is_paid) =
-                (Some(time.date().map(dated)), time.wall_clock().is_some());
+            let dated = CredentialVerifier { stream: *stream, wall_clock: (time.date(), now) };
+            (self.calendar, self.is_paid) = (Some(dated), time.wall_clock().is_some());
             self.trackers.credentials.iter_mut().for_each(|it| it.on_time(now, time));
         }
         is_taken

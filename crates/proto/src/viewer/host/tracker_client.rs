@@ -216,10 +216,7 @@ impl TrackerClient {
     /// Sends a request to the server at `index`, with our pass if we have one.
     pub fn send(&self, index: usize, request: TrackerMessage, net: &mut impl Net) {
         let Server { address, cookie, .. } = self.servers[index];
-        let needs_pass = !matches!(
-            request,
-            TrackerMessage::CredentialRequest(..) | TrackerMessage::SealedRequest(..)
-        );
+        let needs_pass = !matches!(request, TrackerMessage::SealedRequest(..));
         let credentials = self.credentials.as_ref().filter(|_| needs_pass);
         let shown = credentials.and_then(|it| match index < self.first_origin() {
             true => it.show_separate_tracker(cookie),

@@ -279,7 +279,9 @@ mod tests {
             splicer.pass(at(0), play(Generation::sign(manifest, vec![0], &key())), &mut out);
             matches!(out[1], Event::Skip { .. })
         };
-        assert!(reports_gap(Manifest::with_shared_date(&Default::default()).unwrap()));
+        let mut shared = crate::wire::SignedExtensions::default();
+        shared.set(crate::wire::manifest_fields::SHARED_DATE, &());
+        assert!(reports_gap(shared));
         assert!(!reports_gap(Default::default()));
     }
 }

@@ -7,6 +7,7 @@
 use super::Subscription;
 use crate::tuning::TICK;
 use crate::viewer::host::uplink::BUSY_SCENE;
+use crate::wire::manifest_fields::CUTOFF;
 use crate::wire::{Cutoff, Upstream};
 use crate::{Departure, Instant, Net, Refusal, TimeDelta};
 
@@ -36,7 +37,7 @@ impl Subscription {
     fn covering_cutoff(&self, now: Instant) -> Option<Cutoff> {
         let (playout, join) = (&self.flow.playout, &self.mesh.join);
         let newest = self.flow.receiver.cache.newest().filter(|_| join.is_admitted())?;
-        let cutoff = Cutoff::read_from(&newest.extensions)?;
+        let cutoff = newest.extensions.value(CUTOFF)?;
         let news_age = now - (playout.began(newest.id.epoch, now)? + newest.time);
         let lanes = self.mesh.parents.discounted(self.flow.upload.upload_lanes()?);
         (news_age < playout.max_delay() / 2 && cutoff.covers(join.seniority(now) - news_age, lanes))

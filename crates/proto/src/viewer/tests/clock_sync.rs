@@ -118,7 +118,6 @@ fn a_first_reading_is_confirmed_only_by_later_input_and_keeps_its_round_trip() {
         clock.confirm();
         let nonce = ask(&mut clock, at(read), EPOCH).unwrap();
         let mut signed = sign(&key(), at(read), nonce);
-        signed.set_opens_seals();
         signed.set_last_input(at(input) - at(0));
         signed.signature = key().sign(&signed.signed_bytes(&key().stream()));
         deliver(&mut clock, at(read + if read == 9_000 { 20 } else { 400 }), &signed);
@@ -127,11 +126,4 @@ fn a_first_reading_is_confirmed_only_by_later_input_and_keeps_its_round_trip() {
     assert_eq!((confirmed, clock.rtt().as_millis()), ([false, false, true], 20));
     clock.confirm();
     assert_eq!(ask(&mut clock, at(20_000), EPOCH), None);
-}
-
-#[test]
-fn an_origin_of_release_0_3_is_not_waited_for() {
-    let mut clock = ClockSync::default();
-    exchange(&mut clock, 0, 10, 10);
-    assert!(clock.reading(EPOCH).unwrap().first.is_confirmed);
 }

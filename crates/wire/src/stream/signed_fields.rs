@@ -1,0 +1,98 @@
+//! Every optional field that a signature covers: its tag, its type and its longest encoding.
+//!
+//! The compiler checks that all the fields of a struct fit together, so none is ever left out.
+//! Logs hold manifests, so a manifest's tags keep their meanings for ever.
+
+use crate::MAX_RENDITIONS;
+use crate::format::signed_fields;
+use crate::stream::cutoff::Cutoff;
+use crate::stream::swarm_load::SwarmLoad;
+
+signed_fields! {
+    /// The `extensions` of a `Manifest`.
+    pub mod manifest_fields {
+        /// The shorter side of each rendition's picture, by id, or 0 if it is not known.
+        HEIGHTS: Vec<u16> = 1, at most 2 * MAX_RENDITIONS;
+        /// Which browsers may use RTP: 1 for all, and any other value for none. Without it, those that were tested.
+        RTP_POLICY: u8 = 16, at most 1;
+        /// On a keyframe: the rate at which lanes are priced from here on, in kbit/s.
+        CONTRACT_KBPS: [u8; 3] = 17, at most 3;
+        /// On a keyframe: the load of each rendition's swarm.
+        SWARM_LOADS: Vec<SwarmLoad> = 18, at most 11 * MAX_RENDITIONS;
+        /// This keyframe is dated almost like the one before it.
+        SHARED_DATE: () = 19, at most 0;
+        /// On a keyframe: the broadcaster would rather lower everyone's picture than keep a queue.
+        SOFTENS: () = 20, at most 0;
+        /// On a keyframe: how much earlier the origin that was replaced had the same video.
+        FEED_LAG_MS: u16 = 21, at most 2;
+        /// Names a keyframe by its content, alike in both origins and in every rendition.
+        PICTURE_ID: u32 = 22, at most 4;
+        /// On a keyframe: the lag between the origins' feeds could not be measured.
+        LAG_UNKNOWN: () = 23, at most 0;
+        /// A keyframe was due where this generation begins.
+        KEYFRAME_MISSING: () = 24, at most 0;
+        /// The origin's clock may have stood still until this long after `time`.
+        TRUE_SINCE_MS: i16 = 25, at most 2;
+        /// Who is beyond the capacity of a swarm that has run short.
+        CUTOFF: Cutoff = 31, at most 10;
+    }
+}
+
+signed_fields! {
+    /// The `extensions` of a `SignedTime`.
+    pub mod time_fields {
+        /// On a paid stream, and only there: the origin's wall clock, in Unix seconds.
+        WALL_CLOCK_S: u64 = 1, at most 8;
+        /// On a free stream: that wall clock, unless it is within 5 s of the epoch's count plus `time`.
+        DATE_S: u64 = 3, at most 8;
+        /// The origin's clock may have stood still until this long before `time`.
+        TRUE_SINCE_MS: u16 = 4, at most 2;
+        /// The origin knows of a later epoch, and will not step past it.
+        OUTBID: () = 5, at most 0;
+        /// The origin's latest input came this long before `time`.
+        LAST_INPUT_MS: u16 = 6, at most 2;
+        /// Separate trackers are to keep room for a stream that exceeds its price by this much.
+        RESERVE_PERCENT: u8 = 8, at most 1;
+        /// As in a manifest.
+        RTP_POLICY: u8 = 16, at most 1;
+    }
+}
+
+signed_fields! {
+    /// The `extensions` of a `Credential`.
+    pub mod pass_fields {
+        /// On a paid stream: the same in every pass for one ticket.
+        TICKET_ID: [u8; 8] = 1, at most 8;
+        /// On a paid stream: stands for the network from which the holder was first heard.
+        HOME: [u8; 4] = 2, at most 4;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::manifest_fields::*;
+    use super::*;
+    use crate::format::SignedExtensions;
+
+    #[test]
+    fn the_longest_lists_fit_together_and_read_back() {
+        let loads = vec![SwarmLoad { demand: 7, ..Default::default() }; MAX_RENDITIONS];
+        let heights = vec![1080; MAX_RENDITIONS];
+        let mut fields = SignedExtensions::default();
+        fields.set(SWARM_LOADS, &loads);
+        fields.set(HEIGHTS, &heights);
+        fields.set(CUTOFF, &Cutoff::default());
+        fields.set(TRUE_SINCE_MS, &-5);
+        assert_eq!(fields.value(SWARM_LOADS), Some(loads));
+        assert_eq!(fields.value(HEIGHTS), Some(heights));
+        assert_eq!(fields.value(CUTOFF), Some(Cutoff::default()));
+        assert_eq!(fields.value(TRUE_SINCE_MS), Some(-5));
+        assert!(!fields.has(SOFTENS));
+    }
+
+    #[test]
+    #[should_panic = "longer than its declaration"]
+    fn a_value_that_is_too_long_is_not_dropped_in_silence() {
+        SignedExtensions::default().set(HEIGHTS, &vec![1080; MAX_RENDITIONS + 1]);
+    }
+}
