@@ -19,7 +19,7 @@ LAYERS = {
     "proto": [
         "sorting",
         "params tuning slot_holder fair_share",
-        "stream mesh_timers",
+        "stream mesh_timers time_batcher",
         "auth congestion fixtures",
         "sender tracker edge",
         "origin viewer simulation",

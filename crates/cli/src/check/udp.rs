@@ -29,7 +29,7 @@ pub fn ask(server: SocketAddr, stream: Option<&StreamKey>) -> io::Result<Answer>
     let header =
         RequestHeader { versions: Versions::SUPPORTED, token: nonce, ..Default::default() };
     let request = match stream {
-        Some(_) => TrackerMessage::TimeRequest { nonce, cookie: 0 },
+        Some(_) => TrackerMessage::TimeRequest { nonce, cookie: 0, nonce_tail: 0 },
         None => TrackerMessage::PeerRequest(header, 0),
     };
     let mut buffer = [0; 1_500];

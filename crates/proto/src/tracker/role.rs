@@ -38,9 +38,9 @@ impl Tracker {
         };
         net.log(Diagnostic::PacketDropped { from, reason: PacketDrop::UnsupportedVersion });
         if self.can_reply(now, from, 0) {
-            self.send_unconnected(
+            self.send_prepaid(
                 from,
-                &TrackerMessage::UnsupportedVersion { token, versions },
+                &TrackerMessage::UnsupportedVersion { token, versions }.write(),
                 net,
             );
         }

@@ -38,7 +38,7 @@ impl Terms {
         let hash = blake3::keyed_hash(&self.nonce_key, &now.as_micros().to_be_bytes());
         let nonce = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
         (self.nonces, self.next_request) = ([Some(nonce), self.nonces[0]], now + ASK_INTERVAL);
-        let request = TrackerMessage::TimeRequest { nonce, cookie: 0 }.write();
+        let request = TrackerMessage::TimeRequest { nonce, cookie: 0, nonce_tail: 0 }.write();
         self.origins.iter().for_each(|&origin| net.send_unconnected(origin, &request));
     }
 

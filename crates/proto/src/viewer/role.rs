@@ -145,7 +145,10 @@ impl Role for Viewer {
                 return self.on_timer(now, net);
             }
             TrackerMessage::TimeResponse(time) => {
-                self.host.take_time(now, time, &self.config.stream)
+                self.host.take_time(now, time, None, &self.config.stream)
+            }
+            TrackerMessage::TimeProof(time, path) => {
+                self.host.take_time(now, time, Some(path), &self.config.stream)
             }
             TrackerMessage::Credential(token, pass) => {
                 self.all().any(|it| it.sender_of(*token, &self.host).is_some())

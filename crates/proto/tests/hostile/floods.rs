@@ -22,7 +22,7 @@ fn advertise(header: RequestHeader) -> TrackerMessage {
 }
 
 fn ask_time(nonce: u64) -> TrackerMessage {
-    TrackerMessage::TimeRequest { nonce, cookie: 0 }
+    TrackerMessage::TimeRequest { nonce, cookie: 0, nonce_tail: 0 }
 }
 
 fn anywhere(rng: &mut impl Rng) -> SocketAddr {
@@ -118,6 +118,27 @@ fn no_node_sends_an_unproven_address_more_than_three_times_what_came_from_it() {
 }
 
 #[test]
+fn a_crowd_that_asks_the_time_shares_one_signature_and_is_not_amplified() {
+    let (mut swarm, mut rng) = (Swarm::playing(2), ChaCha8Rng::seed_from_u64(1));
+    let crowd = [(); 40].map(|()| (anywhere(&mut rng), wire::TimeNonce(rng.random())));
+    let request = |&(from, nonce)| {
+        Datagram::send_unconnected(from, ORIGIN, &TrackerMessage::time_request(nonce, 0))
+    };
+    crowd.iter().for_each(|it| swarm.inject(request(it)));
+    swarm.run(TimeDelta::millis(100));
+    let mut signatures = Vec::new();
+    for asker in &crowd {
+        let reply = swarm.strays.iter().find(|it| it.to == asker.0).expect("all are answered");
+        assert!(reply.bytes.len() <= 3 * request(asker).bytes.len());
+        let Some(TrackerMessage::TimeProof(time, path)) = reply.payload() else { panic!() };
+        assert!(time.answers(asker.1, Some(&path)));
+        signatures.push(time.signature);
+    }
+    signatures.dedup();
+    assert_eq!(signatures.len(), 1);
+}
+
+#[test]
 fn joins_go_on_through_50_000_junk_datagrams_a_second() {
     let (mut swarm, mut rng) = (Swarm::playing(8), ChaCha8Rng::seed_from_u64(1));
     assert_joins_go_on(&mut swarm, TimeDelta::secs(4), |swarm| {
@@ -143,7 +164,8 @@ fn joins_go_on_through_50_000_unfinished_joins_a_second_from_forged_sources() {
 
 #[test]
 fn and_at_an_origin_whose_whole_cap_could_not_answer_them() {
-    for payload in [ask(RequestHeader::default()), ask_time(1)] {
+    let for_a_tree = TrackerMessage::time_request(wire::TimeNonce([1; 16]), 0);
+    for payload in [ask(RequestHeader::default()), ask_time(1), for_a_tree] {
         let (mut swarm, mut rng) = (Swarm::playing(8), ChaCha8Rng::seed_from_u64(1));
         assert_joins_go_on(&mut swarm, TimeDelta::secs(10), |swarm| {
             for _ in 0..FLOOD_PER_MS {

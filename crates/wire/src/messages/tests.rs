@@ -144,6 +144,12 @@ prop_compose! {
     }
 }
 
+prop_compose! {
+    fn nonce_path()(nonce in any::<[u8; 16]>(), siblings in vec(any::<[u8; 16]>(), 0..=NoncePath::MAX_LEN)) -> NoncePath {
+        NoncePath { nonce: TimeNonce(nonce), siblings: siblings.into_iter().map(TimeNonce).collect() }
+    }
+}
+
 fn control() -> impl Strategy<Value = DownstreamBody<'static>> {
     prop_oneof![
         Just(DownstreamBody::Keepalive),
@@ -232,8 +238,13 @@ prop_compose! {
 fn payload() -> impl Strategy<Value = TrackerMessage> {
     let denial = select(&[Denial::Missing, Denial::Invalid, Denial::Expired, Denial::Shared][..]);
     prop_oneof![
-        any::<(u64, u64)>()
-            .prop_map(|(nonce, cookie)| TrackerMessage::TimeRequest { nonce, cookie }),
+        any::<(u64, u64)>().prop_map(|(nonce, cookie)| TrackerMessage::TimeRequest {
+            nonce,
+            cookie,
+            nonce_tail: nonce % 2 * !cookie
+        }),
+        (signed_time(), nonce_path())
+            .prop_map(|(time, path)| TrackerMessage::TimeProof(time, path)),
         signed_time().prop_map(TrackerMessage::TimeResponse),
         (epoch(), any::<(bool, u64, u64, [u8; 16])>()).prop_map(
             |(epoch, (is_active, stamp, echo, mac))| {
@@ -368,7 +379,7 @@ fn wants_leave_out_the_past_and_the_exceptions_across_the_wrap() {
 
 #[test]
 fn a_request_for_the_time_without_its_padding_is_ignored() {
-    let request = TrackerMessage::TimeRequest { nonce: 1, cookie: 0 }.write();
+    let request = TrackerMessage::TimeRequest { nonce: 1, cookie: 0, nonce_tail: 0 }.write();
     assert_eq!(TrackerMessage::parse(&request[..request.len() - 1]), None);
 }
 

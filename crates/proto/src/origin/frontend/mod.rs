@@ -16,7 +16,9 @@ use super::exchange::{
 };
 use crate::auth::CredentialIssuer;
 use crate::edge::{EdgeServer, EdgeStats, Published, Server, withhold_next_key};
-use crate::wire::{EdgeDecision, EdgeRequest, RequestHeader, SignedTime, TrackerMessage};
+use crate::wire::{
+    EdgeDecision, EdgeRequest, RequestHeader, SignedTime, TimeNonce, TrackerMessage,
+};
 use crate::{
     Instant, IssuerKey, LinkProfile, Net, Params, Rate, Role, Sample, SwarmStats, Tracker,
     TrackerConfig,
@@ -104,7 +106,7 @@ impl Frontend {
         &mut self,
         now: Instant,
         from: SocketAddr,
-        nonce: u64,
+        nonce: TimeNonce,
         cookie: u64,
     ) -> bool {
         let can_reply = self.tracker.can_reply(now, from, cookie);
@@ -114,16 +116,16 @@ impl Frontend {
         can_reply
     }
 
-    /// Those who are due the time, and what the stream must sign for [`Self::tell_time`].
-    pub fn poll_time_batch(&mut self, now: Instant) -> Option<(Vec<SocketAddr>, TimeBatch)> {
-        let (askers, nonces) = self.time_requests.poll(now)?;
-        Some((askers, TimeBatch { nonces, reserve: self.tracker.reserve() }))
+    /// What the stream must sign for [`Self::tell_time`].
+    pub fn poll_time_batch(&mut self, now: Instant) -> Option<TimeBatch> {
+        let nonces = self.time_requests.poll(now)?;
+        Some(TimeBatch { nonces, reserve: self.tracker.reserve() })
     }
 
-    pub fn tell_time(&mut self, askers: &[SocketAddr], time: SignedTime, net: &mut impl Net) {
-        let reply = TrackerMessage::TimeResponse(time);
-        for &to in askers {
-            self.tracker.send_unconnected(to, &reply, net);
+    /// Answers those whose batch `time` was signed for, unless they have been answered already.
+    pub fn tell_time(&mut self, time: &SignedTime, net: &mut impl Net) {
+        for (to, reply) in self.time_requests.answer(time) {
+            self.tracker.send_prepaid(to, &reply.write(), net);
         }
     }
 

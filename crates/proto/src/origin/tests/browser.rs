@@ -26,7 +26,7 @@ fn switches(paid: bool, payload: &[u8]) -> bool {
 
 #[test]
 fn only_a_browser_that_may_watch_switches_the_stream_to_short_blocks() {
-    let time = TrackerMessage::TimeRequest { nonce: 1, cookie: 0 }.write();
+    let time = TrackerMessage::TimeRequest { nonce: 1, cookie: 0, nonce_tail: 0 }.write();
     let peers = TrackerMessage::PeerRequest(RequestHeader::default(), 12).write();
     for request in [time, peers] {
         assert!(switches(false, &request));

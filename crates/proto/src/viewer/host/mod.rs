@@ -23,7 +23,7 @@ use self::uplink::Uplink;
 use super::config::ViewerConfig;
 use crate::auth::CredentialVerifier;
 use crate::prefix::{HomePrefixes, is_ipv6, is_on_link, may_contact};
-use crate::wire::{Credential, Reach, SignedTime};
+use crate::wire::{Credential, NoncePath, Reach, SignedTime};
 use crate::{
     Carrier, Instant, IpPrefix, LinkProfile, Links, Net, PeerAddress, Profile, Rate, StreamKey,
 };
@@ -112,8 +112,14 @@ impl Host {
     }
 
     /// Takes a signed time. Returns whether the origin signed it in response to a request of ours.
-    pub fn take_time(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) -> bool {
-        let is_taken = self.clock.on_time(now, time, stream);
+    pub fn take_time(
+        &mut self,
+        now: Instant,
+        time: &SignedTime,
+        path: Option<&NoncePath>,
+        stream: &StreamKey,
+    ) -> bool {
+        let is_taken = self.clock.on_time(now, time, path, stream);
         if is_taken {
             let dated = CredentialVerifier { stream: *stream, wall_clock: (time.date(), now) };
             (self.calendar, self.is_paid) = (Some(dated), time.wall_clock().is_some());

@@ -150,7 +150,12 @@ impl ScriptedViewer {
     pub fn on_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         let Some(message) = self.open(datagram) else { return };
         match message {
-            TrackerMessage::TimeResponse(time) => _ = self.host.take_time(now, &time, &self.stream),
+            TrackerMessage::TimeResponse(time) => {
+                _ = self.host.take_time(now, &time, None, &self.stream)
+            }
+            TrackerMessage::TimeProof(time, path) => {
+                _ = self.host.take_time(now, &time, Some(&path), &self.stream)
+            }
             TrackerMessage::Credential(_, pass) => {
                 if self.host.take_credential(now, *pass) {
                     self.registration.on_credential(now);
@@ -174,7 +179,7 @@ impl ScriptedViewer {
     pub fn tick(&mut self, now: Instant) {
         if let Some(nonce) = self.host.clock.poll(now, self.epoch, &mut self.rng) {
             let trackers = &self.host.trackers;
-            let request = TrackerMessage::TimeRequest { nonce, cookie: trackers.origin_cookie() };
+            let request = TrackerMessage::time_request(nonce, trackers.origin_cookie());
             self.actions.send_unconnected(trackers.origin(), &request.write());
         }
         self.report_screen(now);

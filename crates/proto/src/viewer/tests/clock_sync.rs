@@ -1,18 +1,18 @@
 use crate::fixtures::*;
 use crate::viewer::host::clock_sync::ClockSync;
-use crate::wire::SignedTime;
+use crate::wire::{SignedTime, TimeNonce};
 use crate::{Epoch, Instant, SigningKey};
 
 /// The clock's request, if it makes one.
-fn ask(clock: &mut ClockSync, now: Instant, epoch: Epoch) -> Option<u64> {
+fn ask(clock: &mut ClockSync, now: Instant, epoch: Epoch) -> Option<TimeNonce> {
     let mut rng = rng();
     rng.set_stream(now.as_micros() as u64);
     clock.poll(now, epoch, &mut rng)
 }
 
 /// The word of an origin whose epoch began at zero.
-fn sign(key: &SigningKey, read: Instant, nonce: u64) -> SignedTime {
-    let (time, nonces) = (read - at(0), vec![1, nonce]);
+fn sign(key: &SigningKey, read: Instant, nonce: TimeNonce) -> SignedTime {
+    let (time, nonces) = (read - at(0), vec![1, nonce.halves()[0]]);
     let mut signed = SignedTime {
         versions: Default::default(),
         max_delay: crate::fixtures::MAX_DELAY,
@@ -27,7 +27,7 @@ fn sign(key: &SigningKey, read: Instant, nonce: u64) -> SignedTime {
 }
 
 fn deliver(clock: &mut ClockSync, now: Instant, signed: &SignedTime) {
-    clock.on_time(now, signed, &key().stream());
+    clock.on_time(now, signed, None, &key().stream());
 }
 
 /// One exchange that takes these times there and back.
@@ -70,7 +70,7 @@ fn an_answer_that_shows_that_our_clock_stood_still_is_reported_once() {
 fn only_the_origins_answer_to_our_own_nonce_is_believed() {
     let mut clock = ClockSync::default();
     let nonce = ask(&mut clock, at(0), EPOCH).unwrap();
-    deliver(&mut clock, at(1), &sign(&key(), at(0), nonce ^ 1));
+    deliver(&mut clock, at(1), &sign(&key(), at(0), nonce.join(nonce)));
     deliver(&mut clock, at(1), &sign(&SigningKey::from_bytes(&[8; 32]), at(0), nonce));
     assert_eq!(clock.began(EPOCH, at(1)), None);
     deliver(&mut clock, at(1), &sign(&key(), at(0), nonce));
