@@ -19,12 +19,27 @@ const NEEDED_FILES: usize = 3;
 const LINK_SLOT: &str = "link=\"\"";
 
 /// The bundle in memory. Every browser takes gzip, and the cap is too dear for anything else.
+#[derive(Clone)]
 pub struct Page(Vec<File>);
 
+#[derive(Clone)]
 pub(super) struct File {
     name: &'static str,
     pub media_type: &'static str,
     pub gzipped: Bytes,
+    /// As `Cache-Control` says it.
+    pub lifetime: &'static str,
+    /// Whoever fetches it will fetch the player next.
+    begins_visit: bool,
+}
+
+impl File {
+    fn new(name: &'static str, media_type: &'static str, bytes: &[u8]) -> io::Result<Self> {
+        let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+        io::Write::write_all(&mut gzip, bytes)?;
+        let (gzipped, begins_visit) = (gzip.finish()?.into(), name == FILES[0].0);
+        Ok(Self { name, media_type, gzipped, lifetime: "max-age=600", begins_visit })
+    }
 }
 
 impl Page {
@@ -41,19 +56,30 @@ impl Page {
                 let page = String::from_utf8_lossy(&bytes);
                 bytes = page.replace(LINK_SLOT, &format!("link=\"{link}\"")).into_bytes();
             }
-            let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
-            io::Write::write_all(&mut gzip, &bytes)?;
-            Ok(File { name, media_type, gzipped: gzip.finish()?.into() })
+            File::new(name, media_type, &bytes)
         };
         let is_there = |file: &(_, _)| FILES[..NEEDED_FILES].contains(file) || read(file.0).is_ok();
         FILES.into_iter().filter(is_there).map(load).collect::<io::Result<_>>().map(Self)
+    }
+
+    /// The text of `index.html`.
+    pub fn html(&self) -> io::Result<String> {
+        io::read_to_string(flate2::read::GzDecoder::new(&self.0[0].gzipped[..]))
+    }
+
+    /// The same bundle with other `html`, which may change at any time, and which `plays` or not.
+    pub fn with_html(&self, html: &str, plays: bool) -> io::Result<Self> {
+        let (mut page, (name, media_type)) = (self.clone(), FILES[0]);
+        let file = File::new(name, media_type, html.as_bytes())?;
+        page.0[0] = File { lifetime: "no-cache", begins_visit: plays, ..file };
+        Ok(page)
     }
 
     /// If `file` is the one that begins a visit, the bytes of all that the visit may download.
     pub(super) fn visit_bytes(&self, file: &File) -> Option<usize> {
         // No browser fetches both cores.
         let fetched = self.0.iter().filter(|it| it.name != FILES[3].0);
-        (file.name == FILES[0].0).then(|| fetched.map(|it| it.gzipped.len()).sum())
+        file.begins_visit.then(|| fetched.map(|it| it.gzipped.len()).sum())
     }
 
     pub(super) fn file(&self, path: &str) -> Option<&File> {
