@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "RATE", requires = "edge", value_parser = parse_rate)]
     pub edge_budget: Option<Rate>,
     /// Also serve low-latency HLS, to anyone. Its players verify nothing, and are outside --edge-budget
-    #[arg(long, conflicts_with_all = ["require_tickets", "ticket_issuers"])]
+    #[arg(long)]
     pub hls: bool,
 }
 
