@@ -34,7 +34,8 @@ export class HeadStart {
       const { signal } = this.#aborter;
       this.objects = paths.map((it) => fetchObject(edge + it, "", mostBytes, timeoutMs, signal));
     };
-    this.socket = authority && new TrackerSocket(authority, this.secret, { open, text });
+    const path = /[?&]name=([\w-]+)/.exec(link)?.[1].replace(/^/, "/") ?? "";
+    this.socket = authority && new TrackerSocket(authority + path, this.secret, { open, text });
     if (!edge) return;
     const hint = { rel: "preconnect", href: edge, crossOrigin: "anonymous" };
     this.#hint = document.head.appendChild(Object.assign(document.createElement("link"), hint));

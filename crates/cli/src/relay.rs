@@ -59,7 +59,8 @@ pub fn run(args: &Args) -> Result<()> {
     config.profile = Profile::Relay;
     config.local.set_ip(args.advertise.unwrap_or(config.local.ip()));
     let stop = Stop::for_server()?;
-    let socket = WebRtc::new(socket, RELAY_CONNECTIONS, Some(args.cap))?;
+    let mut socket = WebRtc::new(socket, RELAY_CONNECTIONS, Some(args.cap))?;
+    socket.set_tag(swarmcast_node::StreamTag::needed_by(&args.link));
     // All of a relay's cap is meant for the stream, so strangers get the minimum.
     socket.egress().set_stranger_budget(Rate::ZERO);
     let mut reporter = args.reporter.start(socket.egress(), &status)?;

@@ -46,6 +46,7 @@ pub fn run(args: &Args) -> Result<()> {
     let origins = find_origins(&args.link, socket.local_addr()?);
     let name = address::reachable(socket.local_addr()?).to_string();
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
+    socket.set_tag(swarmcast_node::StreamTag::needed_by(&args.link));
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Tracking on {name}"));
     let certificate = args.browsers.certificate(None);

@@ -102,7 +102,8 @@ impl Session {
         let thread = HttpThread::default();
         let socket = Tunnelled::new(socket, (link, &config), thread.clone(), waker.clone())?;
         let socket = if settings.sends_udp() { socket } else { socket.without_udp() };
-        let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
+        let mut socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
+        socket.set_tag(swarmcast_node::StreamTag::needed_by(link));
         let fetcher = Fetcher::new(link, thread, waker.clone());
         config.http = fetcher.sources();
         let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);

@@ -23,6 +23,7 @@ mod samples;
 mod socket;
 #[cfg(target_os = "linux")]
 mod socket_options;
+mod stream_tag;
 pub mod tcp;
 mod throttle;
 mod udp;
@@ -33,6 +34,7 @@ pub use driver::{Driver, Wakeups, fresh_seed};
 pub use egress::{Class, Egress, MIN_BUDGET_SHARE};
 pub use port_map::{Forward, PortMap};
 pub use socket::Socket;
+pub use stream_tag::StreamTag;
 pub use throttle::{LEAST_UPLOAD_LIMIT, Throttled};
 pub use udp::{ArrivalClock, FAR_AWAY, Udp, any_port_like, local_ip_towards};
 pub use webrtc::{TabSockets, WebRtc};

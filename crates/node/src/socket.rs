@@ -22,6 +22,14 @@ pub trait Socket {
     /// Sends without blocking. What cannot be sent is lost, as it might be anywhere on the way.
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>);
 
+    /// A `browser` has passed a check, so what it sends from that address is for this socket.
+    fn claim_path(&self, _browser: SocketAddr) {}
+
+    /// If streams share its port: the IP bytes that it has sent, and that all of them have.
+    fn sent_on_shared_port(&self) -> (u64, u64) {
+        (0, 0)
+    }
+
     /// The next batch may connect to a tab that was named `by` this peer, who can pass an offer on to it.
     fn introduce(&mut self, _tab: SocketAddr, _by: SocketAddr) {}
 

@@ -44,7 +44,7 @@ impl OldLink {
 fn have_another_key(link: &StreamUrl) -> bool {
     let names = std::iter::once(&link.origin).chain(&link.standby);
     let answers = names.filter_map(|name| {
-        name.to_socket_addrs().ok()?.find_map(|it| udp::ask(it, Some(&link.stream)).ok())
+        name.to_socket_addrs().ok()?.find_map(|it| udp::ask(it, link, Some(&link.stream)).ok())
     });
     answers.map(|it| it.is_genuine).max() == Some(false)
 }

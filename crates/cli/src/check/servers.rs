@@ -48,7 +48,8 @@ pub fn is_of(link: &StreamUrl, digits: &str) -> bool {
 /// Whether either origin says that it serves HLS.
 pub fn serves_hls(link: &StreamUrl) -> bool {
     let ask = |name: &String| {
-        let reply = probe::get(&format!("{}/status", probe::origin_url(name))).ok()?;
+        let reply =
+            probe::get(&format!("{}{}/status", probe::origin_url(name), link.path())).ok()?;
         serde_json::from_slice::<Status>(&reply.body).ok()
     };
     std::iter::once(&link.origin).chain(&link.standby).filter_map(ask).any(|status| status.hls)
@@ -74,7 +75,7 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
     let Some(&address) = addresses.first() else { return findings };
     let (port, key) = (address.port(), (role != Role::Tracker).then_some(&link.stream));
 
-    let answer = udp::ask(address, key);
+    let answer = udp::ask(address, link, key);
     findings.push(match &answer {
         Ok(answer) if answer.is_genuine => {
             check("udp").ok(format!("it answers in {} ms", answer.round_trip.as_millis()))
@@ -88,11 +89,11 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
             format!("See that it runs, and that UDP port {port} is open both there and here."),
         ),
     });
-    findings.push(check_ipv6(check("ipv6"), &addresses, |it| udp::ask(it, key).is_ok()));
+    findings.push(check_ipv6(check("ipv6"), &addresses, |it| udp::ask(it, link, key).is_ok()));
 
     // A bad certificate is not a closed port, so what fails with TLS is tried without.
-    let reply = match probe::get(&format!("{}/status", probe::origin_url(name))) {
-        Err(_) if port == 443 => probe::get(&format!("http://{name}/status")),
+    let reply = match probe::get(&format!("{}{}/status", probe::origin_url(name), link.path())) {
+        Err(_) if port == 443 => probe::get(&format!("http://{name}{}/status", link.path())),
         reply => reply,
     };
     let status = reply.as_ref().ok().and_then(|it| serde_json::from_slice::<Status>(&it.body).ok());
@@ -174,7 +175,7 @@ fn check_ipv6(check: Check, all: &[SocketAddr], answers: impl Fn(SocketAddr) -> 
 fn check_candidates(check: Check, link: &StreamUrl, candidates: &[SocketAddr]) -> Finding {
     let candidates = &candidates[..candidates.len().min(MOST_CANDIDATES)];
     let answers =
-        |&&it: &&SocketAddr| udp::ask(it, Some(&link.stream)).is_ok_and(|it| it.is_genuine);
+        |&&it: &&SocketAddr| udp::ask(it, link, Some(&link.stream)).is_ok_and(|it| it.is_genuine);
     match candidates.iter().find(answers) {
         Some(address) => check.ok(format!("browsers are given {address}, which answers")),
         None => check.fail(

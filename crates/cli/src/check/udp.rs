@@ -4,10 +4,10 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-use swarmcast_node::{any_port_like, fresh_seed};
-use swarmcast_proto::StreamKey;
+use swarmcast_node::{StreamTag, any_port_like, fresh_seed};
 use swarmcast_proto::connection::{unconnected_datagram, unconnected_payload};
 use swarmcast_proto::wire::{RequestHeader, TrackerMessage, Versions};
+use swarmcast_proto::{StreamKey, StreamUrl};
 
 const TRIES: usize = 6;
 const REPLY_TIME: Duration = Duration::from_millis(500);
@@ -21,7 +21,7 @@ pub struct Answer {
 }
 
 /// An origin is asked to sign the time with the `stream`'s key, and a tracker for a cookie.
-pub fn ask(server: SocketAddr, stream: Option<&StreamKey>) -> io::Result<Answer> {
+pub fn ask(server: SocketAddr, link: &StreamUrl, stream: Option<&StreamKey>) -> io::Result<Answer> {
     let socket = UdpSocket::bind(any_port_like(server))?;
     socket.connect(server)?;
     socket.set_read_timeout(Some(REPLY_TIME))?;
@@ -32,15 +32,18 @@ pub fn ask(server: SocketAddr, stream: Option<&StreamKey>) -> io::Result<Answer>
         Some(_) => TrackerMessage::TimeRequest { nonce, cookie: 0, nonce_tail: 0 },
         None => TrackerMessage::PeerRequest(header, 0),
     };
+    let request = unconnected_datagram(&request.write());
+    let request = StreamTag::needed_by(link).and_then(|tag| tag.wrap(&request)).unwrap_or(request);
     let mut buffer = [0; 1_500];
     for _ in 0..TRIES {
         let sent = Instant::now();
-        socket.send(&unconnected_datagram(&request.write()))?;
+        socket.send(&request)?;
         let len = match socket.recv(&mut buffer) {
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => return Err(error),
             received => received.unwrap_or(0),
         };
-        let reply = unconnected_payload(&buffer[..len]).and_then(TrackerMessage::parse);
+        let reply = unconnected_payload(StreamTag::strip(&mut buffer[..len]))
+            .and_then(TrackerMessage::parse);
         let (versions, is_genuine) = match (reply, stream) {
             (Some(TrackerMessage::TimeResponse(time)), Some(key))
                 if time.nonces.contains(&nonce) =>

@@ -54,6 +54,28 @@ const MOST_UNFIT_PORTS: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
+    #[command(flatten)]
+    server: ServerArgs,
+    #[command(flatten)]
+    input: input::Args,
+    /// The secret key, which is made if missing [default: DIR/key]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    tickets: ticket::PolicyArgs,
+}
+
+impl std::ops::Deref for Args {
+    type Target = ServerArgs;
+
+    fn deref(&self) -> &ServerArgs {
+        &self.server
+    }
+}
+
+/// The flags that are the same for one stream as for many.
+#[derive(clap::Args)]
+pub struct ServerArgs {
     /// The folder for the key, the watch link and the recording. It is made if missing
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -70,11 +92,6 @@ pub struct Args {
     /// watching, by moving them to a lower rendition
     #[arg(long, value_name = "CHOICE", default_value = "queue")]
     when_full: when_full::WhenFull,
-    #[command(flatten)]
-    input: input::Args,
-    /// The secret key, which is made if missing [default: DIR/key]
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
     /// The address to put in the link, if viewers cannot reach the one listened on
     #[arg(long, value_name = "HOST[:PORT]")]
     advertise: Option<String>,
@@ -99,14 +116,12 @@ pub struct Args {
     #[command(flatten)]
     standby: standby::Args,
     #[command(flatten)]
-    tickets: ticket::PolicyArgs,
-    #[command(flatten)]
     dashboard: dashboard::Args,
     #[command(flatten)]
     log: log::Args,
 }
 
-impl Args {
+impl ServerArgs {
     fn advertised(&self) -> Option<String> {
         self.domain.public_name().or(self.advertise.clone())
     }
@@ -236,7 +251,7 @@ fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
 }
 
 /// Asked for any port, it takes the one in the old link if it can, so that the link stays good.
-fn listen(args: &Args) -> Result<Udp> {
+fn listen(args: &ServerArgs) -> Result<Udp> {
     let address = args.listen.or_else(|| args.domain.default_listen()).unwrap_or(DEFAULT_LISTEN);
     let reclaim = || {
         let link = link_file::read(&args.data).ok()?;
@@ -263,7 +278,7 @@ fn listen_beside_tcp(address: SocketAddr) -> Result<Udp> {
 }
 
 /// What viewers know this host as.
-fn own_name(args: &Args, bound: SocketAddr) -> String {
+fn own_name(args: &ServerArgs, bound: SocketAddr) -> String {
     match args.advertised().as_deref().map(|host| (host, host.parse::<IpAddr>())) {
         None => address::reachable(bound).to_string(),
         Some((_, Ok(ip))) => SocketAddr::new(ip, bound.port()).to_string(),
@@ -285,6 +300,7 @@ fn make_link(
     let text = StreamUrl {
         standby,
         stream,
+        name: None,
         origin,
         trackers,
         paid,

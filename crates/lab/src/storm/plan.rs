@@ -213,6 +213,7 @@ impl Plan {
 
     pub fn link(&self) -> StreamUrl {
         StreamUrl {
+            name: None,
             stream: self.key.stream(),
             origin: self.addresses.origin.to_string(),
             standby: self.addresses.standby.map(|it| it.to_string()),

@@ -83,6 +83,7 @@ mod tests {
         let find = |origin: &str, standby: &str| {
             let link = StreamUrl {
                 stream,
+                name: None,
                 origin: origin.into(),
                 standby: Some(standby.into()),
                 trackers: Vec::new(),

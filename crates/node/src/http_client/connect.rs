@@ -44,7 +44,8 @@ pub fn origin_url(authority: &str) -> String {
 /// The same, unless `link` asks for TLS. Nothing falls back on plain HTTP then, or whoever is on
 /// the path could bring that about.
 pub(super) fn origin_url_for(link: &StreamUrl, authority: &str) -> String {
-    if link.tls { format!("https://{authority}") } else { origin_url(authority) }
+    let server = if link.tls { format!("https://{authority}") } else { origin_url(authority) };
+    server + &link.path()
 }
 
 pub(super) async fn connect(url: &Uri) -> io::Result<Box<dyn Stream>> {

@@ -233,6 +233,7 @@ impl<S: Socket> Socket for Tunnelled<S> {
         let (now, datagrams) = (clock::now(), datagrams.collect::<Vec<_>>());
         for Transmit { to, datagram, .. } in &datagrams {
             if now >= self.falls_back
+                && let datagram = &datagram[crate::StreamTag::len_in(datagram)..]
                 && unconnected_payload(datagram).is_some()
                 && let Some(tunnel) = self.tunnels.iter_mut().find(|it| it.address == *to)
             {

@@ -4,6 +4,7 @@ mod arrival;
 mod batch;
 mod poller;
 mod send_thread;
+mod shared;
 mod source;
 #[cfg(target_os = "linux")]
 mod steering;
@@ -26,8 +27,10 @@ pub use self::arrival::ArrivalClock;
 use self::batch::{Batch, FULL_BYTES, Port};
 use self::poller::Poller;
 use self::send_thread::{HELD_BYTES, SendThread};
+pub(crate) use self::shared::Addressee;
+use self::shared::{Arrival, Share, Streams};
 use self::source::SourceAddresses;
-use crate::{Socket, clock};
+use crate::{Socket, StreamTag, clock};
 
 /// Rides out a descheduled thread or a join storm. The kernel may grant less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
@@ -61,6 +64,10 @@ pub struct Udp {
     send_thread: Option<SendThread>,
     sources: Option<SourceAddresses>,
     arrivals: Option<ArrivalClock>,
+    /// Those that it reads the port for.
+    streams: Streams,
+    /// With this, another reads the port for it.
+    share: Option<Share>,
 }
 
 impl Udp {
@@ -102,15 +109,55 @@ impl Udp {
             .ok();
         #[cfg(any(target_os = "linux", target_os = "android"))]
         request_destinations(&socket, false);
-        Ok(Self {
-            poller: Poller::new(&socket)?,
-            port: Arc::new(Port { socket, state }),
+        Ok(Self::on(Poller::new(Some(&socket))?, Arc::new(Port { socket, state }), is_ipv6))
+    }
+
+    fn on(poller: Poller, port: Arc<Port>, is_ipv6: bool) -> Self {
+        Self {
+            poller,
+            port,
             is_ipv6,
             maybe_readable: false,
             send_thread: None,
             sources: None,
             arrivals: None,
-        })
+            streams: Streams::default(),
+            share: None,
+        }
+    }
+
+    /// Another that sends on the same port, and receives what [`Self::dispatch`] finds for `tag`.
+    pub(crate) fn share(&self, tag: StreamTag) -> io::Result<Self> {
+        let mut other = self.twin(Poller::new(None)?)?;
+        other.share = Some(self.streams.join(tag, other.waker())?);
+        Ok(other)
+    }
+
+    /// Reads a batch, and hands each datagram to its `addressee`.
+    pub(crate) fn dispatch(&mut self, addressee: fn(&[u8]) -> Option<Addressee>) -> io::Result<()> {
+        let mut batch = Vec::new();
+        self.receive(|from, datagram| {
+            batch.extend(addressee(datagram).map(|to| (to, from, datagram.to_vec())));
+        })?;
+        for (to, from, datagram) in batch {
+            let called = self.sources.as_ref().and_then(|it| it.source_for(from));
+            self.streams.deliver(to, Arrival { from, called, datagram });
+        }
+        Ok(())
+    }
+
+    /// Another that can [dispatch](Self::dispatch) in this one's place.
+    pub(crate) fn reader(&self) -> io::Result<Self> {
+        let reader = self.twin(Poller::new(Some(&self.port.socket))?)?;
+        Ok(Self { streams: self.streams.clone(), ..reader })
+    }
+
+    fn twin(&self, poller: Poller) -> io::Result<Self> {
+        let mut twin = Self::on(poller, self.port.clone(), self.is_ipv6);
+        if self.sources.is_some() {
+            twin.answer_from_called_address()?;
+        }
+        Ok(twin)
     }
 
     /// Where it listens.
@@ -126,7 +173,7 @@ impl Udp {
     /// Sends from a second thread, if `cap` is high enough to need one. Returns the cap to keep
     /// from now on: what that thread holds may leave a second late, so it is set aside.
     pub fn prepare_for(&mut self, cap: Rate) -> io::Result<Rate> {
-        if cap < TWO_THREADS {
+        if cap < TWO_THREADS || self.share.is_some() {
             self.send_thread = None;
             return Ok(cap);
         }
@@ -241,7 +288,25 @@ impl Socket for Udp {
         self.poller.wait(timeout)
     }
 
-    fn receive(&mut self, deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
+    fn sent_on_shared_port(&self) -> (u64, u64) {
+        self.share.as_ref().map(Share::sent).unwrap_or_default()
+    }
+
+    fn claim_path(&self, browser: SocketAddr) {
+        self.share.iter().for_each(|share| share.claim_path(browser));
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
+        if let Some(batch) = self.share.as_ref().map(Share::take_batch) {
+            self.maybe_readable = batch.len() == shared::BATCH;
+            for Arrival { from, called, mut datagram } in batch {
+                if let Some((sources, local)) = self.sources.as_mut().zip(called) {
+                    sources.on_received(clock::now(), from, local);
+                }
+                deliver(from, &mut datagram);
+            }
+            return Ok(());
+        }
         let mut memory = SLOT_MEMORY.take();
         if memory.is_empty() {
             memory = vec![0; SLOTS * SLOT_BYTES];
@@ -254,7 +319,8 @@ impl Socket for Udp {
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
         let mut batch = BATCH.take();
-        for Transmit { to, datagram, .. } in datagrams {
+        for transmit @ Transmit { to, datagram, .. } in datagrams {
+            self.share.iter_mut().for_each(|share| share.count(transmit));
             let from = self.sources.as_ref().and_then(|sources| sources.source_for(to));
             let to = match to {
                 SocketAddr::V4(to) if self.is_ipv6 => (to.ip().to_ipv6_mapped(), to.port()).into(),

@@ -11,18 +11,19 @@ use mio::{Events, Interest, Poll, Token};
 pub(super) struct Poller {
     poll: Poll,
     events: Events,
-    socket: mio::net::UdpSocket,
+    socket: Option<mio::net::UdpSocket>,
     waker: Waker,
 }
 
 struct PollWaker(mio::Waker);
 
 impl Poller {
-    /// `socket` must be non-blocking.
-    pub fn new(socket: &UdpSocket) -> io::Result<Self> {
+    /// `socket` must be non-blocking. With none, it waits only for the waker.
+    pub fn new(socket: Option<&UdpSocket>) -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Arc::new(PollWaker(mio::Waker::new(poll.registry(), Token(0))?)).into();
-        let socket = mio::net::UdpSocket::from_std(socket.try_clone()?);
+        let socket =
+            socket.map(UdpSocket::try_clone).transpose()?.map(mio::net::UdpSocket::from_std);
         Ok(Self { poll, events: Events::with_capacity(2), socket, waker })
     }
 
@@ -36,9 +37,13 @@ impl Poller {
         let timeout = Duration::from_millis(timeout.as_nanos().div_ceil(1_000_000) as u64);
         // It is registered only while we wait, because `epoll` takes a lock for every datagram that
         // a registered socket sends or receives (journal 32).
-        self.poll.registry().register(&mut self.socket, Token(1), Interest::READABLE)?;
+        if let Some(socket) = &mut self.socket {
+            self.poll.registry().register(socket, Token(1), Interest::READABLE)?;
+        }
         let outcome = self.poll.poll(&mut self.events, Some(timeout));
-        self.poll.registry().deregister(&mut self.socket)?;
+        if let Some(socket) = &mut self.socket {
+            self.poll.registry().deregister(socket)?;
+        }
         outcome.or_else(|error| match error.kind() {
             ErrorKind::Interrupted => Ok(()),
             _ => Err(error),

@@ -59,6 +59,7 @@ pub(super) struct Identity {
     certificate: DtlsCertificate,
     fingerprint: [u8; 32],
     pub candidates: Vec<Candidate>,
+    pub ufrag_prefix: String,
 }
 
 impl Identity {
@@ -68,7 +69,13 @@ impl Identity {
             .as_ref()
             .try_into()
             .expect("SHA-256 has 32 bytes");
-        Ok(Self { config: CONFIG.clone(), certificate, fingerprint, candidates: Vec::new() })
+        Ok(Self {
+            config: CONFIG.clone(),
+            certificate,
+            fingerprint,
+            candidates: Vec::new(),
+            ufrag_prefix: String::new(),
+        })
     }
 }
 
@@ -132,7 +139,7 @@ impl Channel {
     pub fn new(identity: &Identity) -> io::Result<Self> {
         let seed = fresh_seed()?;
         let ours = Description {
-            ufrag: hex::encode(&seed[..4]),
+            ufrag: identity.ufrag_prefix.clone() + &hex::encode(&seed[..4]),
             password: hex::encode(&seed[4..16]),
             fingerprint: identity.fingerprint,
             candidates: identity.candidates.clone(),

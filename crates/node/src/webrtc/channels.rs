@@ -53,6 +53,11 @@ impl Channels {
         self.all.is_empty()
     }
 
+    /// Whether a browser has passed a check from this `address`.
+    pub fn has_path(&self, address: SocketAddr) -> bool {
+        self.by_path.contains_key(&address)
+    }
+
     /// The real address at the other end of the channel to `tab`.
     pub fn path(&self, tab: SocketAddr) -> Option<SocketAddr> {
         self.all.get(&tab)?.path

@@ -10,6 +10,7 @@ mod offer_cookies;
 mod recent_peers;
 mod sctp;
 mod send_queue;
+mod shared_port;
 mod signal_quota;
 mod signing_key;
 mod srtp;
@@ -20,6 +21,7 @@ mod stun_thread;
 mod tests;
 mod unproven;
 mod unused;
+mod usage;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -42,7 +44,7 @@ use self::stun::Binding;
 use self::stun_server::StunServer;
 use self::stun_thread::StunThread;
 use crate::egress::{Account, Class};
-use crate::{Admission, Egress, Socket, Udp, clock};
+use crate::{Admission, Egress, Socket, StreamTag, Udp, clock};
 
 /// Nobody honest sends more than fits an Ethernet frame. Longer datagrams reach no parser.
 const MAX_DATAGRAM_BYTES: usize = 1_500;
@@ -83,6 +85,9 @@ pub struct WebRtc<S = Udp> {
     located_tabs: Vec<(SocketAddr, IpAddr)>,
     /// A viewer's private address, and who may be told it.
     lan: Option<(SocketAddr, LanPolicy)>,
+    tag: Option<StreamTag>,
+    /// If it shares its port.
+    usage: Option<usage::Usage>,
     /// IP bytes that the node knows of.
     counted: u64,
     next_tick: Instant,
@@ -115,6 +120,8 @@ impl<S: Socket> WebRtc<S> {
             introductions: Vec::new(),
             located_tabs: Vec::new(),
             lan: None,
+            tag: None,
+            usage: None,
             counted: 0,
             next_tick: Instant::ZERO,
         })
@@ -123,6 +130,18 @@ impl<S: Socket> WebRtc<S> {
     /// The cap, for whatever else sends on the node's behalf.
     pub fn egress(&self) -> &Egress {
         &self.queue.egress
+    }
+
+    /// Has all that it sends say which stream it is for, as a port with several needs.
+    pub fn set_tag(&mut self, tag: Option<StreamTag>) {
+        self.tag = tag;
+        self.channels.identity.ufrag_prefix = tag.map(StreamTag::ufrag_prefix).unwrap_or_default();
+    }
+
+    /// Sends one of the protocol's own datagrams by UDP.
+    fn send_tagged(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
+        let tagged = self.tag.and_then(|tag| tag.wrap(datagram));
+        self.queue.send(now, to, tagged.as_deref().unwrap_or(datagram));
     }
 
     /// Replaces the cap that it was made with.
@@ -169,6 +188,9 @@ impl<S: Socket> WebRtc<S> {
         let Some(request) = Binding::parse(datagram) else { return };
         if request.ufrag().is_some() {
             self.channels.on_check(now, from, (&request, datagram.len()), &mut self.queue);
+            if self.channels.has_path(from) {
+                self.socket.claim_path(from);
+            }
         } else if let Some((_, stun_server)) = &mut self.gateway
             && let Some(reply) = stun_server.reply(now, from, datagram, || true)
         {
@@ -186,7 +208,7 @@ impl<S: Socket> WebRtc<S> {
         match self.offer_cookies.on_receive(now, from, datagram) {
             Verdict::Accept(signal) => return Some(signal),
             Verdict::Challenge(reply) => self.queue.send_control(now, from, &reply),
-            Verdict::Repeat(offer) => self.queue.send(now, from, &offer),
+            Verdict::Repeat(offer) => self.send_tagged(now, from, &offer),
             Verdict::Ignore => {}
         }
         None
@@ -213,7 +235,7 @@ impl<S: Socket> WebRtc<S> {
     fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
         if !is_tab(to) {
             let with_cookie = self.offer_cookies.on_send(now, to, datagram);
-            return self.queue.send(now, to, with_cookie.as_deref().unwrap_or(datagram));
+            return self.send_tagged(now, to, with_cookie.as_deref().unwrap_or(datagram));
         }
         let is_open = self.signalling.takes_channel(now, to, datagram, None);
         let sockets = self.gateway.as_ref().filter(|_| may_go_by_http(datagram));
@@ -303,11 +325,19 @@ impl<S: Socket> Socket for WebRtc<S> {
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
+        let (mut calls, counts_calls) = (0, self.usage.is_some());
+        let mut deliver = |from, datagram: &mut [u8]| {
+            calls += u32::from(counts_calls && usage::is_call(datagram));
+            deliver(from, datagram);
+        };
         let mut foreign = Vec::new();
-        self.socket.receive(|from, datagram| match datagram.first() {
-            _ if is_tab(from) || datagram.len() > MAX_DATAGRAM_BYTES => {}
-            Some(first) if OURS.contains(first) => deliver(from, datagram),
-            _ => foreign.push((from, datagram.to_vec())),
+        self.socket.receive(|from, datagram| {
+            let datagram = StreamTag::strip(datagram);
+            match datagram.first() {
+                _ if is_tab(from) || datagram.len() > MAX_DATAGRAM_BYTES => {}
+                Some(first) if OURS.contains(first) => deliver(from, datagram),
+                _ => foreign.push((from, datagram.to_vec())),
+            }
         })?;
         let now = clock::now();
         let mut arrivals = self.gateway.as_ref().map_or_else(Vec::new, |it| it.0.take_incoming());
@@ -339,6 +369,7 @@ impl<S: Socket> Socket for WebRtc<S> {
                 deliver(from, &mut datagram);
             }
         }
+        self.usage.iter_mut().for_each(|it| it.calls = it.calls.saturating_add(calls));
         Ok(())
     }
 
@@ -378,7 +409,11 @@ impl<S: Socket> Socket for WebRtc<S> {
 
     fn take_overhead(&mut self) -> u64 {
         // What the node counted and never went out is not owed to it later.
-        let sent = self.queue.egress.sent();
+        let total = self.queue.egress.sent();
+        let sent = self
+            .usage
+            .as_mut()
+            .map_or(total, |it| it.sent(total, self.socket.sent_on_shared_port()));
         sent.saturating_sub(std::mem::replace(&mut self.counted, sent))
     }
 }

@@ -8,7 +8,7 @@ use swarmcast_proto::connection::{Transmit, unconnected_payload};
 use swarmcast_proto::wire::TrackerMessage;
 
 use crate::egress::{Account, Class, UncappedBudget};
-use crate::{Egress, Socket, clock};
+use crate::{Egress, Socket, StreamTag, clock};
 
 pub(super) struct SendQueue {
     pub egress: Egress,
@@ -29,7 +29,8 @@ impl SendQueue {
     pub fn send(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
         let bytes = Transmit::new(to, datagram).ip_len();
         if !self.egress.take(now, bytes) {
-            let message = unconnected_payload(datagram).and_then(TrackerMessage::parse);
+            let untagged = &datagram[StreamTag::len_in(datagram)..];
+            let message = unconnected_payload(untagged).and_then(TrackerMessage::parse);
             if !matches!(message, Some(TrackerMessage::Heartbeat(_))) {
                 return;
             }

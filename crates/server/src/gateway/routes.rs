@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use super::idle_timer::IdleTimer;
 use super::refusal::refusal;
 use super::sites::{Site, Sites};
-use super::{Callers, Hls, PublicStatus, Response, api, websocket};
+use super::{Callers, Hls, PublicStatus, Response, api, come_back, websocket};
 use crate::Egress;
 use crate::tcp::Connection;
 

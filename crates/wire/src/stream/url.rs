@@ -1,4 +1,4 @@
-//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?paid&tls&standby=HOST:PORT&edge=URL&ticket=TICKET`.
+//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?name=NAME&paid&tls&standby=HOST:PORT&edge=URL&ticket=TICKET`.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -8,12 +8,17 @@ use crate::{Epoch, MalformedTicket, StreamKey, Ticket};
 
 const SCHEME: &str = "swarmcast://";
 const MAX_TRACKERS: usize = 32;
+const MAX_NAME_LEN: usize = 40;
+/// A server's own paths start with these.
+const RESERVED_NAMES: [&str; 5] = ["api", "edge", "hls", "signal", "status"];
 
 /// Names a stream and says where to ask for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StreamUrl {
     /// The key that signs everything a viewer will play.
     pub stream: StreamKey,
+    /// What its servers call it, if they carry several streams on one port.
+    pub name: Option<String>,
     /// The origin, as `host:port`.
     pub origin: String,
     /// The origin that takes over if that one is lost.
@@ -50,6 +55,11 @@ pub enum StreamUrlError {
         "{0:?} is not an edge's URL, such as https://cdn.example.org or http://192.0.2.1:8080/live"
     )]
     Edge(String),
+    /// Its name is damaged.
+    #[error(
+        "{0:?} cannot name a stream; write up to {MAX_NAME_LEN} of a-z, 0-9 and -, not starting with -, and none of {RESERVED_NAMES:?}"
+    )]
+    Name(String),
     /// Its ticket is damaged.
     #[error(transparent)]
     Ticket(#[from] MalformedTicket),
@@ -62,10 +72,8 @@ impl fmt::Display for StreamUrl {
         let standby = self.standby.iter().map(|standby| format!("standby={standby}"));
         let edge = self.edge.iter().map(|edge| format!("edge={edge}"));
         let ticket = self.ticket.iter().map(|ticket| format!("ticket={}", ticket.as_str()));
-        let options = self
-            .paid
-            .then(|| "paid".to_owned())
-            .into_iter()
+        let options = (self.name.iter().map(|name| format!("name={name}")))
+            .chain(self.paid.then(|| "paid".to_owned()))
             .chain(self.tls.then(|| "tls".to_owned()))
             .chain(standby)
             .chain(edge)
@@ -92,6 +100,7 @@ impl FromStr for StreamUrl {
         }
         let mut url = Self {
             stream,
+            name: None,
             origin,
             standby: None,
             trackers,
@@ -103,6 +112,7 @@ impl FromStr for StreamUrl {
         for option in options.split_terminator('&') {
             match option.split_once('=') {
                 Some(("ticket", ticket)) => url.ticket = Some(Ticket::from_link(ticket)?),
+                Some(("name", name)) => url.name = Some(Self::parse_name(name)?),
                 Some(("standby", address)) => url.standby = Some(host_and_port(address)?),
                 Some(("edge", edge)) => url.edge = Some(Self::parse_edge(edge)?),
                 None if option == "paid" => url.paid = true,
@@ -119,6 +129,20 @@ impl StreamUrl {
     /// The address of the origin that made `epoch`: the first, or the standby.
     pub fn origin_of(&self, epoch: Epoch) -> &str {
         self.standby.as_ref().filter(|_| epoch.is_standby()).unwrap_or(&self.origin)
+    }
+
+    /// What the path of every request to its servers starts with: nothing, or `/NAME`.
+    pub fn path(&self) -> String {
+        self.name.as_ref().map(|name| format!("/{name}")).unwrap_or_default()
+    }
+
+    /// Checks a stream's name, which must be safe as it is in a path, a link and a page.
+    pub fn parse_name(text: &str) -> Result<String, StreamUrlError> {
+        let valid = (1..=MAX_NAME_LEN).contains(&text.len())
+            && text.bytes().all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+            && !text.starts_with('-')
+            && !RESERVED_NAMES.contains(&text);
+        if valid { Ok(text.to_owned()) } else { Err(StreamUrlError::Name(text.to_owned())) }
     }
 
     /// Checks an edge's URL, which must need no escaping in a link, and drops a trailing slash.
@@ -165,6 +189,7 @@ mod tests {
         for (options, paid, ticket) in [
             ("?paid", true, None),
             ("?paid&tls", true, None),
+            ("?name=derby-2&paid", true, None),
             ("?ticket=a.b.c", false, Some("a.b.c")),
             ("?paid&ticket=a.b.c", true, Some("a.b.c")),
         ] {
