@@ -1,5 +1,6 @@
 # A page means that people are not seeing the match. A warning means that they soon may not.
 # Only the origin that broadcasts hears what people see, so a standby raises none of the first group.
+# With `swarmcast serve`, an alert that is about one match has its name in the label `stream`.
 groups:
   - name: swarmcast-audience
     rules:
@@ -19,8 +20,8 @@ groups:
           description: swarmcast_failed_starts_total says in which state, and for whom.
       - alert: SlowFirstPicture
         expr: >
-          histogram_quantile(0.5, sum by (job, le) (rate(swarmcast_first_picture_seconds_bucket[2m]))) > 6
-          and sum by (job) (increase(swarmcast_first_picture_seconds_count[2m])) >= 10
+          histogram_quantile(0.5, sum by (job, stream, le) (rate(swarmcast_first_picture_seconds_bucket[2m]))) > 6
+          and sum by (job, stream) (increase(swarmcast_first_picture_seconds_count[2m])) >= 10
         for: 30s
         labels: { severity: warning }
         annotations:
@@ -38,12 +39,22 @@ groups:
     rules:
       - alert: NotBroadcasting
         expr: >
-          absent(swarmcast_input_bytes_per_second > 0 unless swarmcast_origin_active == 0)
+          absent(swarmcast_input_bytes_per_second{stream=""} > 0 unless swarmcast_origin_active == 0)
+          unless on () (swarmcast_server_ready == 1 unless on () swarmcast_input_bytes_per_second{stream=""})
         for: 10s
         labels: { severity: page }
         annotations:
           summary: No origin is broadcasting.
           description: Check the encoder, and then run swarmcast check.
+      - alert: MatchInterrupted
+        expr: >
+          max by (stream) (swarmcast_stream_state{state="interrupted"})
+          unless on (stream) swarmcast_stream_state{state=~"live|over"}
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.stream }} has begun, and has no video."
+          description: Check its encoder. If the match is over, run swarmcast stream end.
       - alert: ServerDown
         expr: up{job="swarmcast"} == 0
         for: 15s

@@ -82,7 +82,12 @@ test("a picture that freezes while its video still arrives raises an alert", asy
 
   const grafana = JSON.parse(readFileSync(`${MONITORING}/grafana/dashboards/swarmcast.json`));
   for (const { expr } of grafana.panels.flatMap((panel) => panel.targets)) {
-    await prometheus.until(expr.replaceAll("$by", "nat").replaceAll("$__rate_interval", "1m"));
+    await prometheus.until(
+      expr
+        .replaceAll("$by", "nat")
+        .replaceAll("$__rate_interval", "1m")
+        .replaceAll("$stream", ".*"),
+    );
   }
 
   // The configuration names a standby too, which this broadcast lacks.

@@ -132,7 +132,7 @@ impl Args {
             status: public_status.clone(),
         };
         addresses.apply(socket);
-        Gateway::open(
+        let gateway = Gateway::open(
             socket,
             GatewayConfig {
                 listener,
@@ -143,6 +143,9 @@ impl Args {
                 callers,
             },
         )?;
+        if let Some((name, site)) = link.name.as_ref().zip(gateway.sites().get("")) {
+            gateway.sites().insert(name, site);
+        }
         let acme = acme.zip(tls.clone());
         let acme = acme.map(|(acme, tls)| Acme::start(acme, tls, socket.egress().clone()));
         Ok(Renewals {
@@ -150,6 +153,7 @@ impl Args {
             acme: acme.transpose()?,
             tls,
             addresses: Some(addresses),
+            gateway: Some(gateway),
         })
     }
 
@@ -184,6 +188,7 @@ pub struct Renewals {
     acme: Option<Acme>,
     tls: Option<Tls>,
     addresses: Option<Addresses>,
+    gateway: Option<Arc<Gateway>>,
 }
 
 impl Renewals {
@@ -205,6 +210,10 @@ impl Renewals {
             of_acme.filter(|it| expired.as_ref().is_none_or(|other| other.code == it.code));
         reading.warnings.extend(of_acme.or(expired));
         reading.warnings.extend(self.addresses.as_ref().and_then(|it| it.name.warning()));
+    }
+
+    pub fn gateway(&self) -> Option<Arc<Gateway>> {
+        self.gateway.clone()
     }
 
     /// What the gateway answers at `/status`, if there is a gateway.

@@ -72,7 +72,10 @@ fn additions(
                 bail!("[{name}] has no option `{key}`; `swarmcast config` lists those it has");
             };
             let words = spell(option, value).with_context(|| format!("[{name}] {key}"))?;
-            if name == running && !words.is_empty() && !is_overridden(command, option, given)? {
+            if command.get_name() == running
+                && !words.is_empty()
+                && !is_overridden(command, option, given)?
+            {
                 added.extend(words.into_iter().map(OsString::from));
             }
         }

@@ -1,6 +1,8 @@
 //! Turns `tracing` events into lines: text for people, or one JSON object each for log collectors.
 
+use std::cell::OnceCell;
 use std::fmt::{Debug, Write};
+use std::sync::OnceLock;
 use std::time::SystemTime;
 
 use clap::{ArgMatches, ValueEnum};
@@ -12,6 +14,12 @@ use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 /// Holds a level such as `debug`, or a list such as `info,swarmcast_proto=trace`.
 const FILTER_VARIABLE: &str = "SWARMCAST_LOG";
+
+static FORMAT: OnceLock<Format> = OnceLock::new();
+
+thread_local! {
+    static STREAM: OnceCell<String> = const { OnceCell::new() };
+}
 
 #[derive(clap::Args, Clone, Copy)]
 #[group(id = "log_args")]
@@ -38,8 +46,19 @@ impl Format {
     }
 }
 
+/// The format that events are being written in.
+pub fn format() -> Format {
+    FORMAT.get().copied().unwrap_or_default()
+}
+
+/// All that this thread logs is about the stream with this `name`.
+pub fn set_stream(name: String) {
+    STREAM.with(|stream| _ = stream.set(name));
+}
+
 /// From now on, `write` is given a line for each event that the filter passes. It must not block.
 pub fn subscribe(format: Format, write: impl Fn(String) + Send + Sync + 'static) {
+    let _ = FORMAT.set(format);
     let chosen = std::env::var(FILTER_VARIABLE).ok().filter(|text| !text.is_empty());
     let chosen = chosen.map(|text| text.parse::<Targets>());
     let usual = || Targets::new().with_target("swarmcast", Level::INFO);
@@ -74,7 +93,13 @@ impl<S: Subscriber, W: Fn(String) + 'static> Layer<S> for Lines<W> {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
         let (mut fields, level) = (Fields::default(), *event.metadata().level());
         event.record(&mut fields);
-        let Fields { message, mut others } = fields;
+        let Fields { mut message, mut others } = fields;
+        if let Ok(Some(stream)) = STREAM.try_with(|it| it.get().cloned()) {
+            match self.format {
+                Format::Json => _ = others.insert("stream".into(), stream.into()),
+                Format::Text => message = format!("{stream}: {message}"),
+            }
+        }
         (self.write)(match self.format {
             Format::Json => line(&level.as_str().to_lowercase(), "note", &message, others.into()),
             // Such a message is a whole sentence, for whoever is watching.

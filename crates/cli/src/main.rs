@@ -22,8 +22,11 @@ mod recording;
 mod relay;
 #[cfg(unix)]
 mod reporter;
+#[cfg(unix)]
+mod serve;
 mod signals;
 mod status;
+mod stream;
 #[cfg(unix)]
 mod ticket;
 #[cfg(unix)]
@@ -49,6 +52,13 @@ enum Command {
     #[command(after_help = origin::EXAMPLE)]
     #[cfg(unix)]
     Origin(Box<origin::Args>),
+    /// Broadcast many streams on one port, each made and ended by an HTTP API
+    #[command(after_help = serve::EXAMPLE, alias = "server")]
+    #[cfg(unix)]
+    Serve(Box<serve::Args>),
+    /// Add, list, end and remove the streams of `swarmcast serve`
+    #[command(after_help = stream::EXAMPLE)]
+    Stream(stream::Args),
     /// Watch a broadcast, and help to carry it
     #[command(after_help = watch::EXAMPLE)]
     Watch(watch::Args),
@@ -101,6 +111,9 @@ fn main() -> ExitCode {
     let outcome = match command {
         #[cfg(unix)]
         Command::Origin(args) => origin::run(&args, arguments),
+        #[cfg(unix)]
+        Command::Serve(args) => serve::run(args.into(), arguments),
+        Command::Stream(args) => stream::run(&args),
         Command::Watch(args) => watch::run(&args),
         Command::Check(args) => check::run(&args),
         #[cfg(unix)]

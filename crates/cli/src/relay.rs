@@ -44,7 +44,10 @@ pub struct Args {
 
 fn is_for_relays(ticket: &Ticket, link: &StreamUrl) -> bool {
     // Whether it has expired is for the origin's clock to say.
-    ticket.check(&link.stream, &[], 0).is_ok_and(|claims| claims.relay)
+    // One for all of a server's streams is signed with a key that only the server knows.
+    ticket
+        .check(&link.stream, &[], 0)
+        .map_or(link.name.is_some() && ticket.seems_for_relays(), |claims| claims.relay)
 }
 
 pub fn run(args: &Args) -> Result<()> {

@@ -59,11 +59,11 @@ impl Reporter {
         (sent, cap): (u64, Rate),
         drops: &DropCounters,
         read: impl FnOnce(TimeDelta) -> Reading,
-    ) {
+    ) -> Option<Reading> {
         let now = clock::now();
         let elapsed = now - self.taken;
         if elapsed < INTERVAL {
-            return;
+            return None;
         }
         self.taken = now;
         let mut reading = Reading { drops: drops.clone(), ..read(elapsed) };
@@ -81,6 +81,7 @@ impl Reporter {
         });
         status.attach(&reading);
         self.monitor.iter().for_each(|monitor| monitor.record(reading.clone()));
+        Some(reading)
     }
 }
 

@@ -56,6 +56,20 @@ impl Status {
         Self { lines, flushed, interval, shown: clock::now(), format, figures: Value::Null }
     }
 
+    /// For one of many streams, whose notes go out through the server's own.
+    #[cfg(unix)]
+    pub fn without_line() -> Self {
+        let (lines, flushed) = (mpsc::sync_channel(0).0, mpsc::channel().1);
+        Self {
+            lines,
+            flushed,
+            interval: LOG_INTERVAL,
+            shown: clock::now(),
+            format: log::format(),
+            figures: Value::Null,
+        }
+    }
+
     /// Says something that stays on the screen.
     pub fn note(&self, text: impl Into<String>) {
         tracing::info!("{}", text.into());

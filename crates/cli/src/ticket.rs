@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::pkcs8::DecodePublicKey;
 use swarmcast_node::{clock, fresh_seed};
-use swarmcast_proto::{Claims, IssuerKey, StreamUrl, Ticket, TicketPolicy};
+use swarmcast_proto::{Claims, IssuerKey, SigningKey, StreamUrl, Ticket, TicketPolicy};
 use swarmcast_server::key_file;
 
 use crate::link_file;
@@ -18,6 +18,8 @@ pub const EXAMPLE: &str = "\
 Examples:
   swarmcast ticket --data match --valid 3h              a link for one viewer of a paid stream
   swarmcast ticket --data match --valid 2days --relay   a link for all of your relays";
+
+pub const USUAL_VALIDITY: &str = "24h";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,7 +30,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     /// How long the ticket is good for, such as 90min, 3h or 2days
-    #[arg(long, value_name = "TIME", default_value = "24h")]
+    #[arg(long, value_name = "TIME", default_value = USUAL_VALIDITY)]
     #[arg(value_parser = humantime::parse_duration)]
     valid: Duration,
     /// Whom it is for; anyone who sees the ticket can read this [default: a random name]
@@ -57,11 +59,12 @@ impl PolicyArgs {
         Ok(TicketPolicy {
             required: self.require_tickets,
             issuers: issuers.collect::<Result<_>>()?,
+            groups: Vec::new(),
         })
     }
 }
 
-fn read_issuer(path: &Path) -> Result<IssuerKey> {
+pub fn read_issuer(path: &Path) -> Result<IssuerKey> {
     let name = path.display();
     let text = fs::read_to_string(path)
         .map_err(|error| anyhow!("cannot read {name}: {error}; check --ticket-issuer"))?;
@@ -69,6 +72,22 @@ fn read_issuer(path: &Path) -> Result<IssuerKey> {
         anyhow!("{name} is not an Ed25519 public key; make it with: openssl pkey -in KEY -pubout")
     })?;
     Ok(IssuerKey(key.to_bytes()))
+}
+
+/// A ticket for whatever `key` stands for.
+pub fn mint(
+    key: &SigningKey,
+    valid: Duration,
+    subject: Option<String>,
+    relay: bool,
+) -> Result<Ticket> {
+    let claims = Claims {
+        expires_s: clock::wall().saturating_add(valid).as_secs(),
+        subject: Some(subject.unwrap_or(hex::encode(&fresh_seed()?[..8]))),
+        relay,
+    };
+    Ticket::mint(&claims, &key.stream(), key)
+        .map_err(|_| anyhow!("the ticket would be too long; choose a shorter --subject"))
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -82,12 +101,6 @@ pub fn run(args: &Args) -> Result<()> {
         link.paid || args.relay,
         "this stream is free to watch; start the origin with --require-tickets, or add --relay"
     );
-    let claims = Claims {
-        expires_s: clock::wall().saturating_add(args.valid).as_secs(),
-        subject: Some(args.subject.clone().unwrap_or(hex::encode(&fresh_seed()?[..8]))),
-        relay: args.relay,
-    };
-    let ticket = Ticket::mint(&claims, &link.stream, &key)
-        .map_err(|_| anyhow!("the ticket would be too long; choose a shorter --subject"))?;
+    let ticket = mint(&key, args.valid, args.subject.clone(), args.relay)?;
     Ok(writeln!(io::stdout(), "{}", StreamUrl { ticket: Some(ticket), ..link })?)
 }

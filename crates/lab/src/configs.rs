@@ -72,7 +72,7 @@ impl<'w> Configs<'w> {
             max_delay: scenario.stream.max_delay,
             last_epoch,
             wall_clock,
-            tickets: TicketPolicy { required: scenario.origin.tickets, issuers: Vec::new() },
+            tickets: TicketPolicy { required: scenario.origin.tickets, ..Default::default() },
             seed,
             params: self.params,
         }

@@ -46,8 +46,12 @@ pub fn load(path: &Path) -> Result<Option<SigningKey>, KeyError> {
 
 /// Makes a new key. The file appears whole and durable or not at all, and never replaces another.
 pub fn create(path: &Path) -> Result<SigningKey, KeyError> {
+    store(path, fresh_seed().map_err(|error| KeyError::Io(path.to_owned(), error))?)
+}
+
+/// The same for the key that has this `secret`.
+pub fn store(path: &Path, secret: [u8; 32]) -> Result<SigningKey, KeyError> {
     let write = || {
-        let secret = fresh_seed()?;
         let path = std::path::absolute(path)?;
         let folder = path.parent().ok_or(ErrorKind::IsADirectory)?;
         let folder_handle = File::open(folder)?;

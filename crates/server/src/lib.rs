@@ -20,18 +20,21 @@ mod recorder;
 #[path = "../../node/src/samples.rs"]
 #[allow(dead_code, reason = "the two crates' tests use different parts")]
 mod samples;
+mod seal;
 mod server;
 mod validity;
 
 pub use certificate_files::CertificateFiles;
 pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};
 pub use ingest::{
-    Ingest, IngestBuilder, IngestError, IngestTimestamper, Input, Protocol, Renditions, RtmpError,
-    RtmpSession, Rung, SrtCipher, SrtEvent, SrtListener, UsedHandshakes,
+    EncoderDirectory, Encoders, Ingest, IngestBuilder, IngestError, IngestTimestamper, Input,
+    KeyedProtocol, Protocol, Renditions, RtmpError, RtmpSession, Rung, SrtCipher, SrtEvent,
+    SrtListener, UsedHandshakes,
 };
 pub use recorder::{Progress, Recorder};
+pub use seal::Seal;
 pub use server::{
     Change, DeclaredRate, Event, PartnerSnapshot, PartnerWatch, Pipeline, PipelineSnapshot, Server,
-    ServerError, Snapshot,
+    ServerError, SharedBudget, Snapshot,
 };
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};

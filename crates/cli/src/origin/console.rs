@@ -4,14 +4,15 @@ use std::ops::ControlFlow;
 
 use anyhow::Result;
 use swarmcast_media::Damage;
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{Sample, TimeDelta};
 use swarmcast_server::gateway::PublicStatus;
-use swarmcast_server::monitor::ScreenTotals;
+use swarmcast_server::monitor::{Reading, ScreenTotals};
 use swarmcast_server::{Event, Server, Snapshot};
 
 use super::dashboard::{self, Flow};
 use super::edge::EdgeMeter;
 use super::reload::Reloader;
+use super::summary::{Summary, Tally};
 use super::{declared_rates, screens, standby};
 use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
@@ -26,15 +27,13 @@ pub struct Console {
     reloader: Reloader,
     renewals: Renewals,
     public_status: PublicStatus,
-    input: Meter,
-    edge: EdgeMeter,
-    screen_totals: ScreenTotals,
+    readings: Readings,
 }
 
 impl Console {
     pub fn new(
         status: Status,
-        reporter: Reporter,
+        (reporter, readings): (Reporter, Readings),
         reloader: Reloader,
         renewals: Renewals,
         public_status: PublicStatus,
@@ -46,9 +45,7 @@ impl Console {
             reloader,
             renewals,
             public_status,
-            input: Meter::default(),
-            edge: EdgeMeter::default(),
-            screen_totals: ScreenTotals::default(),
+            readings,
         }
     }
 
@@ -65,17 +62,7 @@ impl Console {
     fn update(&mut self, server: &mut Server) {
         self.renewals.update(server.socket_mut(), &self.status);
         self.reloader.update(server, &self.status);
-        while let Some(event) = server.poll_event() {
-            self.status.note(match event {
-                Event::Notice(text) => text,
-                Event::TookOver(cause) => {
-                    format!("This origin is now broadcasting. {}", standby::why(cause))
-                }
-                Event::GaveWay(name) => {
-                    format!("{name} has taken over, and this origin is standing by.")
-                }
-            });
-        }
+        tell_events(server, &self.status);
         if self.reporter.is_due() {
             self.report(server);
         }
@@ -88,18 +75,63 @@ impl Console {
         self.reloader.note_input(snapshot.pipeline.read_bytes);
         let egress = (snapshot.sent, self.reloader.cap());
         self.reporter.update(&mut self.status, egress, &snapshot.drops, |elapsed| {
-            let input = self.input.read(snapshot.pipeline.read_bytes, elapsed);
-            let mut reading = dashboard::reading(&snapshot, input);
-            screens::read(&self.screen_totals, &sample, &mut reading);
-            self.edge.read(elapsed, &snapshot, &mut reading);
-            standby::read(&snapshot, &mut reading);
+            let mut reading = self.readings.take(&snapshot, &sample, elapsed);
             self.reloader.read(&mut reading);
-            declared_rates::read(&snapshot.pipeline.declared_rates, &mut reading);
             self.renewals.read(&mut reading);
             let hears_partner = snapshot.partner.as_ref().is_some_and(|it| it.is_heard);
             self.public_status.set(&reading, hears_partner);
             reading
         });
+    }
+}
+
+pub fn tell_events(server: &mut Server, status: &Status) {
+    while let Some(event) = server.poll_event() {
+        status.note(match event {
+            Event::Notice(text) => text,
+            Event::TookOver(cause) => {
+                format!("This origin is now broadcasting. {}", standby::why(cause))
+            }
+            Event::GaveWay(name) => {
+                format!("{name} has taken over, and this origin is standing by.")
+            }
+        });
+    }
+}
+
+/// Turns one stream's snapshots into readings.
+#[derive(Default)]
+pub struct Readings {
+    input: Meter,
+    edge: EdgeMeter,
+    screen_totals: ScreenTotals,
+    tally: Tally,
+    price_per_gb: f64,
+}
+
+impl Readings {
+    /// For a stream whose earlier runs have come to this `summary`.
+    pub fn after(summary: Summary, price_per_gb: f64) -> Self {
+        let mut readings = Self { price_per_gb, ..Self::default() };
+        readings.tally.summary = summary;
+        readings
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.tally.summary
+    }
+
+    /// The last was taken this long ago.
+    pub fn take(&mut self, snapshot: &Snapshot, sample: &Sample, elapsed: TimeDelta) -> Reading {
+        let input = self.input.read(snapshot.pipeline.read_bytes, elapsed);
+        let mut reading = dashboard::reading(snapshot, input);
+        screens::read(&self.screen_totals, sample, &mut reading);
+        self.edge.read(elapsed, snapshot, &mut reading);
+        standby::read(snapshot, &mut reading);
+        declared_rates::read(&snapshot.pipeline.declared_rates, &mut reading);
+        self.tally.add(snapshot, elapsed);
+        reading.figures.extend(self.summary().figures(self.price_per_gb));
+        reading
     }
 }
 

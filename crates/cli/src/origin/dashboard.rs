@@ -29,6 +29,14 @@ pub struct Args {
     /// Show figures only to those who know this secret. Any address but loopback needs one
     #[arg(long, value_name = "SECRET")]
     dashboard_token: Option<String>,
+    /// What a CDN would charge for a gigabyte, in any currency. The dashboard counts the money saved by it
+    #[arg(long, value_name = "PRICE", default_value = "0.01", value_parser = parse_price)]
+    pub price_per_gb: f64,
+}
+
+fn parse_price(text: &str) -> Result<f64, &'static str> {
+    let price = text.parse().ok().filter(|price| (0.0..1e9).contains(price));
+    price.ok_or("write only a number, with a point for any decimals, such as 0.01")
 }
 
 pub fn start(args: &Args, egress: &Egress, status: &Status) -> Result<Reporter> {
@@ -138,6 +146,7 @@ pub fn reading(snapshot: &Snapshot, input: Rate) -> Reading {
     Reading {
         drops: Default::default(),
         screens: None,
+        streams: None,
         state: flow.name(),
         ready: matches!(flow, Flow::Live | Flow::StandingBy),
         is_standing_by: flow == Flow::StandingBy,
@@ -175,6 +184,11 @@ fn figures(snapshot: &Snapshot, input: Rate) -> Vec<Figure> {
         count("children", "Neighbours that it sends to", stats.children as u64),
         rate("input_bytes_per_second", "Video coming in lately", input),
         time("input_lag_seconds", "How late video comes", snapshot.pipeline.input_lag),
+        Figure::new(
+            "encoders",
+            "Encoders connected by SRT or RTMP",
+            snapshot.pipeline.encoders.map(|it| it as f64),
+        ),
         count("input_faults_total", "Places where the input was damaged", damage.places),
         count("generations_total", "Generations recorded and released", stats.published),
     ]

@@ -48,11 +48,19 @@ pub struct Args {
     pub hls: bool,
 }
 
+/// Whether the paths that an edge is asked for begin with a stream's name.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Paths {
+    Unnamed,
+    Named,
+}
+
 /// Writes what a cache needs to know, if an edge is named.
 pub fn prepare(
     args: &Args,
     key: &SigningKey,
     (folder, link): (&Path, &StreamUrl),
+    paths: Paths,
     status: &Status,
 ) -> Result<(Objects, Option<NginxFile>)> {
     // They follow from the stream's key, so a standby or a restart needs no change at the cache.
@@ -64,6 +72,7 @@ pub fn prepare(
         path: folder.join(NGINX_FILE),
         url,
         link: link.clone(),
+        paths,
         secret: secret.clone(),
         key_prefix: object_key_prefix(key),
         serves_hls: args.hls,
@@ -79,7 +88,7 @@ pub fn prepare(
     }
     objects.status = PublicStatus::of(link);
     objects.status.serves_hls = args.hls;
-    if args.hls {
+    if args.hls && paths == Paths::Unnamed {
         objects.hls = Some(Hls::default());
         let server = args.edge.clone().unwrap_or(format!("http://{}", link.origin));
         status.note(format!("Watch on a screen that can run no peer: {server}{}", Hls::PLAYLIST));
@@ -93,6 +102,7 @@ pub struct NginxFile {
     path: PathBuf,
     url: String,
     link: StreamUrl,
+    paths: Paths,
     secret: String,
     key_prefix: u32,
     serves_hls: bool,
@@ -176,6 +186,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("standby", standby.clone()),
         ("port", port.to_string()),
         ("path", path.into()),
+        ("stream", if file.paths == Paths::Named { "/[a-z0-9-]{1,40}" } else { "" }.into()),
         ("key", secret.into()),
         ("key_prefix", format!("{key_prefix:08x}")),
         ("serves_hls", serves_hls.to_string()),

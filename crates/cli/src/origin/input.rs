@@ -15,7 +15,8 @@ use swarmcast_proto::{MAX_RENDITIONS, Rate, TimeDelta};
 use swarmcast_server::gateway::Tls;
 use swarmcast_server::log::input::InputTap;
 use swarmcast_server::{
-    Ingest, IngestTimestamper, Protocol, Renditions, Rung, SrtCipher, UsedHandshakes,
+    Ingest, IngestBuilder, IngestTimestamper, KeyedProtocol, Protocol, Renditions, Rung, SrtCipher,
+    UsedHandshakes,
 };
 use url::Url;
 
@@ -48,9 +49,6 @@ pub struct Args {
     #[arg(long, value_name = "RATES", value_parser = parse_rung, value_delimiter = ',')]
     #[arg(num_args = 0..=1, default_missing_values = ["2Mbit", "1Mbit", "500kbit"])]
     ladder: Vec<Rung>,
-    /// Carry MPEG-TS as CMAF and not byte for byte, so that browsers get its captions, cues and languages
-    #[arg(long)]
-    repackage: bool,
     /// Subtitles in WebVTT, such as fr=match.vtt. From a named pipe, each cue is shown as it comes.
     /// Repeat it for more languages
     #[arg(long, value_name = "LANGUAGE=FILE", value_parser = parse_subtitles)]
@@ -63,14 +61,6 @@ pub struct Args {
     /// "-standby" [default: $SWARMCAST_INPUT_KEY, or else a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,
-    /// Take SRT only with AES-GCM, which makes the video harder to alter on its way. The encoder needs
-    /// libsrt 1.5.4 or later, built with AES-GCM
-    #[arg(long)]
-    srt_gcm: bool,
-    /// Let rtmp:// or udp:// listen beyond loopback. Whoever is on an RTMP encoder's path can read
-    /// its key, and UDP has none, so either can get a stranger's video signed
-    #[arg(long)]
-    trust_input_network: bool,
     /// Say that anyone may watch the HLS input. Without this it needs --require-tickets, since
     /// the link gives its segments to anyone, whatever your CDN checks
     #[arg(long)]
@@ -81,6 +71,24 @@ pub struct Args {
     /// End the broadcast once the encoder or HLS stream has been away this long [default: wait for it]
     #[arg(long, value_name = "SECONDS")]
     end_after: Option<u32>,
+    #[command(flatten)]
+    pub encoders: EncoderArgs,
+}
+
+/// The flags for encoders that are the same for one stream as for many.
+#[derive(clap::Args)]
+pub struct EncoderArgs {
+    /// Carry MPEG-TS as CMAF and not byte for byte, so that browsers get its captions, cues and languages
+    #[arg(long)]
+    repackage: bool,
+    /// Take SRT only with AES-GCM, which makes the video harder to alter on its way. The encoder needs
+    /// libsrt 1.5.4 or later, built with AES-GCM
+    #[arg(long)]
+    srt_gcm: bool,
+    /// Let rtmp:// or udp:// listen beyond loopback. Whoever is on an RTMP encoder's path can read
+    /// its key, and UDP has none, so either can get a stranger's video signed
+    #[arg(long)]
+    trust_input_network: bool,
     /// Never hang up on an encoder that stays too far behind to be played. Its backlog is then
     /// recorded, but viewers see nothing until it catches up
     #[arg(long)]
@@ -91,6 +99,46 @@ pub struct Args {
     pub max_feed_lag: Option<u8>,
 }
 
+impl EncoderArgs {
+    /// Refuses `inputs` that these flags do not suit, or do not make safe.
+    pub fn check(&self, inputs: &[Source]) -> Result<()> {
+        let has_srt = inputs.iter().any(|source| matches!(source, Source::Encoder(Scheme::Srt, _)));
+        ensure!(has_srt || !self.srt_gcm, "--srt-gcm is for srt://; check --input");
+        let is_safe =
+            |scheme| self.trust_input_network || !inputs.iter().any(|it| it.is_exposed(scheme));
+        ensure!(
+            is_safe(Scheme::Rtmp),
+            "rtmp:// beyond loopback would show the stream key to anyone on the encoder's path; \
+         use rtmps://, or add --trust-input-network if no stranger can be on that path"
+        );
+        ensure!(
+            is_safe(Scheme::Udp),
+            "udp:// beyond loopback would sign video from anyone who forges the encoder's address; \
+         use srt://, or add --trust-input-network if no stranger can get a datagram to that port"
+        );
+        Ok(())
+    }
+
+    pub fn configure(&self, ingest: &mut IngestBuilder, max_delay: TimeDelta) {
+        ingest.set_repackage(self.repackage);
+        ingest.set_max_delay(max_delay, !self.keep_late_encoder);
+    }
+
+    /// Where an encoder with this `key` publishes, for a listener `at` this `HOST:PORT`.
+    pub fn publish_url(&self, scheme: Scheme, at: &str, key: &str, is_standby: bool) -> String {
+        match scheme {
+            Scheme::Srt => {
+                // Without `linger`, libsrt discards what it has yet to send when the encoder ends.
+                let mode = if self.srt_gcm { "&cryptomode=2" } else { "" };
+                format!("srt://{at}?passphrase={key}{}&linger=2{mode}", srt_suffix(is_standby))
+            }
+            Scheme::Rtmp => format!("rtmp://{at}/live/{key}"),
+            Scheme::Rtmps => format!("rtmps://{at}/live/{key}"),
+            Scheme::Udp => format!("udp://{at}?pkt_size=1316"),
+        }
+    }
+}
+
 impl Args {
     /// Whether the broadcast is for the hls.js loader, and not for our own players.
     pub fn follows_hls(&self) -> bool {
@@ -99,7 +147,7 @@ impl Args {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-enum Source {
+pub enum Source {
     Path(PathBuf),
     Encoder(Scheme, SocketAddr),
     Hls(Url),
@@ -113,15 +161,27 @@ impl Source {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Scheme {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Scheme {
     Srt,
     Rtmp,
     Rtmps,
     Udp,
 }
 
-fn parse_source(text: &str) -> Result<Source, &'static str> {
+impl Scheme {
+    /// What encoders know a listener as that is `bound` here.
+    pub fn public_address(self, bound: SocketAddr, advertised: Option<&str>) -> String {
+        // A port on one address is named by that, unless the name must be the certificate's.
+        match advertised.filter(|_| bound.ip().is_unspecified() || self == Self::Rtmps) {
+            Some(host) => format!("{host}:{}", bound.port()),
+            None => address::reachable(bound).to_string(),
+        }
+    }
+}
+
+pub fn parse_source(text: &str) -> Result<Source, &'static str> {
     let Some((scheme, rest)) = text.split_once("://") else { return Ok(Source::Path(text.into())) };
     let scheme = match scheme {
         "srt" => Scheme::Srt,
@@ -157,7 +217,7 @@ fn parse_subtitles(text: &str) -> Result<(String, PathBuf), &'static str> {
         .ok_or("write a language and a file, as in fr=match.vtt")
 }
 
-fn parse_rung(text: &str) -> Result<Rung, String> {
+pub fn parse_rung(text: &str) -> Result<Rung, String> {
     let (height, rate) = text.split_once(':').map_or((None, text), |(it, rate)| (Some(it), rate));
     let mut rung = Rung::at(parse_rate(rate).map_err(|error| error.to_string())?);
     if let Some(height) = height {
@@ -196,7 +256,6 @@ pub fn start(
 ) -> Result<(Ingest, Vec<SocketAddr>)> {
     let mut ingest = Ingest::builder(renditions(args, needs_tickets)?, socket.beneath().waker())?;
     ingest.save_through(tap);
-    ingest.set_repackage(args.repackage);
     let schedule = data.join(SCHEDULE_FILE);
     let files = Vec::from_iter(args.input.iter().filter_map(|source| match source {
         Source::Path(path) => path.metadata().ok(),
@@ -205,7 +264,7 @@ pub fn start(
     ingest.keep_schedule(&schedule, &files).map_err(|error| {
         anyhow!("cannot use {}: {error}; delete it to play from the beginning", schedule.display())
     })?;
-    ingest.set_max_delay(max_delay, !args.keep_late_encoder);
+    args.encoders.configure(&mut ingest, max_delay);
     for (language, path) in &args.subtitles {
         let added = ingest.add_subtitles(language, path);
         added.map_err(|error| {
@@ -213,7 +272,7 @@ pub fn start(
         })?;
     }
     let (mut stdin, mut listeners) = (Some(stdin), Vec::new());
-    let mut keys = Keys { args, data, is_standby, tls, used_handshakes: None };
+    let mut protocols = Protocols::new(&args.encoders, data, is_standby, tls);
     let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
     // Opening a named pipe waits for its writer, which may open several in any order.
     let pipes: Vec<_> =
@@ -227,10 +286,23 @@ pub fn start(
             (Source::Path(path), None) => ingest.play(path)?,
             (Source::Hls(url), _) => ingest.follow(url.clone(), end_after, socket.egress().clone()),
             (&Source::Encoder(scheme, address), _) => {
-                let protocol = keys.protocol(scheme, socket.egress())?;
+                let protocol = match (scheme, &args.input_key) {
+                    (Scheme::Udp, None) => {
+                        Protocol::Udp(args.input_from.iter().map(IpAddr::to_canonical).collect())
+                    }
+                    _ => {
+                        let protocol = protocols.keyed(scheme, socket.egress())?;
+                        Protocol::Keyed(obtain_key(args, data)?, protocol)
+                    }
+                };
                 let bound = ingest.listen(protocol, address, end_after)?;
                 listeners.extend(matches!(scheme, Scheme::Rtmp | Scheme::Rtmps).then_some(bound));
-                status.note(keys.directions(scheme, bound, advertised));
+                status.note(directions(
+                    args,
+                    (data, is_standby),
+                    scheme,
+                    &scheme.public_address(bound, advertised),
+                ));
             }
         }
     }
@@ -259,22 +331,9 @@ fn renditions(args: &Args, needs_tickets: bool) -> Result<Renditions> {
         has_encoder || (args.input_key.is_none() && args.end_after.is_none()),
         "--input-key and --end-after are for an encoder; check --input"
     );
-    let has_srt = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Srt, _)));
-    ensure!(has_srt || !args.srt_gcm, "--srt-gcm is for srt://; check --input");
     let has_udp = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Udp, _)));
     ensure!(has_udp || args.input_from.is_empty(), "--input-from is for udp://; check --input");
-    let is_safe =
-        |scheme| args.trust_input_network || !args.input.iter().any(|it| it.is_exposed(scheme));
-    ensure!(
-        is_safe(Scheme::Rtmp),
-        "rtmp:// beyond loopback would show the stream key to anyone on the encoder's path; \
-         use rtmps://, or add --trust-input-network if no stranger can be on that path"
-    );
-    ensure!(
-        is_safe(Scheme::Udp),
-        "udp:// beyond loopback would sign video from anyone who forges the encoder's address; \
-         use srt://, or add --trust-input-network if no stranger can get a datagram to that port"
-    );
+    args.encoders.check(&args.input)?;
     ensure!(
         args.input.len().max(args.ladder.len()) <= MAX_RENDITIONS,
         "there can be {MAX_RENDITIONS} renditions at most; check --input and --ladder"
@@ -290,9 +349,9 @@ fn renditions(args: &Args, needs_tickets: bool) -> Result<Renditions> {
     })
 }
 
-/// What an encoder must show at each of the inputs.
-struct Keys<'a> {
-    args: &'a Args,
+/// Sets up the protocols in which an encoder shows a key.
+pub struct Protocols<'a> {
+    args: &'a EncoderArgs,
     data: &'a Path,
     is_standby: bool,
     tls: Option<&'a Tls>,
@@ -300,35 +359,37 @@ struct Keys<'a> {
     used_handshakes: Option<UsedHandshakes>,
 }
 
-impl Keys<'_> {
-    fn protocol(&mut self, scheme: Scheme, egress: &Egress) -> Result<Protocol> {
-        let Self { args, data, .. } = *self;
+impl<'a> Protocols<'a> {
+    pub fn new(
+        args: &'a EncoderArgs,
+        data: &'a Path,
+        is_standby: bool,
+        tls: Option<&'a Tls>,
+    ) -> Self {
+        Self { args, data, is_standby, tls, used_handshakes: None }
+    }
+
+    pub fn keyed(&mut self, scheme: Scheme, egress: &Egress) -> Result<KeyedProtocol> {
         Ok(match scheme {
             Scheme::Srt => {
-                let passphrase = obtain_key(args, data)? + self.srt_suffix();
-                let cipher = if args.srt_gcm { SrtCipher::Gcm } else { SrtCipher::Ctr };
-                Protocol::Srt(passphrase, cipher, self.used_handshakes()?, egress.clone())
+                let cipher = if self.args.srt_gcm { SrtCipher::Gcm } else { SrtCipher::Ctr };
+                KeyedProtocol::Srt(
+                    srt_suffix(self.is_standby),
+                    cipher,
+                    self.used_handshakes()?,
+                    egress.clone(),
+                )
             }
-            Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, None, egress.clone()),
+            Scheme::Rtmp => KeyedProtocol::Rtmp(None, egress.clone()),
             Scheme::Rtmps => {
                 ensure!(
                     self.tls.is_some(),
                     "rtmps:// needs a certificate; add --domain or --tls-cert"
                 );
-                Protocol::Rtmp(obtain_key(args, data)?, self.tls.cloned(), egress.clone())
+                KeyedProtocol::Rtmp(self.tls.cloned(), egress.clone())
             }
-            Scheme::Udp => {
-                ensure!(
-                    args.input_key.is_none(),
-                    "UDP cannot check --input-key; use srt:// instead"
-                );
-                Protocol::Udp(args.input_from.iter().map(IpAddr::to_canonical).collect())
-            }
+            Scheme::Udp => bail!("UDP cannot check --input-key; use srt:// instead"),
         })
-    }
-
-    fn srt_suffix(&self) -> &'static str {
-        if self.is_standby { STANDBY_SUFFIX } else { "" }
     }
 
     fn used_handshakes(&mut self) -> Result<UsedHandshakes> {
@@ -339,38 +400,25 @@ impl Keys<'_> {
         })?;
         Ok(self.used_handshakes.insert(used).clone())
     }
+}
 
-    fn directions(&self, scheme: Scheme, bound: SocketAddr, advertised: Option<&str>) -> String {
-        // A port on one address is named by that, unless the name must be the certificate's.
-        let is_by_name = bound.ip().is_unspecified() || scheme == Scheme::Rtmps;
-        let to = match advertised.filter(|_| is_by_name) {
-            Some(host) => format!("{host}:{}", bound.port()),
-            None => address::reachable(bound).to_string(),
-        };
-        let key = match self.args.input_key {
-            Some(_) => "KEY is your --input-key".into(),
-            None if env::var_os(KEY_VARIABLE).is_some() => format!("KEY is in ${KEY_VARIABLE}"),
-            None => format!("KEY is in {}", self.data.join(KEY_FILE).display()),
-        };
-        match scheme {
-            Scheme::Srt => {
-                // Without `linger`, libsrt discards what it has yet to send when the encoder ends.
-                let suffix = self.srt_suffix();
-                let mode = if self.args.srt_gcm { "&cryptomode=2" } else { "" };
-                format!("Publish to srt://{to}?passphrase=KEY{suffix}&linger=2{mode} where {key}")
-            }
-            Scheme::Rtmp => format!("Publish to rtmp://{to}/live/KEY where {key}"),
-            Scheme::Rtmps => format!(
-                "Publish to rtmps://{to}/live/KEY where {key} (give ffmpeg -tls_verify 1, or it trusts any server)"
-            ),
-            Scheme::Udp if !self.args.input_from.is_empty() => {
-                format!("Publish to udp://{to}?pkt_size=1316 from an --input-from address")
-            }
-            Scheme::Udp => {
-                format!("Publish to udp://{to}?pkt_size=1316 as anyone who reaches it can")
-            }
-        }
-    }
+fn srt_suffix(is_standby: bool) -> &'static str {
+    if is_standby { STANDBY_SUFFIX } else { "" }
+}
+
+/// Tells the operator how an encoder reaches the listener `at` this `HOST:PORT`.
+fn directions(args: &Args, (data, is_standby): (&Path, bool), scheme: Scheme, at: &str) -> String {
+    let url = args.encoders.publish_url(scheme, at, "KEY", is_standby);
+    let terms = match scheme {
+        Scheme::Udp if args.input_from.is_empty() => "as anyone who reaches it can".into(),
+        Scheme::Udp => "from an --input-from address".into(),
+        _ if args.input_key.is_some() => "where KEY is your --input-key".into(),
+        _ if env::var_os(KEY_VARIABLE).is_some() => format!("where KEY is in ${KEY_VARIABLE}"),
+        _ => format!("where KEY is in {}", data.join(KEY_FILE).display()),
+    };
+    let advice = (scheme == Scheme::Rtmps)
+        .then_some(" (give ffmpeg -tls_verify 1, or it trusts any server)");
+    format!("Publish to {url} {terms}{}", advice.unwrap_or_default())
 }
 
 /// `None` unless it is standard input or a named pipe.

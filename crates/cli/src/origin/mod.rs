@@ -1,18 +1,19 @@
 //! `swarmcast origin`: its flags, and everything that is settled before the first byte is read.
 
-mod cap_file;
-mod console;
-mod dashboard;
+pub mod cap_file;
+pub mod console;
+pub mod dashboard;
 mod declared_rates;
 mod domain;
-mod edge;
-mod input;
-mod kernel_limit;
+pub mod edge;
+pub mod input;
+pub mod kernel_limit;
 mod offload;
-mod reload;
+pub mod reload;
 mod rtp;
 mod screens;
 mod standby;
+pub mod summary;
 mod when_full;
 
 use std::ffi::OsString;
@@ -22,17 +23,19 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, bail};
 use swarmcast_node::{Driver, Udp, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
+use swarmcast_proto::edge::object_key_prefix;
 use swarmcast_proto::{
-    Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TimeDelta,
+    Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TicketPolicy, TimeDelta,
 };
+use swarmcast_server::gateway::Objects;
 use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, Log};
-use swarmcast_server::{Pipeline, Recorder, Server, key_file};
+use swarmcast_server::{Ingest, Pipeline, Recorder, Server, key_file};
 
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
 use crate::status::Status;
 use crate::{address, browsers, link_file, log, ticket};
-use console::Console;
+use console::{Console, Readings};
 use reload::{Reloader, Settings};
 
 pub const EXAMPLE: &str = "\
@@ -78,16 +81,16 @@ impl std::ops::Deref for Args {
 pub struct ServerArgs {
     /// The folder for the key, the watch link and the recording. It is made if missing
     #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    pub data: PathBuf,
     /// The address to listen on: UDP, and TCP for browsers. Port 0 picks a free one, and keeps it across restarts
     /// [default: 0.0.0.0:7350, or with --domain port 443 of every address]
     #[arg(long, value_name = "IP:PORT", value_parser = address::parse)]
     listen: Option<SocketAddr>,
     #[command(flatten)]
-    domain: domain::Args,
+    pub domain: domain::Args,
     /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
-    cap: Rate,
+    pub cap: Rate,
     /// When there is no room for everyone: queue newcomers, or first soften the picture of those
     /// watching, by moving them to a lower rendition
     #[arg(long, value_name = "CHOICE", default_value = "queue")]
@@ -110,18 +113,35 @@ pub struct ServerArgs {
     #[arg(long, value_name = "BROWSERS", default_value = "tested")]
     rtp: rtp::Rtp,
     #[command(flatten)]
-    browsers: browsers::Args,
+    pub browsers: browsers::Args,
     #[command(flatten)]
-    edge: edge::Args,
+    pub edge: edge::Args,
     #[command(flatten)]
-    standby: standby::Args,
+    pub standby: standby::Args,
     #[command(flatten)]
-    dashboard: dashboard::Args,
+    pub dashboard: dashboard::Args,
     #[command(flatten)]
-    log: log::Args,
+    pub log: log::Args,
 }
 
 impl ServerArgs {
+    /// The host in our own `name`, if the operator has chosen it.
+    pub fn advertised_host<'a>(&self, name: &'a str) -> Option<&'a str> {
+        self.advertised().and(name.rsplit_once(':')).map(|(host, _port)| host)
+    }
+
+    pub fn has_certificate(&self) -> bool {
+        self.browsers.certificate(self.domain.acme(&self.data)).tls.is_some()
+    }
+
+    pub fn max_delay(&self) -> TimeDelta {
+        TimeDelta::secs(self.max_delay.into())
+    }
+
+    fn retention_bytes(&self) -> u64 {
+        self.retain.unwrap_or(DEFAULT_RETENTION_BYTES)
+    }
+
     fn advertised(&self) -> Option<String> {
         self.domain.public_name().or(self.advertise.clone())
     }
@@ -134,27 +154,24 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         bail!("the input is HLS already, so give players its address and leave out --hls");
     }
     let tickets = args.tickets.load()?;
-    let settings = Settings::new(args, tickets.issuers.clone(), arguments);
+    let settings = Settings::new(args, &args.input.bitrate, tickets.issuers.clone(), arguments);
     let folder = DataFolder::lock(&args.data)?;
     let key = obtain_key(args, &folder)?;
     let stream = key.stream();
-    let retention_bytes = args.retain.unwrap_or(DEFAULT_RETENTION_BYTES);
-    let mut log = Log::open(folder, &stream, retention_bytes)?;
+    let mut log = open_log(args, folder, &key)?;
     let cap_file = cap_file::CapFile::start(&args.data, args.cap);
     let mut socket = listen(args)?;
-    socket.answer_from_called_address()?;
     let name = own_name(args, socket.local_addr()?);
     let status = Status::start_as(args.log.log_format);
-    let link = make_link(args, stream, name.clone(), &status)?;
-    let (partner, partner_watch) = args.standby.find(socket.local_addr()?).unzip();
+    let link = make_link(args, (stream, tickets.required), name.clone(), &status)?;
     link_file::write(&args.data, &link)?;
-    let host = args.advertised().and(name.rsplit_once(':')).map(|(host, _port)| host);
+    let host = args.advertised_host(&name);
     let cap = socket.prepare_for(args.cap)?;
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let is_standby = args.standby.is_standby();
     let certificate = args.browsers.certificate(args.domain.acme(&args.data));
     let (tls, needs_tickets) = (certificate.tls.as_ref(), link.paid);
-    let max_delay = TimeDelta::secs(args.max_delay.into());
+    let max_delay = args.max_delay();
     let context = input::Context {
         data: &args.data,
         is_standby,
@@ -168,9 +185,71 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     listeners.insert(0, socket.beneath().local_addr()?);
     let kernel_limit = kernel_limit::KernelLimit::start(listeners, args.cap, cap_file);
 
-    let (mut objects, nginx) = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
+    let (mut objects, nginx) =
+        edge::prepare(&args.edge, &key, (&args.data, &link), edge::Paths::Unnamed, &status)?;
     objects.status.is_standby = is_standby;
     let stop = Stop::for_server()?;
+    let reporter = dashboard::start(&args.dashboard, socket.egress(), &status)?;
+    describe_log(&log, &status);
+    status.note(match args.input.follows_hls() {
+        true => format!("Add to your page: attachSwarm(hls, {{ link: \"{link}\" }})"),
+        false => format!("Watch with: swarmcast watch {}", link_file::quoted(&link)),
+    });
+    if link.paid {
+        status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
+    }
+    let served = (&link, Some(objects.clone()));
+    let renewals = args.browsers.open(&mut socket, &name, served, certificate, &status)?;
+    let reloader = Reloader::start(settings, nginx, kernel_limit);
+    let public_status = objects.status.clone();
+    let (key_prefix, folder, bitrates) =
+        (object_key_prefix(&key), args.data.clone(), args.input.bitrate.clone());
+    let parts = Parts { key, key_prefix, tickets, folder, log, ingest, objects, bitrates };
+    let mut server = assemble((args, &args.input.encoders), parts, socket)?;
+    let readings = Readings::after(Default::default(), args.dashboard.price_per_gb);
+    Console::new(status, (reporter, readings), reloader, renewals, public_status)
+        .run(&mut server, &stop)
+}
+
+pub fn open_log(args: &ServerArgs, folder: DataFolder, key: &SigningKey) -> Result<Log> {
+    Ok(Log::open(folder, &key.stream(), args.retention_bytes())?)
+}
+
+/// Says what was found wrong with a `log` as it was opened.
+pub fn describe_log(log: &Log, status: &Status) {
+    if let bytes @ 1.. = log.discarded_bytes() {
+        status.note(format!("Cut {bytes} bytes of an unfinished write from the end of the log."));
+    }
+    if let bytes @ 1.. = log.damaged_bytes() {
+        status.note(format!(
+            "The last {bytes} bytes of the log cannot be read. They are kept: see swarmcast verify."
+        ));
+    }
+}
+
+/// What one stream's server is made of.
+pub struct Parts {
+    pub key: SigningKey,
+    /// How its objects' keys begin, as the edge has been told.
+    pub key_prefix: u32,
+    pub tickets: TicketPolicy,
+    /// The one that its `log` is in.
+    pub folder: PathBuf,
+    pub log: Log,
+    pub ingest: Ingest,
+    pub objects: Objects,
+    pub bitrates: Vec<Rate>,
+}
+
+/// One stream's server, whether or not others share the port of its `socket`.
+pub fn assemble(
+    (args, encoders): (&ServerArgs, &input::EncoderArgs),
+    parts: Parts,
+    mut socket: WebRtc,
+) -> Result<Server> {
+    let Parts { key, key_prefix, tickets, folder, log, ingest, objects, bitrates } = parts;
+    let (stream, max_delay) = (key.stream(), args.max_delay());
+    let (partner, partner_watch) = args.standby.find(socket.beneath().local_addr()?).unzip();
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
     let started = clock::now();
     let config = OriginConfig {
@@ -190,39 +269,18 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         cap: Some(args.cap),
         max_connections: ORIGIN_CONNECTIONS,
     };
-    let reporter = dashboard::start(&args.dashboard, socket.egress(), &status)?;
-    if let bytes @ 1.. = log.discarded_bytes() {
-        status.note(format!("Cut {bytes} bytes of an unfinished write from the end of the log."));
-    }
-    if let bytes @ 1.. = log.damaged_bytes() {
-        status.note(format!(
-            "The last {bytes} bytes of the log cannot be read. They are kept: see swarmcast verify."
-        ));
-    }
-    status.note(match args.input.follows_hls() {
-        true => format!("Add to your page: attachSwarm(hls, {{ link: \"{link}\" }})"),
-        false => format!("Watch with: swarmcast watch {}", link_file::quoted(&link)),
-    });
-    if link.paid {
-        status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
-    }
     let recorder = Recorder::start(log, socket.beneath().waker());
-    let disk = DiskWatch::start(args.data.clone(), retention_bytes);
-    let served = (&link, Some(objects.clone()));
-    let renewals = args.browsers.open(&mut socket, &name, served, certificate, &status)?;
+    let disk = DiskWatch::start(folder, args.retention_bytes());
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
+    origin.set_object_key_prefix(key_prefix);
     origin.set_rtp_policy(args.rtp.into());
-    if let Some(seconds) = args.input.max_feed_lag {
+    if let Some(seconds) = encoders.max_feed_lag {
         origin.set_max_feed_lag(TimeDelta::secs(seconds.into()));
     }
     origin.set_when_full(args.when_full.into());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
-    let reloader = Reloader::start(settings, nginx, kernel_limit);
-    let public_status = objects.status.clone();
-    let pipeline = Pipeline::new(ingest, recorder, disk, objects, args.input.bitrate.clone());
-    let mut server = Server::new(driver, pipeline, partner_watch);
-    Console::new(status, reporter, reloader, renewals, public_status).run(&mut server, &stop)
+    Ok(Server::new(driver, Pipeline::new(ingest, recorder, disk, objects, bitrates), partner_watch))
 }
 
 /// A folder keeps to one stream. Beside a log or a link, a key that is missing or new is a mistake.
@@ -251,16 +309,21 @@ fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
 }
 
 /// Asked for any port, it takes the one in the old link if it can, so that the link stays good.
-fn listen(args: &ServerArgs) -> Result<Udp> {
+pub fn listen(args: &ServerArgs) -> Result<Udp> {
     let address = args.listen.or_else(|| args.domain.default_listen()).unwrap_or(DEFAULT_LISTEN);
     let reclaim = || {
-        let link = link_file::read(&args.data).ok()?;
-        let name = link.standby.filter(|_| args.standby.is_standby()).unwrap_or(link.origin);
-        let port = name.rsplit_once(':')?.1.parse().ok()?;
+        let own = |link: StreamUrl| {
+            link.standby.filter(|_| args.standby.is_standby()).unwrap_or(link.origin)
+        };
+        let of_api = || std::fs::read_to_string(args.data.join(crate::stream::ADDRESS_FILE)).ok();
+        let name = link_file::read(&args.data).ok().map(own).or_else(of_api)?;
+        let port = name.trim().rsplit_once(':')?.1.parse().ok()?;
         Udp::bind(SocketAddr::new(address.ip(), port)).ok()
     };
     let reclaimed = if address.port() == 0 { reclaim() } else { None };
-    reclaimed.map_or_else(|| listen_beside_tcp(address), Ok)
+    let mut socket = reclaimed.map_or_else(|| listen_beside_tcp(address), Ok)?;
+    socket.answer_from_called_address()?;
+    Ok(socket)
 }
 
 /// Browsers need the same port number for TCP, so given the choice it takes one that is free there.
@@ -278,7 +341,7 @@ fn listen_beside_tcp(address: SocketAddr) -> Result<Udp> {
 }
 
 /// What viewers know this host as.
-fn own_name(args: &ServerArgs, bound: SocketAddr) -> String {
+pub fn own_name(args: &ServerArgs, bound: SocketAddr) -> String {
     match args.advertised().as_deref().map(|host| (host, host.parse::<IpAddr>())) {
         None => address::reachable(bound).to_string(),
         Some((_, Ok(ip))) => SocketAddr::new(ip, bound.port()).to_string(),
@@ -287,13 +350,13 @@ fn own_name(args: &ServerArgs, bound: SocketAddr) -> String {
     }
 }
 
-fn make_link(
-    args: &Args,
-    stream: StreamKey,
+pub fn make_link(
+    args: &ServerArgs,
+    (stream, paid): (StreamKey, bool),
     own_name: String,
     status: &Status,
 ) -> Result<StreamUrl> {
-    let (trackers, paid) = (args.trackers.clone(), args.tickets.require_tickets);
+    let trackers = args.trackers.clone();
     // With --domain the port is 443, where apps use TLS anyway.
     let tls = paid && args.browsers.offers_apps_tls(&own_name, status);
     let (origin, standby) = args.standby.names(own_name);

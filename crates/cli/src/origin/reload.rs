@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::sync::mpsc::{self, Receiver};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::{Result, anyhow, bail};
 use clap::FromArgMatches;
@@ -15,7 +15,7 @@ use swarmcast_proto::{Instant, IssuerKey, Rate};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 use swarmcast_server::{Change, Server};
 
-use super::Args;
+use super::ServerArgs;
 use super::declared_rates;
 use super::edge::NginxFile;
 use super::kernel_limit::KernelLimit;
@@ -47,12 +47,17 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn new(args: &Args, issuers: Vec<IssuerKey>, mut others: Vec<OsString>) -> Self {
+    pub fn new(
+        args: &ServerArgs,
+        bitrates: &[Rate],
+        issuers: Vec<IssuerKey>,
+        mut others: Vec<OsString>,
+    ) -> Self {
         others.retain(|it| !LIVE_OPTIONS.iter().any(|live| it.to_string_lossy().starts_with(live)));
         Self {
             cap: args.cap,
             when_full: args.when_full,
-            bitrates: args.input.bitrate.clone(),
+            bitrates: bitrates.into(),
             edge_budget: args.edge.edge_budget,
             issuers,
             rtp: args.rtp,
@@ -65,7 +70,10 @@ impl Settings {
         let matches = program().try_get_matches_from(&arguments);
         match matches.and_then(|it| Command::from_arg_matches(&it)) {
             Ok(Command::Origin(args)) => {
-                Ok(Self::new(&args, args.tickets.load()?.issuers, arguments))
+                Ok(Self::new(&args, &args.input.bitrate, args.tickets.load()?.issuers, arguments))
+            }
+            Ok(Command::Serve(args)) => {
+                Ok(Self::new(&args.server, &[], args.issuers()?, arguments))
             }
             Ok(_) => unreachable!("a config file cannot change the command"),
             Err(error) => Err(anyhow!(usage_error(&error))),
@@ -110,6 +118,26 @@ impl InputRate {
     }
 }
 
+/// One stream's server, or all of many.
+pub trait Target {
+    /// The rate that it publishes, and the one that would be declared with these `bitrates`.
+    fn rates(&self, bitrates: &[Rate]) -> (Rate, Rate);
+
+    fn apply(&mut self, change: Change) -> io::Result<()>;
+}
+
+impl Target for Server {
+    fn rates(&self, bitrates: &[Rate]) -> (Rate, Rate) {
+        let snapshot = self.snapshot();
+        let declared = declared_rates::total_with(&snapshot.pipeline.declared_rates, bitrates);
+        (snapshot.renditions.iter().map(|(it, _)| it.bitrate).sum(), declared)
+    }
+
+    fn apply(&mut self, change: Change) -> io::Result<()> {
+        Self::apply(self, change)
+    }
+}
+
 pub struct Reloader {
     current: Settings,
     changes: Receiver<Result<Settings, String>>,
@@ -149,7 +177,7 @@ impl Reloader {
     }
 
     /// Applies all of a change, or none of it.
-    pub fn update(&mut self, server: &mut Server, status: &Status) {
+    pub fn update(&mut self, server: &mut impl Target, status: &Status) {
         let Ok(change) = self.changes.try_recv() else { return };
         let applied =
             change.map_err(|it| anyhow!(it)).and_then(|it| self.apply(it, server, status));
@@ -159,16 +187,13 @@ impl Reloader {
         });
     }
 
-    fn apply(&mut self, new: Settings, server: &mut Server, status: &Status) -> Result<()> {
+    fn apply(&mut self, new: Settings, server: &mut impl Target, status: &Status) -> Result<()> {
         if let Some(option) = self.current.fixed_change(&new) {
             bail!("`{option}` changes only at a restart");
         }
         if new.cap != self.current.cap {
-            let snapshot = server.snapshot();
-            let declared =
-                declared_rates::total_with(&snapshot.pipeline.declared_rates, &new.bitrates);
+            let (published, declared) = server.rates(&new.bitrates);
             // A standby publishes nothing, and a quiet passage says little of what is to come.
-            let published: Rate = snapshot.renditions.iter().map(|(it, _)| it.bitrate).sum();
             let stream = published.max(self.input.expected(declared));
             let least = stream.scaled(LEAST_CAP_STREAMS).min(self.current.cap);
             if new.cap < least {

@@ -22,6 +22,11 @@ impl Args {
         self.standby_for.is_some()
     }
 
+    /// The other server's `HOST:PORT`.
+    pub fn other(&self) -> Option<String> {
+        self.standby.clone().or(self.standby_for.clone())
+    }
+
     /// The link's origin and standby, for a host that viewers know as `own`.
     pub fn names(&self, own: String) -> (String, Option<String>) {
         match self.standby_for.clone() {
@@ -32,7 +37,7 @@ impl Args {
 
     /// Looks the partner up. Either may start first, so its name need not exist yet.
     pub fn find(&self, bound: SocketAddr) -> Option<(Partner, PartnerWatch)> {
-        let name = self.standby.clone().or(self.standby_for.clone())?;
+        let name = self.other()?;
         let (address, watch) = PartnerWatch::find(name, bound);
         Some((Partner { address, we_are_standby: self.is_standby() }, watch))
     }
@@ -49,7 +54,7 @@ pub fn why(cause: Option<TakeoverCause>) -> &'static str {
 }
 
 pub fn read(snapshot: &Snapshot, reading: &mut Reading) {
-    let Some(PartnerSnapshot { ref name, is_heard }) = snapshot.partner else { return };
+    let Some(PartnerSnapshot { ref name, is_heard, .. }) = snapshot.partner else { return };
     let flag = |name, help, is_set: bool| Figure::new(name, help, f64::from(u8::from(is_set)));
     reading.figures.extend([
         flag("origin_active", "1 if this is the origin that broadcasts", snapshot.is_active),

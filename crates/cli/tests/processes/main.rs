@@ -2,6 +2,7 @@
 //!
 //! These tests wait for conditions, never for a length of time, unless the time is the fault.
 
+mod backup_encoder;
 mod bad_input;
 mod broadcast;
 mod cdn;
@@ -42,6 +43,9 @@ mod rig;
 mod rtmps;
 mod saved_input;
 mod screens;
+mod serve;
+#[cfg(target_os = "linux")]
+mod serve_faults;
 #[cfg(target_os = "linux")]
 mod transcoding;
 mod viewer_faults;

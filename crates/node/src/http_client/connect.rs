@@ -43,7 +43,7 @@ pub fn origin_url(authority: &str) -> String {
 
 /// The same, unless `link` asks for TLS. Nothing falls back on plain HTTP then, or whoever is on
 /// the path could bring that about.
-pub(super) fn origin_url_for(link: &StreamUrl, authority: &str) -> String {
+pub fn origin_url_for(link: &StreamUrl, authority: &str) -> String {
     let server = if link.tls { format!("https://{authority}") } else { origin_url(authority) };
     server + &link.path()
 }

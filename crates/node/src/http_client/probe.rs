@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http_body_util::{BodyExt, Empty, Limited};
+use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Bytes;
 use hyper::client::conn::http1::handshake;
 use hyper::{HeaderMap, Uri};
@@ -17,8 +17,8 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use tokio_rustls::rustls::time_provider::TimeProvider;
 use tokio_rustls::rustls::{CertificateError, Error};
 
-pub use super::connect::origin_url;
 use super::connect::{connect, connect_with, tls_config, trusted_roots};
+pub use super::connect::{origin_url, origin_url_for};
 use super::get_request;
 use crate::clock;
 
@@ -56,9 +56,9 @@ pub enum Certificate {
     Untrusted(String),
 }
 
-fn block_on<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+fn block_on<T>(timeout: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(async { tokio::time::timeout(TIMEOUT, work).await });
+    let outcome = runtime.block_on(async { tokio::time::timeout(timeout, work).await });
     // It may still be looking up a name.
     runtime.shutdown_background();
     outcome.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
@@ -66,15 +66,48 @@ fn block_on<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
 
 /// Fetches `url` once.
 pub fn get(url: &str) -> io::Result<Reply> {
-    let url: Uri = url.parse().map_err(io::Error::other)?;
-    block_on(async {
+    send(Call {
+        method: "GET",
+        url,
+        authorization: None,
+        body: Vec::new(),
+        timeout: TIMEOUT,
+        max_reply_bytes: MAX_BODY_BYTES,
+    })
+}
+
+/// One request.
+pub struct Call<'a> {
+    /// Such as `PUT`.
+    pub method: &'a str,
+    /// Where it goes.
+    pub url: &'a str,
+    /// Its `Authorization` header.
+    pub authorization: Option<&'a str>,
+    /// Its body.
+    pub body: Vec<u8>,
+    /// For all of it, and the reply.
+    pub timeout: Duration,
+    /// A longer reply is an error.
+    pub max_reply_bytes: usize,
+}
+
+/// Makes a `call` once.
+pub fn send(call: Call) -> io::Result<Reply> {
+    let url: Uri = call.url.parse().map_err(io::Error::other)?;
+    block_on(call.timeout, async {
         let stream = TokioIo::new(connect(&url).await?);
         let (mut connection, task) = handshake(stream).await.map_err(io::Error::other)?;
         tokio::spawn(task);
-        let request = get_request(&url).body(Empty::<Bytes>::new()).map_err(io::Error::other)?;
+        let mut request = get_request(&url).method(call.method);
+        if let Some(authorization) = call.authorization {
+            request = request.header(hyper::header::AUTHORIZATION, authorization);
+        }
+        let request = request.body(Full::<Bytes>::from(call.body)).map_err(io::Error::other)?;
         let response = connection.send_request(request).await.map_err(io::Error::other)?;
         let (head, body) = response.into_parts();
-        let body = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(io::Error::other)?;
+        let body =
+            Limited::new(body, call.max_reply_bytes).collect().await.map_err(io::Error::other)?;
         Ok(Reply {
             status: head.status.as_u16(),
             headers: head.headers,
@@ -97,7 +130,7 @@ pub fn certificate_after(url: &str, time: Duration) -> Certificate {
     let Ok(url) = url.parse() else { return Certificate::None };
     let mut config = tls_config();
     config.time_provider = Arc::new(ClockAhead(time));
-    let Err(error) = block_on(connect_with(&url, || Arc::new(config).into())) else {
+    let Err(error) = block_on(TIMEOUT, connect_with(&url, || Arc::new(config).into())) else {
         return Certificate::Good;
     };
     error.get_ref().and_then(|it| it.downcast_ref()).map_or(Certificate::None, verdict_of)

@@ -92,7 +92,8 @@ impl CredentialIssuer {
         verifier: &CredentialVerifier,
     ) -> Result<Credential, Denial> {
         let (stream, issued_s) = (&verifier.stream, verifier.unix_s(now));
-        let claims = ticket.check(stream, &self.policy.issuers, issued_s)?;
+        let own = [&[*stream], &self.policy.groups[..]].concat();
+        let claims = ticket.check_any(&own, &self.policy.issuers, issued_s)?;
         let hash = blake3::hash(ticket.as_str().as_bytes());
         let id: [u8; 8] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
         let home = self.note_caller(holder, from);

@@ -30,6 +30,8 @@ pub struct TicketPolicy {
     pub required: bool,
     /// The sellers whose tickets are accepted, besides those signed with the origin's own key.
     pub issuers: Vec<IssuerKey>,
+    /// The keys of the groups that the stream is in. A ticket for one of those is good too.
+    pub groups: Vec<crate::StreamKey>,
 }
 
 /// Whether `shown` proves that the node with this connection `key` is a relay.

@@ -44,8 +44,10 @@ fn verifier() -> CredentialVerifier {
 
 fn gate() -> TrackerAuthorizer {
     let mut gate = TrackerAuthorizer::new(verifier(), true, START);
-    gate.issuer =
-        Some(CredentialIssuer::new(origin(), TicketPolicy { required: true, issuers: Vec::new() }));
+    gate.issuer = Some(CredentialIssuer::new(
+        origin(),
+        TicketPolicy { required: true, ..Default::default() },
+    ));
     gate
 }
 

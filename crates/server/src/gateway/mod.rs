@@ -19,7 +19,7 @@ mod tls;
 mod websocket;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http_body_util::Full;
@@ -70,23 +70,22 @@ pub struct GatewayConfig {
 
 /// A server's TCP port.
 pub struct Gateway {
-    tls: Option<Tls>,
+    tls: OnceLock<Tls>,
     routes: Routes,
 }
 
 impl Gateway {
     /// Lets tabs make first contact with the node on `socket`, by HTTP and STUN. It has a thread of its own.
     pub fn open(socket: &mut WebRtc, config: GatewayConfig) -> io::Result<Arc<Self>> {
-        let GatewayConfig { listener, status, mut tls, page, objects, callers } = config;
-        if let Some(certificate) = objects.as_ref().and_then(|it| it.edge_certificate.as_ref()) {
-            tls.get_or_insert_with(Tls::without_certificate).install_for_edge(certificate)?;
-        }
+        let GatewayConfig { listener, status, tls, page, objects, callers } = config;
+        let for_edge = objects.as_ref().and_then(|it| it.edge_certificate.clone());
         let egress = socket.egress().clone();
         let (mut site, sites) = (Site { status, page, objects, sockets: None }, Sites::default());
         site.accept_tabs(socket);
         sites.insert("", site);
         let routes = Routes { egress: egress.clone(), callers, sites, api: api::Slot::new() };
-        let gateway = Arc::new(Self { tls, routes });
+        let gateway = Arc::new(Self { tls: tls.map(OnceLock::from).unwrap_or_default(), routes });
+        for_edge.iter().try_for_each(|it| gateway.show_to_edge(it))?;
         let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
         let wanted = (cap / BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
         let max_connections = tcp::affordable_connections(wanted as usize);
@@ -102,6 +101,11 @@ impl Gateway {
         Ok(gateway)
     }
 
+    /// Lets an edge fetch by HTTPS, whether or not there is a certificate for viewers.
+    pub fn show_to_edge(&self, certificate: &EdgeCertificate) -> io::Result<()> {
+        self.tls.get_or_init(Tls::without_certificate).install_for_edge(certificate)
+    }
+
     /// What it serves. At first that is one site, which has no name.
     pub fn sites(&self) -> &Sites {
         &self.routes.sites
@@ -114,7 +118,7 @@ impl Gateway {
 
     async fn accept(self: Arc<Self>, connection: Arc<Connection>) -> io::Result<()> {
         let first_byte = timeout(READ_TIMEOUT, connection.peek()).await??;
-        let Some(tls) = self.tls.as_ref().filter(|_| first_byte == tls::HANDSHAKE) else {
+        let Some(tls) = self.tls.get().filter(|_| first_byte == tls::HANDSHAKE) else {
             return self.routes.serve(connection.stream(), &connection, false).await;
         };
         let handshake = (tls.acceptor())

@@ -45,7 +45,12 @@ impl Sites {
         self.0.write().insert(name.into(), site.into());
     }
 
-    /// Undoes that.
+    /// The site of this `name`.
+    pub fn get(&self, name: &str) -> Option<Site> {
+        self.0.read().get(name).map(|site| Site::clone(site))
+    }
+
+    /// Serves nothing more under `/NAME`.
     pub fn remove(&self, name: &str) {
         self.0.write().remove(name);
     }

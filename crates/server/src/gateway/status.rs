@@ -23,6 +23,8 @@ pub struct PublicStatus {
     body: Arc<Mutex<Bytes>>,
     candidates: Arc<Mutex<Vec<SocketAddr>>>,
     stream: String,
+    is_over: Arc<AtomicBool>,
+    title: Arc<Mutex<Option<String>>>,
     is_paid: Arc<AtomicBool>,
     /// It has been ready at some time, so a lack of input now is an interruption.
     has_begun: Arc<AtomicBool>,
@@ -44,14 +46,33 @@ impl PublicStatus {
         Self { stream, is_paid: Arc::new(link.paid.into()), ..Self::default() }
     }
 
+    /// For another stream on the same server.
+    pub fn sibling(&self, link: &StreamUrl) -> Self {
+        Self { candidates: self.candidates.clone(), is_standby: self.is_standby, ..Self::of(link) }
+    }
+
+    /// Gives the next status a `title`, and says whether the stream `has_begun` in some earlier run,
+    /// and whether it `is_over` for good.
+    pub fn describe(&self, title: &str, has_begun: bool, is_over: bool) {
+        self.is_over.store(is_over, Ordering::Relaxed);
+        *self.title.lock() = Some(title.into());
+        self.has_begun.fetch_or(has_begun, Ordering::Relaxed);
+    }
+
+    /// The addresses that browsers are given.
+    pub fn candidates(&self) -> Vec<SocketAddr> {
+        self.candidates.lock().clone()
+    }
+
     /// Takes the state from `reading`, and whether the other origin is heard if there is one.
     pub fn set(&self, reading: &Reading, hears_partner: bool) {
         self.has_begun.fetch_or(reading.ready, Ordering::Relaxed);
         let input_lag = reading.figures.iter().find(|it| it.name == "input_lag_seconds");
         let status = serde_json::json!({
-            "state": reading.state,
+            "state": if self.is_over.load(Ordering::Relaxed) { "over" } else { reading.state },
             "input_lag_seconds": input_lag.and_then(|it| it.value),
             "stream": self.stream,
+            "title": *self.title.lock(),
             "paid": self.is_paid.load(Ordering::Relaxed),
             "ready": reading.ready,
             "has_begun": self.has_begun.load(Ordering::Relaxed),

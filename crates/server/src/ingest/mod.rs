@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod dating;
+mod encoders;
 mod ffmpeg;
 mod file;
 pub mod hls;
@@ -22,7 +23,6 @@ mod transcoder;
 mod udp;
 mod watchdog;
 
-use std::fmt::Display;
 use std::fs::{File, Metadata};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -38,6 +38,7 @@ use swarmcast_media::{
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use self::dating::{Dates, HangUp};
+pub use self::encoders::{EncoderDirectory, Encoders};
 use self::file::Recording;
 pub use self::ladder::Rung;
 use self::operator::Operator;
@@ -119,13 +120,45 @@ pub enum IngestError {
 
 /// How an encoder delivers its stream.
 pub enum Protocol {
-    /// SRT, encrypted with this passphrase. All that is sent on its port counts against the cap.
-    Srt(String, SrtCipher, UsedHandshakes, Egress),
-    /// RTMP, published under this stream key. All that is sent on its port counts against the cap.
-    /// With a certificate, it is RTMPS.
-    Rtmp(String, Option<Tls>, Egress),
+    /// It must show this key.
+    Keyed(String, KeyedProtocol),
     /// MPEG-TS in plain datagrams, which have no key: from these addresses, or with none from anyone.
     Udp(Vec<IpAddr>),
+}
+
+/// A protocol whose encoders show a key, so that one port can take many streams. All that is sent
+/// on that port counts against the cap.
+pub enum KeyedProtocol {
+    /// SRT, encrypted with the key followed by this suffix.
+    Srt(&'static str, SrtCipher, UsedHandshakes, Egress),
+    /// RTMP, published under the key. With a certificate, it is RTMPS.
+    Rtmp(Option<Tls>, Egress),
+}
+
+impl KeyedProtocol {
+    /// Takes encoders for the `streams` until the process ends. Returns the address listened on.
+    pub fn listen(
+        self,
+        address: SocketAddr,
+        streams: EncoderDirectory,
+    ) -> Result<SocketAddr, IngestError> {
+        let bound = match self {
+            Self::Srt(suffix, cipher, used, egress) => {
+                srt::listen(address, (suffix, cipher), used, egress, streams)
+            }
+            Self::Rtmp(tls, egress) => rtmp::listen(address, tls, egress, streams),
+        };
+        bound.map_err(explain)
+    }
+}
+
+fn explain(error: IngestError) -> IngestError {
+    match error {
+        IngestError::Listen(address, why) if why.kind() == io::ErrorKind::AddrNotAvailable => {
+            IngestError::NotLocal(address)
+        }
+        other => other,
+    }
 }
 
 /// Where renditions come from.
@@ -261,32 +294,41 @@ impl IngestBuilder {
         address: SocketAddr,
         end_after: Option<Duration>,
     ) -> Result<SocketAddr, IngestError> {
-        let (sender, admitted) = mpsc::sync_channel(0);
-        let sessions = SessionQueue {
-            sender,
-            operator: self.ingest.operator.clone(),
-            rendition: self.ingest.open,
-        };
         // A sender of datagrams would never know, and its backlog would pass for a new encoder's.
         let hang_up = self.hang_up.filter(|_| !matches!(protocol, Protocol::Udp(_)));
-        let bound = match protocol {
-            Protocol::Srt(passphrase, cipher, used, egress) => {
-                srt::listen(address, (passphrase, cipher), used, egress, sessions)
+        let sessions = self.read_sessions(hang_up, end_after);
+        match protocol {
+            Protocol::Udp(senders) => udp::listen(address, senders, sessions).map_err(explain),
+            Protocol::Keyed(key, protocol) => {
+                let encoders = Encoders::default();
+                encoders.open(sessions);
+                self.ingest.encoders.push(encoders.clone());
+                protocol.listen(address, EncoderDirectory::of_one(&key, encoders))
             }
-            Protocol::Rtmp(key, tls, egress) => rtmp::listen(address, key, tls, egress, sessions),
-            Protocol::Udp(senders) => udp::listen(address, senders, sessions),
-        };
-        let bound = bound.map_err(|error| match error {
-            IngestError::Listen(_, why) if why.kind() == io::ErrorKind::AddrNotAvailable => {
-                IngestError::NotLocal(address)
-            }
-            other => other,
-        })?;
+        }
+    }
+
+    /// Reads `encoders`, which come by listeners that other streams share, until they are hung up on.
+    pub fn take_from(&mut self, encoders: &Encoders) {
+        let first_came = encoders.open(self.read_sessions(self.hang_up, None));
+        // Input is dated by when its socket was last seen empty.
+        let earliest = first_came.map_or(Instant::NEVER, |it| it - TimeDelta::millis(200));
+        self.ingest.earliest = self.ingest.earliest.min(earliest);
+        self.ingest.encoders.push(encoders.clone());
+    }
+
+    fn read_sessions(
+        &mut self,
+        hang_up: Option<HangUp>,
+        end_after: Option<Duration>,
+    ) -> SessionQueue {
+        let (sender, admitted) = mpsc::sync_channel(0);
+        let (operator, rendition) = (self.ingest.operator.clone(), self.ingest.open);
         IngestSender { hang_up, ..self.sender() }.run(move |sender| {
             sender.read_sessions(&admitted, end_after);
             Ok(())
         });
-        Ok(bound)
+        SessionQueue { sender, operator, rendition }
     }
 
     /// Follows the live HLS stream at `url`, which must be the only input. It ends only if the
@@ -351,6 +393,7 @@ pub struct Ingest {
     /// Input that lags by this much is not sent to viewers.
     too_old: Option<TimeDelta>,
     health: InputHealth,
+    encoders: Vec<Encoders>,
     tap: Option<InputTap>,
 }
 
@@ -376,6 +419,7 @@ impl Ingest {
             schedule: Schedule::default(),
             too_old: None,
             health: InputHealth::default(),
+            encoders: Vec::new(),
             tap: None,
         };
         Ok(IngestBuilder {
@@ -470,6 +514,11 @@ impl Ingest {
         least.zip(self.too_old).is_some_and(|(lag, too_old)| lag >= too_old)
     }
 
+    /// How many encoders are connected, if it takes any that show a key.
+    pub fn encoders(&self) -> Option<usize> {
+        self.encoders.iter().map(Encoders::count).reduce(usize::saturating_add)
+    }
+
     /// What has had to be left out.
     pub fn damage(&self) -> Damage {
         self.damage.iter().fold(Damage::default(), |total, &it| total + it)
@@ -510,12 +559,6 @@ impl SessionQueue {
     /// Waits for the encoder before to be finished with. Returns `false` if the input has ended.
     fn admit(&self, stream: impl Source, route: String) -> bool {
         self.sender.send(Session { stream: Box::new(stream), route }).is_ok()
-    }
-
-    fn refuse(&self, protocol: &str, from: SocketAddr, why: impl Display) {
-        self.operator.notify_of_refusal(|| {
-            format!("Refused an encoder over {protocol} from {from}: {why}.")
-        });
     }
 }
 

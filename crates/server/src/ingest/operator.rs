@@ -1,6 +1,8 @@
 //! What the inputs' threads have to tell the operator.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -47,6 +49,12 @@ impl Operator {
             drop(messages);
             self.notify(notice());
         }
+    }
+
+    pub fn refuse(&self, protocol: &str, from: SocketAddr, why: impl Display) {
+        self.notify_of_refusal(|| {
+            format!("Refused an encoder over {protocol} from {from}: {why}.")
+        });
     }
 
     /// A warning for the dashboard and the log.

@@ -67,7 +67,7 @@ fn receive(
             arrival => arrival?,
         };
         if !senders.is_empty() && !senders.contains(&from.ip().to_canonical()) {
-            sessions.refuse("UDP", from, "it is not in --input-from");
+            sessions.operator.refuse("UDP", from, "it is not in --input-from");
             continue;
         }
         holder.take_if(|(sender, _)| *sender != from && heard.elapsed() > TAKEOVER_SILENCE);

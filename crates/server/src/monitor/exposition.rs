@@ -1,5 +1,7 @@
 //! A reading in the text format that Prometheus scrapes.
 
+use std::collections::BTreeMap;
+use std::fmt::Write;
 use std::sync::atomic::AtomicU64;
 
 use prometheus_client::encoding::text::encode;
@@ -12,9 +14,59 @@ use super::{Figure, Reading};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// A figure that is not known is left out, as Prometheus expects.
+/// Each of many streams has an origin's metrics, with a `stream` label. The server's own figures
+/// then have other names, so that no sum counts a viewer twice.
 pub fn write(reading: &Reading) -> String {
-    let mut registry = Registry::with_prefix("swarmcast");
+    let Some(streams) = &reading.streams else { return write_one(reading, "swarmcast") };
+    let mut families = Families::default();
+    let own = write_one(reading, "swarmcast_server");
+    families.add(&own.replace("swarmcast_server_warning", "swarmcast_warning"), None);
+    for stream in streams {
+        let state = format!(
+            "# HELP swarmcast_stream_state 1 for the state that each stream is in.\n\
+             # TYPE swarmcast_stream_state gauge\nswarmcast_stream_state{{state=\"{}\"}} 1\n",
+            stream.state
+        );
+        let figures = stream.reading.as_ref().map(|it| write_one(it, "swarmcast"));
+        families.add(&(state + &figures.unwrap_or_default()), Some(&stream.name));
+    }
+    families.0.into_values().flat_map(|(head, samples)| [head, samples]).collect::<String>()
+        + EOF
+        + "\n"
+}
+
+const EOF: &str = "# EOF";
+
+/// Each metric's description and its samples, which the format wants together.
+#[derive(Default)]
+struct Families(BTreeMap<String, (String, String)>);
+
+impl Families {
+    fn add(&mut self, exposition: &str, stream: Option<&str>) {
+        for family in exposition.split("# HELP ").skip(1) {
+            let mut lines = family.lines().filter(|&line| line != EOF);
+            let (Some(help), Some(kind)) = (lines.next(), lines.next()) else { continue };
+            let (head, samples) = self.0.entry(kind.into()).or_default();
+            *head = format!("# HELP {help}\n{kind}\n");
+            for line in lines {
+                let (name, rest) = line.split_at(line.find(['{', ' ']).unwrap_or(0));
+                let _ = match (stream, rest.strip_prefix('{')) {
+                    (None, _) => writeln!(samples, "{line}"),
+                    (Some(stream), Some(rest)) => {
+                        writeln!(samples, "{name}{{stream=\"{stream}\",{rest}")
+                    }
+                    (Some(stream), None) => {
+                        writeln!(samples, "{name}{{stream=\"{stream}\"}}{rest}")
+                    }
+                };
+            }
+        }
+    }
+}
+
+/// A figure that is not known is left out, as Prometheus expects.
+fn write_one(reading: &Reading, prefix: &str) -> String {
+    let mut registry = Registry::with_prefix(prefix);
     let ready = ConstGauge::new(i64::from(reading.ready));
     registry.register("ready", "1 while it is doing its job", ready);
     for &Figure { name, help, value } in &reading.figures {

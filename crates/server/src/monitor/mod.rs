@@ -20,7 +20,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 
 use self::history::History;
-pub use self::reading::{Figure, Reading, Warning};
+pub use self::reading::{Figure, Reading, StreamReading, Warning};
 pub use self::routes::Access;
 pub use self::screens::{ScreenFigures, ScreenTotals, Screens};
 use crate::Egress;

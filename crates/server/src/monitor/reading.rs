@@ -26,9 +26,34 @@ pub struct Reading {
     /// What people see, in detail. Only the latest reading keeps it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub screens: Option<Screens>,
+    /// If the server has many streams: each of them. Only the latest reading keeps these.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub streams: Option<Vec<StreamReading>>,
     /// What it has dropped so far. In JSON, each count is under a name such as `child.timed_out`.
     #[serde(serialize_with = "by_reason")]
     pub drops: DropCounters,
+}
+
+/// How one of a server's streams stands.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct StreamReading {
+    /// As in its link, so it needs no escaping.
+    pub name: String,
+    /// Any text.
+    pub title: String,
+    /// As the API gives it.
+    pub state: &'static str,
+    /// What it has come to so far, as the API gives it.
+    pub summary: serde_json::Value,
+    /// `None` while it is idle, and once it is over.
+    pub reading: Option<Reading>,
+}
+
+impl Reading {
+    /// The value of the figure with this `name`, if it is known.
+    pub fn figure(&self, name: &str) -> Option<f64> {
+        self.figures.iter().find(|it| it.name == name)?.value
+    }
 }
 
 /// One number.

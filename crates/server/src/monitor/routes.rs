@@ -23,10 +23,11 @@ use crate::clock;
 const STUCK: TimeDelta = TimeDelta::secs(10);
 
 /// The page holds no figures, so anyone may have it.
-const PAGE: [(&str, &str, &str); 5] = [
+const PAGE: [(&str, &str, &str); 6] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/style.css", "text/css", include_str!("page/style.css")),
     ("/dashboard.js", "text/javascript", include_str!("page/dashboard.js")),
+    ("/overview.js", "text/javascript", include_str!("page/overview.js")),
     ("/panels.js", "text/javascript", include_str!("page/panels.js")),
     ("/plot.js", "text/javascript", include_str!("page/plot.js")),
 ];
@@ -121,10 +122,12 @@ async fn metrics(State(history): State<Arc<History>>) -> impl IntoResponse {
 struct Since {
     #[serde(default)]
     after_ms: u64,
+    stream: Option<String>,
 }
 
 async fn readings(State(history): State<Arc<History>>, Query(since): Query<Since>) -> Response {
-    let entries = history.after(since.after_ms);
+    let history = since.stream.map_or(Some(history.clone()), |name| history.of_stream(&name));
+    let entries = history.map(|it| it.after(since.after_ms)).unwrap_or_default();
     let entries: Vec<&Entry> = entries.iter().map(Arc::as_ref).collect();
     ([(CACHE_CONTROL, "no-store")], Json(entries)).into_response()
 }

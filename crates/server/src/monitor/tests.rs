@@ -21,6 +21,7 @@ fn get(address: SocketAddr, path: &str, header: &str) -> (u16, String) {
 
 fn reading(viewers: f64) -> Reading {
     Reading {
+        streams: None,
         screens: None,
         renditions: Vec::new(),
         drops: Default::default(),

@@ -5,6 +5,7 @@
 
 mod partner;
 mod pipeline;
+mod shared_budget;
 mod snapshot;
 
 use std::collections::VecDeque;
@@ -15,11 +16,13 @@ use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::edge;
 use swarmcast_proto::webrtc::RtpPolicy;
 use swarmcast_proto::{
-    Instant, IssuerKey, Origin, Rate, Sample, TakeoverCause, TimeDelta, WhenFull,
+    Instant, IssuerKey, Origin, Rate, Sample, StreamKey, TakeoverCause, TimeDelta, WhenFull,
 };
 
 pub use self::partner::PartnerWatch;
 pub use self::pipeline::Pipeline;
+pub use self::shared_budget::SharedBudget;
+use self::shared_budget::{Member, Promises};
 pub use self::snapshot::{DeclaredRate, PartnerSnapshot, PipelineSnapshot, Snapshot};
 use crate::log::LogError;
 use crate::{IngestError, clock};
@@ -42,6 +45,7 @@ pub enum ServerError {
 }
 
 /// A setting that can change on air.
+#[derive(Clone)]
 pub enum Change {
     /// The most that the server may send.
     Cap(Rate),
@@ -53,6 +57,8 @@ pub enum Change {
     EdgeBudget(Rate),
     /// See [`Origin::set_ticket_issuers`].
     TicketIssuers(Vec<IssuerKey>),
+    /// See [`Origin::set_ticket_groups`].
+    TicketGroups(Vec<StreamKey>),
     /// See [`Origin::set_rtp_policy`].
     Rtp(RtpPolicy),
 }
@@ -76,6 +82,9 @@ pub struct Server {
     next_sharing: Instant,
     awaiting_leases: usize,
     events: VecDeque<Event>,
+    /// If it is one stream of many.
+    member: Option<Member>,
+    last_called: Instant,
 }
 
 impl Server {
@@ -93,7 +102,28 @@ impl Server {
             next_sharing: Instant::LONG_AGO,
             awaiting_leases: 0,
             events: VecDeque::new(),
+            member: None,
+            last_called: Instant::LONG_AGO,
         }
+    }
+
+    /// Makes it one of the streams that share `budget`. Its socket must share their port.
+    pub fn share(&mut self, budget: &SharedBudget) {
+        self.driver.socket_mut().set_common_share(0.0);
+        self.member = Some(budget.join());
+        self.share_egress();
+    }
+
+    /// If it [shares](Self::share) its port: when a viewer last asked for anything.
+    pub fn last_called(&self) -> Instant {
+        self.last_called
+    }
+
+    /// Closes its input and its log, and keeps its socket for another.
+    pub fn into_socket(self) -> WebRtc {
+        let mut socket = self.driver.into_socket();
+        socket.set_common_share(0.0);
+        socket
     }
 
     /// Serves until the broadcast is over or `control` breaks, and then closes every connection.
@@ -128,7 +158,8 @@ impl Server {
         if let Some((now, unix_s)) = self.calendar.poll() {
             self.driver.role_mut().set_wall_clock(now, unix_s);
         }
-        self.pipeline.serve_objects(self.driver.role_mut());
+        let edge_fraction = self.member.as_ref().map_or(1.0, |it| it.edge_fraction);
+        self.pipeline.serve_objects(self.driver.role_mut(), edge_fraction);
         self.follow_partner();
         self.events.extend(self.pipeline.notices().map(Event::Notice));
         Ok(())
@@ -139,11 +170,15 @@ impl Server {
         let now = clock::now();
         if now >= self.next_sharing {
             self.next_sharing = now + SHARING_INTERVAL;
-            let egress = self.driver.socket_mut().egress().clone();
-            let origin = self.driver.role();
-            egress.set_stranger_budget(origin.spare_egress());
-            egress.set_edge_allowance(origin.edge_allowance());
-            egress.set_leases(origin.own_leases());
+            let Some(member) = &mut self.member else {
+                let promises = Promises::of(self.driver.role());
+                return Promises::keep([promises].iter(), self.driver.socket_mut().egress());
+            };
+            if let calls @ 1.. = self.driver.socket_mut().take_calls() {
+                self.last_called = now;
+                member.count_calls(calls);
+            }
+            member.update(now, SHARING_INTERVAL, &mut self.driver, self.awaiting_leases);
         }
     }
 
@@ -173,6 +208,7 @@ impl Server {
             Change::Bitrates(bitrates) => self.pipeline.set_bitrates(bitrates),
             Change::EdgeBudget(budget) => origin.set_edge_budget(Some(budget)),
             Change::TicketIssuers(issuers) => origin.set_ticket_issuers(issuers),
+            Change::TicketGroups(groups) => origin.set_ticket_groups(groups),
             Change::Rtp(policy) => origin.set_rtp_policy(policy),
         }
         Ok(())
@@ -197,6 +233,7 @@ impl Server {
         let origin = self.driver.role();
         let partner = self.partner.as_ref().map(|it| PartnerSnapshot {
             name: it.name().into(),
+            has_input: origin.partner_has_input(clock::now()),
             is_heard: origin.hears_partner(clock::now()),
         });
         Snapshot {

@@ -118,9 +118,12 @@ impl Pipeline {
     }
 
     /// Gives the gateway the latest objects, and `origin` what the edge has told the gateway.
-    pub(super) fn serve_objects(&self, origin: &mut Origin) {
+    /// This `fraction` of the edge is the stream's.
+    pub(super) fn serve_objects(&self, origin: &mut Origin, fraction: f64) {
         self.objects.follow(origin.objects());
-        origin.set_edge_request_limit(self.objects.request_limit());
+        origin.set_edge_request_limit(
+            self.objects.request_limit().map(|it| (f64::from(it) * fraction) as u32),
+        );
     }
 
     /// Sends HLS players to the other origin, while it is the `broadcaster`.
@@ -146,6 +149,7 @@ impl Pipeline {
         PipelineSnapshot {
             has_ended: self.ingest.is_none(),
             read_bytes: self.read_bytes,
+            encoders: self.ingest.as_ref().and_then(Ingest::encoders),
             damage: self.damage,
             input_lag: self.ingest.as_ref().and_then(Ingest::lag),
             is_too_old: self.ingest.as_ref().is_some_and(Ingest::is_too_old),

@@ -41,6 +41,8 @@ pub struct PartnerSnapshot {
     pub name: String,
     /// Its heartbeats are arriving.
     pub is_heard: bool,
+    /// They say that it has a feed.
+    pub has_input: bool,
 }
 
 /// One stream's input, log and objects.
@@ -49,7 +51,9 @@ pub struct PipelineSnapshot {
     pub has_ended: bool,
     /// All the bytes that have come in.
     pub read_bytes: u64,
-    /// What was lost of them.
+    /// How many encoders are connected, if it takes any by SRT or RTMP.
+    pub encoders: Option<usize>,
+    /// What was lost of the bytes.
     pub damage: Damage,
     /// How late live video comes, by its timestamps.
     pub input_lag: Option<TimeDelta>,

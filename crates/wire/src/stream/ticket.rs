@@ -145,18 +145,29 @@ impl Ticket {
         issuers: &[IssuerKey],
         unix_s: u64,
     ) -> Result<Claims, Denial> {
+        self.check_any(&[*stream], issuers, unix_s)
+    }
+
+    /// The same for a stream that is in groups, such as a competition, each with a key of its own.
+    /// Any of the `own` keys counts as the stream's does.
+    pub fn check_any(
+        &self,
+        own: &[StreamKey],
+        issuers: &[IssuerKey],
+        unix_s: u64,
+    ) -> Result<Claims, Denial> {
         let read = || {
             let (signed, signature) = self.0.rsplit_once('.')?;
             let signature = Signature::try_from(BASE64.decode(signature).ok()?).ok()?;
-            let mut keys = issuers.iter().map(|key| StreamKey(key.0)).chain([*stream]);
+            let mut keys = issuers.iter().map(|key| StreamKey(key.0)).chain(own.iter().copied());
             let signer = keys.find(|key| key.verify(signed.as_bytes(), &signature))?;
             let (header, payload) = signed.split_once('.')?;
             let (header, payload): (Header, Payload) = (decode(header)?, decode(payload)?);
             let good = matches!(header.alg.as_str(), "EdDSA" | "Ed25519")
                 && header.crit.is_none()
-                && payload.aud.includes(stream)
+                && own.iter().any(|key| payload.aud.includes(key))
                 && payload.nbf.is_none_or(|nbf| nbf <= unix_s as f64 + LEEWAY_S)
-                && (signer == *stream || !payload.swarmcast_relay);
+                && (own.contains(&signer) || !payload.swarmcast_relay);
             good.then_some(Claims {
                 expires_s: payload.exp.as_f64()? as u64,
                 // JWT wants a string, but shops put their order numbers there as they are.
@@ -178,6 +189,11 @@ impl Ticket {
         let is_ed25519 = header.windows(3).any(|it| it == b"\"Ed");
         let is_short = parts.nth(1).is_some_and(|it| it.len() < SIGNATURE_LEN);
         if is_ed25519 && is_short { Err(MalformedTicket::CutShort) } else { Ok(ticket) }
+    }
+
+    /// Whether it says that it is for relays. Nothing is verified.
+    pub fn seems_for_relays(&self) -> bool {
+        self.0.split('.').nth(1).and_then(decode::<Payload>).is_some_and(|it| it.swarmcast_relay)
     }
 
     /// The text.

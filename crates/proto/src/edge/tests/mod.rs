@@ -15,7 +15,7 @@ use crate::{Epoch, Instant, Rate};
 const BUDGET: Rate = Rate::kbps(300_000);
 
 fn store_of(epoch: Epoch, generations: u32) -> Objects {
-    let mut store = Objects::new([1; 32], MAX_DELAY);
+    let mut store = Objects::new([1; 32].into(), MAX_DELAY);
     (0..generations).for_each(|seq| _ = store.push(generation(epoch, seq, 100)));
     store
 }

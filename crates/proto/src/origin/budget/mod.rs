@@ -1,8 +1,10 @@
 //! The origin's cap: demands in, shares out. It knows nothing of streams or of viewers.
 
 mod ledger;
+mod pool;
 
 use self::ledger::{Demands, Ledger};
+pub use self::pool::{Pool, PoolDemand};
 use super::exchange::{FrontendDemand, FrontendShare, SwarmDemand, SwarmShare};
 use crate::congestion::uplink::UplinkEstimator;
 use crate::congestion::vote::Voter;
@@ -18,6 +20,10 @@ const TRACKER_SHARE: f64 = 0.35;
 const LEAST_COPIES: f64 = 3.0;
 /// The origin receives no stream to measure the paths' random loss by, so it allows for this much.
 const USUAL_LOSS: f64 = 0.1;
+/// Of a cap that streams share, each asks for this many times what its viewers rely on.
+const POOL_HEADROOM: f64 = 1.25;
+/// And for this much with no video, to answer those who are waiting for it.
+const LEAST_OF_POOL: Rate = Rate::kbps(300);
 
 pub(super) struct Budget {
     params: &'static Params,
@@ -26,16 +32,31 @@ pub(super) struct Budget {
     uplink: UplinkEstimator,
     /// Leases on the origin's own port have yet to be fitted to the new cap.
     is_cap_lowered: bool,
+    /// Its part of the cap, if other streams have parts too.
+    pub share: Option<Rate>,
+    /// What it asked of such a cap when it last divided its own.
+    pub pool_demand: PoolDemand,
 }
 
 impl Budget {
     pub fn new(params: &'static Params, cap: Rate, now: Instant) -> Self {
         let uplink = UplinkEstimator::new(&params.congestion.server_uplink, cap, now);
-        Self { params, cap, uplink, is_cap_lowered: false }
+        Self {
+            params,
+            cap,
+            uplink,
+            is_cap_lowered: false,
+            share: None,
+            pool_demand: PoolDemand::default(),
+        }
     }
 
     pub fn cap(&self) -> Rate {
         self.cap
+    }
+
+    fn own_cap(&self) -> Rate {
+        self.share.map_or(self.cap, |share| share.min(self.cap))
     }
 
     pub fn set_cap(&mut self, cap: Rate) {
@@ -89,20 +110,21 @@ impl Budget {
     /// own port, beside the `swarms` and the edge's cache `fill`.
     pub fn take_lowered_room(&mut self, swarms: &[SwarmDemand], fill: Rate) -> Option<Rate> {
         // This goes by the cap, since liars can make the line seem slower than it is.
-        let cap = self.cap.scaled(PACED_SHARE * (1.0 - self.params.ledger.least_join_share));
+        let cap = self.own_cap().scaled(PACED_SHARE * (1.0 - self.params.ledger.least_join_share));
         std::mem::take(&mut self.is_cap_lowered).then(|| cap.less(essential(swarms) + fill))
     }
 
     /// Divides the cap until the next tick. There is one share for each of the `swarms`.
     pub fn divide(
-        &self,
+        &mut self,
         swarms: &[SwarmDemand],
         frontend: FrontendDemand,
     ) -> (Vec<SwarmShare>, FrontendShare) {
+        self.pool_demand = self.ask_pool(swarms, &frontend);
         let params = &self.params.ledger;
         let FrontendDemand { promised, joins } = frontend;
         let least = total(swarms, |it| it.rate).scaled(LEAST_COPIES);
-        let most = self.cap.scaled(PACED_SHARE);
+        let most = self.own_cap().scaled(PACED_SHARE);
         let [capacity, pace] =
             [self.uplink.estimate(), self.uplink.pace()].map(|it| it.max(least).min(most));
 
@@ -120,6 +142,26 @@ impl Budget {
             raises: ledger.raises,
         };
         (swarm_shares(&ledger, pace), frontend)
+    }
+
+    /// The caps under which the ledger would meet each step of these demands.
+    fn ask_pool(&self, swarms: &[SwarmDemand], frontend: &FrontendDemand) -> PoolDemand {
+        let params = &self.params.ledger;
+        let gross =
+            |rate: Rate| rate.scaled((PACED_SHARE * (1.0 - params.least_join_share)).recip());
+        let relied_on = |it: &SwarmDemand| {
+            (it.needs.essential + it.needs.vital).max(it.needs.counted) + it.discount
+        };
+        let (copy, in_use) =
+            (total(swarms, |it| it.rate), frontend.promised + total(swarms, relied_on));
+        let growth = total(swarms, |it| it.needs.growth.max(relied_on(it)));
+        PoolDemand {
+            least: gross(copy.scaled(params.essential_copies)).max(LEAST_OF_POOL),
+            in_use: gross(in_use),
+            needed: gross(in_use.scaled(POOL_HEADROOM) + copy),
+            wanted: gross(frontend.promised + frontend.joins + growth + copy),
+            audience: 0.0,
+        }
     }
 
     /// Small swarms that feed themselves can lend the seeding that only makes them grow faster.

@@ -69,6 +69,10 @@ impl Frontend {
         self.tracker.set_budget(limit);
     }
 
+    pub fn set_ticket_groups(&mut self, groups: Vec<crate::StreamKey>) {
+        self.tracker.set_ticket_groups(groups);
+    }
+
     pub fn set_ticket_issuers(&mut self, issuers: Vec<IssuerKey>) {
         self.tracker.set_ticket_issuers(issuers);
     }
@@ -315,6 +319,10 @@ impl Frontend {
 
     pub fn own_leases(&self) -> impl Iterator<Item = (SocketAddr, Rate)> {
         self.edge.own_leases()
+    }
+
+    pub fn edge_in_use(&self, partners_places: Rate) -> Rate {
+        self.edge.budget_in_use(partners_places)
     }
 
     pub fn spare_egress(&self) -> Rate {

@@ -467,6 +467,10 @@ impl Stream {
         self.max_delay
     }
 
+    pub fn set_object_key_prefix(&mut self, prefix: u32) {
+        self.objects.set_key_prefix(prefix);
+    }
+
     pub fn objects(&self) -> &ObjectStore {
         self.objects.store()
     }

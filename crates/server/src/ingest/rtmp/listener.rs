@@ -1,11 +1,11 @@
 //! The connections that have not shown the stream key, all served by one thread.
 //!
 //! Anyone can open them, so the two things that they compete for, room in the table and our
-//! handshake replies, are shared fairly among address prefixes. The last publisher's prefix comes
+//! handshake replies, are shared fairly among address prefixes. Publishers' prefixes come
 //! first, so that an encoder can reconnect even during a flood from many prefixes.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -19,9 +19,9 @@ use tokio_rustls::rustls::ServerConfig;
 use super::session::{HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES};
 use super::tls::TlsLayer;
 use super::{Error, Session, bytes_read};
-use crate::Egress;
 use crate::gateway::Tls;
 use crate::tcp::{ListenerGuard, SentMeter};
+use crate::{Egress, EncoderDirectory};
 
 /// They take descriptors, which the log must never lack.
 const MAX_PENDING: usize = 64;
@@ -46,10 +46,10 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(2);
 pub struct Listener {
     socket: TcpListener,
     guard: ListenerGuard,
-    key: String,
+    streams: EncoderDirectory,
     tls: Option<Arc<ServerConfig>>,
     pending: Vec<Connection>,
-    last_publisher: Option<Source>,
+    publishers: HashSet<Source>,
     next_handshake: Instant,
     next_round: Instant,
 }
@@ -97,7 +97,7 @@ impl Source {
 impl Listener {
     pub fn bind(
         address: SocketAddr,
-        key: String,
+        streams: EncoderDirectory,
         tls: Option<Tls>,
         egress: Egress,
     ) -> io::Result<(SocketAddr, Self)> {
@@ -110,10 +110,10 @@ impl Listener {
             Self {
                 socket,
                 guard,
-                key,
+                streams,
                 tls: tls.as_ref().map(Tls::for_encoders),
                 pending: Vec::new(),
-                last_publisher: None,
+                publishers: HashSet::new(),
                 next_handshake: now,
                 next_round: now,
             },
@@ -136,7 +136,7 @@ impl Listener {
                     Ok(()) => {
                         connection.meter.settle_for_encoder(&connection.stream);
                         self.guard.on_encoder(connection.peer);
-                        self.last_publisher = Some(Source::of(connection.peer));
+                        self.publishers.insert(Source::of(connection.peer));
                         return self.pending.remove(index);
                     }
                     Err(
@@ -199,7 +199,7 @@ impl Listener {
                 self.pending.push(Connection {
                     stream,
                     peer,
-                    session: Session::new(&self.key),
+                    session: Session::among(self.streams.clone()),
                     meter,
                     tls,
                     max_sent_bytes: 2 * (REPLY_BYTES + FOLLOW_UP_BYTES),
@@ -225,7 +225,7 @@ impl Listener {
             .map(|connection| {
                 let source = Source::of(connection.peer);
                 let nth = *counts.entry(source).and_modify(|count| *count += 1).or_insert(0);
-                ((nth, Some(source) != self.last_publisher), connection)
+                ((nth, !self.publishers.contains(&source)), connection)
             })
             .collect();
         ranked.sort_by_key(|&(rank, _)| rank);
@@ -246,7 +246,7 @@ impl Listener {
             .filter(|it| matches!(it.progress, Progress::WaitingForTls | Progress::Waiting));
         let next = waiting.min_by_key(|it| {
             let source = Source::of(it.peer);
-            (counts[&source], Some(source) != self.last_publisher, it.accepted)
+            (counts[&source], !self.publishers.contains(&source), it.accepted)
         });
         let Some(connection) = next else { return };
         let sent = connection.answer(self.tls.as_ref()).unwrap_or_else(|why| {
@@ -331,7 +331,7 @@ mod tests {
     #[test]
     fn strangers_who_come_one_by_one_cannot_have_every_connection_looked_at_for_each() {
         let (address, mut listener) =
-            Listener::bind(([127, 0, 0, 1], 0).into(), "key".into(), None, Egress::new(None))
+            Listener::bind(([127, 0, 0, 1], 0).into(), Default::default(), None, Egress::new(None))
                 .unwrap();
         thread::spawn(move || listener.accept(|_, _| {}));
         let began = Instant::now();

@@ -1,4 +1,4 @@
-//! An RTMP or RTMPS server for one publisher at a time. See journal 74 and 1040.
+//! An RTMP or RTMPS server for publishers. See journal 74 and 1040.
 
 mod amf;
 mod chunk;
@@ -8,15 +8,15 @@ mod session;
 mod tls;
 
 use std::io;
-use std::net::{Shutdown, SocketAddr, TcpStream};
-use std::sync::{Arc, Weak};
+use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use self::listener::{Connection, Listener};
 pub use self::session::Session;
+use super::operator::Operator;
 use super::source::TimestampedBytes;
-use super::{IngestError, IngestTimestamper, SessionQueue};
+use super::{EncoderDirectory, IngestError, IngestTimestamper};
 use crate::gateway::Tls;
 use crate::{Egress, clock};
 
@@ -66,33 +66,23 @@ fn bytes_read(outcome: io::Result<usize>) -> Result<usize, Error> {
 /// With `tls`, it takes RTMPS and nothing else.
 pub fn listen(
     address: SocketAddr,
-    key: String,
     tls: Option<Tls>,
     egress: Egress,
-    sessions: SessionQueue,
+    streams: EncoderDirectory,
 ) -> Result<SocketAddr, IngestError> {
-    let protocol = if tls.is_some() { "RTMPS" } else { "RTMP" };
-    let (bound, mut listener) = Listener::bind(address, key, tls, egress)
+    let (protocol, operator) =
+        (if tls.is_some() { "RTMPS" } else { "RTMP" }, streams.operator.clone());
+    let (bound, mut listener) = Listener::bind(address, streams, tls, egress)
         .map_err(|error| IngestError::Listen(address, error))?;
     thread::spawn(move || {
-        let mut last: Weak<TcpStream> = Weak::new();
         loop {
-            let connection = listener.accept(|peer, why| sessions.refuse(protocol, peer, why));
-            // Whoever showed the key last publishes: the one before may be a connection that died.
-            let _ = last.upgrade().map(|stream| stream.shutdown(Shutdown::Both));
-            let handle = connection.stream.try_clone().ok().map(Arc::new);
-            last = handle.as_ref().map(Arc::downgrade).unwrap_or_default();
-            let (sessions, route) =
-                (sessions.clone(), format!("over {protocol} from {}", connection.peer));
+            let connection = listener.accept(|peer, why| operator.refuse(protocol, peer, why));
+            let claim = connection.session.claim().expect("it has shown a key");
+            let route = format!("over {protocol} from {}", connection.peer);
             let timestamper = IngestTimestamper::since(clock::now());
-            let publisher = Publisher {
-                connection,
-                _handle: handle,
-                timestamper,
-                is_open: true,
-                queue: sessions.clone(),
-            };
-            thread::spawn(move || sessions.admit(publisher, route));
+            let publisher =
+                Publisher { connection, timestamper, is_open: true, operator: operator.clone() };
+            claim.connect(publisher, route, |it| it.connection.session.declared_rate());
         }
     });
     Ok(bound)
@@ -101,12 +91,9 @@ pub fn listen(
 /// What a client that has shown the key publishes, as FLV.
 struct Publisher {
     connection: Connection,
-    /// The listener's thread shuts the socket down by this, but must not keep it open: only a close
-    /// resets an encoder that is waiting for room to send.
-    _handle: Option<Arc<TcpStream>>,
     timestamper: IngestTimestamper,
     is_open: bool,
-    queue: SessionQueue,
+    operator: Operator,
 }
 
 impl Iterator for Publisher {
@@ -118,8 +105,6 @@ impl Iterator for Publisher {
             self.connection.meter.settle_for_encoder(&self.connection.stream);
             let flv = self.connection.session.take_flv();
             if !flv.is_empty() {
-                let SessionQueue { operator, rendition, .. } = &self.queue;
-                operator.declare_rate(*rendition, self.connection.session.declared_rate());
                 return Some(Ok((self.timestamper.earliest(), flv)));
             } else if !self.is_open {
                 return None;
@@ -129,7 +114,7 @@ impl Iterator for Publisher {
                 Ok(true) => {
                     let outcome = self.connection.read();
                     if outcome == Err(Error::Altered) {
-                        self.queue.refuse("RTMPS", self.connection.peer, Error::Altered);
+                        self.operator.refuse("RTMPS", self.connection.peer, Error::Altered);
                     }
                     outcome.is_ok()
                 }

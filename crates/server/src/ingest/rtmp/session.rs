@@ -6,6 +6,7 @@ use swarmcast_proto::Rate;
 
 use super::chunk::{self, ChunkReader, Message, take_uint};
 use super::{Error, amf, flv};
+use crate::ingest::encoders::{Claim, EncoderDirectory, Encoders};
 use crate::ingest::ladder::CONTAINER_KBPS;
 
 const VERSION: u8 = 3;
@@ -31,7 +32,8 @@ const MEDIA_STREAM: u32 = 1;
 
 /// Takes the bytes of an RTMP connection, and yields replies and, given the stream key, FLV.
 pub struct Session {
-    key: blake3::Hash,
+    streams: EncoderDirectory,
+    claim: Option<Claim>,
     stage: Stage,
     unparsed: Vec<u8>,
     chunks: ChunkReader,
@@ -56,8 +58,13 @@ enum Stage {
 impl Session {
     /// One that lets a client publish under `key`.
     pub fn new(key: &str) -> Self {
+        Self::among(EncoderDirectory::of_one(key, Encoders::default()))
+    }
+
+    pub(super) fn among(streams: EncoderDirectory) -> Self {
         Self {
-            key: blake3::hash(key.as_bytes()),
+            streams,
+            claim: None,
             stage: Stage::AwaitingHello,
             unparsed: Vec::new(),
             chunks: ChunkReader::new(),
@@ -74,6 +81,10 @@ impl Session {
     /// Whether the client has shown the key.
     pub fn is_publishing(&self) -> bool {
         self.stage == Stage::Publishing
+    }
+
+    pub(super) fn claim(&self) -> Option<Claim> {
+        self.claim.clone()
     }
 
     /// The rate that the client's metadata names, with the container that we add.
@@ -189,8 +200,8 @@ impl Session {
     }
 
     fn on_publish(&mut self, key: &[u8]) -> Result<(), Error> {
-        // Hashes are compared in constant time.
-        if blake3::hash(key) != self.key {
+        self.claim = self.streams.by_key(key);
+        if self.claim.is_none() {
             self.report(info("error", "NetStream.Publish.BadName", "Wrong key"));
             return Err(Error::WrongKey);
         }

@@ -1,10 +1,9 @@
 //! Who may publish, with no I/O.
 //!
 //! A caller proves its address with a cookie, and then the passphrase with its wrapped keys. Nothing
-//! is remembered of it before that. The last to prove both is the publisher, since the one before
-//! may be a connection that has died.
+//! is remembered of it before that. Its stream id says which passphrase that must be.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use swarmcast_proto::{Instant, Rate, TimeDelta};
@@ -16,6 +15,7 @@ use super::packet::{
 use super::receiver::{MAX_LATENCY_MS, Receiver, WINDOW};
 use super::used::UsedHandshakes;
 use crate::Egress;
+use crate::ingest::encoders::{Claim, EncoderDirectory, Encoders};
 use crate::ingest::source::TimestampedBytes;
 
 /// The only handshake that carries keys. In version 4 they follow, after the caller is let in.
@@ -52,11 +52,11 @@ pub enum Event {
     /// An encoder has proved the passphrase.
     Connected(SocketAddr),
     /// More of its stream.
-    Payload(TimestampedBytes),
+    Payload(SocketAddr, TimestampedBytes),
     /// Part of its stream never came.
-    Lost(Loss),
-    /// It has gone, or has been replaced.
-    Disconnected,
+    Lost(SocketAddr, Loss),
+    /// It has gone.
+    Disconnected(SocketAddr),
     /// A caller was turned away.
     Refused(SocketAddr, Refusal),
 }
@@ -80,6 +80,9 @@ pub enum Refusal {
     /// Its handshake cannot carry keys.
     #[error("its SRT is older than 1.3, so it cannot show a passphrase")]
     OldVersion,
+    /// Its stream id names no stream that is open.
+    #[error("its streamid is missing, or is not the name of a stream that has yet to end")]
+    UnknownStream,
     /// It sent no keys.
     #[error("it gave no passphrase")]
     NoPassphrase,
@@ -104,6 +107,7 @@ impl Refusal {
     /// The handshake type that tells the caller.
     fn code(self) -> u32 {
         match self {
+            Self::UnknownStream => 1_002,
             Self::OldVersion => 1_008,
             Self::WrongPassphrase | Self::Replay => 1_010,
             Self::NoPassphrase => 1_011,
@@ -115,19 +119,21 @@ impl Refusal {
 
 /// The receiving end of an SRT port.
 pub struct Listener {
-    passphrase: String,
+    streams: EncoderDirectory,
+    suffix: &'static str,
     /// The only cipher that it takes.
     pub cipher: Cipher,
     secret: [u8; 32],
     egress: Egress,
     checks: Egress,
     used: UsedHandshakes,
-    publisher: Option<Publisher>,
+    publishers: BTreeMap<SocketAddr, Publisher>,
     events: VecDeque<Event>,
 }
 
 struct Publisher {
-    address: SocketAddr,
+    claim: Claim,
+    passphrase: String,
     own_id: u32,
     peer_id: u32,
     /// Our conclusion, which is sent again if the encoder repeats its own.
@@ -156,19 +162,26 @@ impl Publisher {
 }
 
 impl Listener {
-    /// `secret` must be random. All that it sends counts against `egress`.
+    /// For one stream. `secret` must be random. All that it sends counts against `egress`.
     pub fn new(passphrase: String, used: UsedHandshakes, secret: [u8; 32], egress: Egress) -> Self {
-        let (checks, events) = (Egress::new(Some(CHECK_BUDGET)), VecDeque::new());
-        Self {
-            passphrase,
-            cipher: Cipher::default(),
+        Self::among(
+            (EncoderDirectory::of_one(&passphrase, Encoders::default()), ""),
+            used,
             secret,
             egress,
-            checks,
-            used,
-            publisher: None,
-            events,
-        }
+        )
+    }
+
+    /// For `streams`, each of whose passphrases is its key and then `suffix`.
+    pub(super) fn among(
+        (streams, suffix): (EncoderDirectory, &'static str),
+        used: UsedHandshakes,
+        secret: [u8; 32],
+        egress: Egress,
+    ) -> Self {
+        let (checks, (cipher, publishers, events)) =
+            (Egress::new(Some(CHECK_BUDGET)), Default::default());
+        Self { streams, suffix, cipher, secret, egress, checks, used, publishers, events }
     }
 
     /// Takes a datagram that `came` no earlier than that.
@@ -178,19 +191,19 @@ impl Listener {
             Handshake::parse(packet.body)
                 .into_iter()
                 .for_each(|it| self.on_handshake(now, from, it));
-        } else if let Some(publisher) = &self.publisher
-            && (publisher.address, publisher.own_id) == (from, packet.destination)
-        {
-            self.on_publisher_packet(now, came, &packet);
+        } else if self.publishers.get(&from).is_some_and(|it| it.own_id == packet.destination) {
+            self.on_publisher_packet(now, came, from, &packet);
         }
-        self.flush(now);
+        self.flush(now, from);
     }
 
     /// Call it every 10 ms or so, while no datagram is waiting.
     pub fn handle_idle(&mut self, now: Instant) {
-        self.flush(now);
-        if self.publisher.as_ref().is_some_and(|it| now - it.last_data > SILENCE) {
-            self.disconnect(now);
+        for address in Vec::from_iter(self.publishers.keys().copied()) {
+            self.flush(now, address);
+            if now - self.publishers[&address].last_data > SILENCE {
+                self.disconnect(now, address);
+            }
         }
     }
 
@@ -199,15 +212,20 @@ impl Listener {
         self.events.pop_front()
     }
 
-    /// Ends the publisher's connection, if there is one.
-    pub fn disconnect(&mut self, now: Instant) {
-        self.send_to_publisher(now, &Control::new(packet::SHUTDOWN, words(&[0])));
-        self.forget_publisher();
+    pub(super) fn claim_of(&self, publisher: SocketAddr) -> Option<Claim> {
+        self.publishers.get(&publisher).map(|it| it.claim.clone())
     }
 
-    fn forget_publisher(&mut self) {
-        let Some(Publisher { receiver, .. }) = self.publisher.take() else { return };
-        self.events.extend(receiver.into_held().map(Event::Payload).chain([Event::Disconnected]));
+    /// Ends the connection of the `publisher` at this address, if there is one.
+    pub fn disconnect(&mut self, now: Instant, publisher: SocketAddr) {
+        self.send_to_publisher(now, publisher, &Control::new(packet::SHUTDOWN, words(&[0])));
+        self.forget(publisher);
+    }
+
+    fn forget(&mut self, publisher: SocketAddr) {
+        let Some(Publisher { receiver, .. }) = self.publishers.remove(&publisher) else { return };
+        self.events.extend(receiver.into_held().map(|it| Event::Payload(publisher, it)));
+        self.events.push_back(Event::Disconnected(publisher));
     }
 
     fn on_handshake(&mut self, now: Instant, from: SocketAddr, request: Handshake) {
@@ -222,8 +240,8 @@ impl Listener {
         {
             return;
         }
-        let is_caller = |it: &&Publisher| (it.address, it.peer_id) == (from, request.socket_id);
-        if let Some(publisher) = self.publisher.as_ref().filter(is_caller) {
+        let is_caller = |it: &&Publisher| it.peer_id == request.socket_id;
+        if let Some(publisher) = self.publishers.get(&from).filter(is_caller) {
             return self.send_to_stranger(now, from, publisher.acceptance.clone());
         }
         if self.checks.allow_caller(now, from, CHECK_COST)
@@ -246,7 +264,10 @@ impl Listener {
             (Cipher::Ctr, Some(Cipher::Gcm)) => return Err(Refusal::UnexpectedGcm),
             (Cipher::Ctr, _) => SRT_VERSION,
         };
-        let keys = Keys::unwrap(key_message, &self.passphrase).ok_or(Refusal::WrongPassphrase)?;
+        let (key, claim) =
+            self.streams.by_stream_id(&request.stream_id()).ok_or(Refusal::UnknownStream)?;
+        let passphrase = key + self.suffix;
+        let keys = Keys::unwrap(key_message, &passphrase).ok_or(Refusal::WrongPassphrase)?;
         if !self.used.insert(keys.fingerprint()) {
             return Err(Refusal::Replay);
         }
@@ -274,26 +295,36 @@ impl Listener {
             ..request
         };
         let acceptance = reply.control().encode(0, request.socket_id);
-        self.disconnect(now);
+        self.disconnect(now, from);
         self.egress.charge_datagram(now, from, acceptance.len());
         self.events.extend([Event::Send(from, acceptance.clone()), Event::Connected(from)]);
-        self.publisher = Some(Publisher {
-            address: from,
-            own_id,
-            peer_id: request.socket_id,
-            acceptance,
-            keys,
-            receiver: Receiver::new(request.first_seq, TimeDelta::millis(latency_ms.into())),
-            connected: now,
-            last_data: now,
-            last_discard: Instant::LONG_AGO,
-            last_seq: None,
-        });
+        self.publishers.insert(
+            from,
+            Publisher {
+                claim,
+                passphrase,
+                own_id,
+                peer_id: request.socket_id,
+                acceptance,
+                keys,
+                receiver: Receiver::new(request.first_seq, TimeDelta::millis(latency_ms.into())),
+                connected: now,
+                last_data: now,
+                last_discard: Instant::LONG_AGO,
+                last_seq: None,
+            },
+        );
         Ok(())
     }
 
-    fn on_publisher_packet(&mut self, now: Instant, came: Instant, packet: &Packet) {
-        let Some(publisher) = &mut self.publisher else { return };
+    fn on_publisher_packet(
+        &mut self,
+        now: Instant,
+        came: Instant,
+        from: SocketAddr,
+        packet: &Packet,
+    ) {
+        let Some(publisher) = self.publishers.get_mut(&from) else { return };
         match packet.kind {
             Kind::Data { seq, key } => {
                 let payload = match self.cipher {
@@ -309,46 +340,53 @@ impl Listener {
                 publisher.receiver.on_ack_answered(now, argument);
             }
             Kind::Control { control_type: packet::KEY_REQUEST, .. } => {
-                self.on_new_keys(now, packet.body);
+                self.on_new_keys(now, from, packet.body);
             }
             Kind::Control { control_type: packet::DROP_REQUEST, .. } => {
                 publisher.last_discard = now
             }
-            Kind::Control { control_type: packet::SHUTDOWN, .. } => self.forget_publisher(),
+            Kind::Control { control_type: packet::SHUTDOWN, .. } => self.forget(from),
             Kind::Control { .. } => {}
         }
     }
 
     /// An encoder changes its key every 16 million packets or so.
-    fn on_new_keys(&mut self, now: Instant, message: &[u8]) {
-        let Some(keys) = Keys::unwrap(message, &self.passphrase) else { return };
-        let Some(publisher) = &mut self.publisher else { return };
+    fn on_new_keys(&mut self, now: Instant, from: SocketAddr, message: &[u8]) {
+        // One thread reads every stream's encoders, so none may keep it busy.
+        let is_allowed = self.checks.allow_caller(now, from, CHECK_COST / 4);
+        let Some(publisher) = self.publishers.get_mut(&from).filter(|_| is_allowed) else { return };
+        let Some(keys) = Keys::unwrap(message, &publisher.passphrase) else { return };
         // With an earlier connection's keys, a recording of its packets would be published.
         let fingerprint = keys.fingerprint();
         if fingerprint != publisher.keys.fingerprint() && !self.used.insert(fingerprint) {
             return;
         }
         publisher.keys.update(keys);
-        self.send_to_publisher(now, &Control::new(packet::KEY_RESPONSE, message.to_vec()));
+        self.send_to_publisher(now, from, &Control::new(packet::KEY_RESPONSE, message.to_vec()));
     }
 
-    fn flush(&mut self, now: Instant) {
-        let Some(Publisher { receiver, last_discard, .. }) = &mut self.publisher else { return };
-        self.events.extend(std::iter::from_fn(|| receiver.poll_payload(now)).map(Event::Payload));
+    fn flush(&mut self, now: Instant, from: SocketAddr) {
+        let Some(Publisher { receiver, last_discard, .. }) = self.publishers.get_mut(&from) else {
+            return;
+        };
+        self.events.extend(
+            std::iter::from_fn(|| receiver.poll_payload(now)).map(|it| Event::Payload(from, it)),
+        );
         if std::mem::take(&mut receiver.has_skipped) {
             let was_told = (now - *last_discard).as_millis() <= MAX_LATENCY_MS.into();
-            self.events.push_back(Event::Lost(if was_told {
-                Loss::Discarded
-            } else {
-                Loss::OnTheWay
-            }));
+            self.events.push_back(Event::Lost(
+                from,
+                if was_told { Loss::Discarded } else { Loss::OnTheWay },
+            ));
         }
         let due: Vec<_> = std::iter::from_fn(|| receiver.poll_control(now)).collect();
-        due.iter().for_each(|control| self.send_to_publisher(now, control));
+        due.iter().for_each(|control| self.send_to_publisher(now, from, control));
     }
 
-    fn send_to_publisher(&mut self, now: Instant, control: &Control) {
-        let Some(Publisher { address, peer_id, connected, .. }) = self.publisher else { return };
+    fn send_to_publisher(&mut self, now: Instant, address: SocketAddr, control: &Control) {
+        let Some(&Publisher { peer_id, connected, .. }) = self.publishers.get(&address) else {
+            return;
+        };
         let datagram = control.encode((now - connected).as_micros() as u32, peer_id);
         self.egress.charge_datagram(now, address, datagram.len());
         self.events.push_back(Event::Send(address, datagram));

@@ -8,6 +8,7 @@ mod receiver;
 mod tests;
 mod used;
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{self, SyncSender, TrySendError};
@@ -16,8 +17,9 @@ use std::thread;
 pub use self::keys::Cipher;
 pub use self::listener::{Event, Listener};
 pub use self::used::UsedHandshakes;
+use super::operator::Operator;
 use super::source::TimestampedBytes;
-use super::{IngestError, IngestTimestamper, SessionQueue, udp};
+use super::{EncoderDirectory, IngestError, IngestTimestamper, udp};
 use crate::{Egress, clock, fresh_seed};
 
 /// Packets that may await the input's thread. Beyond them they are dropped, because an encoder that
@@ -26,21 +28,22 @@ const QUEUE: usize = 8_192;
 
 pub fn listen(
     address: SocketAddr,
-    (passphrase, cipher): (String, Cipher),
+    (suffix, cipher): (&'static str, Cipher),
     used: UsedHandshakes,
     egress: Egress,
-    sessions: SessionQueue,
+    streams: EncoderDirectory,
 ) -> Result<SocketAddr, IngestError> {
     let timestamper = IngestTimestamper::since(clock::now());
     let (bound, socket) =
         udp::bind(address).map_err(|error| IngestError::Listen(address, error))?;
     socket.set_nonblocking(true)?;
-    let mut listener = Listener::new(passphrase, used, fresh_seed()?, egress);
+    let operator = streams.operator.clone();
+    let mut listener = Listener::among((streams, suffix), used, fresh_seed()?, egress);
     listener.cipher = cipher;
-    let mut port = Port { socket, timestamper, listener, sessions, stream: None };
+    let mut port = Port { socket, timestamper, listener, operator, outputs: HashMap::new() };
     thread::spawn(move || {
         let Err(error) = port.serve();
-        port.sessions.operator.notify(format!("The SRT input has failed: {error}"));
+        port.operator.notify(format!("The SRT input has failed: {error}"));
     });
     Ok(bound)
 }
@@ -50,9 +53,9 @@ struct Port {
     socket: UdpSocket,
     timestamper: IngestTimestamper,
     listener: Listener,
-    sessions: SessionQueue,
-    /// Where the publisher's stream goes.
-    stream: Option<SyncSender<TimestampedBytes>>,
+    operator: Operator,
+    /// Where each publisher's stream goes.
+    outputs: HashMap<SocketAddr, SyncSender<TimestampedBytes>>,
 }
 
 impl Port {
@@ -73,10 +76,13 @@ impl Port {
         }
     }
 
-    fn warn_of_loss(&self, why: impl std::fmt::Display) {
-        self.sessions
-            .operator
-            .warn("input_lost", format!("The SRT input is damaged, because {why}."));
+    fn warn_of_loss(&self, publisher: SocketAddr, why: impl std::fmt::Display) {
+        if let Some(claim) = self.listener.claim_of(publisher) {
+            claim
+                .encoders
+                .operator()
+                .warn("input_lost", format!("The SRT input is damaged, because {why}."));
+        }
     }
 
     fn on_event(&mut self, event: Event) {
@@ -84,27 +90,27 @@ impl Port {
             // What is lost is asked for again.
             Event::Send(to, datagram) => _ = self.socket.send_to(&datagram, to),
             Event::Connected(from) => {
-                let ((sender, stream), sessions) =
-                    (mpsc::sync_channel(QUEUE), self.sessions.clone());
-                self.stream = Some(sender);
-                let route = format!("over SRT from {from}");
-                thread::spawn(move || sessions.admit(stream.into_iter().map(Ok), route));
+                let Some(claim) = self.listener.claim_of(from) else { return };
+                let (sender, stream) = mpsc::sync_channel(QUEUE);
+                self.outputs.insert(from, sender);
+                claim
+                    .connect(stream.into_iter().map(Ok), format!("over SRT from {from}"), |_| None);
             }
-            Event::Payload(payload) => {
-                let outcome = self.stream.as_ref().map(|stream| stream.try_send(payload));
-                match outcome {
+            Event::Payload(from, payload) => {
+                match self.outputs.get(&from).map(|output| output.try_send(payload)) {
                     Some(Err(TrySendError::Disconnected(_))) => {
-                        self.listener.disconnect(clock::now())
+                        self.listener.disconnect(clock::now(), from)
                     }
                     Some(Err(TrySendError::Full(_))) => self.warn_of_loss(
+                        from,
                         "the origin could not keep up with it. Give it more processor",
                     ),
                     Some(Ok(())) | None => {}
                 }
             }
-            Event::Lost(why) => self.warn_of_loss(why),
-            Event::Disconnected => self.stream = None,
-            Event::Refused(from, why) => self.sessions.refuse("SRT", from, why),
+            Event::Lost(from, why) => self.warn_of_loss(from, why),
+            Event::Disconnected(from) => _ = self.outputs.remove(&from),
+            Event::Refused(from, why) => self.operator.refuse("SRT", from, why),
         }
     }
 }

@@ -25,6 +25,7 @@ pub const HSREQ: u16 = 1;
 pub const HSRSP: u16 = 2;
 pub const KMREQ: u16 = 3;
 pub const KMRSP: u16 = 4;
+const STREAM_ID: u16 = 5;
 pub const CONGESTION: u16 = 6;
 pub const FILTER: u16 = 7;
 pub const GROUP: u16 = 8;
@@ -128,6 +129,13 @@ impl<'a> Handshake<'a> {
                 return Some(contents);
             }
         }
+    }
+
+    /// What the caller calls its stream. It travels in words whose bytes are reversed.
+    pub fn stream_id(&self) -> String {
+        let words = self.extension(STREAM_ID).unwrap_or_default().chunks(4);
+        let bytes = words.flat_map(|word| word.iter().rev()).take_while(|&&byte| byte != 0);
+        bytes.map(|&byte| char::from(byte)).collect()
     }
 
     pub fn control(&self) -> Control {

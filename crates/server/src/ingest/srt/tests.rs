@@ -129,7 +129,7 @@ impl Rig {
 
 fn payloads(events: &[Event]) -> Vec<u8> {
     let number = |event: &Event| match event {
-        Event::Payload((_, bytes)) => Some(bytes[0]),
+        Event::Payload(_, (_, bytes)) => Some(bytes[0]),
         _ => None,
     };
     events.iter().filter_map(number).collect()
@@ -180,13 +180,13 @@ fn a_cookie_is_good_only_for_the_address_that_was_sent_it() {
 }
 
 #[test]
-fn only_encrypted_packets_from_the_last_encoder_are_published() {
+fn only_an_encoders_own_encrypted_packets_are_published_as_its_stream() {
     let mut rig = Rig::new();
     let (old, new) = (rig.connect(host(1), 1), rig.connect(host(2), 2));
     let mut misaddressed = new.data(0, 1);
     misaddressed[15] ^= 1;
     let forged = [
-        (old.address, old.data(0, 1)),
+        (new.address, old.data(0, 1)),
         (old.address, new.data(0, 1)),
         (new.address, new.data(0, 0)),
         (new.address, new.data(0, 2)),
@@ -195,7 +195,11 @@ fn only_encrypted_packets_from_the_last_encoder_are_published() {
     for (from, datagram) in forged {
         assert_eq!(payloads(&rig.send(from, &datagram)), [0_u8; 0]);
     }
-    assert_eq!(rig.publish(&new, &[0]), [0]);
+    for encoder in [old, new] {
+        let events = rig.send(encoder.address, &encoder.data(0, 1));
+        assert_eq!(payloads(&events), [0]);
+        assert!(events.contains(&Event::Payload(encoder.address, (rig.now, vec![0; 4]))));
+    }
 }
 
 #[test]
@@ -259,7 +263,7 @@ fn lost_packets_are_asked_for_and_skipped_only_after_the_latency() {
     let events = rig.wait(100);
     assert_eq!(payloads(&events), [5]);
     assert!(bodies_sent(&events, packet::ACK).last().unwrap().starts_with(&words(&[4])));
-    assert!(rig.wait(5_000).contains(&Event::Disconnected));
+    assert!(rig.wait(5_000).contains(&Event::Disconnected(host(1))));
 }
 
 #[test]
@@ -295,11 +299,11 @@ fn a_loss_is_blamed_on_the_encoder_only_if_it_says_that_it_threw_packets_away() 
     let mut rig = Rig::new();
     let encoder = rig.connect(host(1), 1);
     rig.publish(&encoder, &[0, 2]);
-    assert!(rig.wait(600).contains(&Event::Lost(Loss::OnTheWay)));
+    assert!(rig.wait(600).contains(&Event::Lost(host(1), Loss::OnTheWay)));
     rig.publish(&encoder, &[4]);
     let notice = Control::new(packet::DROP_REQUEST, words(&[1, 1]));
     rig.send(encoder.address, &notice.encode(0, encoder.listener_id));
-    assert!(rig.wait(600).contains(&Event::Lost(Loss::Discarded)));
+    assert!(rig.wait(600).contains(&Event::Lost(host(1), Loss::Discarded)));
 }
 
 #[test]
@@ -329,7 +333,10 @@ fn packets_that_wait_behind_a_lost_one_are_passed_on_when_the_encoder_leaves() {
     assert_eq!(rig.publish(&encoder, &[0, 2, 3]), [0]);
     let shutdown = Control::new(packet::SHUTDOWN, words(&[0])).encode(0, encoder.listener_id);
     let events = rig.send(encoder.address, &shutdown);
-    assert_eq!((payloads(&events), events.last()), (vec![2, 3], Some(&Event::Disconnected)));
+    assert_eq!(
+        (payloads(&events), events.last()),
+        (vec![2, 3], Some(&Event::Disconnected(host(1))))
+    );
 }
 
 /// An encoder with AES-GCM, at a listener that takes nothing else.

@@ -1,5 +1,6 @@
 // Fetches the origin's readings each second, and keeps the page up to date.
 
+import { headlines, matchColumns, warningsOf } from "./overview.js";
 import { groupColumns, panels, reasonColumns, renditionColumns } from "./panels.js";
 import { plot } from "./plot.js";
 
@@ -7,7 +8,11 @@ const KEPT_MS = 3 * 3600 * 1000;
 // The time axis starts this short, and grows to the span chosen.
 const LEAST_SPAN_MS = 60_000;
 const LOST_AFTER_MS = 5000;
-const LOST = "The origin is not answering. These are the last figures that it gave.";
+// Of a server with many matches, the page shows all, or the one that its address names.
+const stream = new URLSearchParams(location.search).get("stream");
+const LOST = stream
+  ? "This match is idle or over, or its server is not answering."
+  : "The origin is not answering. These are the last figures that it gave.";
 
 const byId = (id) => document.getElementById(id);
 let readings = [];
@@ -20,7 +25,7 @@ const timeAt = new Map();
 const offered = new URLSearchParams(location.hash.slice(1)).get("token");
 if (offered) {
   sessionStorage.token = offered;
-  history.replaceState(null, "", location.pathname);
+  history.replaceState(null, "", location.pathname + location.search);
 }
 
 function currentView() {
@@ -52,17 +57,33 @@ function drawPanel(panel, view) {
   timeAt.set(panel.id, plot(section.querySelector("svg"), panel, view));
 }
 
+function element(tag, ...children) {
+  const made = document.createElement(tag);
+  made.append(...children);
+  return made;
+}
+
 function drawTable(id, columns, items = []) {
-  const row = (tag, texts) => {
-    const cell = (textContent) => Object.assign(document.createElement(tag), { textContent });
-    const element = document.createElement("tr");
-    element.append(...texts.map(cell));
-    return element;
-  };
+  const row = (tag, cells) => element("tr", ...cells.map((it) => element(tag, it)));
   const cells = (it, nth) => Object.values(columns).map((read) => read(it, nth));
   const rows = items.map((it, nth) => row("td", cells(it, nth)));
   const table = byId(id).querySelector("table");
-  table.replaceChildren(row("th", Object.keys(columns)), ...rows);
+  if (table.rows.length !== rows.length + 1)
+    return table.replaceChildren(row("th", Object.keys(columns)), ...rows);
+  // A link that is left alone keeps the focus, and is not replaced in the middle of a click.
+  const fresh = rows.flatMap((it) => [...it.cells]);
+  table.querySelectorAll("td").forEach((cell, nth) => {
+    if (!cell.isEqualNode(fresh[nth])) cell.replaceWith(fresh[nth]);
+  });
+}
+
+function drawOverview(latest) {
+  const tile = ({ title, figure, aside }) =>
+    element("div", element("dt", title), element("dd", figure), element("dd", aside));
+  const tiles = latest && "viewers" in latest ? headlines(latest) : [];
+  byId("headlines").replaceChildren(...tiles.map(tile));
+  byId("matches").hidden = !latest?.streams;
+  drawTable("matches", matchColumns, latest?.streams);
 }
 
 function reasons({ screens }) {
@@ -82,35 +103,40 @@ function draw() {
       ? "locked"
       : (latest?.state ?? "connecting");
   byId("state").className = lost ? "lost" : latest?.ready ? "ready" : "";
-  const warnings = lost ? [LOST] : (latest?.warnings.map((it) => it.text) ?? []);
+  const warnings = lost ? [LOST] : latest ? warningsOf(latest) : [];
   // Left alone when it has not changed, so that a screen reader does not say it again.
   if (byId("warnings").textContent !== warnings.join("")) {
     byId("warnings").replaceChildren(...warnings.map((text) => listItem(text)));
   }
   document.title = `${warnings.length ? "⚠ " : ""}Swarmcast`;
-  byId("panels").hidden = !latest;
+  drawOverview(latest);
+  byId("panels").hidden = !latest || "streams" in latest;
   byId("panels").classList.toggle("stale", lost);
   drawTable("reasons", reasonColumns, latest && reasons(latest));
   drawTable("groups", groupColumns, latest?.screens?.groups);
   byId("renditions").hidden = !latest?.renditions;
   drawTable("renditions", renditionColumns, latest?.renditions);
-  if (latest) {
+  if (!byId("panels").hidden) {
     const view = currentView();
     panels.forEach((panel) => drawPanel(panel, view));
   }
 }
 
 async function fetchReadings() {
-  const response = await fetch(`readings?after_ms=${readings.at(-1)?.time_ms ?? 0}`, {
-    headers: sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {},
+  const query = { after_ms: readings.at(-1)?.time_ms ?? 0, ...(stream && { stream }) };
+  const { token } = sessionStorage;
+  const response = await fetch(`readings?${new URLSearchParams(query)}`, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
     // The first fetch may bring hours of them.
     signal: AbortSignal.timeout(readings.length ? LOST_AFTER_MS : 60_000),
   });
   byId("unlock").hidden = response.status !== 401;
+  byId("refusal").hidden = !token;
   const fresh = response.ok ? await response.json() : [];
   if (fresh.length || response.status === 401) heard = performance.now();
   if (fresh.length) {
     delete readings.at(-1)?.screens;
+    delete readings.at(-1)?.streams;
     readings = readings.concat(fresh).filter((it) => it.time_ms > fresh.at(-1).time_ms - KEPT_MS);
   }
 }
@@ -140,6 +166,8 @@ byId("unlock").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.token = byId("token").value;
 };
+byId("all-matches").hidden = !stream;
+if (stream) document.querySelector("h1").textContent = stream;
 byId("spans").onchange = window.onresize = draw;
 draw();
 poll();

@@ -1,12 +1,12 @@
 // What each panel shows of a reading. The names are those of /metrics, without the prefix.
 
 const digits = (value, most) => value.toLocaleString("en", { maximumSignificantDigits: most });
-const count = (value) => Math.round(value).toLocaleString("en");
-const percent = (share) => `${+(share * 100).toFixed(2)}%`;
+export const count = (value) => Math.round(value).toLocaleString("en");
+export const percent = (share) => `${+(share * 100).toFixed(2)}%`;
 const seconds = (value) => `${value.toFixed(1)} s`;
-const bits = (bytesPerSecond) => bytesPerSecond * 8;
+export const bits = (bytesPerSecond) => bytesPerSecond * 8;
 
-function rate(bitsPerSecond) {
+export function rate(bitsPerSecond) {
   const size = Math.abs(bitsPerSecond);
   if (size >= 1e9) return `${digits(bitsPerSecond / 1e9, 3)} Gbit/s`;
   if (size >= 1e6 || size === 0) return `${digits(bitsPerSecond / 1e6, 3)} Mbit/s`;

@@ -1,0 +1,264 @@
+//! The HTTP API, as `openapi.json` describes it.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
+use std::task::Waker;
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use serde_json::{Value, json};
+use swarmcast_node::StreamTag;
+use swarmcast_proto::StreamUrl;
+use swarmcast_server::Ingest;
+use swarmcast_server::gateway::{self, ApiRequest, ApiResponse};
+
+use super::catalogue::{Catalogue, Record, Stage, StreamId};
+use super::inputs::Inlet;
+use super::pair::{self, Pair};
+use super::settings::Settings;
+use super::store::Store;
+use super::streams::Streams;
+use super::{description, tickets};
+
+const OPENAPI: &str = include_str!("openapi.json");
+const OPENAPI_PATH: &str = "/api/openapi.json";
+const MAX_BODY_BYTES: usize = 16 << 10;
+/// A server that has caught up is serving within this many tenths of a second.
+const STARTING_TENTHS: usize = 50;
+
+pub struct Api {
+    pub token: String,
+    /// Callers from here are on this machine.
+    pub own_ip: IpAddr,
+    pub store: Arc<Store>,
+    pub pair: Option<Arc<Pair>>,
+    pub inlets: Vec<Inlet>,
+    /// Empty until the server has caught up.
+    pub streams: OnceLock<Mutex<Streams>>,
+}
+
+type Answer<T = ApiResponse> = Result<T, ApiResponse>;
+
+fn no_such_stream(name: &str) -> ApiResponse {
+    ApiResponse::error(404, format!("there is no stream called {name:?}"))
+}
+
+impl gateway::Api for Api {
+    fn admit(&self, request: &ApiRequest) -> Answer<usize> {
+        let (scheme, token) = request.authorization.split_once(' ').unwrap_or_default();
+        // Hashes compare in constant time.
+        let has_token = scheme.eq_ignore_ascii_case("bearer")
+            && blake3::hash(token.trim().as_bytes()) == blake3::hash(self.token.as_bytes());
+        let is_private =
+            request.is_private || request.peer.is_loopback() || request.peer == self.own_ip;
+        match (request.uri.path(), &self.pair) {
+            (OPENAPI_PATH, _) => Err(ApiResponse {
+                status: 200,
+                media_type: "application/json",
+                body: OPENAPI.into(),
+            }),
+            (pair::PATH, Some(pair)) if pair.admits(&request.authorization) => {
+                Ok(pair::MAX_MESSAGE_BYTES)
+            }
+            (pair::PATH, Some(_)) => Err(ApiResponse::error(401, "this is for the other server")),
+            (pair::PATH, None) => {
+                Err(ApiResponse::error(404, "it has neither --standby nor --standby-for"))
+            }
+            _ if !is_private => Err(ApiResponse::error(
+                403,
+                "others can read a token that is sent by plain HTTP; use https://, or call from the server's own machine",
+            )),
+            _ if !has_token => Err(ApiResponse::error(
+                401,
+                "this needs the server's token, as Authorization: Bearer TOKEN",
+            )),
+            _ => Ok(MAX_BODY_BYTES),
+        }
+    }
+
+    fn respond(&self, request: &ApiRequest, body: &[u8]) -> ApiResponse {
+        self.route(request, body).unwrap_or_else(|error| error)
+    }
+}
+
+impl Api {
+    fn route(&self, request: &ApiRequest, body: &[u8]) -> Answer {
+        let failed = |error: anyhow::Error| ApiResponse::error(500, format!("{error:#}"));
+        if let Some(pair) = self.pair.as_ref().filter(|_| request.uri.path() == pair::PATH) {
+            let body = pair.answer(body).map_err(failed)?;
+            return Ok(ApiResponse { status: 200, media_type: "application/octet-stream", body });
+        }
+        let path = Vec::from_iter(request.uri.path().trim_end_matches('/').split('/').skip(2));
+        let removal = match (&request.method[..], request.uri.query().unwrap_or_default()) {
+            (_, "") | ("DELETE", "recording=keep") => Stage::Removed,
+            ("DELETE", "recording=delete") => Stage::Deleted,
+            _ => {
+                return Err(ApiResponse::error(
+                    400,
+                    "the only query is recording=keep or recording=delete, for DELETE",
+                ));
+            }
+        };
+        match (&request.method[..], &path[..]) {
+            ("DELETE", _) | ("POST", ["streams", _, "end"])
+                if !matches!(body.trim_ascii(), b"" | b"{}") =>
+            {
+                Err(ApiResponse::error(400, "this takes no body"))
+            }
+            ("GET" | "HEAD", ["streams"]) => self.list(),
+            ("GET" | "HEAD", ["streams", name]) => {
+                self.catch_up()?;
+                Ok(ApiResponse::json(200, &self.describe(name)?))
+            }
+            ("PUT", ["streams", name]) => self.put(name, body),
+            ("POST", ["streams", name, "end"]) => self.end(name),
+            ("DELETE", ["streams", name]) => self.remove(name, removal),
+            ("POST", ["tickets"]) => {
+                self.catch_up()?;
+                Ok(ApiResponse::json(200, &tickets::mint(&self.streams()?.host, body)?))
+            }
+            ("POST", ["carry-on"]) => {
+                self.pair.iter().try_for_each(|pair| pair.carry_on()).map_err(failed)?;
+                self.list()
+            }
+            (
+                method,
+                ["streams" | "tickets" | "carry-on"] | ["streams", _] | ["streams", _, "end"],
+            ) => Err(ApiResponse::error(
+                405,
+                format!("this path does not take {method}; see {OPENAPI_PATH}"),
+            )),
+            _ => Err(ApiResponse::error(404, format!("there is no such path; see {OPENAPI_PATH}"))),
+        }
+    }
+
+    fn catch_up(&self) -> Answer<()> {
+        self.pair.iter().for_each(|pair| pair.refresh());
+        match &self.pair {
+            Some(pair) if !pair.has_caught_up() => Err(ApiResponse::error(503, pair.why_waiting())),
+            _ => self.streams().map(drop),
+        }
+    }
+
+    /// The streams, once they agree with the catalogue.
+    fn streams(&self) -> Answer<MutexGuard<'_, Streams>> {
+        for _ in (0..STARTING_TENTHS).take_while(|_| self.streams.get().is_none()) {
+            thread::sleep(Duration::from_millis(100));
+        }
+        let mut streams =
+            self.streams.get().ok_or(ApiResponse::error(503, "the server is starting"))?.lock();
+        streams.update().map_err(|error| ApiResponse::error(500, error))?;
+        Ok(streams)
+    }
+
+    /// Makes a `change` durable. It also returns whether the other server has it, if there is one.
+    fn commit<T>(
+        &self,
+        change: impl FnOnce(&mut Catalogue) -> Answer<T>,
+    ) -> Answer<(T, Option<bool>)> {
+        self.catch_up()?;
+        let unsaved = |error: io::Error| {
+            ApiResponse::error(507, format!("the change cannot be saved: {error}"))
+        };
+        let outcome = self.store.change(change).map_err(unsaved)??;
+        Ok((outcome, self.pair.as_ref().map(|pair| pair.replicate())))
+    }
+
+    fn confirm(&self, status: u16, mut answer: Value, on_standby: Option<bool>) -> ApiResponse {
+        answer["on_standby"] = on_standby.into();
+        if let Some(pair) = self.pair.as_ref().filter(|_| on_standby == Some(false)) {
+            answer["warning"] = format!(
+                "This is saved here, but not on the other server, {}. It will be copied once that answers.",
+                pair.name
+            )
+            .into();
+        }
+        ApiResponse::json(status, &answer)
+    }
+
+    fn describe(&self, name: &str) -> Answer<Value> {
+        let streams = self.streams()?;
+        let stream =
+            streams.listed().find(|(id, _)| id.name == name).ok_or_else(|| no_such_stream(name))?;
+        Ok(description::of(stream, &streams.host, &self.inlets, self.pair.as_deref()))
+    }
+
+    fn list(&self) -> Answer {
+        self.catch_up()?;
+        let streams = self.streams()?;
+        let describe =
+            |stream| description::of(stream, &streams.host, &self.inlets, self.pair.as_deref());
+        Ok(ApiResponse::json(
+            200,
+            &json!({ "streams": Vec::from_iter(streams.listed().map(describe)) }),
+        ))
+    }
+
+    fn put(&self, name: &str, body: &[u8]) -> Answer {
+        let bad = |why: String| ApiResponse::error(400, why);
+        let name = StreamUrl::parse_name(name).map_err(|error| bad(error.to_string()))?;
+        let settings = Settings::parse(body).map_err(bad)?;
+        let renditions = settings.renditions().map_err(bad)?;
+        Ingest::builder(renditions, Waker::noop().clone())
+            .map_err(|error| bad(format!("ladder: {error}")))?;
+        let (status, on_standby) = self.commit(|catalogue| put(catalogue, &name, settings))?;
+        Ok(self.confirm(status, self.describe(&name)?, on_standby))
+    }
+
+    fn end(&self, name: &str) -> Answer {
+        let (_, on_standby) = self.commit(|catalogue| advance(catalogue, name, Stage::Over))?;
+        Ok(self.confirm(200, self.describe(name)?, on_standby))
+    }
+
+    fn remove(&self, name: &str, stage: Stage) -> Answer {
+        let ((id, stage), on_standby) = self.commit(|catalogue| advance(catalogue, name, stage))?;
+        drop(self.streams()?);
+        let recording =
+            (stage == Stage::Removed).then(|| self.store.folder_of(&id).display().to_string());
+        Ok(self.confirm(
+            200,
+            json!({ "name": name, "state": "removed", "recording": recording }),
+            on_standby,
+        ))
+    }
+}
+
+/// Returns the HTTP status.
+fn put(catalogue: &mut Catalogue, name: &str, settings: Settings) -> Answer<u16> {
+    let last = catalogue.last_named(name).map(|(id, record)| (id.clone(), record.stage));
+    if let Some((id, Stage::Open | Stage::Over)) = &last {
+        let record = catalogue.streams.get_mut(id).expect("it was just found");
+        if let Some(field) = record.settings.fixed_change(&settings) {
+            let why = format!(
+                "{field}: it cannot change once a stream exists; give it as before, or remove {name} first"
+            );
+            return Err(ApiResponse::error(409, why));
+        }
+        record.revision += u64::from(record.settings != settings);
+        record.settings = settings;
+        return Ok(200);
+    }
+    let id = StreamId { name: name.into(), number: last.map_or(1, |(id, _)| id.number + 1) };
+    let tag = |id| catalogue.secret.map(|secret| StreamTag::of(&secret.stream_key(id).stream()));
+    let new_tag = tag(&id);
+    if catalogue
+        .listed()
+        .any(|(other, record)| record.stage == Stage::Open && tag(other) == new_tag)
+    {
+        return Err(ApiResponse::error(
+            409,
+            "by a rare chance its key begins as another stream's does; choose another name",
+        ));
+    }
+    catalogue.streams.insert(id, Record { settings, ..Record::default() });
+    Ok(201)
+}
+
+fn advance(catalogue: &mut Catalogue, name: &str, stage: Stage) -> Answer<(StreamId, Stage)> {
+    let id = catalogue.last_named(name).ok_or_else(|| no_such_stream(name))?.0.clone();
+    let record = catalogue.streams.get_mut(&id).expect("it was just found");
+    record.advance(stage);
+    Ok((id, record.stage))
+}

@@ -1,0 +1,76 @@
+//! A stream, as the API gives it.
+
+use serde_json::{Value, json};
+use swarmcast_proto::{SigningKey, StreamUrl};
+use swarmcast_server::gateway::Hls;
+
+use super::catalogue::StreamId;
+use super::host::Host;
+use super::inputs::{Encoder, Inlet};
+use super::pair::Pair;
+use super::streams::Stream;
+
+/// Where browsers find the first server of `link`, with the stream's path.
+pub fn address_of(link: &StreamUrl, host: &Host) -> String {
+    match host.args.server.has_certificate() {
+        true => format!("https://{}{}", link.origin.trim_end_matches(":443"), link.path()),
+        false => format!("http://{}{}", link.origin, link.path()),
+    }
+}
+
+pub fn of(
+    (id, stream): (&StreamId, &Stream),
+    host: &Host,
+    inlets: &[Inlet],
+    pair: Option<&Pair>,
+) -> Value {
+    let (settings, reading) = (&stream.record.settings, stream.reading());
+    let link = host.link_of(id, settings);
+    let count = |name| reading.as_ref().and_then(|it| it.figure(name)).unwrap_or(0.0) as u64;
+    let audience = |key: SigningKey| hex::encode(key.stream().0);
+    let publish = Vec::from_iter(inlets.iter().map(|inlet| publish(id, host, inlet, pair)));
+    let hls = link.edge.clone().unwrap_or(address_of(&link, host)) + Hls::PLAYLIST;
+    let warnings = reading.iter().flat_map(|it| &it.warnings).map(|it| &it.text[..]);
+    json!({
+        "name": id.name,
+        "title": stream.title(id),
+        "state": stream.state().name(),
+        "settings": settings,
+        "page": address_of(&link, host) + "/",
+        "link": link.to_string(),
+        "hls": (host.args.server.edge.hls && !link.paid).then_some(hls),
+        "publish": publish.first(),
+        "inputs": publish,
+        "audiences": {
+            "stream": hex::encode(link.stream.0),
+            "competition": settings.competition.as_ref().map(|it| audience(host.secret.competition_key(it))),
+            "server": audience(host.secret.server_key()),
+        },
+        "viewers": count("viewers"),
+        "encoders": count("encoders"),
+        "warnings": Vec::from_iter(warnings.chain(stream.fault())),
+        "summary": stream.summary().to_json(host.args.server.dashboard.price_per_gb),
+        "recording": host.store.folder_of(id).display().to_string(),
+    })
+}
+
+/// Where a stream's encoders publish by the protocol of `ours`.
+fn publish(id: &StreamId, host: &Host, ours: &Inlet, pair: Option<&Pair>) -> Value {
+    let theirs = pair.map(|pair| {
+        let told = pair.other().inlets.into_iter().find(|it| it.scheme == ours.scheme);
+        told.unwrap_or_else(|| ours.on(&pair.name))
+    });
+    let mut servers = [Some(ours), theirs.as_ref()];
+    servers.rotate_left(host.side());
+    let (stream, key) = (&id.name[..], &host.secret.input_key(id)[..]);
+    let url = |is_backup, feeds_standby| {
+        let encoder = Encoder { stream, key, is_backup, feeds_standby };
+        servers[usize::from(feeds_standby)].map(|inlet| inlet.url_for(encoder, &host.args.encoders))
+    };
+    json!({
+        "protocol": ours.scheme,
+        "main": url(false, false),
+        "standby": url(false, true),
+        "backup": { "main": url(true, false), "standby": url(true, true) },
+    })
+}

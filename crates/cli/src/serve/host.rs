@@ -1,0 +1,156 @@
+//! What all of a server's streams share, and giving one more its part of each.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::task::Waker;
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Result, anyhow, ensure};
+use parking_lot::Mutex;
+use swarmcast_node::{StreamTag, WebRtc};
+use swarmcast_proto::StreamUrl;
+use swarmcast_proto::connection::ORIGIN_CONNECTIONS;
+use swarmcast_proto::edge::object_key_prefix;
+use swarmcast_server::gateway::{Gateway, Hls, Objects, Page, Site};
+use swarmcast_server::{Change, EncoderDirectory, Encoders, SharedBudget, key_file};
+
+use super::Args;
+use super::catalogue::{Record, StreamId};
+use super::keys::ServerSecret;
+use super::settings::Settings;
+use super::store::{Store, create_folder};
+use super::worker::{Changes, Order, Report, Worker};
+use crate::{link_file, log};
+
+pub struct Host {
+    pub args: Arc<Args>,
+    pub store: Arc<Store>,
+    pub secret: ServerSecret,
+    /// A paid stream's link, but for its key and its name.
+    pub link: StreamUrl,
+    pub port: Arc<Mutex<WebRtc>>,
+    pub gateway: Arc<Gateway>,
+    /// The player, set to play `link`.
+    pub page: Option<Page>,
+    pub objects: Objects,
+    pub encoders: EncoderDirectory,
+    pub budget: SharedBudget,
+}
+
+/// A handle on a stream's thread.
+pub struct Running {
+    orders: Sender<Order>,
+    waker: Waker,
+    encoders: Encoders,
+    thread: JoinHandle<Result<()>>,
+}
+
+impl Running {
+    pub fn order(&self, order: Order) {
+        let _ = self.orders.send(order);
+        self.waker.wake_by_ref();
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.thread.is_finished()
+    }
+
+    pub fn join(self) -> Result<()> {
+        let outcome = self.thread.join().unwrap_or_else(|_| Err(anyhow!("its thread panicked")));
+        self.encoders.hang_up();
+        outcome
+    }
+}
+
+impl Host {
+    /// Which of a record's summaries is this server's.
+    pub fn side(&self) -> usize {
+        self.args.server.standby.is_standby().into()
+    }
+
+    pub fn link_of(&self, id: &StreamId, settings: &Settings) -> StreamUrl {
+        StreamUrl {
+            stream: self.secret.stream_key(id).stream(),
+            name: Some(id.name.clone()),
+            paid: settings.tickets,
+            tls: settings.tickets && self.link.tls,
+            edge: self.link.edge.as_ref().map(|edge| format!("{edge}/{}", id.name)),
+            ..self.link.clone()
+        }
+    }
+
+    /// A stream's site, with no page yet, and no node for tabs to call.
+    pub fn site_of(&self, link: &StreamUrl) -> Site {
+        let mut site = Site::default();
+        site.status = self.objects.status.sibling(link);
+        site.status.serves_hls = self.args.server.edge.hls && !link.paid;
+        let objects = site.objects.insert(self.objects.sibling(site.status.clone()));
+        objects.hls = site.status.serves_hls.then(Hls::default);
+        site
+    }
+
+    /// What a running stream must be told of its `settings`.
+    pub fn changes_for(&self, settings: &Settings) -> Vec<Change> {
+        let competition = settings.competition.iter().map(|it| self.secret.competition_key(it));
+        let groups = competition.chain([self.secret.server_key()]).map(|key| key.stream());
+        vec![
+            Change::Bitrates(settings.bitrates().unwrap_or_default()),
+            Change::TicketGroups(groups.collect()),
+        ]
+    }
+
+    /// Gives a stream's folder the files by which `ticket`, `verify` and `export` know it.
+    pub fn prepare_folder(&self, id: &StreamId, link: &StreamUrl) -> Result<()> {
+        let folder = self.store.folder_of(id);
+        create_folder(&folder)?;
+        let key = match key_file::load(&folder.join("key"))? {
+            Some(key) => key,
+            None => key_file::store(&folder.join("key"), self.secret.of_stream(id))?,
+        };
+        ensure!(
+            key.stream() == link.stream,
+            "{} is another stream's; move it away",
+            folder.display()
+        );
+        if !link_file::read(&folder).is_ok_and(|it| it == *link) {
+            link_file::write(&folder, link)?;
+        }
+        Ok(())
+    }
+
+    pub fn start(
+        &self,
+        (id, record): (&StreamId, &Record),
+        site: &mut Site,
+        mut changes: Changes,
+        report: Arc<Mutex<Report>>,
+    ) -> Result<Running> {
+        let link = self.link_of(id, &record.settings);
+        self.prepare_folder(id, &link)?;
+        let mut socket = self.port.lock().share(StreamTag::of(&link.stream), ORIGIN_CONNECTIONS)?;
+        site.accept_tabs(&mut socket);
+        let (waker, (orders, to_obey)) = (socket.beneath().waker(), mpsc::channel());
+        let encoders = Encoders::waking(waker.clone());
+        self.changes_for(&record.settings).into_iter().for_each(|it| changes.add(it));
+        let worker = Worker {
+            args: self.args.clone(),
+            settings: record.settings.clone(),
+            key: self.secret.stream_key(id),
+            key_prefix: object_key_prefix(&self.secret.server_key()),
+            folder: self.store.folder_of(id),
+            objects: site.objects.clone().expect("a stream's site has objects"),
+            encoders: encoders.clone(),
+            budget: self.budget.clone(),
+            changes,
+            orders: to_obey,
+            report,
+        };
+        let name = id.name.clone();
+        let thread = thread::Builder::new().name(name.clone()).spawn(move || {
+            log::set_stream(name);
+            worker.run(socket)
+        })?;
+        self.encoders.insert(&id.name, &self.secret.input_key(id), encoders.clone());
+        Ok(Running { orders, waker, encoders, thread })
+    }
+}

@@ -1,0 +1,282 @@
+//! `swarmcast serve`: many streams on one port, made and ended by an API.
+//!
+//! ```text
+//! api ─▶ store ◀─▶ pair ◀─▶ the other server
+//!          └─▶ streams ─▶ a worker for each, which runs what `swarmcast origin` does
+//! ```
+
+mod api;
+mod catalogue;
+mod description;
+mod host;
+mod inputs;
+mod keys;
+mod overview;
+mod pages;
+mod pair;
+mod settings;
+mod state;
+mod store;
+mod streams;
+mod survivor;
+mod tickets;
+mod token;
+mod worker;
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use swarmcast_node::WebRtc;
+use swarmcast_proto::{IssuerKey, StreamKey, StreamUrl};
+use swarmcast_server::gateway::{Gateway, Page, PublicStatus};
+use swarmcast_server::monitor::Reading;
+use swarmcast_server::{Change, EncoderDirectory, SharedBudget};
+
+use self::api::Api;
+use self::host::Host;
+use self::pair::Pair;
+use self::store::Store;
+use self::streams::Streams;
+use crate::browsers::Renewals;
+use crate::origin::cap_file::CapFile;
+use crate::origin::input::{EncoderArgs, Scheme};
+use crate::origin::kernel_limit::KernelLimit;
+use crate::origin::reload::{self, Reloader, Target};
+use crate::origin::{self, ServerArgs, dashboard, edge};
+use crate::reporter::Reporter;
+use crate::signals::Stop;
+use crate::status::Status;
+use crate::ticket;
+
+pub const EXAMPLE: &str = "\
+Examples:
+  swarmcast serve --data matches --cap 1Gbit --domain live.example.org --input rtmps://0.0.0.0:1935 --input srt://0.0.0.0:9000
+  swarmcast stream add derby --data matches --title 'City v United'
+
+Edits to cap, when-full, edge-budget, ticket-issuer and rtp in the --config file take effect on air.";
+
+const TURN: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub server: ServerArgs,
+    /// Where to listen for every stream's encoders: rtmps://IP:PORT, srt:// or rtmp://. Repeat it for each protocol
+    #[arg(long, value_name = "URL", default_value = "srt://0.0.0.0:9000", value_parser = inputs::parse)]
+    input: Vec<(Scheme, SocketAddr)>,
+    #[command(flatten)]
+    encoders: EncoderArgs,
+    /// What callers of the API must show. A standby needs the same one
+    /// [default: $SWARMCAST_API_TOKEN, or else a random one, kept in DIR/api-token]
+    #[arg(long, value_name = "SECRET")]
+    api_token: Option<String>,
+    /// Paid streams also accept tickets signed by the Ed25519 public key in this PEM file; repeat it for more
+    #[arg(long = "ticket-issuer", value_name = "FILE")]
+    ticket_issuers: Vec<PathBuf>,
+}
+
+impl Args {
+    pub fn issuers(&self) -> Result<Vec<IssuerKey>> {
+        self.ticket_issuers.iter().map(|path| ticket::read_issuer(path)).collect()
+    }
+}
+
+/// `arguments` are those that `args` was parsed from.
+pub fn run(args: Arc<Args>, arguments: Vec<OsString>) -> Result<()> {
+    let (issuers, stop) = (args.issuers()?, Stop::for_server()?);
+    let settings = reload::Settings::new(&args.server, &[], issuers.clone(), arguments);
+    let (mut front, kernel_limit) = Front::open(&args)?;
+    let api = front.api.clone();
+    while api.pair.as_ref().is_some_and(|pair| !pair.has_caught_up()) {
+        if stop.is_asked() {
+            return Ok(());
+        }
+        front.report(overview::catching_up)?;
+        thread::sleep(TURN);
+    }
+
+    let (host, nginx) = front.host(args)?;
+    let mut reloader = Reloader::start(settings, nginx, kernel_limit);
+    let mut streams = Streams::new(host);
+    streams.apply(Change::TicketIssuers(issuers))?;
+    streams.update()?;
+    let streams = api.streams.get_or_init(|| streams.into());
+    front.status.note("Ready. Add a match with: swarmcast stream add NAME");
+    let mut turn = || {
+        let mut streams = streams.lock();
+        if let Some(pair) = &api.pair {
+            pair.set_wanted(streams.wanted());
+            streams.run(&pair.other().wanted);
+            streams.hears_partner = pair.is_heard();
+        }
+        streams.update()?;
+        reloader.update(&mut *streams, &front.status);
+        front.report(|| {
+            let mut reading = overview::reading(&streams);
+            reloader.read(&mut reading);
+            reading
+        })
+    };
+    let mut outcome = Ok(());
+    while outcome.is_ok() && !stop.is_asked() {
+        outcome = turn();
+        thread::sleep(TURN);
+    }
+    streams.lock().stop();
+    outcome
+}
+
+/// The server's ports, which are open before it knows of any stream.
+struct Front {
+    status: Status,
+    reporter: Reporter,
+    renewals: Renewals,
+    api: Arc<Api>,
+    link: StreamUrl,
+    port: Arc<Mutex<WebRtc>>,
+    reader: Option<JoinHandle<std::io::Error>>,
+    gateway: Arc<Gateway>,
+    public_status: PublicStatus,
+    page: Option<Page>,
+    encoders: EncoderDirectory,
+}
+
+impl Front {
+    fn open(all: &Args) -> Result<(Self, KernelLimit)> {
+        let args = &all.server;
+        let store = Arc::new(Store::open(&args.data)?);
+        let (token, is_standby) =
+            (token::obtain(all.api_token.as_deref(), args)?, args.standby.is_standby());
+        let (cap_file, status) =
+            (CapFile::start(&args.data, args.cap), Status::start_as(args.log.log_format));
+        let socket = origin::listen(args)?;
+        let bound = socket.local_addr()?;
+        let name = origin::own_name(args, bound);
+        let link = origin::make_link(args, (StreamKey([0; 32]), true), name.clone(), &status)?;
+        let mut port = WebRtc::new(socket, 0, Some(args.cap))?;
+        let egress = &port.egress().clone();
+
+        let (certificate, encoders) =
+            (args.browsers.certificate(args.domain.acme(&args.data)), EncoderDirectory::default());
+        let (advertised, tls) = (args.advertised_host(&name), certificate.tls.as_ref());
+        let context = inputs::Context { data: &args.data, is_standby, advertised, tls, egress };
+        let (inlets, mut listeners) =
+            inputs::listen(&all.input, &all.encoders, context, &encoders)?;
+        listeners.insert(0, bound);
+        let kernel_limit = KernelLimit::start(listeners, args.cap, cap_file);
+
+        let pair = args.standby.other().map(|other| {
+            Arc::new(Pair::new(
+                (other, is_standby),
+                (&args.data, store.clone()),
+                &token,
+                egress.clone(),
+                inlets.clone(),
+            ))
+        });
+        if pair.is_none() {
+            store.begin()?;
+        }
+        let reporter = dashboard::start(&args.dashboard, egress, &status)?;
+        let renewals = args.browsers.open(&mut port, &name, (&link, None), certificate, &status)?;
+        let gateway = renewals
+            .gateway()
+            .context("the API needs that TCP port; choose another with --listen")?;
+        let mut root = gateway.sites().get("").expect("a gateway begins with one site");
+        let page = root.page.take();
+        root.refuse_tabs();
+        root.status.is_standby = is_standby;
+        root.page = page.as_ref().map(|it| it.with_html(&pages::starting(), false)).transpose()?;
+        let public_status = root.status.clone();
+        gateway.sites().insert("", root);
+        let api = Arc::new(Api {
+            token,
+            own_ip: bound.ip(),
+            store,
+            pair: pair.clone(),
+            inlets,
+            streams: OnceLock::new(),
+        });
+        gateway.set_api(api.clone());
+        token::note_address(&args.data, bound)?;
+        pair.into_iter().for_each(|pair| _ = thread::spawn(move || pair.run()));
+        let (reader, port) = (Some(port.start_sharing()?), Arc::new(port.into()));
+        Ok((
+            Self {
+                status,
+                reporter,
+                renewals,
+                api,
+                link,
+                port,
+                reader,
+                gateway,
+                public_status,
+                page,
+                encoders,
+            },
+            kernel_limit,
+        ))
+    }
+
+    /// Call it once the server has caught up.
+    fn host(&self, args: Arc<Args>) -> Result<(Host, Option<edge::NginxFile>)> {
+        let (store, server) = (self.api.store.clone(), &args.server);
+        let secret = store.read().secret.expect("it has caught up");
+        let key = secret.server_key();
+        let (mut objects, nginx) = edge::prepare(
+            &server.edge,
+            &key,
+            (&server.data, &self.link),
+            edge::Paths::Named,
+            &self.status,
+        )?;
+        objects.edge_certificate.iter().try_for_each(|it| self.gateway.show_to_edge(it))?;
+        objects.status = self.public_status.clone();
+        let host = Host {
+            budget: SharedBudget::new(server.cap, server.edge.edge_budget),
+            store,
+            secret,
+            link: self.link.clone(),
+            port: self.port.clone(),
+            gateway: self.gateway.clone(),
+            page: self.page.clone(),
+            objects,
+            encoders: self.encoders.clone(),
+            args,
+        };
+        Ok((host, nginx))
+    }
+
+    /// Tells the operator what there is to tell, with a reading if one is due.
+    fn report(&mut self, read: impl FnOnce() -> Reading) -> Result<()> {
+        if let Some(reader) = self.reader.take_if(|it| it.is_finished()) {
+            bail!(
+                "the UDP port cannot be read: {}",
+                reader.join().map_or("a panic".into(), |it| it.to_string())
+            );
+        }
+        self.encoders.take_notices().into_iter().for_each(|it| self.status.note(it));
+        self.renewals.update(&mut self.port.lock(), &self.status);
+        let egress = self.port.lock().egress().clone();
+        let sent = (egress.sent(), egress.cap().unwrap_or_default());
+        let reading = self.reporter.update(&mut self.status, sent, &Default::default(), |_| {
+            let mut reading = read();
+            self.renewals.read(&mut reading);
+            reading.warnings.extend(self.api.pair.as_ref().and_then(|it| it.warning()));
+            reading
+        });
+        if let Some(reading) = reading {
+            self.public_status
+                .set(&reading, self.api.pair.as_ref().is_some_and(|it| it.is_heard()));
+            self.status.update(|_| overview::status_line(&reading));
+        }
+        Ok(())
+    }
+}

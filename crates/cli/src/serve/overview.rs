@@ -1,0 +1,78 @@
+//! The whole server's reading, made of its streams'.
+
+use swarmcast_server::monitor::{Figure, Reading, StreamReading};
+
+use super::state::State;
+use super::streams::Streams;
+use crate::origin::summary::Summary;
+use crate::reporter::rate;
+
+pub fn reading(streams: &Streams) -> Reading {
+    let price_per_gb = streams.host.args.server.dashboard.price_per_gb;
+    let rows = Vec::from_iter(streams.listed().map(|(id, stream)| StreamReading {
+        name: id.name.clone(),
+        title: stream.title(id).into(),
+        state: stream.state().name(),
+        summary: stream.summary().to_json(price_per_gb),
+        reading: stream.reading(),
+    }));
+    let running = || rows.iter().filter_map(|it| it.reading.as_ref());
+    let sum = |name, help| {
+        Figure::new(
+            name,
+            help,
+            running().filter_map(|it| it.figure(name)).fold(0.0, |sum, it| sum + it),
+        )
+    };
+    let judged = running().filter_map(|it| it.figure("viewers").zip(it.figure("on_time_ratio")));
+    let (viewers, on_time) = judged.fold((0.0, 0.0), |(all, on_time), (viewers, share)| {
+        (all + viewers, on_time + viewers * share)
+    });
+    let live = rows.iter().filter(|it| it.state == State::Live.name()).count();
+    let mut figures = vec![
+        Figure::new("stream_count", "Streams that have not been removed", rows.len() as f64),
+        Figure::new("live_streams", "Those on air", live as f64),
+        sum("viewers", "Viewers of all streams"),
+        sum("queued_viewers", "Viewers waiting to be admitted"),
+        Figure::new(
+            "on_time_ratio",
+            "Generations played, of those due",
+            (viewers > 0.0).then(|| on_time / viewers),
+        ),
+    ];
+    if let Some(budget) = streams.host.budget.edge_budget() {
+        figures.extend([
+            rate("edge_budget_bytes_per_second", "The most that viewers may draw", budget),
+            sum("edge_granted_bytes_per_second", "The most that their leases allow"),
+            sum("edge_bytes_per_second", "What they say that they draw"),
+        ]);
+    }
+    let total =
+        streams.listed().map(|(_, it)| it.summary()).fold(Summary::default(), Summary::plus);
+    figures.extend(total.figures(price_per_gb));
+    let warnings = Vec::from_iter(streams.warning());
+    Reading {
+        state: "serving",
+        ready: true,
+        figures,
+        warnings,
+        streams: Some(rows),
+        ..Reading::default()
+    }
+}
+
+/// That of a server which waits for the other one.
+pub fn catching_up() -> Reading {
+    Reading { state: "catching up", streams: Some(Vec::new()), ..Reading::default() }
+}
+
+pub fn status_line(reading: &Reading) -> String {
+    let [streams, live, watching, queued, out] =
+        ["stream_count", "live_streams", "viewers", "queued_viewers", "egress_bytes_per_second"]
+            .map(|name| reading.figure(name).unwrap_or(0.0));
+    format!(
+        "{}: {live} of {streams} streams live, {watching} watching, {queued} queued, out {:.1} Mbit/s",
+        reading.state,
+        out / 125e3
+    )
+}

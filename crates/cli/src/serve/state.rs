@@ -1,0 +1,30 @@
+//! How a match stands, as viewers and the API are told.
+
+/// In the order of the front page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum State {
+    Live,
+    Interrupted,
+    NotBegun,
+    Over,
+}
+
+impl State {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Live => "live",
+            Self::Interrupted => "interrupted",
+            Self::NotBegun => "not-begun",
+            Self::Over => "over",
+        }
+    }
+
+    pub fn in_words(self) -> &'static str {
+        match self {
+            Self::Live => "Live",
+            Self::Interrupted => "Interrupted",
+            Self::NotBegun => "Not begun",
+            Self::Over => "Over",
+        }
+    }
+}

@@ -1,0 +1,354 @@
+//! Makes what is running, served and on disk agree with the catalogue.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::{fs, io, thread};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use swarmcast_node::clock;
+use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_server::gateway::Site;
+use swarmcast_server::monitor::{Reading, Warning};
+use swarmcast_server::{Change, key_file};
+
+use super::catalogue::{Catalogue, Record, Stage, StreamId};
+use super::host::{Host, Running};
+use super::pages;
+use super::state::State;
+use super::worker::{Changes, Order, Report};
+use crate::origin::dashboard::Flow;
+use crate::origin::reload::Target;
+use crate::origin::summary::Summary;
+
+/// A stream that has failed is started again after this long.
+const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
+/// A power cut loses at most this much of a summary.
+const SAVE_INTERVAL: TimeDelta = TimeDelta::secs(15);
+
+/// One stream that has not been removed, or whose thread has yet to end.
+pub struct Stream {
+    /// As it was last acted on.
+    pub record: Record,
+    site: Site,
+    running: Option<Running>,
+    report: Arc<Mutex<Report>>,
+    /// Why it last failed, and when.
+    fault: Option<(String, Instant)>,
+    /// What its site last showed: its state, and whether the other server was heard.
+    shown: Option<(State, bool)>,
+}
+
+impl Stream {
+    pub fn reading(&self) -> Option<Reading> {
+        self.report.lock().reading.clone()
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.record.summary()
+    }
+
+    pub fn title<'a>(&'a self, id: &'a StreamId) -> &'a str {
+        self.record.settings.title.as_ref().unwrap_or(&id.name)
+    }
+
+    pub fn fault(&self) -> Option<&str> {
+        self.fault
+            .as_ref()
+            .filter(|(_, at)| clock::now() - *at < RETRY_INTERVAL * 4)
+            .map(|(why, _)| &why[..])
+    }
+
+    pub fn state(&self) -> State {
+        match self.record.stage {
+            Stage::Open if self.report.lock().is_live => State::Live,
+            Stage::Open if self.summary().has_begun() => State::Interrupted,
+            Stage::Open => State::NotBegun,
+            _ => State::Over,
+        }
+    }
+
+    fn order(&self, order: Order) {
+        if let Some(running) = &self.running {
+            running.order(order);
+        }
+    }
+
+    fn fail(&mut self, id: &StreamId, error: &anyhow::Error) {
+        let why = format!("{error:#}");
+        if self.fault() != Some(&why) {
+            tracing::warn!("{}: It has failed, and will be started again: {why}", id.name);
+        }
+        self.fault = Some((why, clock::now()));
+    }
+
+    /// Acts on whatever differs in its new `record`.
+    fn follow(&mut self, host: &Host, id: &StreamId, record: &Record) {
+        if self.record.stage == Stage::Open && record.stage > Stage::Open {
+            host.encoders.remove(&id.name);
+            self.order(Order::End);
+            tracing::info!("{}: It is over.", id.name);
+        }
+        if record.stage >= Stage::Removed {
+            self.record.stage = record.stage;
+            return;
+        }
+        if record.stage == Stage::Open && record.settings != self.record.settings {
+            match record.settings.fixed_change(&self.record.settings) {
+                Some(_) => self.order(Order::Stop),
+                None => host
+                    .changes_for(&record.settings)
+                    .into_iter()
+                    .for_each(|it| self.order(Order::Change(it))),
+            }
+        }
+        self.shown.take_if(|_| record.settings != self.record.settings);
+        self.record = record.clone();
+    }
+
+    /// Collects a thread that has ended, and starts one if it should have one. Returns whether one had ended.
+    fn tend(&mut self, host: &Host, id: &StreamId, changes: &Changes) -> bool {
+        let outcome = self.running.take_if(|it| it.is_finished()).map(Running::join);
+        if let Some(outcome) = &outcome {
+            let summary = self.report.lock().summary;
+            *self.report.lock() = Report { summary, ..Report::default() };
+            self.site.refuse_tabs();
+            self.shown = None;
+            outcome.as_ref().err().inspect(|error| self.fail(id, error));
+        }
+        let is_due = self.fault.as_ref().is_none_or(|(_, at)| clock::now() - *at >= RETRY_INTERVAL);
+        if self.record.stage == Stage::Open && self.running.is_none() && is_due {
+            (self.site, self.shown) =
+                (host.site_of(&host.link_of(id, &self.record.settings)), None);
+            match host.start(
+                (id, &self.record),
+                &mut self.site,
+                changes.clone(),
+                self.report.clone(),
+            ) {
+                Ok(running) => self.running = Some(running),
+                Err(error) => self.fail(id, &error),
+            }
+        }
+        let own = &mut self.record.summaries[host.side()];
+        *own = own.latest(self.report.lock().summary);
+        outcome.is_some()
+    }
+
+    /// Brings its page and its status up to date.
+    fn show(&mut self, host: &Host, id: &StreamId, hears_partner: bool) -> io::Result<()> {
+        let state = self.state();
+        if self.shown.replace((state, hears_partner)) == Some((state, hears_partner)) {
+            return Ok(());
+        }
+        self.site.status.describe(self.title(id), self.summary().has_begun(), state == State::Over);
+        if self.report.lock().reading.is_none() || state == State::Over {
+            self.site
+                .status
+                .set(&Reading { state: Flow::NoInput.name(), ..Reading::default() }, hears_partner);
+        }
+        if let Some(player) = &host.page {
+            let link = host.link_of(id, &self.record.settings).to_string();
+            let html = match state {
+                State::Over => pages::over(self.title(id)),
+                _ => pages::playing(
+                    &player.html()?.replace(&host.link.to_string(), &link),
+                    self.title(id),
+                ),
+            };
+            self.site.page = Some(player.with_html(&html, state != State::Over)?);
+        }
+        host.gateway.sites().insert(&id.name, self.site.clone());
+        Ok(())
+    }
+}
+
+pub struct Streams {
+    pub host: Host,
+    all: BTreeMap<StreamId, Stream>,
+    followed: Arc<Catalogue>,
+    /// To the whole server, since it started.
+    changes: Changes,
+    /// The streams whose recordings are gone, or going.
+    deleted: BTreeSet<StreamId>,
+    front_page: String,
+    saved: Instant,
+    pub hears_partner: bool,
+    is_stopped: bool,
+}
+
+impl Streams {
+    pub fn new(host: Host) -> Self {
+        let (all, followed, changes, deleted, front_page) = Default::default();
+        Self {
+            host,
+            all,
+            followed,
+            changes,
+            deleted,
+            front_page,
+            saved: clock::now(),
+            hears_partner: false,
+            is_stopped: false,
+        }
+    }
+
+    /// Those that have not been removed.
+    pub fn listed(&self) -> impl Iterator<Item = (&StreamId, &Stream)> {
+        self.all.iter().filter(|(_, stream)| stream.record.stage < Stage::Removed)
+    }
+
+    /// Call it after every change to the catalogue, and a few times a second.
+    pub fn update(&mut self) -> Result<()> {
+        if self.is_stopped {
+            return Ok(());
+        }
+        let catalogue = self.host.store.read();
+        let has_changed =
+            !Arc::ptr_eq(&std::mem::replace(&mut self.followed, catalogue.clone()), &catalogue);
+        if has_changed {
+            catalogue.streams.iter().for_each(|(id, record)| self.follow(id, record));
+        }
+        let Self { host, all, changes, hears_partner, .. } = self;
+        let mut must_save = false;
+        for (id, stream) in all.iter_mut() {
+            must_save |= stream.tend(host, id, changes);
+            let saved = &catalogue.streams[id];
+            must_save |= saved.stage == Stage::Open
+                && stream.summary().has_begun()
+                && !saved.summary().has_begun();
+            if catalogue.last_named(&id.name).is_some_and(|(last, _)| last == id) {
+                stream.show(host, id, *hears_partner)?;
+                if stream.record.stage >= Stage::Removed && stream.running.is_none() {
+                    host.gateway.sites().remove(&id.name);
+                }
+            }
+        }
+        all.retain(|_, stream| stream.record.stage < Stage::Removed || stream.running.is_some());
+        if has_changed || must_save {
+            self.delete_recordings(&catalogue);
+        }
+        if must_save || clock::now() - self.saved >= SAVE_INTERVAL {
+            self.save_summaries();
+        }
+        Ok(self.show_front_page()?)
+    }
+
+    fn follow(&mut self, id: &StreamId, record: &Record) {
+        if let Some(stream) = self.all.get_mut(id) {
+            stream.follow(&self.host, id, record);
+        } else if record.stage < Stage::Removed {
+            let site = self.host.site_of(&self.host.link_of(id, &record.settings));
+            let report =
+                Report { summary: record.summaries[self.host.side()], ..Report::default() };
+            let (record, report) = (record.clone(), Arc::new(report.into()));
+            self.all.insert(
+                id.clone(),
+                Stream { record, site, running: None, report, fault: None, shown: None },
+            );
+        }
+    }
+
+    fn delete_recordings(&mut self, catalogue: &Catalogue) {
+        for (id, _) in catalogue.streams.iter().filter(|(_, it)| it.stage == Stage::Deleted) {
+            if self.all.contains_key(id) || !self.deleted.insert(id.clone()) {
+                continue;
+            }
+            let (folder, stream) =
+                (self.host.store.folder_of(id), self.host.secret.stream_key(id).stream());
+            // A deletion that was cut short may have taken the key first.
+            if folder.exists()
+                && key_file::load(&folder.join("key"))
+                    .is_ok_and(|key| key.is_none_or(|it| it.stream() == stream))
+            {
+                thread::spawn(move || match fs::remove_dir_all(&folder) {
+                    Ok(()) => tracing::info!("Deleted {}.", folder.display()),
+                    Err(error) => tracing::warn!("Cannot delete {}: {error}.", folder.display()),
+                });
+            }
+        }
+    }
+
+    fn save_summaries(&mut self) {
+        self.saved = clock::now();
+        let side = self.host.side();
+        // A disk that fails here fails the streams too, which say so.
+        let _ = self.host.store.change(|catalogue| {
+            for (id, stream) in &self.all {
+                if let Some(record) =
+                    catalogue.streams.get_mut(id).filter(|it| it.stage < Stage::Removed)
+                {
+                    record.summaries[side] =
+                        record.summaries[side].latest(stream.report.lock().summary);
+                }
+            }
+            Ok::<_, Infallible>(())
+        });
+    }
+
+    fn show_front_page(&mut self) -> io::Result<()> {
+        let public = self.listed().filter(|(_, stream)| stream.record.settings.public);
+        let html =
+            pages::front(public.map(|(id, it)| (it.state(), &id.name[..], it.title(id))).collect());
+        if let Some(player) = self.host.page.as_ref().filter(|_| html != self.front_page) {
+            let page = player.with_html(&html, false)?;
+            self.host.gateway.sites().update("", |site| site.page = Some(page));
+            self.front_page = html;
+        }
+        Ok(())
+    }
+
+    /// The names of those that have encoders or viewers here.
+    pub fn wanted(&self) -> BTreeSet<String> {
+        let wanted = self.listed().filter(|(_, stream)| stream.report.lock().is_wanted);
+        wanted.map(|(id, _)| id.name.clone()).collect()
+    }
+
+    /// Runs those with these `names` for a while, for the other server's sake.
+    pub fn run(&self, names: &BTreeSet<String>) {
+        let wanted = self.listed().filter(|(id, _)| names.contains(&id.name));
+        wanted.for_each(|(_, stream)| stream.order(Order::Run));
+    }
+
+    pub fn warning(&self) -> Option<Warning> {
+        let faults = self
+            .listed()
+            .filter_map(|(id, it)| Some(format!("{} has failed: {}.", id.name, it.fault()?)));
+        let text = Vec::from_iter(faults).join(" ");
+        (!text.is_empty()).then_some(Warning { code: "stream_failed", text })
+    }
+
+    /// Closes every log, and leaves viewers waiting for a restart.
+    pub fn stop(&mut self) {
+        self.is_stopped = true;
+        self.all.values().for_each(|stream| stream.order(Order::Stop));
+        self.all.values_mut().filter_map(|it| it.running.take()).for_each(|it| _ = it.join());
+        self.save_summaries();
+    }
+}
+
+impl Target for Streams {
+    fn rates(&self, _: &[Rate]) -> (Rate, Rate) {
+        (self.all.values().map(|stream| stream.report.lock().rate).sum(), Rate::ZERO)
+    }
+
+    fn apply(&mut self, change: Change) -> io::Result<()> {
+        match change {
+            // Each stream has its own.
+            Change::Bitrates(_) => return Ok(()),
+            Change::EdgeBudget(budget) => {
+                self.host.budget.set_edge_budget(budget);
+                return Ok(());
+            }
+            Change::Cap(cap) => {
+                self.host.port.lock().set_cap(cap);
+                self.host.budget.set_cap(cap);
+            }
+            _ => {}
+        }
+        self.all.values().for_each(|stream| stream.order(Order::Change(change.clone())));
+        self.changes.add(change);
+        Ok(())
+    }
+}

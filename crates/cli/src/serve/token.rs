@@ -1,0 +1,47 @@
+//! The API's token, and the files by which `swarmcast stream` finds a server on its own machine.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use swarmcast_node::fresh_seed;
+
+use super::store::write_private;
+use crate::origin::ServerArgs;
+use crate::stream::{ADDRESS_FILE, TOKEN_FILE, TOKEN_VARIABLE};
+
+/// Whoever overhears two servers can try tokens at leisure, so one must be too long to guess.
+const SHORTEST: usize = 32;
+
+pub fn obtain(given: Option<&str>, args: &ServerArgs) -> Result<String> {
+    let path = args.data.join(TOKEN_FILE);
+    let given = given.map(String::from).or(env::var(TOKEN_VARIABLE).ok());
+    ensure!(
+        given.is_some() || args.standby.other().is_none(),
+        "two servers know each other by the API's token, so give both the same --api-token; try: openssl rand -hex 16"
+    );
+    let stored = fs::read_to_string(&path).ok().map(|it| it.trim().to_owned());
+    let token = given.or(stored.clone()).unwrap_or(hex::encode(&fresh_seed()?[..SHORTEST / 2]));
+    ensure!(
+        token.len() >= SHORTEST && token.bytes().all(|it| it.is_ascii_graphic()),
+        "--api-token needs {SHORTEST} or more ASCII characters, and no spaces; try: openssl rand -hex 16"
+    );
+    if stored.as_ref() != Some(&token) {
+        write_private(&path, format!("{token}\n").as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(token)
+}
+
+pub fn note_address(data: &Path, mut bound: SocketAddr) -> Result<()> {
+    if bound.ip().is_unspecified() {
+        bound.set_ip(IpAddr::V4(Ipv4Addr::LOCALHOST));
+    }
+    let (path, line) = (data.join(ADDRESS_FILE), format!("http://{bound}\n"));
+    if fs::read_to_string(&path).is_ok_and(|it| it == line) {
+        return Ok(());
+    }
+    write_private(&path, line.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
+}

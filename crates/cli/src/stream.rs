@@ -1,0 +1,259 @@
+//! `swarmcast stream`: a client of the API of `swarmcast serve`.
+
+use std::fmt::Write as _;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{env, fs};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde_json::{Value, json};
+use swarmcast_node::http_client::probe::{self, Call};
+use swarmcast_proto::StreamUrl;
+
+pub const EXAMPLE: &str = "\
+Examples:
+  swarmcast stream add derby --title 'City v United' --tickets --competition league
+  swarmcast stream ticket --competition league --valid 300days
+  swarmcast stream list --server https://live.example.org
+  swarmcast stream end derby";
+
+/// Other users can read a command line, but not this.
+pub const TOKEN_VARIABLE: &str = "SWARMCAST_API_TOKEN";
+/// In a server's data folder.
+pub const TOKEN_FILE: &str = "api-token";
+pub const ADDRESS_FILE: &str = "api-address";
+const TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_REPLY_BYTES: usize = 256 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// The data folder of a server on this machine, which has its address and its token
+    #[arg(long, global = true, value_name = "DIR", default_value = "/var/lib/swarmcast-serve")]
+    data: PathBuf,
+    /// A server on another machine, such as https://live.example.org
+    #[arg(long, global = true, value_name = "URL", value_parser = parse_server)]
+    server: Option<String>,
+    /// That server's token [default: $SWARMCAST_API_TOKEN]
+    #[arg(long, global = true, value_name = "SECRET")]
+    api_token: Option<String>,
+    /// Print the API's answer as it is
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a stream, and print its page, its link and where to publish. It can be repeated, and then replaces the settings
+    Add {
+        /// Up to 40 of a-z, 0-9 and -. It is the path of the stream's page
+        #[arg(value_parser = StreamUrl::parse_name)]
+        name: String,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Print every stream's state and audience, or all about one
+    List {
+        /// The stream
+        #[arg(value_parser = StreamUrl::parse_name)]
+        name: Option<String>,
+    },
+    /// Tell viewers that a match is over, and refuse its encoders. This cannot be undone
+    End {
+        /// The stream
+        #[arg(value_parser = StreamUrl::parse_name)]
+        name: String,
+    },
+    /// End a stream, take its page away and free its name. Its recording is kept
+    Remove {
+        /// The stream
+        #[arg(value_parser = StreamUrl::parse_name)]
+        name: String,
+        /// Delete its recording too, on both servers
+        #[arg(long)]
+        delete_recording: bool,
+    },
+    /// Print a ticket for one stream, for a competition, or for relays
+    Ticket(TicketArgs),
+    /// Have a server that waits for the other one go on without it. What only the other knew is lost
+    CarryOn,
+}
+
+#[derive(clap::Args, serde::Serialize)]
+struct Settings {
+    /// What viewers see it called [default: its name]
+    #[arg(long, value_name = "TEXT")]
+    title: Option<String>,
+    /// The mean rate of each of the encoder's renditions, such as 6Mbit,3Mbit [default: what the encoder says]
+    #[arg(long, value_name = "RATES", value_delimiter = ',')]
+    bitrate: Vec<String>,
+    /// Have ffmpeg encode these renditions of the input, such as 720p:2Mbit,1Mbit
+    #[arg(long, value_name = "RATES", value_delimiter = ',')]
+    ladder: Vec<String>,
+    /// Let in only viewers with a ticket
+    #[arg(long)]
+    tickets: bool,
+    /// Tickets for this competition are good too
+    #[arg(long, value_name = "NAME", requires = "tickets")]
+    competition: Option<String>,
+    /// Leave it off the front page
+    #[arg(long = "unlisted", action = clap::ArgAction::SetFalse)]
+    public: bool,
+}
+
+#[derive(clap::Args, serde::Serialize)]
+struct TicketArgs {
+    /// The stream
+    #[arg(value_name = "NAME", required_unless_present_any = ["competition", "relay"])]
+    stream: Option<String>,
+    /// Make it good for every match of this competition, including those added later
+    #[arg(long, value_name = "NAME", conflicts_with = "stream")]
+    competition: Option<String>,
+    /// How long it is good for, such as 90min, 3h or 2days [default: 24h]
+    #[arg(long, value_name = "TIME")]
+    valid: Option<String>,
+    /// Whom it is for; anyone who sees the ticket can read this [default: a random name]
+    #[arg(long, value_name = "NAME")]
+    subject: Option<String>,
+    /// Make it for `swarmcast relay`, for every stream unless one is named. Keep it to yourself
+    #[arg(long)]
+    relay: bool,
+}
+
+pub fn parse_server(text: &str) -> Result<String, &'static str> {
+    let host = text.strip_prefix("http://").map(|it| it.trim_end_matches('/'));
+    let host = host
+        .map(|it| it.rsplit_once(':').map_or(it, |(host, _port)| host).trim_matches(['[', ']']));
+    let is_local = |host: &str| {
+        host == "localhost" || host.parse().is_ok_and(|it: std::net::IpAddr| it.is_loopback())
+    };
+    (text.starts_with("https://") || host.is_some_and(is_local))
+        .then(|| text.trim_end_matches('/').into())
+        .ok_or("write an https:// address, since others can read what is sent by plain HTTP")
+}
+
+/// What an answer of the API says is wrong.
+pub fn error_in(status: u16, body: &[u8]) -> String {
+    let answer: Value = serde_json::from_slice(body).unwrap_or_default();
+    answer["error"]
+        .as_str()
+        .map_or(format!("it answers {status}, and may not be `swarmcast serve`"), String::from)
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let answer = match &args.action {
+        Action::Add { name, settings } => {
+            args.call("PUT", &format!("streams/{name}"), Some(json!(settings)))
+        }
+        Action::List { name: None } => args.call("GET", "streams", None),
+        Action::List { name: Some(name) } => args.call("GET", &format!("streams/{name}"), None),
+        Action::End { name } => args.call("POST", &format!("streams/{name}/end"), None),
+        Action::Remove { name, delete_recording } => {
+            let choice = if *delete_recording { "delete" } else { "keep" };
+            args.call("DELETE", &format!("streams/{name}?recording={choice}"), None)
+        }
+        Action::Ticket(ticket) => args.call("POST", "tickets", Some(json!(ticket))),
+        Action::CarryOn => args.call("POST", "carry-on", None),
+    }?;
+    let text = match (&args.action, answer["streams"].as_array()) {
+        _ if args.json => format!("{answer:#}\n"),
+        (_, Some(streams)) => table(streams),
+        (Action::Remove { name, .. }, _) => match answer["recording"].as_str() {
+            Some(folder) => format!("{name} is removed. Its recording is kept in {folder}\n"),
+            None => format!("{name} is removed, and its recording is being deleted.\n"),
+        },
+        _ => details(&answer),
+    };
+    io::stdout().write_all(text.as_bytes())?;
+    answer["warning"].as_str().inspect(|warning| eprintln!("Warning: {warning}"));
+    Ok(())
+}
+
+impl Args {
+    fn call(&self, method: &str, path: &str, body: Option<Value>) -> Result<Value> {
+        let read = |name| {
+            let path = self.data.join(name);
+            let text = fs::read_to_string(&path).map(|it| it.trim().to_owned());
+            text.map_err(|error| match error.kind() {
+                io::ErrorKind::PermissionDenied => anyhow!("cannot read {}: {error}; try sudo", path.display()),
+                _ => anyhow!("cannot read {}: {error}; name the server's folder with --data, or give --server", path.display()),
+            })
+        };
+        let (server, token) = match (self.server.clone(), self.api_token.clone()) {
+            (Some(server), token) => {
+                let token = token.or(env::var(TOKEN_VARIABLE).ok());
+                (
+                    server,
+                    token.with_context(|| {
+                        format!("--server needs its token; set ${TOKEN_VARIABLE}")
+                    })?,
+                )
+            }
+            (None, token) => (read(ADDRESS_FILE)?, token.map_or_else(|| read(TOKEN_FILE), Ok)?),
+        };
+        let reply = probe::send(Call {
+            method,
+            url: &format!("{server}/api/{path}"),
+            authorization: Some(&format!("Bearer {token}")),
+            body: body.map(|it| it.to_string().into()).unwrap_or_default(),
+            timeout: TIMEOUT,
+            max_reply_bytes: MAX_REPLY_BYTES,
+        });
+        let reply = reply.map_err(|error| {
+            anyhow!(
+                "no answer from {server}: {error}; see that `swarmcast serve` runs, and try again"
+            )
+        })?;
+        ensure!(reply.status < 300, "{}", error_in(reply.status, &reply.body));
+        let Ok(answer) = serde_json::from_slice(&reply.body) else {
+            bail!("{server} is not `swarmcast serve`")
+        };
+        Ok(answer)
+    }
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), String::from)
+}
+
+fn table(streams: &[Value]) -> String {
+    const COLUMNS: [&str; 5] = ["name", "state", "viewers", "encoders", "title"];
+    let rows = streams.iter().map(|stream| COLUMNS.map(|column| text(&stream[column])));
+    let rows = Vec::from_iter([COLUMNS.map(str::to_uppercase)].into_iter().chain(rows));
+    let width = rows.iter().map(|[name, ..]| name.len()).max().unwrap_or(0);
+    rows.iter().fold(String::new(), |mut table, [name, state, viewers, encoders, title]| {
+        let _ = writeln!(table, "{name:width$}  {state:11}  {viewers:>7}  {encoders:>8}  {title}");
+        table
+    })
+}
+
+fn details(answer: &Value) -> String {
+    let mut lines = Vec::from_iter(
+        ["title", "state", "ticket", "page", "link", "hls"]
+            .map(|key| (key.to_owned(), &answer[key])),
+    );
+    for input in
+        answer["inputs"].as_array().into_iter().flatten().filter(|_| answer["state"] != "over")
+    {
+        for (label, urls) in [("publish", input), ("backup encoder", &input["backup"])] {
+            lines.extend([
+                (label.into(), &urls["main"]),
+                ("  and to standby".into(), &urls["standby"]),
+            ]);
+        }
+    }
+    let summary = answer["summary"].as_object().filter(|it| !it["began"].is_null());
+    lines.extend(summary.into_iter().flatten().map(|(key, value)| (key.replace('_', " "), value)));
+    lines.extend(
+        answer["warnings"].as_array().into_iter().flatten().map(|it| ("warning".into(), it)),
+    );
+    lines.iter().filter(|(_, value)| !value.is_null()).fold(
+        String::new(),
+        |mut all, (label, value)| {
+            let _ = writeln!(all, "{label:16}  {}", text(value));
+            all
+        },
+    )
+}

@@ -1,0 +1,89 @@
+//! Why a named stream has no video, as its servers say at `/status`.
+//!
+//! A match that has been ended signs nothing more, so only this tells a viewer who comes later.
+
+use std::thread::{self, JoinHandle};
+
+use swarmcast_node::clock;
+use swarmcast_node::http_client::probe;
+use swarmcast_proto::{Instant, StreamUrl, TimeDelta};
+
+/// A takeover is over sooner, so its whole audience does not ask.
+const FIRST_PAUSE: TimeDelta = TimeDelta::secs(3);
+const LONGEST_PAUSE: TimeDelta = TimeDelta::secs(30);
+const PAUSE_PER_TIME_WAITED: f64 = 0.2;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum State {
+    NotBegun,
+    Interrupted,
+    Live,
+    Over,
+}
+
+pub struct OffAir {
+    link: StreamUrl,
+    /// When video last came, or the viewer began.
+    since: Instant,
+    asked: Instant,
+    asking: Option<JoinHandle<Option<State>>>,
+    answer: Option<State>,
+}
+
+impl OffAir {
+    pub fn new(link: &StreamUrl) -> Self {
+        Self {
+            link: link.clone(),
+            since: clock::now(),
+            asked: clock::now(),
+            asking: None,
+            answer: None,
+        }
+    }
+
+    /// Asks now and then, for as long as the viewer `is_waiting`. It never blocks.
+    pub fn update(&mut self, is_waiting: bool) {
+        let now = clock::now();
+        let pause =
+            (now - self.since).scaled(PAUSE_PER_TIME_WAITED).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        if !is_waiting || self.link.name.is_none() {
+            (self.since, self.asked, self.asking, self.answer) = (now, now, None, None);
+        } else if let Some(asking) = self.asking.take_if(|it| it.is_finished()) {
+            self.answer = asking.join().ok().flatten();
+        } else if self.asking.is_none() && now - self.asked >= pause {
+            let link = self.link.clone();
+            let ask_both = move || {
+                [&link.origin]
+                    .into_iter()
+                    .chain(&link.standby)
+                    .filter_map(|it| ask(&link, it))
+                    .max()
+            };
+            (self.asked, self.asking) = (now, Some(thread::spawn(ask_both)));
+        }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.answer == Some(State::Over)
+    }
+
+    pub fn in_words(&self) -> Option<&'static str> {
+        match self.answer? {
+            State::NotBegun => Some("the broadcast has not begun"),
+            State::Interrupted => Some("the broadcast is interrupted"),
+            State::Live | State::Over => None,
+        }
+    }
+}
+
+fn ask(link: &StreamUrl, server: &str) -> Option<State> {
+    let reply = probe::get(&format!("{}/status", probe::origin_url_for(link, server))).ok()?;
+    let status: serde_json::Value = serde_json::from_slice(&reply.body).ok()?;
+    let is_ours = hex::encode(link.stream.0).starts_with(status["stream"].as_str()?);
+    is_ours.then_some(match status["state"].as_str()? {
+        "over" => State::Over,
+        "waiting for input" if status["has_begun"] == true => State::Interrupted,
+        "waiting for input" => State::NotBegun,
+        _ => State::Live,
+    })
+}

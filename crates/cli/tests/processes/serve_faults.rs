@@ -1,0 +1,153 @@
+//! What the API has confirmed outlasts kills, and disks that come back old or empty.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{fs, thread};
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::ingest::go_live;
+use crate::rig::*;
+use crate::serve::{Served, text};
+
+/// Two servers, `a` and its standby `b`. Each test has addresses of its own, so ports stay free between restarts.
+struct Pair<'a> {
+    rig: &'a Rig,
+    addresses: [String; 2],
+}
+
+impl<'a> Pair<'a> {
+    fn new(rig: &'a Rig, test: u16) -> Self {
+        let [.., high, low] = std::process::id().to_be_bytes();
+        Self {
+            rig,
+            addresses: [1, 2]
+                .map(|host| format!("127.{high}.{low}.{}:{}", 100 + host, 7_400 + test)),
+        }
+    }
+
+    fn start(&self, data: &str) -> Served {
+        let [a, b] = &self.addresses;
+        Served::start(
+            self.rig,
+            data,
+            &match data {
+                "a" => format!("--listen {a} --standby {b}"),
+                _ => format!("--listen {b} --standby-for {a}"),
+            },
+        )
+    }
+}
+
+#[track_caller]
+fn wait_to_catch_up(server: &Served) {
+    wait_until("it has caught up", || server.call("GET", "/api/streams", "").0 == 200);
+}
+
+/// Repeats a request until the answer is that both servers have it.
+#[track_caller]
+fn on_both(server: &Served, method: &str, path: &str) {
+    wait_until("both have it", || server.call(method, path, "{}").1["on_standby"] == true);
+}
+
+fn copy(rig: &Rig, from: &str, to: &str) {
+    let _ = fs::remove_dir_all(rig.path(to));
+    Process::spawn(Command::new("cp").arg("-a").args([rig.path(from), rig.path(to)])).succeeds();
+}
+
+#[test]
+fn a_server_that_is_killed_among_changes_has_every_one_that_it_confirmed() {
+    let (rig, mut confirmed) = (Rig::new(), Vec::new());
+    for round in 0..4 {
+        let (server, count) = (Served::start(&rig, "data", ""), AtomicUsize::new(0));
+        let states = server.states();
+        assert!(confirmed.iter().all(|it| states.contains(it)), "{confirmed:?} {states:?}");
+        let change = |name: String| {
+            let path = format!("/api/streams/{name}");
+            let is_confirmed = server.call("PUT", &path, "{}").0 == 201
+                && server.call("POST", &format!("{path}/end"), "").0 == 200;
+            count.fetch_add(is_confirmed.into(), Ordering::Relaxed);
+            is_confirmed.then(|| format!("{name} over"))
+        };
+        thread::scope(|scope| {
+            let names = |client| (0..).map(move |nth| format!("{round}-{client}-{nth}"));
+            let clients = [0, 1, 2]
+                .map(names)
+                .map(|names| scope.spawn(|| Vec::from_iter(names.map_while(change))));
+            wait_until("some are confirmed", || count.load(Ordering::Relaxed) >= 6);
+            server.process.signal(Signal::KILL);
+            confirmed.extend(clients.into_iter().flat_map(|it| it.join().unwrap()));
+        });
+    }
+}
+
+#[test]
+fn a_server_with_an_old_or_empty_disk_catches_up_before_it_answers() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 0);
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/derby");
+    let link = b.ok("GET", "/api/streams/derby", "")["link"].clone();
+
+    drop(b);
+    let alone = a.put("cup", &json!({}));
+    assert!(alone["on_standby"] == false && text(&alone["warning"]).contains("not on the other"));
+    drop(a);
+    copy(&rig, "a", "backup");
+    let a = pair.start("a");
+    wait_to_catch_up(&a);
+    let b = pair.start("b");
+    on_both(&b, "POST", "/api/streams/derby/end");
+    drop((a, b));
+
+    for is_empty in [false, true] {
+        copy(&rig, "backup", "a");
+        if is_empty {
+            fs::remove_dir_all(rig.path("a")).unwrap();
+        }
+        let a = pair.start("a");
+        a.process.wait_to_say("catching_up");
+        assert_eq!(a.call("GET", "/api/streams", "").0, 503);
+        assert_eq!(a.call("PUT", "/api/streams/derby", "{}").0, 503);
+        assert_eq!(a.call("GET", "/derby/status", "").0, 404);
+        let _b = pair.start("b");
+        wait_to_catch_up(&a);
+        assert_eq!(a.states(), ["cup not-begun", "derby over"]);
+        assert_eq!(a.ok("GET", "/api/streams/derby", "")["link"], link);
+    }
+
+    copy(&rig, "backup", "a");
+    let a = pair.start("a");
+    rig.output_of("stream carry-on --data a");
+    assert_eq!(a.states().len(), 2);
+    let _b = pair.start("b");
+    a.wait_for("derby over");
+}
+
+#[test]
+fn the_standby_takes_over_every_match_and_can_end_one() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (pair, footage) = (Pair::new(&rig, 1), Footage::shoot(&rig, 1));
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    let mut encoders = Vec::new();
+    let mut viewers = ["/api/streams/derby", "/api/streams/cup"].map(|path| {
+        on_both(&a, "PUT", path);
+        let stream = a.ok("GET", path, "");
+        for (server, url) in [(&a, "main"), (&b, "standby")] {
+            encoders.push(go_live(&server.process, || {
+                footage.publisher(text(&stream["publish"][url]))
+            }));
+        }
+        Viewer::recording(text(&stream["link"]), "")
+    });
+    watch_on(&viewers, 10);
+    drop(a);
+    ["derby", "cup"].iter().for_each(|name| {
+        b.process.wait_to_say(&format!("{name}: This origin is now broadcasting"))
+    });
+    watch_on(&viewers, 60);
+    assert_eq!(b.ok("POST", "/api/streams/derby/end", "")["on_standby"], false);
+    viewers[0].process.succeeds();
+    watch_on(&viewers[1..], 10);
+}

@@ -1,0 +1,208 @@
+//! The cap and the edge's budget of a server with many streams, each on a thread. See journal 1233.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use swarmcast_node::{Driver, WebRtc};
+use swarmcast_proto::{Instant, Origin, Pool, PoolDemand, Rate, TimeDelta};
+
+use crate::Egress;
+
+/// How often a stream takes its shares.
+const INTERVAL: TimeDelta = TimeDelta::millis(100);
+/// Rates of bytes and of calls are taken over about this long.
+const WINDOW: TimeDelta = TimeDelta::secs(2);
+/// A share of the edge's budget moves only by more than this, since each move reprices its leases.
+const EDGE_STEP: f64 = 0.02;
+/// After a takeover, the other origin's viewers have this long to show their places on the edge.
+const RETURNING_TIME: TimeDelta = TimeDelta::secs(15);
+
+/// What the gateway's threads must honour for a stream.
+#[derive(Default)]
+pub(super) struct Promises {
+    spare: Rate,
+    edge_allowance: Rate,
+    leases: Vec<(SocketAddr, Rate)>,
+}
+
+impl Promises {
+    pub fn of(origin: &Origin) -> Self {
+        Self {
+            spare: origin.spare_egress(),
+            edge_allowance: origin.edge_allowance(),
+            leases: origin.own_leases().collect(),
+        }
+    }
+
+    /// Tells `egress` of `all` that it carries.
+    pub fn keep<'a>(all: impl Iterator<Item = &'a Self> + Clone, egress: &Egress) {
+        egress.set_stranger_budget(all.clone().map(|it| it.spare).sum());
+        egress.set_edge_allowance(all.clone().map(|it| it.edge_allowance).sum());
+        egress.set_leases(all.flat_map(|it| it.leases.iter().copied()));
+    }
+}
+
+/// Clones share it.
+#[derive(Clone)]
+pub struct SharedBudget(Arc<Mutex<State>>);
+
+struct State {
+    cap: Pool,
+    edge: Option<Pool>,
+    streams: BTreeMap<u64, Usage>,
+    last_number: u64,
+    next_sharing: Instant,
+}
+
+/// By these, the bytes that the gateway sends are laid to one stream or another.
+#[derive(Default)]
+struct Usage {
+    promises: Promises,
+    /// In bytes a second: about what the edge and lease holders fetch.
+    fetched: f64,
+    /// Viewers' requests lately.
+    calls: f64,
+}
+
+impl SharedBudget {
+    /// With no streams yet.
+    pub fn new(cap: Rate, edge_budget: Option<Rate>) -> Self {
+        let (cap, edge, (streams, last_number, next_sharing)) =
+            (Pool::new(cap), edge_budget.map(Pool::new), Default::default());
+        Self(Arc::new(Mutex::new(State { cap, edge, streams, last_number, next_sharing })))
+    }
+
+    /// Replaces the cap.
+    pub fn set_cap(&self, cap: Rate) {
+        self.0.lock().cap.total = cap;
+    }
+
+    /// Replaces the edge's budget, if there is an edge.
+    pub fn set_edge_budget(&self, budget: Rate) {
+        self.0.lock().edge.iter_mut().for_each(|pool| pool.total = budget);
+    }
+
+    /// The edge's whole budget.
+    pub fn edge_budget(&self) -> Option<Rate> {
+        self.0.lock().edge.as_ref().map(|pool| pool.total)
+    }
+
+    pub(super) fn join(&self) -> Member {
+        let mut state = self.0.lock();
+        state.last_number += 1;
+        Member {
+            budget: self.clone(),
+            number: state.last_number,
+            last: None,
+            common_rate: 0.0,
+            inherited: (Rate::ZERO, Instant::LONG_AGO),
+            edge_share: Rate::ZERO,
+            edge_fraction: 0.0,
+        }
+    }
+}
+
+/// One stream's part in a [`SharedBudget`]. Dropping it frees its shares.
+pub(super) struct Member {
+    budget: SharedBudget,
+    number: u64,
+    /// When it last took its shares, and the bytes that no stream's socket had sent by then.
+    last: Option<(Instant, u64)>,
+    /// The rate of those, in bytes a second.
+    common_rate: f64,
+    /// What it kept of the edge's budget while it stood by, and until when it still does.
+    inherited: (Rate, Instant),
+    edge_share: Rate,
+    /// That, over the whole.
+    pub edge_fraction: f64,
+}
+
+impl Member {
+    /// Call it every `period`. `waiting` viewers are in no swarm's count.
+    pub fn update(
+        &mut self,
+        now: Instant,
+        period: TimeDelta,
+        driver: &mut Driver<Origin, WebRtc>,
+        waiting: usize,
+    ) {
+        if self.last.is_none_or(|(at, _)| now - at >= INTERVAL) {
+            self.take_shares(now, driver, waiting);
+        }
+        let promises = Promises::of(driver.role());
+        let mut state = self.budget.0.lock();
+        state.streams.entry(self.number).or_default().promises = promises;
+        if now >= state.next_sharing {
+            state.next_sharing = now + period / 2;
+            Promises::keep(
+                state.streams.values().map(|it| &it.promises),
+                driver.socket_mut().egress(),
+            );
+        }
+    }
+
+    /// So many more of viewers' requests have come.
+    pub fn count_calls(&self, calls: u32) {
+        self.budget.0.lock().streams.entry(self.number).or_default().calls += f64::from(calls);
+    }
+
+    fn take_shares(&mut self, now: Instant, driver: &mut Driver<Origin, WebRtc>, waiting: usize) {
+        let common = driver.socket_mut().common_bytes();
+        let (then, common_then) = self.last.replace((now, common)).unwrap_or((now, common));
+        let kept = (-(now - then).as_secs_f64() / WINDOW.as_secs_f64()).exp();
+        self.common_rate =
+            self.common_rate * kept + (common - common_then) as f64 / WINDOW.as_secs_f64();
+
+        let origin = driver.role_mut();
+        let (swarms, mut on_edge) = (origin.audience(), origin.demand_on_edge(now));
+        let audience = swarms.watching as f64 + swarms.queued.max(waiting as f64);
+        if !origin.is_active() {
+            self.inherited = (on_edge.in_use, now + RETURNING_TIME);
+        } else if now < self.inherited.1 {
+            on_edge.in_use = on_edge.in_use.max(self.inherited.0);
+        }
+
+        let state = &mut *self.budget.0.lock();
+        origin.set_cap_share(
+            state.cap.take(self.number, PoolDemand { audience, ..origin.demand_on_cap() }),
+        );
+        if let Some(pool) = &mut state.edge {
+            let share = pool.take(self.number, PoolDemand { audience, ..on_edge });
+            if self.edge_share > share || self.edge_share <= share.scaled(1.0 - 2.0 * EDGE_STEP) {
+                let has_slack =
+                    share < pool.total && share.scaled(1.0 - EDGE_STEP) > on_edge.in_use;
+                self.edge_share = if has_slack { share.scaled(1.0 - EDGE_STEP) } else { share };
+                self.edge_fraction = self.edge_share.ratio(pool.total);
+                origin.set_edge_budget(Some(self.edge_share));
+            }
+        }
+        let usage = state.streams.entry(self.number).or_default();
+        let fill =
+            if on_edge.in_use > Rate::ZERO { usage.promises.edge_allowance } else { Rate::ZERO };
+        let leased: Rate = usage.promises.leases.iter().map(|&(_, rate)| rate).sum();
+        usage.fetched = (fill + leased).as_bytes_per_sec() as f64;
+        usage.calls *= kept;
+        driver.socket_mut().set_common_share(self.common_share(&state.streams));
+    }
+
+    /// Objects are laid to the streams that have promised them, and the rest to those that are being called.
+    fn common_share(&self, streams: &BTreeMap<u64, Usage>) -> f64 {
+        let share_by = |measure: fn(&Usage) -> f64| {
+            let weight = |it| measure(it) + f64::EPSILON;
+            weight(&streams[&self.number]) / streams.values().map(weight).sum::<f64>()
+        };
+        let fetched: f64 = streams.values().map(|it| it.fetched).sum();
+        let objects = (fetched / self.common_rate.max(1.0)).min(1.0);
+        objects * share_by(|it| it.fetched) + (1.0 - objects) * share_by(|it| it.calls)
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        let State { cap, edge, streams, .. } = &mut *self.budget.0.lock();
+        edge.iter_mut().chain([cap]).for_each(|pool| pool.leave(self.number));
+        streams.remove(&self.number);
+    }
+}
