@@ -71,6 +71,8 @@ pub struct Space {
     first_own_segment: u64,
     /// While the disk is full: the first segment of the log that is not kept.
     short_from: Option<u64>,
+    /// Input could not be saved for want of room, since the disk was last measured.
+    has_run_out: bool,
     /// A file with no name, which is let go if another program fills the disk.
     reserve: Option<File>,
     has_had_reserve: bool,
@@ -101,6 +103,7 @@ impl Space {
             segment_bytes: share.min(LARGEST_SEGMENT_BYTES),
             short_from: names.find_map(|it| it.to_str()?.strip_suffix(".short")?.parse().ok()),
             first_own_segment,
+            has_run_out: false,
             reserve: None,
             has_had_reserve: false,
             has_deleted: false,
@@ -117,6 +120,12 @@ impl Space {
     /// Whether nothing more may be added to the recording.
     pub fn is_full(&self) -> bool {
         self.short_from.is_some()
+    }
+
+    /// Input has found no room at all. What we then free ourselves may put the disk just above its
+    /// floor, and saving would resume only to stop again.
+    pub fn note_no_room(&mut self) {
+        self.has_run_out = true;
     }
 
     /// Deletes what it should, now that so many more bytes are `written`. Returns any news.
@@ -204,8 +213,9 @@ impl Space {
         let reserve_bytes = RESERVED_SEGMENTS * self.segment_bytes;
         // Our own reserve and short log must not pass for room that somebody has made.
         let has_room = free >= floor + floor / 4 + reserve_bytes;
+        let has_run_out = std::mem::take(&mut self.has_run_out);
         match self.short_from {
-            None if free < floor => {
+            None if free < floor || (has_run_out && !has_room) => {
                 let next = self.log.list()?.last().map_or(0, |&(number, _)| number + 1);
                 self.short_from = Some(next);
                 File::create(self.short_note(next))?;

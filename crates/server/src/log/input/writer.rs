@@ -322,6 +322,9 @@ impl Writer {
     }
 
     fn fail(&mut self, error: &io::Error) {
+        if error.kind() == io::ErrorKind::StorageFull {
+            self.space.lock().note_no_room();
+        }
         self.stop(format!("cannot be written ({error})"));
     }
 
