@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use swarmcast_media::{Format, InputError, MediaTime, Part, Remuxer, TsHandling};
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, StreamKey, TimeDelta};
-use swarmcast_server::log::input::{Content, Cover, InputFinding, Record, replay_input};
+use swarmcast_server::log::input::{Content, Cover, InputFinding, Record, SentAs, replay_input};
 use swarmcast_server::log::{Finding, replay_segments, runs_by_segment};
 
 use super::runs::{Runs, Sessions, deletion, unsaved};
@@ -77,7 +77,7 @@ pub fn read(data: &Path, choice: Choice, visit: impl FnMut(Slice) -> Result<()>)
 /// Sentences for what a `finding` shows to be missing from the saved input.
 pub fn losses_in(finding: &InputFinding) -> Vec<String> {
     match finding {
-        InputFinding::Intact(_) => Vec::new(),
+        InputFinding::Intact(_) | InputFinding::SentAs(_) => Vec::new(),
         InputFinding::Unsaved(time) => vec![unsaved(*time), TRY_THE_LOG.into()],
         InputFinding::Other(Finding::Flawed { .. }) => vec![FLAWED.into(), TRY_THE_LOG.into()],
         InputFinding::Other(finding) => Vec::from_iter(deletion(finding, "saved input")),
@@ -130,6 +130,14 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
         let (mut own_start, mut others_start) = (None, None);
         replay_input(self.data, |finding| {
             self.losses.extend(losses_in(&finding));
+            if let InputFinding::SentAs(SentAs { run, is_partial }) = finding
+                && !self.covered.contains_key(&run)
+            {
+                self.partly_covered.extend(is_partial.then_some(run));
+                self.covered.insert(run, TimeDelta::ZERO);
+                let unread = uncovered.front().map_or(u64::MAX, |it| it.start);
+                uncovered = self.uncovered_from(unread, &segments);
+            }
             let InputFinding::Intact(record) = finding else { return Ok(()) };
             let start = record.session.log_segment;
             if record.session.input != input {
@@ -166,8 +174,16 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
             }
         }
         let unread = stretches.front().map_or(numbers.start, |it| it.start.min(numbers.start));
+        *stretches = self.uncovered_from(unread, segments);
+    }
+
+    fn uncovered_from(
+        &self,
+        unread: u64,
+        segments: &[(u64, Option<Epoch>)],
+    ) -> VecDeque<Range<u64>> {
         let all = self.uncovered(segments).into_iter().map(|it| it.start.max(unread)..it.end);
-        *stretches = all.filter(|it| !it.is_empty()).collect();
+        all.filter(|it| !it.is_empty()).collect()
     }
 
     /// The stretches of the log whose input is not here. A segment that cannot be read goes with the one before.

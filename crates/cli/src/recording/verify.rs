@@ -58,6 +58,7 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
     replay_input(&args.data, |finding| -> Result<()> {
         match finding {
             InputFinding::Intact(record) => sessions.push(&record),
+            InputFinding::SentAs(_) => {}
             InputFinding::Unsaved(time) => writeln!(out, "{}", unsaved(time))?,
             InputFinding::Other(finding) => input.report(&finding, &mut out)?,
         }

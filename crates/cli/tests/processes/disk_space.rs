@@ -50,6 +50,24 @@ fn as_the_disk_fills_only_the_log_that_saved_input_covers_is_deleted() {
 }
 
 #[test]
+fn the_log_is_not_trimmed_where_the_saved_input_has_been_damaged() {
+    on_small_disk(|rig| {
+        let clip = clip(4);
+        let half = clip.repeat(10_000_000 / clip.len());
+        record(rig, &half, "");
+        let (log, damaged) = (rig.segments(), input_files(&rig.path("data")).remove(0));
+        let written = damaged.metadata().unwrap().modified().unwrap();
+        let mut bytes = fs::read(&damaged).unwrap();
+        bytes[1_000] ^= 1;
+        fs::write(&damaged, bytes).unwrap();
+        fs::File::open(&damaged).unwrap().set_modified(written).unwrap();
+        record(rig, &half, "");
+        assert!(log.iter().any(|it| !it.exists()), "nothing was trimmed");
+        assert!(rig.output_of("export data --rendition 0").starts_with(&clip[..100_000]));
+    });
+}
+
+#[test]
 fn a_disk_that_another_program_fills_stops_the_recording_and_not_the_broadcast() {
     on_small_disk(|rig| {
         let mut origin = rig.origin(FLAGS);

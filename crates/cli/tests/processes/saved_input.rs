@@ -154,6 +154,20 @@ fn a_damaged_cover_is_found_and_its_run_is_still_exported_once() {
 }
 
 #[test]
+fn a_folder_that_has_lost_its_covers_still_exports_each_run_once() {
+    let (rig, piped, file) = (Rig::new(), clip(2), clip(1));
+    fs::write(rig.path("file.ts"), &file).unwrap();
+    record(&rig, &piped, "");
+    rig.spawn("origin --data data --listen 127.0.0.1:0 --cap 12Mbit --input file.ts").succeeds();
+    record(&rig, &piped, "");
+    let paths = fs::read_dir(rig.path("data/input")).unwrap().map(|it| it.unwrap().path());
+    let covers = Vec::from_iter(paths.filter(|it| it.extension().unwrap() == "cover"));
+    assert_eq!(covers.len(), 2);
+    covers.iter().for_each(|it| fs::remove_file(it).unwrap());
+    assert!(rig.output_of("export data") == [&piped[..], &file, &piped].concat());
+}
+
+#[test]
 fn a_file_that_was_played_beside_a_pipe_is_exported_from_the_log() {
     let rig = Rig::new();
     let footage = Footage::shoot(&rig, 1);

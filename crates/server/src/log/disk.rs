@@ -77,6 +77,11 @@ impl Folder {
         }
     }
 
+    /// When a segment was last written to.
+    pub fn written_at(&self, number: u64) -> Option<std::time::SystemTime> {
+        self.path_of(number).metadata().ok()?.modified().ok()
+    }
+
     /// The file that holds a segment.
     pub fn path_of(&self, segment: u64) -> PathBuf {
         self.path.join(format!("{segment:012}.{}", self.extension))

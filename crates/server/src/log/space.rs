@@ -12,7 +12,7 @@ use rustix::process::{Resource, getrlimit};
 use swarmcast_proto::StreamKey;
 
 use super::disk::{Disk, Folder};
-use super::input::{self, Cover};
+use super::input::{self, Cover, Soundness};
 use super::replay::first_run_in;
 use super::segments::LARGEST_SEGMENT_BYTES;
 use super::{segments_in, trim};
@@ -65,6 +65,7 @@ pub struct Space {
     stream: StreamKey,
     log: Folder,
     input: Folder,
+    soundness: Soundness,
     retention_bytes: Option<u64>,
     segment_bytes: u64,
     /// Where this run of the log begins.
@@ -99,6 +100,7 @@ impl Space {
             stream,
             log: Folder::new(&segments_in(data)),
             input: input::segments_of(data),
+            soundness: Soundness::default(),
             retention_bytes,
             segment_bytes: share.min(LARGEST_SEGMENT_BYTES),
             short_from: names.find_map(|it| it.to_str()?.strip_suffix(".short")?.parse().ok()),
@@ -180,12 +182,10 @@ impl Space {
         let mut log_bytes = bytes_in(&log);
         let (mut log, mut input) = (all_but_newest(&log), all_but_newest(&input));
         while excess > 0 {
-            let written =
-                |folder: &Folder, number| folder.path_of(number).metadata().ok()?.modified().ok();
             let is_logs_turn = log.first().is_some_and(|&(oldest, _)| {
                 let is_spared = log_bytes <= log_share(limit) && oldest >= self.first_own_segment;
                 let is_older =
-                    |it: &Segment| written(&self.log, oldest) <= written(&self.input, it.0);
+                    |it: &Segment| self.log.written_at(oldest) <= self.input.written_at(it.0);
                 input.first().is_none_or(|it| !is_spared && is_older(it))
             });
             let (folder, segments) = if is_logs_turn {
@@ -257,9 +257,9 @@ impl Space {
         let (log, covers, mut freed) = (self.log.list()?, self.whole_covers(), 0);
         for (nth, &(number, len)) in all_but_newest(&log).iter().enumerate() {
             // Numbers are used again if the log is deleted by hand, so the run must match too.
-            let is_covered = (covers.iter().filter(|it| it.log.contains(&number)))
-                .any(|it| first_run_in(&self.log, number, &self.stream) == Some(it.run));
-            if is_covered {
+            let cover = (covers.iter().filter(|it| it.log.contains(&number)))
+                .find(|it| first_run_in(&self.log, number, &self.stream) == Some(it.run));
+            if cover.is_some_and(|it| self.can_stand_in(it, number, log[nth + 1].0)) {
                 match freed == bytes_in(&log[..nth]) {
                     true => self.log.remove(number)?,
                     false => trim::remove(&mut self.log, number)?,
@@ -275,6 +275,16 @@ impl Space {
             self.say(TRIMMING);
         }
         Ok(freed)
+    }
+
+    /// Whether the input from which the log's segment `number` was made is undamaged. That
+    /// segment is taken to have lasted as long as the `next`, since the one before may be gone.
+    fn can_stand_in(&mut self, cover: &Cover, number: u64, next: u64) -> bool {
+        let [Some(end), Some(next_end)] = [number, next].map(|it| self.log.written_at(it)) else {
+            return false;
+        };
+        let start = end - next_end.duration_since(end).unwrap_or_default();
+        self.soundness.holds(&self.input, cover.input.clone(), start..=end)
     }
 
     /// Those whose input is all still here, but for what `--retain` has taken from its beginning.

@@ -10,6 +10,7 @@
 mod cover;
 mod record;
 mod replay;
+mod soundness;
 mod tap;
 #[cfg(test)]
 mod tests;
@@ -18,8 +19,9 @@ mod writer;
 use std::path::{Path, PathBuf};
 
 pub use cover::Cover;
-pub use record::{Content, Record, Session};
+pub use record::{Content, Record, SentAs, Session};
 pub use replay::{InputFinding, replay_input};
+pub(super) use soundness::Soundness;
 pub use tap::InputTap;
 pub(super) use writer::{Sent, WriterThread};
 

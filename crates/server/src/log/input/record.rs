@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use swarmcast_media::TsHandling;
+use swarmcast_proto::Epoch;
 
 /// Small reads are gathered into records of about this size. Damage costs a whole record.
 const USUAL_BYTES: usize = 32 << 10;
@@ -107,6 +108,31 @@ impl Record {
         let handling = *HANDLINGS.get(usize::from(handling))?;
         let session = Session { id, input, handling, log_segment };
         Some(Self { session, offset, time: Duration::from_micros(micros), content })
+    }
+}
+
+/// A record that names the run in which the input around it was sent. A cover says so too, but
+/// is a file apart, which a copy of the folder may lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SentAs {
+    /// The epoch of the run's first rendition.
+    pub run: Epoch,
+    /// As in its cover.
+    pub is_partial: bool,
+}
+
+impl SentAs {
+    const KIND: u8 = 4;
+
+    pub(super) fn encode(self) -> Vec<u8> {
+        let numbers =
+            [self.run.count, self.run.nonce, self.is_partial.into()].map(u64::to_le_bytes);
+        [&[Self::KIND], numbers.as_flattened()].concat()
+    }
+
+    pub(super) fn decode(record: &[u8]) -> Option<Self> {
+        let [count, nonce, flag] = take_numbers(&mut record.strip_prefix(&[Self::KIND])?)?;
+        Some(Self { run: Epoch { count, rendition: 0, nonce }, is_partial: flag != 0 })
     }
 }
 

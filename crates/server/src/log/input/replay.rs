@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use super::record::{Content, Record};
+use super::record::{Content, Record, SentAs};
 use super::{folder_in, segments_of};
 use crate::log::walk::{Step, walk};
 use crate::log::{Finding, Flaw, LogError};
@@ -14,6 +14,8 @@ use crate::log::{Finding, Flaw, LogError};
 pub enum InputFinding {
     /// A record that has not come before.
     Intact(Record),
+    /// The log has the same video, in this run.
+    SentAs(SentAs),
     /// The origin could not save the input that came at about this time, since 1970.
     Unsaved(Duration),
     /// Something about the files, as a log's might show. It is never a generation.
@@ -33,7 +35,10 @@ pub fn replay_input<E: From<LogError>>(
     let mut sessions = BTreeMap::<u64, (u64, bool)>::new();
     walk(data, &segments_of(data), 0..u64::MAX, |step| {
         let (record, place) = match step {
-            Step::Record(record, place) => (Record::decode(record), place),
+            Step::Record(record, place) => match SentAs::decode(record) {
+                Some(sent) => return visit(InputFinding::SentAs(sent)),
+                None => (Record::decode(record), place),
+            },
             Step::Found(finding) => {
                 sessions.values_mut().for_each(|(_, is_excused)| *is_excused = true);
                 return visit(InputFinding::Other(finding));

@@ -27,6 +27,7 @@ fn saved(data: &Path) -> Vec<u8> {
     let visit = |finding| {
         match finding {
             InputFinding::Intact(record) => bytes.extend_from_slice(record.bytes()),
+            InputFinding::SentAs(_) => {}
             InputFinding::Unsaved(_) => panic!("some went unsaved"),
             InputFinding::Other(it) => assert!(!matches!(it, Finding::Flawed { .. }), "{it:?}"),
         }

@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex};
 use swarmcast_media::InputWarning;
 use swarmcast_proto::{Epoch, TimeDelta};
 
-use super::record::{Content, Record};
+use super::record::{Content, Record, SentAs};
 use super::{Cover, InputTap, folder_in, segments_of};
 use crate::log::disk::Folder;
 use crate::log::ends::EndsFile;
@@ -174,6 +174,8 @@ struct Stretch {
     first_segment: u64,
     /// The last record, less its bytes.
     last: Option<Record>,
+    /// The last run that a record has named.
+    run: Option<Epoch>,
     is_dirty: bool,
     /// Those that have changed since the last sync, which will be true after the next.
     covers: Vec<Cover>,
@@ -263,6 +265,14 @@ impl Writer {
             self.forecaster.count(bytes);
         }
         if let Some(stretch) = stretch {
+            if stretch.run.replace(run) != Some(run) {
+                stretch.is_dirty = true;
+                if let Err(error) =
+                    stretch.segments.append([SentAs { run, is_partial: keeps_log }.encode()])
+                {
+                    return self.fail(&error);
+                }
+            }
             let log = if keeps_log { 0..0 } else { self.uncovered_below..open_segment };
             let input = stretch.first_segment..stretch.segments.next_number();
             stretch.covers.retain(|it| it.run != run);
@@ -310,8 +320,14 @@ impl Writer {
         // Two writers must never have the folder open. The next record shows the gap instead.
         (self.unnoted_stop, self.is_stop_known) = (None, false);
         let first_segment = segments.next_number();
-        self.stretch =
-            Some(Stretch { segments, first_segment, last: None, is_dirty: false, covers: vec![] });
+        self.stretch = Some(Stretch {
+            segments,
+            first_segment,
+            last: None,
+            run: None,
+            is_dirty: false,
+            covers: vec![],
+        });
         let mut news = self.shared.news.lock();
         if news.fault.take().is_some() {
             news.notices.push("Recording has resumed.".into());
