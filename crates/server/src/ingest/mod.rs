@@ -43,7 +43,7 @@ use self::file::Recording;
 pub use self::ladder::Rung;
 use self::operator::Operator;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
-use self::schedule::Schedule;
+pub(crate) use self::schedule::Schedule;
 use self::sender::{IngestSender, Pacing, Report};
 use self::source::{PipeReader, Source, TimestampedBytes};
 pub use self::srt::{
@@ -462,10 +462,15 @@ impl Ingest {
             }
             self.open -= 1;
             if self.open == 0 {
-                self.schedule.end().map_err(IngestError::Schedule)?;
+                self.schedule.end();
                 return Ok(Some(Input::End));
             }
         }
+    }
+
+    /// What must outlast the input, until the broadcast is over.
+    pub(crate) fn take_schedule(&mut self) -> Schedule {
+        std::mem::take(&mut self.schedule)
     }
 
     /// The date and the start of the picture of the next of the encoder's keyframes, if that has come

@@ -10,15 +10,48 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::clock;
 
+/// When a file began, by two clocks, since the wall clock may be set back.
+#[derive(Clone)]
+struct Start {
+    unix_ms: i64,
+    uptime_ms: i64,
+    boot: String,
+}
+
+impl Start {
+    fn at(date: Instant) -> Self {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let unix_ms = clock::wall_at(date).as_millis() as i64;
+        Self { unix_ms, uptime_ms: (date - Instant::ZERO).as_millis(), boot: boot.trim().into() }
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let [unix_ms, uptime_ms, boot] = Vec::from_iter(text.split(','))[..] else { return None };
+        Some(Self {
+            unix_ms: unix_ms.parse().ok()?,
+            uptime_ms: uptime_ms.parse().ok()?,
+            boot: boot.into(),
+        })
+    }
+
+    fn elapsed(&self) -> TimeDelta {
+        let now = Self::at(clock::now());
+        let is_same_boot = !self.boot.is_empty() && self.boot == now.boot;
+        let by_uptime = if is_same_boot { now.uptime_ms.saturating_sub(self.uptime_ms) } else { 0 };
+        TimeDelta::millis(by_uptime.max(now.unix_ms.saturating_sub(self.unix_ms)).max(0))
+    }
+}
+
 /// On disk it has a line for each file: its length, when it was last changed, and when it began.
 #[derive(Default)]
 pub struct Schedule {
     /// `None` if nothing is kept.
     path: Option<PathBuf>,
-    /// What an earlier run left: when each file began, in Unix milliseconds, by its identity.
-    earlier: BTreeMap<String, u64>,
+    /// What an earlier run left: when each file began, by its identity.
+    earlier: BTreeMap<String, Start>,
     /// By the number of its input: each file's identity, and when it began if it has.
-    files: BTreeMap<usize, (String, Option<u64>)>,
+    files: BTreeMap<usize, (String, Option<Start>)>,
+    has_ended: bool,
 }
 
 impl Schedule {
@@ -29,18 +62,18 @@ impl Schedule {
         };
         let entry = |line: &str| {
             let (identity, began) = line.rsplit_once(' ')?;
-            Some((identity.to_owned(), began.parse().ok()?))
+            Some((identity.to_owned(), Start::parse(began)?))
         };
         let earlier = text.lines().map(entry).collect::<Option<_>>();
         let earlier = earlier.ok_or_else(|| io::Error::other("it is damaged"))?;
-        Ok(Self { path: Some(path.into()), earlier, files: BTreeMap::new() })
+        Ok(Self { path: Some(path.into()), earlier, files: BTreeMap::new(), has_ended: false })
     }
 
     /// Renditions must show the same moment, so a new one among these `files` joins those that resume.
     pub fn keep_in_step(&mut self, files: &[Metadata]) {
-        if let Some(&began) = files.iter().find_map(|it| self.earlier.get(&identity(it))) {
+        if let Some(began) = files.iter().find_map(|it| self.earlier.get(&identity(it))).cloned() {
             for file in files {
-                self.earlier.entry(identity(file)).or_insert(began);
+                self.earlier.entry(identity(file)).or_insert(began.clone());
             }
         }
     }
@@ -52,10 +85,10 @@ impl Schedule {
     /// Notes that `input` is this `file`. Returns how far in its schedule has got.
     pub fn add(&mut self, input: usize, file: &Metadata) -> TimeDelta {
         let identity = identity(file);
-        let began = self.earlier.get(&identity).copied();
+        let began = self.earlier.get(&identity).cloned();
+        let position = began.as_ref().map_or(TimeDelta::ZERO, Start::elapsed);
         self.files.insert(input, (identity, began));
-        let since_ms = began.map_or(0, |it| (clock::wall().as_millis() as u64).saturating_sub(it));
-        TimeDelta::millis(since_ms as i64)
+        position
     }
 
     /// Call it before any of an `input` is broadcast, with the `date` of that part.
@@ -63,22 +96,33 @@ impl Schedule {
         let (Some(path), Some((_, began @ None))) = (&self.path, self.files.get_mut(&input)) else {
             return Ok(());
         };
-        *began = Some(clock::wall_at(date).as_millis() as u64);
+        *began = Some(Start::at(date));
         let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
         for (identity, began) in self.files.values() {
-            began.iter().try_for_each(|began| writeln!(file, "{identity} {began}"))?;
+            if let Some(Start { unix_ms, uptime_ms, boot }) = began {
+                writeln!(file, "{identity} {unix_ms},{uptime_ms},{boot}")?;
+            }
         }
         file.sync_all()?;
         fs::rename(draft, path)?;
         path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
     }
 
-    /// Every input has ended, so the next run is a new broadcast.
-    pub fn end(&self) -> io::Result<()> {
-        match self.path.as_ref().filter(|_| !self.files.is_empty()).map(fs::remove_file) {
-            Some(Err(error)) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
+    /// Every input has ended. Once this is dropped, the next run is a new broadcast. An origin that
+    /// is killed before then comes back to the end of its files, and does not play them again.
+    pub fn end(&mut self) {
+        self.has_ended = true;
+    }
+}
+
+impl Drop for Schedule {
+    fn drop(&mut self) {
+        if let Some(path) = self.path.as_ref().filter(|_| self.has_ended && !self.files.is_empty())
+            && let Err(error) = fs::remove_file(path)
+            && error.kind() != ErrorKind::NotFound
+        {
+            tracing::warn!("Delete {} before playing the same file again: {error}", path.display());
         }
     }
 }
@@ -90,6 +134,14 @@ fn identity(file: &Metadata) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_wall_clock_that_was_set_back_repeats_nothing() {
+        let mut start = Start::at(clock::now() - TimeDelta::secs(601));
+        start.unix_ms += 3_600_000;
+        assert_eq!(start.elapsed().as_millis() / 60_000, 10);
+    }
 
     #[test]
     fn a_rendition_that_is_added_at_a_restart_begins_where_the_others_are() {
@@ -127,7 +179,10 @@ mod tests {
         fs::write(&film, "another").unwrap();
         assert_eq!(start().0, 0);
         start().1.on_air(0, two_hours_ago).unwrap();
-        start().1.end().unwrap();
+        let mut killed = std::mem::ManuallyDrop::new(start().1);
+        killed.end();
+        assert_eq!(start().0, 2);
+        start().1.end();
         assert_eq!(start().0, 0);
 
         fs::write(&path, "nonsense").unwrap();

@@ -5,6 +5,7 @@ use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
 
 use super::snapshot::{DeclaredRate, PipelineSnapshot};
 use crate::gateway::Objects;
+use crate::ingest::Schedule;
 use crate::log::{DiskWatch, LogError};
 use crate::{Ingest, IngestError, Input, Progress, Recorder, clock};
 
@@ -15,6 +16,8 @@ const CHUNKS_PER_TURN: usize = 32;
 pub struct Pipeline {
     /// `None` once the input has ended.
     ingest: Option<Ingest>,
+    /// Held from then on. See [`Schedule::end`].
+    ended_schedule: Option<Schedule>,
     recorder: Recorder,
     disk: DiskWatch,
     objects: Objects,
@@ -37,6 +40,7 @@ impl Pipeline {
     ) -> Self {
         Self {
             ingest: Some(ingest),
+            ended_schedule: None,
             recorder,
             disk,
             objects,
@@ -72,7 +76,7 @@ impl Pipeline {
                 Input::Media(part) => self.take_part(origin, &part, has_partner),
                 Input::End => {
                     origin.finish(clock::now());
-                    self.ingest = None;
+                    self.ended_schedule = self.ingest.take().map(|mut it| it.take_schedule());
                 }
             }
         }

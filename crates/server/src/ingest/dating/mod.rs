@@ -24,6 +24,8 @@ use crate::clock;
 const KEPT: TimeDelta = TimeDelta::secs(30);
 /// Pictures that are further apart than this are slides, of which an encoder may write several at once.
 const LONGEST_FRAME: TimeDelta = TimeDelta::millis(300);
+/// A timestamp that would cut a lag by more than this counts only once the next agrees.
+const DOUBTFUL_LEAP: TimeDelta = TimeDelta::secs(1);
 
 /// The dates of one input's recent reads. Clones share them.
 #[derive(Clone, Default)]
@@ -230,17 +232,33 @@ struct Track {
     /// From the first to the latest, at 90 kHz.
     ticks: i64,
     last_step: Option<TimeDelta>,
+    /// The last timestamp leapt out of a backlog, and was not believed.
+    has_doubted: bool,
 }
 
 impl Track {
     fn new(now: Instant, first: MediaTime, lag: TimeDelta) -> Self {
-        Self { clock: OtherClock::lagging(now, 0, lag), latest: first, ticks: 0, last_step: None }
+        Self {
+            clock: OtherClock::lagging(now, 0, lag),
+            latest: first,
+            ticks: 0,
+            last_step: None,
+            has_doubted: false,
+        }
     }
 
     /// If `time` is the latest so far, returns what [`OtherClock::read`] makes of it.
     fn advance(&mut self, now: Instant, time: MediaTime) -> Option<bool> {
         let micros = |ticks: i64| ticks.wrapping_mul(100) / 9;
         let step = Some(time.ticks_after(self.latest)).filter(|&it| it > 0)?;
+        // One stray timestamp must not make all the rest of a backlog pass for new.
+        let is_moving = self.last_step.is_some_and(|it| it < LONGEST_FRAME);
+        let leaps_out =
+            is_moving && self.clock.lag().min(TimeDelta::micros(micros(step))) > DOUBTFUL_LEAP;
+        self.has_doubted = leaps_out && !self.has_doubted;
+        if self.has_doubted {
+            return None;
+        }
         (self.latest, self.ticks) = (time, self.ticks.wrapping_add(step));
         self.last_step = Some(TimeDelta::micros(micros(step)));
         Some(self.clock.read(now, micros(self.ticks)))

@@ -65,6 +65,17 @@ fn sound_that_begins_or_goes_back_within_a_backlog_is_as_old_as_the_picture() {
 }
 
 #[test]
+fn one_stray_timestamp_does_not_end_a_lag_and_two_that_agree_do() {
+    let ages = |stamps: [i64; 3]| {
+        let (mut dater, mut now_ms) = (lagging(dater()), (13_040..).step_by(40));
+        age(&mut dater, now_ms.next().unwrap(), &picture(6_040));
+        stamps.map(|it| age(&mut dater, now_ms.next().unwrap(), &picture(it)) / 1_000)
+    };
+    assert_eq!(ages([60_000, 6_120, 6_160]), [11, 11, 11]);
+    assert_eq!(ages([18_080, 18_120, 18_160]), [11, 0, 0]);
+}
+
+#[test]
 fn timestamps_that_begin_again_end_a_lag_only_where_we_cannot_hang_up() {
     assert!(is_12_s(age(&mut lagging(dater()), 13_040, &picture(0))));
     assert_eq!(age(&mut lagging(Dater::new(Dates::default(), false)), 13_040, &picture(0)), 0);
