@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use swarmcast_media::{Format, InputError, MediaTime, Part, Remuxer, TsHandling};
+use swarmcast_proto::wire::manifest_fields::CLOCK_ZERO_S;
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, StreamKey, TimeDelta};
 use swarmcast_server::log::input::{Content, Cover, InputFinding, Record, SentAs, replay_input};
 use swarmcast_server::log::{Finding, replay_segments, runs_by_segment};
@@ -105,6 +106,8 @@ struct LogPlace {
     /// It only measures.
     remuxer: Option<Remuxer>,
     elapsed: Duration,
+    /// The Unix seconds from which the latest keyframe's time counts.
+    clock_zero_s: u64,
 }
 
 struct OpenSession {
@@ -311,12 +314,15 @@ impl LogPlace {
             return None;
         }
         self.last = Some(id);
+        if manifest.keyframe {
+            self.clock_zero_s = manifest.extensions.value(CLOCK_ZERO_S).unwrap_or(id.epoch.count);
+        }
         let remuxer = self.remuxer.get_or_insert_with(|| Remuxer::new(Format::Mp4));
         let (start, duration) = (self.elapsed, remuxer.push(generation).duration);
         self.elapsed += duration;
         let part = Part {
             rendition,
-            came: Instant::ZERO + TimeDelta::secs(id.epoch.count as i64) + manifest.time,
+            came: Instant::ZERO + TimeDelta::secs(self.clock_zero_s as i64) + manifest.time,
             time: MediaTime::from_ticks(0),
             bytes: generation.bytes().into(),
             keyframe: manifest.keyframe,

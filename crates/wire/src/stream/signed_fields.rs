@@ -33,6 +33,8 @@ signed_fields! {
         KEYFRAME_MISSING: () = 24, at most 0;
         /// The origin's clock may have stood still until this long after `time`.
         TRUE_SINCE_MS: i16 = 25, at most 2;
+        /// On a keyframe: the Unix seconds from which `time` counts, unless the epoch's count is within 2 s of that.
+        CLOCK_ZERO_S: u64 = 26, at most 8;
         /// Who is beyond the capacity of a swarm that has run short.
         CUTOFF: Cutoff = 31, at most 10;
     }

@@ -55,6 +55,8 @@ pub(super) struct Signer {
     pub epoch: Epoch,
     /// What signed times count from. It stays when the epoch changes, for input that is on its way.
     pub clock_began: Instant,
+    /// What the wall clock read then.
+    clock_zero_s: u64,
     /// See [`Manifest::small_mtu`].
     pub small_mtu: bool,
     /// Our clock may have stood still since the last input.
@@ -100,6 +102,7 @@ impl Signer {
                 &mut rng,
             ),
             clock_began: now,
+            clock_zero_s: config.wall_clock,
             small_mtu: false,
             has_lost_time: false,
             leapt: Instant::LONG_AGO,
@@ -292,6 +295,9 @@ impl Signer {
             }
             if input.keyframe.replace(cut.began).is_some_and(|last| cut.began - last <= SKEW * 2) {
                 fields.set(field::SHARED_DATE, &());
+            }
+            if self.epoch.count.abs_diff(self.clock_zero_s) > 2 {
+                fields.set(field::CLOCK_ZERO_S, &self.clock_zero_s);
             }
             if self.softens {
                 fields.set(field::SOFTENS, &());
