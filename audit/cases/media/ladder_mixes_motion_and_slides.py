@@ -1,5 +1,6 @@
 """Motion alternates with slides, through three rungs. Each rung must have every picture once, and no filler or repeat.
-The control is motion throughout. A viewer's pictures are printed, not judged: a switch at a slide is a known issue.
+The control is motion throughout. A viewer changes rung meanwhile, and must get no picture twice.
+It changes by dates, so the rungs must date each keyframe alike.
 
     python3 ladder_mixes_motion_and_slides.py target/release/swarmcast
 """
@@ -17,6 +18,19 @@ FILLER = b"\x01\x98\x04\x02"
 MIXED = ",select='lt(n,50)+eq(n,99)+between(n,149,175)+eq(n,190)+eq(n,212)+between(n,235,236)+eq(n,286)+gt(n,335)'"
 
 
+def worst_skew_ms(data):
+    """The most by which the rungs' signed dates for one keyframe differ, read from the log."""
+    dates = [[], [], []]
+    log = b"".join(it.read_bytes() for it in sorted(Path(data, "log").glob("*.seg")))
+    while log:
+        end = 20 + int.from_bytes(log[4:8], "little")
+        record, log = log[20:end], log[end:]
+        fields = record[2 + record[1] :] if record[0] & 0x10 else record[1:]
+        if record[0] & 0x80:
+            dates[fields[4] & 7].append(int.from_bytes(fields[17:23]) // 1_000)
+    return max(max(it) - min(it) for it in zip(*dates, strict=False))
+
+
 def trial(name, clip, then, options):
     ffmpeg(f"{numbered(then=then)} {tone()} -t 16 -fps_mode passthrough {X264} -c:a aac {options} {clip}")
 
@@ -27,9 +41,12 @@ def trial(name, clip, then, options):
         show.stop(8)
         rungs = [show.export(f"{n}.ts", "--rendition", str(n)) for n in range(3)]
         whole = [compare(f"{name} {n}", [path(clip)], it) == ([], []) for n, it in enumerate(rungs)]
-        compare(f"{name} viewer", [path(clip)], show.output)
+        whole.append(compare(f"{name} viewer", [path(clip)], show.output)[1] == [])
         keyframes = [[it["flags"] for it in probe(rung, "packet=flags")] for rung in rungs]
         has_filler = any(FILLER in Path(it).read_bytes() for it in [*rungs, show.output, show.export()])
+        skew_ms = worst_skew_ms(show.data)
+        whole.append(skew_ms <= 100)
+        print(f"{name}: keyframes' dates differ by up to {skew_ms} ms")
         print(f"{name}: keyframes agree: {keyframes == keyframes[:1] * 3}; a filler came out: {has_filler}")
         return all(whole) and not has_filler and keyframes == keyframes[:1] * 3
 

@@ -11,6 +11,7 @@ mod late_sound;
 mod operator;
 mod replay;
 mod rtmp;
+mod rung_dates;
 mod schedule;
 mod sender;
 mod sound_encoder;

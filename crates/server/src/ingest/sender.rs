@@ -6,12 +6,15 @@ use std::time::Duration;
 use std::{iter, thread};
 
 use swarmcast_media::ts::Restamper;
-use swarmcast_media::{Container, Damage, InputError, InputReader, Part, TimedEvent, TsHandling};
+use swarmcast_media::{
+    Container, Damage, InputError, InputReader, Part, PictureTime, TimedEvent, TsHandling,
+};
 use swarmcast_proto::TimeDelta;
 
 use super::dating::{self, Dates, HangUp};
 use super::file::Recording;
 use super::operator::Operator;
+use super::rung_dates::RungDates;
 use super::source::{Source, TimestampedBytes};
 use super::source_keyframes::tap_keyframes;
 use super::subtitles::Subtitles;
@@ -243,6 +246,7 @@ impl IngestSender {
         }
         let after = |elapsed: Duration| began + TimeDelta::micros(elapsed.as_micros() as i64);
         let mut first_came = None;
+        let mut rung_dates = RungDates::default();
         for read in input.map(Some).chain(iter::once(None)) {
             self.bypassed.iter().flat_map(Receiver::try_iter).for_each(|it| reader.add_event(it));
             let parts = match read.transpose().map_err(Into::into)? {
@@ -271,6 +275,9 @@ impl IngestSender {
                         return Err(IngestError::Backlog);
                     }
                     thread::sleep(clock::until(after(part.start + part.duration)));
+                } else if self.ladder.len() > 1 {
+                    let picture = PictureTime::first_in(&part).map(|it| it.due);
+                    part.came = rung_dates.date(part.rendition, picture, part.came);
                 }
                 if part.container() == Container::Ts {
                     self.restamper.apply(&mut part.bytes);
