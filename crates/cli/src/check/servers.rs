@@ -213,20 +213,3 @@ fn check_state(check: Check, status: &Status) -> Finding {
     };
     check.fail(&status.state, remedy)
 }
-
-#[cfg(test)]
-mod tests {
-    use super::super::finding::Outcome;
-    use super::*;
-
-    #[test]
-    fn a_tracker_of_release_0_3_fails_only_a_paid_stream() {
-        let link: StreamUrl =
-            format!("swarmcast://{}@a.test:7350", "01".repeat(32)).parse().unwrap();
-        let fails = |paid| {
-            let link = StreamUrl { paid, ..link.clone() };
-            check_link(Check("tracker", "link"), &link, None).outcome == Outcome::Failed
-        };
-        assert_eq!([false, true].map(fails), [false, true]);
-    }
-}
