@@ -41,7 +41,7 @@ test("a storm of first visits on a lossy path sees the origin killed", async (t)
   t.diagnostic(run.output);
   const report = expectSound(run, file, 120);
   assert(report.takeovers >= 1, run.output);
-  assert(report.browsers.followed_takeover > 60 && report.new_time_s.p50 >= 0.1, run.output);
+  assert(report.browsers.followed_takeover > 60, run.output);
   // The page and the join take more than eight round trips.
   assert(report.join_s.p50 > 0.8, run.output);
   for (const kind of ["swarm", "http", "chromium"]) assert(report.watchers[kind].played > 0, kind);

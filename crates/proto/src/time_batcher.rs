@@ -24,6 +24,11 @@ pub(crate) struct BatchTiming {
     pub spacing: TimeDelta,
 }
 
+impl BatchTiming {
+    /// A server needs at most a hundred signatures a second, up to 25,000 requests.
+    pub const SERVER: Self = Self { gather: TimeDelta::millis(3), spacing: TimeDelta::millis(10) };
+}
+
 /// `A` says where an asker's answer goes.
 pub(crate) struct TimeBatcher<A> {
     timing: BatchTiming,
@@ -64,7 +69,6 @@ impl<A> TimeBatcher<A> {
     }
 
     /// The root of a batch that is due to be signed.
-    #[cfg(test)]
     pub fn poll(&mut self, now: Instant) -> Option<TimeNonce> {
         let batch = self.take_due(now)?;
         Some(self.add_tree(now, batch))
@@ -124,15 +128,12 @@ mod tests {
     use super::*;
     use crate::fixtures::at;
 
-    const TIMING: BatchTiming =
-        BatchTiming { gather: TimeDelta::millis(3), spacing: TimeDelta::millis(10) };
-
     fn nonce(number: usize) -> TimeNonce {
         TimeNonce::from_halves(number as u64, 7)
     }
 
     fn asked_by(count: usize) -> TimeBatcher<usize> {
-        let mut batcher = TimeBatcher::new(TIMING);
+        let mut batcher = TimeBatcher::new(BatchTiming::SERVER);
         (0..count).for_each(|asker| batcher.ask(at(0), asker, nonce(asker)));
         batcher
     }
@@ -169,7 +170,7 @@ mod tests {
     #[test]
     fn a_rush_needs_no_more_signatures_than_a_trickle() {
         let roots = |each_ms| {
-            let mut batcher = TimeBatcher::new(TIMING);
+            let mut batcher = TimeBatcher::new(BatchTiming::SERVER);
             let has_root = |&ms: &i64| {
                 (0..each_ms).for_each(|asker| batcher.ask(at(ms), asker, nonce(asker)));
                 batcher.poll(at(ms)).is_some()

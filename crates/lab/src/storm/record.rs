@@ -77,10 +77,8 @@ pub enum Count {
     JoinedByLease,
     /// Of those that arrived in the second half.
     JoinedInSecondHalf,
-    /// They had joined, heard of a takeover, and got the new origin's time.
+    /// They had a parent when one origin took over from the other.
     FollowedTakeover,
-    /// At the end they had joined, but lacked the time of the origin that was broadcasting.
-    LeftWithoutTime,
     // What they sent and got.
     PageVisits,
     ToldToComeBack,
@@ -102,8 +100,6 @@ pub struct CrowdRecord {
     pub counts: BTreeMap<Count, u64>,
     /// From arrival to joining, which is infinite for those that never did.
     pub join_times: Histogram,
-    /// From hearing of a takeover to having the new origin's time, without which a browser cannot play.
-    pub new_time_waits: Histogram,
     /// How many joined within the limit, by the second in which they arrived.
     pub joined_by_second: BTreeMap<i64, u64>,
     /// How late the generator was for each millisecond's work.
@@ -127,7 +123,6 @@ impl CrowdRecord {
             *self.joined_by_second.entry(second).or_default() += more;
         }
         self.join_times.merge(&other.join_times);
-        self.new_time_waits.merge(&other.new_time_waits);
         self.lateness.merge(&other.lateness);
         self.cpu_s += other.cpu_s;
         self.processes += other.processes;

@@ -33,8 +33,6 @@ pub struct Report {
     origin_cores: f64,
     origin_peak: f64,
     takeovers: usize,
-    /// `None` if no scripted browser had to wait for one.
-    new_time_s: Option<Waits>,
     watchers: Watchers,
     violations: Violations,
     joined_by_second: Vec<u64>,
@@ -143,7 +141,6 @@ impl Report {
             joined: joined / f64::from(plan.load.browsers()),
             joins_per_s: crowd.get(Count::JoinedInSecondHalf) as f64 / (duration / 2.0),
             join_s: Waits::of(&crowd.join_times),
-            new_time_s: Some(&crowd.new_time_waits).filter(|it| it.count() > 0).map(Waits::of),
             joins_per_core_s: joined / records().map(|it| it.cpu_s).sum::<f64>(),
             origin_cores: of_busier_origin(|it| it.cores),
             origin_peak: of_busier_origin(|it| it.peak),
@@ -234,15 +231,6 @@ impl fmt::Display for Report {
             ("STUN requests", Count::StunRequests),
         ];
         row("Each", &traffic.map(|(name, what)| format!("{:.1} {name}", each(what))))?;
-        if let Some(waits) = &self.new_time_s {
-            row(
-                "Takeover",
-                &[
-                    format!("{} got the new time", count(Count::FollowedTakeover)),
-                    waits.to_string(),
-                ],
-            )?;
-        }
         for (name, server) in &self.servers {
             let cells = [
                 format!(

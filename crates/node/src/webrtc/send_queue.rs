@@ -104,6 +104,7 @@ mod tests {
             is_deserted: false,
             sizes: None,
             places_on_edge: 0,
+            clock: None,
         });
         queue.send(now, to, &[5; 1_200]);
         assert_eq!(queue.queued.len(), 0);

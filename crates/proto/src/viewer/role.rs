@@ -128,6 +128,10 @@ impl Role for Viewer {
                 None => net.close(conn),
             }
         }
+        if let Some(time) = self.host.relayed_time.take() {
+            let message = TrackerMessage::TimeResponse(*time);
+            self.for_each(|it, host| it.on_tracker_message(now, &message, host, net));
+        }
         self.collect(now, net);
     }
 

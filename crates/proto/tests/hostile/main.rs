@@ -18,5 +18,6 @@ mod origin_disasters;
 mod renditions;
 mod rig;
 mod tickets;
+mod time;
 mod versions;
 mod viewer_faults;

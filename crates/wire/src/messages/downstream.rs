@@ -4,7 +4,9 @@ use swarmcast_codec::{Digest, MAX_BLOCKS};
 
 use super::credential::CredentialProof;
 use super::fields::{CloseReason, Have, Ranks, Timestamp, TruncatedSeq};
+use super::nonce_tree::NoncePath;
 use super::reach::Nat;
+use super::tracker::SignedTime;
 use super::{FIRST_UPSTREAM_KIND, KIND_BITS};
 use crate::format::{
     Bits, Field, Message, Reader, Skipped, read_extensions, wire_enum, wire_newtype, wire_struct,
@@ -43,6 +45,8 @@ wire_struct! {
         /// How long the parent has been in the swarm, in milliseconds. It is said now and then, and only
         /// to a child in the same prefix or on the same private network.
         pub seniority: Option<u32> = 128,
+        /// The fewest connections between the parent and the origin, if it knows of a way. It is said with manifests.
+        pub depth: Option<u8> = 140,
     }
 }
 
@@ -147,6 +151,8 @@ wire_enum! {
         Digest(seq: TruncatedSeq, digest: Box<Digest>) = 5,
         /// Other parents with room, who have been told to expect the child.
         PexResponse(peers: Vec<PeerAddress>) = 6,
+        /// The response to [`Upstream::TimeRequest`](super::Upstream::TimeRequest).
+        TimeProof(time: Box<SignedTime>, path: Box<NoncePath>) = 20,
         /// The connection is about to close.
         Close(reason: CloseReason) = 7,
         ;

@@ -67,7 +67,7 @@ prop_compose! {
         (stamp, newest, recent) in any::<(u16, u16, u32)>(),
     ) -> Status {
         let (stamp, have) = (Timestamp(stamp), Have { newest: TruncatedSeq(newest), recent, run });
-        Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat, seniority: None }
+        Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat, seniority: None, depth: None }
     }
 }
 
@@ -166,6 +166,8 @@ fn control() -> impl Strategy<Value = DownstreamBody<'static>> {
         )),
         contacts().prop_map(DownstreamBody::PexResponse),
         close_reason().prop_map(DownstreamBody::Close),
+        (signed_time(), nonce_path())
+            .prop_map(|(time, path)| DownstreamBody::TimeProof(time.into(), path.into())),
     ]
 }
 
@@ -184,6 +186,8 @@ fn up() -> impl Strategy<Value = Upstream> {
         address().prop_map(Upstream::PunchRequest),
         manifest().prop_map(|manifest| Upstream::StaleEpoch(Box::new(manifest))),
         close_reason().prop_map(Upstream::Close),
+        any::<([u8; 16], u8)>()
+            .prop_map(|(nonce, hops)| Upstream::TimeRequest(TimeNonce(nonce), hops)),
     ]
 }
 
@@ -267,6 +271,12 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                         sizes: mac,
                     }),
                     places_on_edge: stamp >> 30,
+                    clock: (echo & 128 > 0).then_some(ClockReport {
+                        time: TimeDelta::micros((stamp >> 16) as i64),
+                        versions: Versions::SUPPORTED,
+                        max_delay: crate::fixtures::MAX_DELAY,
+                        is_paid: is_active,
+                    }),
                 })
             }
         ),

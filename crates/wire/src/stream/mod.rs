@@ -1,6 +1,7 @@
 //! The stream itself: generations, their numbers, their signatures, their division into lanes, and
 //! the links and tickets that lead to it.
 
+pub(crate) mod clock_tie;
 pub(crate) mod cutoff;
 pub mod generation;
 pub(crate) mod id;

@@ -5,6 +5,7 @@
 
 use crate::MAX_RENDITIONS;
 use crate::format::signed_fields;
+use crate::stream::clock_tie::ClockTie;
 use crate::stream::cutoff::Cutoff;
 use crate::stream::swarm_load::SwarmLoad;
 
@@ -35,6 +36,8 @@ signed_fields! {
         TRUE_SINCE_MS: i16 = 25, at most 2;
         /// On a keyframe: the Unix seconds from which `time` counts, unless the epoch's count is within 2 s of that.
         CLOCK_ZERO_S: u64 = 26, at most 8;
+        /// For a while after a takeover: how to date this run by the clock of the one before.
+        CLOCK_TIE: ClockTie = 30, at most 21;
         /// Who is beyond the capacity of a swarm that has run short.
         CUTOFF: Cutoff = 31, at most 10;
     }

@@ -43,8 +43,6 @@ pub struct Browser {
     state: State,
     sockets: Sockets,
     next_tick: Instant,
-    /// Since when it has lacked the time of an origin that took over.
-    lacks_time_since: Option<Instant>,
     /// A bit for each [`Count`] of a step that it has reached.
     reached: u32,
 }
@@ -64,23 +62,11 @@ impl Browser {
             State::Running(Core::new(arrived, owner, services))
         };
         let sockets = Sockets::new(browser, ip, services);
-        Self {
-            owner,
-            arrived,
-            state,
-            sockets,
-            next_tick: arrived,
-            lacks_time_since: None,
-            reached: 0,
-        }
+        Self { owner, arrived, state, sockets, next_tick: arrived, reached: 0 }
     }
 
     pub fn has_joined(&self) -> bool {
         self.has_reached(Count::Joined)
-    }
-
-    pub fn has_time(&self) -> bool {
-        matches!(&self.state, State::Running(core) if core.viewer.has_time())
     }
 
     pub fn on_stun_answer(&mut self, now: Instant, services: &mut Services) {
@@ -148,7 +134,7 @@ impl Browser {
             State::Gone => return Instant::NEVER,
         };
         if now >= self.next_tick {
-            viewer.on_stream(services.epoch);
+            services.record.count(Count::FollowedTakeover, viewer.on_stream(services.epoch).into());
             viewer.tick(now);
             peers.tick(now, &mut services.stun);
             self.sockets.tick(now);
@@ -175,11 +161,6 @@ impl Browser {
         let next = self.next_tick.min(peers.next_timer(&services.stun));
         if !has_joined {
             self.note_progress(now, services);
-        } else if !self.has_time() {
-            self.lacks_time_since.get_or_insert(now);
-        } else if let Some(since) = self.lacks_time_since.take() {
-            services.record.count(Count::FollowedTakeover, 1);
-            services.record.new_time_waits.record(now - since);
         }
         next
     }

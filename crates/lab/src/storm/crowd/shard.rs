@@ -157,13 +157,8 @@ impl Shard {
 
     fn finish(self) -> Result<CrowdRecord> {
         let Services { mut record, client, stun, .. } = self.services;
-        for (browser, _) in &self.browsers {
-            match browser.has_joined() {
-                true => record.count(Count::LeftWithoutTime, (!browser.has_time()).into()),
-                false => record.join_times.record_infinite(1),
-            }
-        }
-        record.new_time_waits.record_infinite(record.get(Count::LeftWithoutTime));
+        let left_out = self.browsers.iter().filter(|(it, _)| !it.has_joined());
+        record.join_times.record_infinite(left_out.count() as u64);
         record.count(Count::PeerConnections, stun.opened() as u64);
         record.count(Count::LocalErrors, client.local_errors());
         record.cpu_s = Usage::of(std::process::id())?.cpu_s;

@@ -6,12 +6,10 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use crate::Instant;
 use crate::time_batcher::{BatchTiming, TimeBatcher};
 use crate::wire::{NoncePath, SignedTime, TimeNonce, TrackerMessage};
-use crate::{Instant, TimeDelta};
 
-const TIMING: BatchTiming =
-    BatchTiming { gather: TimeDelta::millis(3), spacing: TimeDelta::millis(10) };
 /// The most lists that await a signature.
 const MAX_LISTS: usize = 256;
 
@@ -29,7 +27,11 @@ struct List {
 
 impl TimeRequests {
     pub fn new() -> Self {
-        Self { batcher: TimeBatcher::new(TIMING), to_sign: VecDeque::new(), lists: VecDeque::new() }
+        Self {
+            batcher: TimeBatcher::new(BatchTiming::SERVER),
+            to_sign: VecDeque::new(),
+            lists: VecDeque::new(),
+        }
     }
 
     pub fn ask(&mut self, now: Instant, from: SocketAddr, nonce: TimeNonce) {

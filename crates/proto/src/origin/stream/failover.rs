@@ -17,7 +17,7 @@ use super::progress::{FeedHistory, RelayedProgress};
 use super::standstills::Standstills;
 use crate::params::FailoverParams;
 use crate::tuning::SKEW;
-use crate::wire::Heartbeat;
+use crate::wire::{ClockReport, Heartbeat};
 use crate::{Epoch, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
 /// The other origin of a broadcast.
@@ -72,6 +72,8 @@ pub(super) struct Failover {
     partners_clock: OtherClock,
     /// See [`Self::take_leap`].
     has_leapt: bool,
+    /// See [`Self::take_round_trip`].
+    round_trip: Option<TimeDelta>,
     /// Where its last heartbeat came from, if that is not where we know it to be. It may have moved.
     reply_to: Option<SocketAddr>,
     next_heartbeat: Instant,
@@ -138,6 +140,7 @@ impl Failover {
             heard_any: Instant::LONG_AGO,
             partners_clock: OtherClock::default(),
             has_leapt: false,
+            round_trip: None,
             reply_to: None,
             next_heartbeat: now,
             is_active: false,
@@ -171,6 +174,7 @@ impl Failover {
         epoch: Epoch,
         frames: FrameCounts,
         places_on_edge: Rate,
+        clock: ClockReport,
     ) -> Option<Heartbeat> {
         if now < self.next_heartbeat {
             return None;
@@ -193,6 +197,7 @@ impl Failover {
             feeds_no_swarm: self.delivery.feeds_no_swarm(),
             is_deserted: self.delivery.is_deserted(now),
             places_on_edge: places_on_edge.as_bytes_per_sec(),
+            clock: Some(clock),
         }))
     }
 
@@ -210,6 +215,11 @@ impl Failover {
     /// Whether the partner's clock has leapt ahead of ours since the last call.
     pub fn take_leap(&mut self) -> bool {
         std::mem::take(&mut self.has_leapt)
+    }
+
+    /// If the last heartbeat was genuine and came at once, the time since we sent the stamp that it echoed.
+    pub fn take_round_trip(&mut self) -> Option<TimeDelta> {
+        self.round_trip.take()
     }
 
     fn note_standstill(&mut self, now: Instant) {
@@ -331,6 +341,7 @@ impl Failover {
         }
         // These take it to have come at once.
         if is_prompt {
+            self.round_trip = Some(TimeDelta::micros(age as i64));
             self.has_leapt |= self.partners_clock.read(now, heartbeat.stamp as i64);
             // It came at once, so it is the partner's clock that has stood still.
             if self.partners_clock.lag() > self.params.timeout {

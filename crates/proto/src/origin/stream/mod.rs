@@ -3,6 +3,7 @@
 //! For taking over and giving way, see journals 130 and 175.
 
 mod cadence;
+mod clock_ties;
 mod contract;
 mod delivery;
 mod failover;
@@ -40,8 +41,8 @@ use crate::diagnostics::{ChildDrop, Diagnostic};
 use crate::edge::{ObjectMaker, ObjectStore, Published};
 use crate::webrtc::RtpPolicy;
 use crate::wire::{
-    Feedback, Heartbeat, ListedTracker, SignedExtensions, SignedTime, TrackerList, TrackerMessage,
-    Upstream,
+    DownstreamBody, Feedback, Heartbeat, ListedTracker, NoncePath, SignedExtensions, SignedTime,
+    TrackerList, TrackerMessage, Upstream,
 };
 use crate::{
     ConnectionId, Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, Manifest, Net, Params,
@@ -249,6 +250,11 @@ impl Stream {
         if let Some(rendition) = sender.take_misdirected() {
             return Err(Misdirected(rendition));
         }
+        if let Upstream::TimeRequest(nonce, _) = message
+            && sender.charge_for_time(conn)
+        {
+            self.time_signer.children.ask(now, conn, nonce);
+        }
         let stale = match message {
             Upstream::StaleEpoch(manifest) if sender.charge_request(conn) => Some(manifest),
             _ => None,
@@ -282,6 +288,11 @@ impl Stream {
         }
         if self.failover.as_mut().is_some_and(Failover::take_leap) {
             self.signer.leapt = now;
+        }
+        if let Some(round_trip) = self.failover.as_mut().and_then(Failover::take_round_trip)
+            && let Some(tie) = self.time_signer.tie(now, heartbeat, round_trip, &self.signer)
+        {
+            self.signer.ties.note(tie, heartbeat.is_active);
         }
     }
 
@@ -318,6 +329,7 @@ impl Stream {
             self.signer.epoch,
             self.signer.frames,
             leases.places_on_edge,
+            self.time_signer.report(now, &self.signer),
         ) else {
             return false;
         };
@@ -371,13 +383,26 @@ impl Stream {
 
     /// Sends the packets that are due.
     pub fn pump(&mut self, now: Instant, net: &mut impl Net) {
+        self.tell_children_time(now, net);
         self.seeders.pump(now, net);
+    }
+
+    fn tell_children_time(&mut self, now: Instant, net: &mut impl Net) {
+        while let Some(root) = self.time_signer.children.poll(now) {
+            let time =
+                self.sign_time(now, TimeBatch { nonces: root.halves().into(), reserve: 0.0 });
+            let top = NoncePath { nonce: root, siblings: Vec::new() };
+            for (conn, path) in self.time_signer.children.answer(&top) {
+                let proof = DownstreamBody::TimeProof(time.clone().into(), path.into());
+                self.seeders.of_child(conn).sender.say(now, conn, proof, net);
+            }
+        }
     }
 
     pub fn next_timer(&self) -> Instant {
         let failover = self.failover.iter().map(Failover::next_timer);
         let others = failover.chain(self.seeders.iter().map(Seeder::next_timer));
-        others.fold(self.signer.next_timer(), Instant::min)
+        others.fold(self.signer.next_timer().min(self.time_signer.children.due()), Instant::min)
     }
 
     /// Begins a tick, which may have come late.

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rand_chacha::ChaCha8Rng;
 
 use super::cadence::Cadence;
+use super::clock_ties::ClockTies;
 use super::contract::Contract;
 use super::failover::FrameCounts;
 use super::list_signer::ListSigner;
@@ -48,6 +49,7 @@ pub(super) struct Signer {
     /// And this. See [`Manifest::is_lag_unknown`].
     pub is_lag_unknown: bool,
     pub trackers: ListSigner,
+    pub ties: ClockTies,
     key: SigningKey,
     params: &'static SeedingParams,
     catch_ups: u8,
@@ -92,6 +94,7 @@ impl Signer {
             feed_lag: TimeDelta::ZERO,
             is_lag_unknown: false,
             trackers: ListSigner::new(config.key.clone()),
+            ties: ClockTies::default(),
             key: config.key.clone(),
             params: &config.params.seeding,
             catch_ups: 0,
@@ -279,6 +282,9 @@ impl Signer {
             let after_ms = after_ms.clamp(i16::MIN.into(), i16::MAX.into()) as i16;
             fields.set(field::TRUE_SINCE_MS, &after_ms);
         }
+        if let Some(tie) = self.ties.for_manifest(cut.began - self.clock_began, cut.keyframe) {
+            fields.set(field::CLOCK_TIE, &tie);
+        }
         if cut.is_keyframe_missing {
             fields.set(field::KEYFRAME_MISSING, &());
         }
@@ -362,6 +368,7 @@ impl Signer {
         self.epoch =
             Epoch::draw(count, self.epoch.is_standby(), [other, self.epoch], &mut self.rng);
         self.inputs.iter_mut().for_each(|it| it.next_seq = 0);
+        self.ties.begin_epoch();
         self.trackers.on_new_epoch(self.epoch);
     }
 

@@ -3,8 +3,10 @@
 use super::signer::Signer;
 use crate::origin::OriginConfig;
 use crate::origin::exchange::TimeBatch;
+use crate::time_batcher::{BatchTiming, TimeBatcher};
 use crate::wire::SignedTime;
-use crate::{Instant, Params, SigningKey, TimeDelta};
+use crate::wire::{ClockReport, ClockTie, Heartbeat};
+use crate::{ConnectionId, Instant, Params, SigningKey, TimeDelta};
 
 pub(super) struct TimeSigner {
     key: SigningKey,
@@ -13,6 +15,8 @@ pub(super) struct TimeSigner {
     is_paid: bool,
     /// See [`SignedTime::is_outbid`].
     pub is_outbid: bool,
+    /// The requests that have come up through the swarm.
+    pub children: TimeBatcher<ConnectionId>,
 }
 
 impl TimeSigner {
@@ -23,7 +27,37 @@ impl TimeSigner {
             max_delay: config.max_delay,
             is_paid: config.tickets.required,
             is_outbid: false,
+            children: TimeBatcher::new(BatchTiming::SERVER),
         }
+    }
+
+    /// What to tell the partner.
+    pub fn report(&self, now: Instant, signer: &Signer) -> ClockReport {
+        let Self { max_delay, is_paid, .. } = *self;
+        ClockReport {
+            time: now - signer.clock_began,
+            versions: self.params.versions,
+            max_delay,
+            is_paid,
+        }
+    }
+
+    /// What a genuine `heartbeat` shows of the two clocks. If the partner's terms differ from ours
+    /// there is no tie, since viewers learn ours only by asking for the time.
+    pub fn tie(
+        &self,
+        now: Instant,
+        heartbeat: &Heartbeat,
+        round_trip: TimeDelta,
+        signer: &Signer,
+    ) -> Option<ClockTie> {
+        let (theirs, ours) = (heartbeat.clock?, self.report(now, signer));
+        (ClockReport { time: ours.time, ..theirs } == ours).then(|| ClockTie {
+            run: heartbeat.epoch.nonce,
+            theirs: theirs.time,
+            ours: ours.time,
+            slack: round_trip.as_4ms(),
+        })
     }
 
     /// The time `now` by the `signer`'s clock, and `unix_s` by the wall clock.

@@ -23,7 +23,7 @@ use self::uplink::Uplink;
 use super::config::ViewerConfig;
 use crate::auth::CredentialVerifier;
 use crate::prefix::{HomePrefixes, is_ipv6, is_on_link, may_contact};
-use crate::wire::{Credential, NoncePath, Reach, SignedTime};
+use crate::wire::{Credential, NoncePath, Reach, SignedTime, TimeNonce, TrackerMessage};
 use crate::{
     Carrier, Instant, IpPrefix, LinkProfile, Links, Net, PeerAddress, Profile, Rate, StreamKey,
 };
@@ -38,6 +38,8 @@ pub(super) struct Host {
     pub nat: NatDetector,
     pub filter_test: FilterTest,
     pub clock: ClockSync,
+    /// A time that a parent has brought, until every subscription has been told of it.
+    pub relayed_time: Option<Box<SignedTime>>,
     pub trackers: TrackerClient,
     pub latest_epoch: LatestEpoch,
     /// What checks relays' passes by the origin's date. It is `None` until the origin has signed its
@@ -63,6 +65,7 @@ impl Host {
             nat: NatDetector::new(config.local),
             filter_test,
             clock: ClockSync::default(),
+            relayed_time: None,
             trackers: TrackerClient::new(config, rng),
             latest_epoch: LatestEpoch::default(),
             calendar: None,
@@ -121,11 +124,43 @@ impl Host {
     ) -> bool {
         let is_taken = self.clock.on_time(now, time, path, stream);
         if is_taken {
-            let dated = CredentialVerifier { stream: *stream, wall_clock: (time.date(), now) };
-            (self.calendar, self.is_paid) = (Some(dated), time.wall_clock().is_some());
-            self.trackers.credentials.iter_mut().for_each(|it| it.on_time(now, time));
+            self.follow_terms(now, time, stream);
         }
         is_taken
+    }
+
+    /// Takes a parent's answer, whose `path` and signature have been checked, if it is to a request of ours.
+    pub fn take_relayed_time(
+        &mut self,
+        now: Instant,
+        time: Box<SignedTime>,
+        path: &NoncePath,
+        stream: &StreamKey,
+    ) {
+        if self.clock.on_relayed_time(now, &time, path.nonce) {
+            self.follow_terms(now, &time, stream);
+            self.relayed_time = Some(time);
+        }
+    }
+
+    fn follow_terms(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) {
+        let dated = CredentialVerifier { stream: *stream, wall_clock: (time.date(), now) };
+        (self.calendar, self.is_paid) = (Some(dated), time.wall_clock().is_some());
+        self.trackers.credentials.iter_mut().for_each(|it| it.on_time(now, time));
+    }
+
+    /// Sends `nonce` to our server, unless parents are to have longer. See [`ClockSync::needs_server`].
+    pub fn ask_server_time(
+        &self,
+        now: Instant,
+        nonce: TimeNonce,
+        can_spare_server: bool,
+        net: &mut impl Net,
+    ) {
+        if self.clock.needs_server(now, nonce, can_spare_server) {
+            let request = TrackerMessage::time_request(nonce, self.trackers.origin_cookie());
+            net.send_unconnected(self.trackers.origin(), &request.write());
+        }
     }
 
     /// Takes the pass that the origin gave for our ticket. Returns whether it is good, and new.

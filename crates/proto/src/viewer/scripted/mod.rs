@@ -97,10 +97,9 @@ impl ScriptedViewer {
         self.join.is_admitted()
     }
 
-    /// Whether it has verified a signed time, and that is of the run which it follows, if any.
+    /// Whether it has verified a signed time.
     pub fn has_time(&self) -> bool {
         self.host.calendar.is_some()
-            && (self.epoch == Epoch::default() || self.host.clock.reading(self.epoch).is_some())
     }
 
     /// Whether it may fetch the stream over HTTP.
@@ -128,12 +127,15 @@ impl ScriptedViewer {
         self.children = self.children.saturating_add(1);
     }
 
-    /// The swarm carries the stream in `epoch`. A viewer with a parent hears of that from a manifest.
-    pub fn on_stream(&mut self, epoch: Epoch) {
+    /// The swarm carries the stream in `epoch`. A viewer with a parent hears of that from a manifest,
+    /// and needs no server for its time. Returns whether it has followed a takeover.
+    pub fn on_stream(&mut self, epoch: Epoch) -> bool {
+        let before = self.epoch;
         if !self.parents.is_empty() && epoch > self.epoch {
             self.epoch = epoch;
             self.registration.use_origin(&mut self.host.trackers, epoch.is_standby());
         }
+        ![self.epoch, Epoch::default()].contains(&before)
     }
 
     /// As [`Role::on_tracker_connected`](crate::Role::on_tracker_connected). Call [`Self::tick`] next.
@@ -177,7 +179,7 @@ impl ScriptedViewer {
 
     /// Does whatever is due. Call it every tenth of a second or so.
     pub fn tick(&mut self, now: Instant) {
-        if let Some(nonce) = self.host.clock.poll(now, self.epoch, &mut self.rng) {
+        if let Some(nonce) = self.host.clock.poll(now, Epoch::default(), &mut self.rng) {
             let trackers = &self.host.trackers;
             let request = TrackerMessage::time_request(nonce, trackers.origin_cookie());
             self.actions.send_unconnected(trackers.origin(), &request.write());

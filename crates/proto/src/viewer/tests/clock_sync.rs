@@ -1,7 +1,7 @@
 use crate::fixtures::*;
 use crate::viewer::host::clock_sync::ClockSync;
-use crate::wire::{SignedTime, TimeNonce};
-use crate::{Epoch, Instant, SigningKey};
+use crate::wire::{ClockTie, SignedTime, TimeNonce, manifest_fields};
+use crate::{Epoch, Instant, Manifest, SigningKey};
 
 /// The clock's request, if it makes one.
 fn ask(clock: &mut ClockSync, now: Instant, epoch: Epoch) -> Option<TimeNonce> {
@@ -126,4 +126,47 @@ fn a_first_reading_is_confirmed_only_by_later_input_and_keeps_its_round_trip() {
     assert_eq!((confirmed, clock.rtt().as_millis()), ([false, false, true], 20));
     clock.confirm();
     assert_eq!(ask(&mut clock, at(20_000), EPOCH), None);
+}
+
+/// A manifest of an origin that heard the first one's clock read `theirs_ms`, when its own read 3 s.
+fn tied(run: Epoch, theirs_ms: i64) -> Manifest {
+    let mut manifest = generation(NEXT_EPOCH, 0, 1_000).manifest().clone();
+    let (theirs, ours) = (at(theirs_ms) - at(0), at(3_000) - at(0));
+    let tie = ClockTie { run: run.nonce, theirs, ours, slack: 5 };
+    manifest.extensions.set(manifest_fields::CLOCK_TIE, &tie);
+    manifest
+}
+
+#[test]
+fn a_tie_gives_the_next_runs_time_but_vouches_for_no_date_before_its_heartbeat() {
+    let mut clock = ClockSync::default();
+    exchange(&mut clock, 10_000, 40, 40);
+    assert!(clock.follow_tie(&tied(EPOCH, 20_000)));
+    assert!((at(16_950)..=at(16_960)).contains(&clock.began(NEXT_EPOCH, at(21_000)).unwrap()));
+    assert_eq!(clock.reading(NEXT_EPOCH).unwrap().first.true_since.as_millis(), 3_000);
+    assert_eq!([NEXT_EPOCH, EPOCH].map(|it| ask(&mut clock, at(21_000), it)), [None; 2]);
+}
+
+#[test]
+fn a_tie_to_another_run_or_from_before_our_reading_is_of_no_use() {
+    let mut clock = ClockSync::default();
+    exchange(&mut clock, 10_000, 40, 40);
+    assert!(!clock.follow_tie(&tied(Epoch { nonce: 999, ..EPOCH }, 20_000)));
+    assert!(!clock.follow_tie(&tied(EPOCH, 10_039)));
+}
+
+#[test]
+fn a_viewer_that_can_spare_its_server_calls_it_only_once_its_parents_have_failed() {
+    for (can_spare, expected) in [(false, 0..=0), (true, 3_000..=7_600)] {
+        let mut clock = ClockSync::default();
+        exchange(&mut clock, 0, 10, 10);
+        assert_eq!(ask(&mut clock, at(1_000), EPOCH), None);
+        let calls_server = |&waited: &i64| {
+            let now = at(5_000 + waited);
+            ask(&mut clock, now, NEXT_EPOCH)
+                .is_some_and(|it| clock.needs_server(now, it, can_spare))
+        };
+        let waited = (0..20_000).step_by(100).find(calls_server).unwrap();
+        assert!(expected.contains(&waited), "{waited}");
+    }
 }
