@@ -212,6 +212,10 @@ impl Writer {
             // Until a run has a cover, `export` would read it from the log as well.
             let is_new_run = last_sent.is_some_and(|it| run.replace(it.run) != Some(it.run));
             sent.for_each(|(_, sent)| self.on_sent(sent, keeps_log));
+            if is_closed {
+                // The log's bytes are counted before they are written, so the last count may have been too early.
+                self.unsynced_bytes += self.segment_bytes;
+            }
             if is_closed || is_new_run || self.is_checkpoint_due() {
                 self.checkpoint();
             }
