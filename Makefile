@@ -222,6 +222,12 @@ cases: web programs
 	@scripts/setup.sh chromium faketime ffmpeg firefox namespaces nginx pebble players routers strace varnish
 	python3 -B audit/run_cases.py target/$(PROFILE)/swarmcast $(JOBS:%=--jobs %) $(CASES)
 
+# Ten paid matches on one pair of servers, through a rush and a kill. It needs root, and takes four minutes.
+.PHONY: saturday
+saturday: programs
+	@scripts/setup.sh ffmpeg namespaces nginx
+	python3 -B audit/cases/operations/saturday.py target/$(PROFILE)/swarmcast $(SEED)
+
 # The cases that audit/cases/quick.txt lists. A /run of their own lets them name networks without being root.
 .PHONY: quick-cases
 quick-cases: programs
