@@ -1,6 +1,7 @@
 //! Says how long the disk will last.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use super::space::{Room, Space};
@@ -13,10 +14,15 @@ const INTERVALS: usize = 30;
 /// An hour, and the time that it takes to notice.
 const WARNING_S: f64 = 3_660.0;
 
+/// All that the process has recorded. Its streams share one disk.
+static ALL_BYTES: AtomicU64 = AtomicU64::new(0);
+
 /// Measures how fast the recording grows.
 pub struct Forecaster {
     began: Instant,
     bytes: u64,
+    /// [`ALL_BYTES`] when it `began`.
+    all_before: u64,
     /// Bytes a second, in the latest intervals that had any.
     rates: VecDeque<f64>,
     seconds_left: Option<f64>,
@@ -24,7 +30,13 @@ pub struct Forecaster {
 
 impl Forecaster {
     pub fn new(now: Instant) -> Self {
-        Self { began: now, bytes: 0, rates: VecDeque::new(), seconds_left: None }
+        Self {
+            began: now,
+            bytes: 0,
+            all_before: ALL_BYTES.load(Ordering::Relaxed),
+            rates: VecDeque::new(),
+            seconds_left: None,
+        }
     }
 
     /// What can be said before any video has come.
@@ -35,12 +47,14 @@ impl Forecaster {
     /// The recording has grown by bytes that cannot be trimmed.
     pub fn count(&mut self, bytes: u64) {
         self.bytes += bytes;
+        ALL_BYTES.fetch_add(bytes, Ordering::Relaxed);
     }
 
     /// Returns a sentence when the rate is first known.
     pub fn update(&mut self, now: Instant, space: &Space) -> Option<String> {
+        let all = ALL_BYTES.load(Ordering::Relaxed);
         if self.bytes == 0 && self.rates.is_empty() {
-            self.began = now;
+            (self.began, self.all_before) = (now, all);
         }
         let elapsed = Some(now - self.began).filter(|&it| it >= INTERVAL)?;
         let is_first = self.rates.is_empty();
@@ -48,9 +62,11 @@ impl Forecaster {
             self.rates.push_front(self.bytes as f64 / elapsed.as_secs_f64());
             self.rates.truncate(INTERVALS);
         }
-        (self.began, self.bytes) = (now, 0);
+        let of_others = (all - self.all_before - self.bytes) as f64 / elapsed.as_secs_f64();
+        (self.began, self.bytes, self.all_before) = (now, 0, all);
         let (room, rate) =
             (space.room()?, self.rates.iter().sum::<f64>() / self.rates.len() as f64);
+        let rate = if matches!(room, Room::Until(_)) { rate + of_others } else { rate };
         self.seconds_left = if let Room::Until(it) = room { Some(it as f64 / rate) } else { None };
         is_first.then(|| describe(&room, rate))
     }
