@@ -55,7 +55,7 @@ def serve(name, network, *flags):
 
 def stream(server, *words):
     command = ["ip", "netns", "exec", server, BINARY, "stream", *words, "--data", server, "--json"]
-    return json.loads(subprocess.run(command, cwd=rig.WORK, check=True, stdout=subprocess.PIPE).stdout)
+    return json.loads(subprocess.run(command, cwd=rig.WORK, check=True, capture_output=True).stdout)
 
 
 def start_nginx():
@@ -156,7 +156,7 @@ def saturday():
     paid = ["--tickets", "--competition", "league", "--bitrate", f"{VIDEO_KBIT + 60}kbit"]
     matches = [stream("a", "add", f"match-{nth}", *paid) for nth in range(len(AUDIENCES))]
     expect(all(it["on_standby"] for it in matches), "the standby has every match")
-    ticket = stream("a", "ticket", "--competition", "league")["ticket"]
+    tickets = [stream("a", "ticket", "--competition", "league")["ticket"] for _ in range(sum(AUDIENCES))]
     seats = [match for match, audience in zip(matches, AUDIENCES, strict=True) for _ in range(audience)]
     dice.shuffle(seats)
     for fan in range(len(seats)):
@@ -179,7 +179,7 @@ def saturday():
         failed("not every match went on air: " + said("a"))
     viewings = []
     for fan, match in enumerate(seats):
-        viewings.append(Viewing(fan, match, ticket))
+        viewings.append(Viewing(fan, match, tickets[fan]))
         time.sleep(0.15)
     time.sleep(SETTLING_S)
 
@@ -189,7 +189,7 @@ def saturday():
         time.sleep(max(0, goal + RUSH_S * nth / len(movers) - time.time()))
         mover.left = time.time()
         mover.process.terminate()
-        viewings.append(Viewing(mover.fan, matches[-1], ticket))
+        viewings.append(Viewing(mover.fan, matches[-1], tickets[mover.fan]))
         if nth == fatal:
             killed = time.time()
             stop(a)

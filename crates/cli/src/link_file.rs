@@ -15,6 +15,12 @@ pub fn parse(text: &str) -> Result<StreamUrl, String> {
     from_file.as_deref().unwrap_or(text).parse().map_err(|error| format!("{error}"))
 }
 
+/// The same for a command that needs one stream's link.
+pub fn parse_stream(text: &str) -> Result<StreamUrl, String> {
+    let link = Some(parse(text)?).filter(|link| !link.is_of_server());
+    Ok(link.ok_or("it is a whole server's link; `swarmcast stream list NAME` prints a stream's")?)
+}
+
 /// The link as one word for a shell.
 pub fn quoted(link: &StreamUrl) -> String {
     let link = link.to_string();

@@ -7,6 +7,10 @@ mod address;
 mod browsers;
 mod check;
 mod config;
+#[cfg(unix)]
+mod directory;
+#[cfg(unix)]
+mod follower;
 mod link_file;
 mod log;
 mod manual;

@@ -1,16 +1,21 @@
 //! `swarmcast relay`: a viewer with no screen, whose upload the swarm takes on trust.
 
-use std::net::{IpAddr, SocketAddr};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use swarmcast_node::bootstrap::{self, OriginNames};
-use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
+use swarmcast_node::{Driver, Egress, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, RELAY_CONNECTIONS};
 use swarmcast_proto::{
-    Event, Instant, Profile, Rate, State, StreamUrl, Ticket, TimeDelta, Viewer, ViewerStats,
+    Event, Instant, Pool, PoolDemand, Profile, Rate, State, StreamUrl, Ticket, TimeDelta, Viewer,
+    ViewerStats,
 };
 use swarmcast_server::monitor::{Figure, Reading};
 
+use crate::follower::{self, Task};
 use crate::quantity::{megabits, megabytes, parse_rate};
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
@@ -21,6 +26,15 @@ Example:
   swarmcast ticket --data match --relay > relay-link    on the origin's machine
   swarmcast relay relay-link --cap 1Gbit                on each rented one";
 
+/// The rest of these are for a relay of many streams. This share of its cap is left for `--metrics`.
+const METRICS_SHARE: f64 = 0.01;
+/// A stream keeps this many times what it is sending, since a swarm is never loaded to the full.
+const KEPT_PER_SENT: f64 = 1.5;
+/// Every stream has this much, however small its audience.
+const LEAST_SHARE: Rate = Rate::kbps(1_000);
+/// A share moves only by more than this, since each move restarts the estimate of the uplink.
+const SHARE_STEP: f64 = 0.04;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The link from `swarmcast ticket --relay`, or a file that holds it
@@ -29,7 +43,7 @@ pub struct Args {
     /// The most to send in any second, in kbit, Mbit or Gbit. Viewers are admitted on its strength
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     cap: Rate,
-    /// The UDP address to listen on. Let it through the firewall
+    /// The UDP address to listen on. Let it through the firewall. With many streams, each takes the next free port
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7353")]
     #[arg(value_parser = address::parse)]
     listen: SocketAddr,
@@ -52,31 +66,134 @@ fn is_for_relays(ticket: &Ticket, link: &StreamUrl) -> bool {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start_as(args.log.log_format);
-    let (mut config, socket, ipv6) =
-        bootstrap::prepare(&args.link, Some(args.listen), Some(args.cap))
-            .map_err(address::explain)?;
     ensure!(
         args.link.ticket.as_ref().is_some_and(|it| is_for_relays(it, &args.link)),
         "this link is not for relays; make one on the origin's machine: swarmcast ticket --relay"
     );
+    let stop = Stop::for_server()?;
+    if args.link.is_of_server() {
+        return relay_all(args, &stop, &mut status);
+    }
+    let limit = |_| (!stop.is_asked()).then_some(args.cap);
+    relay(args, (&args.link, args.listen), &args.reporter, &mut status, limit)
+}
+
+/// Relays every stream that is live, each on a port of its own, under one cap.
+fn relay_all(args: &Args, stop: &Stop, status: &mut Status) -> Result<()> {
+    let for_metrics = args.cap.scaled(METRICS_SHARE);
+    let mut reporter = args.reporter.start(&Egress::new(Some(for_metrics)), status)?;
+    let (pool, sent) = (Mutex::new(Pool::new(args.cap.less(for_metrics))), AtomicU64::new(0));
+    let free_ports = Mutex::new(BTreeSet::from_iter(args.listen.port()..=u16::MAX));
+    let carry = |link: &StreamUrl, task: &Task| {
+        let port = free_ports.lock().pop_first().context("there is no port left above --listen")?;
+        let listen =
+            SocketAddr::new(args.listen.ip(), if args.listen.port() == 0 { 0 } else { port });
+        let mut share = Share { pool: &pool, number: port.into(), limit: None, sent: 0 };
+        let outcome = relay(
+            args,
+            (link, listen),
+            &Default::default(),
+            &mut Status::without_line(),
+            |reading| {
+                if reading.is_some() || share.limit.is_none() {
+                    sent.fetch_add(
+                        share.update(reading.as_ref(), task.audience.lock().0),
+                        Ordering::Relaxed,
+                    );
+                    *task.reading.lock() = reading;
+                }
+                share.limit.filter(|_| !task.is_stopped())
+            },
+        );
+        drop(share);
+        // A port that another program has is not tried again.
+        if !outcome.as_ref().is_err_and(|_| UdpSocket::bind(listen).is_err()) {
+            free_ports.lock().insert(port);
+        }
+        outcome
+    };
+    follower::follow(
+        &args.link,
+        stop,
+        |entry| entry.is_live,
+        carry,
+        |read| {
+            let sent = (sent.load(Ordering::Relaxed), args.cap);
+            if let Some(reading) = reporter.update(status, sent, &Default::default(), |_| read()) {
+                status.update(|_| follower::status_line(&reading));
+            }
+        },
+    );
+    Ok(())
+}
+
+/// One stream's part of the cap.
+struct Share<'a> {
+    pool: &'a Mutex<Pool>,
+    number: u64,
+    limit: Option<Rate>,
+    sent: u64,
+}
+
+impl Share<'_> {
+    /// Returns the bytes that the stream has sent since the last `reading`.
+    fn update(&mut self, reading: Option<&Reading>, audience: f64) -> u64 {
+        let figure = |name| reading.and_then(|it| it.figure(name)).unwrap_or(0.0) as u64;
+        let in_use = Rate::bytes_per_sec(figure("egress_bytes_per_second")).scaled(KEPT_PER_SENT);
+        let share = self.pool.lock().take(
+            self.number,
+            PoolDemand { least: LEAST_SHARE, in_use, audience, ..PoolDemand::default() },
+        );
+        if self.limit.is_none_or(|it| it > share || it < share.scaled(1.0 - 2.0 * SHARE_STEP)) {
+            self.limit = Some(share.scaled(1.0 - SHARE_STEP).max(Rate::kbps(1)));
+        }
+        let sent = figure("sent_bytes_total");
+        sent - std::mem::replace(&mut self.sent, sent)
+    }
+}
+
+impl Drop for Share<'_> {
+    fn drop(&mut self) {
+        self.pool.lock().leave(self.number);
+    }
+}
+
+/// Relays one stream. After each turn `limit` is given any new reading, and says what may be sent, or to stop.
+fn relay(
+    args: &Args,
+    (link, listen): (&StreamUrl, SocketAddr),
+    metrics: &reporter::Args,
+    status: &mut Status,
+    mut limit: impl FnMut(Option<Reading>) -> Option<Rate>,
+) -> Result<()> {
+    let (mut config, socket, ipv6) =
+        bootstrap::prepare(link, Some(listen), Some(args.cap)).map_err(address::explain)?;
     config.profile = Profile::Relay;
     config.local.set_ip(args.advertise.unwrap_or(config.local.ip()));
-    let stop = Stop::for_server()?;
     let mut socket = WebRtc::new(socket, RELAY_CONNECTIONS, Some(args.cap))?;
-    socket.set_tag(swarmcast_node::StreamTag::needed_by(&args.link));
+    socket.set_tag(swarmcast_node::StreamTag::needed_by(link));
     // All of a relay's cap is meant for the stream, so strangers get the minimum.
     socket.egress().set_stranger_budget(Rate::ZERO);
-    let mut reporter = args.reporter.start(socket.egress(), &status)?;
+    let mut reporter = metrics.start(socket.egress(), status)?;
     status.note(format!("Relaying on {}", config.local));
 
-    let mut dns = OriginNames::new(&args.link, &config, clock::now());
+    let mut dns = OriginNames::new(link, &config, clock::now());
     let (stream, cap, port) = (config.stream, Some(args.cap), config.local.port());
     let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_connections: RELAY_CONNECTIONS };
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     ipv6.apply(&mut driver, port);
     let (mut state, mut sent) = (State::Connecting, Meter::default());
     let mut supply = Supply { received: 0, rose: Instant::LONG_AGO };
-    while !stop.is_asked() && state != State::Ended && state.remedy().is_none() {
+    let (mut in_force, mut latest) = (args.cap, None);
+    while let Some(cap) = limit(latest)
+        && state != State::Ended
+        && state.remedy().is_none()
+    {
+        if std::mem::replace(&mut in_force, cap) != cap {
+            driver.socket_mut().set_cap(cap);
+            driver.socket_mut().egress().set_stranger_budget(Rate::ZERO);
+            driver.role_mut().set_max_upload(Some(cap));
+        }
         driver.turn(Instant::NEVER, |relay, now| {
             while let Some(event) = relay.poll_event() {
                 dns.observe(&event, now);
@@ -85,7 +202,7 @@ pub fn run(args: &Args) -> Result<()> {
                 }
             }
         })?;
-        reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
+        latest = reporter.update(status, (driver.sent(), args.cap), driver.drops(), |_| {
             let stats = driver.role().stats();
             supply.note(&stats);
             reading(supply.has_stream(), &stats)

@@ -16,7 +16,7 @@ const INTERVAL: TimeDelta = TimeDelta::secs(1);
 const STEADY_READINGS: u8 = 3;
 
 /// For a tracker or a relay.
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 #[group(id = "reporter_args")]
 pub struct Args {
     /// Serve /metrics, /healthz and /readyz here, to anyone who can connect

@@ -32,7 +32,7 @@ It exits with 0 if nothing failed, and with 1 if something did.";
 #[derive(clap::Args)]
 pub struct Args {
     /// The broadcast's watch link, or a file that holds it
-    #[arg(value_parser = link_file::parse)]
+    #[arg(value_parser = link_file::parse_stream)]
     link: StreamUrl,
     /// Write one JSON object, for a program to read
     #[arg(long)]

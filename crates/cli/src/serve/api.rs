@@ -21,6 +21,7 @@ use super::settings::Settings;
 use super::store::Store;
 use super::streams::Streams;
 use super::{description, tickets};
+use crate::directory::{self, Directory};
 
 const OPENAPI: &str = include_str!("openapi.json");
 const OPENAPI_PATH: &str = "/api/openapi.json";
@@ -37,6 +38,7 @@ pub struct Api {
     pub inlets: Vec<Inlet>,
     /// Empty until the server has caught up.
     pub streams: OnceLock<Mutex<Streams>>,
+    pub directory: OnceLock<Directory>,
 }
 
 type Answer<T = ApiResponse> = Result<T, ApiResponse>;
@@ -60,12 +62,19 @@ impl gateway::Api for Api {
                 body: OPENAPI.into(),
             }),
             (pair::PATH, Some(pair)) if pair.admits(&request.authorization) => {
-                Ok(pair::MAX_MESSAGE_BYTES)
+                Ok(directory::MAX_MESSAGE_BYTES)
             }
-            (pair::PATH, Some(_)) => Err(ApiResponse::error(401, "this is for the other server")),
+            (pair::PATH, Some(_)) => {
+                Err(ApiResponse::error(401, "its --api-token is not the same as this one's"))
+            }
             (pair::PATH, None) => {
                 Err(ApiResponse::error(404, "it has neither --standby nor --standby-for"))
             }
+            (directory::PATH, _) => match self.directory.get() {
+                Some(directory) if directory.admits(&request.authorization) => Ok(MAX_BODY_BYTES),
+                Some(_) => Err(ApiResponse::error(401, "the link is another server's")),
+                None => Err(ApiResponse::error(503, "it is catching up")),
+            },
             _ if !is_private => Err(ApiResponse::error(
                 403,
                 "others can read a token that is sent by plain HTTP; use https://, or call from the server's own machine",
@@ -85,10 +94,16 @@ impl gateway::Api for Api {
 
 impl Api {
     fn route(&self, request: &ApiRequest, body: &[u8]) -> Answer {
+        let sealed =
+            |body| ApiResponse { status: 200, media_type: "application/octet-stream", body };
         let failed = |error: anyhow::Error| ApiResponse::error(500, format!("{error:#}"));
         if let Some(pair) = self.pair.as_ref().filter(|_| request.uri.path() == pair::PATH) {
-            let body = pair.answer(body).map_err(failed)?;
-            return Ok(ApiResponse { status: 200, media_type: "application/octet-stream", body });
+            return pair.answer(body).map(sealed).map_err(failed);
+        }
+        if let Some(directory) =
+            self.directory.get().filter(|_| request.uri.path() == directory::PATH)
+        {
+            return directory.answer(body, &self.streams()?.running()).map(sealed).map_err(failed);
         }
         let path = Vec::from_iter(request.uri.path().trim_end_matches('/').split('/').skip(2));
         let removal = match (&request.method[..], request.uri.query().unwrap_or_default()) {

@@ -1,5 +1,6 @@
 //! What all of a server's streams share, and giving one more its part of each.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::task::Waker;
@@ -99,25 +100,6 @@ impl Host {
         ]
     }
 
-    /// Gives a stream's folder the files by which `ticket`, `verify` and `export` know it.
-    pub fn prepare_folder(&self, id: &StreamId, link: &StreamUrl) -> Result<()> {
-        let folder = self.store.folder_of(id);
-        create_folder(&folder)?;
-        let key = match key_file::load(&folder.join("key"))? {
-            Some(key) => key,
-            None => key_file::store(&folder.join("key"), self.secret.of_stream(id))?,
-        };
-        ensure!(
-            key.stream() == link.stream,
-            "{} is another stream's; move it away",
-            folder.display()
-        );
-        if !link_file::read(&folder).is_ok_and(|it| it == *link) {
-            link_file::write(&folder, link)?;
-        }
-        Ok(())
-    }
-
     pub fn start(
         &self,
         (id, record): (&StreamId, &Record),
@@ -126,7 +108,7 @@ impl Host {
         report: Arc<Mutex<Report>>,
     ) -> Result<Running> {
         let link = self.link_of(id, &record.settings);
-        self.prepare_folder(id, &link)?;
+        prepare_folder(&self.store.folder_of(id), self.secret.of_stream(id), &link)?;
         let mut socket = self.port.lock().share(StreamTag::of(&link.stream), ORIGIN_CONNECTIONS)?;
         site.accept_tabs(&mut socket);
         let (waker, (orders, to_obey)) = (socket.beneath().waker(), mpsc::channel());
@@ -153,4 +135,20 @@ impl Host {
         self.encoders.insert(&id.name, &self.secret.input_key(id), encoders.clone());
         Ok(Running { orders, waker, encoders, thread })
     }
+}
+
+/// Gives a `folder` the files by which `ticket`, `verify` and `export` know it.
+pub fn prepare_folder(folder: &Path, secret: [u8; 32], link: &StreamUrl) -> Result<()> {
+    create_folder(folder)?;
+    let path = folder.join("key");
+    let key = key_file::load(&path)?.map_or_else(|| key_file::store(&path, secret), Ok)?;
+    ensure!(
+        key.stream() == link.stream,
+        "{} has another stream's key; move it away",
+        folder.display()
+    );
+    if !link_file::read(folder).is_ok_and(|it| it == *link) {
+        link_file::write(folder, link)?;
+    }
+    Ok(())
 }

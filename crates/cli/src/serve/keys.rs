@@ -33,6 +33,10 @@ impl ServerSecret {
 
     /// The edge's secrets follow from this. A ticket that names it is good for every stream.
     pub fn server_key(&self) -> SigningKey {
-        SigningKey::from_bytes(&self.derive("swarmcast serve server key", ""))
+        SigningKey::from_bytes(&self.of_server())
+    }
+
+    pub fn of_server(&self) -> [u8; 32] {
+        self.derive("swarmcast serve server key", "")
     }
 }

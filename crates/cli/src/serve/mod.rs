@@ -44,6 +44,7 @@ use self::pair::Pair;
 use self::store::Store;
 use self::streams::Streams;
 use crate::browsers::Renewals;
+use crate::directory::Directory;
 use crate::origin::cap_file::CapFile;
 use crate::origin::input::{EncoderArgs, Scheme};
 use crate::origin::kernel_limit::KernelLimit;
@@ -202,6 +203,7 @@ impl Front {
             pair: pair.clone(),
             inlets,
             streams: OnceLock::new(),
+            directory: OnceLock::new(),
         });
         gateway.set_api(api.clone());
         token::note_address(&args.data, bound)?;
@@ -230,6 +232,13 @@ impl Front {
         let (store, server) = (self.api.store.clone(), &args.server);
         let secret = store.read().secret.expect("it has caught up");
         let key = secret.server_key();
+        let own = StreamUrl {
+            stream: key.stream(),
+            name: Some(StreamUrl::EVERY_STREAM.into()),
+            ..self.link.clone()
+        };
+        host::prepare_folder(&server.data, secret.of_server(), &own)?;
+        self.api.directory.get_or_init(|| Directory::of(&own.stream));
         let (mut objects, nginx) = edge::prepare(
             &server.edge,
             &key,

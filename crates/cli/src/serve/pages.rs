@@ -7,7 +7,7 @@ use super::state::State;
 const TEMPLATE: &str = include_str!("page.html");
 /// What the player's page calls a match that has no title.
 const UNTITLED: &str = ">Live broadcast<";
-const TO_FRONT_PAGE: &str = "<a href=\"./\" style=\"color:inherit\">All matches</a>";
+const TO_FRONT_PAGE: &str = "<a href=\"./\" style=\"color:inherit;flex:none\">All matches</a>";
 /// Every match's page takes the player from the root, so a browser fetches it only once.
 const BASE: &str = "<head><base href=\"/\">";
 

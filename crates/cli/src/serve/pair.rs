@@ -8,10 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
-use swarmcast_node::http_client::probe::{self, Call};
 use swarmcast_node::{Egress, clock};
 use swarmcast_proto::{Instant, TimeDelta};
 use swarmcast_server::Seal;
@@ -21,9 +20,9 @@ use super::catalogue::Catalogue;
 use super::inputs::Inlet;
 use super::store::Store;
 use super::survivor::SurvivorNote;
+use crate::directory::post_sealed;
 
 pub const PATH: &str = "/api/pair";
-pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// The API waits this long for the other server. A large catalogue may take longer in the background.
 const API_TIMEOUT: Duration = Duration::from_secs(3);
@@ -216,29 +215,9 @@ impl Pair {
             (Ipv4Addr::UNSPECIFIED, 0).into(),
             request.len() + CALL_OVERHEAD_BYTES,
         );
-        let send = |server: &str| {
-            probe::send(Call {
-                method: "POST",
-                url: &format!("{server}{PATH}"),
-                authorization: Some(&self.authorization),
-                body: request.clone(),
-                timeout,
-                max_reply_bytes: MAX_MESSAGE_BYTES,
-            })
-        };
-        // It is sealed, so it need not wait for a certificate. Only a proxy insists on TLS.
-        let (plain, usual) = (format!("http://{}", self.name), probe::origin_url(&self.name));
-        let reply = match send(&plain) {
-            Ok(reply) if reply.status != 200 && plain != usual => send(&usual).unwrap_or(reply),
-            reply => reply?,
-        };
-        match reply.status {
-            200 => {}
-            401 => bail!("its --api-token is not the same as this one's"),
-            status => bail!("{}", crate::stream::error_in(status, &reply.body)),
-        }
+        let reply = post_sealed((&self.name, PATH), &self.authorization, &request, timeout)?;
         let reply =
-            self.open(&reply.body, Seal::id_of(&request)).context("its answer is not genuine")?;
+            self.open(&reply, Seal::id_of(&request)).context("its answer is not genuine")?;
         let is_copied = sends_all || reply.digest == message.digest;
         self.take_in(reply)?;
         self.has_caught_up.fetch_or(self.store.read().secret.is_some(), Ordering::SeqCst);

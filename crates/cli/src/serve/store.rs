@@ -26,7 +26,7 @@ pub struct Store {
 impl Store {
     pub fn open(data: &Path) -> Result<Self> {
         let unusable = || format!("cannot use the folder {}; check --data", data.display());
-        if data.join("key").exists() || data.join("log").exists() {
+        if data.join("log").exists() {
             bail!("{} belongs to `swarmcast origin`; choose another --data", data.display());
         }
         create_folder(&data.join(STREAMS)).with_context(unusable)?;

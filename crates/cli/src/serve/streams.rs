@@ -18,6 +18,7 @@ use super::host::{Host, Running};
 use super::pages;
 use super::state::State;
 use super::worker::{Changes, Order, Report};
+use crate::directory::Entry;
 use crate::origin::dashboard::Flow;
 use crate::origin::reload::Target;
 use crate::origin::summary::Summary;
@@ -113,7 +114,7 @@ impl Stream {
         if let Some(outcome) = &outcome {
             let summary = self.report.lock().summary;
             *self.report.lock() = Report { summary, ..Report::default() };
-            self.site.refuse_tabs();
+            self.site = host.site_of(&host.link_of(id, &self.record.settings));
             self.shown = None;
             outcome.as_ref().err().inspect(|error| self.fail(id, error));
         }
@@ -303,6 +304,18 @@ impl Streams {
     pub fn wanted(&self) -> BTreeSet<String> {
         let wanted = self.listed().filter(|(_, stream)| stream.report.lock().is_wanted);
         wanted.map(|(id, _)| id.name.clone()).collect()
+    }
+
+    /// What trackers and relays are told.
+    pub fn running(&self) -> Vec<Entry> {
+        let entry = |(id, stream): (_, &Stream)| {
+            let reading = stream.reading().filter(|_| stream.state() != State::Over)?;
+            let audience =
+                ["viewers", "queued_viewers"].iter().filter_map(|it| reading.figure(it)).sum();
+            let link = self.host.link_of(id, &stream.record.settings).to_string();
+            Some(Entry { link, is_live: stream.state() == State::Live, audience })
+        };
+        self.listed().filter_map(entry).collect()
     }
 
     /// Runs those with these `names` for a while, for the other server's sake.

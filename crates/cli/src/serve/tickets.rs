@@ -7,7 +7,7 @@ use swarmcast_server::gateway::ApiResponse;
 
 use super::description::address_of;
 use super::host::Host;
-use crate::ticket;
+use crate::{link_file, ticket};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,7 +46,9 @@ pub fn mint(host: &Host, body: &[u8]) -> Result<Value, ApiResponse> {
             }
             (host.secret.competition_key(&name), None)
         }
-        (None, None) if relay => (host.secret.server_key(), None),
+        (None, None) if relay => {
+            (host.secret.server_key(), link_file::read(&host.args.server.data).ok())
+        }
         _ => return Err(bad("give either a stream or a competition".into())),
     };
     let ticket =

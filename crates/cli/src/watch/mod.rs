@@ -36,7 +36,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(clap::Args)]
 pub struct Args {
     /// The broadcast's watch link, or a file that holds it
-    #[arg(value_parser = link_file::parse)]
+    #[arg(value_parser = link_file::parse_stream)]
     link: StreamUrl,
     #[command(flatten)]
     players: players::Args,

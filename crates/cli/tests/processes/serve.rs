@@ -255,3 +255,26 @@ fn a_stream_whose_folder_is_unusable_fails_alone_and_comes_back() {
     let _encoder = go_live(&server.process, || footage.publisher(text(&bad["publish"]["main"])));
     watch_on(&viewers, 10);
 }
+
+#[test]
+fn one_relay_carries_every_match_that_is_live_and_drops_one_that_ends() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (server, footage) = (Served::start(&rig, "data", ""), Footage::shoot(&rig, 1));
+    let link = text(&stream_command(&rig, "ticket --relay")["link"]).to_owned();
+    rig.spawn(&format!("watch {link}")).fails_with("whole server's link");
+    let mut relay = rig.spawn(&format!("relay {link} --cap 50Mbit --listen 127.0.0.1:0"));
+    let _encoders = ["derby", "cup"].map(|name| {
+        let stream = server.put(name, &json!({"tickets": name == "cup"}));
+        let encoder =
+            go_live(&server.process, || footage.publisher(text(&stream["publish"]["main"])));
+        wait_until("the relay is counted", || {
+            server.metrics().contains(&format!("swarmcast_relays{{stream=\"{name}\"}} 1"))
+        });
+        encoder
+    });
+    stream_command(&rig, "end derby");
+    relay.wait_to_say("derby: The broadcast has ended");
+    relay.signal(Signal::TERM);
+    relay.succeeds();
+    relay.wait_to_say("cup: Stopped");
+}

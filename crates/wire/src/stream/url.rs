@@ -112,6 +112,7 @@ impl FromStr for StreamUrl {
         for option in options.split_terminator('&') {
             match option.split_once('=') {
                 Some(("ticket", ticket)) => url.ticket = Some(Ticket::from_link(ticket)?),
+                Some(("name", name @ Self::EVERY_STREAM)) => url.name = Some(name.into()),
                 Some(("name", name)) => url.name = Some(Self::parse_name(name)?),
                 Some(("standby", address)) => url.standby = Some(host_and_port(address)?),
                 Some(("edge", edge)) => url.edge = Some(Self::parse_edge(edge)?),
@@ -126,6 +127,14 @@ impl FromStr for StreamUrl {
 }
 
 impl StreamUrl {
+    /// The name in a server's own link, which is for its trackers and relays.
+    pub const EVERY_STREAM: &str = "*";
+
+    /// Whether it stands for [every stream](Self::EVERY_STREAM) of a server.
+    pub fn is_of_server(&self) -> bool {
+        self.name.as_deref() == Some(Self::EVERY_STREAM)
+    }
+
     /// The address of the origin that made `epoch`: the first, or the standby.
     pub fn origin_of(&self, epoch: Epoch) -> &str {
         self.standby.as_ref().filter(|_| epoch.is_standby()).unwrap_or(&self.origin)

@@ -1,0 +1,189 @@
+//! Runs a tracker or a relay for every stream of a server, each on a thread. See journal 1234.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use parking_lot::Mutex;
+use swarmcast_node::clock;
+use swarmcast_proto::{Instant, StreamUrl, TimeDelta};
+use swarmcast_server::monitor::{Figure, Reading, StreamReading, Warning};
+
+use crate::directory::{Directory, Entry};
+use crate::log;
+use crate::signals::Stop;
+
+const ASKING_INTERVAL: Duration = Duration::from_secs(1);
+const TURN: Duration = Duration::from_millis(100);
+/// A stream is carried on through this long of answers that leave it out, as in an interruption.
+const LINGER: TimeDelta = TimeDelta::secs(30);
+/// One whose thread has ended is started again after this long, if it is still listed.
+const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
+
+/// What passes between the follower and one stream's thread.
+#[derive(Default)]
+pub struct Task {
+    is_stopped: AtomicBool,
+    /// The stream's viewers, and those of all streams.
+    pub audience: Mutex<(f64, f64)>,
+    pub reading: Mutex<Option<Reading>>,
+}
+
+impl Task {
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Relaxed)
+    }
+}
+
+struct Followed<'scope> {
+    link: StreamUrl,
+    task: Arc<Task>,
+    thread: Option<ScopedJoinHandle<'scope, Result<()>>>,
+    next_start: Instant,
+    listed: Instant,
+}
+
+/// Calls `carry` for each stream of the `server` that `is_wanted`, until it is asked to `stop`.
+/// `report` is called often, with a way to take a reading of them all.
+pub fn follow(
+    server: &StreamUrl,
+    stop: &Stop,
+    is_wanted: fn(&Entry) -> bool,
+    carry: impl Fn(&StreamUrl, &Task) -> Result<()> + Sync,
+    mut report: impl FnMut(&dyn Fn() -> Reading),
+) {
+    let (mut lists, carry) = (Lists::start(server), &carry);
+    thread::scope(|scope| {
+        let mut all = BTreeMap::<[u8; 32], Followed>::new();
+        while !stop.is_asked() {
+            let (now, listed) = (clock::now(), lists.latest(is_wanted));
+            let everyone =
+                listed.iter().flat_map(BTreeMap::values).map(|(_, audience)| audience + 1.0).sum();
+            // Those who are watching go on without a server, so silence ends nothing.
+            all.values_mut().filter(|_| listed.is_none()).for_each(|it| it.listed = now);
+            for (key, (link, audience)) in listed.unwrap_or_default() {
+                let link = StreamUrl { ticket: server.ticket.clone(), ..link };
+                let it = all.entry(key).or_insert(Followed {
+                    link,
+                    task: Arc::default(),
+                    thread: None,
+                    next_start: now,
+                    listed: now,
+                });
+                (it.listed, *it.task.audience.lock()) = (now, (audience + 1.0, everyone));
+                if it.thread.is_none() && now >= it.next_start {
+                    let (link, task) = (it.link.clone(), it.task.clone());
+                    it.thread = Some(scope.spawn(move || {
+                        log::set_stream(link.name.clone().unwrap_or_default());
+                        carry(&link, &task)
+                    }));
+                }
+            }
+            all.retain(|_, it| it.tend(now));
+            report(&|| reading(all.values(), lists.warning()));
+            thread::sleep(TURN);
+        }
+        all.values().for_each(|it| it.task.is_stopped.store(true, Ordering::Relaxed));
+    });
+}
+
+impl Followed<'_> {
+    fn name(&self) -> String {
+        self.link.name.clone().unwrap_or_default()
+    }
+
+    /// Returns whether it is still listed, or still running.
+    fn tend(&mut self, now: Instant) -> bool {
+        if let Some(thread) = self.thread.take_if(|it| it.is_finished()) {
+            (self.next_start, *self.task.reading.lock()) = (now + RETRY_INTERVAL, None);
+            if let Err(error) =
+                thread.join().unwrap_or_else(|_| Err(anyhow!("its thread panicked")))
+            {
+                tracing::warn!(
+                    "{}: It has failed, and will be started again: {error:#}",
+                    self.name()
+                );
+            }
+        }
+        self.task.is_stopped.store(now - self.listed > LINGER, Ordering::Relaxed);
+        self.thread.is_some() || !self.task.is_stopped()
+    }
+}
+
+fn reading<'a>(all: impl Iterator<Item = &'a Followed<'a>>, warning: Option<Warning>) -> Reading {
+    let row = |it: &Followed| {
+        let reading = it.task.reading.lock().clone()?;
+        Some(StreamReading {
+            name: it.name(),
+            title: it.name(),
+            state: reading.state,
+            summary: Default::default(),
+            reading: Some(reading),
+        })
+    };
+    let streams = Vec::from_iter(all.filter_map(row));
+    Reading {
+        state: if warning.is_none() { "following the server" } else { "waiting for the server" },
+        ready: warning.is_none(),
+        warnings: warning.into_iter().collect(),
+        figures: vec![Figure::new("stream_count", "Streams that it carries", streams.len() as f64)],
+        streams: Some(streams),
+        ..Reading::default()
+    }
+}
+
+pub fn status_line(reading: &Reading) -> String {
+    let [streams, out] =
+        ["stream_count", "egress_bytes_per_second"].map(|name| reading.figure(name).unwrap_or(0.0));
+    format!("{}: {streams} streams, out {:.1} Mbit/s", reading.state, out / 125e3)
+}
+
+/// The latest answers of a server and its standby, each of which is asked on a thread.
+struct Lists {
+    answers: Receiver<(String, Result<Vec<Entry>>)>,
+    by_server: BTreeMap<String, Result<Vec<Entry>>>,
+}
+
+impl Lists {
+    fn start(link: &StreamUrl) -> Self {
+        let (sender, answers) = mpsc::channel();
+        for server in [link.origin.clone()].into_iter().chain(link.standby.clone()) {
+            let (sender, directory) = (sender.clone(), Directory::of(&link.stream));
+            thread::spawn(move || {
+                while sender.send((server.clone(), directory.fetch(&server))).is_ok() {
+                    thread::sleep(ASKING_INTERVAL);
+                }
+            });
+        }
+        Self { answers, by_server: BTreeMap::new() }
+    }
+
+    /// Each wanted stream's link and audience, by its key. `None` if neither server answers.
+    fn latest(
+        &mut self,
+        is_wanted: fn(&Entry) -> bool,
+    ) -> Option<BTreeMap<[u8; 32], (StreamUrl, f64)>> {
+        self.by_server.extend(self.answers.try_iter());
+        let mut streams = BTreeMap::new();
+        for entry in self.by_server.values().flatten().flatten().filter(|it| is_wanted(it)) {
+            let Ok(link) = entry.link.parse::<StreamUrl>() else { continue };
+            let (_, audience) = streams.entry(link.stream.0).or_insert((link, 0.0));
+            *audience = entry.audience.max(*audience);
+        }
+        self.by_server.values().any(Result::is_ok).then_some(streams)
+    }
+
+    fn warning(&self) -> Option<Warning> {
+        let faults = self
+            .by_server
+            .iter()
+            .map(|(server, answer)| Some(format!(" {server}: {:#}.", answer.as_ref().err()?)));
+        let text =
+            format!("No server gives its list of streams.{}", faults.collect::<Option<String>>()?);
+        Some(Warning { code: "no_directory", text })
+    }
+}
