@@ -219,8 +219,7 @@ impl Worker {
         }));
         *self.report.lock() = Report {
             summary: readings.summary(),
-            is_live: reading.ready
-                || partner.is_some_and(|it| it.has_input),
+            is_live: reading.ready || partner.is_some_and(|it| it.has_input),
             is_wanted: Cause::is_recent(cause.wanted_here),
             rate: snapshot.renditions.iter().map(|(it, _)| it.bitrate).sum(),
             reading: Some(reading),
