@@ -37,4 +37,4 @@ pub use socket::Socket;
 pub use stream_tag::StreamTag;
 pub use throttle::{LEAST_UPLOAD_LIMIT, Throttled};
 pub use udp::{ArrivalClock, FAR_AWAY, Udp, any_port_like, local_ip_towards};
-pub use webrtc::{TabSockets, WebRtc};
+pub use webrtc::{SignalQuota, TabSockets, WebRtc};

@@ -24,7 +24,7 @@ const FIRST_LIMIT: f64 = 500.0;
 /// So many callers beyond that rate are a rush. Their work is yet to come, so...
 const RUSH: f64 = 2_500.0;
 /// ...even this much delay then brings in the limit.
-const RUSH_DELAY: TimeDelta = TimeDelta::millis(5);
+pub(super) const RUSH_DELAY: TimeDelta = TimeDelta::millis(5);
 /// So many get in whatever the delay, or whoever could cause delay could keep everyone out.
 const LEAST_LIMIT: f64 = 100.0;
 /// The limit rises only this soon after a refusal, since otherwise nothing has tested it.

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 
-use self::capacity::Capacity;
+use self::capacity::{Capacity, RUSH_DELAY};
 use self::fair_limit::{Caller, FairLimit, Quota};
 pub(crate) use self::fetchers::AddressBits;
 use self::fetchers::Fetchers;
@@ -128,7 +128,10 @@ impl Admission {
 
     /// Some work for callers has waited this long for a thread.
     pub fn note_delay(&self, delay: TimeDelta) {
-        self.0.lock().capacity.note_delay(delay);
+        // A shorter one counts as none, so that every message need not take the lock.
+        if delay > RUSH_DELAY {
+            self.0.lock().capacity.note_delay(delay);
+        }
     }
 
     /// Follows the delays that have been noted since the last call.

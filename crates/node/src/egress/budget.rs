@@ -7,7 +7,7 @@
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
-use swarmcast_proto::{Instant, IpPrefix, Rate};
+use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
 
 use super::bucket::TokenBucket;
 
@@ -26,6 +26,10 @@ const PREFIX_WEIGHT: f64 = 1.0 / 8.0;
 const CEILING_MARGIN: f64 = 0.03;
 /// A prefix with less than this share of its class is light. One browser's page can be much of a class.
 const LIGHT_SHARE: f64 = 0.6;
+/// A prefix that has had this share of the budget is named to the threads, and for this long.
+const NAMED_SHARE: f64 = 0.05;
+const NAMED_TIME: TimeDelta = TimeDelta::secs(1);
+const MOST_NAMED: usize = 24;
 
 #[cfg(not(test))]
 pub(crate) type CounterHasher = std::hash::RandomState;
@@ -121,7 +125,7 @@ impl RateMeter {
     }
 
     pub fn add(&mut self, now: Instant, bytes: usize) {
-        *self = Self { rate: self.read(now) + bytes as f64, at: now };
+        *self = Self { rate: self.read(now) + bytes as f64, at: now.max(self.at) };
     }
 }
 
@@ -138,6 +142,8 @@ pub(super) struct Budget {
     bucket: TokenBucket,
     classes: [RateMeter; Class::COUNT],
     prefixes: Vec<RateMeter>,
+    /// The heavy prefixes, each with when it ceases to count as one.
+    heavy: Vec<(IpPrefix, Instant)>,
     /// Secret, so that nobody can aim at another's counter.
     hasher: CounterHasher,
 }
@@ -150,6 +156,7 @@ impl Budget {
             bucket: TokenBucket::empty(0.0, 0.0, now),
             classes: Default::default(),
             prefixes: vec![RateMeter::default(); METERS_PER_PREFIX * COUNTERS],
+            heavy: Vec::new(),
             hasher: CounterHasher::default(),
         };
         budget.set_rate(now, rate);
@@ -216,8 +223,18 @@ impl Budget {
     }
 
     pub fn count_against_prefix(&mut self, now: Instant, account: Account, bytes: usize) {
-        if let Some(index) = self.counter(account) {
-            self.prefixes[index].add(now, bytes);
+        let Some((index, prefix)) = self.counter(account).zip(account.prefix) else { return };
+        self.prefixes[index].add(now, bytes);
+        if self.prefixes[index].rate > self.per_sec * NAMED_SHARE {
+            self.heavy.retain(|&(other, until)| other != prefix && now < until);
+            self.heavy.truncate(MOST_NAMED - 1);
+            self.heavy.push((prefix, now + NAMED_TIME));
         }
+    }
+
+    /// The prefixes that have had much of the budget lately, unless they are too many to name.
+    pub fn heavy_prefixes(&mut self, now: Instant) -> Option<Vec<IpPrefix>> {
+        self.heavy.retain(|&(_, until)| now < until);
+        (self.heavy.len() < MOST_NAMED).then(|| self.heavy.iter().map(|it| it.0).collect())
     }
 }

@@ -112,6 +112,8 @@ pub(super) struct ReplyLimits {
     /// The silenced prefixes that are not held against everyone.
     culprits: Vec<Caller>,
     next_cleaning: Instant,
+    /// No group is silent beyond this.
+    last_silence_ends: Instant,
     /// Rises whenever there may be connections to mute.
     pub alarms: u64,
 }
@@ -122,9 +124,11 @@ impl ReplyLimits {
         if now >= self.next_cleaning {
             self.next_cleaning = now + TimeDelta::secs(1);
             self.prefixes.retain(|_, group| !group.is_forgotten(now));
+            let groups = self.prefixes.values().chain(&self.everyone);
+            self.last_silence_ends = groups.map(|it| it.silent_until).fold(now, Instant::max);
         }
         if self.prefixes.entry(caller).or_default().draw(now, bytes, &PREFIX, limits) {
-            self.alarms += 1;
+            self.sound_alarm(now);
             let is_silent = |group: &Group| now < group.silent_until;
             self.culprits
                 .retain(|it| *it != caller && self.prefixes.get(it).is_some_and(is_silent));
@@ -137,7 +141,7 @@ impl ReplyLimits {
         if !everyone.draw(now, bytes, &EVERYONE, limits) {
             return;
         }
-        self.alarms += 1;
+        self.sound_alarm(now);
         if !was_silent {
             let is_among =
                 |it: &Caller| it.has_allowance == caller.has_allowance && !it.is_essential;
@@ -146,6 +150,16 @@ impl ReplyLimits {
         } else if !caller.is_essential {
             self.prefixes.entry(caller).or_default().blame(now, limits.0);
         }
+    }
+
+    fn sound_alarm(&mut self, now: Instant) {
+        self.alarms += 1;
+        // The next cleaning finds the exact time.
+        self.last_silence_ends = now + LONGEST_SILENCE;
+    }
+
+    pub fn may_have_silenced(&self, now: Instant) -> bool {
+        now < self.last_silence_ends
     }
 
     pub fn is_silenced(&self, now: Instant, caller: Caller) -> bool {

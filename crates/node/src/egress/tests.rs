@@ -158,3 +158,54 @@ fn no_flood_from_other_prefixes_has_the_edge_or_a_returning_encoder_muted() {
         assert!(egress.is_silenced(now, essential), "its own replies still count");
     }
 }
+
+/// Eight threads' purses take turns to ask for twice a cap of 1 Gbit/s, for the prefix that `asker`
+/// gives each packet. Returns the fullest second's share of that cap, and how often a light prefix was refused.
+fn with_purses(asker: fn(u32) -> u32) -> (f64, usize) {
+    let cap = Rate::kbps(1_000_000);
+    let (egress, began) = (Egress::new(Some(cap)), clock::now());
+    let purses = [(); 8].map(|()| egress.with_purse());
+    let account = |class, prefix: u32| {
+        Account::new(class, ((64 << 24 | prefix << 8).to_be_bytes(), 1).into())
+    };
+    let (mut sent_by_ms, mut refused) = (Vec::new(), 0);
+    for ms in 0..4_000_u32 {
+        let (now, mut sent) = (began + TimeDelta::millis(ms.into()), 0);
+        assert!(ms < 30 || egress.take(now, 10_000), "the stream was refused at {ms}");
+        sent += if ms < 30 { 0 } else { 10_000 };
+        for nth in 0..250 {
+            let flood = account(CLASSES[nth as usize % 2], asker(ms * 250 + nth));
+            sent += 1_000 * u64::from(purses[nth as usize / 2 % 8].pay(now, flood, 1_000));
+            if nth == 0 && ms > 1_000 && ms % 20 == 0 {
+                let is_paid = purses[0].pay(now, account(Class::Signalling, 60_000), 1_000);
+                (sent, refused) =
+                    (sent + 1_000 * u64::from(is_paid), refused + usize::from(!is_paid));
+            }
+        }
+        sent_by_ms.push(sent);
+    }
+    purses.iter().for_each(|it| it.report(began + TimeDelta::secs(4)));
+    assert_eq!(egress.sent(), sent_by_ms.iter().sum::<u64>());
+    let fullest = sent_by_ms.windows(1_000).map(|it| it.iter().sum::<u64>()).max().unwrap();
+    (fullest as f64 / cap.as_bytes_per_sec() as f64, refused)
+}
+
+#[test]
+fn threads_with_purses_keep_the_cap_together_and_count_every_byte() {
+    let (fullest, _) = with_purses(|packet| packet % 50_000);
+    assert!((0.9..0.982).contains(&fullest), "{fullest}");
+}
+
+#[test]
+fn a_prefix_that_floods_every_thread_is_given_no_purse_and_keeps_no_light_one_out() {
+    let (fullest, refused) = with_purses(|_| 1);
+    assert!(fullest < 0.982 && refused == 0, "{fullest}, {refused}");
+
+    let egress = Egress::new(Some(Rate::kbps(1_000_000))).with_purse();
+    let [heavy, light] = [1, 2].map(|it| from(Class::Signalling, it).unwrap());
+    let now = clock::now() + TimeDelta::secs(1);
+    egress.note_received(now, heavy, 1_000_000_000);
+    let later = now + TimeDelta::millis(10);
+    assert_eq!([heavy, light].map(|it| egress.is_over_share(later, it)), [true, false]);
+    assert!(egress.purse_covering(later, light, 1_000).is_some());
+}

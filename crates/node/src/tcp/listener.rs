@@ -1,4 +1,4 @@
-//! Accepting connections, on a thread that does nothing else.
+//! Accepting connections, on a thread that does nothing else, and dealing them out to the workers.
 //!
 //! In a rush most callers are refused. That must keep up however busy the other threads are, or the
 //! kernel's queue would overflow, and drop viewers' calls along with newcomers'.
@@ -12,17 +12,19 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use rustix::event::{PollFd, PollFlags, poll};
-use tokio::runtime::{Builder, Runtime};
+use swarmcast_proto::{Instant, TimeDelta};
+use tokio::runtime::Handle;
 use tokio::time::sleep;
 
-use super::delay_probe::DelayProbe;
 use super::filter::ListenerFilter;
-use super::meter::ListenerMeter;
 use super::options::{configure, set_backlog};
 use super::os;
+use super::pace::CROWD;
+use super::port_meter::PortMeter;
 use super::shared::{Shared, thread_count};
 use super::stream::Connection;
 use super::units::{HEADER_BYTES, TICK};
+use super::worker::Worker;
 use crate::egress::{Account, Class};
 use crate::{Admission, Egress, clock};
 
@@ -30,8 +32,9 @@ use crate::{Admission, Egress, clock};
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// In a rush, callers are accepted this often, to save a wake-up for each.
 const BATCH_TIME: Duration = Duration::from_millis(2);
-/// Fewer connections cannot overload the port, and probing its delay on every tick takes 2% of a core.
+/// Fewer connections cannot overload the port, so their threads' delay is seldom looked at.
 const FEWEST_TO_PROBE: usize = 16;
+const PROBE_INTERVAL: TimeDelta = TimeDelta::millis(10);
 /// With hardly any connections, nothing needs measuring.
 const IDLE_WAIT: Duration = Duration::from_secs(1);
 
@@ -58,18 +61,32 @@ pub fn serve_callers<F: Future + Send + 'static>(
 ) -> io::Result<Admission> {
     let backlog = set_backlog(&(&socket).into(), &egress)?;
     configure((&socket).into())?;
-    let runtime = (Builder::new_multi_thread().worker_threads(thread_count(&egress)))
-        .thread_name(name)
-        .enable_all()
-        .build()?;
-    let (shared, mut meter) = (Arc::new(Shared::new(egress, max_connections)), None);
-    if let Some(cap) = shared.egress.cap() {
-        let filter = ListenerFilter::new((&socket).into(), backlog, &shared.egress)?;
-        let meter = meter.insert(Arc::new(ListenerMeter::new(shared.clone())));
-        runtime.spawn(meter.clone().keep_to_cap(cap, filter));
+    let (shared, count) =
+        (Arc::new(Shared::new(egress.clone(), max_connections)), thread_count(&egress));
+    let start = |_| {
+        let worker = Worker::new(
+            shared.clone(),
+            if count > 1 { egress.with_purse() } else { egress.clone() },
+        );
+        worker.start_thread(name).map(|runtime| (worker, runtime))
+    };
+    let (workers, runtimes): (Vec<_>, Vec<_>) = (0..count).map(start).collect::<io::Result<_>>()?;
+    let mut port_meter = match egress.cap() {
+        Some(cap) => {
+            let filter = ListenerFilter::new((&socket).into(), backlog, &egress)?;
+            Some(PortMeter::new(cap, filter, workers.clone()))
+        }
+        None => None,
+    };
+    let is_capped = port_meter.is_some();
+    for (worker, runtime) in workers.iter().zip(&runtimes) {
+        match port_meter.take() {
+            Some(port_meter) => runtime.spawn(port_meter.keep_ticking()),
+            None => runtime.spawn(worker.clone().keep_ticking()),
+        };
     }
     let admission = shared.admission.clone();
-    let listener = Listener { socket, runtime, shared, meter };
+    let listener = Listener { socket, shared, workers, runtimes, is_capped };
     thread::Builder::new()
         .name(name.into())
         .spawn(move || listener.run(caller_of, handle))
@@ -78,10 +95,11 @@ pub fn serve_callers<F: Future + Send + 'static>(
 
 struct Listener {
     socket: TcpListener,
-    runtime: Runtime,
     shared: Arc<Shared>,
-    /// If there is a cap.
-    meter: Option<Arc<ListenerMeter>>,
+    workers: Vec<Arc<Worker>>,
+    /// Each worker's.
+    runtimes: Vec<Handle>,
+    is_capped: bool,
 }
 
 impl Listener {
@@ -90,33 +108,42 @@ impl Listener {
         caller_of: impl Fn(IpAddr) -> IpAddr,
         handle: impl Fn(Arc<Connection>) -> F,
     ) {
-        let (_context, mut probe) = (self.runtime.enter(), DelayProbe::start());
+        let (mut probed, mut turn, mut batch) = (Instant::LONG_AGO, 0, 0);
         loop {
-            self.runtime.block_on(self.shared.wait_for_room());
-            if let Some(delay) = probe.poll() {
-                self.shared.admission.note_delay(delay);
-                self.shared.admission.tick(clock::now());
+            self.runtimes[0].block_on(self.shared.wait_for_room());
+            let now = clock::now();
+            if now >= probed + PROBE_INTERVAL {
+                probed = now;
+                let longest = self.workers.iter().map(|it| it.pace.delay(now)).max();
+                self.shared.admission.note_delay(longest.unwrap_or_default());
+                self.shared.admission.tick(now);
             }
             match self.socket.accept() {
                 Ok((stream, peer)) => {
+                    batch += 1;
                     let caller = caller_of(peer.ip());
                     // Otherwise dropping it resets it, before a byte has been read.
                     if self.judge(&stream, peer, caller) {
-                        let _ = self.start(stream, peer, caller, &handle);
+                        turn = (turn + 1) % self.workers.len();
+                        let _ = self.start(turn, (stream, peer), caller, &handle);
                     }
                 }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.wait(),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.wait(std::mem::take(&mut batch));
+                }
                 // Out of descriptors, most likely; that passes.
                 Err(_) => thread::sleep(TICK),
             }
         }
     }
 
-    fn wait(&self) {
-        if self.shared.admission.is_shedding(clock::now()) {
+    /// After a `batch` of so many callers.
+    fn wait(&self, batch: usize) {
+        let open = self.shared.open_connections();
+        if batch > 0 && (open >= CROWD || self.shared.admission.is_shedding(clock::now())) {
             return thread::sleep(BATCH_TIME);
         }
-        let is_idle = self.shared.open_connections() < FEWEST_TO_PROBE;
+        let is_idle = open < FEWEST_TO_PROBE;
         let timeout = if is_idle { IDLE_WAIT } else { TICK };
         let mut watched = [PollFd::new(&self.socket, PollFlags::IN)];
         let _ = poll(&mut watched, timeout.try_into().ok().as_ref());
@@ -125,49 +152,49 @@ impl Listener {
     /// Pays for a new connection's handshake, and for its reset unless it is to be served.
     fn judge(&self, stream: &TcpStream, peer: SocketAddr, caller: IpAddr) -> bool {
         let (now, account) = (clock::now(), Account::new(Class::Signalling, (caller, 0).into()));
-        let is_offender = self.meter.is_some() && self.shared.is_over_share(now, account.prefix);
+        let is_offender = self.is_capped && self.shared.is_over_share(now, account.prefix);
         let is_admitted = self.shared.admits(now, caller);
         let refusal = match is_admitted {
             true => 0,
             false => HEADER_BYTES + os::tcp_info(stream.into()).map_or(0, |it| it.ip_bytes_sent()),
         };
         self.shared.egress.charge(now, account, HEADER_BYTES + refusal);
+        let meter = &self.workers[0].meter;
+        meter.explain(1 + refusal / HEADER_BYTES, meter.sweeps());
         let mut held = self.shared.held.lock();
         held.accepted += 1;
         held.resets += usize::from(!is_admitted);
-        held.refusal_segments += refusal / HEADER_BYTES + usize::from(!is_admitted);
         held.offenders.extend(is_offender.then_some(peer.ip()));
         is_admitted
     }
 
     fn start<F: Future + Send + 'static>(
         &self,
-        stream: TcpStream,
-        peer: SocketAddr,
+        worker: usize,
+        (stream, peer): (TcpStream, SocketAddr),
         caller: IpAddr,
         handle: impl Fn(Arc<Connection>) -> F,
     ) -> io::Result<()> {
-        let permit = self.runtime.block_on(self.shared.permit());
+        let (worker, runtime) = (&self.workers[worker], &self.runtimes[worker]);
+        let permit = runtime.block_on(self.shared.permit());
         os::clear_filter((&stream).into());
         stream.set_nonblocking(true)?;
-        let connection = Arc::new(Connection::new(stream.try_into()?, peer, self.shared.clone()));
+        let _context = runtime.enter();
+        let connection = Connection::new(stream.try_into()?, peer, worker.clone());
+        worker.wake();
         connection.set_caller(caller);
-        let (weak, work) = (Arc::downgrade(&connection), Box::pin(handle(connection.clone())));
-        let displaced = connection.enter_table();
+        let (closer, work) = (connection.closer.clone(), Box::pin(handle(connection.clone())));
+        connection.enter_table();
         connection.heed_silence(clock::now());
-        let task = tokio::spawn(async move {
-            let live = async {
-                // What goes wrong with one stranger's connection concerns nobody else.
-                let is_done =
-                    matches!(select(work, pin!(connection.expired())).await, Either::Left(_));
-                if is_done {
-                    select(pin!(connection.close()), pin!(sleep(CLOSE_TIMEOUT))).await;
-                }
-            };
-            select(pin!(live), pin!(displaced.notified())).await;
+        let task = runtime.spawn(async move {
+            // What goes wrong with one stranger's connection concerns nobody else.
+            let is_done = matches!(select(work, pin!(connection.expired())).await, Either::Left(_));
+            if is_done {
+                select(pin!(connection.close()), pin!(sleep(CLOSE_TIMEOUT))).await;
+            }
             drop((connection, permit));
         });
-        self.meter.iter().for_each(|meter| meter.add(weak.clone(), task.abort_handle()));
+        closer.set_task(task.abort_handle());
         Ok(())
     }
 }

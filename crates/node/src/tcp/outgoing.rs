@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::shared::Shared;
 use super::stream::{Connection, MeteredStream};
 use super::units::{HEADER_BYTES, LOOKUP_BYTES, TICK};
+use super::worker::Worker;
 use crate::egress::{Account, Class};
 use crate::{Egress, clock};
 
@@ -41,7 +42,8 @@ fn meter(stream: TcpStream, peer: SocketAddr, egress: Egress) -> io::Result<Mete
     // Dropping it then resets it, so that the kernel sends nothing that we could not count.
     SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
     let shared = Arc::new(Shared::new(egress, 1));
-    let connection = Arc::new(Connection::new(stream, peer, shared.clone()));
+    let connection =
+        Connection::new(stream, peer, Worker::new(shared.clone(), shared.egress.clone()));
     shared.egress.charge(clock::now(), Account::new(Class::Signalling, peer), HEADER_BYTES);
     let metered = connection.stream();
     let connection = Arc::downgrade(&connection);
@@ -49,7 +51,7 @@ fn meter(stream: TcpStream, peer: SocketAddr, egress: Egress) -> io::Result<Mete
     tokio::spawn(async move {
         let mut reserved = 0;
         while connection.upgrade().map(|open| open.settle(clock::now())).is_some() {
-            let peak = shared.held.lock().unacked.total().max(reserved);
+            let peak = shared.unacked.total().max(reserved);
             shared.egress.reserve(clock::now(), std::mem::replace(&mut reserved, peak), peak);
             sleep(TICK).await;
         }

@@ -1,12 +1,13 @@
 //! The connections and the unacknowledged bytes that a listener shares out among its callers.
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use parking_lot::Mutex;
 use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::AbortHandle;
 
 use super::connection_table::ConnectionTable;
 use super::window::Window;
@@ -18,15 +19,20 @@ pub(super) const WINDOW: TimeDelta = TimeDelta::millis(250);
 /// One in this many connections is kept for addresses that have been served before.
 const KEPT_FOR_KNOWN: usize = 32;
 /// One thread can do the TLS handshakes that this much pays for.
-const CAP_PER_THREAD: Rate = Rate::kbps(150_000);
+const CAP_PER_THREAD: Rate = Rate::kbps(120_000);
 
-/// How many threads serve the connections.
-pub(super) fn thread_count(egress: &Egress) -> usize {
-    match egress.cap().map_or(1.0, |cap| cap.ratio(CAP_PER_THREAD)) as usize {
+/// How many threads serve a port's callers: one for each core, as far as the cap could keep them busy.
+pub(crate) fn thread_count(egress: &Egress) -> usize {
+    let wanted = egress.cap().map_or(1.0, |cap| cap.ratio(CAP_PER_THREAD)) as usize;
+    match wanted {
         ..2 => 1,
-        wanted => (thread::available_parallelism().map_or(1, |cores| cores.get() * 3 / 4))
-            .clamp(1, wanted),
+        _ => thread::available_parallelism().map_or(1, |cores| cores.get().min(wanted)),
     }
+}
+
+/// How many bytes strangers may leave unacknowledged, if there is a cap.
+pub(super) fn window(egress: &Egress) -> Option<usize> {
+    egress.stranger_budget().map(|rate| rate.bytes_in(WINDOW) as usize)
 }
 
 /// What a listener and its connections have in common.
@@ -37,36 +43,44 @@ pub(super) struct Shared {
     /// One for each connection that may yet be opened.
     permits: Arc<Semaphore>,
     pub held: Mutex<Held>,
+    pub unacked: Window,
+}
+
+/// Ends the task that serves a connection, and so resets that. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct Closer(Arc<OnceLock<AbortHandle>>);
+
+impl Closer {
+    pub fn set_task(&self, task: AbortHandle) {
+        let _ = self.0.set(task);
+    }
+
+    pub fn reset(&self) {
+        self.0.get().inspect(|task| task.abort());
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Held {
-    pub connections: ConnectionTable<Arc<Notify>>,
-    pub unacked: Window,
+    pub connections: ConnectionTable<Closer>,
     /// The IP bytes of one bare segment on each connection.
     pub one_reply_each: usize,
     /// Since the last tick: who connected while over their share, and how many we accepted and reset.
     pub offenders: Vec<IpAddr>,
     pub accepted: usize,
     pub resets: usize,
-    /// The segments that went to callers who were refused, all of them paid for.
-    pub refusal_segments: usize,
 }
 
 impl Shared {
     pub fn new(egress: Egress, max_connections: usize) -> Self {
         let permits = Semaphore::new(max_connections).into();
         let admission = Admission::new(thread_count(&egress));
-        Self { egress, admission, max_connections, permits, held: Mutex::default() }
+        let (held, unacked) = Default::default();
+        Self { egress, admission, max_connections, permits, held, unacked }
     }
 
     pub fn open_connections(&self) -> usize {
         self.max_connections - self.permits.available_permits()
-    }
-
-    /// How many bytes strangers may leave unacknowledged, if there is a cap.
-    pub fn window(&self) -> Option<usize> {
-        self.egress.stranger_budget().map(|rate| rate.bytes_in(WINDOW) as usize)
     }
 
     pub fn has_room_in(
@@ -77,10 +91,9 @@ impl Shared {
         payee: Option<Payee>,
     ) -> bool {
         // However much strangers leave unacknowledged, there is room for an allowance.
-        let own = payee.map(|it| (it, self.egress.allowance(it).bytes_in(WINDOW) as usize));
-        let unacked = &self.held.lock().unacked;
-        unacked.has_room(now, prefix, window)
-            || own.is_some_and(|(payee, own)| unacked.sent_to(payee) < own)
+        let own = |payee| self.egress.allowance(payee).bytes_in(WINDOW) as usize;
+        self.unacked.has_room(now, prefix, window)
+            || payee.is_some_and(|it| self.unacked.sent_to(it) < own(it))
     }
 
     pub fn is_over_share(&self, now: Instant, prefix: Option<IpPrefix>) -> bool {
@@ -111,7 +124,7 @@ impl Shared {
             !table.is_at_bound(prefix) && (!is_full || table.displaced_for(prefix).is_some());
         let is_admitted = has_room && self.admission.admits_connection(now, caller);
         if is_admitted && is_full {
-            table.displace_for(prefix).inspect(|displaced| displaced.notify_one());
+            table.displace_for(prefix).inspect(|displaced| displaced.reset());
         }
         is_admitted
     }

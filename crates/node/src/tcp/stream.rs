@@ -1,26 +1,26 @@
 //! A TCP connection that pays for each segment before writing it, and afterwards for whatever
 //! else the kernel has sent: acknowledgements, retransmissions and window probes.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, Shutdown, SocketAddr};
-use std::pin::Pin;
-use std::sync::Arc;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
 use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
 use tokio::time::{Sleep, sleep};
 
 use super::mute::Mute;
 use super::os;
-use super::shared::Shared;
+use super::shared::{Closer, Shared, window};
 use super::units::HEADER_BYTES;
+use super::worker::Worker;
 use crate::egress::{Account, Class, Payee};
 use crate::{Admission, clock};
 
@@ -54,11 +54,13 @@ pub struct Connection {
     /// Who connected.
     pub peer: SocketAddr,
     serial: u64,
-    /// Tells its task that a lighter prefix needs its place.
-    displaced: Arc<Notify>,
-    shared: Arc<Shared>,
+    this: Weak<Self>,
+    pub(super) closer: Closer,
+    /// The thread that serves it.
+    worker: Arc<Worker>,
     counts: Mutex<Counts>,
     is_long_lived: AtomicBool,
+    is_reset: AtomicBool,
 }
 
 /// In IP bytes, but for `written`.
@@ -77,7 +79,13 @@ struct Counts {
     unasked: usize,
     /// What the kernel holds, and may send or resend at any moment.
     unacked: usize,
+    /// How many segments all that has been paid for.
+    segments: usize,
     mute: Mute,
+    /// It waits in its thread's meter to be measured.
+    is_queued: bool,
+    /// When it was last measured, and how many sweeps had begun by then.
+    measured: (Instant, u64),
 }
 
 impl Counts {
@@ -91,7 +99,7 @@ impl Counts {
 }
 
 impl Connection {
-    pub(super) fn new(stream: TcpStream, peer: SocketAddr, shared: Arc<Shared>) -> Self {
+    pub(super) fn new(stream: TcpStream, peer: SocketAddr, worker: Arc<Worker>) -> Arc<Self> {
         let mss = os::tcp_info((&stream).into()).map_or(SEGMENT_BYTES, |it| it.mss);
         let counts = Mutex::new(Counts {
             class: Class::Signalling,
@@ -104,21 +112,47 @@ impl Connection {
             prepaid: 0,
             unasked: 0,
             unacked: 0,
+            segments: 0,
             mute: Mute::default(),
+            is_queued: false,
+            measured: (Instant::LONG_AGO, worker.meter.sweeps()),
         });
         let serial = NEXT_SERIAL.fetch_add(1, Ordering::Relaxed);
-        let (displaced, is_long_lived) = Default::default();
-        Self { stream, peer, serial, displaced, shared, counts, is_long_lived }
+        let (closer, is_long_lived, is_reset) = Default::default();
+        Arc::new_cyclic(|this| {
+            worker.meter.add(serial, this.clone());
+            Self {
+                stream,
+                peer,
+                serial,
+                this: this.clone(),
+                closer,
+                worker,
+                counts,
+                is_long_lived,
+                is_reset,
+            }
+        })
     }
 
-    /// Counts it among its prefix's connections. What is returned tells when it has been displaced.
-    pub(super) fn enter_table(&self) -> Arc<Notify> {
+    fn shared(&self) -> &Shared {
+        &self.worker.shared
+    }
+
+    /// Counts it among its prefix's connections.
+    pub(super) fn enter_table(&self) {
         let mut counts = self.counts.lock();
         counts.is_in_table = true;
-        let mut held = self.shared.held.lock();
-        held.connections.insert(counts.prefix, self.serial, self.displaced.clone());
+        let mut held = self.shared().held.lock();
+        held.connections.insert(counts.prefix, self.serial, self.closer.clone());
         held.one_reply_each += self.bare_segment_bytes();
-        self.displaced.clone()
+    }
+
+    /// Has it measured soon, since the kernel may have sent something for it, or be about to.
+    fn queue(&self, now: Instant, counts: &mut Counts) {
+        if counts.is_in_table && !std::mem::replace(&mut counts.is_queued, true) {
+            self.worker.meter.queue(now, self.this.clone());
+        }
     }
 
     fn bare_segment_bytes(&self) -> usize {
@@ -140,15 +174,15 @@ impl Connection {
             os::take_backlog((&self.stream).into(), takes_backlog);
         }
         if let (Class::Leased, Some(prefix)) = (class, counts.prefix)
-            && self.shared.egress.allowance(Payee::Holders(Some(prefix))) > Rate::ZERO
+            && self.worker.egress.allowance(Payee::Holders(Some(prefix))) > Rate::ZERO
         {
-            self.shared.held.lock().connections.protect(prefix, self.serial);
+            self.shared().held.lock().connections.protect(prefix, self.serial);
         }
     }
 
     /// Its listener's.
     pub fn admission(&self) -> &Admission {
-        &self.shared.admission
+        &self.shared().admission
     }
 
     /// Says whose share it counts against from now on, in place of the peer's.
@@ -159,9 +193,9 @@ impl Connection {
 
     fn reassign(&self, counts: &mut Counts, class: Class, prefix: Option<IpPrefix>) {
         if counts.is_in_table && prefix != counts.prefix {
-            let table = &mut self.shared.held.lock().connections;
+            let table = &mut self.shared().held.lock().connections;
             table.remove(counts.prefix, self.serial);
-            table.insert(prefix, self.serial, self.displaced.clone());
+            table.insert(prefix, self.serial, self.closer.clone());
         }
         let unacked = counts.unacked;
         self.set_unacked(counts, 0);
@@ -179,8 +213,11 @@ impl Connection {
     }
 
     fn mute_if_silenced(&self, now: Instant, counts: &mut Counts) {
-        let payer = (&self.shared.egress, counts.account());
+        let payer = (&self.worker.egress, counts.account());
         counts.mute.heed_silence(now, (&self.stream).into(), payer);
+        if counts.mute.is_muted() {
+            self.queue(now, counts);
+        }
     }
 
     /// Lifts the limit on its age, for a handler that has timeouts of its own.
@@ -190,10 +227,22 @@ impl Connection {
 
     /// Completes when it has been open for too long.
     pub(super) async fn expired(&self) {
-        sleep(MAX_CONNECTION_TIME).await;
-        if self.is_long_lived.load(Ordering::Relaxed) {
-            std::future::pending().await
-        }
+        let mut timer = pin!(sleep(MAX_CONNECTION_TIME));
+        std::future::poll_fn(|context| match self.is_long_lived.load(Ordering::Relaxed) {
+            true => Poll::Pending,
+            false => timer.as_mut().poll(context),
+        })
+        .await
+    }
+
+    /// From 0 to 1, how much its thread needs small writes to be gathered into fewer.
+    pub fn need_for_batching(&self) -> f64 {
+        self.worker.pace.need_for_batching()
+    }
+
+    /// Whether a read may give anything. Asking this is far cheaper than reading by way of TLS.
+    pub fn poll_readable(&self, context: &mut Context<'_>) -> Poll<()> {
+        self.stream.poll_read_ready(context).map(drop)
     }
 
     /// The least round trip so far, where the kernel tells it.
@@ -213,13 +262,6 @@ impl Connection {
         MeteredStream { connection: self.clone(), retry: Default::default() }
     }
 
-    /// Whether the kernel has nothing of ours to send or resend, and we have no filter to lift.
-    /// All that can then leave is a bare header, in answer to the peer.
-    pub(super) fn is_idle(&self) -> bool {
-        let counts = self.counts.lock();
-        counts.unacked == 0 && !counts.mute.is_muted()
-    }
-
     #[cfg(all(test, target_os = "linux"))]
     pub(super) fn never_time_out(&self) {
         SockRef::from(&self.stream).set_tcp_user_timeout(None).unwrap();
@@ -231,50 +273,85 @@ impl Connection {
         if counts.last_write < time { counts.unacked } else { 0 }
     }
 
-    /// Pays for what the kernel has sent unasked. Returns whether the connection may stay open.
-    pub(super) fn settle(&self, now: Instant) -> bool {
-        let (info, mut counts) = (os::tcp_info((&self.stream).into()), self.counts.lock());
-        let mut unacked = 0;
-        if let Some(info) = info {
-            let sent = info.ip_bytes_sent();
-            let (egress, account) = (&self.shared.egress, counts.account());
-            let owed = sent.saturating_sub(counts.prepaid + counts.unasked);
-            if owed > 0 {
-                egress.charge(now, account, owed);
-                counts.unasked += owed;
-            }
-            let socket = (&self.stream).into();
-            counts.mute.update(now, socket, (egress, account), owed > 0, info.bare_segments);
-            if !info.is_closed {
-                unacked = counts.ip_bytes(counts.written.saturating_sub(info.bytes_acked));
-            }
+    /// Pays for what the kernel has sent unasked, and resets a connection that may not stay open.
+    pub(super) fn settle(&self, now: Instant) {
+        let counts = &mut *self.counts.lock();
+        if counts.measured.0 == now {
+            return;
         }
-        self.set_unacked(&mut counts, unacked);
-        let is_due =
-            |window| self.shared.held.lock().unacked.is_loan_due(now, counts.prefix, window);
-        let is_stalled = unacked > 0 && now - counts.last_write > LOAN_TIME;
-        counts.unasked <= counts.prepaid + UNASKED_ALLOWANCE_BYTES
-            && !(is_stalled && self.shared.window().is_some_and(is_due))
+        self.measure(now, counts);
+        let is_due = |window| self.shared().unacked.is_loan_due(now, counts.prefix, window);
+        let is_stalled = counts.unacked > 0 && now - counts.last_write > LOAN_TIME;
+        if counts.unasked > counts.prepaid + UNASKED_ALLOWANCE_BYTES
+            || (is_stalled && window(&self.worker.egress).is_some_and(is_due))
+        {
+            self.closer.reset();
+        }
+    }
+
+    /// The same, when its turn has come. It waits for another while the kernel has bytes of ours to
+    /// send or resend, or we have a filter to lift.
+    pub(super) fn settle_in_turn(&self, now: Instant) {
+        self.settle(now);
+        let counts = &mut *self.counts.lock();
+        counts.is_queued = false;
+        if counts.unacked > 0 || counts.mute.is_muted() {
+            self.queue(now, counts);
+        }
+    }
+
+    /// Returns whether the kernel is known to have closed it.
+    fn measure(&self, now: Instant, counts: &mut Counts) -> bool {
+        let Worker { egress, meter, .. } = &*self.worker;
+        let (_, sweeps) = std::mem::replace(&mut counts.measured, (now, meter.sweeps()));
+        let Some(info) = os::tcp_info((&self.stream).into()) else {
+            self.set_unacked(counts, 0);
+            return false;
+        };
+        let account = counts.account();
+        let owed = info.ip_bytes_sent().saturating_sub(counts.prepaid + counts.unasked);
+        if owed > 0 {
+            egress.charge(now, account, owed);
+            counts.unasked += owed;
+        }
+        meter.explain(info.segments_sent.saturating_sub(counts.segments), sweeps);
+        counts.segments = counts.segments.max(info.segments_sent);
+        let socket = (&self.stream).into();
+        counts.mute.update(now, socket, (egress, account), owed > 0, info.bare_segments);
+        if counts.mute.is_muted() {
+            self.queue(now, counts);
+        }
+        let unacked = counts.ip_bytes(counts.written.saturating_sub(info.bytes_acked));
+        self.set_unacked(counts, if info.is_closed { 0 } else { unacked });
+        info.is_closed
     }
 
     fn set_unacked(&self, counts: &mut Counts, unacked: usize) {
         if unacked != counts.unacked {
             let payee = Payee::of(counts.account());
-            self.shared.held.lock().unacked.update(counts.prefix, payee, counts.unacked, unacked);
+            self.shared().unacked.update(counts.prefix, payee, counts.unacked, unacked);
             counts.unacked = unacked;
         }
     }
 
+    /// Ends it with a reset as soon as its handler returns. That is for a peer that has
+    /// said that it will read no more, and takes a tenth of the work of closing with care.
+    pub fn reset(&self) {
+        self.is_reset.store(true, Ordering::Relaxed);
+    }
+
     /// Keeps the socket until the peer has everything. Once we let go, we could not count resends.
     pub(super) async fn close(&self) {
+        if self.is_reset.load(Ordering::Relaxed) {
+            return;
+        }
         self.counts.lock().mute.ignore_fin((&self.stream).into());
         let _ = SockRef::from(&self.stream).shutdown(Shutdown::Write);
         loop {
-            self.settle(clock::now());
-            let is_acknowledged = self.counts.lock().unacked == 0;
-            if os::tcp_info((&self.stream).into()).is_some_and(|it| it.is_closed) {
+            if self.measure(clock::now(), &mut self.counts.lock()) {
                 return;
             }
+            let is_acknowledged = self.counts.lock().unacked == 0;
             sleep(LINGER).await;
             if is_acknowledged {
                 return;
@@ -282,20 +359,35 @@ impl Connection {
         }
     }
 
+    /// A short read has emptied the socket. Tokio would learn that only from another that fails.
+    fn try_read(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        if !cfg!(target_os = "linux") {
+            return self.stream.try_read(buffer);
+        }
+        let mut short = None;
+        let read = self.stream.try_io(Interest::READABLE, || {
+            let len = (&*SockRef::from(&self.stream)).read(buffer)?;
+            short = (1..buffer.len()).contains(&len).then_some(len);
+            short.map_or(Ok(len), |_| Err(ErrorKind::WouldBlock.into()))
+        });
+        short.map_or(read, Ok)
+    }
+
     /// Writes a few segments if the budget and the kernel both allow. `None` means that the budget did not.
     fn try_write(&self, bytes: &[u8]) -> Option<io::Result<usize>> {
-        let (now, Shared { egress, .. }) = (clock::now(), &*self.shared);
+        let (now, egress) = (clock::now(), &self.worker.egress);
         let Counts { class, prefix, unacked, .. } = *self.counts.lock();
         let account = Account::of_prefix(class, prefix);
-        let window = self.shared.window();
-        let has_window =
-            || window.is_none_or(|it| self.shared.has_room_in(it, now, prefix, Payee::of(account)));
+        let window = window(egress);
+        let has_window = || {
+            window.is_none_or(|it| self.shared().has_room_in(it, now, prefix, Payee::of(account)))
+        };
         // Room that the peer has just made by acknowledging need not wait for the next tick.
         if unacked > 0 && !has_window() {
             self.settle(now);
         }
         if !has_window() {
-            self.shared.held.lock().unacked.note_refusal(now, prefix);
+            self.shared().unacked.note_refusal(now, prefix);
             return None;
         }
         let mut counts = self.counts.lock();
@@ -303,13 +395,16 @@ impl Connection {
             SEGMENT_BYTES * (window.unwrap_or(0) / WINDOW_PER_SEGMENT).clamp(1, MOST_SEGMENTS);
         let segments = &bytes[..bytes.len().min(most / counts.mss * counts.mss)];
         let cost = counts.ip_bytes(segments.len());
-        if !(egress.admit(now, account, cost) && egress.take(now, cost)) {
+        if !egress.pay(now, account, cost) {
             return None;
         }
         (counts.prepaid, counts.last_write) = (counts.prepaid + cost, now);
         let written = self.stream.try_write(segments);
         if let Ok(len) = written {
-            counts.written += len;
+            let count = len.div_ceil(counts.mss);
+            (counts.written, counts.segments) = (counts.written + len, counts.segments + count);
+            self.worker.meter.explain(count, self.worker.meter.sweeps());
+            self.queue(now, &mut counts);
             let unacked = counts.unacked + counts.ip_bytes(len);
             self.set_unacked(&mut counts, unacked);
         }
@@ -323,7 +418,7 @@ impl Connection {
         if self.counts.lock().unacked == 0 && cfg!(target_os = "linux") {
             return Ok(());
         }
-        self.stream.try_io(tokio::io::Interest::WRITABLE, || {
+        self.stream.try_io(Interest::WRITABLE, || {
             let mut watched = [PollFd::new(&self.stream, PollFlags::OUT)];
             match poll(&mut watched, Some(&Timespec::default()))? {
                 0 => Err(ErrorKind::WouldBlock.into()),
@@ -336,15 +431,17 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         let now = clock::now();
-        self.settle(now);
-        self.set_unacked(&mut self.counts.lock(), 0);
-        let will_reset = os::tcp_info((&self.stream).into()).is_none_or(|it| !it.is_closed);
-        let Counts { prefix, is_in_table, .. } = *self.counts.lock();
+        let counts = &mut *self.counts.lock();
+        let will_reset = !self.measure(now, counts);
+        self.set_unacked(counts, 0);
+        let (prefix, is_in_table, meter) = (counts.prefix, counts.is_in_table, &self.worker.meter);
+        meter.remove(self.serial);
+        meter.explain(will_reset.into(), meter.sweeps());
         if will_reset {
             let account = Account { class: Class::Signalling, prefix };
-            self.shared.egress.charge(now, account, HEADER_BYTES);
+            self.worker.egress.charge(now, account, HEADER_BYTES);
         }
-        let mut held = self.shared.held.lock();
+        let mut held = self.shared().held.lock();
         held.connections.remove(prefix, self.serial);
         held.one_reply_each -= if is_in_table { self.bare_segment_bytes() } else { 0 };
         held.resets += usize::from(will_reset);
@@ -390,17 +487,18 @@ impl AsyncRead for MeteredStream {
         loop {
             ready!(retry.poll(context));
             ready!(connection.stream.poll_read_ready(context))?;
-            let (now, egress) = (clock::now(), &connection.shared.egress);
+            let (now, egress) = (clock::now(), &connection.worker.egress);
             if egress.is_over_share(now, account) {
-                retry.start(&connection.shared);
+                retry.start(connection.shared());
                 continue;
             }
-            match connection.stream.try_read(buffer.initialize_unfilled()) {
+            match connection.try_read(buffer.initialize_unfilled()) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 read => {
                     let len = read?;
                     buffer.advance(len);
                     egress.note_received(now, account, len);
+                    connection.queue(now, &mut connection.counts.lock());
                     *retry = Backoff::default();
                     return Poll::Ready(Ok(()));
                 }
@@ -423,7 +521,7 @@ impl AsyncWrite for MeteredStream {
                 continue;
             }
             match connection.try_write(bytes) {
-                None => retry.start(&connection.shared),
+                None => retry.start(connection.shared()),
                 Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => {}
                 Some(written) => {
                     *retry = Backoff::default();
@@ -439,6 +537,9 @@ impl AsyncWrite for MeteredStream {
         context: &mut Context<'_>,
         parts: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if let [only] = parts {
+            return self.poll_write(context, only);
+        }
         let (mut segment, mut len) = ([0; MOST_SEGMENTS * SEGMENT_BYTES], 0);
         for part in parts {
             let taken = part.len().min(segment.len() - len);

@@ -247,19 +247,19 @@ fn what_an_idle_connection_acknowledges_is_paid_for_once_the_host_has_sent_enoug
     use std::io::Write;
 
     const UNMEASURED: usize = 20;
+    const CAP: Rate = Rate::kbps(12_000);
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let socket = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let mut client = connect(socket.local_addr().unwrap(), |_| Ok(()));
     let (stream, peer) = runtime.block_on(socket.accept()).unwrap();
-    let egress = Egress::new(Some(Rate::kbps(20_000)));
-    let shared = Arc::new(Shared::new(egress.clone(), 1));
-    let connection = Arc::new(Connection::new(stream, peer, shared.clone()));
-    let task = runtime.spawn(async {}).abort_handle();
-    let listener = meter::ListenerMeter::new(shared);
-    listener.add(Arc::downgrade(&connection), task);
-    let pays = |host_segments| {
+    let egress = Egress::new(Some(CAP));
+    let worker = worker::Worker::new(Arc::new(Shared::new(egress.clone(), 1)), egress.clone());
+    let _connection = Connection::new(stream, peer, worker.clone());
+    let mut unexplained = unexplained::Unexplained::default();
+    let mut pays = |host_segments| {
         let before = egress.sent();
-        listener.settle_connections(clock::now(), 1, host_segments, UNMEASURED);
+        unexplained.steer(host_segments, CAP, 0.0, [&worker.meter].into_iter());
+        worker.meter.tick(clock::now(), &egress);
         egress.sent() > before
     };
     let mut provoke = || {

@@ -6,23 +6,40 @@
 //! the first three quarters.
 
 use std::collections::HashMap;
-use std::hash::Hash;
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
 use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 
-use crate::egress::Payee;
+use crate::egress::{CounterHasher, Payee};
 
 /// Nothing is lent to a prefix for this long after another has been refused.
 const CONTENTION_TIME: TimeDelta = TimeDelta::secs(1);
+/// Prefixes are hashed into this many counters, so that no thread waits for another to write.
+const COUNTERS: usize = 1 << 15;
 
-#[derive(Default)]
+/// A prefix that was refused, and when.
+type Refusal = (Option<IpPrefix>, Instant);
+
 pub(super) struct Window {
-    total: usize,
-    by_prefix: HashMap<IpPrefix, usize>,
+    total: AtomicUsize,
+    by_prefix: Box<[AtomicUsize]>,
+    /// Secret, so that nobody can aim at another's counter.
+    hasher: CounterHasher,
     /// The part of the total that was sent to those who may have an allowance.
-    by_payee: HashMap<Payee, usize>,
-    /// The last two prefixes that were refused, and when. The latest comes first.
-    refused: [Option<(Option<IpPrefix>, Instant)>; 2],
+    by_payee: Mutex<HashMap<Payee, usize>>,
+    /// Those of the last two prefixes. The latest comes first.
+    refused: Mutex<[Option<Refusal>; 2]>,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        let (total, hasher, by_payee, refused) = Default::default();
+        let by_prefix = (0..COUNTERS).map(|_| AtomicUsize::new(0)).collect();
+        Self { total, by_prefix, hasher, by_payee, refused }
+    }
 }
 
 /// The part of a `limit` that is open to those who hold something already.
@@ -30,46 +47,44 @@ fn shared_part(limit: usize) -> usize {
     limit - limit / 4
 }
 
-fn update<K: Hash + Eq>(counts: &mut HashMap<K, usize>, key: Option<K>, from: usize, to: usize) {
-    let Some(key) = key else { return };
-    match counts.remove(&key).unwrap_or(0) + to - from {
-        0 => {}
-        held => _ = counts.insert(key, held),
-    }
-}
-
 impl Window {
     pub fn total(&self) -> usize {
-        self.total
+        self.total.load(Relaxed)
     }
 
     pub fn sent_to(&self, payee: Payee) -> usize {
-        self.by_payee.get(&payee).copied().unwrap_or(0)
+        self.by_payee.lock().get(&payee).copied().unwrap_or(0)
+    }
+
+    fn counter(&self, prefix: Option<IpPrefix>) -> Option<&AtomicUsize> {
+        Some(&self.by_prefix[self.hasher.hash_one(prefix?) as usize % COUNTERS])
     }
 
     fn held_by(&self, prefix: Option<IpPrefix>) -> usize {
-        prefix.and_then(|it| self.by_prefix.get(&it).copied()).unwrap_or(0)
+        self.counter(prefix).map_or(0, |it| it.load(Relaxed))
     }
 
     fn is_wanted_by_others(&self, now: Instant, prefix: Option<IpPrefix>) -> bool {
-        let mut refused = self.refused.iter().flatten();
-        refused.any(|&(who, when)| who != prefix && now - when < CONTENTION_TIME)
+        let mut refused = self.refused.lock().into_iter().flatten();
+        refused.any(|(who, when)| who != prefix && now - when < CONTENTION_TIME)
     }
 
     /// Whether `prefix` may be sent another segment.
     pub fn has_room(&self, now: Instant, prefix: Option<IpPrefix>, limit: usize) -> bool {
+        let total = self.total();
         match self.held_by(prefix) {
-            0 => self.total < limit,
-            held if self.is_wanted_by_others(now, prefix) => held + self.total < shared_part(limit),
-            _ => self.total < shared_part(limit),
+            0 => total < limit,
+            held if held + total < shared_part(limit) => true,
+            _ => total < shared_part(limit) && !self.is_wanted_by_others(now, prefix),
         }
     }
 
-    pub fn note_refusal(&mut self, now: Instant, prefix: Option<IpPrefix>) {
-        if self.refused[0].is_some_and(|(who, _)| who != prefix) {
-            self.refused.swap(0, 1);
+    pub fn note_refusal(&self, now: Instant, prefix: Option<IpPrefix>) {
+        let mut refused = self.refused.lock();
+        if refused[0].is_some_and(|(who, _)| who != prefix) {
+            refused.swap(0, 1);
         }
-        self.refused[0] = Some((prefix, now));
+        refused[0] = Some((prefix, now));
     }
 
     /// Whether `prefix` holds more than it could have taken without borrowing, and others want that.
@@ -78,16 +93,16 @@ impl Window {
     }
 
     /// Notes that one connection's unacknowledged bytes have changed.
-    pub fn update(
-        &mut self,
-        prefix: Option<IpPrefix>,
-        payee: Option<Payee>,
-        from: usize,
-        to: usize,
-    ) {
-        self.total = self.total + to - from;
-        update(&mut self.by_prefix, prefix, from, to);
-        update(&mut self.by_payee, payee, from, to);
+    pub fn update(&self, prefix: Option<IpPrefix>, payee: Option<Payee>, from: usize, to: usize) {
+        for count in self.counter(prefix).into_iter().chain([&self.total]) {
+            count.fetch_add(to.wrapping_sub(from), Relaxed);
+        }
+        let Some(payee) = payee else { return };
+        let mut by_payee = self.by_payee.lock();
+        match by_payee.remove(&payee).unwrap_or(0) + to - from {
+            0 => {}
+            held => _ = by_payee.insert(payee, held),
+        }
     }
 }
 
@@ -103,7 +118,7 @@ mod tests {
     }
 
     /// Takes a byte at a time until it is refused. Returns how many it then holds.
-    fn fill(window: &mut Window, now: Instant, prefix: Option<IpPrefix>) -> usize {
+    fn fill(window: &Window, now: Instant, prefix: Option<IpPrefix>) -> usize {
         while window.has_room(now, prefix, LIMIT) {
             window.update(prefix, None, 0, 1);
         }
@@ -113,24 +128,24 @@ mod tests {
 
     #[test]
     fn it_takes_hundreds_of_prefixes_to_leave_nothing_for_a_newcomer() {
-        let mut window = Window::default();
-        assert!((0..=u8::MAX).all(|number| fill(&mut window, NOW, prefix(number)) > 0));
+        let window = Window::default();
+        assert!((0..=u8::MAX).all(|number| fill(&window, NOW, prefix(number)) > 0));
     }
 
     #[test]
     fn a_prefix_borrows_what_nobody_wants_and_gives_it_up_while_somebody_does() {
-        let (mut window, [crowd, other]) = (Window::default(), [1, 2].map(prefix));
-        assert_eq!(fill(&mut window, NOW, crowd), 3_000);
+        let (window, [crowd, other]) = (Window::default(), [1, 2].map(prefix));
+        assert_eq!(fill(&window, NOW, crowd), 3_000);
         assert!(!window.is_loan_due(NOW, crowd, LIMIT));
 
-        fill(&mut window, NOW, other);
+        fill(&window, NOW, other);
         assert!(window.is_loan_due(NOW, crowd, LIMIT));
         window.update(crowd, None, 3_000, 0);
-        assert_eq!([crowd, other].map(|it| fill(&mut window, NOW, it)), [1_500, 750]);
+        assert_eq!([crowd, other].map(|it| fill(&window, NOW, it)), [1_500, 750]);
 
         window.update(other, None, 750, 0);
-        assert_eq!(fill(&mut window, NOW + CONTENTION_TIME, crowd), 3_000);
+        assert_eq!(fill(&window, NOW + CONTENTION_TIME, crowd), 3_000);
         window.update(crowd, None, 3_000, 0);
-        assert!(window.by_prefix.is_empty());
+        assert!(window.by_prefix.iter().all(|it| it.load(Relaxed) == 0));
     }
 }

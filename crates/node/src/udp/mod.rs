@@ -80,21 +80,23 @@ impl Udp {
         Self::of_bound(socket, address.is_ipv6())
     }
 
-    /// A second socket on the same port, to which the kernel gives browsers' requests for their own
-    /// address from now on. It has a buffer of its own, so they crowd nothing else out.
+    /// So many more sockets on the same port, among which the kernel divides browsers' requests for
+    /// their own address from now on. Each has a buffer of its own, so those crowd nothing else out.
     #[cfg(target_os = "linux")]
-    pub(crate) fn split_off_stun(&self) -> io::Result<Self> {
-        let socket = steering::open_for_stun((&self.port.socket).into())?;
-        let mut second = Self::of_bound(socket, self.is_ipv6)?;
-        if self.sources.is_some() {
-            second.answer_from_called_address()?;
-        }
-        Ok(second)
+    pub(crate) fn split_off_stun(&self, count: usize) -> io::Result<Vec<Self>> {
+        let wrap = |socket| {
+            let mut other = Self::of_bound(socket, self.is_ipv6)?;
+            if self.sources.is_some() {
+                other.answer_from_called_address()?;
+            }
+            Ok(other)
+        };
+        steering::open_for_stun((&self.port.socket).into(), count)?.into_iter().map(wrap).collect()
     }
 
     /// Other kernels cannot choose a socket by what a datagram holds.
     #[cfg(not(target_os = "linux"))]
-    pub(crate) fn split_off_stun(&self) -> io::Result<Self> {
+    pub(crate) fn split_off_stun(&self, _: usize) -> io::Result<Vec<Self>> {
         Err(ErrorKind::Unsupported.into())
     }
 

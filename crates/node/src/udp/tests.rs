@@ -68,7 +68,8 @@ fn a_wake_up_sent_before_the_wait_is_not_lost_and_is_heard_once() {
 #[test]
 fn requests_for_an_address_have_a_socket_apart_on_the_same_port_which_stays_taken() {
     let mut first = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let (mut second, address) = (first.split_off_stun().unwrap(), first.local_addr().unwrap());
+    let (mut second, address) =
+        (first.split_off_stun(1).unwrap().remove(0), first.local_addr().unwrap());
     let (chromium, firefox, check) = ([0, 1, 0, 0], [0, 1, 0, 8], [0, 1, 0, 76]);
     let caller = UdpSocket::bind("127.0.0.1:0").unwrap();
     for datagram in [&chromium[..], &check, &[4], &firefox] {
@@ -83,4 +84,25 @@ fn requests_for_an_address_have_a_socket_apart_on_the_same_port_which_stays_take
     }
     assert_eq!(received, [[&check[..], &[4]], [&chromium, &firefox]]);
     assert!(Udp::bind(address).is_err());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn requests_for_an_address_are_spread_over_the_sockets_and_one_hosts_all_go_to_the_same() {
+    let first = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut sockets = first.split_off_stun(4).unwrap();
+    for host in (1..=40).chain(1..=40) {
+        let caller = UdpSocket::bind(SocketAddr::from(([127, 0, 0, host], 0))).unwrap();
+        caller.send_to(&[0, 1, 0, 0], first.local_addr().unwrap()).unwrap();
+    }
+    let mut hosts = [(); 4].map(|()| Vec::new());
+    while hosts.concat().len() < 80 {
+        for (socket, hosts) in sockets.iter_mut().zip(&mut hosts) {
+            socket.receive(|from, _| hosts.push(from.ip())).unwrap();
+        }
+    }
+    for hosts in hosts {
+        assert!(hosts.len() >= 10, "{hosts:?}");
+        assert!(hosts.iter().all(|one| hosts.iter().filter(|&other| other == one).count() == 2));
+    }
 }

@@ -16,6 +16,7 @@ mod signing_key;
 mod srtp;
 mod stun;
 mod stun_server;
+mod stun_strangers;
 mod stun_thread;
 #[cfg(test)]
 mod tests;
@@ -39,7 +40,7 @@ use self::first_byte::{DTLS, OURS, RTP, STUN};
 use self::offer_cookies::{OfferCookies, Verdict};
 use self::recent_peers::RecentPeers;
 use self::send_queue::SendQueue;
-use self::signal_quota::SignalQuota;
+pub use self::signal_quota::SignalQuota;
 use self::stun::Binding;
 use self::stun_server::StunServer;
 use self::stun_thread::StunThread;
@@ -64,6 +65,13 @@ pub trait TabSockets: Send {
     /// Where this tab's socket comes from, if it has one.
     fn caller(&self, tab: SocketAddr) -> Option<IpAddr>;
 
+    /// What `action` makes of the quota of this tab's socket, if it has one.
+    fn with_quota(
+        &self,
+        tab: SocketAddr,
+        action: &dyn Fn(&mut SignalQuota) -> bool,
+    ) -> Option<bool>;
+
     /// Queues a datagram for a tab, if there is room. Returns whether the tab has a socket.
     fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool;
 }
@@ -76,10 +84,9 @@ pub struct WebRtc<S = Udp> {
     signalling: Signalling,
     /// What only an origin or a tracker has.
     gateway: Option<(Box<dyn TabSockets>, StunServer)>,
-    stun_thread: Option<StunThread>,
+    stun_threads: Vec<StunThread>,
     recent_peers: RecentPeers,
     offer_cookies: OfferCookies,
-    signal_quota: SignalQuota,
     /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
     located_tabs: Vec<(SocketAddr, IpAddr)>,
@@ -95,11 +102,14 @@ pub struct WebRtc<S = Udp> {
 
 impl WebRtc {
     /// Gives the STUN server of a node that [accepts tabs](Self::accept_tabs) a socket and a thread
-    /// of its own. Where the system does not allow that, it stays on the node's.
+    /// for each core. Where the system does not allow that, it stays on the node's.
     pub fn answer_stun_apart(&mut self, admission: Admission) -> io::Result<()> {
         let Some((_, server)) = &self.gateway else { return Ok(()) };
-        let (socket, egress) = (self.socket.split_off_stun()?, self.egress().clone());
-        self.stun_thread = Some(StunThread::start(socket, server.sibling(), egress, admission)?);
+        let count = crate::tcp::thread_count(self.egress());
+        for socket in self.socket.split_off_stun(count)? {
+            let server = server.sibling(count);
+            self.stun_threads.push(StunThread::start(socket, server, admission.clone(), count)?);
+        }
         Ok(())
     }
 }
@@ -113,10 +123,9 @@ impl<S: Socket> WebRtc<S> {
             channels: Channels::new(max_channels)?,
             signalling: Signalling::new(max_channels),
             gateway: None,
-            stun_thread: None,
+            stun_threads: Vec::new(),
             recent_peers: RecentPeers::default(),
             offer_cookies: OfferCookies::new()?,
-            signal_quota: SignalQuota::default(),
             introductions: Vec::new(),
             located_tabs: Vec::new(),
             lan: None,
@@ -194,7 +203,7 @@ impl<S: Socket> WebRtc<S> {
         } else if let Some((_, stun_server)) = &mut self.gateway
             && let Some(reply) = stun_server.reply(now, from, datagram, || true)
         {
-            self.queue.send(now, from, &reply);
+            self.socket.send([Transmit::new(from, &reply)].into_iter());
         }
     }
 
@@ -257,20 +266,17 @@ impl<S: Socket> WebRtc<S> {
         to: SocketAddr,
         signal: &[u8],
     ) -> bool {
-        let has_socket = |tab| self.gateway.as_ref().is_some_and(|it| it.0.caller(tab).is_some());
-        let kind = SignalKind::of(signal);
-        if let Some(SignalKind::Offer(session)) = kind.filter(|_| has_socket(from)) {
-            self.signal_quota.expect_answer(now, from, session);
-        }
-        // What goes by WebSocket is paid for when it is written, by whoever receives it.
-        if has_socket(to) {
-            return match kind {
-                _ if from == to => true,
-                Some(SignalKind::Answer(session)) => {
-                    self.signal_quota.take_answer(now, to, session)
-                }
-                _ => self.signal_quota.take(now, from, to),
-            };
+        if let Some((sockets, _)) = &self.gateway {
+            let kind = SignalKind::of(signal);
+            sockets.with_quota(from, &|quota| {
+                quota.on_sent(kind);
+                true
+            });
+            // What goes by WebSocket is paid for when it is written, by whoever receives it.
+            let admit = |quota: &mut SignalQuota| from == to || quota.admit(now, from, kind);
+            if let Some(is_admitted) = sockets.with_quota(to, &admit) {
+                return is_admitted;
+            }
         }
         let bytes = Transmit::new(to, signal).ip_len();
         let class = if is_tab(from) { Class::Signalling } else { Class::Channel };

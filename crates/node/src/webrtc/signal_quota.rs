@@ -3,9 +3,10 @@
 //! What is written to a socket counts against the prefix that holds it, and waits in one queue with
 //! the tracker's replies. Without a limit, anyone who knew a tab's address could use up both.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 
+use swarmcast_proto::webrtc::SignalKind;
 use swarmcast_proto::{Instant, Principal, TimeDelta};
 
 /// Room in one [`PERIOD`] for an offer for each of a tab's places...
@@ -16,50 +17,41 @@ const FIRSTS: usize = 32;
 const MAX_EXPECTED: usize = 32;
 const PERIOD: TimeDelta = TimeDelta::secs(6);
 
+/// One tab's.
 #[derive(Default)]
-pub(super) struct SignalQuota {
-    /// For each tab, when its recent signals came and from whom, oldest first.
-    recent: HashMap<SocketAddr, VecDeque<(Instant, Principal)>>,
-    /// For each tab, when it made the offers that have had no answer, and their sessions.
-    expected: HashMap<SocketAddr, VecDeque<(Instant, u64)>>,
-    next_sweep: Instant,
+pub struct SignalQuota {
+    /// When its recent signals came and from whom, oldest first.
+    recent: VecDeque<(Instant, Principal)>,
+    /// The sessions of its offers that have had no answer.
+    expected: VecDeque<u64>,
 }
 
 impl SignalQuota {
-    /// `tab` has made an offer, or repeated it.
-    pub fn expect_answer(&mut self, now: Instant, tab: SocketAddr, session: u64) {
-        self.sweep(now);
-        let offers = self.expected.entry(tab).or_default();
-        offers.retain(|&(_, other)| other != session);
-        if offers.len() == MAX_EXPECTED {
-            offers.pop_front();
+    /// The tab has sent a signal of this `kind`.
+    pub fn on_sent(&mut self, kind: Option<SignalKind>) {
+        let Some(SignalKind::Offer(session)) = kind else { return };
+        self.expected.retain(|&other| other != session);
+        if self.expected.len() == MAX_EXPECTED {
+            self.expected.pop_front();
         }
-        offers.push_back((now, session));
+        self.expected.push_back(session);
     }
 
-    /// Whether an answer may go to `tab`. The first to each of its offers always does. The source of
-    /// any other may be forged, so those all count as one sender's.
-    pub fn take_answer(&mut self, now: Instant, tab: SocketAddr, session: u64) -> bool {
-        let offers = self.expected.get_mut(&tab);
-        let offer = offers.and_then(|it| it.remove(it.iter().position(|it| it.1 == session)?));
-        offer.is_some() || self.take(now, (Ipv4Addr::UNSPECIFIED, 0).into(), tab)
+    /// Whether a signal of this `kind` may go to the tab `from` there. If so, it is counted.
+    ///
+    /// The first answer to each of its offers always may. The source of any other answer may be
+    /// forged, so those all count as one sender's.
+    pub fn admit(&mut self, now: Instant, from: SocketAddr, kind: Option<SignalKind>) -> bool {
+        let Some(SignalKind::Answer(session)) = kind else { return self.take(now, from) };
+        let offer = self.expected.iter().position(|&it| it == session);
+        offer.and_then(|it| self.expected.remove(it)).is_some()
+            || self.take(now, (Ipv4Addr::UNSPECIFIED, 0).into())
     }
 
-    fn sweep(&mut self, now: Instant) {
-        if now >= self.next_sweep {
-            self.next_sweep = now + PERIOD;
-            self.recent.retain(|_, signals| signals.back().is_some_and(|it| now - it.0 < PERIOD));
-            self.expected.retain(|_, offers| offers.back().is_some_and(|it| now - it.0 < PERIOD));
-        }
-    }
-
-    /// Whether a signal `from` there may go to `tab`. If so, it is counted.
     /// A prefix may have more only while it has had fewer than are left, so it cannot keep others out.
-    pub fn take(&mut self, now: Instant, from: SocketAddr, tab: SocketAddr) -> bool {
-        let is_recent = |&(came, _): &(Instant, Principal)| now - came < PERIOD;
-        self.sweep(now);
-        let (signals, sender) = (self.recent.entry(tab).or_default(), Principal::of(from));
-        signals.drain(..signals.partition_point(|it| !is_recent(it)));
+    fn take(&mut self, now: Instant, from: SocketAddr) -> bool {
+        let (signals, sender) = (&mut self.recent, Principal::of(from));
+        signals.drain(..signals.partition_point(|&(came, _)| now - came >= PERIOD));
         let had = signals.iter().filter(|(_, principal)| *principal == sender).count();
         let has_room = had + signals.len() < MOST + if had == 0 { FIRSTS } else { 0 };
         signals.extend(has_room.then_some((now, sender)));
@@ -74,9 +66,10 @@ mod tests {
     #[test]
     fn a_prefix_that_floods_a_tab_leaves_room_for_others_and_spends_no_other_tabs() {
         let host = |number| SocketAddr::from(([64, 0, number, 1], 1));
-        let mut quota = SignalQuota::default();
-        let mut flood =
-            |now, from, tab| (0..1_000).filter(|_| quota.take(now, host(from), host(tab))).count();
+        let mut quotas = std::collections::HashMap::<u8, SignalQuota>::new();
+        let mut flood = |now, from, tab| {
+            (0..1_000).filter(|_| quotas.entry(tab).or_default().take(now, host(from))).count()
+        };
         let start = Instant::ZERO;
         assert_eq!([1, 2, 3].map(|from| flood(start, from, 100)), [48, 24, 12]);
         assert_eq!([flood(start, 1, 101), flood(start + PERIOD / 2, 1, 100)], [48, 0]);
@@ -88,9 +81,9 @@ mod tests {
         let host = |number| SocketAddr::from(([64, 0, number, 1], 1));
         let mut quota = SignalQuota::default();
         for from in 0..prefixes {
-            while quota.take(Instant::ZERO, host(from), host(200)) {}
+            while quota.take(Instant::ZERO, host(from)) {}
         }
-        quota.take(Instant::ZERO, host(201), host(200))
+        quota.take(Instant::ZERO, host(201))
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Answering STUN: telling a tab its public address, and passing its connectivity checks.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use bytecodec::{DecodeExt, EncodeExt};
 use stun_codec::rfc5389::attributes::{Fingerprint, MessageIntegrity, Username, XorMappedAddress};
@@ -8,6 +8,8 @@ use stun_codec::rfc5389::{Attribute, methods};
 use stun_codec::{Message, MessageClass, MessageDecoder, MessageEncoder};
 
 const HEADER_BYTES: usize = 20;
+/// A binding request with no attributes, as far as its transaction id.
+const BARE_REQUEST: [u8; 8] = [0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42];
 /// The limit of RFC 8489, section 6.1, for a path of unknown MTU. Browsers send about 100 bytes.
 const MAX_MESSAGE_BYTES: usize = 548;
 /// Browsers send up to eight.
@@ -32,6 +34,37 @@ fn is_cheap_to_decode(message: &[u8]) -> bool {
         rest = rest.get(4 + padded_len..).unwrap_or_default();
     }
     true
+}
+
+/// The reply that tells a browser that its `request` came `from` there.
+pub(super) fn address_reply(request: &[u8], from: SocketAddr) -> Option<Vec<u8>> {
+    // A crowd needs 100,000 of these a second, and the library allocates several times for each.
+    let mask = request.get(4..HEADER_BYTES)?;
+    let (mut attribute, mut len) = ([0; 24], 24);
+    attribute[..6].copy_from_slice(&[0, 0x20, 0, 20, 0, 2]);
+    match from.ip().to_canonical() {
+        IpAddr::V4(ip) => {
+            (attribute[3], attribute[5], len) = (8, 1, 12);
+            attribute[8..len].copy_from_slice(&ip.octets());
+        }
+        IpAddr::V6(ip) => attribute[8..].copy_from_slice(&ip.octets()),
+    }
+    attribute[6..8].copy_from_slice(&(from.port() ^ 0x2112).to_be_bytes());
+    attribute[8..].iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+    success(request, &attribute[..len])
+}
+
+/// A reply on which the transaction fails, since it has an attribute that must be understood and
+/// means nothing (RFC 8489, section 6.3.3). Chromium asks no more from that port. See journal 1172.
+pub(super) fn last_reply(request: &[u8]) -> Option<Vec<u8>> {
+    success(request, &[0x7f, 0xff, 0, 0])
+}
+
+/// A success response with one `attribute`, if `request` is a binding request.
+fn success(request: &[u8], attribute: &[u8]) -> Option<Vec<u8>> {
+    let is_bare = request.len() == HEADER_BYTES && request.starts_with(&BARE_REQUEST);
+    (is_bare || Binding::parse(request).is_some())
+        .then(|| [&[1, 1, 0, attribute.len() as u8], &request[4..HEADER_BYTES], attribute].concat())
 }
 
 /// A binding request.
@@ -96,6 +129,10 @@ mod tests {
         let request = Binding::parse(&request_with_fingerprints(1)).unwrap();
         for from in ["64.0.0.1:1", "[2001:db8::1]:1"].map(|it| it.parse().unwrap()) {
             assert_eq!(request.reply(from, None).unwrap().len(), Binding::unsigned_reply_len(from));
+            for bytes in [0, 1].map(request_with_fingerprints) {
+                assert_eq!(address_reply(&bytes, from), request.reply(from, None));
+                assert_eq!(address_reply(&bytes[1..], from), None);
+            }
         }
     }
 

@@ -165,12 +165,14 @@ struct FakeTab {
     caller: IpAddr,
     sent: Arc<Mutex<Datagrams>>,
     received: Arc<Mutex<Vec<Vec<u8>>>>,
+    quota: Arc<Mutex<SignalQuota>>,
 }
 
 impl FakeTab {
     /// One at `caller`, and the tracker that it is connected to, which knows the app at `NODE`.
     fn with_tracker(caller: IpAddr) -> (Self, WebRtc<FakeSocket>) {
-        let tab = Self { caller, sent: Arc::default(), received: Arc::default() };
+        let tab =
+            Self { caller, sent: Arc::default(), received: Arc::default(), quota: Arc::default() };
         let mut tracker = node_that_has_written_to(&[NODE]);
         tracker.accept_tabs(tab.clone());
         (tab, tracker)
@@ -188,6 +190,14 @@ impl TabSockets for FakeTab {
 
     fn caller(&self, tab: SocketAddr) -> Option<IpAddr> {
         (tab == self.address()).then_some(self.caller)
+    }
+
+    fn with_quota(
+        &self,
+        tab: SocketAddr,
+        action: &dyn Fn(&mut SignalQuota) -> bool,
+    ) -> Option<bool> {
+        self.caller(tab).map(|_| action(&mut self.quota.lock()))
     }
 
     fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool {
@@ -311,7 +321,7 @@ fn answers_forged_in_many_viewers_names_keep_no_real_signal_from_a_tab() {
     assert!(!std::mem::take(&mut *tab.received.lock()).is_empty(), "they are understood");
     provoke(&mut tracker, NODE, &answer);
     assert_eq!(tab.received.lock().len(), 1, "its parent's answer");
-    assert!(tracker.signal_quota.take(clock::now(), host(NODE), tab.address()), "a child's offer");
+    assert!(tab.quota.lock().admit(clock::now(), host(NODE), None), "a child's offer");
 }
 
 #[test]

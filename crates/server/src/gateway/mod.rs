@@ -5,14 +5,18 @@ mod callers;
 mod come_back;
 mod edge_certificate;
 mod fills;
+mod frames;
 mod hls;
 mod idle_timer;
 mod inbox;
+mod mailboxes;
 mod objects;
 mod page;
 mod refusal;
 mod repeats;
 mod routes;
+#[cfg(test)]
+mod signal_tests;
 mod sites;
 mod status;
 mod tls;
@@ -48,7 +52,6 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// pay for only so many, so more would only hold memory.
 const BYTES_PER_CONNECTION: u64 = 300;
 const MIN_CONNECTIONS: u64 = 1 << 11;
-const MAX_CONNECTIONS: u64 = 1 << 16;
 
 type Response = hyper::Response<Full<Bytes>>;
 
@@ -87,7 +90,7 @@ impl Gateway {
         let gateway = Arc::new(Self { tls: tls.map(OnceLock::from).unwrap_or_default(), routes });
         for_edge.iter().try_for_each(|it| gateway.show_to_edge(it))?;
         let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
-        let wanted = (cap / BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
+        let wanted = (cap / BYTES_PER_CONNECTION).max(MIN_CONNECTIONS);
         let max_connections = tcp::affordable_connections(wanted as usize);
         let callers = gateway.routes.callers.clone();
         let caller_of = move |peer| callers.of_connection(peer);

@@ -54,19 +54,20 @@ impl LanPolicy {
 ///
 /// The ends themselves know only each other's prefix, which a carrier's customers share.
 pub fn hide_private_candidates(datagram: Vec<u8>, ends: [IpAddr; 2]) -> Vec<u8> {
+    let Some(mut signal) = Signal::parse(&datagram) else { return datagram };
+    drop_private_candidates(&mut signal, ends);
+    signal.write()
+}
+
+pub(super) fn drop_private_candidates(signal: &mut Signal, ends: [IpAddr; 2]) {
     let is_apart = match ends.map(|it| it.to_canonical()) {
         [IpAddr::V6(one), IpAddr::V6(other)] => one.segments()[..4] != other.segments()[..4],
         [one, other] => one != other,
     };
     let is_public = |ip| is_public(SocketAddr::new(ip, 0));
-    if is_apart
-        && ends.into_iter().all(is_public)
-        && let Some(mut signal) = Signal::parse(&datagram)
-    {
+    if is_apart && ends.into_iter().all(is_public) {
         signal.description.candidates.retain(|it| it.host.parse().ok().is_none_or(is_public));
-        return signal.write();
     }
-    datagram
 }
 
 #[cfg(test)]

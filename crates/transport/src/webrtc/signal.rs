@@ -82,8 +82,7 @@ pub enum SignalKind {
 impl SignalKind {
     /// `None` for any other datagram.
     pub fn of(datagram: &[u8]) -> Option<Self> {
-        let Signal { is_answer, session, .. } = Signal::parse(datagram)?;
-        Some(if is_answer { Self::Answer(session) } else { Self::Offer(session) })
+        Some(Signal::parse(datagram)?.kind())
     }
 }
 
@@ -132,6 +131,14 @@ impl Description {
 }
 
 impl Signal {
+    pub fn kind(&self) -> SignalKind {
+        if self.is_answer {
+            SignalKind::Answer(self.session)
+        } else {
+            SignalKind::Offer(self.session)
+        }
+    }
+
     pub fn parse(datagram: &[u8]) -> Option<Self> {
         let from = &mut Reader::new(datagram.strip_prefix(&[SIGNAL])?);
         let flags = from.u8()?;

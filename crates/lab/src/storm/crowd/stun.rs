@@ -2,6 +2,7 @@
 //!
 //! Each connection asks each of its servers at once, and again ten seconds after every answer. A request
 //! that goes unanswered is sent nine times in all, and then that server is asked no more.
+//! Nor is it after a reply that has no address.
 
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
@@ -22,6 +23,8 @@ const KEEPALIVE: TimeDelta = TimeDelta::secs(10);
 /// A binding request with no attributes, as far as its transaction id.
 const REQUEST: [u8; 8] = [0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42];
 const SUCCESS: [u8; 2] = [1, 1];
+/// A shorter reply has no address.
+const LEAST_ANSWER_BYTES: usize = 32;
 const MOST_ANSWER_BYTES: usize = 128;
 
 /// One peer connection's UDP port.
@@ -156,6 +159,10 @@ impl Stun {
                 for (buffer, RecvMeta { len, .. }) in buffers.iter().zip(details).take(filled) {
                     let Some(request) = Request::answered_by(&buffer[..len]) else { continue };
                     let Some(port) = Self::asker(&mut self.ports, request) else { continue };
+                    if len < LEAST_ANSWER_BYTES {
+                        port.owner.servers[usize::from(request.server)] = None;
+                        continue;
+                    }
                     browsers.extend((port.answered == [0; 2]).then_some(port.owner.browser));
                     let serial = request.serial.wrapping_add(1);
                     port.answered[usize::from(request.server)] = serial;
