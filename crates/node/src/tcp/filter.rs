@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use socket2::{SockRef, Socket};
 use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 
+use super::diversion::Diversion;
 use super::flood::FloodControl;
 use super::gauge::{Attribution, Gauge};
 use super::half_open::HalfOpenMeter;
@@ -75,10 +76,38 @@ struct Filtered {
     /// The kernel's count, when it was last read.
     drops: u32,
     attached: ListenerRules,
+    wants_gauge: bool,
     gauge: Option<Gauge>,
+    /// Only once the kernel has refused it a filter.
+    diversion: Option<Diversion>,
 }
 
 impl Filtered {
+    fn enforce(&mut self, rules: ListenerRules, wants_gauge: bool) {
+        let has_changed = std::mem::replace(&mut self.wants_gauge, wants_gauge) != wants_gauge;
+        if rules == self.attached && !has_changed {
+            return;
+        }
+        let socket = SockRef::from(&self.socket);
+        if self.diversion.is_none() && !os::set_filter((&self.socket).into(), &rules) {
+            // A filter that was too large for the kernel leaves the last one in place.
+            os::clear_filter((&self.socket).into());
+            self.gauge = None;
+            self.diversion = Diversion::open(&socket);
+        }
+        self.gauge =
+            wants_gauge.then(|| self.gauge.take().or_else(|| Gauge::open(&socket))).flatten();
+        let diverted = self.diversion.as_ref().map(|_| &rules);
+        let gauged = self.gauge.as_ref().map(|_| &rules.sampling);
+        if (diverted.is_some() || gauged.is_some()) && os::steer(&socket, diverted, gauged).is_err()
+        {
+            // The kernel would give the sinks an equal share of callers.
+            self.diversion.iter_mut().for_each(|it| it.set_shut(&socket, false));
+            (self.gauge, self.diversion) = (None, None);
+        }
+        self.attached = rules;
+    }
+
     /// How many segments it has dropped since the last call.
     fn take_drops(&mut self) -> usize {
         let Some(total) = os::dropped_segments((&self.socket).into()) else { return 0 };
@@ -113,7 +142,9 @@ impl ListenerFilters {
             shedding: None,
             drops: 0,
             attached: ListenerRules::default(),
+            wants_gauge: false,
             gauge: None,
+            diversion: None,
         });
         Ok(self.listeners.len() - 1)
     }
@@ -142,28 +173,25 @@ impl ListenerFilters {
             self.next_tick = now + TimeDelta::micros(TICK.as_micros() as i64);
             self.pay_for_replies(now, shared);
         }
-        for Filtered { socket, blocked, half_open, shedding, attached, gauge, .. } in
-            &mut self.listeners
-        {
+        for listener in &mut self.listeners {
             let rules = ListenerRules {
                 sampling: self.flood.sampling,
-                blocked: blocked.clone(),
-                only_handshakes: half_open.takes_only_handshakes(),
-                shedding: *shedding,
+                blocked: listener.blocked.clone(),
+                only_handshakes: listener.half_open.takes_only_handshakes(),
+                shedding: listener.shedding,
             };
-            if rules != *attached {
-                os::set_filter((&*socket).into(), &rules);
-                *attached = rules;
-            }
-            gauge.iter_mut().for_each(|it| it.steer((&*socket).into(), self.flood.sampling));
+            listener.enforce(rules, self.attribution.wants_gauges());
         }
     }
 
     fn pay_for_replies(&mut self, now: Instant, Shared { egress, .. }: &Shared) {
         let replies = self.counters.as_mut().map_or(0, HostCounters::take_unconnected_replies);
         let replies = replies.saturating_sub(std::mem::take(&mut self.own_resets));
-        let passed =
-            self.listeners.iter_mut().map(|it| Some(it.gauge.as_mut()?.take_passed())).sum();
+        let passed = self
+            .listeners
+            .iter_mut()
+            .map(|it| Some(it.gauge.as_mut()?.take_passed(it.attached.sampling)))
+            .sum();
         let had_gauges = self.attribution.wants_gauges();
         let replies = self.attribution.own_replies(replies, passed, self.flood.sampling);
         let account = Account::anonymous(Class::Unconnected);
@@ -180,18 +208,23 @@ impl ListenerFilters {
             let drops = listener.take_drops();
             dropped += drops;
             // This is only an upper bound, so it is kept out of the account that steers the sampling.
-            let most = listener.half_open.on_drops(now, drops);
-            egress.charge(now, Account::anonymous(Class::Signalling), most * HEADER_BYTES);
-        }
-        match (had_gauges, self.attribution.wants_gauges()) {
-            (false, true) => {
-                self.flood.recalibrate(dropped);
-                for Filtered { socket, gauge, .. } in &mut self.listeners {
-                    *gauge = Gauge::open((&*socket).into(), self.flood.sampling);
-                }
+            let mut most = listener.half_open.on_drops(now, drops);
+            if let Some(diversion) = &mut listener.diversion {
+                dropped += diversion.take_drops();
+                most = if diversion.is_shut() { 0 } else { drops };
             }
-            (true, false) => self.listeners.iter_mut().for_each(|it| it.gauge = None),
-            _ => {}
+            egress.charge(now, Account::anonymous(Class::Signalling), most * HEADER_BYTES);
+            if let Some(diversion) = &mut listener.diversion {
+                let is_flooded =
+                    diversion.is_shut() || (most > 0 && listener.half_open.takes_only_handshakes());
+                diversion.set_shut(
+                    &(&listener.socket).into(),
+                    is_flooded && egress.is_in_debt(now, account),
+                );
+            }
+        }
+        if self.attribution.wants_gauges() && !had_gauges {
+            self.flood.recalibrate(dropped);
         }
     }
 }

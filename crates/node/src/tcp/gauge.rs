@@ -23,32 +23,21 @@ const CHANCE_REPLIES: usize = 16;
 pub(super) struct Gauge {
     /// Each with its count of drops, when that was last read.
     sinks: [(Socket, u32); 2],
-    steered: Option<Sampling>,
 }
 
 impl Gauge {
-    /// `None` if the system does not allow it.
-    pub fn open(listener: SockRef, sampling: Sampling) -> Option<Self> {
-        let sinks = [(os::open_sink(&listener)?, 0), (os::open_sink(&listener)?, 0)];
-        let mut gauge = Self { sinks, steered: None };
-        gauge.steer(listener, sampling);
-        gauge.steered.map(|_| gauge)
+    /// `None` if the system does not allow it. It must be [steered to](os::steer) at once.
+    pub fn open(listener: &SockRef) -> Option<Self> {
+        Some(Self { sinks: [(os::open_sink(listener)?, 0), (os::open_sink(listener)?, 0)] })
     }
 
-    /// Follows a change of the listener's filter.
-    pub fn steer(&mut self, listener: SockRef, sampling: Sampling) {
-        if self.steered != Some(sampling) && os::steer(&listener, &sampling).is_ok() {
-            self.steered = Some(sampling);
-        }
-    }
-
-    /// About how many segments have passed the listener's filter since the last call.
-    pub fn take_passed(&mut self) -> f64 {
+    /// About how many segments have passed the listener's `sampling` since the last call.
+    pub fn take_passed(&mut self, sampling: Sampling) -> f64 {
         let [sampled, clear] = self.sinks.each_mut().map(|(sink, last)| {
             let total = os::dropped_segments((&*sink).into()).unwrap_or(*last);
             f64::from(total.wrapping_sub(std::mem::replace(last, total)))
         });
-        sampled * self.steered.map_or(1.0, |it| it.pass_share) + clear * f64::from(CLEAR_SAMPLE - 1)
+        sampled * sampling.pass_share + clear * f64::from(CLEAR_SAMPLE - 1)
     }
 }
 

@@ -49,6 +49,27 @@ pub fn drop_routed(socket: &SockRef, drops: bool) {
     }
 }
 
+/// Has the kernel drop every segment that lacks a signature (RFC 2385) by a key that nobody has, or
+/// stop doing so. Returns whether it could.
+pub fn drop_unsigned(socket: &SockRef, drops: bool) -> bool {
+    const TCP_MD5SIG_EXT: i32 = 32;
+    const FOR_A_PREFIX: u8 = 1;
+    let (Ok(local), Ok(key)) = (socket.local_addr(), crate::fresh_seed()) else { return false };
+    let set = |&is_mapped: &bool| {
+        // A `struct tcp_md5sig`, for the prefix of length 0.
+        let mut option = [0_u8; 216];
+        option[..2].copy_from_slice(&local.family().to_ne_bytes());
+        option[18..20].fill(if is_mapped { 0xff } else { 0 });
+        option[128] = FOR_A_PREFIX;
+        option[130..132].copy_from_slice(&(if drops { key.len() as u16 } else { 0 }).to_ne_bytes());
+        option[136..][..key.len()].copy_from_slice(&key);
+        write_option(socket, libc::IPPROTO_TCP, TCP_MD5SIG_EXT, &option).is_ok()
+    };
+    // A socket for IPv6 may carry IPv4, under mapped addresses.
+    let families: &[bool] = if local.is_ipv6() { &[false, true] } else { &[false] };
+    families.iter().copied().filter(set).count() > 0
+}
+
 /// How many segments have come to a listener and led to nothing. It wraps around.
 pub fn dropped_segments(listener: SockRef) -> Option<u32> {
     // `SK_MEMINFO_DROPS` is the ninth counter.
@@ -84,6 +105,9 @@ pub fn tcp_info(socket: SockRef) -> Option<TcpInfo> {
 const FLAGS: i32 = 13;
 const FIN: u32 = 1;
 const SYN: u32 = 2;
+
+/// The instruction with which a program ends.
+type Verdict = fn() -> SockFilter;
 
 fn discard() -> SockFilter {
     op(BPF_RET, 0)
@@ -126,7 +150,7 @@ fn load_group() -> impl Iterator<Item = SockFilter> {
 }
 
 /// Discards all but a `pass_share` of segments, unless their source is among the `spared`.
-fn shed(pass_share: f64, spared: &AddressBits) -> Vec<SockFilter> {
+fn shed(pass_share: f64, spared: &AddressBits, discard: Verdict) -> Vec<SockFilter> {
     let mut program = Vec::from(load_ip_version());
     program.extend([
         // The source's place, as `AddressBits::insert` finds it.
@@ -155,47 +179,52 @@ fn shed(pass_share: f64, spared: &AddressBits) -> Vec<SockFilter> {
         program.extend([skip_unless(BPF_JEQ, index, 2), op(BPF_LD | BPF_IMM, word), to_end]);
     }
     program.push(skip_if(BPF_JSET | BPF_X, 0, 3));
-    program.extend(discard_all_but(pass_share));
+    program.extend(discard_all_but(pass_share, discard));
     program
 }
 
-fn discard_all_but(share: f64) -> [SockFilter; 3] {
+fn discard_all_but(share: f64, discard: Verdict) -> [SockFilter; 3] {
     let most = (share * f64::from(u32::MAX)) as u32;
     [load(BPF_W, SKF_AD_OFF + SKF_AD_RANDOM), skip_unless(BPF_JGT, most, 1), discard()]
 }
 
-/// A sandbox may forbid filters. Connections over their limits are then reset instead.
-fn attach(socket: SockRef, program: &[SockFilter]) {
-    let _ = socket.attach_filter(program);
+/// Returns whether the kernel allowed it.
+fn attach(socket: &SockRef, program: &[SockFilter]) -> bool {
+    socket.attach_filter(program).is_ok()
 }
 
-pub fn drop_everything(socket: SockRef) {
-    attach(socket, &[discard()]);
+pub fn drop_everything(socket: &SockRef) -> bool {
+    attach(socket, &[discard()])
 }
 
-pub fn drop_fins(socket: SockRef) {
-    attach(socket, &Vec::from_iter(discard_if_fin().into_iter().chain([keep_whole()])));
+pub fn drop_fins(socket: &SockRef) -> bool {
+    attach(socket, &Vec::from_iter(discard_if_fin().into_iter().chain([keep_whole()])))
 }
 
 /// A connection inherits this filter, and has it until it is accepted and [cleared](clear_filter).
-pub fn set_filter(listener: SockRef, rules: &ListenerRules) {
-    let ListenerRules { sampling, blocked, only_handshakes, shedding } = rules;
-    let accept = if *only_handshakes { keep_header } else { keep_whole };
+/// Returns whether the kernel allowed it.
+pub fn set_filter(listener: SockRef, rules: &ListenerRules) -> bool {
+    let accept = if rules.only_handshakes { keep_header } else { keep_whole };
+    let mut program = if rules.only_handshakes { Vec::from(discard_if_fin()) } else { Vec::new() };
+    program.extend(discard_suspects(&rules.sampling, discard));
+    // Handshakes that have begun may finish.
+    program.extend([load(BPF_B, FLAGS), skip_if(BPF_JSET, SYN, 1), accept()]);
+    program.extend(discard_unwanted_callers(rules, discard));
+    program.push(accept());
+    attach(&listener, &program)
+}
 
-    let mut program = if *only_handshakes { Vec::from(discard_if_fin()) } else { Vec::new() };
-    program.extend(load_group());
-    program.extend([
-        // Suspects pass only if sampled.
-        skip_unless(BPF_JSET, sampling.suspects, 4),
-        skip_unless(BPF_JSET, sampling.sampled, 2),
-    ]);
-    program.extend(discard_all_but(sampling.pass_share));
-    program.extend([
-        // Handshakes that have begun may finish.
-        load(BPF_B, FLAGS),
-        skip_if(BPF_JSET, SYN, 1),
-        accept(),
-    ]);
+/// Suspects pass only if sampled.
+fn discard_suspects(sampling: &Sampling, discard: Verdict) -> Vec<SockFilter> {
+    let mut program = Vec::from_iter(load_group());
+    program.push(skip_unless(BPF_JSET, sampling.suspects, 4));
+    program.push(skip_unless(BPF_JSET, sampling.sampled, 2));
+    program.extend(discard_all_but(sampling.pass_share, discard));
+    program
+}
+
+fn discard_unwanted_callers(rules: &ListenerRules, discard: Verdict) -> Vec<SockFilter> {
+    let (ListenerRules { blocked, shedding, .. }, mut program) = (rules, Vec::new());
     for ip in blocked {
         program.extend(load_ip_version());
         match ip.to_canonical() {
@@ -215,9 +244,10 @@ pub fn set_filter(listener: SockRef, rules: &ListenerRules) {
         }
         program.push(discard());
     }
-    program.extend(shedding.iter().flat_map(|(pass_share, spared)| shed(*pass_share, spared)));
-    program.push(accept());
-    attach(listener, &program);
+    program.extend(
+        shedding.iter().flat_map(|(pass_share, spared)| shed(*pass_share, spared, discard)),
+    );
+    program
 }
 
 /// Another listener on the same port, which drops all that is [steered](steer) to it.
@@ -227,24 +257,47 @@ pub fn open_sink(listener: &SockRef) -> Option<Socket> {
     if address.is_ipv6() {
         sink.set_only_v6(listener.only_v6().ok()?).ok()?;
     }
-    sink.attach_filter(&[discard()]).ok()?;
+    if !drop_everything(&(&sink).into()) {
+        // The first works on every kernel, and the second for hosts on our own link too.
+        drop_routed(&(&sink).into(), true);
+        drop_unsigned(&(&sink).into(), true);
+    }
     sink.set_reuse_address(true).ok()?;
     listener.set_reuse_port(true).and_then(|()| sink.set_reuse_port(true)).ok()?;
     sink.bind(&address).and_then(|()| sink.listen(1)).ok().map(|()| sink)
 }
 
-/// Sends half of the sampled suspects' segments to the first [sink](open_sink), and a few of those
-/// from groups that are not suspects to the second. The rest go to the listener.
-pub fn steer(listener: &SockRef, sampling: &Sampling) -> io::Result<()> {
-    let one_in = |count: u32, sink| {
-        let random = load(BPF_W, SKF_AD_OFF + SKF_AD_RANDOM);
-        [random, skip_if(BPF_JGT, u32::MAX / count, 1), op(BPF_RET, sink), op(BPF_RET, 0)]
-    };
-    let mut program = Vec::from_iter(load_group());
-    program.push(skip_if(BPF_JSET, sampling.suspects, 4));
-    program.extend(one_in(CLEAR_SAMPLE, 2));
-    program.push(skip_unless(BPF_JSET, sampling.sampled, 3));
-    program.extend(one_in(2, 1));
+/// Divides segments between a listener and its [sinks](open_sink), in the order that those were opened.
+///
+/// With `rules`, the first sink gets what they forbid. With a sampling to be `gauged`, the next gets
+/// half of the sampled suspects' segments, and the last a few from groups that are not suspects.
+pub fn steer(
+    listener: &SockRef,
+    rules: Option<&ListenerRules>,
+    gauged: Option<&Sampling>,
+) -> io::Result<()> {
+    let mut program = Vec::new();
+    if let Some(sampling) = gauged {
+        let one_in = |count: u32, sink| {
+            let random = load(BPF_W, SKF_AD_OFF + SKF_AD_RANDOM);
+            [
+                random,
+                skip_if(BPF_JGT, u32::MAX / count, 1),
+                op(BPF_RET, sink + u32::from(rules.is_some())),
+            ]
+        };
+        program.extend(load_group());
+        program.push(skip_if(BPF_JSET, sampling.suspects, 4));
+        program.extend(one_in(CLEAR_SAMPLE, 2));
+        program.extend([op(BPF_JMP | BPF_JA, 4), skip_unless(BPF_JSET, sampling.sampled, 3)]);
+        program.extend(one_in(2, 1));
+    }
+    if let Some(rules) = rules {
+        let divert = || op(BPF_RET, 1);
+        program.extend(discard_suspects(&rules.sampling, divert));
+        program.extend(discard_unwanted_callers(rules, divert));
+    }
+    program.push(op(BPF_RET, 0));
     steer_port(listener, &mut program)
 }
 

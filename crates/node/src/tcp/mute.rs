@@ -18,6 +18,7 @@ use crate::egress::Account;
 pub(super) struct Mute {
     is_muted: bool,
     ignores_fin: bool,
+    has_sent_fin: bool,
     /// It has been muted in haste, and has no filter yet.
     lacks_filter: bool,
     /// The kernel's count of the segments without data that it has sent, when that was last read.
@@ -70,27 +71,41 @@ impl Mute {
     pub fn set_muted(&mut self, socket: SockRef, is_muted: bool) {
         let lacked_filter = std::mem::take(&mut self.lacks_filter);
         if std::mem::replace(&mut self.is_muted, is_muted) != is_muted || lacked_filter {
-            if !is_muted {
+            // If the kernel has refused the filter against FINs, this stands in for it.
+            let is_filtered = self.attach((&*socket).into());
+            if !is_muted && (is_filtered || !self.has_sent_fin) {
                 os::drop_routed(&socket, false);
             }
-            self.attach(socket);
         }
     }
 
     /// Call it before sending our own FIN. The peer's would then leave the connection in TIME-WAIT,
     /// where it goes on acknowledging, and no filter or counter reaches it. A reset ends it instead.
-    pub fn ignore_fin(&mut self, socket: SockRef) {
+    ///
+    /// Returns whether the kernel allowed that.
+    pub fn ignore_fin(&mut self, socket: SockRef) -> bool {
         self.ignores_fin = true;
-        self.attach(socket);
+        self.attach(socket)
     }
 
-    fn attach(self, socket: SockRef) {
+    /// The same, without a filter. It ignores acknowledgements too, so none must be awaited.
+    pub fn ignore_everything(&mut self, socket: SockRef) {
+        self.has_sent_fin = true;
+        os::drop_routed(&socket, true);
+    }
+
+    fn attach(self, socket: SockRef) -> bool {
         if self.is_muted {
-            os::drop_everything(socket)
+            let is_filtered = os::drop_everything(&socket);
+            if !is_filtered {
+                os::drop_routed(&socket, true);
+            }
+            is_filtered
         } else if self.ignores_fin {
-            os::drop_fins(socket)
+            os::drop_fins(&socket)
         } else {
-            os::clear_filter(socket)
+            os::clear_filter(socket);
+            true
         }
     }
 }

@@ -24,19 +24,29 @@ pub fn unaccepted(_: SockRef) -> usize {
     0
 }
 
-pub fn set_filter(_: SockRef, _: &ListenerRules) {}
+pub fn set_filter(_: SockRef, _: &ListenerRules) -> bool {
+    false
+}
 
-pub fn drop_everything(_: SockRef) {}
+pub fn drop_everything(_: &SockRef) -> bool {
+    false
+}
+
+pub fn drop_unsigned(_: &SockRef, _: bool) -> bool {
+    false
+}
 
 pub fn drop_routed(_: &SockRef, _: bool) {}
 
-pub fn drop_fins(_: SockRef) {}
+pub fn drop_fins(_: &SockRef) -> bool {
+    false
+}
 
 pub fn open_sink(_: &SockRef) -> Option<Socket> {
     None
 }
 
-pub fn steer(_: &SockRef, _: &Sampling) -> io::Result<()> {
+pub fn steer(_: &SockRef, _: Option<&ListenerRules>, _: Option<&Sampling>) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 

@@ -41,6 +41,7 @@ const RETRY_PER_CONNECTION: Duration = Duration::from_micros(125);
 const LONGEST_RETRY: (Duration, Duration) = (Duration::from_millis(128), Duration::from_secs(1));
 /// Once all is acknowledged, the peer has this long to read it, before it is reset.
 const LINGER: Duration = Duration::from_millis(250);
+const ACKNOWLEDGEMENT_POLL: Duration = Duration::from_millis(100);
 /// Borrowed room in the window that others want is taken back, by a reset, once it has been held this long.
 const LOAN_TIME: TimeDelta = TimeDelta::secs(1);
 
@@ -340,12 +341,23 @@ impl Connection {
         self.is_reset.store(true, Ordering::Relaxed);
     }
 
+    fn is_acknowledged(&self) -> bool {
+        let counts = &mut *self.counts.lock();
+        self.measure(clock::now(), counts);
+        counts.unacked == 0
+    }
+
     /// Keeps the socket until the peer has everything. Once we let go, we could not count resends.
     pub(super) async fn close(&self) {
         if self.is_reset.load(Ordering::Relaxed) {
             return;
         }
-        self.counts.lock().mute.ignore_fin((&self.stream).into());
+        if !self.counts.lock().mute.ignore_fin((&self.stream).into()) {
+            while !self.is_acknowledged() {
+                sleep(ACKNOWLEDGEMENT_POLL).await;
+            }
+            self.counts.lock().mute.ignore_everything((&self.stream).into());
+        }
         let _ = SockRef::from(&self.stream).shutdown(Shutdown::Write);
         loop {
             if self.measure(clock::now(), &mut self.counts.lock()) {

@@ -318,12 +318,17 @@ fn a_prefix_that_draws_too_many_replies_has_its_unused_connections_muted_too() {
 /// has none, it runs the `test` in one that has, checks that it passed, and returns false.
 #[cfg(target_os = "linux")]
 fn is_sealed(test: &str) -> bool {
+    is_sealed_under(&[], test)
+}
+
+#[cfg(target_os = "linux")]
+fn is_sealed_under(wrapper: &[&str], test: &str) -> bool {
     if std::env::var_os("SEALED").is_some() {
         return true;
     }
     let script = r#"PATH="$PATH:/usr/sbin:/sbin" ip link set lo up && SEALED=1 exec "$@""#;
     let mut sealed = std::process::Command::new("unshare");
-    sealed.args(["--map-root-user", "--net", "sh", "-c", script, "sh"]);
+    sealed.args(["--map-root-user", "--net", "sh", "-c", script, "sh"]).args(wrapper);
     sealed.arg(std::env::current_exe().unwrap()).args(["--exact", &format!("tcp::tests::{test}")]);
     let output = sealed.output().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"), "{output:?}");
@@ -412,8 +417,9 @@ fn a_gauge_counts_what_passes_and_leaves_the_port_as_it_was() {
     };
     for (suspects, expected) in [(0, 1_800..CALLS), (!0, 800..1_200)] {
         let sampling = flood::Sampling { suspects, sampled: suspects, pass_share: 1.0 };
-        let mut gauge = gauge::Gauge::open((&listener).into(), sampling).unwrap();
-        let (passed, gauged) = (accepted(), gauge.take_passed() as usize);
+        let mut gauge = gauge::Gauge::open(&(&listener).into()).unwrap();
+        os::steer(&(&listener).into(), None, Some(&sampling)).unwrap();
+        let (passed, gauged) = (accepted(), gauge.take_passed(sampling) as usize);
         assert!(expected.contains(&passed), "{passed}");
         assert!((passed / 3..passed * 2).contains(&gauged), "{gauged} for {passed}");
     }
@@ -514,4 +520,46 @@ fn the_units_limit_follows_the_cap_and_takes_nothing_from_the_servers_name() {
         assert!(comes_to_have(per_sec), "{cap}");
     }
     std::fs::remove_file(config).unwrap();
+}
+
+/// A kernel that refuses filters does so here. On any other, these pass as they do above.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_process_with_no_privilege_has_the_same_defences() {
+    for test in [
+        "handshakes_from_many_prefixes_are_held_to_the_strangers_budget",
+        "callers_get_in_while_another_port_of_the_host_is_flooded",
+        "a_prefix_that_draws_too_many_replies_has_its_unused_connections_muted_too",
+        "a_connection_that_we_close_first_is_not_left_in_time_wait",
+        "a_file_arrives_whole_and_the_headers_of_small_segments_are_paid_for",
+    ] {
+        is_sealed_under(&["setpriv", "--bounding-set=-all", "--inh-caps=-all"], test);
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_diversion_keeps_out_those_whom_a_filter_would() {
+    for (bound, ip) in
+        [("127.0.0.1", "127.0.0.1"), ("::ffff:127.0.0.1", "127.0.0.1"), ("::1", "::1")]
+    {
+        let Ok(listener) = std::net::TcpListener::bind((bound, 0)) else { continue };
+        let address = SocketAddr::new(ip.parse().unwrap(), listener.local_addr().unwrap().port());
+        let socket = SockRef::from(&listener);
+        let mut diversion = diversion::Diversion::open(&socket).unwrap();
+        let gets_through = |suspects, blocked: &str, patience_ms| {
+            let sampling = flood::Sampling { suspects, sampled: 0, pass_share: 1.0 };
+            let blocked = vec![blocked.parse().unwrap()];
+            let rules = rules::ListenerRules { sampling, blocked, ..Default::default() };
+            os::steer(&socket, Some(&rules), None).unwrap();
+            TcpStream::connect_timeout(&address, Duration::from_millis(patience_ms)).is_ok()
+        };
+        assert!(!gets_through(0, ip, 100) && !gets_through(!0, "127.0.1.1", 100));
+        assert!(diversion.take_drops() >= 2);
+        diversion.set_shut(&socket, true);
+        // A kernel may be built without signatures.
+        assert!(!diversion.is_shut() || !gets_through(0, "127.0.1.1", 100));
+        diversion.set_shut(&socket, false);
+        assert!((0..20).all(|_| gets_through(0, "127.0.1.1", 30_000)));
+    }
 }
