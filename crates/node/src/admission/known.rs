@@ -1,25 +1,25 @@
 //! The addresses that a server has served. Before TLS, nothing else tells a viewer from a newcomer.
 
-use std::collections::HashSet;
 use std::hash::BuildHasher;
 use std::net::IpAddr;
+
+use parking_lot::Mutex;
 
 use crate::egress::CounterHasher;
 
 /// 8 MB, of which only the pages in use cost memory. Of a million addresses, under 1% are forgotten.
 const SETS: usize = 1 << 20;
 const WAYS: usize = 4;
-/// A CDN calls from many addresses. Beyond this many, they are learnt afresh.
-const MOST_EDGE_ADDRESSES: usize = 1 << 14;
+/// Every STUN thread looks here for every request in a rush, so the sets have this many locks.
+const STRIPES: usize = 32;
 
 /// A set-associative cache of fingerprints, which forgets the least recently served first.
 #[derive(Default)]
 pub(super) struct KnownAddresses {
     /// In each set the latest comes first, and 0 is a free place.
-    sets: Vec<[u16; WAYS]>,
+    stripes: [Mutex<Vec<[u16; WAYS]>>; STRIPES],
     /// Secret, so that nobody can aim at another's set.
     hasher: CounterHasher,
-    edge: HashSet<IpAddr>,
 }
 
 impl KnownAddresses {
@@ -35,29 +35,19 @@ impl KnownAddresses {
 
     pub fn contains(&self, ip: IpAddr) -> bool {
         let (index, fingerprint) = self.place(ip);
-        self.sets.get(index).is_some_and(|set| set.contains(&fingerprint))
+        let sets = self.stripes[index % STRIPES].lock();
+        sets.get(index / STRIPES).is_some_and(|set| set.contains(&fingerprint))
     }
 
-    pub fn insert(&mut self, ip: IpAddr) {
-        if self.sets.is_empty() {
-            self.sets = vec![[0; WAYS]; SETS];
-        }
+    pub fn insert(&self, ip: IpAddr) {
         let (index, fingerprint) = self.place(ip);
-        let set = &mut self.sets[index];
+        let mut sets = self.stripes[index % STRIPES].lock();
+        if sets.is_empty() {
+            *sets = vec![[0; WAYS]; SETS / STRIPES];
+        }
+        let set = &mut sets[index / STRIPES];
         let replaced = set.iter().position(|&it| it == fingerprint).unwrap_or(WAYS - 1);
         set[..=replaced].rotate_right(1);
         set[0] = fingerprint;
-    }
-
-    pub fn is_edge(&self, ip: IpAddr) -> bool {
-        self.edge.contains(&ip)
-    }
-
-    pub fn insert_edge(&mut self, ip: IpAddr) {
-        if self.edge.len() == MOST_EDGE_ADDRESSES {
-            self.edge.clear();
-        }
-        self.edge.insert(ip);
-        self.insert(ip);
     }
 }

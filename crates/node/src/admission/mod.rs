@@ -17,6 +17,7 @@ mod known;
 mod tests;
 mod visits;
 
+use std::collections::HashSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -33,39 +34,43 @@ use crate::Egress;
 
 /// So many connections may come at once, as they do after a pause of the process.
 const CONNECTION_BURST: f64 = 256.0;
+/// A CDN calls from many addresses. Beyond this many, they are learnt afresh.
+const MOST_EDGE_ADDRESSES: usize = 1 << 14;
 
 /// One listener's admission control. Clones share it.
 #[derive(Clone)]
-pub struct Admission(Arc<Mutex<State>>);
+pub struct Admission {
+    state: Arc<Mutex<State>>,
+    known: Arc<KnownAddresses>,
+}
 
 struct State {
-    known: KnownAddresses,
+    edge: HashSet<IpAddr>,
     fetchers: Fetchers,
     capacity: Capacity,
     connections: FairLimit,
     visits: Visits,
 }
 
-impl State {
-    /// `None` for those who are not rationed: the edge, and hosts on a private network.
-    fn caller(&self, ip: IpAddr) -> Option<Caller> {
-        let prefix = IpPrefix::of((ip, 0).into()).filter(|_| !self.known.is_edge(ip))?;
-        Some(Caller { prefix, is_known: self.known.contains(ip) })
-    }
-}
-
 impl Admission {
     /// For a listener that has so many `threads`.
     pub(crate) fn new(threads: usize) -> Self {
-        let (known, fetchers, connections, visits) = Default::default();
+        let (edge, fetchers, connections, visits) = Default::default();
         let capacity = Capacity::new(threads);
-        Self(Arc::new(Mutex::new(State { known, fetchers, capacity, connections, visits })))
+        let state = Arc::new(Mutex::new(State { edge, fetchers, capacity, connections, visits }));
+        Self { state, known: Arc::default() }
+    }
+
+    /// `None` for those who are not rationed: the edge, and hosts on a private network.
+    fn caller(&self, state: &State, ip: IpAddr) -> Option<Caller> {
+        let prefix = IpPrefix::of((ip, 0).into()).filter(|_| !state.edge.contains(&ip))?;
+        Some(Caller { prefix, is_known: self.known.contains(ip) })
     }
 
     /// Whether to serve a new connection from `ip`. If so, it is counted.
     pub fn admits_connection(&self, now: Instant, ip: IpAddr) -> bool {
-        let state = &mut *self.0.lock();
-        let Some(caller) = state.caller(ip) else { return true };
+        let state = &mut *self.state.lock();
+        let Some(caller) = self.caller(state, ip) else { return true };
         let Some(per_sec) = state.capacity.limit() else {
             state.capacity.on_unlimited_caller();
             return true;
@@ -80,12 +85,12 @@ impl Admission {
 
     /// Whether callers have been refused in the last moments, for want of processor time.
     pub fn is_shedding(&self, now: Instant) -> bool {
-        self.0.lock().capacity.is_shedding(now)
+        self.state.lock().capacity.is_shedding(now)
     }
 
     /// Whether it is [shedding](Self::is_shedding), and work is still waiting too long.
     pub fn is_swamped(&self, now: Instant) -> bool {
-        let capacity = &self.0.lock().capacity;
+        let capacity = &self.state.lock().capacity;
         capacity.is_shedding(now) && capacity.is_behind()
     }
 
@@ -98,44 +103,49 @@ impl Admission {
         egress: &Egress,
     ) -> Result<(), TimeDelta> {
         let Some(downloads) = egress.downloads(now) else { return Ok(()) };
-        let state = &mut *self.0.lock();
-        let Some(caller) = state.caller(ip) else { return Ok(()) };
+        let state = &mut *self.state.lock();
+        let Some(caller) = self.caller(state, ip) else { return Ok(()) };
         state.visits.admit(now, caller, bytes, downloads)
     }
 
     /// `ip` has been served, and from now on goes ahead of newcomers.
     pub fn remember(&self, ip: IpAddr) {
-        self.0.lock().known.insert(ip);
+        self.known.insert(ip);
     }
 
     /// `ip` has shown the edge's key. Many viewers depend on it, so it is never refused.
     pub fn remember_edge(&self, ip: IpAddr) {
-        self.0.lock().known.insert_edge(ip);
+        let edge = &mut self.state.lock().edge;
+        if edge.len() == MOST_EDGE_ADDRESSES {
+            edge.clear();
+        }
+        edge.insert(ip);
+        self.known.insert(ip);
     }
 
     /// `ip` has fetched video, and may need another connection at any moment.
     pub fn remember_fetcher(&self, now: Instant, ip: IpAddr) {
-        self.0.lock().fetchers.insert(now, ip);
+        self.state.lock().fetchers.insert(now, ip);
     }
 
     pub(crate) fn fetchers(&self) -> AddressBits {
-        self.0.lock().fetchers.all
+        self.state.lock().fetchers.all
     }
 
     pub(crate) fn knows(&self, ip: IpAddr) -> bool {
-        self.0.lock().known.contains(ip)
+        self.known.contains(ip)
     }
 
     /// Some work for callers has waited this long for a thread.
     pub fn note_delay(&self, delay: TimeDelta) {
         // A shorter one counts as none, so that every message need not take the lock.
         if delay > RUSH_DELAY {
-            self.0.lock().capacity.note_delay(delay);
+            self.state.lock().capacity.note_delay(delay);
         }
     }
 
     /// Follows the delays that have been noted since the last call.
     pub(crate) fn tick(&self, now: Instant) {
-        self.0.lock().capacity.tick(now);
+        self.state.lock().capacity.tick(now);
     }
 }

@@ -126,7 +126,7 @@ fn no_delay_keeps_everyone_out() {
 
 #[test]
 fn a_million_addresses_are_remembered_and_strangers_are_not_taken_for_them() {
-    let mut known = KnownAddresses::default();
+    let known = KnownAddresses::default();
     (0..1_000_000).for_each(|number| known.insert(host(number)));
     let count = |first| (first..first + 100_000).filter(|&it| known.contains(host(it))).count();
     assert!(count(0) > 98_000 && count(2_000_000) < 10);

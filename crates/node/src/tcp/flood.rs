@@ -15,6 +15,8 @@ type Groups = u32;
 const SAMPLED_REPLIES: f64 = 16.0;
 /// Replies that are this many times more or fewer than expected have begun or stopped.
 const STEP_FACTOR: f64 = 4.0;
+/// Cleared groups that draw a reply a tick for this long, all of it in debt, hold a slow flood.
+const SLOW_FLOOD_TICKS: u32 = 25;
 /// While there are gauges, they take one in this many segments from groups that are not suspects.
 pub(super) const CLEAR_SAMPLE: u32 = 32;
 
@@ -37,6 +39,8 @@ pub(super) struct FloodControl {
     pub sampling: Sampling,
     /// The replies that the flood would draw in a tick, with no filter.
     flood: f64,
+    /// How many ticks in a row only cleared groups have passed, in debt, and the replies that they drew.
+    leak: (u32, f64),
     random: RandomState,
     ticks: u64,
 }
@@ -44,7 +48,7 @@ pub(super) struct FloodControl {
 impl FloodControl {
     pub fn new() -> Self {
         let sampling = Sampling { suspects: 0, sampled: 0, pass_share: 1.0 };
-        Self { sampling, flood: 0.0, random: RandomState::new(), ticks: 0 }
+        Self { sampling, flood: 0.0, leak: (0, 0.0), random: RandomState::new(), ticks: 0 }
     }
 
     /// Corrects an estimate that other programs' replies may have inflated, by how many segments our
@@ -58,7 +62,13 @@ impl FloodControl {
         let Sampling { suspects, sampled, pass_share } = &mut self.sampling;
         let (replies, expected) = (replies as f64, self.flood * *pass_share);
         let only_cleared_passed = *sampled == 0 && ![0, Groups::MAX].contains(suspects);
-        if is_overdrawn && only_cleared_passed && replies > SAMPLED_REPLIES {
+        let leaks = is_overdrawn && only_cleared_passed;
+        let (ticks, drawn) =
+            if leaks { (self.leak.0 + 1, self.leak.1 + replies) } else { (0, 0.0) };
+        self.leak = (ticks, drawn);
+        if leaks
+            && (replies > SAMPLED_REPLIES || (ticks >= SLOW_FLOOD_TICKS && drawn >= ticks.into()))
+        {
             // Part of the flood was cleared by mistake, and its replies have inflated the estimate.
             (*suspects, self.flood) = (Groups::MAX, replies);
         } else if is_overdrawn

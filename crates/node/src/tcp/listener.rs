@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use super::filter::ListenerFilter;
 use super::options::{configure, set_backlog};
 use super::os;
-use super::pace::CROWD;
+use super::pace::{CROWD, FEWEST_TO_PROBE};
 use super::port_meter::PortMeter;
 use super::shared::{Shared, thread_count};
 use super::stream::Connection;
@@ -32,8 +32,6 @@ use crate::{Admission, Egress, clock};
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// In a rush, callers are accepted this often, to save a wake-up for each.
 const BATCH_TIME: Duration = Duration::from_millis(2);
-/// Fewer connections cannot overload the port, so their threads' delay is seldom looked at.
-const FEWEST_TO_PROBE: usize = 16;
 const PROBE_INTERVAL: TimeDelta = TimeDelta::millis(10);
 /// With hardly any connections, nothing needs measuring.
 const IDLE_WAIT: Duration = Duration::from_secs(1);
@@ -78,7 +76,6 @@ pub fn serve_callers<F: Future + Send + 'static>(
         }
         None => None,
     };
-    let is_capped = port_meter.is_some();
     for (worker, runtime) in workers.iter().zip(&runtimes) {
         match port_meter.take() {
             Some(port_meter) => runtime.spawn(port_meter.keep_ticking()),
@@ -86,7 +83,7 @@ pub fn serve_callers<F: Future + Send + 'static>(
         };
     }
     let admission = shared.admission.clone();
-    let listener = Listener { socket, shared, workers, runtimes, is_capped };
+    let listener = Listener { socket, shared, workers, runtimes };
     thread::Builder::new()
         .name(name.into())
         .spawn(move || listener.run(caller_of, handle))
@@ -99,7 +96,6 @@ struct Listener {
     workers: Vec<Arc<Worker>>,
     /// Each worker's.
     runtimes: Vec<Handle>,
-    is_capped: bool,
 }
 
 impl Listener {
@@ -152,7 +148,8 @@ impl Listener {
     /// Pays for a new connection's handshake, and for its reset unless it is to be served.
     fn judge(&self, stream: &TcpStream, peer: SocketAddr, caller: IpAddr) -> bool {
         let (now, account) = (clock::now(), Account::new(Class::Signalling, (caller, 0).into()));
-        let is_offender = self.is_capped && self.shared.is_over_share(now, account.prefix);
+        let is_offender =
+            self.workers[0].is_capped && self.shared.is_over_share(now, account.prefix);
         let is_admitted = self.shared.admits(now, caller);
         let refusal = match is_admitted {
             true => 0,

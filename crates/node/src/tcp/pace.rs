@@ -13,6 +13,8 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::clock;
 
+/// Fewer connections cannot overload a port, and watching its delay on every tick takes 2% of a core.
+pub(super) const FEWEST_TO_PROBE: usize = 16;
 /// With fewer connections than this on a port, nothing is delayed in order to save work.
 pub(super) const CROWD: usize = 256;
 /// In a crowd, a thread wakes no more often than this.

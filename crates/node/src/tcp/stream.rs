@@ -151,7 +151,8 @@ impl Connection {
 
     /// Has it measured soon, since the kernel may have sent something for it, or be about to.
     fn queue(&self, now: Instant, counts: &mut Counts) {
-        if counts.is_in_table && !std::mem::replace(&mut counts.is_queued, true) {
+        let is_metered = counts.is_in_table && self.worker.is_capped;
+        if is_metered && !std::mem::replace(&mut counts.is_queued, true) {
             self.worker.meter.queue(now, self.this.clone());
         }
     }

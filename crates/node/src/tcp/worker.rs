@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::meter::ConnectionMeter;
-use super::pace::Pace;
+use super::pace::{FEWEST_TO_PROBE, Pace};
 use super::shared::Shared;
 use super::units::TICK;
 use crate::{Egress, clock};
@@ -23,13 +23,16 @@ pub(super) struct Worker {
     pub egress: Egress,
     pub meter: ConnectionMeter,
     pub pace: Pace,
+    /// Without a cap, no connection is measured until it closes.
+    pub is_capped: bool,
     has_connections: Notify,
 }
 
 impl Worker {
     pub fn new(shared: Arc<Shared>, egress: Egress) -> Arc<Self> {
         let (meter, pace, has_connections) = Default::default();
-        Arc::new(Self { shared, egress, meter, pace, has_connections })
+        let is_capped = egress.cap().is_some();
+        Arc::new(Self { shared, egress, meter, pace, is_capped, has_connections })
     }
 
     /// The thread runs until the process ends.
@@ -63,7 +66,8 @@ impl Worker {
 
     pub async fn keep_ticking(self: Arc<Self>) {
         loop {
-            if self.meter.is_empty() {
+            let needs_ticks = self.is_capped || self.shared.open_connections() >= FEWEST_TO_PROBE;
+            if self.meter.is_empty() || !needs_ticks {
                 self.pace.expect_tick(None);
                 self.has_connections.notified().await;
             }
