@@ -54,7 +54,10 @@ pub fn drop_routed(socket: &SockRef, drops: bool) {
 pub fn drop_unsigned(socket: &SockRef, drops: bool) -> bool {
     const TCP_MD5SIG_EXT: i32 = 32;
     const FOR_A_PREFIX: u8 = 1;
-    let (Ok(local), Ok(key)) = (socket.local_addr(), crate::fresh_seed()) else { return false };
+    let mut key = [0; 32];
+    let (Ok(local), Ok(())) = (socket.local_addr(), getrandom::fill(&mut key)) else {
+        return false;
+    };
     let set = |&is_mapped: &bool| {
         // A `struct tcp_md5sig`, for the prefix of length 0.
         let mut option = [0_u8; 216];

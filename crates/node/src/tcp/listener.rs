@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::time::sleep;
 
 use super::filter::ListenerFilter;
+use super::meter::Metered;
 use super::options::{configure, set_backlog};
 use super::os;
 use super::pace::{CROWD, FEWEST_TO_PROBE};

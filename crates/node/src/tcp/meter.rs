@@ -11,13 +11,31 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use swarmcast_proto::{Instant, TimeDelta};
 
-use super::stream::Connection;
 use crate::Egress;
 
 /// Bounds a tick's work. With more connections, they take turns.
 const CONNECTIONS_PER_TICK: usize = 2_048;
 /// So many of those that are queued are measured even in a sweep.
 const LEAST_QUEUED_PER_TICK: usize = 256;
+
+/// What a meter needs of a connection.
+pub(super) trait Metered: Send + Sync {
+    /// Pays for what the kernel has sent unasked, and resets a connection that may not stay open.
+    fn settle(&self, now: Instant);
+
+    /// The same, when its turn has come. It waits for another while the kernel has bytes of ours to
+    /// send or resend, or we have a filter to lift.
+    fn settle_in_turn(&self, now: Instant);
+
+    /// Mutes it at once, if its account has been silenced.
+    fn heed_silence(&self, now: Instant);
+
+    /// The IP bytes that the peer has not acknowledged, if all were written before `time`.
+    fn unacked_since(&self, time: Instant) -> usize;
+
+    /// Resets it.
+    fn abort(&self);
+}
 
 #[derive(Default)]
 pub(super) struct ConnectionMeter {
@@ -28,9 +46,9 @@ pub(super) struct ConnectionMeter {
 #[derive(Default)]
 struct State {
     /// By serial number.
-    open: BTreeMap<u64, Weak<Connection>>,
+    open: BTreeMap<u64, Weak<dyn Metered>>,
     /// Each with the time since which it has waited, longest first.
-    queued: VecDeque<(Instant, Weak<Connection>)>,
+    queued: VecDeque<(Instant, Weak<dyn Metered>)>,
     /// How long those wait.
     patience: TimeDelta,
     /// The serial number at which sweeping goes on, and how many are still to be swept.
@@ -42,7 +60,7 @@ struct State {
 }
 
 impl State {
-    fn take_swept(&mut self) -> Vec<Weak<Connection>> {
+    fn take_swept(&mut self) -> Vec<Weak<dyn Metered>> {
         self.unswept = self.unswept.min(self.open.len());
         let in_turn = self.open.range(self.next_swept..).chain(self.open.range(..self.next_swept));
         let mut swept = Vec::new();
@@ -53,7 +71,7 @@ impl State {
         swept
     }
 
-    fn take_due(&mut self, now: Instant, most: usize) -> Vec<Weak<Connection>> {
+    fn take_due(&mut self, now: Instant, most: usize) -> Vec<Weak<dyn Metered>> {
         let is_due = |(since, _): &&(Instant, _)| now - *since >= self.patience;
         let due = self.queued.iter().take(most).take_while(is_due).count();
         self.queued.drain(..due).map(|(_, connection)| connection).collect()
@@ -61,7 +79,7 @@ impl State {
 }
 
 impl ConnectionMeter {
-    pub fn add(&self, serial: u64, connection: Weak<Connection>) {
+    pub fn add(&self, serial: u64, connection: Weak<dyn Metered>) {
         let mut state = self.state.lock();
         state.open.insert(serial, connection);
         // It must not take an older one's place in a sweep that has begun.
@@ -76,11 +94,11 @@ impl ConnectionMeter {
         self.state.lock().open.is_empty()
     }
 
-    pub fn open_connections(&self) -> Vec<Arc<Connection>> {
+    pub fn open_connections(&self) -> Vec<Arc<dyn Metered>> {
         self.state.lock().open.values().filter_map(Weak::upgrade).collect()
     }
 
-    pub fn queue(&self, now: Instant, connection: Weak<Connection>) {
+    pub fn queue(&self, now: Instant, connection: Weak<dyn Metered>) {
         self.state.lock().queued.push_back((now, connection));
     }
 

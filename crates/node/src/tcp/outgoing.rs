@@ -9,6 +9,7 @@ use socket2::SockRef;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 
+use super::meter::Metered;
 use super::shared::Shared;
 use super::stream::{Connection, MeteredStream};
 use super::units::{HEADER_BYTES, LOOKUP_BYTES, TICK};

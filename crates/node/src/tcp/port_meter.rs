@@ -79,7 +79,7 @@ impl PortMeter {
         for connection in self.workers.iter().flat_map(|it| it.meter.open_connections()) {
             let stalled = connection.unacked_since(now - WINDOW);
             if held > window && stalled > 0 {
-                connection.closer.reset();
+                connection.abort();
                 held = held.saturating_sub(stalled);
             }
         }

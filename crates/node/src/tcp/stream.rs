@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
+use super::meter::Metered;
 use super::mute::Mute;
 use super::os;
 use super::shared::{Closer, Shared, window};
@@ -120,7 +121,7 @@ impl Connection {
         });
         let serial = NEXT_SERIAL.fetch_add(1, Ordering::Relaxed);
         let (closer, is_long_lived, is_reset) = Default::default();
-        Arc::new_cyclic(|this| {
+        Arc::new_cyclic(|this: &Weak<Self>| {
             worker.meter.add(serial, this.clone());
             Self {
                 stream,
@@ -209,11 +210,6 @@ impl Connection {
         }
     }
 
-    /// Mutes it at once, if its account has been silenced.
-    pub(super) fn heed_silence(&self, now: Instant) {
-        self.mute_if_silenced(now, &mut self.counts.lock());
-    }
-
     fn mute_if_silenced(&self, now: Instant, counts: &mut Counts) {
         let payer = (&self.worker.egress, counts.account());
         counts.mute.heed_silence(now, (&self.stream).into(), payer);
@@ -267,39 +263,6 @@ impl Connection {
     #[cfg(all(test, target_os = "linux"))]
     pub(super) fn never_time_out(&self) {
         SockRef::from(&self.stream).set_tcp_user_timeout(None).unwrap();
-    }
-
-    /// The IP bytes that the peer has not acknowledged, if all were written before `time`.
-    pub(super) fn unacked_since(&self, time: Instant) -> usize {
-        let counts = self.counts.lock();
-        if counts.last_write < time { counts.unacked } else { 0 }
-    }
-
-    /// Pays for what the kernel has sent unasked, and resets a connection that may not stay open.
-    pub(super) fn settle(&self, now: Instant) {
-        let counts = &mut *self.counts.lock();
-        if counts.measured.0 == now {
-            return;
-        }
-        self.measure(now, counts);
-        let is_due = |window| self.shared().unacked.is_loan_due(now, counts.prefix, window);
-        let is_stalled = counts.unacked > 0 && now - counts.last_write > LOAN_TIME;
-        if counts.unasked > counts.prepaid + UNASKED_ALLOWANCE_BYTES
-            || (is_stalled && window(&self.worker.egress).is_some_and(is_due))
-        {
-            self.closer.reset();
-        }
-    }
-
-    /// The same, when its turn has come. It waits for another while the kernel has bytes of ours to
-    /// send or resend, or we have a filter to lift.
-    pub(super) fn settle_in_turn(&self, now: Instant) {
-        self.settle(now);
-        let counts = &mut *self.counts.lock();
-        counts.is_queued = false;
-        if counts.unacked > 0 || counts.mute.is_muted() {
-            self.queue(now, counts);
-        }
     }
 
     /// Returns whether the kernel is known to have closed it.
@@ -438,6 +401,45 @@ impl Connection {
                 _ => Ok(()),
             }
         })
+    }
+}
+
+impl Metered for Connection {
+    fn settle(&self, now: Instant) {
+        let counts = &mut *self.counts.lock();
+        if counts.measured.0 == now {
+            return;
+        }
+        self.measure(now, counts);
+        let is_due = |window| self.shared().unacked.is_loan_due(now, counts.prefix, window);
+        let is_stalled = counts.unacked > 0 && now - counts.last_write > LOAN_TIME;
+        if counts.unasked > counts.prepaid + UNASKED_ALLOWANCE_BYTES
+            || (is_stalled && window(&self.worker.egress).is_some_and(is_due))
+        {
+            self.closer.reset();
+        }
+    }
+
+    fn settle_in_turn(&self, now: Instant) {
+        self.settle(now);
+        let counts = &mut *self.counts.lock();
+        counts.is_queued = false;
+        if counts.unacked > 0 || counts.mute.is_muted() {
+            self.queue(now, counts);
+        }
+    }
+
+    fn heed_silence(&self, now: Instant) {
+        self.mute_if_silenced(now, &mut self.counts.lock());
+    }
+
+    fn unacked_since(&self, time: Instant) -> usize {
+        let counts = self.counts.lock();
+        if counts.last_write < time { counts.unacked } else { 0 }
+    }
+
+    fn abort(&self) {
+        self.closer.reset();
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 use tokio::runtime::Builder;
 
+use super::meter::Metered;
 use super::shared::{Shared, WINDOW};
 use super::units::{HEADER_BYTES, TICK};
 use super::*;
