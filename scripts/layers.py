@@ -17,7 +17,7 @@ LAYERS = {
     "wire": ["units fidelity", "format", "stream peer", "messages fixtures"],
     "transport": ["join_state prefix profile token_bucket", "diagnostics link", "role", "connection inbound", "webrtc"],
     "proto": [
-        "sorting",
+        "sorting as_wire",
         "params tuning slot_holder fair_share",
         "stream mesh_timers time_batcher",
         "auth congestion fixtures",

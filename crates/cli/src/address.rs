@@ -42,6 +42,17 @@ pub fn reachable(bound: SocketAddr) -> SocketAddr {
     (local_ip_towards((far_away, bound.port()).into()).unwrap_or(loopback), bound.port()).into()
 }
 
+/// What viewers know a server as, given its `--advertise` and the address that it is `bound` to.
+#[cfg(unix)]
+pub fn public_name(advertised: Option<&str>, bound: SocketAddr) -> String {
+    match advertised.map(|host| (host, host.parse::<IpAddr>())) {
+        None => reachable(bound).to_string(),
+        Some((_, Ok(ip))) => SocketAddr::new(ip, bound.port()).to_string(),
+        Some((host_and_port, _)) if host_and_port.contains(':') => host_and_port.to_owned(),
+        Some((host, _)) => format!("{host}:{}", bound.port()),
+    }
+}
+
 /// Words a failure to find the swarm for the command line.
 pub fn explain(error: BootstrapError) -> anyhow::Error {
     match error {

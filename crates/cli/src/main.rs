@@ -35,6 +35,8 @@ mod stream;
 mod ticket;
 #[cfg(unix)]
 mod tracker;
+#[cfg(unix)]
+mod tracker_key;
 mod watch;
 
 use std::io::{self, Write};
@@ -69,9 +71,13 @@ enum Command {
     /// Find out why a broadcast cannot be watched, or whether it is ready
     #[command(after_help = check::EXAMPLE)]
     Check(check::Args),
-    /// Introduce a broadcast's viewers to each other, to spare its origin the work
+    /// Admit a broadcast's viewers and introduce them to each other, to spare its origin the work
     #[cfg(unix)]
     Tracker(tracker::Args),
+    /// Print a key that lets trackers join a broadcast, or withdraw one
+    #[command(after_help = tracker_key::EXAMPLE)]
+    #[cfg(unix)]
+    TrackerKey(tracker_key::Args),
     /// Lend a broadcast the upload of a rented machine
     #[command(after_help = relay::EXAMPLE)]
     #[cfg(unix)]
@@ -122,6 +128,8 @@ fn main() -> ExitCode {
         Command::Check(args) => check::run(&args),
         #[cfg(unix)]
         Command::Tracker(args) => tracker::run(&args),
+        #[cfg(unix)]
+        Command::TrackerKey(args) => tracker_key::run(&args),
         #[cfg(unix)]
         Command::Relay(args) => relay::run(&args),
         #[cfg(unix)]

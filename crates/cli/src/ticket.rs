@@ -90,13 +90,17 @@ pub fn mint(
         .map_err(|_| anyhow!("the ticket would be too long; choose a shorter --subject"))
 }
 
+/// The secret key of the stream with this `link`, from the file `named` or else from the `data` folder.
+pub fn stream_key(data: &Path, named: Option<&Path>, link: &StreamUrl) -> Result<SigningKey> {
+    let path = named.map_or_else(|| data.join("key"), Path::to_owned);
+    key_file::load(&path)?.filter(|key| key.stream() == link.stream).ok_or_else(|| {
+        anyhow!("this stream's key is not at {}; name it with --key", path.display())
+    })
+}
+
 pub fn run(args: &Args) -> Result<()> {
     let link = link_file::read(&args.data)?;
-    let path = args.key.clone().unwrap_or_else(|| args.data.join("key"));
-    let key =
-        key_file::load(&path)?.filter(|key| key.stream() == link.stream).ok_or_else(|| {
-            anyhow!("this stream's key is not at {}; name it with --key", path.display())
-        })?;
+    let key = stream_key(&args.data, args.key.as_deref(), &link)?;
     ensure!(
         link.paid || args.relay,
         "this stream is free to watch; start the origin with --require-tickets, or add --relay"

@@ -1,29 +1,41 @@
 //! `swarmcast tracker`.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::NodeConfig;
-use swarmcast_proto::{Instant, Params, Rate, StreamUrl, Tracker, TrackerConfig, TrackerStats};
-use swarmcast_server::monitor::{Figure, Reading};
+use swarmcast_proto::wire::ServerName;
+use swarmcast_proto::{
+    Instant, Params, Rate, SeparateTracker, StreamUrl, TRACKER_CONNECTIONS, TrackerConfig,
+    TrackerKey, TrackerRefusal,
+};
+use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
-use crate::{address, browsers, link_file, log, reporter};
+use crate::{address, browsers, link_file, log, reporter, tracker_key};
 
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
+const LOOKUP_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The broadcast's watch link, or a file that holds it
     #[arg(value_parser = link_file::parse)]
     link: StreamUrl,
-    /// The address to listen on: UDP, and TCP for browsers. Give it to the origin as --tracker
+    /// A file from `swarmcast tracker-key`. Without it the stream must be free, and the origin must name this tracker with --tracker
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// The address to list this tracker under, if viewers cannot reach the one listened on [default: the one in its key]
+    #[arg(long, value_name = "HOST[:PORT]", requires = "key")]
+    advertise: Option<String>,
+    /// The address to listen on: UDP, and TCP for browsers
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7351")]
     #[arg(value_parser = address::parse)]
     listen: SocketAddr,
@@ -39,12 +51,16 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    let key = args.key.as_deref().map(tracker_key::read).transpose()?;
+    ensure!(key.is_some() || !args.link.paid, "{}", explain(TrackerRefusal::NeedsKey));
     let mut socket = address::listen(args.listen)?;
     socket.answer_from_called_address()?;
     let stop = Stop::for_server()?;
     let mut status = Status::start_as(args.log.log_format);
     let origins = find_origins(&args.link, socket.local_addr()?);
-    let name = address::reachable(socket.local_addr()?).to_string();
+    let advertised = args.advertise.as_deref().or(key.as_ref().and_then(TrackerKey::name));
+    let name = address::public_name(advertised, socket.local_addr()?);
+    ensure!(ServerName::new(&name).is_some(), "{name} is not a HOST:PORT; check --advertise");
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
     socket.set_tag(swarmcast_node::StreamTag::needed_by(&args.link));
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
@@ -63,13 +79,20 @@ pub fn run(args: &Args) -> Result<()> {
         seed: fresh_seed()?,
         params: &Params::DEFAULT,
     };
-    let node = NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_connections: 0 };
-    let mut driver = Driver::new(Tracker::new(config, started), node, socket);
-    let (mut sent, mut calendar) = (Meter::default(), clock::Calendar::default());
+    let node = NodeConfig {
+        stream,
+        seed: fresh_seed()?,
+        cap: Some(args.cap),
+        max_connections: TRACKER_CONNECTIONS,
+    };
+    let mut driver = Driver::new(SeparateTracker::new(config, name, key, started), node, socket);
+    let mut sent = Meter::default();
     let mut is_paid = args.link.paid;
     while !stop.is_asked() {
         driver.turn(Instant::NEVER, |_, _| {})?;
-        origins.try_iter().for_each(|found| driver.role_mut().set_origins(found));
+        origins
+            .try_iter()
+            .for_each(|(standby, found)| driver.role_mut().set_origin(standby, found));
         if is_paid != driver.role().is_paid() {
             is_paid = !is_paid;
             renewals.public_status().inspect(|it| it.set_paid(is_paid));
@@ -78,12 +101,9 @@ pub fn run(args: &Args) -> Result<()> {
                 false => "The origin no longer asks for tickets, so nor does this tracker.",
             });
         }
-        if let Some((now, unix_s)) = calendar.poll() {
-            driver.role_mut().set_wall_clock(now, unix_s);
-        }
         renewals.update(driver.socket_mut(), &status);
         reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
-            let mut reading = reading(driver.role().stats());
+            let mut reading = reading(driver.role());
             renewals.read(&mut reading);
             renewals.public_status().inspect(|it| it.set(&reading, false));
             reading
@@ -99,26 +119,62 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-/// Looks the origins up again and again, on a thread, since a resolver can stall.
-fn find_origins(link: &StreamUrl, bound: SocketAddr) -> Receiver<Vec<SocketAddr>> {
-    let names = Vec::from_iter([link.origin.clone()].into_iter().chain(link.standby.clone()));
+/// Looks each origin up again and again, on a thread, since a resolver can stall. Each answer says
+/// whether it is the standby's.
+fn find_origins(link: &StreamUrl, bound: SocketAddr) -> Receiver<(bool, Vec<SocketAddr>)> {
     let (sender, answers) = mpsc::channel();
-    thread::spawn(move || {
-        let mut found = vec![Vec::new(); names.len()];
-        loop {
-            for (index, name) in names.iter().enumerate() {
+    let names = [link.origin.clone()].into_iter().chain(link.standby.clone());
+    for (name, is_standby) in names.zip([false, true]) {
+        let sender = sender.clone();
+        thread::spawn(move || {
+            loop {
                 // A lookup that fails changes nothing.
-                let Ok(addresses) = address::resolve(name, Some(bound)) else { continue };
-                found[index] = addresses;
-                let Ok(()) = sender.send(found.concat()) else { return };
+                let found = address::resolve(&name, Some(bound));
+                let pause = if found.is_ok() { LOOKUP_INTERVAL } else { LOOKUP_RETRY };
+                if found.is_ok_and(|it| sender.send((is_standby, it)).is_err()) {
+                    return;
+                }
+                thread::sleep(pause);
             }
-            thread::sleep(LOOKUP_INTERVAL);
-        }
-    });
+        });
+    }
     answers
 }
 
-fn reading(stats: TrackerStats) -> Reading {
+/// What is wrong, and what to do about it.
+fn explain(refusal: TrackerRefusal) -> &'static str {
+    use TrackerRefusal::*;
+    match refusal {
+        Release => "the two are of different releases; run the same on both",
+        Unknown => {
+            "it has no key, and is not at an address that the origin was given as --tracker; \
+            make a key with swarmcast tracker-key, and name it with --key"
+        }
+        NeedsKey => {
+            "a paid stream's tracker needs a key; \
+            make one at the origin with swarmcast tracker-key, and name it with --key"
+        }
+        WrongKey => "its key or its link is another stream's; get both from the origin",
+        WrongName => "its key is for another name; check --advertise",
+        Expired => "its key has expired; make a new one with swarmcast tracker-key",
+        Withdrawn => "its key has been withdrawn; make a new one with swarmcast tracker-key",
+        NameTaken => "another tracker has its name; check --advertise",
+        TooMany => "the origin has 32 trackers already",
+    }
+}
+
+fn reading(tracker: &SeparateTracker) -> Reading {
+    let (stats, ready) = (tracker.stats(), tracker.is_serving());
+    let refused = [(false, "origin"), (true, "standby")].into_iter().find_map(|(standby, who)| {
+        let text =
+            format!("The {who} refuses this tracker: {}.", explain(tracker.refusal(standby)?));
+        Some(Warning { code: "tracker_refused", text })
+    });
+    let unheard = (!ready).then(|| Warning {
+        code: "no_origin",
+        text: "No origin answers, so this tracker admits nobody. Check that UDP reaches one."
+            .into(),
+    });
     let figures = vec![
         Figure::new(
             "tracked_viewers",
@@ -127,5 +183,7 @@ fn reading(stats: TrackerStats) -> Reading {
         ),
         Figure::new("answers_total", "Requests for parents answered", stats.answered as f64),
     ];
-    Reading { state: "tracking", ready: true, figures, ..Reading::default() }
+    let warnings = Vec::from_iter(refused.or(unheard));
+    let state = if ready { "tracking" } else { "waiting for an origin" };
+    Reading { state, ready, figures, warnings, ..Reading::default() }
 }

@@ -8,8 +8,9 @@ use swarmcast_proto::connection::{
 use swarmcast_proto::edge::HttpSources;
 use swarmcast_proto::webrtc::PLAYER_BUFFER;
 use swarmcast_proto::{
-    Claims, Epoch, OriginConfig, Params, Partner, Profile, Rate, SigningKey, StreamKey, Ticket,
-    TicketPolicy, TrackerConfig, ViewerConfig,
+    Claims, Epoch, Instant, OriginConfig, Params, Partner, Profile, Rate, SeparateTracker,
+    SigningKey, StreamKey, TRACKER_CONNECTIONS, Ticket, TicketPolicy, TrackerConfig, TrackerKey,
+    ViewerConfig,
 };
 
 use crate::network::{HostId, HostKind, World};
@@ -44,7 +45,7 @@ impl<'w> Configs<'w> {
     pub fn node(&self, host: HostId, seed: [u8; 32]) -> NodeConfig {
         let (cap, max_connections) = match self.world.host(host).kind {
             HostKind::Origin => (Some(self.world.scenario.origin.cap), ORIGIN_CONNECTIONS),
-            HostKind::Tracker | HostKind::Edge => (Some(TRACKER_CAP), 0),
+            HostKind::Tracker | HostKind::Edge => (Some(TRACKER_CAP), TRACKER_CONNECTIONS),
             HostKind::Viewer { .. } => match self.world.relay_cap(host) {
                 Some(cap) => (Some(cap), RELAY_CONNECTIONS),
                 None => (None, VIEWER_CONNECTIONS),
@@ -78,18 +79,20 @@ impl<'w> Configs<'w> {
         }
     }
 
-    /// A separate tracker.
-    pub fn tracker(&self, seed: [u8; 32]) -> TrackerConfig {
-        let paid = self.world.scenario.origin.tickets;
-        // The lab's tickets outlast any run, so the date does not matter.
-        TrackerConfig {
-            stream: self.stream(),
-            budget: TRACKER_CAP,
-            paid,
-            wall_clock: 0,
-            seed,
-            params: self.params,
+    /// The separate tracker on `host`.
+    pub fn tracker(&self, host: HostId, seed: [u8; 32], now: Instant) -> SeparateTracker {
+        let (stream, paid, params) =
+            (self.stream(), self.world.scenario.origin.tickets, self.params);
+        // It takes the date from the origin.
+        let config =
+            TrackerConfig { stream, budget: TRACKER_CAP, paid, wall_clock: 0, seed, params };
+        let name = self.world.server_address(host).to_string();
+        let key = TrackerKey::mint(&self.key, &name, host.0, u32::MAX.into());
+        let mut tracker = SeparateTracker::new(config, name, Some(key), now);
+        for origin in self.world.origins() {
+            tracker.set_origin(origin != HostId::ORIGIN, vec![self.world.server_address(origin)]);
         }
+        tracker
     }
 
     /// What the broadcaster would have given whoever is on `host`.

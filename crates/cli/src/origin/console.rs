@@ -13,6 +13,7 @@ use super::dashboard::{self, Flow};
 use super::edge::EdgeMeter;
 use super::reload::Reloader;
 use super::summary::{Summary, Tally};
+use super::trackers::TrackerWatch;
 use super::{declared_rates, screens, standby};
 use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
@@ -25,6 +26,7 @@ pub struct Console {
     status_line: StatusLine,
     reporter: Reporter,
     reloader: Reloader,
+    trackers: TrackerWatch,
     renewals: Renewals,
     public_status: PublicStatus,
     readings: Readings,
@@ -35,6 +37,7 @@ impl Console {
         status: Status,
         (reporter, readings): (Reporter, Readings),
         reloader: Reloader,
+        trackers: TrackerWatch,
         renewals: Renewals,
         public_status: PublicStatus,
     ) -> Self {
@@ -43,6 +46,7 @@ impl Console {
             status_line: StatusLine::default(),
             reporter,
             reloader,
+            trackers,
             renewals,
             public_status,
             readings,
@@ -62,6 +66,7 @@ impl Console {
     fn update(&mut self, server: &mut Server) {
         self.renewals.update(server.socket_mut(), &self.status);
         self.reloader.update(server, &self.status);
+        self.trackers.update(server);
         tell_events(server, &self.status);
         if self.reporter.is_due() {
             self.report(server);
@@ -73,9 +78,11 @@ impl Console {
         let sample = server.survey();
         let snapshot = server.snapshot();
         self.reloader.note_input(snapshot.pipeline.read_bytes);
+        self.trackers.note_changes(&snapshot.trackers, &self.status);
         let egress = (snapshot.sent, self.reloader.cap());
         self.reporter.update(&mut self.status, egress, &snapshot.drops, |elapsed| {
             let mut reading = self.readings.take(&snapshot, &sample, elapsed);
+            self.trackers.read(&snapshot.trackers, &mut reading);
             self.reloader.read(&mut reading);
             self.renewals.read(&mut reading);
             let hears_partner = snapshot.partner.as_ref().is_some_and(|it| it.is_heard);

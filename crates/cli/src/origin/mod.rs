@@ -14,6 +14,7 @@ mod rtp;
 mod screens;
 mod standby;
 pub mod summary;
+mod trackers;
 mod when_full;
 
 use std::ffi::OsString;
@@ -98,7 +99,7 @@ pub struct ServerArgs {
     /// The address to put in the link, if viewers cannot reach the one listened on
     #[arg(long, value_name = "HOST[:PORT]")]
     advertise: Option<String>,
-    /// A separate tracker to list in the link; repeat it for more
+    /// A separate tracker to list in the link; repeat it for more. On a free stream it needs no key
     #[arg(long = "tracker", value_name = "HOST:PORT")]
     trackers: Vec<String>,
     /// The most disk that the saved input and the log may take together, in MB, GB or TB; the
@@ -164,6 +165,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let name = own_name(args, socket.local_addr()?);
     let status = Status::start_as(args.log.log_format);
     let link = make_link(args, (stream, tickets.required), name.clone(), &status)?;
+    let trackers = trackers::TrackerWatch::start(&link.trackers, &args.data)?;
     link_file::write(&args.data, &link)?;
     let host = args.advertised_host(&name);
     let cap = socket.prepare_for(args.cap)?;
@@ -206,8 +208,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         (object_key_prefix(&key), args.data.clone(), args.input.bitrate.clone());
     let parts = Parts { key, key_prefix, tickets, folder, log, ingest, objects, bitrates };
     let mut server = assemble((args, &args.input.encoders), parts, socket)?;
+    server.apply(swarmcast_server::Change::TrackerPolicy(trackers.policy()))?;
     let readings = Readings::after(Default::default(), args.dashboard.price_per_gb);
-    Console::new(status, (reporter, readings), reloader, renewals, public_status)
+    Console::new(status, (reporter, readings), reloader, trackers, renewals, public_status)
         .run(&mut server, &stop)
 }
 
@@ -279,6 +282,7 @@ pub fn assemble(
     }
     origin.set_when_full(args.when_full.into());
     origin.set_edge_budget(args.edge.edge_budget);
+    origin.set_tracker_policy(trackers.policy());
     let driver = Driver::new(origin, node, socket);
     Ok(Server::new(driver, Pipeline::new(ingest, recorder, disk, objects, bitrates), partner_watch))
 }
@@ -342,12 +346,7 @@ fn listen_beside_tcp(address: SocketAddr) -> Result<Udp> {
 
 /// What viewers know this host as.
 pub fn own_name(args: &ServerArgs, bound: SocketAddr) -> String {
-    match args.advertised().as_deref().map(|host| (host, host.parse::<IpAddr>())) {
-        None => address::reachable(bound).to_string(),
-        Some((_, Ok(ip))) => SocketAddr::new(ip, bound.port()).to_string(),
-        Some((host_and_port, _)) if host_and_port.contains(':') => host_and_port.to_owned(),
-        Some((host, _)) => format!("{host}:{}", bound.port()),
-    }
+    address::public_name(args.advertised().as_deref(), bound)
 }
 
 pub fn make_link(

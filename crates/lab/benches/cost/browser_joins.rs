@@ -60,9 +60,8 @@ pub fn measure() -> Fallible {
     let folder = tempfile::tempdir()?;
     let pem = folder.path().join("pem");
     std::fs::write(&pem, certificate.pem() + &key.serialize_pem())?;
-    let link = format!("swarmcast://{}@127.0.0.1:9", "ab".repeat(32));
-    let arguments = ["tracker", &link, "--tls-cert", &pem.to_string_lossy()];
-    let tracker = Server::start(&arguments, &folder.path().join("log"))?;
+    let arguments = ["--tls-cert", &pem.to_string_lossy()];
+    let [_origin, tracker] = Server::origin_and_tracker(folder.path(), &arguments)?;
     std::thread::sleep(Duration::from_secs(1));
 
     let mut roots = RootCertStore::empty();

@@ -5,6 +5,9 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+use swarmcast_proto::TrackerKey;
+use swarmcast_server::key_file;
+
 use crate::Fallible;
 
 /// Dropping it kills the process.
@@ -27,6 +30,20 @@ impl Server {
             .spawn()
             .map_err(|error| format!("{error}; run `cargo build --release` first"))?;
         Ok(Self { process, address })
+    }
+
+    /// An origin with no input and its data in `folder`, and a tracker of its stream with these further `arguments`.
+    pub fn origin_and_tracker(folder: &Path, arguments: &[&str]) -> Fallible<[Self; 2]> {
+        let path = |name| folder.join(name).to_string_lossy().into_owned();
+        let key = key_file::create(&folder.join("key"))?;
+        fs::write(path("tracker-key"), TrackerKey::mint(&key, "*", 1, u64::MAX).to_string())?;
+        let of_origin = ["origin", "--input", "-", "--data", &path("data"), "--key", &path("key")];
+        let origin = Self::start(&of_origin, &folder.join("origin.log"))?;
+        let digits = String::from_iter(key.stream().0.map(|byte| format!("{byte:02x}")));
+        let link = format!("swarmcast://{digits}@{}", origin.address);
+        let of_tracker = ["tracker", &link, "--key", &path("tracker-key")];
+        let tracker = Self::start(&[&of_tracker, arguments].concat(), &folder.join("log"))?;
+        Ok([origin, tracker])
     }
 
     /// Over all its threads, in the kernel as well.

@@ -37,9 +37,8 @@ pub fn datagram(payload: &TrackerMessage) -> Vec<u8> {
 }
 
 pub fn measure() -> Fallible {
-    let log = tempfile::NamedTempFile::new()?;
-    let conn = format!("swarmcast://{}@127.0.0.1:9", "ab".repeat(32));
-    let tracker = Server::start(&["tracker", &conn], log.path())?;
+    let folder = tempfile::tempdir()?;
+    let [_origin, tracker] = Server::origin_and_tracker(folder.path(), &[])?;
     std::thread::sleep(Duration::from_millis(500));
     let mut crowd = Crowd::new(tracker.address)?;
     crowd.grow_to(VIEWERS - TIMED_JOINS)?;

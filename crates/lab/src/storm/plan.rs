@@ -8,7 +8,9 @@ use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use swarmcast_node::clock;
-use swarmcast_proto::{Claims, Rate, SigningKey, StreamKey, StreamUrl, Ticket, TimeDelta};
+use swarmcast_proto::{
+    Claims, Rate, SigningKey, StreamKey, StreamUrl, Ticket, TimeDelta, TrackerKey,
+};
 use swarmcast_server::key_file;
 
 use super::clip;
@@ -151,6 +153,8 @@ impl Plan {
         fs::write(folder.join("plan.json"), serde_json::to_vec_pretty(&(load, addresses))?)?;
         key_file::create(&folder.join("key"))?;
         let plan = Self::read(folder)?;
+        let key = TrackerKey::mint(&plan.key, "*", 1, clock::calendar_s() + TICKET_LIFE_S);
+        fs::write(plan.folder.join("tracker-key"), key.to_string())?;
         fs::write(plan.certificate(), new_certificate()?)?;
         clip::encode(&plan.clip())?;
         if let Some((source, copy)) = plan.load.player.as_ref().zip(plan.player()) {

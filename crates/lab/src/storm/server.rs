@@ -58,7 +58,7 @@ fn command(stage: &Stage, server: Server) -> Result<Command> {
         Server::Standby => origin_command(stage, "--standby-for", Some(plan.addresses.origin))?,
         Server::Tracker(_) => {
             let mut command = stage.swarmcast("tracker")?;
-            command.arg(plan.link().to_string());
+            command.arg(plan.link().to_string()).arg("--key").arg(plan.folder.join("tracker-key"));
             command
         }
     };

@@ -6,7 +6,8 @@
 
 use super::{CredentialVerifier, HolderKey, seal};
 use crate::wire::{
-    Challenge, Credential, CredentialProof, RequestHeader, SealedReply, SignedTime, TrackerMessage,
+    Challenge, Credential, CredentialProof, Delegation, RequestHeader, SealedReply, SignedTime,
+    TrackerMessage, pass_fields,
 };
 use crate::{Instant, PeerKey, SigningKey, StreamKey, Ticket, TimeDelta};
 
@@ -16,6 +17,19 @@ const RELAY_PROOF_INTERVAL: TimeDelta = TimeDelta::secs(1);
 const NEW_KEY_INTERVAL: TimeDelta = TimeDelta::secs(600);
 /// The least time between requests for a new key's pass, since anyone on the path can prompt them.
 const NEW_PASS_PAUSE: TimeDelta = TimeDelta::millis(250);
+/// A pass that a tracker signed is replaced this many seconds before it lapses, and up to 17 minutes
+/// more, so that a crowd that came together does not call together.
+const RENEWAL_MARGIN_S: u64 = 300;
+/// A viewer deals with no more trackers than this at once. A relay may deal with all.
+const MOST_DELEGATES: usize = 40;
+
+/// A separate tracker's key, which stands in for the stream's wherever we use that tracker's cookie.
+#[derive(Clone)]
+struct Delegate {
+    cookie: u64,
+    delegation: Delegation,
+    holder_key: Option<HolderKey>,
+}
 
 /// A key that is to replace ours, so that the network which we are on now becomes our home. See journal 807.
 #[derive(Clone)]
@@ -30,7 +44,11 @@ pub(crate) struct Credentials {
     ticket: Ticket,
     key: SigningKey,
     holder_key: Option<HolderKey>,
+    /// The newest first.
+    delegates: Vec<Delegate>,
     next_key: NextKey,
+    /// Our pass will soon lapse, though our ticket will not.
+    is_renewing: bool,
     pass: Option<Credential>,
     /// Whether the stream is paid for, by the last word that the origin signed.
     is_paid: Option<bool>,
@@ -59,6 +77,8 @@ impl Credentials {
             ticket,
             key,
             holder_key,
+            delegates: Vec::new(),
+            is_renewing: false,
             next_key: NextKey::after(secret, Instant::LONG_AGO),
             pass,
             is_paid,
@@ -70,12 +90,58 @@ impl Credentials {
 
     /// Whether we have yet to get a pass on the stream's present terms.
     pub fn wants_pass(&self) -> bool {
-        !self.goes_without && self.pass.as_ref().is_none_or(|pass| Some(pass.paid) != self.is_paid)
+        !self.goes_without
+            && self
+                .pass
+                .as_ref()
+                .is_none_or(|pass| Some(pass.paid) != self.is_paid || self.is_renewing)
     }
 
     /// What to send to the origin whose cookie is in `header`, while we want a pass.
     pub fn request(&self, header: RequestHeader) -> Option<TrackerMessage> {
         self.wants_pass().then(|| self.sealed_request(&self.key, header))?
+    }
+
+    /// Takes the key of the tracker that gave us `cookie`. Returns whether it is news.
+    pub fn on_delegation(&mut self, now: Instant, cookie: u64, delegation: Delegation) -> bool {
+        let known = self.delegates.iter().find(|it| it.delegation == delegation);
+        let is_news = self.delegate(cookie).is_none_or(|it| it.delegation != delegation)
+            && self.verifier.unix_s(now) < delegation.expires_s
+            && (known.is_some() || delegation.is_signed_by(&self.verifier.stream));
+        if is_news {
+            let holder_key =
+                known.map_or_else(|| self.key_with(delegation.key), |it| it.holder_key);
+            self.delegates.truncate(MOST_DELEGATES - 1);
+            self.delegates.insert(0, Delegate { cookie, delegation, holder_key });
+        }
+        is_news
+    }
+
+    fn delegate(&self, cookie: u64) -> Option<&Delegate> {
+        self.delegates.iter().find(|it| it.cookie == cookie)
+    }
+
+    fn key_with(&self, server: [u8; 32]) -> Option<HolderKey> {
+        HolderKey::agree(&self.key, &StreamKey(server), &self.key.stream().0)
+    }
+
+    /// Whether we must have the signed time before we ask the server that gave us `cookie` for a
+    /// pass. Without the date, a delegation that was stolen long ago would seem good.
+    pub fn awaits_time(&self, cookie: u64) -> bool {
+        self.is_paid.is_none() && self.delegate(cookie).is_some()
+    }
+
+    /// Forgets delegations that have expired. Returns whether it has just become time to renew our pass.
+    pub fn tick(&mut self, now: Instant) -> bool {
+        let unix_s = self.verifier.unix_s(now);
+        self.delegates.retain(|it| unix_s < it.delegation.expires_s);
+        let is_due = |pass: &Credential| {
+            let margin_s = RENEWAL_MARGIN_S + 4 * u64::from(pass.holder[0]);
+            pass.lapses_s() < pass.expires_s.min(unix_s + margin_s)
+        };
+        let is_new = !self.is_renewing && self.pass_in_use().is_some_and(is_due);
+        self.is_renewing |= is_new;
+        is_new
     }
 
     /// What to send to an origin that seems to have refused our pass at this network, if it is time to.
@@ -85,13 +151,15 @@ impl Credentials {
         now: Instant,
         header: RequestHeader,
     ) -> Option<TrackerMessage> {
-        self.mac_key().filter(|_| now >= self.next_key.due)?;
+        self.mac_key(header.cookie).filter(|_| now >= self.next_key.due)?;
         self.next_key.due = now + NEW_PASS_PAUSE;
         self.sealed_request(&SigningKey::from_bytes(&self.next_key.secret), header)
     }
 
     fn sealed_request(&self, key: &SigningKey, header: RequestHeader) -> Option<TrackerMessage> {
-        let sealed = seal::seal(&self.ticket, key, &self.verifier.stream, header.cookie)?;
+        let delegate = self.delegate(header.cookie).filter(|_| self.is_paid());
+        let server = delegate.map_or(self.verifier.stream, |it| StreamKey(it.delegation.key));
+        let sealed = seal::seal(&self.ticket, key, &server, header.cookie)?;
         // That is of no use here, and the longest ticket needs the room for its tag.
         let header = RequestHeader { ipv6_address: None, ..header };
         Some(TrackerMessage::SealedRequest(header, Box::new(sealed)))
@@ -106,10 +174,15 @@ impl Credentials {
         let ours = self.wants_pass()
             && (self.pass.is_none() || Some(pass.paid) == self.is_paid)
             && pass.holder == self.key.stream().0
+            && (!self.is_renewing
+                || self.pass.as_ref().is_none_or(|it| it.lapses_s() < pass.lapses_s()))
             && self.verifier.is_genuine(&pass);
         if ours {
-            (self.verifier.wall_clock, self.is_paid) = ((pass.issued_s, now), Some(pass.paid));
-            self.pass = Some(pass);
+            // Only an origin's word counts for the date and the terms.
+            if !pass.extensions.has(pass_fields::DELEGATION) {
+                (self.verifier.wall_clock, self.is_paid) = ((pass.issued_s, now), Some(pass.paid));
+            }
+            (self.pass, self.is_renewing) = (Some(pass), false);
         }
         ours
     }
@@ -119,9 +192,13 @@ impl Credentials {
         let ours =
             pass.holder == key.stream().0 && pass.is_sealed() && self.verifier.is_genuine(&pass);
         if ours {
-            self.holder_key = HolderKey::agree(&key, &self.verifier.stream, &pass.holder);
             self.next_key = NextKey::after(&self.next_key.secret, now + NEW_KEY_INTERVAL);
-            (self.key, self.pass) = (key, Some(pass));
+            (self.key, self.pass, self.is_renewing) = (key, Some(pass), false);
+            self.holder_key = self.key_with(self.verifier.stream.0);
+            for index in 0..self.delegates.len() {
+                self.delegates[index].holder_key =
+                    self.key_with(self.delegates[index].delegation.key);
+            }
         }
         ours
     }
@@ -132,6 +209,7 @@ impl Credentials {
         self.is_paid = Some(wall_clock.is_some());
         if let Some(unix_s) = wall_clock {
             (self.verifier.wall_clock, self.goes_without) = ((unix_s, now), false);
+            self.delegates.retain(|it| unix_s < it.delegation.expires_s);
         }
     }
 
@@ -165,13 +243,15 @@ impl Credentials {
         self.pass_in_use().is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))
     }
 
-    /// What adds a MAC to our requests to an origin, if our pass calls for one.
-    pub fn mac_key(&self) -> Option<HolderKey> {
-        self.holder_key.filter(|_| self.pass_in_use().is_some_and(Credential::is_sealed))
+    /// What adds a MAC to our requests to the server that gave us `cookie`, if our pass calls for one.
+    pub fn mac_key(&self, cookie: u64) -> Option<HolderKey> {
+        let key = self.delegate(cookie).map_or(self.holder_key, |it| it.holder_key);
+        key.filter(|_| self.pass_in_use().is_some_and(Credential::is_sealed))
     }
 
     pub fn open(&self, sealed: &SealedReply) -> Option<TrackerMessage> {
-        self.holder_key?.open(sealed)
+        let keys = self.delegates.iter().map(|it| it.holder_key).chain([self.holder_key]);
+        keys.flatten().find_map(|key| key.open(sealed))
     }
 
     /// Whether an origin would have sealed `reply`, so that it is forged or out of date.
@@ -179,7 +259,7 @@ impl Credentials {
         match reply {
             TrackerMessage::Denied(..) => true,
             TrackerMessage::PeerResponse(_) | TrackerMessage::EdgeResponse(_) => {
-                self.wants_pass() || (self.is_paid() && self.mac_key().is_some())
+                self.wants_pass() || (self.is_paid() && self.mac_key(0).is_some())
             }
             _ => false,
         }

@@ -8,15 +8,25 @@ use crate::connection::{TAG_LEN, aead};
 use crate::wire::{Ciphertext, Message, SealedReply, TrackerMessage};
 use crate::{SigningKey, StreamKey};
 
-/// The secret that one holder shares with the origins.
+/// The secret that one holder shares with the origins, or with one separate tracker.
 #[derive(Clone, Copy)]
 pub(crate) struct HolderKey([u8; 32]);
 
 impl HolderKey {
     /// Each side has one `secret`, and the `other`'s public key. `None` if that is no key at all.
     pub(super) fn agree(secret: &SigningKey, other: &StreamKey, holder: &[u8; 32]) -> Option<Self> {
+        Self::agree_with_ticket_key(secret, other, holder).map(|(key, _)| key)
+    }
+
+    /// The same, with the key that the holder's ticket is sealed with. One agreement serves both.
+    pub(super) fn agree_with_ticket_key(
+        secret: &SigningKey,
+        other: &StreamKey,
+        holder: &[u8; 32],
+    ) -> Option<(Self, [u8; 32])> {
         let material = [secret.agree(other)?, *holder];
-        Some(Self(blake3::derive_key("swarmcast holder key", material.as_flattened())))
+        let derive = |context| blake3::derive_key(context, material.as_flattened());
+        Some((Self(derive("swarmcast holder key")), derive("swarmcast sealed ticket")))
     }
 
     /// Each `purpose` has a first byte of its own, so that no hash serves another.

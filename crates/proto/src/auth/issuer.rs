@@ -1,14 +1,12 @@
-//! The origin exchanges tickets for passes.
+//! Counts the networks at which each ticket is exchanged for passes.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
 
 use super::first_seen::FirstSeen;
-use super::{CredentialVerifier, HolderKey, TicketPolicy, seal};
-use crate::wire::{
-    Credential, CredentialRequest, Denial, SealedRequest, SignedExtensions, pass_fields,
-};
-use crate::{Instant, SigningKey, StreamKey, TimeDelta};
+use super::{TicketChecker, TicketPolicy};
+use crate::wire::Denial;
+use crate::{Instant, SigningKey, TimeDelta};
 
 /// A ticket works from this many networks: enough for one person's home and phone, and too few for
 /// a ticket that has been published.
@@ -37,8 +35,7 @@ struct Use {
 }
 
 pub(crate) struct CredentialIssuer {
-    key: SigningKey,
-    pub policy: TicketPolicy,
+    pub checker: TicketChecker,
     /// Where each ticket has been used, by its id.
     uses: HashMap<[u8; 8], Uses>,
     first_seen: FirstSeen,
@@ -58,14 +55,15 @@ pub(super) fn beginning_of(holder: &[u8; 32]) -> [u8; 8] {
 
 impl CredentialIssuer {
     pub fn new(key: SigningKey, policy: TicketPolicy) -> Self {
-        Self { key, policy, uses: HashMap::new(), first_seen: FirstSeen::default() }
+        let checker = TicketChecker { key, delegation: None, policy };
+        Self { checker, uses: HashMap::new(), first_seen: FirstSeen::default() }
     }
 
     /// Notes a sealed request in the name of `holder`, whether or not its address is proved.
     /// Returns the holder's home network.
     pub fn note_caller(&mut self, holder: &[u8; 32], from: IpAddr) -> u64 {
         let network = network_of(from);
-        if self.policy.required { self.first_seen.note(holder, network) } else { network }
+        if self.checker.policy.required { self.first_seen.note(holder, network) } else { network }
     }
 
     /// A `holder` has shown its pass for a `ticket`, perhaps at its `home`.
@@ -81,53 +79,24 @@ impl CredentialIssuer {
         uses.networks.iter_mut().filter(is_its).for_each(|it| it.seen = now);
     }
 
-    /// Checks a ticket and signs a pass for it. The viewer must already have proved that it is at
-    /// `from`.
-    pub(super) fn exchange(
+    /// A `ticket` that `expires_s` then is to be exchanged, for a `holder` at its `home`.
+    pub(super) fn note_exchange(
         &mut self,
         now: Instant,
-        from: IpAddr,
-        CredentialRequest { holder, ticket }: &CredentialRequest,
-        key: HolderKey,
-        verifier: &CredentialVerifier,
-    ) -> Result<Credential, Denial> {
-        let (stream, issued_s) = (&verifier.stream, verifier.unix_s(now));
-        let own = [&[*stream], &self.policy.groups[..]].concat();
-        let claims = ticket.check_any(&own, &self.policy.issuers, issued_s)?;
-        let hash = blake3::hash(ticket.as_str().as_bytes());
-        let id: [u8; 8] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-        let home = self.note_caller(holder, from);
-        let mut extensions = SignedExtensions::default();
-        if self.policy.required {
-            extensions.set(pass_fields::TICKET_ID, &id);
-            extensions.set(pass_fields::HOME, &key.home_tag(home));
+        (ticket, expires_s): ([u8; 8], u64),
+        holder: [u8; 8],
+        home: u64,
+    ) -> Result<(), Denial> {
+        if self.uses.len() >= MAX_TICKETS && !self.uses.contains_key(&ticket) {
+            return Ok(());
         }
-        if !claims.relay && self.policy.required && self.uses.len() < MAX_TICKETS {
-            let unused =
-                Uses { expires_s: claims.expires_s, networks: Vec::new(), next_lapse: now };
-            let new = Use { network: home, holder: beginning_of(holder), seen: now };
-            self.uses.entry(id).or_insert(unused).add(new)?;
-        }
-        let mut pass = Credential {
-            holder: *holder,
-            issued_s,
-            expires_s: claims.expires_s,
-            relay: claims.relay,
-            paid: self.policy.required,
-            extensions,
-            signature: [0; 64],
-        };
-        pass.signature = self.key.sign(&pass.signed_bytes(stream));
-        Ok(pass)
+        let unused = Uses { expires_s, networks: Vec::new(), next_lapse: now };
+        self.uses.entry(ticket).or_insert(unused).add(Use { network: home, holder, seen: now })
     }
 
-    /// The request, if its holder sealed it to our key with this `cookie`.
-    pub(super) fn open(&self, sealed: &SealedRequest, cookie: u64) -> Option<CredentialRequest> {
-        seal::open(sealed, &self.key, cookie)
-    }
-
-    pub(super) fn key_with(&self, holder: &[u8; 32]) -> Option<HolderKey> {
-        HolderKey::agree(&self.key, &StreamKey(*holder), holder)
+    /// Undoes that.
+    pub(super) fn forget(&mut self, ticket: [u8; 8], home: u64) {
+        self.uses.entry(ticket).and_modify(|uses| uses.networks.retain(|it| it.network != home));
     }
 
     pub(super) fn forget_expired(&mut self, unix_s: u64) {

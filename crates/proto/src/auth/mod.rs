@@ -1,6 +1,6 @@
 //! Who may watch a paid stream, and which nodes are the broadcaster's relays. See `docs/broadcaster/tickets.md`.
 //!
-//! A viewer's [`credentials`] takes its [`Ticket`] to the origin's [`issuer`], and gets a pass that only
+//! A viewer's [`credentials`] takes its [`Ticket`] to its tracker's [`issuer`], and gets a pass that only
 //! it can use. It shows the pass at each [`TrackerAuthorizer`] and each parent's [`PeerAuthorizer`].
 
 mod check_budget;
@@ -8,19 +8,25 @@ mod credentials;
 mod first_seen;
 mod holder_key;
 mod issuer;
+mod keeper_link;
+mod keepers;
 mod peer_authorizer;
 mod seal;
+mod sighting;
 #[cfg(test)]
 mod tests;
+mod ticket_checker;
 mod tracker_authorizer;
 mod whereabouts;
 
 pub(crate) use self::credentials::Credentials;
 pub(crate) use self::holder_key::HolderKey;
 pub(crate) use self::issuer::CredentialIssuer;
+pub(crate) use self::keepers::KeeperGroup;
 pub(crate) use self::peer_authorizer::PeerAuthorizer;
+pub(crate) use self::ticket_checker::TicketChecker;
 pub(crate) use self::tracker_authorizer::TrackerAuthorizer;
-use crate::wire::{Challenge, Credential, CredentialProof, Denial};
+use crate::wire::{Challenge, Credential, CredentialProof, Denial, pass_fields};
 use crate::{Instant, IssuerKey, PeerKey, StreamKey};
 
 /// What an origin asks of viewers. By default, nothing.
@@ -61,10 +67,18 @@ impl CredentialVerifier {
 
     fn is_genuine(&self, pass: &Credential) -> bool {
         let signed = pass.signed_bytes(&self.stream);
-        self.stream.verify(&signed, &pass.signature)
+        let signer = match pass.extensions.value(pass_fields::DELEGATION) {
+            None => self.stream,
+            // A relay's word is believed, so only an origin can make one.
+            Some(it) if pass.paid && !pass.relay && it.is_signed_by(&self.stream) => {
+                StreamKey(it.key)
+            }
+            Some(_) => return false,
+        };
+        signer.verify(&signed, &pass.signature)
     }
 
-    /// Whether a pass is the origin's, still good, and shown to us by its holder.
+    /// Whether a pass is the origin's or a tracker's, still good, and shown to us by its holder.
     fn inspect(
         &self,
         now: Instant,
@@ -72,7 +86,7 @@ impl CredentialVerifier {
         challenge: Challenge,
     ) -> Result<(), Denial> {
         let CredentialProof { pass, proof } = shown;
-        if pass.expires_s <= self.unix_s(now) {
+        if pass.lapses_s() <= self.unix_s(now) {
             return Err(Denial::Expired);
         }
         let holder = StreamKey(pass.holder);

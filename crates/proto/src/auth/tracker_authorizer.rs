@@ -5,10 +5,15 @@ use std::net::{IpAddr, SocketAddr};
 
 use super::check_budget::CheckBudget;
 use super::issuer::{MEMORY, beginning_of, network_of};
+use super::keeper_link::Note;
+use super::keepers::{KeeperGroup, Keepers, Waiter};
+use super::sighting::{Act, Sighting};
 use super::whereabouts::{Place, Whereabouts};
-use super::{CredentialIssuer, CredentialVerifier, HolderKey};
-use crate::wire::{Challenge, Credential, CredentialProof, Denial, SealedRequest, pass_fields};
-use crate::{Instant, TimeDelta};
+use super::{CredentialIssuer, CredentialVerifier, HolderKey, TicketChecker};
+use crate::wire::{
+    Challenge, Credential, CredentialProof, Denial, Message, SealedRequest, pass_fields,
+};
+use crate::{Instant, Net, TimeDelta};
 
 /// The most callers remembered. Once the table is full, a new pass is checked each time that it is
 /// shown.
@@ -21,11 +26,13 @@ struct Authorized {
     ticket_id: [u8; 8],
     /// How its holder's key begins.
     holder: [u8; 8],
-    /// At an origin, if its pass is sealed.
+    /// If its pass is sealed.
     key: Option<HolderKey>,
     /// Its pass names this caller's network as its holder's home.
     is_home: bool,
     expires_s: u64,
+    /// See [`Credential::lapses_s`].
+    lapses_s: u64,
     relay: bool,
     seen: Instant,
 }
@@ -41,6 +48,7 @@ impl Authorized {
             holder: beginning_of(&pass.holder),
             key,
             expires_s: *expires_s,
+            lapses_s: pass.lapses_s(),
             relay: *relay,
             seen: now,
         }
@@ -54,12 +62,14 @@ fn id_of(pass: &Credential) -> [u8; 32] {
 pub(crate) struct TrackerAuthorizer {
     pub verifier: CredentialVerifier,
     paid: bool,
-    /// Only the origin's tracker has one.
+    pub is_separate: bool,
+    /// A separate tracker has one only on a paid stream.
     pub issuer: Option<CredentialIssuer>,
     authorized: HashMap<SocketAddr, Authorized>,
     /// The caller that is being answered, and its key if its request was made with that.
     caller: Option<(SocketAddr, Option<HolderKey>)>,
     whereabouts: Whereabouts,
+    keepers: Keepers,
     checks: CheckBudget,
     next_sweep: Instant,
 }
@@ -70,7 +80,9 @@ impl TrackerAuthorizer {
         Self {
             verifier,
             paid,
+            is_separate: false,
             issuer: None,
+            keepers: Keepers::new(),
             authorized,
             caller: None,
             whereabouts: Whereabouts::default(),
@@ -113,6 +125,7 @@ impl TrackerAuthorizer {
         request: &[u8],
     ) -> Option<Result<bool, Denial>> {
         self.caller = Some((from, None));
+        self.keepers.end_request();
         // The holder of a pass from when the stream was free would serve anyone.
         let checked = match shown.filter(|it| it.pass.paid || !self.paid) {
             Some(shown) => self.check(now, from, cookie, shown)?,
@@ -124,23 +137,19 @@ impl TrackerAuthorizer {
             _ => {
                 // A listener could draw this refusal at any other address, and pass it on.
                 self.caller = Some((from, peer.key.filter(|_| peer.is_home)));
-                let place = Place {
-                    network: network_of(from.ip()),
-                    seen: now,
-                    pass: *peer.pass_id.first_chunk().expect("it has 32 bytes"),
-                    home_seen: if peer.is_home { now } else { Instant::LONG_AGO },
-                };
-                self.whereabouts.note(peer.ticket_id, place, now - MEMORY).map(|()| peer)
+                let pass = *peer.pass_id.first_chunk().expect("it has 32 bytes");
+                let Authorized { ticket_id: ticket, holder, is_home, .. } = peer;
+                let (network, act) = (network_of(from.ip()), Act::Show { pass, is_home });
+                // We gave it the pass at its home, for which the keepers have been asked already.
+                let waiter = (!is_home).then_some(Waiter { address: from, key: None });
+                self.count_everywhere(now, Sighting { ticket, network, holder, act }, waiter)
+                    .map(|()| peer)
             }
         };
         Some(match checked.and_then(may_use) {
             Ok(peer) => {
                 self.caller = Some((from, peer.key));
                 self.remember(from, Authorized { seen: now, ..peer });
-                if let Some(issuer) = &mut self.issuer {
-                    let home = peer.is_home.then(|| network_of(from.ip()));
-                    issuer.note_use(now, peer.ticket_id, peer.holder, home);
-                }
                 Ok(peer.relay)
             }
             Err(why) if self.paid => Err(why),
@@ -161,14 +170,14 @@ impl TrackerAuthorizer {
     ) -> Option<Result<Authorized, Denial>> {
         if let Some(&peer) = self.authorized.get(&from)
             && peer.pass_id == id_of(&shown.pass)
-            && peer.expires_s > self.verifier.unix_s(now)
+            && peer.lapses_s > self.verifier.unix_s(now)
         {
             return Some(Ok(peer));
         }
         self.checks.take(now, from)?;
-        let challenge = match self.issuer {
-            Some(_) => Challenge::Tracker(cookie),
-            None => Challenge::SeparateTracker(cookie),
+        let challenge = match self.is_separate {
+            true => Challenge::SeparateTracker(cookie),
+            false => Challenge::Tracker(cookie),
         };
         Some(self.verifier.inspect(now, shown, challenge).map(|()| {
             self.checks.note_good(from, &shown.pass.holder);
@@ -177,7 +186,7 @@ impl TrackerAuthorizer {
                 now,
                 from,
                 &shown.pass,
-                issuer.and_then(|it| it.key_with(&shown.pass.holder)),
+                issuer.and_then(|it| it.checker.key_with(&shown.pass.holder)),
             )
         }))
     }
@@ -202,7 +211,7 @@ impl TrackerAuthorizer {
     }
 
     /// A pass for a ticket that is sealed with the caller's `cookie`. `None` if it does not open,
-    /// or we are too busy, or are not the origin.
+    /// or we are too busy, or may not sign such a pass.
     pub fn exchange_sealed(
         &mut self,
         now: Instant,
@@ -210,17 +219,122 @@ impl TrackerAuthorizer {
         cookie: u64,
         sealed: &SealedRequest,
     ) -> Option<Result<Credential, Denial>> {
-        let issuer = self.issuer.as_ref()?;
+        self.keepers.end_request();
+        let (stream, issuer) = (self.verifier.stream, self.issuer.as_mut()?);
+        let terms = (&stream, self.verifier.unix_s(now));
         self.checks.take(now, from)?;
-        let credential_request = issuer.open(sealed, cookie)?;
-        let key = issuer.key_with(&sealed.holder)?;
-        let issuer = self.issuer.as_mut()?;
-        self.caller = Some((from, Some(key)));
-        let outcome = issuer.exchange(now, from.ip(), &credential_request, key, &self.verifier);
-        Some(outcome.inspect(|pass| {
-            self.checks.note_good(from, credential_request.ticket.as_str().as_bytes());
-            self.remember(from, Authorized::new(now, from, pass, Some(key)));
-        }))
+        let opened = issuer.checker.open(sealed, cookie, terms)?;
+        let home = issuer.note_caller(&sealed.holder, from.ip());
+        self.caller = Some((from, Some(opened.key)));
+        let pass = match issuer.checker.sign(&opened, (sealed.holder, home), terms) {
+            Ok(pass) if pass.relay && self.is_separate => return None,
+            Ok(pass) => pass,
+            Err(why) => return Some(Err(why)),
+        };
+        if pass.paid && !pass.relay {
+            let (holder, act) =
+                (beginning_of(&pass.holder), Act::Exchange { expires_s: pass.expires_s });
+            let sighting = Sighting { ticket: opened.id, network: home, holder, act };
+            let waiter = Waiter { address: from, key: Some(opened.key) };
+            if let Err(why) = self.count_everywhere(now, sighting, Some(waiter)) {
+                return Some(Err(why));
+            }
+        }
+        self.checks.note_good(from, &opened.id);
+        self.remember(from, Authorized::new(now, from, &pass, Some(opened.key)));
+        Some(Ok(pass))
+    }
+
+    /// Counts a use of a ticket here, and then has its keepers count it.
+    fn count_everywhere(
+        &mut self,
+        now: Instant,
+        sighting: Sighting,
+        waiter: Option<Waiter>,
+    ) -> Result<(), Denial> {
+        if self.keepers.has_refused(now, &sighting) {
+            return Err(Denial::Shared);
+        }
+        self.count(now, sighting).map(|()| self.keepers.ask(now, sighting, waiter))
+    }
+
+    fn count(&mut self, now: Instant, sighting: Sighting) -> Result<(), Denial> {
+        let Sighting { ticket, network, holder, act } = sighting;
+        match (act, &mut self.issuer) {
+            (Act::Exchange { .. }, None) => Ok(()),
+            (Act::Exchange { expires_s }, Some(issuer)) => {
+                issuer.note_exchange(now, (ticket, expires_s), holder, network)
+            }
+            (Act::Show { pass, is_home }, issuer) => {
+                let home_seen = if is_home { now } else { Instant::LONG_AGO };
+                let place = Place { network, seen: now, pass, home_seen };
+                self.whereabouts.note(ticket, place, now - MEMORY)?;
+                let home = is_home.then_some(network);
+                issuer.iter_mut().for_each(|it| it.note_use(now, ticket, holder, home));
+                Ok(())
+            }
+        }
+    }
+
+    /// Lets a separate tracker issue passes, or stops it. Its counts outlast a new delegation.
+    pub fn set_checker(&mut self, checker: Option<TicketChecker>) {
+        let Some(checker) = checker else { return self.issuer = None };
+        let new = || CredentialIssuer::new(checker.key.clone(), checker.policy.clone());
+        let issuer = self.issuer.get_or_insert_with(new);
+        issuer.checker = checker;
+    }
+
+    /// See [`Keepers::set_group`].
+    pub fn set_keepers(&mut self, now: Instant, group: KeeperGroup, random: u32) {
+        self.keepers.set_group(now, group, random);
+    }
+
+    /// See [`Keepers::holds`].
+    pub fn holds(&mut self, to: SocketAddr, reply: &Message, token: u64) -> bool {
+        self.keepers.holds(to, reply, token)
+    }
+
+    /// Takes another tracker's questions and answers.
+    pub fn on_ticket_uses(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        (nonce, sealed): ([u8; 12], &[u8]),
+        net: &mut impl Net,
+    ) {
+        let notes = self.keepers.link.open((now, self.verifier.unix_s(now)), nonce, sealed);
+        for note in notes.into_iter().flatten() {
+            match note {
+                Note::Ask(id, sighting) => {
+                    let is_allowed = self.count(now, sighting).is_ok();
+                    self.keepers.answer(now, from, id, is_allowed);
+                }
+                Note::Answer { keeper, id, is_allowed } => {
+                    self.keepers
+                        .on_answer(now, (keeper, id), is_allowed, net)
+                        .inspect(|it| self.uncount(it));
+                }
+            }
+        }
+    }
+
+    /// A network that the keepers refuse must not take the place here of one that they allow.
+    fn uncount(&mut self, &Sighting { ticket, network, act, .. }: &Sighting) {
+        match act {
+            Act::Exchange { .. } => {
+                self.issuer.iter_mut().for_each(|it| it.forget(ticket, network))
+            }
+            Act::Show { .. } => self.whereabouts.forget(ticket, network),
+        }
+    }
+
+    /// When [`Self::on_timer`] must be called, if that is before the next tick.
+    pub fn next_timer(&self) -> Instant {
+        self.keepers.link.due()
+    }
+
+    pub fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        self.keepers.on_timer(now, self.verifier.unix_s(now), net);
     }
 
     fn remember(&mut self, from: SocketAddr, peer: Authorized) {

@@ -51,6 +51,10 @@ impl Whereabouts {
         Ok(())
     }
 
+    pub fn forget(&mut self, ticket: [u8; 8], network: u64) {
+        self.places.entry(ticket).and_modify(|places| places.retain(|it| it.network != network));
+    }
+
     pub fn forget_before(&mut self, since: Instant) {
         self.places.retain(|_, places| places.iter().any(|it| it.seen > since));
     }

@@ -9,10 +9,12 @@ pub mod head_start;
 mod leases;
 pub(crate) mod object;
 mod parting;
+mod place_keys;
 mod places;
 mod published;
 mod request_limit;
 mod server;
+mod share;
 mod starvation;
 mod store;
 #[cfg(test)]
@@ -22,8 +24,11 @@ use std::ops::Range;
 
 pub use self::leases::EdgeStats;
 pub use self::object::ObjectName;
+pub(crate) use self::place_keys::{CurrentPlaceKeys, PlaceKeys};
+pub(crate) use self::places::GRANTORS;
 pub(crate) use self::published::{Price, Published};
 pub(crate) use self::server::EdgeServer;
+pub(crate) use self::share::{EdgeShare, LeaseUse};
 pub use self::store::{Lookup, ObjectStore, object_key_prefix};
 pub(crate) use self::store::{ObjectMaker, withhold_next_key};
 use crate::TimeDelta;

@@ -3,11 +3,14 @@
 //! The viewer keeps the proof of its own place, so that it outlives the origin that gave it. Both
 //! origins of a pair have the same key, and so each can check what the other issued.
 
+use super::place_keys::PlaceKeys;
 use crate::wire::{Message, Place};
-use crate::{Epoch, Instant, SigningKey, TimeDelta};
+use crate::{Epoch, Instant, TimeDelta};
 
 /// A seniority is an epoch's count, followed by a serial number of this many bits.
 const SERIAL_BITS: u32 = 26;
+/// A seniority modulo this is the number of the tracker that gave it, so no two give the same.
+pub(crate) const GRANTORS: u8 = 128;
 
 /// What the date of another run's place says of it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,7 +24,9 @@ pub(super) enum Age {
 
 /// Issues places, and checks those that are shown.
 pub(super) struct Places {
-    key: [u8; 32],
+    pub keys: PlaceKeys,
+    /// Below [`GRANTORS`], and zero at an origin.
+    pub grantor: u8,
     /// The run that is being broadcast, and when its first object was made.
     run: Option<(Epoch, Instant)>,
     last_seniority: u64,
@@ -34,11 +39,11 @@ pub(super) struct Places {
 }
 
 impl Places {
-    pub fn new(key: &SigningKey) -> Self {
-        let key = blake3::derive_key("swarmcast places", &key.sign(b"places"));
+    pub fn new(keys: PlaceKeys) -> Self {
         let wall_clock = (0, Instant::ZERO);
         Self {
-            key,
+            keys,
+            grantor: 0,
             run: None,
             last_seniority: 0,
             wall_clock,
@@ -82,28 +87,43 @@ impl Places {
 
     /// The seniority of a viewer that is let in after all others.
     pub fn next_seniority(&mut self) -> u64 {
-        self.last_seniority += 1;
+        let step = u64::from(GRANTORS);
+        self.last_seniority = (self.last_seniority / step + 1) * step + u64::from(self.grantor);
         self.last_seniority
     }
 
     /// `place`, as issued by the present run.
     pub fn issue(&self, place: Place) -> Place {
-        let place = Place { run: self.run.map_or(0, |(run, _)| run.nonce), ..place };
-        Place { tag: self.tag(place), ..place }
+        let place = Place {
+            run: self.run.map_or(0, |(run, _)| run.nonce ^ u64::from(self.grantor)),
+            ..place
+        };
+        Place { tag: self.tag(place).unwrap_or(0), ..place }
     }
 
     pub fn is_genuine(&self, place: &Place) -> bool {
-        place.tag == self.tag(*place)
+        Some(place.tag) == self.tag(*place)
     }
 
     pub fn is_of_another_run(&self, place: &Place) -> bool {
-        self.run.is_none_or(|(run, _)| run.nonce != place.run)
+        self.run.is_none_or(|(run, _)| run.nonce ^ place.run >= GRANTORS.into())
     }
 
-    fn tag(&self, place: Place) -> u64 {
+    /// Whether another tracker issued `place`, in the present run.
+    pub fn is_of_another_grantor(&self, place: &Place) -> bool {
+        let is_ours = |(run, _): (Epoch, _)| run.nonce ^ place.run == u64::from(self.grantor);
+        !self.is_of_another_run(place) && !self.run.is_some_and(is_ours)
+    }
+
+    /// Whoever is let in from now on comes after the holder of `place`.
+    pub fn follow(&mut self, place: &Place) {
+        self.last_seniority = self.last_seniority.max(place.seniority);
+    }
+
+    fn tag(&self, place: Place) -> Option<u64> {
         let mut message = Message::default();
         message.field(&Place { tag: 0, ..place });
-        let hash = blake3::keyed_hash(&self.key, &message);
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        let hash = blake3::keyed_hash(&self.keys.of_date(place.date)?, &message);
+        hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes)
     }
 }

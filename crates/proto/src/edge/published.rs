@@ -4,7 +4,7 @@ use crate::wire::ObjectKeys;
 use crate::{Manifest, Rate};
 
 /// What a rendition's leases are counted by. Its lanes are counted by the same.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Price {
     pub rate: Rate,
     /// The share by which the stream is expected to exceed that. Newcomers must leave room for it.
@@ -14,15 +14,18 @@ pub(crate) struct Price {
 }
 
 /// Which objects a rendition has.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ObjectIndex {
     /// The number of the next object.
     pub end: u32,
+    #[serde(with = "crate::as_wire")]
     pub keys: ObjectKeys,
 }
 
 /// A generation that is durable, and how its rendition stands after it.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Published {
+    #[serde(with = "crate::as_wire")]
     pub manifest: Manifest,
     pub price: Price,
     pub objects: ObjectIndex,

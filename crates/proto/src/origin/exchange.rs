@@ -1,11 +1,14 @@
-//! The values that an origin's parts give each other. None borrows, so each could be sent to another thread.
+//! The values that an origin's parts give each other. Those that concern a frontend also go to and
+//! from separate trackers.
 
+use crate::edge::EdgeStats;
 use crate::slot_holder::SlotHolder;
 use crate::tracker::{OriginOffer, Reliance};
 use crate::wire::{Cutoff, SwarmLoad};
 use crate::{Manifest, Rate, Rendition, TimeDelta};
 
 /// From the stream to the frontend, in each tick.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct StreamStatus {
     /// This is the origin that broadcasts.
     pub is_active: bool,
@@ -14,7 +17,8 @@ pub(super) struct StreamStatus {
     pub is_on_air: bool,
     /// It has been on air for long enough that a rendition which it lacks is not coming.
     pub has_every_rendition: bool,
-    /// The last manifest of each rendition that has ended.
+    /// The last manifest of each rendition that has ended. They go to a tracker one by one.
+    #[serde(skip)]
     pub last_manifests: Vec<Manifest>,
 }
 
@@ -34,16 +38,16 @@ pub(super) struct LeaseStatus {
 }
 
 /// From the frontend to the stream, which judges by these whether it is being delivered.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(super) struct LeaseAsked {
     /// For a viewer that lives on a lease: the time since that was granted, and the video fetched meanwhile.
     pub intake: Option<(TimeDelta, TimeDelta)>,
 }
 
 /// From the frontend to the stream, which has the key: the requests that one signed time is to answer.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(super) struct TimeBatch {
     pub nonces: Vec<u64>,
-    /// The share by which the stream does or may exceed its price. Separate trackers learn it this way.
-    pub reserve: f64,
 }
 
 /// From the frontend to the stream, in each tick.
@@ -56,6 +60,7 @@ pub(super) struct Audience {
     pub copies_at_edge: f64,
 }
 
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct SwarmAudience {
     pub reliance: Reliance,
     /// Its upload will carry a scene that exceeds the price by this share. `None` if it is unknown.
@@ -114,6 +119,7 @@ pub(super) struct SwarmShare {
 }
 
 /// From the budget to the frontend.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct FrontendShare {
     /// For letting viewers in.
     pub joins: Rate,
@@ -140,4 +146,33 @@ pub(super) struct SeedPlan {
     pub children: Vec<SlotHolder>,
     /// Who is beyond capacity, if the swarm has run short.
     pub cutoff: Option<Cutoff>,
+}
+
+/// What the broadcaster has chosen, for the frontends of separate trackers.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub(super) struct FrontendSettings {
+    pub max_delay: TimeDelta,
+    pub has_partner: bool,
+    pub softens: bool,
+    pub edge_budget: Option<Rate>,
+    pub edge_request_limit: Option<u32>,
+}
+
+/// From a separate tracker to both origins, in each tick, for each rendition.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+pub(super) struct SwarmReport {
+    pub audience: SwarmAudience,
+    /// The lanes that its viewers take, and the lanes that they may.
+    pub load: (u32, u32),
+    /// See [`SeedPlan::cutoff`].
+    #[serde(with = "crate::as_wire")]
+    pub cutoff: Option<Cutoff>,
+}
+
+/// From a separate tracker, for the dashboard.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+pub(super) struct FrontendFigures {
+    /// On the edge, and on the origin's own port.
+    pub leases: [EdgeStats; 2],
+    pub awaiting_leases: u32,
 }

@@ -5,7 +5,7 @@ use crate::wire::manifest_fields::HEIGHTS;
 use crate::{MAX_RENDITIONS, Manifest, Rate};
 
 /// One encoding of the stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Rendition {
     /// Its number, which says nothing of its rank.
     pub id: u8,

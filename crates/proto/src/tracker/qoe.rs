@@ -13,7 +13,7 @@ const MOST_GENERATIONS_PER_SEC: f32 = 50.0;
 const LEAST_WEIGHT: f32 = 1.0;
 
 /// The origin's estimate of its swarm.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct SwarmStats {
     /// Viewers in the swarm or on a lease, each counted in the rendition that it plays.
     pub watching: usize,

@@ -15,25 +15,27 @@ const INTERVAL: TimeDelta = TimeDelta::millis(500);
 
 pub(super) struct Relays {
     pub table: PeerTable,
+    /// The share of their upload that other trackers count on.
+    pub others_share: f64,
 }
 
 impl Relays {
     pub fn new(params: &'static AdmissionParams) -> Self {
-        Self { table: PeerTable::of_relays(params) }
+        Self { table: PeerTable::of_relays(params), others_share: 0.0 }
     }
 
     pub fn count(&self) -> usize {
         self.table.totals().viewers
     }
 
-    /// The sum of their uplinks, in lanes.
+    /// Our share of their uplinks, in lanes.
     pub fn capacity(&self) -> u32 {
-        self.table.totals().capacity.try_into().unwrap_or(u32::MAX)
+        (self.table.totals().capacity as f64 * (1.0 - self.others_share)) as u32
     }
 
     /// The lanes that nobody has booked.
     pub fn room(&self) -> u32 {
-        self.table.prefix_totals().all().room
+        (f64::from(self.table.prefix_totals().all().room) * (1.0 - self.others_share)) as u32
     }
 
     /// How many of a caller's `count` parents should be relays, for them to be as busy as `viewers`.

@@ -5,10 +5,10 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use super::Tracker;
 use super::client_profile::ClientProfile;
 use super::load_shedder::Priority;
 use super::request::Request;
+use super::{ChildNews, Tracker};
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::tuning::TICK;
 use crate::wire::{
@@ -56,9 +56,8 @@ impl Tracker {
     ) {
         let (shown, payload) = match payload {
             TrackerMessage::WithCredential(shown, inner) => (Some(shown), *inner),
-            TrackerMessage::TimeResponse(time) => {
-                let is_paid = self.terms.on_time(now, &time, &self.authorizer.verifier.stream);
-                return is_paid.into_iter().for_each(|it| self.authorizer.set_paid(it));
+            TrackerMessage::TicketUses(nonce, sealed) => {
+                return self.authorizer.on_ticket_uses(now, from, (nonce, &sealed.0), net);
             }
             bare => (None, bare),
         };
@@ -89,6 +88,9 @@ impl Tracker {
         // The cookie goes first, since it tells the caller which of the parents share its prefix.
         if let Err(cookie) = proof {
             self.shedder.attribute(from, priority, 0, client.handshake_bytes);
+            if needs_cookie || client.is_proven {
+                self.send_delegation(from, header.token, cookie, net);
+            }
             self.send_unconnected(
                 from,
                 &TrackerMessage::Cookie { token: header.token, cookie, reflexive_address: from },
@@ -137,8 +139,24 @@ impl Tracker {
                 Ok(Some(Err(why))) => TrackerMessage::Denied(token, why),
                 Err(cookie) => TrackerMessage::Cookie { token, cookie, reflexive_address: from },
             };
+        if shown.is_some() {
+            self.send_delegation(from, token, proof.err().unwrap_or(header.cookie), net);
+        }
         self.send_unconnected(from, &reply, net);
         false
+    }
+
+    /// Tells a viewer which key stands in for the stream's here, if any does. A request with a ticket
+    /// or a pass is longer than this reply.
+    fn send_delegation(&mut self, to: SocketAddr, token: u64, cookie: u64, net: &mut impl Net) {
+        if let Some(it) = self.authorizer.issuer.as_ref().and_then(|it| it.checker.delegation) {
+            let delegation = Box::new(it);
+            self.send_unconnected(
+                to,
+                &TrackerMessage::Delegation { token, cookie, delegation },
+                net,
+            );
+        }
     }
 
     fn tell_of_end(&mut self, to: SocketAddr, header: &RequestHeader, net: &mut impl Net) {
@@ -152,6 +170,19 @@ impl Tracker {
         let Some(screen) = header.screen.filter(|_| self.handlers.len() > 1) else { return };
         for (handler, rendition) in self.handlers.iter_mut().zip(0..) {
             handler.table.set_plays(from, rendition == screen.rendition);
+        }
+    }
+
+    fn note_child(
+        &mut self,
+        &Request { from, header, .. }: &Request,
+        answer: Option<&PeerResponse>,
+    ) {
+        let Some(news) = &mut self.child_news else { return };
+        if answer.is_some_and(|it| it.origin.is_some()) {
+            news.push(ChildNews::Invited(header.rendition, from));
+        } else if header.fed_by_origin {
+            news.push(ChildNews::Claims(from));
         }
     }
 
@@ -170,22 +201,23 @@ impl Tracker {
                 TrackerMessage::Credential(header.token, Box::new(pass))
             })
         };
-        let reply = match payload {
+        let reply = match &payload {
             TrackerMessage::SealedRequest(_, sealed) => self
                 .authorizer
-                .exchange_sealed(now, from, header.cookie, &sealed)
+                .exchange_sealed(now, from, header.cookie, sealed)
                 .map(pass_or_denial),
             _ => match self.authorizer.admit(now, from, header.cookie, shown, bytes) {
                 Some(Ok(relay)) => {
                     let priority = if relay { Priority::Relay } else { priority };
                     let request = Request { priority, ..request };
                     let answer = self.answer(&request, &payload, net);
+                    self.note_child(&request, answer.as_ref());
                     self.note_rendition(from, &header);
                     self.tell_of_end(from, &header, net);
                     answer.map(|it| {
                         TrackerMessage::PeerResponse(PeerResponse {
                             swarms: self.swarm_loads_for(header.rendition),
-                            is_passive: self.is_passive,
+                            is_passive: self.is_passive || self.follows_standby,
                             ..it
                         })
                     })
@@ -194,6 +226,13 @@ impl Tracker {
                 None => None,
             },
         };
+        let may_lack_our_key = match &reply {
+            None => matches!(payload, TrackerMessage::SealedRequest(..)),
+            Some(reply) => shown.is_some() && matches!(reply, TrackerMessage::Denied(..)),
+        };
+        if may_lack_our_key {
+            self.send_delegation(from, header.token, header.cookie, net);
+        }
         if let Some((key, reply)) = request.surveyed.zip(reply.as_ref()) {
             self.survey.on_reply(now, key, reply);
         }
@@ -302,22 +341,21 @@ impl Role for Tracker {
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        self.authorizer.on_timer(now, net);
         if now < self.next_tick {
             return;
         }
         self.next_tick = now + TICK;
         self.shedder.tick();
         self.authorizer.tick(now);
-        self.terms.tick(now, net);
         self.panel.tick(now);
         let load = self.shedder.load();
         for handler in &mut self.handlers {
-            handler.reserve = self.terms.reserve;
             handler.tick(now, load);
         }
     }
 
     fn next_timer(&self) -> Instant {
-        self.next_tick
+        self.next_tick.min(self.authorizer.next_timer())
     }
 }

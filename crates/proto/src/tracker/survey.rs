@@ -22,20 +22,21 @@ const USUAL_START: TimeDelta = TimeDelta::secs(5);
 const MAX_FROZEN: TimeDelta = TimeDelta::secs(60);
 
 /// How an attempt to watch ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Start {
     /// With a picture, after this long.
     Shown(TimeDelta),
     /// The viewer left without one or waited too long, in this state.
-    Failed(Viewing),
+    Failed(#[serde(with = "crate::as_wire")] Viewing),
 }
 
 /// What one viewer has said.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Respondent {
     /// The same for all who share its prefix.
     pub prefix: u64,
     /// Its latest report.
+    #[serde(with = "crate::as_wire")]
     pub report: ScreenReport,
     /// It has not left.
     pub is_present: bool,

@@ -158,6 +158,10 @@ impl Role for Viewer {
                 self.all().any(|it| it.sender_of(*token, &self.host).is_some())
                     && self.host.take_credential(now, (**pass).clone())
             }
+            TrackerMessage::Delegation { token, cookie, delegation } => {
+                self.all().any(|it| it.sender_of(*token, &self.host).is_some())
+                    && self.host.take_delegation(now, *cookie, **delegation)
+            }
             _ => true,
         };
         if is_good {

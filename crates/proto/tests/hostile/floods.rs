@@ -293,6 +293,7 @@ fn nor_one_whose_viewers_have_no_children_yet() {
 
 fn assert_boasts_open_nothing(honest_room: u16) {
     let mut swarm = Swarm::default();
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
     let tracker = swarm.start_tracker(Rate::kbps(50_000));
     swarm.run(TimeDelta::secs(1));
     let honest = proven(&mut swarm, tracker, (0..300).map(|range| address(1_000 + range, 1, 1)));
@@ -337,6 +338,7 @@ fn assert_boasts_open_nothing(honest_room: u16) {
 #[should_panic = "known issue"]
 fn a_newcomer_cannot_jump_the_queue_by_saying_that_it_was_admitted() {
     let mut swarm = Swarm::default();
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
     let tracker = swarm.start_tracker(Rate::kbps(50_000));
     swarm.run(TimeDelta::secs(1));
     let watching = proven(&mut swarm, tracker, (0..300).map(|range| address(1_000 + range, 1, 1)));

@@ -16,7 +16,8 @@ use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::edge;
 use swarmcast_proto::webrtc::RtpPolicy;
 use swarmcast_proto::{
-    Instant, IssuerKey, Origin, Rate, Sample, StreamKey, TakeoverCause, TimeDelta, WhenFull,
+    Instant, IssuerKey, Origin, Rate, Sample, StreamKey, TakeoverCause, TimeDelta, TrackerPolicy,
+    WhenFull,
 };
 
 pub use self::partner::PartnerWatch;
@@ -59,6 +60,8 @@ pub enum Change {
     TicketIssuers(Vec<IssuerKey>),
     /// See [`Origin::set_ticket_groups`].
     TicketGroups(Vec<StreamKey>),
+    /// See [`Origin::set_tracker_policy`].
+    TrackerPolicy(TrackerPolicy),
     /// See [`Origin::set_rtp_policy`].
     Rtp(RtpPolicy),
 }
@@ -209,6 +212,7 @@ impl Server {
             Change::EdgeBudget(budget) => origin.set_edge_budget(Some(budget)),
             Change::TicketIssuers(issuers) => origin.set_ticket_issuers(issuers),
             Change::TicketGroups(groups) => origin.set_ticket_groups(groups),
+            Change::TrackerPolicy(policy) => origin.set_tracker_policy(policy),
             Change::Rtp(policy) => origin.set_rtp_policy(policy),
         }
         Ok(())
@@ -240,6 +244,7 @@ impl Server {
             pipeline: self.pipeline.snapshot(),
             is_active: origin.is_active(),
             partner,
+            trackers: origin.trackers(),
             stats: origin.stats(),
             audience: origin.audience(),
             renditions: origin.renditions(),

@@ -3,7 +3,9 @@
 use swarmcast_media::{Damage, InputWarning};
 use swarmcast_proto::diagnostics::DropCounters;
 use swarmcast_proto::edge::EdgeStats;
-use swarmcast_proto::{MAX_RENDITIONS, OriginStats, Rate, Rendition, SwarmStats, TimeDelta};
+use swarmcast_proto::{
+    MAX_RENDITIONS, OriginStats, Rate, Rendition, SwarmStats, TimeDelta, TrackerStatus,
+};
 
 /// All that a server knows of itself.
 pub struct Snapshot {
@@ -13,6 +15,8 @@ pub struct Snapshot {
     pub is_active: bool,
     /// The other origin, if the broadcast has a standby.
     pub partner: Option<PartnerSnapshot>,
+    /// Its separate trackers. The figures below include theirs.
+    pub trackers: Vec<TrackerStatus>,
     /// What it has published, and to how many.
     pub stats: OriginStats,
     /// The whole audience.

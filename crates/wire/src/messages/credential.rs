@@ -1,6 +1,7 @@
 //! Tickets and passes on the wire, as `docs/spec/tickets.md` specifies them.
 
 use crate::format::{Field, Message, Millis, Reader, SignedExtensions, wire_struct};
+use crate::stream::delegation::Delegation;
 use crate::stream::keys::signed_bytes;
 use crate::stream::signed_fields::pass_fields as fields;
 use crate::{PeerKey, Signature, StreamKey, Ticket, TimeDelta};
@@ -127,6 +128,12 @@ impl Credential {
     /// Whether its holder's requests to an origin have a MAC, and the replies are sealed.
     pub fn is_sealed(&self) -> bool {
         self.extensions.has(fields::HOME)
+    }
+
+    /// From when nobody will accept it: when its ticket runs out, or sooner if a tracker signed it.
+    pub fn lapses_s(&self) -> u64 {
+        let delegation = self.extensions.value(fields::DELEGATION);
+        delegation.map_or(u64::MAX, |it| it.expires_s + Delegation::PASS_LIFE_S).min(self.expires_s)
     }
 
     /// The bytes that the signature covers.

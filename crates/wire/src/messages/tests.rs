@@ -286,6 +286,19 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
         (any::<u64>(), manifest())
             .prop_map(|(token, it)| TrackerMessage::Ended(token, Box::new(it))),
         call(),
+        any::<([u64; 2], [u8; 32], u32)>().prop_map(|([token, cookie], key, expires_s)| {
+            let delegation =
+                Box::new(Delegation { key, expires_s: expires_s.into(), signature: [7; 64] });
+            TrackerMessage::Delegation { token, cookie, delegation }
+        }),
+        any::<([u8; 12], [u8; 2])>()
+            .prop_map(|(nonce, it)| TrackerMessage::TicketUses(nonce, Ciphertext(it.into()))),
+        any::<(u8, u64, [u8; 32], [u8; 2])>().prop_map(|(version, nonce, stream, body)| {
+            let body = Ciphertext(body.into());
+            TrackerMessage::TrackerHello(TrackerHello { version, nonce, stream, body })
+        }),
+        any::<(u64, [u8; 2])>()
+            .prop_map(|(nonce, it)| TrackerMessage::TrackerWelcome(nonce, Ciphertext(it.into()))),
         edge_request(),
         edge_response(),
         (any::<[u64; 2]>(), address()).prop_map(|([token, cookie], reflexive_address)| {

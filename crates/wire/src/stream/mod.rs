@@ -3,6 +3,7 @@
 
 pub(crate) mod clock_tie;
 pub(crate) mod cutoff;
+pub mod delegation;
 pub mod generation;
 pub(crate) mod id;
 pub(crate) mod keys;

@@ -7,6 +7,7 @@ use crate::MAX_RENDITIONS;
 use crate::format::signed_fields;
 use crate::stream::clock_tie::ClockTie;
 use crate::stream::cutoff::Cutoff;
+use crate::stream::delegation::Delegation;
 use crate::stream::swarm_load::SwarmLoad;
 
 signed_fields! {
@@ -56,8 +57,6 @@ signed_fields! {
         OUTBID: () = 5, at most 0;
         /// The origin's latest input came this long before `time`.
         LAST_INPUT_MS: u16 = 6, at most 2;
-        /// Separate trackers are to keep room for a stream that exceeds its price by this much.
-        RESERVE_PERCENT: u8 = 8, at most 1;
         /// As in a manifest.
         RTP_POLICY: u8 = 16, at most 1;
     }
@@ -70,6 +69,8 @@ signed_fields! {
         TICKET_ID: [u8; 8] = 1, at most 8;
         /// On a paid stream: stands for the network from which the holder was first heard.
         HOME: [u8; 4] = 2, at most 4;
+        /// A separate tracker has signed the pass, with the key that this names.
+        DELEGATION: Delegation = 3, at most 101;
     }
 }
 

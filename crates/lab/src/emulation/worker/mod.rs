@@ -20,7 +20,7 @@ use std::time::Duration;
 use origin::OriginProgram;
 use program::{Notifications, Program, WorkerContext};
 use swarmcast_node::{clock, fresh_seed};
-use swarmcast_proto::{Instant, TimeDelta, Tracker};
+use swarmcast_proto::{Instant, TimeDelta};
 use viewer::ViewerProgram;
 
 use super::load::Usage;
@@ -175,7 +175,7 @@ impl<'w> Worker<'w> {
             HostKind::Origin => Box::new(OriginProgram::start(context, socket, start_state)?),
             HostKind::Edge => unreachable!("the edge is only simulated"),
             HostKind::Tracker => {
-                let tracker = Tracker::new(context.configs.tracker(fresh_seed()?), clock::now());
+                let tracker = context.configs.tracker(host, fresh_seed()?, clock::now());
                 Box::new(context.driver(tracker, socket)?)
             }
             HostKind::Viewer { group } => {

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use swarmcast_node::{Driver, fresh_seed};
-use swarmcast_proto::{Instant, Role, Tracker};
+use swarmcast_proto::{Instant, Role, SeparateTracker};
 
 use super::Fallible;
 use super::socket::EmulatedSocket;
@@ -43,7 +43,7 @@ pub fn next_due<R: Role>(driver: &mut Driven<'_, R>) -> Instant {
 }
 
 /// A tracker has nothing to report but its traffic.
-impl<'w> Program<'w> for Driven<'w, Tracker> {
+impl<'w> Program<'w> for Driven<'w, SeparateTracker> {
     fn poll(&mut self, _: &mut Notifications) -> Fallible<Instant> {
         Driver::poll(self, |_, _| {})?;
         Ok(next_due(self))

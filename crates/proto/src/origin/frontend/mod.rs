@@ -11,17 +11,21 @@ use self::lease_queue::LeaseQueue;
 use self::time_requests::TimeRequests;
 use super::config::{OriginConfig, WhenFull};
 use super::exchange::{
-    Audience, FrontendDemand, FrontendShare, LeaseAsked, LeaseStatus, PartnerStatus, SeedOffer,
-    SeedPlan, StreamStatus, SwarmAudience, SwarmDemand, TimeBatch,
+    Audience, FrontendDemand, FrontendFigures, FrontendSettings, FrontendShare, LeaseAsked,
+    LeaseStatus, PartnerStatus, SeedOffer, SeedPlan, StreamStatus, SwarmAudience, SwarmDemand,
+    TimeBatch,
 };
-use crate::auth::CredentialIssuer;
-use crate::edge::{EdgeServer, EdgeStats, Published, Server, withhold_next_key};
+use crate::auth::{CredentialIssuer, KeeperGroup, TicketChecker};
+use crate::edge::{
+    EdgeServer, EdgeShare, EdgeStats, LeaseUse, PlaceKeys, Published, Server, withhold_next_key,
+};
+use crate::tracker::ChildNews;
 use crate::wire::{
     EdgeDecision, EdgeRequest, RequestHeader, SignedTime, TimeNonce, TrackerMessage,
 };
 use crate::{
-    Instant, IssuerKey, LinkProfile, Net, Params, Rate, Role, Sample, SwarmStats, Tracker,
-    TrackerConfig,
+    Instant, IssuerKey, LinkProfile, Net, Params, Rate, Role, Sample, SwarmStats, TimeDelta,
+    Tracker, TrackerConfig, TrackerStats,
 };
 
 pub(super) struct Frontend {
@@ -33,6 +37,8 @@ pub(super) struct Frontend {
     lease_queue: LeaseQueue,
     /// The latest [`FrontendShare::joins`].
     joins: Rate,
+    /// Who was last granted a lease on the origin's own port.
+    own_grant: Option<SocketAddr>,
 }
 
 impl Frontend {
@@ -47,21 +53,121 @@ impl Frontend {
             params: config.params,
         };
         let issuer = CredentialIssuer::new(config.key.clone(), config.tickets.clone());
-        let mut tracker = Tracker::new(tracker, now).with_issuer(issuer);
-        tracker.on_new_run(now);
-        let mut edge = EdgeServer::new(&config.params.edge, &config.key, config.max_delay, now);
-        edge.set_wall_clock(now, config.wall_clock);
+        let mut frontend = Self::keyless(tracker, now);
+        frontend.tracker = frontend.tracker.with_issuer(issuer);
+        frontend.set_place_keys((&config.key).into(), 0);
+        (frontend.has_partner, frontend.edge.max_delay) =
+            (config.partner.is_some(), config.max_delay);
+        frontend.tracker.on_new_run(now);
         if config.last_epoch.is_some() {
-            edge.expect_places();
+            frontend.edge.expect_places();
         }
+        frontend
+    }
+
+    /// That of a separate tracker, which must be given [settings](Self::follow_settings) before it is called.
+    pub fn separate(config: TrackerConfig, now: Instant) -> Self {
+        let mut frontend = Self::keyless(config, now);
+        frontend.tracker.child_news = Some(Vec::new());
+        frontend.tracker.authorizer.is_separate = true;
+        frontend
+    }
+
+    fn keyless(config: TrackerConfig, now: Instant) -> Self {
+        let mut edge = EdgeServer::new(&config.params.edge, PlaceKeys::None, TimeDelta::ZERO, now);
+        edge.set_wall_clock(now, config.wall_clock);
         Self {
             params: config.params,
-            has_partner: config.partner.is_some(),
-            tracker,
+            has_partner: false,
+            tracker: Tracker::new(config, now),
             time_requests: TimeRequests::new(),
             edge,
             lease_queue: LeaseQueue::default(),
             joins: Rate::ZERO,
+            own_grant: None,
+        }
+    }
+
+    pub fn settings(&self) -> FrontendSettings {
+        FrontendSettings {
+            max_delay: self.edge.max_delay,
+            has_partner: self.has_partner,
+            softens: self.edge.softens(),
+            edge_budget: self.edge.budget,
+            edge_request_limit: self.edge.request_limit,
+        }
+    }
+
+    pub fn set_paid(&mut self, is_paid: bool) {
+        self.tracker.set_paid(is_paid);
+    }
+
+    pub fn follow_settings(&mut self, settings: FrontendSettings) {
+        (self.edge.max_delay, self.has_partner) = (settings.max_delay, settings.has_partner);
+        self.edge.set_softens(settings.softens);
+        self.set_edge_budget(settings.edge_budget);
+        self.set_edge_request_limit(settings.edge_request_limit);
+    }
+
+    pub fn set_ticket_checker(&mut self, checker: Option<TicketChecker>) {
+        self.tracker.authorizer.set_checker(checker);
+    }
+
+    /// `random` must differ between frontends, and at every start.
+    pub fn set_keepers(&mut self, now: Instant, group: KeeperGroup, random: u32) {
+        self.tracker.authorizer.set_keepers(now, group, random);
+    }
+
+    pub fn set_place_keys(&mut self, keys: PlaceKeys, grantor: u8) {
+        self.edge.set_place_keys(keys, grantor);
+    }
+
+    /// `None` while there are no separate trackers.
+    pub fn set_edge_share(&mut self, now: Instant, share: Option<EdgeShare>) {
+        self.edge.set_share(now, share);
+    }
+
+    /// At a separate tracker, says which origin its invitations are to.
+    pub fn set_standby_active(&mut self, is_active: bool) {
+        (self.tracker.is_passive, self.tracker.follows_standby) = (false, is_active);
+    }
+
+    pub fn is_paid(&self) -> bool {
+        self.tracker.is_paid()
+    }
+
+    pub fn stats(&self) -> TrackerStats {
+        self.tracker.stats()
+    }
+
+    /// See [`Tracker::load`].
+    pub fn load(&self, rendition: u8) -> (u32, u32) {
+        self.tracker.load(rendition)
+    }
+
+    pub fn poll_child_news(&mut self) -> Option<ChildNews> {
+        self.tracker.child_news.as_mut()?.pop()
+    }
+
+    pub fn lease_use(&self, now: Instant) -> LeaseUse {
+        self.edge.lease_use(now)
+    }
+
+    /// The edge's whole budget, and this origin's part if the other cannot be heard.
+    pub fn edge_budget(&self, now: Instant) -> (Rate, Option<Rate>) {
+        (self.edge.budget.unwrap_or_default(), self.edge.parted_budget(now))
+    }
+
+    /// The holder of a lease on the origin's own port that has just been granted, and the most that it may draw.
+    pub fn take_own_grant(&mut self) -> Option<(SocketAddr, Rate)> {
+        let holder = self.own_grant.take()?;
+        self.own_leases().find(|&(address, _)| address == holder)
+    }
+
+    pub fn figures(&mut self, now: Instant) -> FrontendFigures {
+        FrontendFigures {
+            leases: [Server::Edge, Server::Origin].map(|it| self.edge_stats(it)),
+            awaiting_leases: self.awaiting_leases(now) as u32,
         }
     }
 
@@ -123,7 +229,7 @@ impl Frontend {
     /// What the stream must sign for [`Self::tell_time`].
     pub fn poll_time_batch(&mut self, now: Instant) -> Option<TimeBatch> {
         let nonces = self.time_requests.poll(now)?;
-        Some(TimeBatch { nonces, reserve: self.tracker.reserve() })
+        Some(TimeBatch { nonces })
     }
 
     /// Answers those whose batch `time` was signed for, unless they have been answered already.
@@ -168,6 +274,9 @@ impl Frontend {
             && let Some(left) = self.tracker.pass_time_left(now, from)
         {
             withhold_next_key(grant, left);
+        }
+        if matches!(reply.decision, EdgeDecision::Granted(it) if it.server == Server::Origin) {
+            self.own_grant = Some(from);
         }
         reply.is_active = self.has_partner
             && self.tracker.has_every_rendition
@@ -225,9 +334,16 @@ impl Frontend {
         self.tracker.on_new_run(now);
     }
 
-    pub fn follow_partner(&mut self, now: Instant, partner: PartnerStatus) -> LeaseStatus {
-        self.edge.follow_partner(now, partner.is_heard, partner.places_on_edge);
-        LeaseStatus { places_on_edge: self.edge.places_on_edge(), has_viewers: self.has_leases() }
+    /// Separate trackers have granted `others`.
+    pub fn follow_partner(
+        &mut self,
+        now: Instant,
+        partner: PartnerStatus,
+        others: LeaseUse,
+    ) -> LeaseStatus {
+        let places_on_edge = self.edge.places_on_edge() + others.places;
+        self.edge.follow_partner(now, partner.is_heard, partner.places_on_edge.max(places_on_edge));
+        LeaseStatus { places_on_edge, has_viewers: self.has_leases() || others.has_viewers }
     }
 
     /// Takes in how the stream stands, and tells those who wait if it has ended.
@@ -280,9 +396,12 @@ impl Frontend {
     }
 
     /// What it asks of the cap. The edge's cache fills rise with the surges of the `swarms`.
-    pub fn demand(&self, now: Instant, swarms: &[SwarmDemand]) -> FrontendDemand {
-        let promised =
-            self.edge.own_leased() + self.edge.fill_rate_with(now, |id| swarms[id].surge);
+    /// Separate trackers have granted `others`.
+    pub fn demand(&self, now: Instant, swarms: &[SwarmDemand], others: LeaseUse) -> FrontendDemand {
+        let surge: Rate = swarms.iter().map(|it| it.surge).sum();
+        let others_fill = others.fill + surge.min(others.fill);
+        let fill = self.edge.fill_rate_with(now, |id| swarms[id].surge).max(others_fill);
+        let promised = self.edge.own_leased() + others.on_own_port + fill;
         FrontendDemand { promised, joins: self.tracker.egress().less(promised) }
     }
 

@@ -113,7 +113,7 @@ impl Stream {
         self.signer.rtp_policy = policy;
     }
 
-    /// See [`Origin::set_trackers`](crate::Origin::set_trackers).
+    /// Names the trackers that viewers are to call. The list is signed again only if it has changed.
     pub fn set_trackers(&mut self, trackers: &[ListedTracker]) {
         self.signer.trackers.set(self.signer.epoch, trackers);
     }
@@ -466,6 +466,16 @@ impl Stream {
     pub fn follow_plan(&mut self, now: Instant, rendition: u8, plan: SeedPlan) {
         self.seeders.of_rendition(rendition).sender.set_seeds(&plan.children);
         self.signer.set_cutoff(now, rendition, plan.cutoff);
+    }
+
+    /// The run that it is broadcasting, or would be.
+    pub fn run(&self) -> Epoch {
+        self.signer.epoch
+    }
+
+    /// Its wall clock.
+    pub fn unix_s(&self, now: Instant) -> u64 {
+        self.seeders.unix_s(now)
     }
 
     pub fn is_active(&self) -> bool {

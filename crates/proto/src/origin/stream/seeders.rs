@@ -186,6 +186,8 @@ impl Seeders {
             let newest = seeder.cache.newest().map(|it| signer.clock_began + it.time);
             let offer = OriginOffer {
                 key: net.key(),
+                lane_price: seeder.lane_price(),
+                others_relay_share: 0.0,
                 capacity: seeder.sender.capacity() as u32,
                 withheld: share.withheld.ratio(seeder.lane_price()) as u32,
                 room: seeder.sender.unbooked(),

@@ -82,9 +82,6 @@ impl TimeSigner {
             signed.set_wall_clock(unix_s);
         }
         signed.set_date(unix_s);
-        if batch.reserve > self.params.seeding.most_excess {
-            signed.set_reserve(batch.reserve);
-        }
         signed.signature = self.key.sign(&signed.signed_bytes(&self.key.stream()));
         signed
     }

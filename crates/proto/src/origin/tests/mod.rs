@@ -1,1 +1,2 @@
 mod browser;
+mod separate_tracker;

@@ -60,6 +60,8 @@ impl Lottery {
     fn tick(&mut self) {
         self.now += TICK;
         let offer = OriginOffer {
+            lane_price: crate::Rate::ZERO,
+            others_relay_share: 0.0,
             withheld: 0,
             for_top_ups: 0,
             excess: Default::default(),

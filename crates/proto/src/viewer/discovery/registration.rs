@@ -412,7 +412,9 @@ impl Registration {
         }
         let is_too_soon =
             !is_pressing && now - self.asked < ASK_PAUSE * (1 + i64::from(self.repeats));
-        if now < self.next_ask || is_too_soon {
+        let cookie = trackers.servers[self.current].cookie;
+        let awaits_time = trackers.credentials.as_ref().is_some_and(|it| it.awaits_time(cookie));
+        if now < self.next_ask || is_too_soon || awaits_time {
             return;
         }
         if self.unanswered > 0 {

@@ -23,7 +23,9 @@ use self::uplink::Uplink;
 use super::config::ViewerConfig;
 use crate::auth::CredentialVerifier;
 use crate::prefix::{HomePrefixes, is_ipv6, is_on_link, may_contact};
-use crate::wire::{Credential, NoncePath, Reach, SignedTime, TimeNonce, TrackerMessage};
+use crate::wire::{
+    Credential, Delegation, NoncePath, Reach, SignedTime, TimeNonce, TrackerMessage,
+};
 use crate::{
     Carrier, Instant, IpPrefix, LinkProfile, Links, Net, PeerAddress, Profile, Rate, StreamKey,
 };
@@ -146,7 +148,13 @@ impl Host {
     fn follow_terms(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) {
         let dated = CredentialVerifier { stream: *stream, wall_clock: (time.date(), now) };
         (self.calendar, self.is_paid) = (Some(dated), time.wall_clock().is_some());
-        self.trackers.credentials.iter_mut().for_each(|it| it.on_time(now, time));
+        if let Some(credentials) = &mut self.trackers.credentials {
+            credentials.on_time(now, time);
+            // On a free stream only a relay has a use for a pass, and no separate tracker gives any.
+            if self.profile.has_screen() && credentials.wants_pass() {
+                credentials.go_without();
+            }
+        }
     }
 
     /// Sends `nonce` to our server, unless parents are to have longer. See [`ClockSync::needs_server`].
@@ -161,6 +169,13 @@ impl Host {
             let request = TrackerMessage::time_request(nonce, self.trackers.origin_cookie());
             net.send_unconnected(self.trackers.origin(), &request.write());
         }
+    }
+
+    /// Takes a separate tracker's key. Returns whether a request that lacked it is worth repeating at once.
+    pub fn take_delegation(&mut self, now: Instant, cookie: u64, delegation: Delegation) -> bool {
+        let Some(credentials) = &mut self.trackers.credentials else { return false };
+        credentials.on_delegation(now, cookie, delegation)
+            && self.trackers.servers.iter().any(|it| it.cookie == cookie)
     }
 
     /// Takes the pass that the origin gave for our ticket. Returns whether it is good, and new.

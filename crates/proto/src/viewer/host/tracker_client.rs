@@ -227,8 +227,7 @@ impl TrackerClient {
             None => request,
         };
         let mut payload = request.write();
-        let for_origin = credentials.filter(|_| index >= self.first_origin());
-        for_origin.and_then(|it| it.mac_key()).inspect(|key| key.add_mac(&mut payload));
+        credentials.and_then(|it| it.mac_key(cookie)).inspect(|key| key.add_mac(&mut payload));
         net.send_unconnected(address, &payload);
     }
 }

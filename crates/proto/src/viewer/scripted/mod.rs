@@ -164,6 +164,12 @@ impl ScriptedViewer {
                 }
                 self.discover(now);
             }
+            TrackerMessage::Delegation { cookie, delegation, .. } => {
+                if self.host.take_delegation(now, cookie, *delegation) {
+                    self.registration.on_credential(now);
+                }
+                self.discover(now);
+            }
             TrackerMessage::Cookie { cookie, reflexive_address: address, .. } => {
                 let (proof, has_played) = (ProvenAddress { address, cookie }, self.is_playing(now));
                 self.registration.on_cookie(now, &mut self.host, from, proof, has_played);

@@ -1,0 +1,100 @@
+//! `swarmcast tracker-key`, and `DIR/withdrawn-trackers`, which lists the keys that are no longer good.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use swarmcast_node::{clock, fresh_seed};
+use swarmcast_proto::TrackerKey;
+use swarmcast_proto::wire::ServerName;
+
+use crate::{link_file, ticket};
+
+pub const EXAMPLE: &str = "\
+Examples:
+  swarmcast tracker-key --data match --for '*.example.org:443' > tracker-key
+  swarmcast tracker-key --data match --withdraw 5f3a09c1      and the same at the standby";
+
+const WITHDRAWN: &str = "withdrawn-trackers";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The origin's data folder
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The origin's secret key [default: DIR/key]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// The name that a tracker with this key may be listed under; a leading * stands for anything
+    #[arg(long = "for", value_name = "HOST:PORT", default_value = "*", value_parser = parse_names)]
+    names: String,
+    /// How long the key is good for, such as 12h or 30days
+    #[arg(long, value_name = "TIME", default_value = "90days")]
+    #[arg(value_parser = humantime::parse_duration)]
+    valid: Duration,
+    /// Make no key, and have the origin refuse the one with this id, which is the second word in its file
+    #[arg(long, value_name = "ID", value_parser = parse_id)]
+    withdraw: Option<u32>,
+}
+
+fn parse_names(text: &str) -> Result<String, &'static str> {
+    let example = match text.strip_prefix('*') {
+        Some("") => "a:1".into(),
+        Some(end) => format!("a{end}"),
+        None => text.to_owned(),
+    };
+    let problem = "write HOST:PORT, such as a.example.org:7351 or '*.example.org:7351'";
+    ServerName::new(&example).map(|_| text.into()).ok_or(problem)
+}
+
+fn parse_id(text: &str) -> Result<u32, &'static str> {
+    let id = u32::from_str_radix(text, 16).ok().filter(|_| text.len() == 8);
+    id.ok_or("write the key's id, which is 8 hexadecimal digits")
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let link = link_file::read(&args.data)?;
+    if let Some(id) = args.withdraw {
+        return withdraw(&args.data, id);
+    }
+    let key = ticket::stream_key(&args.data, args.key.as_deref(), &link)?;
+    let id = u32::from_be_bytes(*fresh_seed()?.first_chunk().expect("a seed has 32 bytes"));
+    let expires_s = clock::wall().saturating_add(args.valid).as_secs();
+    Ok(writeln!(io::stdout(), "{}", TrackerKey::mint(&key, &args.names, id, expires_s))?)
+}
+
+fn withdraw(data: &Path, id: u32) -> Result<()> {
+    let path = data.join(WITHDRAWN);
+    let append = || {
+        let mut file = OpenOptions::new().create(true).append(true).open(&path)?;
+        // A line that was added by hand may lack its end.
+        file.write_all(format!("\n{id:08x}\n").as_bytes())?;
+        file.sync_all()?;
+        fs::File::open(data)?.sync_all()
+    };
+    append().map_err(|error| anyhow!("cannot write {}: {error}", path.display()))
+}
+
+/// The ids of the keys that have been withdrawn in an origin's data folder.
+pub fn withdrawn(data: &Path) -> Result<Vec<u32>> {
+    let path = data.join(WITHDRAWN);
+    let text = match fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+        text => text.map_err(|error| anyhow!("cannot read {}: {error}", path.display()))?,
+    };
+    let ids = Result::<Vec<_>, _>::from_iter(text.split_whitespace().map(parse_id));
+    ids.map_err(|remedy| anyhow!("{} is damaged; on each line {remedy}", path.display()))
+}
+
+/// Reads the file that a tracker's `--key` names.
+pub fn read(path: &Path) -> Result<TrackerKey> {
+    let name = path.display();
+    let bytes =
+        fs::read(path).map_err(|error| anyhow!("cannot read {name}: {error}; check --key"))?;
+    ensure!(!bytes.is_empty(), "{name} is empty; fill it with swarmcast tracker-key");
+    String::from_utf8_lossy(&bytes).parse().map_err(|_| {
+        anyhow!("{name} is not a tracker's key; make one at the origin with swarmcast tracker-key")
+    })
+}

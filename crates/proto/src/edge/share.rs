@@ -1,0 +1,35 @@
+//! One tracker's part of the edge's budget, and what it does with that.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Rate;
+
+/// How much of the edge's budget one tracker may grant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EdgeShare {
+    pub for_anyone: Rate,
+    /// For those who hold places. It is more by the places of trackers that have been lost: their
+    /// holders draw the same wherever they renew.
+    pub for_places: Rate,
+    /// All trackers' places exceed the budget, so this one's must be cut to this much.
+    pub cut_to: Option<Rate>,
+}
+
+/// What one tracker has granted. Rates include what HTTP adds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LeaseUse {
+    /// The least share of the edge's budget that covers its running leases.
+    pub taken: Rate,
+    /// The peak rates of its places on the edge.
+    pub places: Rate,
+    /// Its leases on the origin's own port.
+    pub on_own_port: Rate,
+    /// What the edge takes to fill its cache for them.
+    pub fill: Rate,
+    /// How many more copies of the stream its share could give.
+    pub spare_copies: f64,
+    /// Somebody holds a lease from it.
+    pub has_viewers: bool,
+    /// It has refused a lease for lack of room, in the last few seconds.
+    pub is_refusing: bool,
+}

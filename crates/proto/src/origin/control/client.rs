@@ -1,0 +1,249 @@
+//! A tracker's end of the control connection to one origin.
+
+use std::net::SocketAddr;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::greeting::{CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, signed_bytes};
+use super::key::TrackerKey;
+use super::message::{
+    Orders, Outgoing, Report, SHARE_LIFE, SILENCE, Terms, ToOrigin, ToTracker, parse,
+};
+use crate::wire::{TrackerHello, TrackerMessage};
+use crate::{ConnectionId, Instant, Net, PeerAddress, StreamKey, TimeDelta};
+
+/// How often an origin that is not heard is called.
+const HELLO_INTERVAL: TimeDelta = TimeDelta::millis(200);
+/// Each of an origin's addresses is tried for this long, under one nonce.
+const ATTEMPT_TIME: TimeDelta = TimeDelta::secs(2);
+
+/// Who a tracker says that it is.
+#[derive(Clone)]
+pub(in crate::origin) struct Identity {
+    pub stream: StreamKey,
+    pub name: String,
+    pub key: Option<TrackerKey>,
+    pub run: u64,
+    pub pass_key: [u8; 32],
+}
+
+pub(in crate::origin) struct OriginClient {
+    pub addresses: Vec<SocketAddr>,
+    /// Why the origin last seemed to refuse us.
+    pub refusal: Option<TrackerRefusal>,
+    pub orders: Option<Orders>,
+    pub terms: Option<Terms>,
+    /// Set when `terms` changes.
+    pub has_new_terms: bool,
+    refused: Instant,
+    identity: Identity,
+    /// For a tracker with no key of its own, the one that the origin has sent to its address.
+    named_key: Option<TrackerKey>,
+    rng: ChaCha8Rng,
+    nonce: u64,
+    attempts: usize,
+    next_attempt: Instant,
+    next_hello: Instant,
+    conn: Option<ConnectionId>,
+    /// When the origin last spoke on `conn`.
+    heard: Instant,
+    terms_version: u32,
+    /// The version that is arriving, and its parts so far.
+    coming_terms: (u32, Vec<Option<Vec<u8>>>),
+    next_serial: u64,
+    has_gap: bool,
+    outgoing: Outgoing,
+}
+
+impl OriginClient {
+    pub fn new(identity: Identity, seed: [u8; 32]) -> Self {
+        Self {
+            addresses: Vec::new(),
+            refusal: None,
+            orders: None,
+            terms: None,
+            has_new_terms: false,
+            refused: Instant::LONG_AGO,
+            identity,
+            named_key: None,
+            rng: ChaCha8Rng::from_seed(seed),
+            nonce: 0,
+            attempts: 0,
+            next_attempt: Instant::LONG_AGO,
+            next_hello: Instant::LONG_AGO,
+            conn: None,
+            heard: Instant::LONG_AGO,
+            terms_version: 0,
+            coming_terms: (0, Vec::new()),
+            next_serial: 0,
+            has_gap: false,
+            outgoing: Outgoing::default(),
+        }
+    }
+
+    pub fn owns(&self, conn: ConnectionId) -> bool {
+        self.conn == Some(conn)
+    }
+
+    pub fn is_heard(&self, now: Instant) -> bool {
+        now - self.heard < SILENCE
+    }
+
+    /// The orders, unless they answer so old a report that the origin may have given our shares away.
+    pub fn fresh_orders(&self, now: Instant) -> Option<&Orders> {
+        self.orders.as_ref().filter(|it| now - Instant::from_micros(it.echo) < SHARE_LIFE)
+    }
+
+    fn key(&self) -> Option<&TrackerKey> {
+        self.identity.key.as_ref().or(self.named_key.as_ref())
+    }
+
+    fn address(&self) -> Option<SocketAddr> {
+        self.addresses
+            .get(self.attempts.checked_sub(1)?.checked_rem(self.addresses.len())?)
+            .copied()
+    }
+
+    /// Calls the origin, if it is not heard.
+    pub fn tick(&mut self, now: Instant, net: &mut impl Net) {
+        if self.is_heard(now) || self.addresses.is_empty() {
+            return;
+        }
+        if self.heard == Instant::LONG_AGO {
+            self.introduce(net);
+        }
+        if now >= self.next_hello {
+            if now >= self.next_attempt {
+                (self.nonce, self.next_attempt) = (self.rng.random(), now + ATTEMPT_TIME);
+                self.refusal.take_if(|_| now - self.refused > ATTEMPT_TIME * 2);
+                (self.attempts, self.named_key) = (self.attempts + 1, None);
+            }
+            self.say_hello(now, net);
+        }
+    }
+
+    fn say_hello(&mut self, now: Instant, net: &mut impl Net) {
+        self.next_hello = now + HELLO_INTERVAL;
+        let (nonce, stream) = (self.nonce, self.identity.stream.0);
+        let hello: Hello = self.key().map(|it| (it.claims.clone(), it.proof(nonce).into()));
+        let hello = TrackerHello { version: CONTROL_VERSION, nonce, stream, body: body_of(&hello) };
+        let hello = TrackerMessage::TrackerHello(hello).write();
+        self.address().inspect(|&to| net.send_unconnected(to, &hello));
+    }
+
+    pub fn on_welcome(&mut self, now: Instant, nonce: u64, body: &[u8], net: &mut impl Net) {
+        let is_awaited = nonce == self.nonce && !self.is_heard(now);
+        let Some(address) = self.address().filter(|_| is_awaited) else { return };
+        match postcard::from_bytes(body) {
+            // An origin that has restarted no longer knows the key that it sent us.
+            Ok(Welcome::Refused(TrackerRefusal::WrongKey)) if self.named_key.is_some() => {
+                self.named_key = None;
+            }
+            Ok(Welcome::Refused(why)) => (self.refusal, self.refused) = (Some(why), now),
+            Ok(Welcome::Named(key)) if self.key().is_none() && key.claims.names.len() <= 255 => {
+                self.named_key = Some(key);
+                self.say_hello(now, net);
+            }
+            Ok(Welcome::Connect(key, signature))
+                if self.identity.stream.verify(&signed_bytes(key), &signature) =>
+            {
+                self.conn.take().inspect(|&conn| net.close(conn));
+                self.on_closed();
+                self.conn = net.connect(PeerAddress { address, key });
+                (self.nonce, self.next_hello) = (self.rng.random(), now + SILENCE);
+            }
+            _ => {}
+        }
+    }
+
+    /// Only the origin can read what goes on the connection, so the key itself is shown.
+    pub fn introduce(&mut self, net: &mut impl Net) {
+        let Some(key) = self.key().cloned() else { return };
+        let name = self.named_key.as_ref().map_or(&self.identity.name, |it| &it.claims.names);
+        let introduction = ToOrigin::Introduce {
+            name: name.clone(),
+            run: self.identity.run,
+            key,
+            pass_key: self.identity.pass_key,
+        };
+        self.send(&introduction);
+        self.flush(net);
+    }
+
+    /// The next connection may be to another process, which numbers everything afresh.
+    pub fn on_closed(&mut self) {
+        (self.conn, self.heard, self.orders, self.terms) = (None, Instant::LONG_AGO, None, None);
+        (self.terms_version, self.coming_terms, self.next_serial, self.has_gap) =
+            Default::default();
+    }
+
+    /// Takes in a datagram, and returns the messages that are for the tracker itself. Generations
+    /// come out in order.
+    pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Vec<ToTracker> {
+        let mut others = Vec::new();
+        for message in parse(datagram) {
+            match message {
+                ToTracker::Refused(why) => {
+                    (self.refusal, self.refused) = (Some(why), now);
+                    return vec![message];
+                }
+                ToTracker::Orders(new) => {
+                    if self.orders.as_ref().is_none_or(|old| old.serial < new.serial) {
+                        self.orders = Some(new);
+                    }
+                }
+                ToTracker::TermsPart { version, index, count, bytes } => {
+                    self.on_terms_part(version, index.into(), count.into(), bytes);
+                }
+                ToTracker::Published { serial, is_oldest, .. } => {
+                    if serial == self.next_serial || (serial > self.next_serial && is_oldest) {
+                        (self.next_serial, self.has_gap) = (serial + 1, false);
+                        others.push(message);
+                    }
+                    self.has_gap |= serial > self.next_serial;
+                }
+                other => others.push(other),
+            }
+        }
+        (self.heard, self.refusal) = (now, None);
+        // Should it fall silent, the address that worked is tried first.
+        self.next_attempt = now + SILENCE + ATTEMPT_TIME;
+        others
+    }
+
+    fn on_terms_part(&mut self, version: u32, index: usize, count: usize, bytes: Vec<u8>) {
+        if version > self.coming_terms.0 {
+            self.coming_terms = (version, vec![None; count]);
+        }
+        let (coming, parts) = &mut self.coming_terms;
+        let Some(part) = parts.get_mut(index).filter(|_| version == *coming) else { return };
+        *part = Some(bytes);
+        if parts.iter().all(Option::is_some) {
+            let bytes = Vec::from_iter(parts.drain(..).flatten().flatten());
+            self.terms = postcard::from_bytes(&bytes).ok();
+            (self.terms_version, self.has_new_terms) = (version, true);
+        }
+    }
+
+    /// Queues `report`, with what we have had from this origin.
+    pub fn report(&mut self, report: Report) {
+        self.send(&ToOrigin::Report(Report {
+            orders: self.orders.as_ref().map_or(0, |it| it.serial),
+            terms: self.terms_version,
+            missing: self.has_gap.then_some(self.next_serial),
+            ..report
+        }));
+    }
+
+    /// Queues a message, until [`Self::flush`].
+    pub fn send(&mut self, message: &ToOrigin) {
+        if self.conn.is_some() {
+            self.outgoing.push(message);
+        }
+    }
+
+    pub fn flush(&mut self, net: &mut impl Net) {
+        self.outgoing.flush(self.conn, net);
+    }
+}

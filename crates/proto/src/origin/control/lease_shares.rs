@@ -1,0 +1,153 @@
+//! Dividing the edge's budget among trackers, so that the shares never exceed it. See journal 1132.
+//!
+//! A share is raised only out of what no tracker can be using. A share that has been lowered counts
+//! in full until its tracker has said so, and a lost tracker's until its last lease has run out.
+
+use std::collections::VecDeque;
+
+use super::lane_shares::fractions;
+use crate::Rate;
+use crate::edge::{EdgeShare, LeaseUse};
+
+/// A tracker that is refusing nobody has at most this many times what it uses, or else half of its
+/// part of the budget. The rest is then there for others if it is lost.
+const MOST_HEADROOM: f64 = 4.0;
+/// What is free may be one lease's worth, so those that refuse take turns to have nearly all of it.
+const TURN_WEIGHT: f64 = 20.0;
+/// A tracker that has not answered so many orders is not hearing them.
+const MOST_UNANSWERED: usize = 64;
+
+/// The most of the budget that one tracker can be using.
+#[derive(Default)]
+pub(super) struct Liability {
+    reported: Rate,
+    /// The shares that it has been sent since, by the serial numbers of their orders.
+    unanswered: VecDeque<(u32, Rate)>,
+}
+
+impl Liability {
+    pub fn get(&self) -> Rate {
+        self.unanswered.iter().map(|&(_, share)| share).fold(self.reported, Rate::max)
+    }
+
+    pub fn on_sent(&mut self, serial: u32, mut share: Rate) {
+        if self.unanswered.len() == MOST_UNANSWERED {
+            share = self.unanswered.pop_back().map_or(share, |(_, last)| last.max(share));
+        }
+        self.unanswered.push_back((serial, share));
+    }
+
+    /// It has had the orders up to `serial`, and is `using` no more than this.
+    pub fn on_report(&mut self, serial: u32, using: Rate) {
+        self.unanswered.retain(|&(sent, _)| sent > serial);
+        self.reported = using;
+    }
+}
+
+/// One tracker, which may be the origin's own.
+#[derive(Clone, Copy)]
+pub(super) struct Grantor {
+    pub leases: LeaseUse,
+    pub liability: Rate,
+    /// The share of newcomers that is sent to it.
+    pub weight: f64,
+    pub is_lost: bool,
+}
+
+/// Each one's part of whatever is free. `turn` rises every second or two.
+pub(super) fn claims(all: &[Grantor], turn: usize) -> Vec<f64> {
+    let used = |it: &Grantor| it.leases.taken + it.leases.on_own_port;
+    let alive = || all.iter().enumerate().filter(|(_, it)| !it.is_lost);
+    let total: Rate = alive().map(|(_, it)| used(it)).sum();
+    let refusing = Vec::from_iter(alive().filter(|(_, it)| it.leases.is_refusing).map(|it| it.0));
+    let favoured = refusing.get(turn % refusing.len().max(1)).copied();
+    fractions(all.iter().enumerate().map(|(index, it)| match it.is_lost {
+        true => 0.0,
+        false if favoured == Some(index) => TURN_WEIGHT,
+        false => it.weight + used(it).ratio(total),
+    }))
+}
+
+/// Divides `pool`, which is this origin's part of the budget. Places are cut if they exceed `for_places`.
+pub(super) fn divide(
+    pool: Rate,
+    for_places: Rate,
+    all: &[Grantor],
+    claims: &[f64],
+) -> Vec<EdgeShare> {
+    let sum = |is_lost: bool, part: fn(&Grantor) -> Rate| -> Rate {
+        all.iter().filter(|it| it.is_lost == is_lost).map(part).sum()
+    };
+    let places = sum(false, |it| it.leases.places);
+    let moving = sum(true, |it| it.leases.places.scaled(1.1).min(it.liability));
+    let free = pool.less(sum(true, |it| it.liability) + sum(false, |it| it.leases.taken));
+    let mut liable: Rate = all.iter().map(|it| it.liability).sum();
+    let share = |(it, &claim): (&Grantor, &f64)| {
+        if it.is_lost {
+            return EdgeShare::default();
+        }
+        let LeaseUse { taken, is_refusing, .. } = it.leases;
+        let ample = taken.scaled(MOST_HEADROOM).max(pool.scaled(claim / 2.0));
+        let target = (taken + free.scaled(claim)).min(if is_refusing { pool } else { ample });
+        let others = liable.less(it.liability);
+        let for_anyone = target.min(pool.less(others));
+        liable = others + it.liability.max(for_anyone);
+        EdgeShare {
+            for_anyone,
+            for_places: (target + moving).min((pool + moving).less(others)),
+            cut_to: (places > for_places)
+                .then(|| for_places.scaled(it.leases.places.ratio(places))),
+        }
+    };
+    all.iter().zip(claims).map(share).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const BUDGET: Rate = Rate::kbps(100_000);
+
+    #[derive(Default)]
+    struct Tracker {
+        /// The last orders that reached it.
+        orders: (u32, Rate),
+        leases: LeaseUse,
+        /// What the origin knows.
+        known: (Liability, LeaseUse),
+    }
+
+    proptest! {
+        /// In each step one tracker grants or frees some leases, and its report and its orders may each be lost.
+        #[test]
+        fn shares_and_leases_stay_within_the_budget_whatever_is_lost(
+            steps in prop::collection::vec((0..4usize, 0.0..=1.0, any::<[bool; 4]>()), 0..300),
+        ) {
+            let mut trackers: [Tracker; 4] = Default::default();
+            let mut is_lost = [false; 4];
+            for (serial, (index, load, [reports, hears, refuses, seems_lost])) in (1..).zip(steps) {
+                let it = &mut trackers[index];
+                it.leases.taken = it.orders.1.max(it.leases.taken).scaled(load);
+                (it.leases.is_refusing, is_lost[index]) = (refuses, seems_lost && !reports);
+                if reports {
+                    it.known.0.on_report(it.orders.0, it.orders.1.max(it.leases.taken));
+                    it.known.1 = it.leases;
+                }
+                let all = Vec::from_iter(trackers.iter().zip(is_lost).map(|(it, is_lost)| {
+                    Grantor { leases: it.known.1, liability: it.known.0.get(), weight: 0.25, is_lost }
+                }));
+                let shares = divide(BUDGET, BUDGET, &all, &claims(&all, serial as usize));
+                for (it, share) in trackers.iter_mut().zip(&shares) {
+                    it.known.0.on_sent(serial, share.for_anyone);
+                }
+                if hears {
+                    trackers[index].orders = (serial, shares[index].for_anyone);
+                }
+                let in_use: Rate = trackers.iter().map(|it| it.orders.1.max(it.leases.taken)).sum();
+                prop_assert!(in_use <= BUDGET, "{in_use:?}");
+            }
+        }
+    }
+}

@@ -1,0 +1,454 @@
+//! All of an origin's separate trackers: their sum for the stream, and each one's part of what it offers.
+
+use std::net::SocketAddr;
+
+use super::acceptor::{Acceptor, TrackerPolicy};
+use super::delegator::{Delegator, keeper_name};
+use super::greeting::TrackerRefusal;
+use super::key::TrackerKey;
+use super::lane_shares::{self, Swarm};
+use super::lease_shares::{self, Grantor};
+use super::message::{Orders, Outgoing, SHARE_LIFE, Terms, ToOrigin, ToTracker, parse};
+use super::plausible::is_plausible;
+use super::published_log::PublishedLog;
+use super::remote::{Remote, TrackerStatus};
+use super::sums::Sums;
+use super::weights;
+use crate::auth::KeeperGroup;
+use crate::edge::{EdgeShare, FETCH_TIMEOUT, GRANTORS, LeaseUse, PlaceKeys, Published};
+use crate::origin::config::OriginConfig;
+use crate::origin::exchange::{FrontendSettings, FrontendShare, SeedOffer, SeedPlan, StreamStatus};
+use crate::tracker::Reliance;
+use crate::wire::{ListedTracker, ServerName, SignedTime, TrackerHello, TrackerList};
+use crate::{ConnectionId, Epoch, Instant, IssuerKey, Net, Params, Rate, Sample, TimeDelta};
+
+/// A lost tracker's viewers have this long to come to another, before their lanes go to newcomers.
+const RETURN_TIME: TimeDelta = TimeDelta::secs(10);
+/// A spare that nobody uses, or any tracker while the origin stands by, has orders this often.
+const IDLE_INTERVAL: TimeDelta = TimeDelta::millis(300);
+/// See [`lease_shares::claims`]. A viewer that is refused asks again after a second or more.
+const TURN: TimeDelta = TimeDelta::secs(2);
+
+/// What an origin tells all of its trackers in one tick.
+pub(in crate::origin) struct OriginState {
+    pub run: Epoch,
+    pub unix_s: u64,
+    pub stream: StreamStatus,
+    pub settings: FrontendSettings,
+    pub list: Vec<u8>,
+}
+
+pub(in crate::origin) struct Trackers {
+    params: &'static Params,
+    is_standby: bool,
+    acceptor: Acceptor,
+    place_keys: PlaceKeys,
+    /// On a paid stream.
+    delegator: Option<Delegator>,
+    /// In order of preference. A lost one stays until its leases have run out.
+    all: Vec<Remote>,
+    published: PublishedLog,
+    to_open: usize,
+    last_number: u8,
+    /// The trackers' places on the edge when the other origin was last heard.
+    places_at_parting: Rate,
+    /// The edge's budget, and when it was last lowered.
+    edge_budget: (Rate, Instant),
+    /// What each of `all` is to have by its next orders.
+    lease_shares: Vec<(EdgeShare, FrontendShare)>,
+}
+
+impl Trackers {
+    pub fn new(config: &OriginConfig, now: Instant) -> Self {
+        let secret = blake3::derive_key("swarmcast named trackers", &config.seed);
+        Self {
+            params: config.params,
+            is_standby: config.partner.is_some_and(|it| it.we_are_standby),
+            acceptor: Acceptor::new(&config.key, config.tickets.required, secret, now),
+            place_keys: (&config.key).into(),
+            delegator: config.tickets.required.then(|| Delegator {
+                key: config.key.clone(),
+                issuers: config.tickets.issuers.clone(),
+                secret: blake3::derive_key("swarmcast keepers", &config.seed),
+            }),
+            all: Vec::new(),
+            published: PublishedLog::default(),
+            to_open: 1,
+            last_number: 0,
+            places_at_parting: Rate::ZERO,
+            edge_budget: (Rate::ZERO, Instant::LONG_AGO),
+            lease_shares: Vec::new(),
+        }
+    }
+
+    pub fn set_policy(&mut self, policy: TrackerPolicy) {
+        self.acceptor.policy = policy;
+    }
+
+    pub fn set_ticket_issuers(&mut self, issuers: &[IssuerKey]) {
+        self.delegator.iter_mut().for_each(|it| it.issuers = issuers.into());
+    }
+
+    /// Those who keep count of where tickets are used, on a paid stream.
+    pub fn keepers(&self, unix_s: u64, net: &impl Net) -> Option<KeeperGroup> {
+        let delegator = self.delegator.as_ref()?;
+        let member = |it: &Remote| Some((keeper_name(&it.name), net.address(it.conn?)));
+        let mut members =
+            Vec::from_iter(self.all.iter().filter(|it| it.is_alive).filter_map(member));
+        members.sort();
+        Some(delegator.group(members, &self.acceptor.policy.withdrawn, unix_s))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn sums(&self) -> Sums<'_> {
+        Sums(&self.all)
+    }
+
+    /// In order of preference. One that has restarted is there once.
+    pub fn statuses(&self) -> Vec<TrackerStatus> {
+        let is_first = |(index, it): &(usize, &Remote)| {
+            self.all[..*index].iter().all(|other| other.name != it.name)
+        };
+        let begun = self.all.iter().enumerate().filter(|(_, it)| it.report.terms > 0);
+        begun.filter(is_first).map(|(_, it)| it.status()).collect()
+    }
+
+    /// Those that viewers are to call.
+    pub fn listed(&self) -> Vec<ListedTracker> {
+        let listed = |it: &Remote| {
+            Some(ListedTracker { weight: it.is_open.into(), name: ServerName::new(&it.name)? })
+        };
+        self.all.iter().filter(|it| it.is_alive).filter_map(listed).collect()
+    }
+
+    /// Adds the trackers' samples to `sample`. Each start is new only once.
+    pub fn poll_screens(&mut self, sample: &mut Sample) {
+        self.sums().add_sample(sample);
+        let respondents = self.all.iter_mut().flat_map(|it| &mut it.sample.1.respondents);
+        respondents.for_each(|it| it.is_new_start = false);
+    }
+
+    pub fn on_hello(
+        &mut self,
+        time: (Instant, u64),
+        from: SocketAddr,
+        hello: &TrackerHello,
+        net: &mut impl Net,
+    ) {
+        self.acceptor.on_hello(time, from, hello, net);
+    }
+
+    /// Whether a connection from there is a tracker's.
+    pub fn expects(&self, from: SocketAddr) -> bool {
+        self.acceptor.expects(from)
+    }
+
+    pub fn on_accepted(&mut self, now: Instant, conn: ConnectionId) {
+        self.acceptor.on_accepted(now, conn);
+    }
+
+    pub fn owns(&self, conn: ConnectionId) -> bool {
+        self.all.iter().any(|it| it.conn == Some(conn)) || self.acceptor.is_waiting(conn)
+    }
+
+    pub fn on_closed(&mut self, conn: ConnectionId) {
+        self.acceptor.forget(conn);
+        self.all.iter_mut().for_each(|it| _ = it.conn.take_if(|it| *it == conn));
+    }
+
+    /// Takes in a datagram on a connection that it [owns](Self::owns). Returns what is for the stream.
+    pub fn on_datagram(
+        &mut self,
+        (now, unix_s): (Instant, u64),
+        conn: ConnectionId,
+        datagram: &[u8],
+        net: &mut impl Net,
+    ) -> Vec<ToOrigin> {
+        if let Some(remote) = self.all.iter_mut().find(|it| it.conn == Some(conn)) {
+            let messages = parse(datagram).filter(is_plausible);
+            return messages.filter_map(|it| remote.on_message(now, it)).collect();
+        }
+        if let Some(ToOrigin::Introduce { name, run, key, pass_key }) = parse(datagram).next() {
+            self.acceptor.forget(conn);
+            let checked = self.acceptor.check(&key, (&name, net.address(conn)), unix_s);
+            match checked.and_then(|()| self.enrol(now, name, run, key)) {
+                Ok(remote) => {
+                    (remote.delegation.key, remote.delegation.expires_s) = (pass_key, 0);
+                    remote.conn.replace(conn).inspect(|&old| net.close(old));
+                    (remote.heard, remote.next_published, remote.report.terms) = (now, 0, 0);
+                }
+                Err(why) => refuse(conn, why, net),
+            }
+        }
+        Vec::new()
+    }
+
+    fn enrol(
+        &mut self,
+        now: Instant,
+        name: String,
+        run: u64,
+        key: TrackerKey,
+    ) -> Result<&mut Remote, TrackerRefusal> {
+        let is_same = |it: &Remote| it.name == name && it.run == run && it.claims == key.claims;
+        let others = || self.all.iter().filter(|it| it.is_heard(now) && !is_same(it));
+        if ServerName::new(&name).is_none() {
+            return Err(TrackerRefusal::WrongName);
+        } else if others().any(|it| it.name == name) {
+            return Err(TrackerRefusal::NameTaken);
+        } else if others().count() >= TrackerList::MAX_TRACKERS {
+            return Err(TrackerRefusal::TooMany);
+        } else if let Some(index) = self.all.iter().position(is_same) {
+            return Ok(&mut self.all[index]);
+        }
+        let mut numbers = (self.last_number + 1..GRANTORS).chain(1..=self.last_number);
+        let unused = numbers.find(|&number| self.all.iter().all(|it| it.number != number));
+        self.last_number = unused.ok_or(TrackerRefusal::TooMany)?;
+        self.all.push(Remote::new(name, run, key.claims, self.last_number, now));
+        Ok(self.all.last_mut().expect("it was just added"))
+    }
+
+    pub fn tell_time(&self, conn: ConnectionId, time: SignedTime, net: &mut impl Net) {
+        send_now(conn, &ToTracker::Time(time), net);
+    }
+
+    pub fn on_published(&mut self, published: &Published) {
+        self.published.push(published.clone());
+    }
+
+    /// Whether some tracker has told the viewer at `from` to connect for `rendition`.
+    pub fn expects_child(&self, rendition: u8, from: SocketAddr) -> bool {
+        self.all.iter().any(|it| it.children.expects(rendition, from))
+    }
+
+    pub fn on_child_connected(&mut self, now: Instant, rendition: u8, from: SocketAddr) {
+        let inviters = self.all.iter_mut().filter(|it| it.children.expects(rendition, from));
+        if let Some(remote) = inviters.max_by_key(|it| it.children.claimed_at(from)) {
+            remote.children.on_connected(now, rendition, from);
+        }
+    }
+
+    /// Begins a tick: finds which trackers are alive, and chooses those that are open. The origin's
+    /// own frontend has `own_viewers`, and the `cap` must seed a `stream` of this rate.
+    pub fn review(
+        &mut self,
+        (now, unix_s): (Instant, u64),
+        own_viewers: f64,
+        (cap, stream): (Rate, Rate),
+        net: &mut impl Net,
+    ) {
+        self.acceptor.tick(now, net);
+        let lease_life = SHARE_LIFE + self.params.edge.max_lease + FETCH_TIMEOUT;
+        let viewers = own_viewers + self.sums().viewers();
+        self.all.retain_mut(|it| {
+            if let Err(why) = self.acceptor.check_claims(&it.claims, unix_s) {
+                it.conn.take().inspect(|&conn| refuse(conn, why, net));
+            }
+            if it.is_alive {
+                it.others_had = viewers - it.viewers();
+            }
+            it.is_alive = it.is_heard(now) && it.report.terms > 0;
+            let is_kept = now - it.heard < lease_life;
+            it.conn.take_if(|_| !is_kept).inspect(|&conn| net.close(conn));
+            is_kept
+        });
+
+        // Those that have the audience stay open, so a tracker that comes back does not split a small one.
+        let named = &self.acceptor.policy.named;
+        self.all.sort_by_cached_key(|it| {
+            let in_link = named.iter().position(|(name, _)| *name == it.name);
+            let has_audience = it.is_used() && (it.is_open || it.viewers() * 2.0 >= viewers);
+            (!it.is_alive, !has_audience, in_link.unwrap_or(usize::MAX), it.number)
+        });
+        let watching = self.all.iter().filter(|it| it.is_alive).flat_map(|it| &it.stats);
+        let watching = watching.map(|it| it.watching as f64 + it.queued).sum();
+        self.to_open = weights::to_open(self.to_open, cap, stream, viewers.max(watching));
+        for (rank, it) in self.all.iter_mut().enumerate() {
+            it.is_open = it.is_alive && rank < self.to_open;
+            // A lost tracker's viewers are counted until about as many have come to the others.
+            let returned = (viewers - it.others_had) / it.viewers().max(1.0);
+            it.presence = match it.is_alive {
+                true => 1.0,
+                false if now - it.heard < RETURN_TIME => (1.0 - returned).clamp(0.0, 1.0),
+                false => 0.0,
+            };
+        }
+    }
+
+    /// The share of newcomers that goes to the origin's own frontend, and then to each tracker.
+    fn weights(&self) -> Vec<f64> {
+        let open = self.all.iter().map(|it| it.is_open);
+        let is_alone = !open.clone().any(|it| it);
+        lane_shares::fractions([is_alone].into_iter().chain(open).map(f64::from))
+    }
+
+    /// The cap now leaves only this much `room` for all leases on the origin's port. Returns the
+    /// part of the origin's own frontend, which has granted `own`.
+    pub fn on_cap_lowered(&mut self, room: Rate, own: LeaseUse) -> Rate {
+        let all = own.on_own_port + self.sums().leases().on_own_port;
+        let mut left = room;
+        for remote in self.all.iter_mut().filter(|it| it.is_alive) {
+            let part = room.scaled(remote.report.leases.on_own_port.ratio(all));
+            (remote.lowered_room, left) = (Some((remote.orders.0, part)), left.less(part));
+        }
+        left
+    }
+
+    /// Divides the edge's budget, and the room on the origin's `own_port`. Returns the parts of the
+    /// origin's own frontend, which has granted `own`.
+    ///
+    /// While the other origin is not heard, this one's part of the budget is only `parted`, and
+    /// the places that its trackers had.
+    pub fn divide_leases(
+        &mut self,
+        now: Instant,
+        (own, own_port): (LeaseUse, FrontendShare),
+        (budget, parted): (Rate, Option<Rate>),
+        has_partner: bool,
+    ) -> (EdgeShare, FrontendShare) {
+        if parted.is_none() {
+            self.places_at_parting = self.sums().leases().places;
+        }
+        let pool = parted.map_or(budget, |it| (it + self.places_at_parting).min(budget));
+        let lowered = if budget < self.edge_budget.0 { now } else { self.edge_budget.1 };
+        self.edge_budget = (budget, lowered);
+        let is_lowered = now - lowered < SHARE_LIFE;
+        let for_places =
+            budget.scaled(if is_lowered { self.params.edge.no_path_share } else { 1.0 });
+
+        let weights = self.weights();
+        let liability = own.taken;
+        let mut all = vec![Grantor { leases: own, liability, weight: weights[0], is_lost: false }];
+        all.extend(self.all.iter().zip(&weights[1..]).map(|(it, &weight)| Grantor {
+            leases: it.report.leases,
+            liability: it.liability.get(),
+            weight,
+            is_lost: !it.is_alive,
+        }));
+        // The other origin would take half of what seems free, and cannot count a share that it has not heard of.
+        let is_unheard = |it: &Remote| it.is_open && !it.report.hears_both_origins;
+        let pool = match has_partner && parted.is_none() && self.all.iter().any(is_unheard) {
+            true => (pool + own.places + self.places_at_parting).scaled(0.5).min(pool),
+            false => pool,
+        };
+        let claims = lease_shares::claims(&all, (now.as_micros() / TURN.as_micros()) as usize);
+        let on_edge = lease_shares::divide(pool, for_places, &all, &claims);
+
+        let is_port_unused = all.iter().all(|it| it.leases.on_own_port == Rate::ZERO);
+        let most = claims.iter().copied().fold(0.0, f64::max);
+        let first = claims.iter().position(|&it| it == most);
+        let on_own_port = claims.iter().zip(&all).enumerate().map(|(index, (&claim, it))| {
+            let is_lent =
+                first == Some(index) && (is_port_unused || it.leases.on_own_port > Rate::ZERO);
+            FrontendShare {
+                leases: own_port.leases.scaled(claim),
+                urgent_leases: if is_lent { own_port.urgent_leases } else { Rate::ZERO },
+                raises: own_port.raises.scaled(claim),
+                ..own_port
+            }
+        });
+        self.lease_shares = on_edge.into_iter().zip(on_own_port).collect();
+        self.lease_shares.remove(0)
+    }
+
+    /// Sends each tracker its part of `offer`, and leaves the origin's own part there. Returns what
+    /// the trackers have said of their children and of shortage.
+    pub fn divide_lanes(&mut self, now: Instant, offer: &mut SeedOffer, own: Reliance) -> SeedPlan {
+        let (id, params) = (usize::from(offer.rendition.id), &self.params.ledger);
+        let reliance = |it: &Remote| it.swarms[id].audience.reliance;
+        let alive = |it: &Remote| if it.is_alive { reliance(it) } else { Default::default() };
+        let swarms = [own].into_iter().chain(self.all.iter().map(alive)).zip(self.weights());
+        let swarms = Vec::from_iter(swarms.map(|(reliance, weight)| Swarm { reliance, weight }));
+        let lost = self.all.iter().filter(|it| !it.is_alive);
+        let kept = lost.map(|it| it.presence * lane_shares::need(&reliance(it), params)).sum();
+        let parts = lane_shares::divide(offer.offer, &swarms, kept, params);
+        offer.offer = parts[0];
+        for (remote, &part) in self.all.iter_mut().zip(&parts[1..]) {
+            if is_due(remote, now, true) {
+                remote.outgoing.push(&ToTracker::Offer(offer.rendition, part));
+            }
+        }
+
+        // A lost tracker's children keep their slots for a while, since its swarm still lives on them.
+        let children = offer.children.extract_if(.., |child| {
+            let owners = self.all.iter_mut().filter(|it| now - it.heard < RETURN_TIME);
+            let claims = owners.filter_map(|it| Some((it.children.claimed_at(child.address)?, it)));
+            let Some((_, owner)) = claims.max_by_key(|&(claimed, _)| claimed) else { return false };
+            owner.children.review(now, offer.rendition.id, child, &mut owner.outgoing);
+            true
+        });
+        let children = children.collect();
+        let cutoffs =
+            self.all.iter().filter(|it| it.is_alive).filter_map(|it| it.swarms[id].cutoff);
+        SeedPlan { children, cutoff: cutoffs.max_by_key(|it| it.age_ms) }
+    }
+
+    /// Ends a tick, after [`Self::divide_leases`].
+    pub fn send_orders(&mut self, now: Instant, state: OriginState, net: &mut impl Net) {
+        let OriginState { run, unix_s, stream, settings, list } = state;
+        let mut terms = Terms {
+            settings,
+            number: 0,
+            place_keys: self.place_keys.current(unix_s),
+            list,
+            passes: None,
+        };
+        let keepers = self.keepers(unix_s, net);
+        for (remote, shares) in self.all.iter_mut().zip(self.lease_shares.drain(..)) {
+            if is_due(remote, now, stream.is_active) {
+                let (edge, own_port) = if stream.is_active { shares } else { Default::default() };
+                let (serial, echo) = (remote.orders.0 + 1, remote.report.stamp);
+                remote.orders = (serial, now);
+                remote.liability.on_sent(serial, edge.for_anyone);
+                terms.number = remote.number;
+                terms.passes = self.delegator.as_ref().zip(keepers.clone()).map(|(it, keepers)| {
+                    let keepers = KeeperGroup { own: Some(keeper_name(&remote.name)), ..keepers };
+                    it.terms(&mut remote.delegation, keepers, unix_s)
+                });
+                remote.offer_terms(now, &terms);
+                let (is_standby, stream) = (self.is_standby, stream.clone());
+                for last in &stream.last_manifests {
+                    remote.outgoing.push(&ToTracker::Ended(last.clone()));
+                }
+                let lowered_room = remote.lowered_room.filter(|it| it.0 >= remote.report.orders);
+                let orders = Orders {
+                    lowered_room,
+                    serial,
+                    echo,
+                    run,
+                    is_standby,
+                    unix_s,
+                    stream,
+                    edge,
+                    own_port,
+                };
+                remote.outgoing.push(&ToTracker::Orders(orders));
+            }
+            if remote.orders.1 == now && remote.is_alive && stream.is_active {
+                self.published.send(&mut remote.next_published, &mut remote.outgoing);
+            }
+            remote.children.sweep(now, &mut remote.outgoing);
+            remote.outgoing.flush(remote.conn.filter(|_| remote.is_heard(now)), net);
+        }
+    }
+}
+
+/// Whether `remote` is to have orders in this tick, from an origin that `is_active` or not.
+fn is_due(remote: &Remote, now: Instant, is_active: bool) -> bool {
+    let is_busy = !remote.is_alive || (is_active && (remote.is_open || remote.is_used()));
+    remote.is_heard(now) && (is_busy || now - remote.orders.1 >= IDLE_INTERVAL)
+}
+
+fn send_now(conn: ConnectionId, message: &ToTracker, net: &mut impl Net) {
+    let mut outgoing = Outgoing::default();
+    outgoing.push(message);
+    outgoing.flush(Some(conn), net);
+}
+
+fn refuse(conn: ConnectionId, why: TrackerRefusal, net: &mut impl Net) {
+    send_now(conn, &ToTracker::Refused(why), net);
+    net.close(conn);
+}
