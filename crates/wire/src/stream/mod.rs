@@ -11,4 +11,5 @@ pub mod lanes;
 pub mod signed_fields;
 pub(crate) mod swarm_load;
 pub(crate) mod ticket;
+pub(crate) mod tracker_list;
 pub(crate) mod url;

@@ -9,6 +9,7 @@ use crate::stream::clock_tie::ClockTie;
 use crate::stream::cutoff::Cutoff;
 use crate::stream::delegation::Delegation;
 use crate::stream::swarm_load::SwarmLoad;
+use crate::stream::tracker_list::{ListEntry, ServerName};
 
 signed_fields! {
     /// The `extensions` of a `Manifest`.
@@ -41,6 +42,8 @@ signed_fields! {
         CLOCK_TIE: ClockTie = 30, at most 21;
         /// Who is beyond the capacity of a swarm that has run short.
         CUTOFF: Cutoff = 31, at most 10;
+        /// One of the trackers that viewers are to call. Manifests take turns to name them all.
+        TRACKER: ListEntry = 40, at most 8 + ServerName::MAX_LEN;
     }
 }
 

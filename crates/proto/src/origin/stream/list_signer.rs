@@ -3,8 +3,7 @@
 use crate::wire::{ListEntry, ListVersion, ListedTracker, TrackerList};
 use crate::{Epoch, GenerationId, SigningKey};
 
-/// One manifest in this many carries an entry. It is a prime, so that keyframes, which carry none,
-/// seldom fall on the same entry twice running.
+/// One manifest in this many carries an entry.
 const ENTRY_INTERVAL: u32 = 5;
 
 pub(super) struct ListSigner {

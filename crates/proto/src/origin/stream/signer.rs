@@ -321,9 +321,8 @@ impl Signer {
                 cutoff.age_ms.saturating_add_signed((cut.began - as_of).as_millis() as i32);
             fields.set(field::CUTOFF, &Cutoff { age_ms, ..cutoff });
         }
-        // A keyframe's manifest has enough to carry.
-        if let Some(entry) = self.trackers.entry_for(id).filter(|_| !cut.keyframe) {
-            fields = entry.add_to(fields);
+        if let Some(entry) = self.trackers.entry_for(id) {
+            fields.set(field::TRACKER, &entry);
         }
         let manifest = Manifest {
             id,

@@ -3,7 +3,7 @@
 //! Newcomers get it whole, from a file that any cache can hold. Those who are watching get one
 //! entry at a time, in manifests.
 
-use crate::format::{AtMost, Field, Message, Reader, SignedExtensions, wire_struct};
+use crate::format::{AtMost, Field, Message, Reader, wire_struct};
 use crate::stream::keys::signed_bytes;
 use crate::stream::url::host_and_port;
 use crate::{Epoch, Signature, SigningKey, StreamKey};
@@ -14,7 +14,7 @@ pub struct ServerName(String);
 
 impl ServerName {
     /// The longest name, in bytes.
-    pub const MAX_LEN: usize = 100;
+    pub const MAX_LEN: usize = 64;
 
     /// `None` unless `text` is `host:port`, and short enough.
     pub fn new(text: &str) -> Option<Self> {
@@ -27,7 +27,7 @@ impl ServerName {
     }
 }
 
-/// A length in one byte, at most 100, and then `host:port` in ASCII.
+/// A length in one byte, at most 64, and then `host:port` in ASCII.
 impl Field<'_> for ServerName {
     fn read(from: &mut Reader) -> Option<Self> {
         let len = from.u8()?;
@@ -148,21 +148,6 @@ wire_struct! {
     }
 }
 
-impl ListEntry {
-    /// The tag of the signed field in which a manifest states it.
-    const TAG: u8 = 40;
-
-    /// The one that the signed `fields` of a manifest state.
-    pub fn read_from(fields: &SignedExtensions) -> Option<Self> {
-        Reader::new(fields.get(Self::TAG)?).field()
-    }
-
-    /// `fields`, and one that states it, if there is room for it.
-    pub fn add_to(&self, fields: SignedExtensions) -> SignedExtensions {
-        fields.with(Self::TAG, Message::default().field(self)).unwrap_or(fields)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -190,15 +175,15 @@ mod tests {
     #[test]
     fn a_list_too_long_for_a_datagram_is_cut_by_its_signer_and_refused_by_its_reader() {
         let key = SigningKey::from_bytes(&[1; 32]);
-        let many = trackers(TrackerList::MAX_TRACKERS, &"a".repeat(90));
+        let many = trackers(TrackerList::MAX_TRACKERS, &"a".repeat(60));
         let list = TrackerList::sign(ListVersion::default(), &many, &key);
-        assert!(list.trackers.len() == 9 && list.to_file().len() < 1_000);
+        assert!(list.trackers.len() == 13 && list.to_file().len() < 1_000);
         assert!(!TrackerList { trackers: many, ..list }.is_signed_by(&key.stream()));
     }
 
     #[test]
     fn a_name_can_hold_nothing_but_a_host_and_a_port() {
-        for bad in ["a", "a:0", "a/b:1", "u@a:1", "a:1/x", &format!("{}:1", "a".repeat(99))] {
+        for bad in ["a", "a:0", "a/b:1", "u@a:1", "a:1/x", &format!("{}:1", "a".repeat(63))] {
             assert_eq!(ServerName::new(bad), None, "{bad}");
         }
     }
