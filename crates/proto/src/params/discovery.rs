@@ -7,6 +7,10 @@ params! {
     pub struct DiscoveryParams {
         /// This many tabs go on announcing for as long as they watch, and stand for the rest.
         panel_size: usize = 1_000,
+        /// Of the rest, a tracker keeps rows for about this many at most. See journal 1152.
+        silent_rows: u32 = 1 << 15,
+        /// The same for apps that have no room to offer.
+        full_rows: u32 = 1 << 19,
         /// Every tab announces for this long after it is admitted, since newcomers have the room.
         newcomer_time: TimeDelta = TimeDelta::secs(6),
     }

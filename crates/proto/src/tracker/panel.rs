@@ -4,16 +4,15 @@
 //! from then on is taken to fare as one member does, drawn by lot, and to stay for as long. Surveys
 //! call that hot-deck imputation. A prefix has one member at most, so it still has one vote.
 //! Members come from the prefixes with the lowest keyed hashes, so coming first gains nothing. See journal 152.
+//! Of very many silent tabs only a sample is remembered at all.
 
 use std::collections::BTreeMap;
-use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
 
 use rand::Rng;
-use siphasher::sip::SipHasher13;
 
+use super::prefix_sample::PrefixSample;
 use crate::params::DiscoveryParams;
-use crate::prefix::Principal;
 use crate::wire::RequestHeader;
 use crate::{Instant, MAX_RENDITIONS, TimeDelta};
 
@@ -27,6 +26,8 @@ const MAX_FOLLOWERS: usize = 4_096;
 pub(super) struct Follower {
     pub address: SocketAddr,
     pub header: RequestHeader,
+    /// How many it stands for, itself included.
+    pub weight: u32,
     key: u64,
 }
 
@@ -42,22 +43,24 @@ struct Member {
 
 pub(super) struct Panel {
     params: &'static DiscoveryParams,
-    hasher: SipHasher13,
+    sample: PrefixSample,
     /// By the hash of their prefix.
     members: BTreeMap<u64, Member>,
+    /// Each member's rendition and key, in order. It is emptied whenever those change.
+    donors: Vec<(u8, u64)>,
     followers: BTreeMap<SocketAddr, Follower>,
+    /// The sum of their weights.
+    silent: u32,
 }
 
 impl Panel {
     pub fn new(params: &'static DiscoveryParams, secret: [u8; 16]) -> Self {
-        let hasher = SipHasher13::new_with_key(&secret);
-        Self { params, hasher, members: BTreeMap::new(), followers: BTreeMap::new() }
+        let (members, donors, followers) = Default::default();
+        Self { params, sample: PrefixSample::new(secret), members, donors, followers, silent: 0 }
     }
 
     fn key_of(&self, address: SocketAddr) -> u64 {
-        let mut hasher = self.hasher;
-        Principal::of(address).hash(&mut hasher);
-        hasher.finish()
+        self.sample.hash(address)
     }
 
     /// Makes `address` a member, if its prefix has none and the panel has room or a higher key.
@@ -75,6 +78,7 @@ impl Panel {
         for follower in &followers {
             self.followers.entry(*follower).and_modify(|it| it.key = key);
         }
+        self.donors.clear();
         let next_imputation = [now; MAX_RENDITIONS];
         self.members
             .insert(key, Member { address, heard: now, rendition, followers, next_imputation });
@@ -97,64 +101,88 @@ impl Panel {
         let rendition = header.screen.map_or(header.rendition, |it| it.rendition);
         self.consider(now, own_key, address, rendition);
         if let Some(member) = self.members.get_mut(&own_key).filter(|it| it.address == address) {
-            (member.heard, member.rendition) = (now, rendition);
+            member.heard = now;
+            if std::mem::replace(&mut member.rendition, rendition) != rendition {
+                self.donors.clear();
+            }
             return true;
         }
         if tabs <= self.params.panel_size {
             return true;
         }
-        // Prefixes differ in size, so the panel's mix of renditions is not the audience's.
-        let alike = self.members.values().filter(|it| it.rendition == rendition).count();
-        let donors = if alike > 0 { alike } else { self.members.len() };
-        let nth = rng.random_range(0..donors.max(1) as u32) as usize;
-        let mut donors =
-            self.members.iter_mut().filter(|(_, it)| alike == 0 || it.rendition == rendition);
-        if let Some((&key, member)) = donors.nth(nth)
+        if let Some(weight) = self.sample.weight(address, self.silent, self.params.silent_rows)
+            && let Some(key) = self.draw_donor(rendition, rng)
+            && let Some(member) = self.members.get_mut(&key)
             && member.followers.len() < MAX_FOLLOWERS
         {
             member.followers.push(address);
-            self.followers.insert(address, Follower { address, header, key });
+            self.followers.insert(address, Follower { address, header, weight, key });
+            self.silent += weight;
         }
         false
     }
 
+    /// Prefixes differ in size, so the panel's mix of renditions is not the audience's. A member that
+    /// watches the same `rendition` is drawn, if there is one.
+    fn draw_donor(&mut self, rendition: u8, rng: &mut impl Rng) -> Option<u64> {
+        if self.donors.is_empty() {
+            self.donors.extend(self.members.iter().map(|(&key, it)| (it.rendition, key)));
+            self.donors.sort_unstable();
+        }
+        let first = self.donors.partition_point(|it| it.0 < rendition);
+        let alike = &self.donors[first..self.donors.partition_point(|it| it.0 <= rendition)];
+        let donors = if alike.is_empty() { &self.donors[..] } else { alike };
+        donors.get(rng.random_range(0..donors.len().max(1) as u32) as usize).map(|it| it.1)
+    }
+
+    /// How many the silent tab at `address` stands for. `None` if it is left out of the sample.
+    pub fn weight_of(&self, address: SocketAddr) -> Option<u32> {
+        let follower = self.followers.get(&address).map(|it| it.weight);
+        follower.or((self.silent <= self.params.silent_rows).then_some(1))
+    }
+
     /// Those whom `address` stands for, if it is time to enter them in the table of this `rendition`.
     /// A member chooses how often it announces, so this is what bounds the work that it causes.
+    /// Any that the sample no longer has room for come once more, with no weight.
     pub fn take_due_followers(
         &mut self,
         now: Instant,
         (address, rendition): (SocketAddr, u8),
         announce_interval: TimeDelta,
-    ) -> impl Iterator<Item = &Follower> {
+    ) -> Vec<Follower> {
         let member = self.members.get_mut(&self.key_of(address)).filter(|it| it.address == address);
-        let next = member.and_then(|it| it.next_imputation.get_mut(usize::from(rendition)));
-        let due = next.filter(|next| now >= **next).map(|next| *next = now + announce_interval / 2);
-        due.map(|()| self.followers(address)).into_iter().flatten()
-    }
-
-    /// Those whom `address` stands for.
-    fn followers(&self, address: SocketAddr) -> impl Iterator<Item = &Follower> {
-        let member = self.members.get(&self.key_of(address)).filter(|it| it.address == address);
-        member.into_iter().flat_map(|it| &it.followers).filter_map(|it| self.followers.get(it))
+        let Some(Member { followers, next_imputation, .. }) = member else { return Vec::new() };
+        let next = next_imputation.get_mut(usize::from(rendition)).filter(|next| now >= **next);
+        let Some(next) = next else { return Vec::new() };
+        *next = now + announce_interval / 2;
+        let (silent, mut due) = (self.silent, Vec::new());
+        followers.retain(|&address| {
+            let follower = self.followers.get_mut(&address).expect("it has a member");
+            let weight = self.sample.weight(address, silent, self.params.silent_rows);
+            let weight = weight.map_or(0, |it| it.max(follower.weight));
+            self.silent = self.silent + weight - std::mem::replace(&mut follower.weight, weight);
+            due.push(*follower);
+            weight > 0 || self.followers.remove(&address).is_none()
+        });
+        due
     }
 
     /// A tab has been sent away.
     pub fn remove(&mut self, address: SocketAddr) {
-        if let Some(Follower { key, .. }) = self.followers.remove(&address)
-            && let Some(member) = self.members.get_mut(&key)
-        {
-            member.followers.retain(|&it| it != address);
+        if let Some(Follower { key, weight, .. }) = self.followers.remove(&address) {
+            self.silent -= weight;
+            self.members.entry(key).and_modify(|it| it.followers.retain(|&it| it != address));
         }
     }
 
     pub fn tick(&mut self, now: Instant) {
         self.members.retain(|_, member| {
             let has_left = now - member.heard > ABSENCE;
-            member
-                .followers
-                .iter()
-                .filter(|_| has_left)
-                .for_each(|it| _ = self.followers.remove(it));
+            if has_left {
+                let gone = member.followers.iter().filter_map(|it| self.followers.remove(it));
+                self.silent -= gone.map(|it| it.weight).sum::<u32>();
+                self.donors.clear();
+            }
             !has_left
         });
     }
@@ -178,8 +206,8 @@ mod tests {
             }
         }
         let is_alike = |tab| {
-            let followers = panel.followers(address(tab));
-            followers.map(move |it| it.header.rendition == header(tab).rendition)
+            let followers = panel.take_due_followers(at(0), (address(tab), 0), TimeDelta::ZERO);
+            followers.into_iter().map(move |it| it.header.rendition == header(tab).rendition)
         };
         assert_eq!((0..200).flat_map(is_alike).filter(|&it| it).count(), 180);
     }

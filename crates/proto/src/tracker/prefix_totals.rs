@@ -40,7 +40,9 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    fn combine(self, other: Self, operation: fn(u32, u32) -> u32) -> Self {
+    /// These, and `other` so many `times`, which may be negative.
+    fn plus(self, other: Self, times: i32) -> Self {
+        let operation = |sum: u32, part: u32| sum.wrapping_add(part.wrapping_mul(times as u32));
         Self {
             viewers: operation(self.viewers, other.viewers),
             capacity: operation(self.capacity, other.capacity),
@@ -50,6 +52,19 @@ impl Claims {
             lagging: operation(self.lagging, other.lagging),
             starved: operation(self.starved, other.starved),
         }
+    }
+}
+
+/// Those of a prefix's viewers who each stand for `weight`. They count as that many prefixes, all alike.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Row {
+    pub prefix: Principal,
+    pub weight: u32,
+}
+
+impl From<Principal> for Row {
+    fn from(prefix: Principal) -> Self {
+        Self { prefix, weight: 1 }
     }
 }
 
@@ -97,7 +112,9 @@ pub(super) struct Summary {
 pub(super) struct PrefixTotals {
     params: &'static AdmissionParams,
     /// Each with its part of the balance, as it was last weighed.
-    prefixes: IndexMap<Principal, (Claims, Balance)>,
+    prefixes: IndexMap<Row, (Claims, Balance)>,
+    /// How many prefixes those stand for.
+    count: u32,
     all: Claims,
     balance: Balance,
     /// The most upload that one prefix is believed to bring.
@@ -114,6 +131,7 @@ impl PrefixTotals {
         Self {
             params,
             prefixes: IndexMap::new(),
+            count: 0,
             all: Claims::default(),
             balance: Balance::default(),
             outlier_fence: MAX_CLAIM.into(),
@@ -125,7 +143,7 @@ impl PrefixTotals {
     }
 
     pub fn prefixes(&self) -> usize {
-        self.prefixes.len()
+        self.count as usize
     }
 
     /// Every claim at face value.
@@ -139,7 +157,12 @@ impl PrefixTotals {
     }
 
     pub fn balance_of(&self, prefix: Principal) -> Balance {
-        self.prefixes.get(&prefix).map_or_else(Balance::default, |it| it.1)
+        self.balance_of_row(prefix.into())
+    }
+
+    /// That of each prefix that `row` stands for.
+    pub fn balance_of_row(&self, row: Row) -> Balance {
+        self.prefixes.get(&row).map_or_else(Balance::default, |it| it.1)
     }
 
     /// The share of the audience that is untried. Every prefix has one vote.
@@ -148,7 +171,7 @@ impl PrefixTotals {
     }
 
     pub fn viewers_in(&self, prefix: Principal) -> u32 {
-        self.prefixes.get(&prefix).map_or(0, |it| it.0.viewers)
+        self.prefixes.get(&Row::from(prefix)).map_or(0, |it| it.0.viewers)
     }
 
     pub fn summary(&self) -> Summary {
@@ -156,33 +179,37 @@ impl PrefixTotals {
     }
 
     /// Counts a viewer's claims, unless its prefix is full.
-    pub fn add(&mut self, prefix: Principal, viewer: Claims) -> bool {
-        let entry = self.prefixes.entry(prefix);
+    pub fn add(&mut self, row: impl Into<Row>, viewer: Claims) -> bool {
+        let row = row.into();
+        let entry = self.prefixes.entry(row);
         let (index, (claims, _)) = (entry.index(), entry.or_default());
         if claims.viewers >= MAX_PREFIX_VIEWERS {
             return false;
         }
-        *claims = claims.combine(viewer, u32::wrapping_add);
-        self.all = self.all.combine(viewer, u32::wrapping_add);
+        *claims = claims.plus(viewer, 1);
+        self.all = self.all.plus(viewer, row.weight as i32);
+        self.count += if claims.viewers == viewer.viewers { row.weight } else { 0 };
         self.reweigh(index);
         true
     }
 
     /// Undoes [`Self::add`].
-    pub fn remove(&mut self, prefix: Principal, viewer: Claims) {
-        let (index, _, (claims, _)) = self.prefixes.get_full_mut(&prefix).expect("it was added");
-        *claims = claims.combine(viewer, u32::wrapping_sub);
-        self.all = self.all.combine(viewer, u32::wrapping_sub);
+    pub fn remove(&mut self, row: Row, viewer: Claims) {
+        let (index, _, (claims, _)) = self.prefixes.get_full_mut(&row).expect("it was added");
+        *claims = claims.plus(viewer, -1);
+        self.all = self.all.plus(viewer, -(row.weight as i32));
         self.reweigh(index);
         if self.prefixes[index].0.viewers == 0 {
             self.prefixes.swap_remove_index(index);
+            self.count -= row.weight;
         }
     }
 
     fn reweigh(&mut self, index: usize) {
         let balance = self.weigh(self.prefixes[index].0);
-        self.balance.add(std::mem::replace(&mut self.prefixes[index].1, balance), -1);
-        self.balance.add(balance, 1);
+        let (row, (_, weighed)) = self.prefixes.get_index_mut(index).expect("it was just read");
+        self.balance.add(std::mem::replace(weighed, balance), -i64::from(row.weight));
+        self.balance.add(balance, row.weight.into());
     }
 
     /// A prefix's upload pays for its own viewers in full, since a lie there changes nothing for others.
@@ -212,11 +239,17 @@ impl PrefixTotals {
         self.summaries += 1;
         let step = self.prefixes.len() / SAMPLE + 1;
         let sample = (self.summaries % step..self.prefixes.len()).step_by(step);
-        let prefixes = || sample.clone().map(|index| &self.prefixes[index].0);
+        let rows = || sample.clone().filter_map(|index| self.prefixes.get_index(index));
+        // Lighter rows are thinned, so that each one left stands for as many prefixes.
+        let heaviest = rows().map(|(row, _)| row.weight).max().unwrap_or(1);
+        let prefixes = || {
+            let kept = rows().zip(0..).filter(|((row, _), nth)| nth % (heaviest / row.weight) == 0);
+            kept.map(|((_, (claims, _)), _)| claims)
+        };
         let viewers = f64::from(self.all.viewers);
         let share = |count: fn(&Claims) -> u32| {
             let votes: f64 = prefixes().map(|it| ratio(count(it), it.viewers)).sum();
-            votes / sample.len().max(1) as f64 * viewers / (viewers + PRIOR_VIEWERS)
+            votes / prefixes().count().max(1) as f64 * viewers / (viewers + PRIOR_VIEWERS)
         };
         // A very weak uplink has too few lanes for its room to say much.
         let uploaders = || prefixes().filter(|it| it.capacity >= u32::from(LANES) / 2);

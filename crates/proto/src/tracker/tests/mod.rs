@@ -1,6 +1,7 @@
 mod admission;
 mod ipv6;
 mod load;
+mod millions;
 mod origin_slots;
 mod peer_table;
 mod separate;

@@ -1,0 +1,155 @@
+//! One tracker with no sockets, under an audience too large to have a row each.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use crate::fixtures::*;
+use crate::tracker::*;
+use crate::webrtc::tab_address;
+use crate::wire::{AdmissionDecision, Announcement, Nat, QoeReport, Reach, RequestHeader};
+use crate::{PeerKey, Role};
+
+const UPLOAD_LANES: u16 = 100;
+/// A viewer's children have filled its uplink after this many announcements.
+const FULL_AFTER: u8 = 3;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Caller {
+    number: u32,
+    cookie: u64,
+    /// How many answers it has had since it was admitted, counting that one.
+    answers: u8,
+}
+
+struct Crowd {
+    tracker: Tracker,
+    are_tabs: bool,
+    due: BinaryHeap<Reverse<(Instant, Caller)>>,
+    now: Instant,
+    arrived: u32,
+    admitted: u32,
+    /// The last to be admitted with fewer than a dozen parents.
+    last_short: u32,
+}
+
+impl Crowd {
+    fn new(are_tabs: bool, params: &'static Params) -> Self {
+        let (stream, budget, seed) = (StreamKey([1; 32]), Rate::kbps(10_000_000), [2; 32]);
+        let config = TrackerConfig { stream, budget, paid: false, wall_clock: 0, seed, params };
+        let (tracker, due) = (Tracker::new(config, at(0)), BinaryHeap::new());
+        Self { tracker, are_tabs, due, now: at(0), arrived: 0, admitted: 0, last_short: 0 }
+    }
+
+    /// Two thirds have a prefix to themselves, and the rest are behind 30,000 carriers' NATs.
+    fn address(&self, number: u32) -> SocketAddr {
+        let prefix = if number.is_multiple_of(3) { number % 90_000 } else { number };
+        let ip = Ipv4Addr::from((11 << 24) + (prefix << 8) + 1).into();
+        match self.are_tabs {
+            true => tab_address(&u128::from(number).to_le_bytes(), ip),
+            false => SocketAddr::new(ip, 1 + (number / 90_000) as u16),
+        }
+    }
+
+    /// Only those for whom `stays` holds go on calling.
+    fn run(&mut self, seconds: i64, joins_per_ms: u32, stays: impl Fn(u32) -> bool) {
+        for _ in 0..seconds * 1_000 {
+            self.now += TimeDelta::millis(1);
+            for _ in 0..joins_per_ms {
+                self.arrived += 1;
+                self.call(Caller { number: self.arrived, ..Caller::default() });
+            }
+            while let Some(&Reverse((_, caller))) = self.due.peek().filter(|it| it.0.0 <= self.now)
+            {
+                self.due.pop();
+                if stays(caller.number) {
+                    self.call(caller);
+                }
+            }
+            self.tracker.on_timer(self.now, &mut Notepad::default());
+        }
+    }
+
+    fn call(&mut self, mut caller: Caller) {
+        let header = RequestHeader {
+            token: caller.number.into(),
+            cookie: caller.cookie,
+            admitted: caller.answers > 0,
+            reach: Reach::ipv4(Nat::Open),
+            upload_lanes: Some(UPLOAD_LANES),
+            distance: (caller.number % 70) as u8,
+            sample: QoeReport { played: 13, ..Default::default() },
+            ..Default::default()
+        };
+        let room = if caller.answers > FULL_AFTER { 0 } else { 60 };
+        let offer = Announcement { key: PeerKey([1; 32]), room, defaulter: None };
+        let request = match header.admitted {
+            true => TrackerMessage::Announce(header, offer),
+            false => TrackerMessage::PeerRequest(header, 15),
+        };
+        let (mut net, mut wait) = (Notepad::default(), TimeDelta::millis(50));
+        self.tracker.handle(self.now, self.address(caller.number), (request, &[]), &mut net);
+        for reply in net.payloads {
+            match reply {
+                TrackerMessage::Cookie { cookie, .. } => caller.cookie = cookie,
+                TrackerMessage::PeerResponse(answer) => match answer.decision {
+                    AdmissionDecision::LastAnnounceAck => return,
+                    AdmissionDecision::Admitted => {
+                        self.admitted += 1;
+                        if answer.parents.len() < 12 {
+                            self.last_short = self.last_short.max(caller.number);
+                        }
+                        (caller.answers, wait) = (1, TimeDelta::millis(1_200));
+                    }
+                    AdmissionDecision::AnnounceAck => {
+                        (caller.answers, wait) = (caller.answers + 1, answer.retry_after);
+                    }
+                    _ => wait = answer.retry_after,
+                },
+                _ => {}
+            }
+        }
+        self.due.push(Reverse((self.now + wait, caller)));
+    }
+
+    fn rows(&self) -> usize {
+        self.tracker.handlers[0].table.rows()
+    }
+
+    fn assert_counts(&self, viewers: u32, tolerance: f64) {
+        let totals = self.tracker.handlers[0].table.prefix_totals().all();
+        let counts = [
+            self.tracker.audience(0, Rate::ZERO).watching as f64,
+            f64::from(totals.viewers),
+            f64::from(totals.capacity) / f64::from(UPLOAD_LANES),
+        ];
+        let is_near = |count: &f64| (count / f64::from(viewers) - 1.0).abs() < tolerance;
+        assert!(counts.iter().all(is_near), "{counts:?} of {viewers}");
+    }
+}
+
+#[test]
+fn the_two_millionth_browser_gets_parents_from_a_tracker_that_keeps_only_a_sample() {
+    let mut crowd = Crowd::new(true, &Params::DEFAULT);
+    crowd.run(80, 25, |_| true);
+    crowd.run(30, 0, |_| true);
+    assert_eq!(crowd.admitted, 2_000_000);
+    assert!(crowd.last_short < 100_000, "only the first find too few: {}", crowd.last_short);
+    assert!(crowd.rows() < 40_000, "{}", crowd.rows());
+    crowd.assert_counts(2_000_000, 0.05);
+
+    crowd.run(70, 0, |number| number % 2 == 0);
+    crowd.assert_counts(1_000_000, 0.12);
+}
+
+#[test]
+fn apps_that_have_no_room_are_counted_by_a_sample_too() {
+    let mut params = Params::DEFAULT;
+    params.discovery.full_rows = 8_192;
+    let mut crowd = Crowd::new(false, Box::leak(Box::new(params)));
+    crowd.run(40, 2, |_| true);
+    crowd.run(15, 0, |_| true);
+    assert!(crowd.admitted == 80_000 && crowd.last_short < 8_000, "{}", crowd.last_short);
+    assert!(crowd.rows() < 8_192, "{}", crowd.rows());
+    crowd.assert_counts(80_000, 0.05);
+}
