@@ -1,9 +1,12 @@
-// What a page can do for its first picture before the core has come: open a socket to the origin, get
+// What a page can do for its first picture before the core has come: open a socket to a tracker, get
 // a lease, and fetch the first video from the edge. The core verifies that video like any other.
 // The origin's own page has a copy of this inside it, and so begins before any script has come.
 
 import { fetchObject } from "./edge.js";
 import { TrackerSocket } from "./tracker-socket.js";
+
+/** The most bytes and milliseconds that the list of trackers may take. */
+const LIST_LIMITS = [1280, 5000];
 
 export class HeadStart {
   link;
@@ -14,13 +17,17 @@ export class HeadStart {
   askedAt;
   /** A promise of the status and the body of each object that the origin named. */
   objects = [];
+  /** The origin's list of trackers, once the edge has sent it, and a promise of that. The core verifies it. */
+  trackerList;
+  listFetched;
   #isTakenOver = false;
   #aborter = new AbortController();
   #hint;
 
   constructor(link) {
     this.link = link;
-    const [, authority] = /@([\w.:[\]-]+)/.exec(link) ?? [];
+    const [origin, ...trackers] = /@([\w.:,[\]-]+)/.exec(link)?.[1].split(",") ?? [];
+    const authority = trackers[Math.floor(Math.random() * trackers.length)] ?? origin;
     const [, edge] = /[?&]edge=(https?:[^&]+?)\/?(&|$)/.exec(link) ?? [];
     // A ticket must be exchanged for a pass first, which takes the core.
     const mayAsk = edge && !/[?&](paid|ticket=)/.test(link);
@@ -37,6 +44,8 @@ export class HeadStart {
     const path = /[?&]name=([\w-]+)/.exec(link)?.[1].replace(/^/, "/") ?? "";
     this.socket = authority && new TrackerSocket(authority + path, this.secret, { open, text });
     if (!edge) return;
+    const list = fetchObject(`${edge}/trackers`, "", ...LIST_LIMITS, this.#aborter.signal);
+    this.listFetched = list.then(([, file]) => (this.trackerList = file));
     const hint = { rel: "preconnect", href: edge, crossOrigin: "anonymous" };
     this.#hint = document.head.appendChild(Object.assign(document.createElement("link"), hint));
   }

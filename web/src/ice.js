@@ -6,6 +6,8 @@ const GATHERING_MS = 1000;
 const OTHER_VERSION_MS = 100;
 /** A spare tells all the addresses that it has gathered within this time. */
 const TELLING_MS = 10;
+/** A STUN server that has left a connection without an address is doubted for this long. */
+const DOUBT_MS = 30_000;
 /** Checks that have gone unanswered for this long have failed. */
 const CHECK_MS = 2000;
 /** Statistics are dear to read, and this many connections are enough to tell. */
@@ -33,6 +35,7 @@ export class IceObserver {
   #otherVersionDue;
   /** The connection that `findAddresses` has made. */
   #finder;
+  #doubtEnds = 0;
   #inspected = 0;
   /** Whether any answered connection has begun its checks. It is undefined until one has had time to. */
   #hasChecked;
@@ -46,9 +49,17 @@ export class IceObserver {
     return this.#hasChecked === false;
   }
 
+  get hasAddress() {
+    return this.#versions.size > 0;
+  }
+
+  get doubtsServer() {
+    return performance.now() < this.#doubtEnds;
+  }
+
   /** Finds our public addresses with a connection to nobody, if no other has shown any yet. */
   async findAddresses(configuration) {
-    if (this.#versions.size > 0) return;
+    if (this.hasAddress) return;
     this.close();
     const peer = (this.#finder = new RTCPeerConnection(configuration));
     // It is left to report a second version of IP that comes late.
@@ -93,7 +104,12 @@ export class IceObserver {
   /** Resolves once `peer` has a public address in each version of IP that it is likely to. */
   #gather(peer, versions) {
     return new Promise((resolve) => {
-      setTimeout(resolve, GATHERING_MS);
+      setTimeout(() => {
+        const isWaiting = peer.iceGatheringState === "gathering" && peer.signalingState !== "closed";
+        if (isWaiting && (versions.size === 0 || this.doubtsServer))
+          this.#doubtEnds = performance.now() + DOUBT_MS;
+        resolve();
+      }, GATHERING_MS);
       // A spare tells its candidates one interface at a time, so the first says nothing of the rest.
       peer.onicecandidate = ({ candidate }) => {
         if (!candidate?.candidate) return resolve();

@@ -5,8 +5,9 @@ export class Spares {
   #ready = [];
   #owed = 0;
 
+  /** `configuration` is asked for each. */
   constructor(configuration) {
-    this.#configuration = { ...configuration, iceCandidatePoolSize: 1 };
+    this.#configuration = configuration;
   }
 
   /** Each takes some milliseconds to make, so other work gets a turn in between. */
@@ -20,6 +21,14 @@ export class Spares {
     return this.#ready.shift();
   }
 
+  /** Replaces those that have been made, since they have asked the wrong server. */
+  remake() {
+    for (const peer of this.#ready.splice(0)) {
+      peer.close();
+      this.add();
+    }
+  }
+
   close() {
     this.#owed = 0;
     this.#ready.splice(0).forEach((peer) => peer.close());
@@ -29,7 +38,7 @@ export class Spares {
     if (this.#owed === 0) return;
     if (--this.#owed > 0) setTimeout(() => this.#make());
     try {
-      this.#ready.push(new RTCPeerConnection(this.#configuration));
+      this.#ready.push(new RTCPeerConnection({ ...this.#configuration(), iceCandidatePoolSize: 1 }));
     } catch {
       // The browser's limit has been reached. A connection that is needed will report that.
     }

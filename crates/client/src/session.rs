@@ -19,6 +19,11 @@ use crate::{BootstrapError, Quality, Rate, Rendition, State, Stats, Upload};
 /// This long after the last video or admission, and with no peer, nothing is urgent but a tracker's reply.
 const IDLE_AFTER: TimeDelta = TimeDelta::secs(5);
 
+/// Any server would send the list of trackers, so the edge is asked only after this much silence...
+const LIST_PATIENCE: TimeDelta = TimeDelta::millis(500);
+/// ...and then this often.
+const LIST_INTERVAL: TimeDelta = TimeDelta::secs(15);
+
 /// What the owner has chosen.
 #[derive(Clone, Copy)]
 pub(crate) struct Settings {
@@ -75,7 +80,10 @@ impl Settings {
 
 pub(crate) struct Session {
     driver: Driver<Viewer, WebRtc<Tunnelled<Throttled<Udp>>>>,
+    link: StreamUrl,
     fetcher: Fetcher,
+    /// When to ask the edge for the list of trackers, if no server has answered by then.
+    next_list_fetch: Instant,
     settings: Settings,
     waker: Waker,
     arrivals: Option<ArrivalClock>,
@@ -91,7 +99,7 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn open(link: &StreamUrl, settings: Settings) -> Result<Self, BootstrapError> {
-        let (mut config, mut socket, ipv6) = bootstrap::prepare(link, settings.listen, None)?;
+        let (mut config, mut socket, routes) = bootstrap::prepare(link, settings.listen, None)?;
         let dns = OriginNames::new(link, &config, clock::now());
         let (local, (name, origin), waker) = (config.local, dns.first_found(), socket.waker());
         let (arrivals, last_progress) = (socket.arrival_clock(), clock::now());
@@ -100,7 +108,8 @@ impl Session {
         let (stream, seed) = (config.stream, fresh_seed()?);
         let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
         let thread = HttpThread::default();
-        let socket = Tunnelled::new(socket, (link, &config), thread.clone(), waker.clone())?;
+        let mut socket = Tunnelled::new(socket, (link, &config), thread.clone(), waker.clone())?;
+        routes.trackers.iter().for_each(|(address, name)| socket.add_tracker(link, *address, name));
         let socket = if settings.sends_udp() { socket } else { socket.without_udp() };
         let mut socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
         socket.set_tag(swarmcast_node::StreamTag::needed_by(link));
@@ -108,7 +117,7 @@ impl Session {
         config.http = fetcher.sources();
         let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
         driver.role_mut().set_uses_peers(settings.uses_peers);
-        ipv6.apply(&mut driver, local.port());
+        routes.apply(&mut driver, local.port());
         let port_map = settings.map_port(local, origin);
         let addresses = origin.is_ipv6().then(|| bootstrap::resolve(name, settings.listen));
         let awaited_ipv4 = addresses
@@ -118,7 +127,9 @@ impl Session {
             .find(|it| it.is_ipv4() && local_ip_towards(*it).is_err());
         Ok(Self {
             driver,
+            link: link.clone(),
             fetcher,
+            next_list_fetch: clock::now() + LIST_PATIENCE,
             settings,
             waker,
             arrivals,
@@ -158,6 +169,7 @@ impl Session {
             }
         })?;
         self.fetcher.deliver(self.driver.role_mut());
+        self.find_trackers();
         if self.local.is_ipv4() && is_private(self.local.ip()) {
             let policy = self.driver.role().lan_policy();
             self.driver.socket_mut().set_lan(self.local, policy);
@@ -175,6 +187,18 @@ impl Session {
             self.driver.socket_mut().beneath().rename(old, new);
         }
         Ok(())
+    }
+
+    fn find_trackers(&mut self) {
+        let (now, viewer) = (clock::now(), self.driver.role());
+        if now >= self.next_list_fetch && !viewer.has_reached_server() {
+            self.next_list_fetch = now + LIST_INTERVAL;
+            self.fetcher.fetch_tracker_list();
+        }
+        let tracker = viewer.tracker();
+        if let Some(name) = viewer.tracker_name(tracker).cloned() {
+            self.driver.socket_mut().beneath().add_tracker(&self.link, tracker, name.as_str());
+        }
     }
 
     fn wakeups(&mut self) -> Wakeups {

@@ -13,6 +13,7 @@ mod picture;
 mod rtp_support;
 mod screen;
 mod sdp;
+mod servers;
 mod tab;
 
 pub use host::Host;

@@ -88,6 +88,11 @@ impl Actor {
         Self { tactic, viewer: Viewer::new(config, now) }
     }
 
+    /// The viewer inside.
+    pub fn viewer(&self) -> &Viewer {
+        &self.viewer
+    }
+
     /// The viewer inside, for its driver to inform.
     pub fn viewer_mut(&mut self) -> &mut Viewer {
         &mut self.viewer

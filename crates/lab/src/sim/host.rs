@@ -360,8 +360,13 @@ impl<'w> SimHost<'w> {
 
     fn wrap(&mut self, now: Instant, cause: Option<SocketAddr>, context: &mut Context<'_, 'w>) {
         let Some(webrtc) = &mut self.webrtc else { return };
-        if self.program.as_mut().is_some_and(|program| program.poll_head_start(now)) {
-            webrtc.open_socket(now, context.world.server_address(HostId::ORIGIN));
+        if let Some(program) = &mut self.program
+            && let Some(trackers) = program.trackers()
+        {
+            webrtc.use_stun(trackers, context.world);
+            if program.poll_head_start(now) {
+                webrtc.open_socket(now, trackers[0]);
+            }
         }
         let (port, outbox) = context.port(now, &mut self.link, self.class);
         let (sent_bytes, due) = webrtc.send(outbox, cause, port);

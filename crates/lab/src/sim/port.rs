@@ -133,6 +133,10 @@ impl WebRtc {
         self.tunnel.open_socket(now, tracker);
     }
 
+    pub fn use_stun(&mut self, servers: [SocketAddr; 2], world: &World) {
+        self.tunnel.use_stun(servers, world);
+    }
+
     /// See [`Program::stranger_budget`](super::program::Program::stranger_budget).
     pub fn set_stranger_budget(&mut self, rate: Rate) {
         self.tunnel.set_stranger_budget(rate);

@@ -46,6 +46,11 @@ pub trait Program: Send {
         false
     }
 
+    /// The tracker that a viewer calls, and the one that it would call next.
+    fn trackers(&self) -> Option<[SocketAddr; 2]> {
+        None
+    }
+
     /// A tab's WebSocket to `tracker` has opened.
     fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
 

@@ -6,6 +6,7 @@ use std::thread::{self, JoinHandle};
 use swarmcast_proto::{Event, Instant, StreamUrl, TimeDelta, Viewer, ViewerConfig};
 
 use super::resolve::second_route;
+use super::tracker_names::TrackerNames;
 use crate::clock;
 
 /// A name is looked up after this long without a sign of life...
@@ -13,10 +14,12 @@ const SILENCE: TimeDelta = TimeDelta::secs(2);
 /// ...and then this often.
 const INTERVAL: TimeDelta = TimeDelta::secs(5);
 
-/// Looks up the name of a viewer's origin, and of its standby, while no video comes.
+/// Looks up the name of a viewer's origin, and of its standby, while no video comes. It also
+/// looks up the trackers that the origin lists.
 pub struct OriginNames {
     origin: DnsRefresh,
     standby: Option<DnsRefresh>,
+    trackers: TrackerNames,
 }
 
 impl OriginNames {
@@ -26,6 +29,7 @@ impl OriginNames {
         Self {
             origin: DnsRefresh::new(&link.origin, config.origin, now),
             standby: standby.map(|(name, address)| DnsRefresh::new(name, address, now)),
+            trackers: TrackerNames::default(),
         }
     }
 
@@ -46,6 +50,7 @@ impl OriginNames {
 
     /// Tells `viewer` if an origin has moved, and returns its old and new addresses. It never blocks.
     pub fn follow(&mut self, viewer: &mut Viewer) -> Option<(SocketAddr, SocketAddr)> {
+        self.trackers.follow(viewer, self.first_found().1);
         let mut follow = |dns: &mut DnsRefresh, set_address: fn(&mut Viewer, SocketAddr)| {
             let (old, (new, ipv6)) = (dns.address, dns.poll(clock::now())?);
             set_address(viewer, new);

@@ -4,13 +4,14 @@ mod dns_refresh;
 mod dual_stack;
 mod error;
 mod resolve;
+mod tracker_names;
 
 use std::net::{Ipv6Addr, SocketAddr};
 
 use swarmcast_proto::{Params, Profile, Rate, StreamUrl, TimeDelta, ViewerConfig};
 
 pub use self::dns_refresh::{DnsRefresh, OriginNames};
-pub use self::dual_stack::Ipv6Routes;
+pub use self::dual_stack::Routes;
 pub use self::error::BootstrapError;
 use self::resolve::resolve_origins;
 pub use self::resolve::{is_private, nowhere, resolve};
@@ -21,13 +22,13 @@ pub fn prepare(
     link: &StreamUrl,
     listen: Option<SocketAddr>,
     max_upload: Option<Rate>,
-) -> Result<(ViewerConfig, Udp, Ipv6Routes), BootstrapError> {
+) -> Result<(ViewerConfig, Udp, Routes), BootstrapError> {
     // Either origin is enough. The first that has been found settles the version of IP.
     let [primary, standby] = resolve_origins(link, listen)?;
     let addresses = if primary.is_empty() { &standby } else { &primary };
-    let (origin, mut routes) = (addresses[0], Ipv6Routes::default());
+    let (origin, mut routes) = (addresses[0], Routes::default());
     // Every tracker must see us at the same address.
-    let choose = |addresses: &[SocketAddr], routes: &mut Ipv6Routes| {
+    let choose = |addresses: &[SocketAddr], routes: &mut Routes| {
         let chosen = *addresses.iter().find(|it| it.is_ipv4() == origin.is_ipv4())?;
         routes.add(chosen, addresses);
         Some(chosen)
@@ -52,7 +53,8 @@ pub fn prepare(
         let found = resolve(name, Some(bound)).and_then(|addresses| {
             choose(&addresses, &mut routes).ok_or(BootstrapError::IpVersion { name: name.clone() })
         });
-        found.map_err(|error| tracing::info!("Doing without a server: {error}")).ok()
+        let found = found.map_err(|error| tracing::info!("Doing without a server: {error}")).ok();
+        found.inspect(|&address| routes.trackers.push((address, name.clone())))
     };
     let config = ViewerConfig {
         standby: link.standby.is_some().then_some(standby),

@@ -12,11 +12,13 @@ use hyper::{Uri, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Response, Server};
+use swarmcast_proto::wire::TrackerList;
 use swarmcast_proto::{StreamUrl, Viewer};
 use tokio::time::timeout;
 
 use super::connect::{connect, origin_url_for};
 use super::{HttpThread, get_request};
+use crate::clock;
 
 const TIMEOUT: Duration = Duration::from_micros(FETCH_TIMEOUT.as_micros() as u64);
 
@@ -30,13 +32,19 @@ pub struct Fetcher {
 struct Shared {
     idle: Mutex<Vec<(String, SendRequest<Empty<Bytes>>)>>,
     ended: Mutex<Vec<(u32, Response)>>,
+    tracker_list: Mutex<Option<Vec<u8>>>,
     driver: Waker,
 }
 
 impl Fetcher {
     /// It wakes the `driver` whenever a fetch ends.
     pub fn new(link: &StreamUrl, thread: HttpThread, driver: Waker) -> Self {
-        let shared = Arc::new(Shared { idle: Mutex::default(), ended: Mutex::default(), driver });
+        let shared = Arc::new(Shared {
+            idle: Mutex::default(),
+            ended: Mutex::default(),
+            tracker_list: Mutex::default(),
+            driver,
+        });
         Self { thread, link: link.clone(), shared }
     }
 
@@ -52,7 +60,9 @@ impl Fetcher {
             .unwrap_or_else(|| origin_url_for(&self.link, self.link.origin_of(fetch.name.epoch)));
         let shared = self.shared.clone();
         self.thread.spawn(async move {
-            let outcome = timeout(TIMEOUT, shared.get(server, &fetch)).await;
+            let outcome =
+                timeout(TIMEOUT, shared.get(server, &fetch.name.to_string(), fetch.range_header()))
+                    .await;
             let response = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
             let response = response.inspect_err(|error| tracing::debug!("A fetch failed: {error}"));
             shared.ended.lock().push((fetch.id, response.unwrap_or_default()));
@@ -60,8 +70,23 @@ impl Fetcher {
         });
     }
 
+    /// Begins to fetch the origin's list of trackers from the edge, if there is one.
+    pub fn fetch_tracker_list(&self) {
+        let (Some(edge), shared) = (self.link.edge.clone(), self.shared.clone()) else { return };
+        self.thread.spawn(async move {
+            if let Ok(Ok(file)) = timeout(TIMEOUT, shared.get(edge, TrackerList::PATH, None)).await
+            {
+                *shared.tracker_list.lock() = Some(file.body);
+                shared.driver.wake_by_ref();
+            }
+        });
+    }
+
     /// Hands over those that have ended.
     pub fn deliver(&self, viewer: &mut Viewer) {
+        if let Some(file) = self.shared.tracker_list.lock().take() {
+            viewer.on_tracker_list(clock::now(), &file);
+        }
         self.shared
             .ended
             .lock()
@@ -74,9 +99,10 @@ impl Shared {
     async fn get(
         &self,
         server: String,
-        fetch: &Fetch,
+        path: &str,
+        range: Option<String>,
     ) -> Result<Response, Box<dyn Error + Send + Sync>> {
-        let url: Uri = format!("{server}{}", fetch.name).parse()?;
+        let url: Uri = format!("{server}{path}").parse()?;
         let mut connection = match self.take_idle(&server) {
             Some(connection) => connection,
             None => {
@@ -85,10 +111,8 @@ impl Shared {
                 connection
             }
         };
-        let request = fetch
-            .range_header()
-            .into_iter()
-            .fold(get_request(&url), |it, range| it.header(header::RANGE, range));
+        let request =
+            range.into_iter().fold(get_request(&url), |it, range| it.header(header::RANGE, range));
         connection.ready().await?;
         let (head, body) = connection.send_request(request.body(Empty::new())?).await?.into_parts();
         let body = Limited::new(body, Fetch::MAX_BODY_LEN).collect().await?.to_bytes().into();

@@ -1,4 +1,4 @@
-//! Reaching the origin's tracker by WebSocket, as a tab does, from a network that blocks UDP.
+//! Reaching a tracker by WebSocket, as a tab does, from a network that blocks UDP.
 
 use std::io;
 use std::net::SocketAddr;
@@ -30,13 +30,13 @@ const MAX_DATAGRAM_BYTES: usize = 1_500;
 /// Datagrams that may wait in each direction. More are dropped.
 const MAX_QUEUED: usize = 64;
 
-/// A socket that falls back on TCP for the origin's tracker, for as long as no datagram has ever come.
+/// A socket that falls back on TCP for trackers, for as long as no datagram has ever come.
 pub struct Tunnelled<S> {
     socket: S,
     /// Never, once UDP has been seen to work.
     falls_back: Instant,
     uses_udp: bool,
-    /// To the origin, and to its standby.
+    /// To the origin, to its standby, and to each tracker that the viewer has called.
     tunnels: Vec<Tunnel>,
 }
 
@@ -99,6 +99,23 @@ impl<S> Tunnelled<S> {
     /// Undoes [`Self::without_udp`]. TCP is used too, until the origin answers by UDP.
     pub fn allow_udp(&mut self) {
         self.uses_udp = true;
+    }
+
+    /// The viewer calls the tracker at `address`, which has this `name` in `link` or in the origin's list.
+    pub fn add_tracker(&mut self, link: &StreamUrl, address: SocketAddr, name: &str) {
+        if let Some(Tunnel { thread, driver, secret, .. }) = self.tunnels.first()
+            && self.tunnels.iter().all(|it| it.address != address)
+        {
+            self.tunnels.push(Tunnel {
+                thread: thread.clone(),
+                driver: driver.clone(),
+                address,
+                url: origin_url_for(link, name),
+                secret: *secret,
+                state: TrackerSocket::default(),
+                link: None,
+            });
+        }
     }
 
     /// The viewer now knows the origin that was at `old` by a `new` address.

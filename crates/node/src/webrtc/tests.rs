@@ -283,6 +283,7 @@ fn name(tracker: &mut WebRtc<FakeSocket>, tab: SocketAddr) {
         origin: None,
         parents: vec![PeerAddress { address: tab, key: PeerKey([1; 32]) }],
         swarms: Vec::new(),
+        is_crowd: false,
         is_passive: false,
     });
     let datagram = unconnected_datagram(&response.write());

@@ -179,6 +179,8 @@ impl SeparateTracker {
         passes.inspect(|it| self.frontend.set_keepers(now, it.keepers.clone(), self.random));
         if let Some(Terms { settings, number, place_keys, list, .. }) = ours.terms.clone() {
             self.list = TrackerList::from_file(&list, &self.stream).or(self.list.take());
+            // Whoever has found the only tracker has chosen well, and is spared a round trip.
+            self.frontend.set_list(self.list.as_ref().filter(|it| it.trackers.len() > 1));
             self.frontend.follow_settings(settings);
             self.frontend
                 .set_place_keys(place_keys.map_or(PlaceKeys::None, PlaceKeys::Current), number);

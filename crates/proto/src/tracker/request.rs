@@ -54,6 +54,7 @@ impl Request {
             relays: 0,
             overloaded: self.load.is_overloaded(),
             swarms: vec![],
+            is_crowd: false,
             is_passive: false,
         }
     }

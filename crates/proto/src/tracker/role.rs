@@ -97,7 +97,10 @@ impl Tracker {
                 net,
             );
         }
-        if is_proven {
+        if is_proven && let Some(list) = self.list_for(&header) {
+            let bytes = self.send_unconnected(from, &list, net);
+            self.shedder.attribute(from, priority, bytes, 0);
+        } else if is_proven {
             let load = self.shedder.load();
             let surveyed = header.screen.and_then(|it| self.survey.note(now, from, it));
             self.serve(
@@ -217,6 +220,7 @@ impl Tracker {
                     answer.map(|it| {
                         TrackerMessage::PeerResponse(PeerResponse {
                             swarms: self.swarm_loads_for(header.rendition),
+                            is_crowd: self.has_crowd(),
                             is_passive: self.is_passive || self.follows_standby,
                             ..it
                         })
@@ -269,8 +273,12 @@ impl Tracker {
                 origin: None,
                 parents: Vec::new(),
                 swarms: Vec::new(),
+                is_crowd: false,
                 is_passive: false,
             });
+        }
+        if let Some(answer) = self.defer_to_active(request, payload) {
+            return Some(answer);
         }
         let request = &self.handler(now, rendition).believe(request);
         let count = match *payload {

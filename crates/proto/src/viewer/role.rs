@@ -34,7 +34,7 @@ impl Viewer {
         };
         let sender = |token| self.all().find_map(|it| it.sender_of(token, &self.host));
         let sender = message.token().filter(|_| is_doubtful).and_then(sender);
-        let Some(origin) = sender.filter(|&it| trackers.is_any_origin(it)) else {
+        let Some(origin) = sender.filter(|&it| trackers.is_authority(it)) else {
             return Some(message);
         };
         if let TrackerMessage::Denied(token, Denial::Shared) = message {
@@ -52,7 +52,7 @@ impl Viewer {
     /// Reads the loads in the origin's response. Returns whether that has sent a newcomer elsewhere.
     fn on_loads(&mut self, now: Instant, response: &PeerResponse, net: &mut impl Net) -> bool {
         let is_ours = |it: &Subscription| {
-            it.sender_of(response.token, &self.host) == Some(self.host.trackers.origin())
+            it.sender_of(response.token, &self.host) == Some(self.host.trackers.tracker())
         };
         if !self.all().any(is_ours) {
             return false;
@@ -144,7 +144,13 @@ impl Role for Viewer {
     ) {
         let Some(message) = inbound::tracker_message(payload, from, net) else { return };
         let Some(message) = self.authenticate(now, message, net) else { return };
+        let sender = |token| self.all().find_map(|it| it.sender_of(token, &self.host));
+        let sender = message.token().and_then(sender);
+        sender.inspect(|&it| self.host.trackers.on_reply(it));
         let is_good = match &message {
+            TrackerMessage::Trackers(_, list) if sender.is_some() => {
+                return self.on_referral(now, list, net);
+            }
             TrackerMessage::PeerResponse(response) if self.on_loads(now, response, net) => {
                 return self.on_timer(now, net);
             }
@@ -176,7 +182,7 @@ impl Role for Viewer {
 
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
         self.host.trackers.is_reliable = true;
-        if self.host.trackers.is_origin(tracker) {
+        if self.host.trackers.is_tracker(tracker) {
             self.host.clock.retry_now();
         }
         self.for_each(|it, host| it.on_tracker_connected(now, tracker, host));
@@ -198,6 +204,7 @@ impl Role for Viewer {
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        self.choose_tracker(now);
         self.report_screen(now);
         let credentials = self.host.trackers.credentials.as_mut();
         if let Some(shown) = credentials.and_then(|it| it.show_children(now, net.key())) {

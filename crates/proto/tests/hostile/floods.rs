@@ -325,6 +325,7 @@ fn assert_boasts_open_nothing(honest_room: u16) {
         matches!(
             reply,
             Some(TrackerMessage::PeerResponse(PeerResponse {
+                is_crowd: false,
                 is_passive: false,
                 decision: AdmissionDecision::Queued(_),
                 ..

@@ -301,7 +301,7 @@ fn a_tab_has_no_spares_while_trackers_refuse_it() {
     let (mut signalling, mut spares) = (Signalling::in_tab(96, Instant::ZERO), 0);
     let held = [false, false, true, false, true].map(|opens| {
         match opens {
-            true => signalling.on_socket_open(Instant::ZERO),
+            true => signalling.on_socket_open(Instant::ZERO, ([192, 0, 2, 1], 443).into()),
             false => signalling.on_socket_closed(),
         }
         while let Some(step) = signalling.poll() {
@@ -315,6 +315,7 @@ fn a_tab_has_no_spares_while_trackers_refuse_it() {
 fn response(decision: crate::wire::AdmissionDecision, wait_s: i64) -> Vec<u8> {
     let retry_after = TimeDelta::secs(wait_s);
     let response = crate::wire::PeerResponse {
+        is_crowd: false,
         is_passive: false,
         token: 0,
         retry_after,

@@ -150,6 +150,11 @@ impl TrackerSocket {
         self.on_closed(now);
     }
 
+    /// Whether it is yet to open.
+    pub fn is_opening(&self) -> bool {
+        matches!(self.state, State::Opening { .. })
+    }
+
     /// It has closed, or failed to open.
     pub fn on_closed(&mut self, now: Instant) {
         let next_attempt = match self.state {

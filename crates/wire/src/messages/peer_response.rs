@@ -47,6 +47,8 @@ wire_struct! {
         pub swarms: Vec<SwarmLoad> = 5,
         /// The tracker belongs to an origin that is passive, since its partner is broadcasting.
         pub is_passive: bool = 6,
+        /// The audience is so large that only an origin's children are to announce to the passive origin.
+        pub is_crowd: bool = 30,
     }
 }
 

@@ -7,6 +7,7 @@ use super::reach::{ProvenAddress, Reach};
 use super::screen::ScreenReport;
 use super::version::Versions;
 use crate::format::wire_struct;
+use crate::stream::tracker_list::ListVersion;
 
 wire_struct! {
     /// A viewer's description of itself, which begins each of its requests to a tracker.
@@ -23,7 +24,7 @@ wire_struct! {
         pub distance: u8,
         /// Seconds since it was admitted or, if it has not been, since it first asked.
         pub age_s: u16,
-        /// For the dashboard. It is all zeros unless the tracker is the origin's.
+        /// For the dashboard. It is all zeros unless the tracker is the viewer's own.
         pub sample: QoeReport,
         /// Whom it can connect to.
         pub reach: Reach,
@@ -46,9 +47,13 @@ wire_struct! {
         pub private_address: Option<SocketAddr> = 9,
         /// The rendition that the request is about.
         pub rendition: u8 = 16,
-        /// For the dashboard. Only the active origin is told.
+        /// For the dashboard. Only the viewer's own tracker is told.
         pub screen: Option<ScreenReport> = 24,
         /// Its owner allows no peers, so it is not to be listed or named to anyone.
         pub no_peers: bool = 25,
+        /// That of the newest list of trackers that it has, unless it has been admitted.
+        pub list: ListVersion = 30,
+        /// To a passive origin: most of the audience does not call you, so you cannot judge its room.
+        pub is_one_of_few: bool = 31,
     }
 }

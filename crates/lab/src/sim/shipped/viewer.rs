@@ -127,6 +127,11 @@ where
         self.head_start.take_if(|at| *at <= now).is_some()
     }
 
+    fn trackers(&self) -> Option<[SocketAddr; 2]> {
+        let viewer = self.viewer.node.role().viewer();
+        Some([viewer.tracker(), viewer.next_tracker()])
+    }
+
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
         if now >= self.starts {
             self.viewer.node.role_mut().on_tracker_connected(self.viewer.clock.read(now), tracker);

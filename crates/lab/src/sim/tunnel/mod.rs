@@ -39,6 +39,8 @@ use crate::scenario::Nat;
 const UPKEEP: TimeDelta = TimeDelta::millis(100);
 /// As in the page: with no answer from a STUN server by now, a browser offers only its private address.
 const GATHERING_TIME: TimeDelta = TimeDelta::secs(1);
+/// It then asks a second server too, for this long.
+const DOUBT_TIME: TimeDelta = TimeDelta::secs(30);
 const MAX_CALLS: (usize, usize) = (96, 30_000);
 /// A simulated description says which carrier its maker prefers by its ICE user name.
 const USER_NAMES: [(Carrier, &str); 3] =
@@ -108,16 +110,21 @@ pub struct Tunnel {
 /// How this host takes part in ICE.
 #[derive(Clone, Copy)]
 struct Agent {
-    /// The origin and any standby, by each version of IP that this host has.
-    stun_servers: [Option<SocketAddr>; 4],
+    /// Its tracker and the next, each by IPv4 and, if this host has that, by IPv6.
+    stun_servers: [(SocketAddr, Option<SocketAddr>); 2],
+    /// Until then it asks both.
+    doubt_ends: Instant,
     /// Every browser repeats its checks, but the repeats change nothing unless the first could have
     /// shown the peer an address that it cannot know otherwise.
     repeats_checks: bool,
 }
 
 impl Agent {
-    fn ask_address(self, wire: &mut impl Wire) {
-        for server in self.stun_servers.into_iter().flatten() {
+    fn ask_address(self, now: Instant, wire: &mut impl Wire) {
+        let [first, second] = self.stun_servers;
+        let second = (now < self.doubt_ends && second != first).then_some(second);
+        let addresses = |(ipv4, ipv6)| [Some(ipv4), ipv6].into_iter().flatten();
+        for server in [first].into_iter().chain(second).flat_map(addresses) {
             wire.send(server, &[ASK_ADDRESS], STUN_BYTES);
         }
     }
@@ -131,6 +138,7 @@ impl Tunnel {
             HostKind::Tracker => Some(world.host(id).upload.scaled(STRANGER_SHARE.1)),
             HostKind::Viewer { .. } | HostKind::Edge => None,
         };
+        let origins: Vec<_> = world.origins().map(|it| world.server_address(it)).collect();
         Self {
             id,
             in_tab,
@@ -144,23 +152,19 @@ impl Tunnel {
             },
             stranger_budget: cap.map(|cap| StrangerBudget::new(cap, now)),
             tracker_links: TrackerLinks::new(cap.is_some()),
-            origins: world.origins().map(|it| world.server_address(it)).collect(),
+            origins: origins.clone(),
             ipv6,
             lan: (world.lan_address(id))
                 .map(|_| Lan { public: world.public_address(id), local: link.local() }),
             agent: Agent {
-                stun_servers: [
-                    Some(world.server_address(HostId::ORIGIN)),
-                    ipv6.map(|_| world.server_address_ipv6(HostId::ORIGIN)),
-                    world.standby().map(|it| world.server_address(it)),
-                    ipv6.and(world.standby()).map(|it| world.server_address_ipv6(it)),
-                ],
+                stun_servers: [stun_server(world, HostId::ORIGIN, ipv6); 2],
+                doubt_ends: now,
                 repeats_checks: in_tab && world.host(id).nat == Nat::Symmetric,
             },
             observer: PathObserver::new(in_tab.then_some(world.host(id).nat)),
             aliases: BTreeMap::new(),
             signalling: if in_tab {
-                Signalling::in_tab(MAX_CALLS.0, now)
+                Signalling::in_tab(MAX_CALLS.0, now).with_origins(origins)
             } else {
                 Signalling::new(MAX_CALLS.1)
             },
@@ -259,7 +263,7 @@ impl Tunnel {
         let real = stand_in::real(to);
         if !self.in_tab
             && now >= self.gives_up_on_udp
-            && self.origins.contains(&to)
+            && (self.origins.contains(&to) || self.agent.stun_servers[0].0 == to)
             && may_go_by_http(datagram)
         {
             self.tracker_links.send(now, to, datagram);
@@ -311,7 +315,7 @@ impl Tunnel {
             self.take_step(now, step, wire);
         }
         while self.spares.poll_request(now) {
-            self.agent.ask_address(wire);
+            self.agent.ask_address(now, wire);
         }
         if now >= self.due {
             for channel in self.channels.values_mut() {
@@ -383,6 +387,17 @@ impl Tunnel {
         self.tracker_links.open(now, tracker);
     }
 
+    /// Has a tab ask the first of these `servers` for its addresses, and the second if that fails.
+    pub fn use_stun(&mut self, servers: [SocketAddr; 2], world: &World) {
+        for (known, address) in self.agent.stun_servers.iter_mut().zip(servers) {
+            if known.0 != address {
+                let mut all = world.origins().chain(world.trackers());
+                let id = all.find(|&it| world.server_address(it) == address);
+                *known = id.map_or((address, None), |it| stun_server(world, it, self.ipv6));
+            }
+        }
+    }
+
     pub fn set_stranger_budget(&mut self, rate: Rate) {
         self.stranger_budget.iter_mut().for_each(|budget| budget.set_rate(rate));
     }
@@ -408,6 +423,9 @@ impl Tunnel {
         let is_overdue = |channel: &Channel| {
             channel.stage == Stage::Gathering && now - channel.began >= GATHERING_TIME
         };
+        if self.channels.values().any(is_overdue) {
+            self.agent.doubt_ends = now + DOUBT_TIME;
+        }
         while self.lan.is_some()
             && let Some((&peer, _)) = self.channels.iter().find(|(_, channel)| is_overdue(channel))
         {
@@ -480,6 +498,14 @@ impl Tunnel {
     }
 }
 
+fn stun_server(
+    world: &World,
+    id: HostId,
+    own_ipv6: Option<SocketAddr>,
+) -> (SocketAddr, Option<SocketAddr>) {
+    (world.server_address(id), own_ipv6.map(|_| world.server_address_ipv6(id)))
+}
+
 fn carrier_of(description: &Description) -> Carrier {
     let named = USER_NAMES.iter().find(|(_, name)| *name == description.ufrag);
     named.map_or(Carrier::DataChannel, |&(carrier, _)| carrier)
@@ -489,7 +515,7 @@ fn carrier_of(description: &Description) -> Carrier {
 fn speak(now: Instant, channel: &mut Channel, stage: Stage, agent: Agent, wire: &mut impl Wire) {
     channel.enter(now, stage);
     let flight = match stage {
-        Stage::Gathering => return agent.ask_address(wire),
+        Stage::Gathering => return agent.ask_address(now, wire),
         Stage::Calling(flight) => flight,
         Stage::Described if !channel.is_caller => CHECK,
         Stage::Described | Stage::Open => return,

@@ -50,9 +50,12 @@ pub struct Browser {
 impl Browser {
     /// For one that was due to arrive at `arrived`, from when its join is timed.
     pub fn new(arrived: Instant, browser: u32, ip: Ipv4Addr, services: &mut Services) -> Self {
-        let servers = services.servers.len() as u8;
-        let second = (servers > 1).then(|| services.rng.random_range(1..servers));
-        let owner = Owner { browser, ip, servers: [Some(0), second] };
+        // Separate trackers come last among the servers.
+        let (servers, in_link) =
+            (services.servers.len(), services.stage.plan.addresses.trackers.len());
+        let first =
+            if in_link == 0 { 0 } else { services.rng.random_range(servers - in_link..servers) };
+        let owner = Owner { browser, ip, servers: [Some(first as u8), None] };
         let state = if services.stage.plan.load.page {
             let news = services.news.clone();
             let tell = move |event| _ = news.send((browser, News::Page(event)));
@@ -83,6 +86,7 @@ impl Browser {
             (News::Page(event), State::Loading(..)) => self.on_page_event(now, event, services),
             (news, State::Loading(_, missed)) => missed.push(news),
             (News::Socket { server, serial, event }, State::Running(core)) => {
+                let was_opening = self.sockets.is_opening(server);
                 if !self.sockets.on_event(now, (server, serial), &event, services) {
                     return;
                 }
@@ -90,14 +94,19 @@ impl Browser {
                 match event {
                     SocketEvent::Open => {
                         core.viewer.on_tracker_connected(now, from);
-                        core.peers.on_socket_open(now);
+                        core.peers.on_socket_open(now, from);
                         self.next_tick = now;
                     }
                     SocketEvent::Datagram(it) if is_signal(&it) => {
                         core.peers.on_signal(now, from, &it)
                     }
                     SocketEvent::Datagram(it) => core.viewer.on_datagram(now, from, &it),
-                    SocketEvent::Closed => core.peers.on_socket_closed(),
+                    SocketEvent::Closed => {
+                        if was_opening {
+                            core.viewer.on_socket_refused(from);
+                        }
+                        core.peers.on_socket_closed();
+                    }
                     SocketEvent::Connecting => {}
                 }
             }
@@ -109,7 +118,9 @@ impl Browser {
         match event {
             PageEvent::Visiting => services.record.count(Count::PageVisits, 1),
             PageEvent::ToldToComeBack => services.record.count(Count::ToldToComeBack, 1),
-            PageEvent::HeadStart => self.sockets.head_start(now, services),
+            PageEvent::HeadStart => {
+                self.sockets.head_start(now, self.owner.first_server(), services)
+            }
             PageEvent::Loaded => {
                 let running = State::Running(Core::new(now, self.owner, services));
                 let State::Loading(_, missed) = std::mem::replace(&mut self.state, running) else {
@@ -136,7 +147,9 @@ impl Browser {
         if now >= self.next_tick {
             services.record.count(Count::FollowedTakeover, viewer.on_stream(services.epoch).into());
             viewer.tick(now);
-            peers.tick(now, &mut services.stun);
+            let stun_servers =
+                [viewer.tracker(), viewer.next_tracker()].map(|it| services.index_of(it));
+            peers.tick(now, stun_servers, &mut services.stun);
             self.sockets.tick(now);
             let is_settled =
                 viewer.has_enough_parents() && viewer.has_time() && self.sockets.are_all_closed();
@@ -231,6 +244,8 @@ impl Core {
             params: &Params::DEFAULT,
         };
         let peers = Peers::new(now, owner, services.rng.random(), &mut services.stun);
-        Box::new(Self { viewer: ScriptedViewer::new(&config, now), peers })
+        let mut viewer = ScriptedViewer::new(&config, now);
+        viewer.prefer_tracker(now, services.servers[owner.first_server()].into());
+        Box::new(Self { viewer, peers })
     }
 }

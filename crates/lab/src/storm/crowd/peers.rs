@@ -23,6 +23,8 @@ const MAKING_TIME: TimeDelta = TimeDelta::millis(5);
 const DESCRIBING_TIME: TimeDelta = TimeDelta::millis(10);
 /// If no STUN server has answered by then, a page makes do with its local address. See `web/src/ice.js`.
 const GATHERING_TIME: TimeDelta = TimeDelta::secs(1);
+/// It then asks a second server too, for this long.
+const DOUBT_TIME: TimeDelta = TimeDelta::secs(30);
 const LOCAL_NAME: &str = "01234567-89ab-4def-8123-456789abcdef.local";
 
 pub enum PeerEvent {
@@ -63,6 +65,7 @@ pub struct Peers {
     /// Until when the browser is busy making spares, and making descriptions.
     making_until: Instant,
     describing_until: Instant,
+    doubt_ends: Instant,
     rng: Pcg32,
 }
 
@@ -87,6 +90,7 @@ impl Peers {
             ready: Vec::new(),
             making_until: now,
             describing_until: now,
+            doubt_ends: now,
             rng: Pcg32::seed_from_u64(seed),
         }
     }
@@ -100,8 +104,8 @@ impl Peers {
         }
     }
 
-    pub fn on_socket_open(&mut self, now: Instant) {
-        self.signalling.on_socket_open(now);
+    pub fn on_socket_open(&mut self, now: Instant, server: SocketAddr) {
+        self.signalling.on_socket_open(now, server);
     }
 
     pub fn on_socket_closed(&mut self) {
@@ -112,7 +116,18 @@ impl Peers {
         self.signalling.on_signal(now, from, signal, |_| true);
     }
 
-    pub fn tick(&mut self, now: Instant, stun: &mut Stun) {
+    /// New connections ask the first of these `servers` for STUN, and while that is in doubt, the second too.
+    pub fn tick(&mut self, now: Instant, servers: [Option<u8>; 2], stun: &mut Stun) {
+        let second = servers[1].filter(|_| now < self.doubt_ends && servers[1] != servers[0]);
+        let old = std::mem::replace(&mut self.owner.servers, [servers[0], second]);
+        let has_address =
+            !self.ready.is_empty() || self.spares.iter().any(|&it| stun.is_answered(it));
+        if old[0] != servers[0] && !has_address {
+            for spare in std::mem::take(&mut self.spares) {
+                stun.close(spare);
+                self.take_step(now, Step::AddSpare, stun);
+            }
+        }
         self.signalling.tick(now);
         if let Some((port, _)) = self.finder.take_if(|(_, closes)| now >= *closes) {
             stun.close(port);
@@ -193,6 +208,9 @@ impl Peers {
     fn describe(&mut self, now: Instant, index: usize, stun: &Stun) -> Option<PeerEvent> {
         let call = &mut self.calls[index];
         let (address, is_reachable) = (stun.address(call.port), stun.is_answered(call.port));
+        if !is_reachable {
+            self.doubt_ends = now + DOUBT_TIME;
+        }
         let local = Candidate { host: LOCAL_NAME.into(), port: address.port() };
         let ours = Description {
             ufrag: random_word(&mut self.rng, 4),

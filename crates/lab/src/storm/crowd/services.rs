@@ -39,6 +39,11 @@ pub struct Services {
 }
 
 impl Services {
+    /// The place among the servers of the one at `address`.
+    pub fn index_of(&self, address: std::net::SocketAddr) -> Option<u8> {
+        self.servers.iter().position(|&it| address == it.into()).map(|it| it as u8)
+    }
+
     pub fn route(&self, from: Ipv4Addr, server: usize) -> Route {
         Route { client: self.client.clone(), from, to: self.servers[server] }
     }

@@ -51,9 +51,13 @@ impl Sockets {
         self.slots.iter().all(|slot| slot.socket.is_none())
     }
 
-    pub fn head_start(&mut self, now: Instant, services: &mut Services) {
-        self.open(now, 0, services);
-        self.slots[0].is_head_start = true;
+    pub fn is_opening(&self, server: usize) -> bool {
+        self.slots[server].policy.is_opening()
+    }
+
+    pub fn head_start(&mut self, now: Instant, server: usize, services: &mut Services) {
+        self.open(now, server, services);
+        self.slots[server].is_head_start = true;
     }
 
     fn open(&mut self, now: Instant, server: usize, services: &mut Services) {
@@ -75,7 +79,7 @@ impl Sockets {
         datagram: Vec<u8>,
         services: &mut Services,
     ) {
-        let Some(server) = services.servers.iter().position(|&it| to == it.into()) else { return };
+        let Some(server) = services.index_of(to).map(usize::from) else { return };
         let slot = &mut self.slots[server];
         match slot.policy.on_send(now, &datagram) {
             SocketAction::Send => {

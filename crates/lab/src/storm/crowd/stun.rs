@@ -36,8 +36,14 @@ pub struct PortId(u32);
 pub struct Owner {
     pub browser: u32,
     pub ip: Ipv4Addr,
-    /// Indexes among the servers: the origin's, and perhaps one other.
+    /// Indexes among the servers: its tracker's, and perhaps one other.
     pub servers: [Option<u8>; 2],
+}
+
+impl Owner {
+    pub fn first_server(&self) -> usize {
+        self.servers[0].map_or(0, usize::from)
+    }
 }
 
 struct Port {

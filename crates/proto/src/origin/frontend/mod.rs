@@ -21,7 +21,7 @@ use crate::edge::{
 };
 use crate::tracker::ChildNews;
 use crate::wire::{
-    EdgeDecision, EdgeRequest, RequestHeader, SignedTime, TimeNonce, TrackerMessage,
+    EdgeDecision, EdgeRequest, RequestHeader, SignedTime, TimeNonce, TrackerList, TrackerMessage,
 };
 use crate::{
     Instant, IssuerKey, LinkProfile, Net, Params, Rate, Role, Sample, SwarmStats, TimeDelta,
@@ -169,6 +169,11 @@ impl Frontend {
             leases: [Server::Edge, Server::Origin].map(|it| self.edge_stats(it)),
             awaiting_leases: self.awaiting_leases(now) as u32,
         }
+    }
+
+    /// Takes the list that newcomers are to choose their tracker by.
+    pub fn set_list(&mut self, list: Option<&TrackerList>) {
+        self.tracker.set_list(list);
     }
 
     pub fn set_limit(&mut self, limit: Rate) {

@@ -1,4 +1,4 @@
-//! A subscription's dealings with trackers: asking to be let in, asking for parents, and announcing.
+//! A subscription's dealings with its tracker: asking to be let in, asking for parents, and announcing.
 
 use std::net::SocketAddr;
 
@@ -9,7 +9,7 @@ use super::qoe::QoeStats;
 use crate::diagnostics::Diagnostic;
 use crate::tuning::OVERLOAD_TIME;
 use crate::viewer::host::Host;
-use crate::viewer::host::tracker_client::TrackerClient;
+use crate::viewer::host::tracker_client::{Server, TrackerClient};
 use crate::viewer::parents::selection::Need;
 use crate::wire::{
     AdmissionDecision, Announcement, Defaulter, EdgeRequest, Nat, PeerResponse, ProvenAddress,
@@ -32,6 +32,8 @@ const RELIABLE_REPLY_TIME: TimeDelta = TimeDelta::secs(1);
 /// How often a viewer that allows no peers reports to the origin, once it plays.
 const REPORT_INTERVAL: TimeDelta = TimeDelta::secs(10);
 
+/// After this many unanswered requests in a row, the other origin is asked too.
+const SILENT_AFTER: u8 = 2;
 /// A withdrawal of consent is sent to a tracker this many times, unless it is answered.
 const WITHDRAWALS: u8 = 10;
 /// A tracker would heed no more reports than this.
@@ -44,6 +46,8 @@ pub(in crate::viewer) fn retry_after(answer: &PeerResponse) -> TimeDelta {
 
 /// Our entry in one tracker's table.
 struct Entry {
+    /// The server's id.
+    server: usize,
     /// Our secret with this tracker alone, so that one cannot speak for another.
     token: u64,
     next_announce: Instant,
@@ -59,6 +63,23 @@ struct Entry {
 }
 
 impl Entry {
+    fn new(server: usize, token: u64) -> Self {
+        Self {
+            server,
+            token,
+            next_announce: Instant::LONG_AGO,
+            announced: Instant::LONG_AGO,
+            interval: TimeDelta::secs(2),
+            room: 0,
+            defaulters: Vec::new(),
+            withdrawals: (0, Instant::LONG_AGO),
+        }
+    }
+
+    fn stop_announcing(&mut self) {
+        (self.next_announce, self.room) = (Instant::NEVER, u16::MAX);
+    }
+
     /// Whether its turn has come, or its idea of our `room` is far too low for our `upload_lanes`.
     fn is_announce_due(&self, now: Instant, room: u16, upload_lanes: u16) -> bool {
         let is_outdated = room.saturating_sub(self.room) > (upload_lanes / 3).max(3);
@@ -69,8 +90,10 @@ impl Entry {
 }
 
 pub(in crate::viewer) struct Registration {
-    /// By the id of the server.
+    /// One for each of the client's servers.
     entries: Vec<Entry>,
+    /// The id of the client's current tracker, when we last looked.
+    tracker: usize,
     /// The passive origin keeps us as a child, in case it must take over.
     pub is_child_of_passive: bool,
     /// The index of the server that is asked next.
@@ -95,19 +118,11 @@ pub(in crate::viewer) struct Registration {
 
 impl Registration {
     pub fn new(trackers: &TrackerClient, now: Instant, rng: &mut impl Rng) -> Self {
-        let entry = |_| Entry {
-            token: rng.random(),
-            next_announce: now,
-            announced: Instant::LONG_AGO,
-            interval: TimeDelta::secs(2),
-            room: 0,
-            defaulters: Vec::new(),
-            withdrawals: (0, now),
-        };
         Self {
-            entries: trackers.servers.iter().map(entry).collect(),
+            entries: trackers.servers.iter().map(|it| Entry::new(it.id, rng.random())).collect(),
+            tracker: trackers.servers[trackers.current()].id,
             is_child_of_passive: false,
-            current: if trackers.first_origin() == 0 { trackers.active() } else { 0 },
+            current: trackers.current(),
             asked_as: Nat::Cone,
             admitted_as: Nat::Cone,
             next_ask: now,
@@ -125,21 +140,55 @@ impl Registration {
     pub fn inherit(&mut self, other: &Self) {
         (self.admitted_as, self.overload_ends) = (other.admitted_as, other.overload_ends);
         self.has_stopped_announcing = other.has_stopped_announcing;
-        for (entry, other) in self.entries.iter_mut().zip(&other.entries) {
-            if other.next_announce == Instant::NEVER {
-                (entry.next_announce, entry.room) = (Instant::NEVER, u16::MAX);
-            }
+        for other in other.entries.iter().filter(|it| it.next_announce == Instant::NEVER) {
+            let ours = self.entries.iter_mut().filter(|it| it.server == other.server);
+            ours.for_each(Entry::stop_announcing);
         }
     }
 
+    /// Keeps up with the client's choice of servers. Returns whether its tracker has changed.
+    pub fn follow(&mut self, trackers: &TrackerClient, rng: &mut impl Rng) -> bool {
+        for server in &trackers.servers {
+            if self.entries.iter().all(|it| it.server != server.id) {
+                self.entries.push(Entry::new(server.id, rng.random()));
+            }
+        }
+        let has_moved = self.carry_silence_over(trackers);
+        self.entries.retain(|entry| trackers.servers.iter().any(|it| it.id == entry.server));
+        if has_moved || self.current >= self.entries.len() {
+            (self.current, self.next_ask) = (trackers.current(), Instant::LONG_AGO);
+            self.unanswered = 0;
+        }
+        has_moved
+    }
+
+    /// A viewer that has stopped announcing does not begin again for a new tracker, or a whole crowd
+    /// would open sockets at once. Returns whether the tracker is new.
+    fn carry_silence_over(&mut self, trackers: &TrackerClient) -> bool {
+        let old = std::mem::replace(&mut self.tracker, trackers.servers[trackers.current()].id);
+        if self.entries.iter().any(|it| it.server == old && it.next_announce == Instant::NEVER) {
+            self.entry(trackers, trackers.current()).stop_announcing();
+        }
+        old != self.tracker
+    }
+
+    fn position(&self, server: &Server) -> usize {
+        let position = self.entries.iter().position(|it| it.server == server.id);
+        position.expect("it has followed the client's servers")
+    }
+
     fn entry(&mut self, trackers: &TrackerClient, index: usize) -> &mut Entry {
-        &mut self.entries[trackers.servers[index].id]
+        let position = self.position(&trackers.servers[index]);
+        &mut self.entries[position]
+    }
+
+    fn token(&self, server: &Server) -> u64 {
+        self.entries[self.position(server)].token
     }
 
     /// The server that a message with `token` comes from, whatever its source address says.
     pub fn sender(&self, trackers: &TrackerClient, token: u64) -> Option<SocketAddr> {
-        let mut servers = trackers.servers.iter();
-        servers.find(|server| self.entries[server.id].token == token).map(|server| server.address)
+        trackers.servers.iter().find(|it| self.token(it) == token).map(|it| it.address)
     }
 
     /// Whether we were admitted for a cone NAT, and have since found that ours is a worse `nat`.
@@ -165,28 +214,30 @@ impl Registration {
         self.next_ask = self.next_ask.min(now);
     }
 
-    /// Brings the next announcement to the origin forward, since its answer may hold an invitation.
+    /// Brings the next announcement forward, since its answer may hold an invitation.
     pub fn call_origin_soon(&mut self, trackers: &TrackerClient) {
-        let entry = self.entry(trackers, trackers.active());
+        let entry = self.entry(trackers, trackers.current());
         entry.next_announce = entry.next_announce.min(entry.announced + ANNOUNCE_PAUSE);
     }
 
     /// We no longer allow peers. Every tracker that has heard from us must be told, and no other.
     pub fn on_consent_withdrawn(&mut self, now: Instant, trackers: &TrackerClient) {
         for server in trackers.servers.iter().filter(|it| it.cookie != 0) {
-            self.entries[server.id].withdrawals = (WITHDRAWALS, now);
+            let position = self.position(server);
+            self.entries[position].withdrawals = (WITHDRAWALS, now);
         }
     }
 
-    /// Tells those that are due. The active origin hears it in every report.
+    /// Tells those that are due. The current tracker hears it in every report.
     pub fn withdraw(
         &mut self,
         now: Instant,
-        trackers: &TrackerClient,
+        trackers: &mut TrackerClient,
         header: RequestHeader,
         net: &mut impl Net,
     ) {
-        for index in 0..trackers.active() {
+        let current = trackers.current();
+        for index in (0..trackers.servers.len()).filter(|&it| it != current) {
             let (left, due) = &mut self.entry(trackers, index).withdrawals;
             if *left > 0 && now >= *due {
                 (*left, *due) = (*left - 1, now + ANNOUNCE_PAUSE);
@@ -206,25 +257,28 @@ impl Registration {
         from: SocketAddr,
         has_played: bool,
     ) {
-        if let Some(index) = trackers.index_of(from).filter(|&it| it != trackers.active()) {
+        if let Some(index) = trackers.index_of(from).filter(|&it| it != trackers.current()) {
             self.entry(trackers, index).withdrawals.0 = 0;
             return;
         }
         let pause = if has_played { REPORT_INTERVAL } else { REPORT_INTERVAL / 4 };
-        self.entry(trackers, trackers.active()).next_announce = now + pause;
+        self.entry(trackers, trackers.current()).next_announce = now + pause;
     }
 
     /// Cuts short the wait that it was given, unless a request is under way.
     pub fn ask_origin_now(&mut self, now: Instant, trackers: &TrackerClient) {
         if self.unanswered == 0 {
-            (self.current, self.next_ask) = (trackers.active(), now);
+            (self.current, self.next_ask) = (trackers.current(), now);
         }
     }
 
     /// Takes the standby, or else the primary, for the active origin.
     pub fn use_origin(&mut self, trackers: &mut TrackerClient, standby: bool) {
-        if trackers.use_origin(standby) && self.current >= trackers.first_origin() {
-            self.current = trackers.active();
+        if trackers.use_origin(standby) {
+            self.carry_silence_over(trackers);
+            if self.current >= trackers.first_origin() {
+                self.current = trackers.current();
+            }
         }
     }
 
@@ -232,7 +286,7 @@ impl Registration {
     pub fn on_connected(&mut self, now: Instant, trackers: &TrackerClient, tracker: SocketAddr) {
         let Some(index) = trackers.index_of(tracker) else { return };
         self.entry(trackers, index).next_announce = now;
-        if self.unanswered > 0 {
+        if self.unanswered > 0 && trackers.may_ask(index) {
             (self.current, self.next_ask, self.unanswered, self.repeats) = (index, now, 0, 0);
         }
     }
@@ -259,7 +313,10 @@ impl Registration {
         // A request with a bad cookie gets no verdict, so one that came was a listener's. See journal 920.
         let is_waiting = self.unanswered > 0 || (!has_played && self.asked_of == Some(from));
         // Over TCP a request is answered along with its cookie, unless it needs a pass.
-        if is_waiting && !(trackers.is_reliable && trackers.credentials.is_none()) {
+        if is_waiting
+            && trackers.may_ask(index)
+            && !(trackers.is_reliable && trackers.credentials.is_none())
+        {
             (self.current, self.next_ask, self.unanswered) = (index, now, 0);
         }
         nat.on_seen_by_tracker(proof.address);
@@ -292,16 +349,19 @@ impl Registration {
         header: RequestHeader,
         net: &mut impl Net,
     ) {
-        for server in &mut trackers.servers {
-            let token = self.entries[server.id].token;
-            server.probe_ipv6(now, RequestHeader { token, cookie: 0, ..header }, net);
+        for index in 0..trackers.servers.len() {
+            if trackers.is_called(index) {
+                let server = &mut trackers.servers[index];
+                let token = self.token(server);
+                server.probe_ipv6(now, RequestHeader { token, cookie: 0, ..header }, net);
+            }
         }
     }
 
-    /// Asks the origin at `index` for a lease on fetching over HTTP, or gives one back.
+    /// Asks the server at `index` for a lease on fetching over HTTP, or gives one back.
     pub fn request_lease(
         &self,
-        trackers: &TrackerClient,
+        trackers: &mut TrackerClient,
         index: usize,
         request: EdgeRequest,
         header: RequestHeader,
@@ -324,10 +384,11 @@ impl Registration {
         let (server, is_passive) = (&trackers.servers[index], trackers.passive() == Some(index));
         RequestHeader {
             cookie: server.cookie,
-            token: self.entries[server.id].token,
+            token: self.token(server),
+            is_one_of_few: is_passive && header.admitted && !trackers.is_called(index),
             ipv6_address: server.ipv6_proof(),
             fed_by_origin: if is_passive { self.is_child_of_passive } else { header.fed_by_origin },
-            screen: trackers.screen.filter(|_| index == trackers.active()),
+            screen: trackers.screen.filter(|_| index == trackers.current()),
             ..header
         }
     }
@@ -346,15 +407,15 @@ impl Registration {
         let retry_after = retry_after(answer);
         if join.is_admitted() {
             self.qoe.end_wait(now);
-        } else if trackers.is_origin(from) {
+        } else if trackers.is_tracker(from) {
             self.qoe.wait_was_told(self.asked);
         }
         let entry = self.entry(trackers, index);
         match answer.decision {
             // The tracker will count us without announcements. They resume if we connect to it again.
             LastAnnounceAck => {
-                (entry.next_announce, entry.room) = (Instant::NEVER, u16::MAX);
-                self.has_stopped_announcing = true;
+                entry.stop_announcing();
+                self.has_stopped_announcing |= trackers.is_tracker(from);
                 return None;
             }
             AnnounceAck | Shed => {
@@ -373,7 +434,7 @@ impl Registration {
         let is_turned_away = matches!(answer.decision, Queued(_) | Full | NoPath);
         let is_no_help = answer.parents.len() < 2 || self.is_stuck();
         if is_turned_away || (answer.decision != AnnounceAck && is_no_help) {
-            self.current = (index + 1) % self.entries.len();
+            self.current = trackers.next_after(index, false);
         }
         if is_turned_away && !join.is_admitted() {
             self.next_ask = now + retry_after;
@@ -396,7 +457,7 @@ impl Registration {
     pub fn ask(
         &mut self,
         now: Instant,
-        trackers: &TrackerClient,
+        trackers: &mut TrackerClient,
         need: Need,
         header: RequestHeader,
         net: &mut impl Net,
@@ -418,27 +479,33 @@ impl Registration {
             return;
         }
         if self.unanswered > 0 {
-            self.current = (self.current + 1) % self.entries.len();
+            self.current = trackers.next_after(self.current, self.unanswered >= SILENT_AFTER);
         } else {
+            if !trackers.is_called(self.current) && now - self.asked > ASK_PAUSE {
+                self.current = trackers.current();
+            }
             self.repeats = (self.repeats + 1).min(10);
         }
         self.unanswered = self.unanswered.saturating_add(1);
         let timeout = match TimeDelta::from_4ms(header.distance) {
-            _ if trackers.is_reliable => RELIABLE_REPLY_TIME,
+            _ if trackers.uses_tcp() => RELIABLE_REPLY_TIME,
             TimeDelta::ZERO => FIRST_REPLY_TIME,
             rtt => rtt + REPLY_SLACK,
         };
         let back_off = TimeDelta::millis(100) * i64::from(self.unanswered.min(5));
         (self.asked, self.next_ask) = (now, now + timeout.max(back_off));
 
-        if !trackers.may_call_origin() && self.current < trackers.first_origin() {
+        let gives_passes = trackers.is_authority(trackers.servers[self.current].address);
+        if !trackers.may_call_origin() && !gives_passes {
             // Either origin can give a pass, and the one that we take for active may be gone.
             let origins = self.entries.len() - trackers.first_origin();
             self.current = trackers.active() - usize::from(self.unanswered / 3) % origins;
         }
-        let queues_at_origin = !header.admitted && self.current == trackers.active();
-        let sample = if queues_at_origin { self.qoe.waiting(now) } else { QoeReport::default() };
-        let header = self.header_for(trackers, self.current, RequestHeader { sample, ..header });
+        let is_queueing = !header.admitted && self.current == trackers.current();
+        let sample = if is_queueing { self.qoe.waiting(now) } else { QoeReport::default() };
+        let list = trackers.list_to_show(now, header.admitted);
+        let header =
+            self.header_for(trackers, self.current, RequestHeader { sample, list, ..header });
         self.asked_as = header.reach.nat;
         self.asked_of = Some(trackers.servers[self.current].address);
         // Some will be gone, full or out of reach.
@@ -455,15 +522,21 @@ impl Registration {
     pub fn announce(
         &mut self,
         now: Instant,
-        trackers: &TrackerClient,
+        trackers: &mut TrackerClient,
         header: RequestHeader,
         room: u16,
         net: &mut impl Net,
     ) {
-        let origin = trackers.active();
-        // A viewer that has left has only its misses to tell, and only to the origin.
-        let first = if header.admitted { 0 } else { origin };
-        for index in first..=origin {
+        let current = trackers.current();
+        // The passive origin needs children in case it must take over, and the active one's are the best.
+        let knows_an_origin = header.fed_by_origin || self.is_child_of_passive;
+        for index in 0..trackers.servers.len() {
+            let is_wanted =
+                trackers.is_called(index) || (knows_an_origin && trackers.passive() == Some(index));
+            // A viewer that has left has only its misses to tell, and only to its own tracker.
+            if index != current && !(header.admitted && is_wanted) {
+                continue;
+            }
             let entry = self.entry(trackers, index);
             if !entry.is_announce_due(now, room, header.upload_lanes.unwrap_or(0)) {
                 continue;
@@ -473,8 +546,9 @@ impl Registration {
             (entry.announced, entry.next_announce, entry.room) = (now, now + retry, room);
             let defaulter = entry.defaulters.pop();
             let sample =
-                if index == origin { self.qoe.take_playback() } else { QoeReport::default() };
-            let header = self.header_for(trackers, index, RequestHeader { sample, ..header });
+                if index == current { self.qoe.take_playback() } else { QoeReport::default() };
+            let list = trackers.list_to_show(now, header.admitted);
+            let header = self.header_for(trackers, index, RequestHeader { sample, list, ..header });
             let announcement = Announcement { key: net.key(), room, defaulter };
             trackers.send(index, TrackerMessage::Announce(header, announcement), net);
         }

@@ -70,17 +70,17 @@ impl Mesh {
         self.request_peers(now, host, rng, net);
         let wants_pass = !host.trackers.may_call_origin();
         if !header.admitted || header.provisional || wants_pass || self.may_ask_tracker(now) {
-            self.registration.ask(now, &host.trackers, need, header, net);
+            self.registration.ask(now, &mut host.trackers, need, header, net);
         }
         if !header.admitted && self.registration.qoe.has_misses() {
-            self.registration.announce(now, &host.trackers, header, 0, net);
+            self.registration.announce(now, &mut host.trackers, header, 0, net);
         }
         if !self.join.is_admitted() || header.provisional {
             return;
         }
         if self.has_found_parents(now) && header.upload_lanes.is_some() {
             let room = room.min(u16::MAX.into());
-            self.registration.announce(now, &host.trackers, header, room as u16, net);
+            self.registration.announce(now, &mut host.trackers, header, room as u16, net);
             if self.leans_on_neighbours(now) {
                 let offer = (host.reach(), room);
                 self.pex.announce(now, &self.parents, offer, rng, net);

@@ -7,7 +7,9 @@ pub(super) mod clock_sync;
 mod latest_epoch;
 pub(super) mod nat;
 pub(super) mod nat_filtering;
+pub(super) mod tracker_choice;
 pub(super) mod tracker_client;
+mod tracker_directory;
 pub(super) mod uplink;
 
 use std::net::SocketAddr;
@@ -148,6 +150,7 @@ impl Host {
     fn follow_terms(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) {
         let dated = CredentialVerifier { stream: *stream, wall_clock: (time.date(), now) };
         (self.calendar, self.is_paid) = (Some(dated), time.wall_clock().is_some());
+        self.trackers.choice.has_time = true;
         if let Some(credentials) = &mut self.trackers.credentials {
             credentials.on_time(now, time);
             // On a free stream only a relay has a use for a pass, and no separate tracker gives any.
@@ -166,8 +169,8 @@ impl Host {
         net: &mut impl Net,
     ) {
         if self.clock.needs_server(now, nonce, can_spare_server) {
-            let request = TrackerMessage::time_request(nonce, self.trackers.origin_cookie());
-            net.send_unconnected(self.trackers.origin(), &request.write());
+            let request = TrackerMessage::time_request(nonce, self.trackers.tracker_cookie());
+            net.send_unconnected(self.trackers.tracker(), &request.write());
         }
     }
 

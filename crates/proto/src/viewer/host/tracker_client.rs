@@ -1,4 +1,4 @@
-//! The trackers and origins that a viewer talks to, and its proofs to them of who and where it is.
+//! The one tracker that a viewer calls, the origins, and its proofs to them of who and where it is.
 //!
 //! What it has asked of them for one rendition is that subscription's `Registration`.
 
@@ -6,14 +6,17 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
+use super::tracker_choice::{Standing, TrackerChoice};
+use super::tracker_directory::TrackerDirectory;
 use crate::auth::{CredentialVerifier, Credentials};
 use crate::prefix::is_ipv6;
 use crate::viewer::config::ViewerConfig;
-use crate::wire::{ProvenAddress, RequestHeader, ScreenReport, TrackerMessage};
-use crate::{Epoch, Instant, Manifest, Net, TimeDelta};
+use crate::wire::{
+    ListVersion, PeerResponse, ProvenAddress, RequestHeader, ScreenReport, TrackerList,
+    TrackerMessage,
+};
+use crate::{Epoch, Instant, Manifest, Net, Profile, StreamKey, TimeDelta};
 
-/// Besides the origin's, a viewer uses this many trackers, drawn from those in the link.
-const SEPARATE_TRACKERS: usize = 2;
 /// A cookie for our IPv6 address is renewed this often, well within its life.
 const IPV6_REFRESH: TimeDelta = TimeDelta::secs(120);
 /// A request for one is first repeated after this, and then after twice as long each time.
@@ -27,9 +30,15 @@ struct Ipv6Route {
     retry: TimeDelta,
 }
 
+impl Ipv6Route {
+    fn to(address: SocketAddr) -> Self {
+        Self { address, proof: None, next_probe: Instant::LONG_AGO, retry: IPV6_RETRY }
+    }
+}
+
 /// One tracker, which may be an origin's.
 pub(in crate::viewer) struct Server {
-    /// Below the number of servers. It stays the same when the origins change roles.
+    /// It is never used for another. It stays the same when the origins change roles.
     pub id: usize,
     pub address: SocketAddr,
     /// Zero until the server has given us one.
@@ -75,39 +84,187 @@ impl Server {
 }
 
 pub(in crate::viewer) struct TrackerClient {
-    /// The separate trackers, then the passive origin if there is one, then the active origin.
+    /// The separate tracker that we call, if any, then the passive origin if there is one, then the
+    /// active origin. A relay has every separate tracker here.
     pub servers: Vec<Server>,
+    pub choice: TrackerChoice,
+    next_id: usize,
+    /// Each tracker has a swarm of its own, and a relay feeds them all.
+    calls_all: bool,
+    /// The active origin wants the passive one to know us too.
+    pub calls_standby: bool,
     /// If there are two origins, whether the active one is the standby.
     uses_standby: Option<bool>,
+    /// Each server's IPv6 address, after the one that we call it by.
+    ipv6_routes: Vec<(SocketAddr, SocketAddr)>,
     /// Requests go by TCP, so a late answer is not a lost one.
     pub is_reliable: bool,
+    is_page: bool,
     pub credentials: Option<Box<Credentials>>,
-    /// Goes with whatever is next sent to the active origin.
+    /// Goes with whatever is next sent to our tracker.
     pub screen: Option<ScreenReport>,
 }
 
 impl TrackerClient {
     pub fn new(config: &ViewerConfig, rng: &mut impl Rng) -> Self {
-        let trackers = &config.trackers;
-        let first = rng.random_range(0..trackers.len().max(1) as u32) as usize;
-        let chosen =
-            trackers.iter().cycle().skip(first).take(trackers.len().min(SEPARATE_TRACKERS));
-        let addresses = chosen.chain(&config.standby).chain([&config.origin]);
+        let (seed, is_page) = (rng.random::<u32>(), config.profile == Profile::Browser);
+        let directory = TrackerDirectory::new(config.trackers.clone(), is_page, seed.into());
+        let origins = config.standby.iter().chain([&config.origin]);
         let server = |(id, &address)| Server { id, address, cookie: 0, ipv6: None };
         let credentials = |ticket| Box::new(Credentials::new(ticket, config.stream, &rng.random()));
-        Self {
-            servers: addresses.enumerate().map(server).collect(),
+        let mut client = Self {
+            servers: origins.enumerate().map(server).collect(),
+            choice: TrackerChoice::new(directory, 1.0 + f64::from(seed as u8) / 512.0),
+            next_id: 2,
+            calls_all: !config.profile.has_screen(),
+            calls_standby: false,
+            ipv6_routes: Vec::new(),
             uses_standby: config.standby.map(|_| false),
             is_reliable: false,
+            is_page,
             credentials: config.ticket.clone().map(credentials),
             screen: None,
+        };
+        client.follow_choice();
+        client
+    }
+
+    /// Moves to another tracker, if it is time to. Each `Registration` must then `follow`.
+    pub fn tick(&mut self, now: Instant, standing: Standing) {
+        if self.choice.directory.take_change() {
+            self.choice.on_directory_changed(standing);
+            self.follow_choice();
+        }
+        if !self.calls_all {
+            let chosen = self.choice.chosen();
+            self.choice.tick(now, self.tracker(), standing, self.uses_tcp());
+            if self.choice.chosen() != chosen {
+                self.follow_choice();
+            }
+        }
+    }
+
+    fn follow_choice(&mut self) {
+        let wanted: Vec<_> = match self.calls_all {
+            true => self.choice.directory.live().collect(),
+            false => self.choice.chosen().into_iter().collect(),
+        };
+        for index in (0..self.first_origin()).rev() {
+            if !wanted.contains(&self.servers[index].address) {
+                self.servers.remove(index);
+            }
+        }
+        for address in wanted {
+            if self.index_of(address).is_none() {
+                let route = self.ipv6_routes.iter().find(|(ipv4, _)| *ipv4 == address);
+                let ipv6 = route.map(|&(_, ipv6)| Ipv6Route::to(ipv6));
+                self.servers.insert(0, Server { id: self.next_id, address, cookie: 0, ipv6 });
+                self.next_id += 1;
+            }
         }
     }
 
     pub fn set_ipv6_route(&mut self, ipv4: SocketAddr, address: SocketAddr) {
+        self.ipv6_routes.retain(|&(known, _)| known != ipv4);
+        self.ipv6_routes.push((ipv4, address));
         for server in self.servers.iter_mut().filter(|server| server.address == ipv4) {
-            let next_probe = Instant::LONG_AGO;
-            server.ipv6 = Some(Ipv6Route { address, proof: None, next_probe, retry: IPV6_RETRY });
+            server.ipv6 = Some(Ipv6Route::to(address));
+        }
+    }
+
+    /// The index of the tracker that we call for everything. It may be the active origin's own.
+    pub fn current(&self) -> usize {
+        if self.has_separate_tracker() { 0 } else { self.active() }
+    }
+
+    /// Whether we call a separate tracker in the origins' place.
+    pub fn has_separate_tracker(&self) -> bool {
+        !self.calls_all && self.first_origin() > 0
+    }
+
+    /// The address of the [current](Self::current) tracker.
+    pub fn tracker(&self) -> SocketAddr {
+        self.servers[self.current()].address
+    }
+
+    pub fn tracker_cookie(&self) -> u64 {
+        self.servers[self.current()].cookie
+    }
+
+    pub fn is_tracker(&self, address: SocketAddr) -> bool {
+        self.tracker() == address
+    }
+
+    /// Whether the server at `address` speaks for the broadcast: it is our tracker, or an origin.
+    pub fn is_authority(&self, address: SocketAddr) -> bool {
+        self.is_tracker(address) || self.is_any_origin(address)
+    }
+
+    /// Whether we call the server at `index` even while our tracker answers.
+    pub fn is_called(&self, index: usize) -> bool {
+        index == self.current()
+            || self.calls_all
+            || (self.calls_standby && !self.has_separate_tracker())
+    }
+
+    /// Whom to ask when the server at `index` has been no help. If it `is_silent`, the other origin
+    /// may have taken over.
+    pub fn next_after(&self, index: usize, is_silent: bool) -> usize {
+        let next = (index + 1) % self.servers.len();
+        let may_ask = self.is_called(next) || (is_silent && self.may_ask(next));
+        if may_ask { next } else { self.current() }
+    }
+
+    /// Whether the server at `index` may ever be asked for a place or for parents, until we move.
+    pub fn may_ask(&self, index: usize) -> bool {
+        index == self.current() || !self.has_separate_tracker()
+    }
+
+    /// Whether requests go by TCP, or will once a socket has opened.
+    pub fn uses_tcp(&self) -> bool {
+        self.is_page || self.is_reliable
+    }
+
+    /// For [`RequestHeader::list`]. One who `is_admitted` hears of new lists from manifests.
+    pub fn list_to_show(&self, now: Instant, is_admitted: bool) -> ListVersion {
+        if is_admitted { ListVersion::default() } else { self.choice.directory.version(now) }
+    }
+
+    /// The server that we would call if our tracker failed. It may be the same.
+    pub fn next_tracker(&self) -> SocketAddr {
+        let origin = self.passive().filter(|_| !self.has_separate_tracker());
+        let separate = self.choice.directory.next_after(self.choice.chosen());
+        separate.unwrap_or(self.servers[origin.unwrap_or(self.active())].address)
+    }
+
+    /// Takes in a `list` that a server has sent. Returns whether it is genuine, and new.
+    pub fn take_list(&mut self, now: Instant, list: &TrackerList, stream: &StreamKey) -> bool {
+        let is_new = self.choice.directory.lacks(list.version) && list.is_signed_by(stream);
+        if is_new {
+            self.choice.directory.on_list(now, list);
+            self.choice.is_referred = true;
+        }
+        is_new
+    }
+
+    /// A socket to `server` has failed to open.
+    pub fn on_socket_refused(&mut self, server: SocketAddr) {
+        if self.has_separate_tracker() && self.is_tracker(server) {
+            self.choice.on_refused_socket();
+        }
+    }
+
+    /// Takes the active origin's word on whether to call the passive one too.
+    pub fn on_answer(&mut self, from: SocketAddr, answer: &PeerResponse) {
+        if self.is_origin(from) {
+            self.calls_standby = !answer.is_crowd;
+        }
+    }
+
+    /// The server at `from` has answered a request.
+    pub fn on_reply(&mut self, from: SocketAddr) {
+        if self.index_of(from).is_some_and(|it| self.may_ask(it)) {
+            self.choice.on_reply();
         }
     }
 
@@ -140,10 +297,6 @@ impl TrackerClient {
         self.servers[self.active()].address
     }
 
-    pub fn origin_cookie(&self) -> u64 {
-        self.servers[self.active()].cookie
-    }
-
     pub fn is_origin(&self, address: SocketAddr) -> bool {
         self.origin() == address
     }
@@ -164,10 +317,17 @@ impl TrackerClient {
         is_change
     }
 
-    /// Whether the standby is the active origin, if the one at `address` is right that it `is_passive`.
+    /// Whether the standby is the active origin, by the `is_passive` in an answer from `address`.
     pub fn is_standby_active(&self, address: SocketAddr, is_passive: bool) -> Option<bool> {
-        let uses_standby = self.uses_standby.filter(|_| self.is_any_origin(address))?;
-        Some(uses_standby != (self.is_origin(address) == is_passive))
+        let is_standby = self.is_origin(address) == self.uses_standby?;
+        Some(is_passive != (is_standby && self.is_any_origin(address)))
+    }
+
+    /// The origin that an answer from `address` invites us to, given its `is_passive`.
+    pub fn inviting_origin(&self, address: SocketAddr, is_passive: bool) -> SocketAddr {
+        let other = self.passive().filter(|_| self.uses_standby != Some(is_passive));
+        let named = self.servers[other.unwrap_or(self.active())].address;
+        if self.is_any_origin(address) { address } else { named }
     }
 
     /// Gives a new address to the standby, if there is one, or else to the primary.
@@ -191,7 +351,9 @@ impl TrackerClient {
     /// Shows the origin that signs in `stale` a `manifest` of a later epoch.
     pub fn send_stale_epoch(&self, stale: Epoch, manifest: Box<Manifest>, net: &mut impl Net) {
         let passive = self.passive().filter(|_| self.uses_standby != Some(stale.is_standby()));
-        let Server { address, cookie, .. } = self.servers[passive.unwrap_or(self.active())];
+        // A separate tracker passes it on to both.
+        let passive = passive.filter(|_| !self.has_separate_tracker());
+        let Server { address, cookie, .. } = self.servers[passive.unwrap_or(self.current())];
         net.send_unconnected(address, &TrackerMessage::StaleEpoch { cookie, manifest }.write());
     }
 
@@ -214,7 +376,10 @@ impl TrackerClient {
     }
 
     /// Sends a request to the server at `index`, with our pass if we have one.
-    pub fn send(&self, index: usize, request: TrackerMessage, net: &mut impl Net) {
+    pub fn send(&mut self, index: usize, request: TrackerMessage, net: &mut impl Net) {
+        if self.may_ask(index) {
+            self.choice.on_request();
+        }
         let Server { address, cookie, .. } = self.servers[index];
         let needs_pass = !matches!(request, TrackerMessage::SealedRequest(..));
         let credentials = self.credentials.as_ref().filter(|_| needs_pass);

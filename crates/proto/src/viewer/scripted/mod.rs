@@ -20,6 +20,7 @@ use super::edge::lease::Lease;
 use super::event::State;
 use super::host::Host;
 use super::host::nat::PathEvent;
+use super::host::tracker_choice::Standing;
 use super::parents::Parents;
 use super::parents::selection::{self, Need};
 use super::screen::{Picture, ScreenMeter};
@@ -112,6 +113,27 @@ impl ScriptedViewer {
         self.parents.len() >= Self::ENOUGH_PARENTS
     }
 
+    /// As [`Viewer::tracker`](crate::Viewer::tracker).
+    pub fn tracker(&self) -> SocketAddr {
+        self.host.trackers.tracker()
+    }
+
+    /// As [`Viewer::next_tracker`](crate::Viewer::next_tracker).
+    pub fn next_tracker(&self) -> SocketAddr {
+        self.host.trackers.next_tracker()
+    }
+
+    /// As [`Viewer::prefer_tracker`](crate::Viewer::prefer_tracker).
+    pub fn prefer_tracker(&mut self, now: Instant, tracker: SocketAddr) {
+        self.host.trackers.choice.directory.prefer(tracker);
+        self.choose_tracker(now);
+    }
+
+    /// As [`Viewer::on_socket_refused`](crate::Viewer::on_socket_refused).
+    pub fn on_socket_refused(&mut self, server: SocketAddr) {
+        self.host.trackers.on_socket_refused(server);
+    }
+
     /// A link to `parent` would now open.
     pub fn on_parent_ready(&mut self, parent: SocketAddr) {
         self.calls.retain(|&(called, _)| called != parent);
@@ -141,7 +163,7 @@ impl ScriptedViewer {
     /// As [`Role::on_tracker_connected`](crate::Role::on_tracker_connected). Call [`Self::tick`] next.
     pub fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
         self.host.trackers.is_reliable = true;
-        if self.host.trackers.is_origin(tracker) {
+        if self.host.trackers.is_tracker(tracker) {
             self.host.clock.retry_now();
             self.lease.repeat_request(now);
         }
@@ -151,12 +173,22 @@ impl ScriptedViewer {
     /// Takes in a datagram that has come on the socket to the server at `from`.
     pub fn on_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         let Some(message) = self.open(datagram) else { return };
+        if message.token().is_some() {
+            self.host.trackers.on_reply(from);
+        }
         match message {
             TrackerMessage::TimeResponse(time) => {
                 _ = self.host.take_time(now, &time, None, &self.stream)
             }
             TrackerMessage::TimeProof(time, path) => {
                 _ = self.host.take_time(now, &time, Some(&path), &self.stream)
+            }
+            TrackerMessage::Trackers(_, list)
+                if self.host.trackers.take_list(now, &list, &self.stream) =>
+            {
+                self.choose_tracker(now);
+                self.registration.on_connected(now, &self.host.trackers, self.tracker());
+                self.tick(now);
             }
             TrackerMessage::Credential(_, pass) => {
                 if self.host.take_credential(now, *pass) {
@@ -176,7 +208,7 @@ impl ScriptedViewer {
                 self.discover(now);
             }
             TrackerMessage::PeerResponse(answer) => self.on_answer(now, from, &answer),
-            TrackerMessage::EdgeResponse(response) if self.host.trackers.is_origin(from) => {
+            TrackerMessage::EdgeResponse(response) if self.host.trackers.is_tracker(from) => {
                 self.lease.on_response(now, &response, self.rng.random_range(0.75..1.25));
             }
             _ => {}
@@ -185,14 +217,21 @@ impl ScriptedViewer {
 
     /// Does whatever is due. Call it every tenth of a second or so.
     pub fn tick(&mut self, now: Instant) {
+        self.choose_tracker(now);
         if let Some(nonce) = self.host.clock.poll(now, Epoch::default(), &mut self.rng) {
             let trackers = &self.host.trackers;
-            let request = TrackerMessage::time_request(nonce, trackers.origin_cookie());
-            self.actions.send_unconnected(trackers.origin(), &request.write());
+            let request = TrackerMessage::time_request(nonce, trackers.tracker_cookie());
+            self.actions.send_unconnected(trackers.tracker(), &request.write());
         }
         self.report_screen(now);
         self.discover(now);
         self.keep_lease(now);
+    }
+
+    fn choose_tracker(&mut self, now: Instant) {
+        let standing = if self.is_admitted() { Standing::Member } else { Standing::Newcomer };
+        self.host.trackers.tick(now, standing);
+        self.registration.follow(&self.host.trackers, &mut self.rng);
     }
 
     fn open(&self, datagram: &[u8]) -> Option<TrackerMessage> {
@@ -219,6 +258,7 @@ impl ScriptedViewer {
         if let Some(event) = self.registration.on_answer(now, trackers, from, answer, &self.join) {
             self.join.handle(now, event);
         }
+        trackers.on_answer(from, answer);
         if self.epoch == Epoch::default()
             && let Some(standby) = trackers.is_standby_active(from, answer.is_passive)
         {
@@ -282,9 +322,9 @@ impl ScriptedViewer {
             None
         };
         if let Some(request) = request {
-            let (header, trackers) = (self.header(), &self.host.trackers);
-            let origin = trackers.active();
-            self.registration.request_lease(trackers, origin, request, header, &mut self.actions);
+            let (header, trackers) = (self.header(), &mut self.host.trackers);
+            let tracker = trackers.current();
+            self.registration.request_lease(trackers, tracker, request, header, &mut self.actions);
         }
     }
 }

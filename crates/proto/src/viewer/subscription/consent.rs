@@ -24,16 +24,22 @@ impl Subscription {
     }
 
     /// Takes the place of discovery. The origin's answer says which renditions there are.
-    pub(super) fn report_to_origin(&mut self, now: Instant, host: &Host, net: &mut impl Net) {
+    pub(super) fn report_to_origin(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
         let header =
             RequestHeader { distance: host.clock.rtt().as_4ms(), no_peers: true, ..self.header() };
         let registration = &mut self.mesh.registration;
         if host.trackers.may_call_origin() {
-            registration.withdraw(now, &host.trackers, header, net);
-            registration.announce(now, &host.trackers, header, 0, net);
+            registration.withdraw(now, &mut host.trackers, header, net);
+            registration.announce(now, &mut host.trackers, header, 0, net);
         } else {
             // Until it has a pass, this asks an origin for that and for nothing else.
-            registration.ask(now, &host.trackers, Need { parents: 0, urgent: false }, header, net);
+            registration.ask(
+                now,
+                &mut host.trackers,
+                Need { parents: 0, urgent: false },
+                header,
+                net,
+            );
         }
     }
 }

@@ -45,6 +45,7 @@ fn tell(
 ) -> Option<Event> {
     let retry_after = TimeDelta::secs(2);
     let answer = PeerResponse {
+        is_crowd: false,
         is_passive: false,
         token,
         decision,

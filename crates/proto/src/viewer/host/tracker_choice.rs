@@ -1,0 +1,158 @@
+//! Which one tracker a viewer calls, and when it moves to another. See journal 1151.
+//!
+//! It tries the separate trackers in the directory's order, then the origin's own, and begins again.
+
+use std::net::SocketAddr;
+
+use super::tracker_directory::TrackerDirectory;
+use crate::{Instant, TimeDelta};
+
+/// A tracker is left once it has answered none of this many datagrams, in this long.
+const UDP_SILENCE: (u8, TimeDelta) = (5, TimeDelta::millis(1_200));
+/// The same over TCP, which mends its own losses but may take seconds to.
+const TCP_SILENCE: (u8, TimeDelta) = (3, TimeDelta::secs(3));
+/// One that answers is left all the same if it has not given us our first time in this long.
+const TIME_PATIENCE: TimeDelta = TimeDelta::secs(5);
+/// A viewer that has been turned away for this long tries another tracker, whose swarm may have room.
+const QUEUE_PATIENCE: TimeDelta = TimeDelta::secs(8);
+/// One that has had to make do with a spare or the origin tries its first choice again after this long.
+const FIRST_RETURN: TimeDelta = TimeDelta::secs(10);
+/// Each of those two waits doubles, up to this.
+const LONGEST_WAIT: TimeDelta = TimeDelta::secs(300);
+
+pub(in crate::viewer) struct TrackerChoice {
+    pub directory: TrackerDirectory,
+    /// `None` stands for the origin's own.
+    chosen: Option<SocketAddr>,
+    /// The origin's list had it, when we last looked.
+    is_listed: bool,
+    /// The directory's first choice, when we last looked.
+    first: Option<SocketAddr>,
+    /// How many requests it has not answered, and when we noticed the first.
+    unanswered: (u8, Instant),
+    has_refused_socket: bool,
+    pub has_time: bool,
+    lacks_time_since: Instant,
+    /// A server has just sent the list, and so has not served us.
+    pub is_referred: bool,
+    turned_away_since: Instant,
+    queue_patience: TimeDelta,
+    /// Since when we have been at a tracker where the origin wants no viewers.
+    displaced_since: Instant,
+    return_after: TimeDelta,
+    /// From 1 to 1.5. Every wait is this much longer, so that a dead tracker's viewers do not move at once.
+    jitter: f64,
+}
+
+/// What a viewer has at its tracker.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::viewer) enum Standing {
+    /// Nothing yet.
+    Newcomer,
+    /// It has asked for a place, and has none.
+    TurnedAway,
+    /// A place in the swarm, which any other tracker will take its word for.
+    Member,
+    /// A lease that it lives on, and might not get again elsewhere.
+    Leaseholder,
+}
+
+impl TrackerChoice {
+    pub fn new(directory: TrackerDirectory, jitter: f64) -> Self {
+        let first = directory.next_after(None);
+        Self {
+            directory,
+            chosen: first,
+            is_listed: false,
+            first,
+            unanswered: (0, Instant::NEVER),
+            has_refused_socket: false,
+            has_time: false,
+            lacks_time_since: Instant::NEVER,
+            is_referred: false,
+            turned_away_since: Instant::NEVER,
+            queue_patience: QUEUE_PATIENCE,
+            displaced_since: Instant::NEVER,
+            return_after: FIRST_RETURN,
+            jitter,
+        }
+    }
+
+    pub fn chosen(&self) -> Option<SocketAddr> {
+        self.chosen
+    }
+
+    pub fn on_request(&mut self) {
+        self.unanswered.0 = self.unanswered.0.saturating_add(1);
+    }
+
+    pub fn on_reply(&mut self) {
+        self.unanswered = (0, Instant::NEVER);
+        if self.is_open(self.chosen) {
+            self.return_after = FIRST_RETURN;
+        }
+    }
+
+    /// A socket to it has failed to open.
+    pub fn on_refused_socket(&mut self) {
+        self.has_refused_socket = true;
+    }
+
+    /// The directory has changed. A newcomer has nothing to lose by following it at once.
+    pub fn on_directory_changed(&mut self, standing: Standing) {
+        let first = self.directory.next_after(None);
+        let is_referred = std::mem::take(&mut self.is_referred);
+        if std::mem::replace(&mut self.first, first) != first || is_referred {
+            self.return_after = FIRST_RETURN;
+            if standing == Standing::Newcomer && self.chosen != first {
+                self.move_to(first);
+            }
+        }
+        // A settled browser asks nothing, so only this tells it that its STUN server has gone.
+        let is_listed = self.chosen.is_some_and(|it| self.directory.name_of(it).is_some());
+        if std::mem::replace(&mut self.is_listed, is_listed) && !is_listed {
+            self.move_to(first);
+        }
+    }
+
+    fn is_open(&self, tracker: Option<SocketAddr>) -> bool {
+        tracker.is_some_and(|it| self.directory.is_open(it))
+    }
+
+    fn move_to(&mut self, tracker: Option<SocketAddr>) {
+        (self.chosen, self.unanswered) = (tracker, (0, Instant::NEVER));
+        (self.turned_away_since, self.displaced_since) = (Instant::NEVER, Instant::NEVER);
+        self.is_listed = tracker.is_some_and(|it| self.directory.name_of(it).is_some());
+        (self.has_refused_socket, self.lacks_time_since) = (false, Instant::NEVER);
+    }
+
+    /// Moves to another tracker, if it is time to. The chosen one is at `address`.
+    pub fn tick(&mut self, now: Instant, address: SocketAddr, standing: Standing, is_tcp: bool) {
+        let since = |start: &mut Instant, holds: bool| {
+            *start = if holds { now.min(*start) } else { Instant::NEVER };
+            if holds { (now - *start).scaled(1.0 / self.jitter) } else { TimeDelta::ZERO }
+        };
+        let is_displaced = self.chosen != self.first
+            && standing != Standing::Leaseholder
+            && !self.chosen.is_some_and(|it| self.directory.is_open(it));
+        let silent = since(&mut self.unanswered.1, self.unanswered.0 > 0);
+        let turned_away = since(&mut self.turned_away_since, standing == Standing::TurnedAway);
+        let displaced = since(&mut self.displaced_since, is_displaced);
+
+        let (most_unanswered, longest_silence) = if is_tcp { TCP_SILENCE } else { UDP_SILENCE };
+        if self.has_refused_socket
+            || since(&mut self.lacks_time_since, !self.has_time) >= TIME_PATIENCE
+            || (self.unanswered.0 >= most_unanswered && silent >= longest_silence)
+        {
+            self.directory.on_silent(address);
+            self.move_to(self.directory.next_after(self.chosen));
+        } else if displaced >= self.return_after {
+            self.return_after = (self.return_after * 2).min(LONGEST_WAIT);
+            self.move_to(self.first);
+        } else if turned_away >= self.queue_patience && self.is_open(self.chosen) {
+            self.queue_patience = (self.queue_patience * 2).min(LONGEST_WAIT);
+            let next = self.directory.next_after(self.chosen);
+            self.move_to(if self.is_open(next) { next } else { self.first });
+        }
+    }
+}

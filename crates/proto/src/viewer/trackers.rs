@@ -1,0 +1,82 @@
+//! What a viewer and its driver tell each other of trackers.
+
+use std::net::SocketAddr;
+
+use super::host::tracker_choice::Standing;
+use super::{State, Viewer};
+use crate::wire::{ServerName, TrackerList};
+use crate::{Instant, Net};
+
+impl Viewer {
+    /// The tracker that it calls, which may be an origin's.
+    pub fn tracker(&self) -> SocketAddr {
+        self.host.trackers.tracker()
+    }
+
+    /// The server that it would call if that one failed. It may be the same.
+    pub fn next_tracker(&self) -> SocketAddr {
+        self.host.trackers.next_tracker()
+    }
+
+    /// Whether any server has given it the origin's time.
+    pub fn has_reached_server(&self) -> bool {
+        self.host.calendar.is_some()
+    }
+
+    /// The name in the origin's list that `address` stands for.
+    pub fn tracker_name(&self, address: SocketAddr) -> Option<&ServerName> {
+        self.host.trackers.choice.directory.name_of(address)
+    }
+
+    /// Takes in the file at [`TrackerList::PATH`], from anywhere. One that is forged or old is ignored.
+    pub fn on_tracker_list(&mut self, now: Instant, file: &[u8]) {
+        if let Some(list) = TrackerList::from_file(file, &self.config.stream) {
+            self.host.trackers.choice.directory.on_list(now, &list);
+            self.choose_tracker(now);
+        }
+    }
+
+    /// The names of trackers that a native driver is to look up, for [`Self::on_tracker_found`].
+    pub fn take_tracker_lookups(&mut self) -> Vec<ServerName> {
+        self.host.trackers.choice.directory.take_lookups()
+    }
+
+    /// The tracker of this `name` is at `address`.
+    pub fn on_tracker_found(&mut self, name: &ServerName, address: SocketAddr) {
+        self.host.trackers.choice.directory.on_found(name, address);
+    }
+
+    /// Its page has already begun to call one of the link's trackers, drawn at random.
+    pub fn prefer_tracker(&mut self, now: Instant, tracker: SocketAddr) {
+        self.host.trackers.choice.directory.prefer(tracker);
+        self.choose_tracker(now);
+    }
+
+    /// A socket to `server` has failed to open.
+    pub fn on_socket_refused(&mut self, server: SocketAddr) {
+        self.host.trackers.on_socket_refused(server);
+    }
+
+    /// A tracker has sent the origin's `list` in place of an answer.
+    pub(super) fn on_referral(&mut self, now: Instant, list: &TrackerList, net: &mut impl Net) {
+        if self.host.trackers.take_list(now, list, &self.config.stream) {
+            self.choose_tracker(now);
+            self.for_each(|it, host| it.ask_again(now, host, net));
+        }
+    }
+
+    pub(super) fn choose_tracker(&mut self, now: Instant) {
+        let join = &self.current.mesh().join;
+        let standing = match self.state.0 {
+            _ if join.is_admitted() => Standing::Member,
+            _ if join.is_fed_by_edge() && self.splicer.last_play().is_some() => {
+                Standing::Leaseholder
+            }
+            State::Queued { .. } | State::Refused(_) => Standing::TurnedAway,
+            _ => Standing::Newcomer,
+        };
+        self.host.trackers.tick(now, standing);
+        let (all, host) = self.split();
+        all.for_each(|it| it.follow_trackers(now, host));
+    }
+}
