@@ -94,10 +94,7 @@ impl Places {
 
     /// `place`, as issued by the present run.
     pub fn issue(&self, place: Place) -> Place {
-        let place = Place {
-            run: self.run.map_or(0, |(run, _)| run.nonce ^ u64::from(self.grantor)),
-            ..place
-        };
+        let place = Place { run: self.run.map_or(0, |(run, _)| self.mark(run)), ..place };
         Place { tag: self.tag(place).unwrap_or(0), ..place }
     }
 
@@ -106,12 +103,17 @@ impl Places {
     }
 
     pub fn is_of_another_run(&self, place: &Place) -> bool {
-        self.run.is_none_or(|(run, _)| run.nonce ^ place.run >= GRANTORS.into())
+        self.run.is_none_or(|(run, _)| (run.nonce ^ place.run) << GRANTORS.ilog2() != 0)
+    }
+
+    /// A place names its grantor in the top bits of its run's nonce.
+    fn mark(&self, run: Epoch) -> u64 {
+        run.nonce ^ u64::from(self.grantor).rotate_right(GRANTORS.ilog2())
     }
 
     /// Whether another tracker issued `place`, in the present run.
     pub fn is_of_another_grantor(&self, place: &Place) -> bool {
-        let is_ours = |(run, _): (Epoch, _)| run.nonce ^ place.run == u64::from(self.grantor);
+        let is_ours = |(run, _): (Epoch, _)| place.run == self.mark(run);
         !self.is_of_another_run(place) && !self.run.is_some_and(is_ours)
     }
 

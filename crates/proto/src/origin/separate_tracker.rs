@@ -23,6 +23,9 @@ use crate::{
 
 /// The connections that a tracker's node needs: one to each origin, and one to replace it.
 pub const TRACKER_CONNECTIONS: usize = 4;
+/// Two origins disagree while they are restarted in turn. The stream is free only once neither has
+/// asked for tickets for this long.
+const AGREEMENT_TIME: TimeDelta = TimeDelta::secs(4);
 /// How often the origin is sent figures for its dashboard.
 const FIGURES_INTERVAL: TimeDelta = TimeDelta::secs(1);
 /// The origins judge delivery by at most this many of the requests for leases in each tick.
@@ -57,6 +60,7 @@ pub struct SeparateTracker {
     list: Option<TrackerList>,
     /// No origin has answered lately, so newcomers are better off with another tracker.
     is_cut_off: bool,
+    paid_until: Instant,
     needs_small_mtu: bool,
     lease_samples: u8,
     /// It has passed a viewer's manifest on in this tick.
@@ -91,6 +95,7 @@ impl SeparateTracker {
             run: Run::default(),
             list: None,
             is_cut_off: true,
+            paid_until: Instant::LONG_AGO,
             needs_small_mtu: false,
             lease_samples: 0,
             has_passed_manifest: false,
@@ -142,7 +147,6 @@ impl SeparateTracker {
 
     /// Follows the origin that broadcasts. Where both think that they do, viewers follow the later run.
     fn choose_origin(&mut self, now: Instant) {
-        // Two origins disagree while they are restarted in turn. The stream is paid for if either says so.
         if self.origins.iter().any(|it| it.refusal == Some(TrackerRefusal::NeedsKey)) {
             return self.followed = None;
         }
@@ -164,10 +168,14 @@ impl SeparateTracker {
         let [ours, other] = [index, 1 - index].map(|it| &self.origins[it]);
         let other = other.terms.as_ref().filter(|_| other.is_heard(now));
         let passes = ours.terms.iter().chain(other).find_map(|it| it.passes.as_ref());
-        if !is_change && !has_news.contains(&true) && passes.is_some() == self.frontend.is_paid() {
+        if passes.is_some() || (self.frontend.is_paid() && !ours.is_heard(now)) {
+            self.paid_until = now + AGREEMENT_TIME;
+        }
+        let is_paid = now < self.paid_until;
+        if !is_change && !has_news.contains(&true) && is_paid == self.frontend.is_paid() {
             return;
         }
-        self.frontend.set_paid(passes.is_some());
+        self.frontend.set_paid(is_paid);
         self.frontend.set_ticket_checker(passes.map(|it| TicketChecker {
             key: self.pass_key.clone(),
             delegation: Some(it.delegation),

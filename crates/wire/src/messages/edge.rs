@@ -61,7 +61,7 @@ wire_struct! {
     pub struct Place {
         /// It is lower for those who were let in earlier, and identifies the place.
         pub seniority: u64,
-        /// The nonce of the epoch in which this was issued.
+        /// The nonce of the epoch in which this was issued. A separate tracker XORs its number into the top 7 bits.
         pub run: u64,
         /// The server that its lease is on.
         pub server: Server,
