@@ -19,6 +19,8 @@ pub struct Servers {
     pub all: Vec<Server>,
     /// See [`StreamUrl::path`].
     path: String,
+    /// Some server has answered STUN. Until then one that refuses a socket may just not have started.
+    pub has_stun_answer: bool,
     /// Whom the page was last told to ask for STUN.
     stun: Option<[SocketAddr; 2]>,
 }
@@ -46,6 +48,7 @@ impl Servers {
 
     pub fn send(&mut self, now: Instant, index: usize, datagram: &[u8], host: &Host) {
         let server = &mut self.all[index];
+        server.socket.may_be_absent = !self.has_stun_answer;
         match server.socket.on_send(now, datagram) {
             SocketAction::Send => host.send_to_tracker(index, datagram),
             SocketAction::Open => self.open(index, host),

@@ -386,6 +386,14 @@ fn newcomers_that_are_refused_or_ignored_call_ever_less_often_and_not_together()
 }
 
 #[test]
+fn a_page_backs_off_only_once_it_has_a_sign_that_the_tracker_is_there() {
+    let mut socket = TrackerSocket::default();
+    socket.may_be_absent = true;
+    let attempts = attempts_ms(socket, 0, true);
+    assert!(attempts.len() > 30 && attempts.windows(2).all(|it| it[1] - it[0] <= 2_300));
+}
+
+#[test]
 fn a_viewer_that_has_got_in_before_finds_a_restarted_tracker_within_a_second() {
     let (at, mut socket) = (crate::fixtures::at, TrackerSocket::default());
     socket.on_open(at(0));

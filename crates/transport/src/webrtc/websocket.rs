@@ -20,6 +20,8 @@ const RETRY: TimeDelta = TimeDelta::millis(500);
 /// The same after each failure of a caller that has never got in, since a busy tracker refuses
 /// newcomers. One that has got in before goes first, and may have a picture standing still. See journal 1080.
 const BACK_OFF: [TimeDelta; 3] = [TimeDelta::secs(1), TimeDelta::secs(4), TimeDelta::secs(16)];
+/// The longest of those waits, while the tracker may not have started yet. See journal 1153.
+const ABSENT_RETRY: TimeDelta = TimeDelta::millis(1_500);
 
 /// A native viewer that has had no reply by UDP for this long opens a WebSocket to the origin too.
 pub const UDP_PATIENCE: TimeDelta = TimeDelta::millis(1_500);
@@ -80,12 +82,14 @@ pub struct TrackerSocket {
     /// The mean wait after the latest attempt, should it fail.
     retry: TimeDelta,
     has_ever_opened: bool,
+    /// The caller cannot tell a refusal from a closed port, and has had no other sign of the tracker.
+    pub may_be_absent: bool,
 }
 
 impl Default for TrackerSocket {
     fn default() -> Self {
         let state = State::Closed { next_attempt: Instant::LONG_AGO };
-        Self { state, retry: TimeDelta::ZERO, has_ever_opened: false }
+        Self { state, retry: TimeDelta::ZERO, has_ever_opened: false, may_be_absent: false }
     }
 }
 
@@ -99,7 +103,11 @@ impl TrackerSocket {
 
     fn attempt(&mut self, now: Instant) {
         let longer = BACK_OFF.into_iter().find(|&wait| wait > self.retry).unwrap_or(self.retry);
-        self.retry = if self.has_ever_opened { RETRY } else { longer };
+        self.retry = match (self.has_ever_opened, self.may_be_absent) {
+            (true, _) => RETRY,
+            (false, true) => longer.min(ABSENT_RETRY),
+            (false, false) => longer,
+        };
         self.state = State::Opening { attempted: now };
     }
 

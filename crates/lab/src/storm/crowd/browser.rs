@@ -73,6 +73,7 @@ impl Browser {
     }
 
     pub fn on_stun_answer(&mut self, now: Instant, services: &mut Services) {
+        self.sockets.has_stun_answer = true;
         self.reach(now, Count::HadStunAnswer, services);
     }
 

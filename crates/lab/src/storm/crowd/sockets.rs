@@ -37,6 +37,8 @@ pub struct Sockets {
     browser: u32,
     ip: Ipv4Addr,
     secret: TabSecret,
+    /// See [`TrackerSocket::may_be_absent`].
+    pub has_stun_answer: bool,
     /// By server.
     slots: Box<[Slot]>,
 }
@@ -44,7 +46,7 @@ pub struct Sockets {
 impl Sockets {
     pub fn new(browser: u32, ip: Ipv4Addr, services: &mut Services) -> Self {
         let slots = services.servers.iter().map(|_| Slot::default()).collect();
-        Self { browser, ip, secret: services.rng.random(), slots }
+        Self { browser, ip, secret: services.rng.random(), has_stun_answer: false, slots }
     }
 
     pub fn are_all_closed(&self) -> bool {
@@ -81,6 +83,7 @@ impl Sockets {
     ) {
         let Some(server) = services.index_of(to).map(usize::from) else { return };
         let slot = &mut self.slots[server];
+        slot.policy.may_be_absent = !self.has_stun_answer;
         match slot.policy.on_send(now, &datagram) {
             SocketAction::Send => {
                 services.record.count(Count::MessagesSent, 1);
