@@ -118,7 +118,12 @@ impl Args {
         if page.is_some() {
             let scheme = if tls.is_some() { "https" } else { "http" };
             let host = name.strip_suffix(":443").filter(|_| tls.is_some()).unwrap_or(name);
-            status.note(format!("Watch in a browser: {scheme}://{host}/"));
+            // A page that came by HTTPS can call no server without it, and one that did not is less safe.
+            let serves_page =
+                |edge: &&String| objects.is_some() && edge.starts_with(&format!("{scheme}:"));
+            let own = format!("{scheme}://{host}");
+            let address = link.edge.as_ref().filter(serves_page).unwrap_or(&own);
+            status.note(format!("Watch in a browser: {address}/"));
         } else if acme.is_some() && !self.no_page {
             status.note("This build has no page in it. Run make web, and add --page web/dist.");
         }

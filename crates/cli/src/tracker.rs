@@ -106,6 +106,9 @@ pub fn run(args: &Args) -> Result<()> {
             let mut reading = reading(driver.role());
             renewals.read(&mut reading);
             renewals.public_status().inspect(|it| it.set(&reading, false));
+            renewals
+                .public_status()
+                .inspect(|it| it.set_trackers(driver.role().tracker_list(), false));
             reading
         });
         status.update(|elapsed| {

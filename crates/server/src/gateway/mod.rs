@@ -20,6 +20,7 @@ mod signal_tests;
 mod sites;
 mod status;
 mod tls;
+mod tracker_list;
 mod websocket;
 
 use std::io;

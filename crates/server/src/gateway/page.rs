@@ -30,7 +30,7 @@ pub(super) struct File {
     /// As `Cache-Control` says it.
     pub lifetime: &'static str,
     /// Whoever fetches it will fetch the player next.
-    begins_visit: bool,
+    pub begins_visit: bool,
 }
 
 impl File {

@@ -11,12 +11,13 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use swarmcast_node::{Class, clock};
 use swarmcast_proto::edge::ObjectName;
+use swarmcast_proto::wire::TrackerList;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::idle_timer::IdleTimer;
 use super::refusal::refusal;
 use super::sites::{Site, Sites};
-use super::{Callers, Hls, PublicStatus, Response, api, come_back, websocket};
+use super::{Callers, Hls, PublicStatus, Response, api, come_back, tracker_list, websocket};
 use crate::Egress;
 use crate::tcp::Connection;
 
@@ -75,7 +76,12 @@ impl Routes {
                     site.hls(request.uri(), request.headers(), connection).await
                 }
                 (&Method::GET | &Method::HEAD, PublicStatus::PATH) => site.status.get(),
-                (&Method::GET | &Method::HEAD, path) => self.file(&site, path, connection, caller),
+                (&Method::GET | &Method::HEAD, path) => {
+                    if is_from_edge {
+                        connection.set_class(Class::Proxied);
+                    }
+                    self.file(&site, path, connection, (!is_from_edge).then_some(caller))
+                }
                 _ => Err(StatusCode::NOT_FOUND),
             };
             let mut response = response.unwrap_or_else(refusal);
@@ -115,21 +121,28 @@ impl Routes {
         site: &Site,
         path: &str,
         connection: &Connection,
-        caller: IpAddr,
+        visitor: Option<IpAddr>,
     ) -> Result<Response, StatusCode> {
+        if path == TrackerList::PATH {
+            return site.status.get_trackers();
+        }
         let page = site.page.as_ref().ok_or(StatusCode::NOT_FOUND)?;
         let file = page.file(path).ok_or(StatusCode::NOT_FOUND)?;
-        if let Some(bytes) = page.visit_bytes(file)
+        if let Some((bytes, caller)) = page.visit_bytes(file).zip(visitor)
             && let Err(wait) =
                 connection.admission().admit_visit(clock::now(), caller, bytes, &self.egress)
         {
             return come_back::after(wait);
         }
+        let (body, lifetime) = match file.begins_visit {
+            true => (site.status.trackers.put_in(page, file), tracker_list::LIFETIME),
+            false => (None, file.lifetime),
+        };
         hyper::Response::builder()
             .header(header::CONTENT_TYPE, file.media_type)
             .header(header::CONTENT_ENCODING, "gzip")
-            .header(header::CACHE_CONTROL, file.lifetime)
-            .body(file.gzipped.clone().into())
+            .header(header::CACHE_CONTROL, lifetime)
+            .body(body.unwrap_or_else(|| file.gzipped.clone()).into())
             .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
     }
 }

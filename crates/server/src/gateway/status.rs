@@ -9,9 +9,11 @@ use hyper::body::Bytes;
 use hyper::{StatusCode, header};
 use parking_lot::Mutex;
 use swarmcast_proto::StreamUrl;
+use swarmcast_proto::wire::TrackerList;
 
 use super::Response;
 use super::refusal::NEVER_KEEP;
+use super::tracker_list::ServedList;
 use crate::monitor::Reading;
 
 /// Enough of the stream key for a page to recognise its own broadcast, and too little to make a link from.
@@ -28,7 +30,9 @@ pub struct PublicStatus {
     is_paid: Arc<AtomicBool>,
     /// It has been ready at some time, so a lack of input now is an interruption.
     has_begun: Arc<AtomicBool>,
+    stands_by: Arc<AtomicBool>,
     probes: Arc<AtomicU64>,
+    pub(super) trackers: ServedList,
     /// The origin was started with `--hls`.
     pub serves_hls: bool,
     /// The origin was started with `--standby-for`.
@@ -88,6 +92,16 @@ impl PublicStatus {
     /// Whether a tracker now asks for passes, which the next status will say.
     pub fn set_paid(&self, is_paid: bool) {
         self.is_paid.store(is_paid, Ordering::Relaxed);
+    }
+
+    /// The list that newcomers are to find trackers by, unless this is an origin that `stands_by`.
+    pub fn set_trackers(&self, list: Option<&TrackerList>, stands_by: bool) {
+        self.trackers.set(list);
+        self.stands_by.store(stands_by, Ordering::Relaxed);
+    }
+
+    pub(super) fn get_trackers(&self) -> Result<Response, StatusCode> {
+        self.trackers.get(self.stands_by.load(Ordering::Relaxed))
     }
 
     /// The addresses that browsers are given, which the next status will have.
