@@ -17,8 +17,9 @@ use crate::tracker::{ChildNews, OriginOffer};
 use crate::tuning::TICK;
 use crate::wire::{TimeNonce, TrackerList, TrackerMessage, Versions};
 use crate::{
-    ConnectionId, Epoch, Instant, IssuerKey, MAX_RENDITIONS, Manifest, Net, Rate, Rendition, Role,
-    SigningKey, StreamKey, TicketPolicy, TimeDelta, TrackerConfig, TrackerStats, inbound,
+    ConnectionId, Epoch, GenerationId, Instant, IssuerKey, MAX_RENDITIONS, Manifest, Net, Rate,
+    Rendition, Role, SigningKey, StreamKey, TicketPolicy, TimeDelta, TrackerConfig, TrackerStats,
+    inbound,
 };
 
 /// The connections that a tracker's node needs: one to each origin, and one to replace it.
@@ -57,6 +58,8 @@ pub struct SeparateTracker {
     /// Which of them it follows, once it has had terms.
     followed: Option<usize>,
     run: Run,
+    /// The latest generation of each rendition that the frontend has been told of.
+    newest: [GenerationId; MAX_RENDITIONS],
     list: Option<TrackerList>,
     /// No origin has answered lately, so newcomers are better off with another tracker.
     is_cut_off: bool,
@@ -93,6 +96,7 @@ impl SeparateTracker {
             random: rng.random(),
             followed: None,
             run: Run::default(),
+            newest: Default::default(),
             list: None,
             is_cut_off: true,
             paid_until: Instant::LONG_AGO,
@@ -313,7 +317,15 @@ impl SeparateTracker {
                 }
             }
             ToTracker::ChildLeft(conn) => self.run.children.remove(conn),
-            ToTracker::Published { published, .. } => self.frontend.on_published(published),
+            ToTracker::Published { published, .. } => {
+                // After a reconnection the origin repeats all that it still has.
+                let id = published.manifest.id;
+                let newest = &mut self.newest[usize::from(id.epoch.rendition)];
+                if id.epoch != newest.epoch || id.seq > newest.seq {
+                    *newest = id;
+                    self.frontend.on_published(published);
+                }
+            }
             ToTracker::Ended(last) => {
                 if !self.run.last_manifests.contains(&last) {
                     self.run.last_manifests.push(last);

@@ -20,6 +20,8 @@ use crate::{
     TimeDelta,
 };
 
+/// Every datagram begins with this. It is the kind of no message between a parent and a child.
+const KIND: u8 = 0xfc;
 /// Either end takes the other for lost after this much silence.
 pub(super) const SILENCE: TimeDelta = TimeDelta::millis(1_500);
 /// A share is good for this long from the report that its orders answer, by the tracker's own clock.
@@ -176,10 +178,10 @@ pub(super) struct Outgoing(Vec<Vec<u8>>);
 impl Outgoing {
     pub fn push(&mut self, message: &impl Serialize) {
         let bytes = postcard::to_allocvec(message).expect("every length is known");
-        assert!(bytes.len() <= MAX_MESSAGE, "each message fits in a datagram");
+        assert!(bytes.len() < MAX_MESSAGE, "each message fits in a datagram");
         match self.0.last_mut().filter(|it| it.len() + bytes.len() <= MAX_MESSAGE) {
             Some(datagram) => datagram.extend(bytes),
-            None => self.0.push(bytes),
+            None => self.0.push([&[KIND], &bytes[..]].concat()),
         }
     }
 
@@ -192,7 +194,8 @@ impl Outgoing {
 }
 
 /// The messages in a datagram, up to any that is malformed.
-pub(super) fn parse<T: DeserializeOwned>(mut datagram: &[u8]) -> impl Iterator<Item = T> {
+pub(super) fn parse<T: DeserializeOwned>(datagram: &[u8]) -> impl Iterator<Item = T> {
+    let mut datagram = datagram.strip_prefix(&[KIND]).unwrap_or_default();
     std::iter::from_fn(move || {
         let (message, rest) = postcard::take_from_bytes(datagram).ok()?;
         datagram = rest;
