@@ -205,7 +205,10 @@ impl Credentials {
 
     /// Follows a fresh signed time. It has the origin's wall clock if, and only if, the stream is paid for.
     pub fn on_time(&mut self, now: Instant, time: &SignedTime) {
-        let wall_clock = time.wall_clock();
+        self.on_date(now, time.wall_clock());
+    }
+
+    pub(super) fn on_date(&mut self, now: Instant, wall_clock: Option<u64>) {
         self.is_paid = Some(wall_clock.is_some());
         if let Some(unix_s) = wall_clock {
             (self.verifier.wall_clock, self.goes_without) = ((unix_s, now), false);

@@ -7,7 +7,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use proptest::prelude::*;
 
 use super::*;
-use crate::wire::TrackerMessage;
+use crate::wire::{Delegation, TrackerMessage};
 use crate::{Claims, PeerKey, SigningKey, Ticket, TimeDelta};
 
 const TODAY_S: u64 = 1_800_000_000;
@@ -293,4 +293,72 @@ fn an_origin_refuses_what_was_shown_to_a_separate_tracker_even_with_the_holders_
         gate().admit(START, host(1), 11, Some(&shown), &request_of(7)),
         Some(Err(Denial::Invalid))
     );
+}
+
+const DELEGATED_UNTIL_S: u64 = TODAY_S + 600;
+
+fn tracker_key() -> SigningKey {
+    SigningKey::from_bytes(&[4; 32])
+}
+
+/// A separate tracker for which `signer` vouches, and a viewer that has been told so and knows the date.
+fn delegated(signer: &SigningKey) -> (TrackerAuthorizer, Credentials) {
+    let delegation = Delegation::sign(tracker_key().stream().0, DELEGATED_UNTIL_S, signer);
+    let mut gate = gate();
+    let policy = TicketPolicy { required: true, issuers: Vec::new() };
+    gate.set_checker(Some(TicketChecker {
+        key: tracker_key(),
+        delegation: Some(delegation),
+        policy,
+    }));
+    let mut viewer = Credentials::new(
+        signed(&origin(), EDDSA, r#"{"aud":"STREAM","exp":1900000000}"#),
+        origin().stream(),
+        &[5; 32],
+    );
+    viewer.on_date(START, Some(TODAY_S));
+    viewer.on_delegation(START, 0, delegation);
+    (gate, viewer)
+}
+
+#[test]
+fn a_trackers_pass_is_good_for_an_hour_beyond_its_delegation_and_is_renewed_before_then() {
+    let (mut gate, mut viewer) = delegated(&origin());
+    let pass = exchange(&mut gate, START, host(1), &viewer).unwrap();
+    assert!(viewer.take(START, pass.clone()));
+    let (parent, after) = (PeerKey([9; 32]), |seconds| START + TimeDelta::secs(seconds));
+    let shown = viewer.show_parent(parent, false, false).unwrap();
+    let at = |seconds| verifier().inspect(after(seconds), &shown, Challenge::Parent(parent));
+    assert_eq!([at(4_199), at(4_200)], [Ok(()), Err(Denial::Expired)]);
+    assert!(!viewer.tick(after(2_800)) && viewer.tick(after(3_901)) && viewer.wants_pass());
+    assert!(!viewer.take(after(3_901), pass) && !viewer.has_expired(after(4_200)));
+    assert!(viewer.take(after(3_901), pass_for(&viewer)) && !viewer.wants_pass());
+}
+
+#[test]
+fn no_ticket_is_sealed_to_a_key_whose_delegation_is_forged_or_has_expired() {
+    let opens = |signer, after_s| {
+        let (mut gate, mut viewer) = delegated(&signer);
+        viewer.tick(START + TimeDelta::secs(after_s));
+        let Some(TrackerMessage::SealedRequest(_, sealed)) = viewer.request(Default::default())
+        else {
+            panic!("it wants no pass")
+        };
+        gate.exchange_sealed(START, host(1), 0, &sealed).is_some()
+    };
+    assert_eq!(
+        [opens(origin(), 599), opens(origin(), 600), opens(shop(), 0)],
+        [true, false, false]
+    );
+}
+
+#[test]
+fn a_tracker_cannot_make_a_relay() {
+    let (mut gate, viewer) = delegated(&origin());
+    let mut pass = exchange(&mut gate, START, host(1), &viewer).unwrap();
+    for relay in [false, true] {
+        pass.relay = relay;
+        pass.signature = tracker_key().sign(&pass.signed_bytes(&origin().stream()));
+        assert_eq!(verifier().is_genuine(&pass), !relay);
+    }
 }

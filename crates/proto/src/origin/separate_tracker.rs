@@ -24,8 +24,8 @@ use crate::{
 
 /// The connections that a tracker's node needs: one to each origin, and one to replace it.
 pub const TRACKER_CONNECTIONS: usize = 4;
-/// Two origins disagree while they are restarted in turn. The stream is free only once neither has
-/// asked for tickets for this long.
+/// Two origins disagree while they are restarted in turn. One that asks for tickets is heeded until
+/// the other has been heard for this much longer.
 const AGREEMENT_TIME: TimeDelta = TimeDelta::secs(4);
 /// How often the origin is sent figures for its dashboard.
 const FIGURES_INTERVAL: TimeDelta = TimeDelta::secs(1);
@@ -63,7 +63,6 @@ pub struct SeparateTracker {
     list: Option<TrackerList>,
     /// No origin has answered lately, so newcomers are better off with another tracker.
     is_cut_off: bool,
-    paid_until: Instant,
     needs_small_mtu: bool,
     lease_samples: u8,
     /// It has passed a viewer's manifest on in this tick.
@@ -99,7 +98,6 @@ impl SeparateTracker {
             newest: Default::default(),
             list: None,
             is_cut_off: true,
-            paid_until: Instant::LONG_AGO,
             needs_small_mtu: false,
             lease_samples: 0,
             has_passed_manifest: false,
@@ -139,10 +137,9 @@ impl SeparateTracker {
         self.frontend.stats()
     }
 
-    /// The most of the edge's budget that it may be using: its share, or its leases if they are more.
+    /// Its share of the edge's budget.
     pub fn edge_share(&self, now: Instant) -> Rate {
-        let share = self.orders(now).map_or(Rate::ZERO, |it| it.edge.for_anyone);
-        share.max(self.frontend.lease_use(now).taken)
+        self.orders(now).map_or(Rate::ZERO, |it| it.edge.for_anyone)
     }
 
     fn orders(&self, now: Instant) -> Option<&Orders> {
@@ -170,12 +167,10 @@ impl SeparateTracker {
         }
         let has_news = self.origins.each_mut().map(|it| std::mem::take(&mut it.has_new_terms));
         let [ours, other] = [index, 1 - index].map(|it| &self.origins[it]);
-        let other = other.terms.as_ref().filter(|_| other.is_heard(now));
+        let [(heard, we_charge), (other_heard, other_charges)] = [ours.last_word, other.last_word];
+        let is_paid = we_charge || (other_charges && heard - other_heard < AGREEMENT_TIME);
+        let other = other.terms.as_ref().filter(|_| is_paid);
         let passes = ours.terms.iter().chain(other).find_map(|it| it.passes.as_ref());
-        if passes.is_some() || (self.frontend.is_paid() && !ours.is_heard(now)) {
-            self.paid_until = now + AGREEMENT_TIME;
-        }
-        let is_paid = now < self.paid_until;
         if !is_change && !has_news.contains(&true) && is_paid == self.frontend.is_paid() {
             return;
         }

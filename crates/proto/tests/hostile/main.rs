@@ -19,5 +19,6 @@ mod renditions;
 mod rig;
 mod tickets;
 mod time;
+mod trackers;
 mod versions;
 mod viewer_faults;

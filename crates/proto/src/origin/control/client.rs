@@ -36,6 +36,8 @@ pub(in crate::origin) struct OriginClient {
     pub terms: Option<Terms>,
     /// Set when `terms` changes.
     pub has_new_terms: bool,
+    /// When the origin was last heard with terms, and whether those asked for tickets. It outlasts a connection.
+    pub last_word: (Instant, bool),
     refused: Instant,
     identity: Identity,
     /// For a tracker with no key of its own, the one that the origin has sent to its address.
@@ -64,6 +66,7 @@ impl OriginClient {
             orders: None,
             terms: None,
             has_new_terms: false,
+            last_word: (Instant::LONG_AGO, false),
             refused: Instant::LONG_AGO,
             identity,
             named_key: None,
@@ -207,6 +210,8 @@ impl OriginClient {
             }
         }
         (self.heard, self.refusal) = (now, None);
+        self.last_word =
+            self.terms.as_ref().map_or(self.last_word, |it| (now, it.passes.is_some()));
         // Should it fall silent, the address that worked is tried first.
         self.next_attempt = now + SILENCE + ATTEMPT_TIME;
         others

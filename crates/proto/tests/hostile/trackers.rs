@@ -1,0 +1,302 @@
+//! Separate trackers that come, go, restart and are cut off, and strangers who pose as one.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::mpsc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use swarmcast_proto::edge::HttpSources;
+use swarmcast_proto::wire::*;
+use swarmcast_proto::*;
+
+use crate::rig::*;
+
+const TRACKER_CAP: Rate = Rate::kbps(10_000);
+/// No link names it.
+const ADDED: SocketAddr = address(50, 1, 7000);
+const STRANGER: SocketAddr = address(900, 1, 5000);
+
+fn secs(seconds: i64) -> TimeDelta {
+    TimeDelta::secs(seconds)
+}
+
+fn good_key() -> Option<TrackerKey> {
+    Some(TrackerKey::mint(&key(), "*", 99, u64::MAX))
+}
+
+fn ticket(name: usize) -> Option<Ticket> {
+    let claims =
+        Claims { expires_s: WALL_CLOCK * 2, subject: Some(name.to_string()), relay: false };
+    Ticket::mint(&claims, &key().stream(), &key()).ok()
+}
+
+/// Servers that have found each other, and no viewers.
+fn servers(trackers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
+    let mut swarm = Swarm::default();
+    prepare(&mut swarm);
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    if swarm.has_standby {
+        swarm.start_origin(STANDBY, None, WALL_CLOCK);
+    }
+    (0..trackers).for_each(|_| _ = swarm.start_tracker(TRACKER_CAP));
+    swarm.run(secs(3));
+    swarm
+}
+
+/// Brings in viewers, each with a ticket of its own if the stream is paid for.
+fn gather(swarm: &mut Swarm, viewers: usize) {
+    for _ in 0..viewers {
+        swarm.ticket = ticket(swarm.audience.len()).filter(|_| swarm.paid);
+        swarm.join_at(address(100 + swarm.audience.len() as u16, 1, 5000), ORIGIN);
+        swarm.run(TimeDelta::millis(200));
+    }
+    swarm.gather(0);
+}
+
+fn tracker(swarm: &Swarm, at: SocketAddr) -> &SeparateTracker {
+    let Program::Tracker(node) = &swarm.hosts[&at].program else { panic!("no tracker") };
+    node.role()
+}
+
+/// Each tracker in an origin's signed list, with its weight.
+fn listed(swarm: &mut Swarm, origin: SocketAddr) -> Vec<(SocketAddr, u8)> {
+    let list = swarm.origin_at(origin).0.role.tracker_list();
+    let entries = list.iter().flat_map(|it| &it.trackers);
+    entries.map(|it| (it.name.as_str().parse().unwrap(), it.weight)).collect()
+}
+
+fn answers_a_stranger(swarm: &mut Swarm, tracker: SocketAddr) -> bool {
+    swarm.strays.clear();
+    let request = TrackerMessage::PeerRequest(RequestHeader::default(), 8);
+    swarm.inject(Datagram::send_unconnected(STRANGER, tracker, &request));
+    swarm.run(TimeDelta::millis(100));
+    swarm.strays.iter().any(|it| (it.from, it.to) == (tracker, STRANGER))
+}
+
+fn cut(swarm: &mut Swarm, is_cut: impl Fn(SocketAddr, SocketAddr) -> bool + 'static) {
+    swarm.meddler = Some(Box::new(move |it| {
+        Vec::from_iter((!is_cut(it.from, it.to) && !is_cut(it.to, it.from)).then_some(it))
+    }));
+}
+
+#[test]
+fn a_paid_club_with_three_trackers_is_one_swarm_and_asks_the_origin_for_nothing() {
+    let mut swarm = servers(3, |it| it.paid = true);
+    let (sender, calls) = mpsc::channel();
+    swarm.meddler = Some(Box::new(move |it| {
+        it.payload().filter(|_| it.to == ORIGIN).into_iter().for_each(|it| _ = sender.send(it));
+        vec![it]
+    }));
+    gather(&mut swarm, 12);
+    swarm.assert_undisturbed();
+    assert_eq!(calls.try_iter().next(), None);
+    let origin = &swarm.origin().0.role;
+    assert_eq!(Vec::from_iter(origin.trackers().iter().map(|it| it.viewers)), [12, 0, 0]);
+    assert_eq!(origin.audience().watching, 12);
+}
+
+#[test]
+fn an_old_link_finds_a_tracker_that_was_added_after_all_of_its_own_have_died() {
+    let mut swarm = servers(1, |it| it.paid = true);
+    gather(&mut swarm, 8);
+    swarm.run_tracker(ADDED, TRACKER_CAP, good_key());
+    swarm.run(secs(1));
+    assert_eq!(listed(&mut swarm, ORIGIN), [(swarm.trackers[0], 1), (ADDED, 0)]);
+    swarm.hosts.remove(&swarm.trackers[0]);
+    swarm.run(secs(2));
+    assert_eq!(listed(&mut swarm, ORIGIN), [(ADDED, 1)]);
+    gather(&mut swarm, 2);
+    swarm.run(secs(3));
+    swarm.assert_undisturbed();
+    assert_eq!(tracker(&swarm, ADDED).stats().announcements, 10);
+}
+
+#[test]
+fn a_tracker_that_comes_back_does_not_split_a_small_audience() {
+    let mut swarm = servers(2, |_| {});
+    let [first, second] = swarm.trackers[..] else { unreachable!() };
+    gather(&mut swarm, 6);
+    swarm.hosts.remove(&first);
+    swarm.run(secs(6));
+    swarm.run_tracker(first, TRACKER_CAP, good_key());
+    swarm.run(secs(1));
+    gather(&mut swarm, 3);
+    assert_eq!(listed(&mut swarm, ORIGIN), [(second, 1), (first, 0)]);
+    assert_eq!(tracker(&swarm, second).stats().announcements, 9);
+    swarm.assert_undisturbed();
+}
+
+#[test]
+fn a_restarted_tracker_answers_nobody_until_it_has_the_present_terms() {
+    let mut swarm = servers(1, |it| it.paid = true);
+    let at = swarm.trackers[0];
+    cut(&mut swarm, move |from, to| (from, to) == (at, ORIGIN));
+    // Its link is from when the stream was free.
+    swarm.paid = false;
+    swarm.run_tracker(at, TRACKER_CAP, good_key());
+    swarm.run(secs(3));
+    assert!(!answers_a_stranger(&mut swarm, at));
+    swarm.meddler = None;
+    swarm.run_with(secs(1), |it| {
+        assert!(tracker(it, at).is_paid() || !tracker(it, at).is_serving())
+    });
+    assert!(answers_a_stranger(&mut swarm, at));
+}
+
+#[test]
+fn a_tracker_serves_on_through_a_takeover_and_a_restart_of_the_origin() {
+    let mut swarm = servers(1, |it| (it.paid, it.has_standby) = (true, true));
+    gather(&mut swarm, 6);
+    let at = swarm.trackers[0];
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run_with(secs(6), |it| assert!(tracker(it, at).is_serving()));
+    gather(&mut swarm, 2);
+    assert_eq!(listed(&mut swarm, STANDBY), [(at, 1)]);
+
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK + 30);
+    swarm.run(secs(5));
+    swarm.hosts.remove(&STANDBY);
+    swarm.run(secs(6));
+    gather(&mut swarm, 2);
+    assert_eq!(tracker(&swarm, at).stats().announcements, 10);
+}
+
+#[test]
+fn whoever_cannot_prove_that_it_is_a_tracker_is_told_why_and_nothing_else() {
+    use TrackerRefusal::*;
+    let mint = |names, id, expires_s| Some(TrackerKey::mint(&key(), names, id, expires_s));
+    let of_another = TrackerKey::mint(&SigningKey::from_bytes(&[8; 32]), "*", 1, u64::MAX);
+    let prolonged = mint("*", 1, 77).unwrap().to_string().replace(" 77 ", " 7777777777 ");
+    for (is_paid, is_named, its_key, refusal) in [
+        (false, true, None, None),
+        (true, false, mint("*.1:7000", 1, u64::MAX), None),
+        (false, false, None, Some(Unknown)),
+        (true, true, None, Some(NeedsKey)),
+        (true, true, Some(of_another), Some(WrongKey)),
+        (true, true, prolonged.parse().ok(), Some(WrongKey)),
+        (true, true, mint("*.example.org:7000", 1, u64::MAX), Some(WrongName)),
+        (true, true, mint("*", 1, WALL_CLOCK), Some(Expired)),
+        (true, true, mint("*", 13, u64::MAX), Some(Withdrawn)),
+    ] {
+        let mut swarm = servers(0, |it| it.paid = is_paid);
+        let named = if is_named { ADDED } else { STRANGER };
+        let named = vec![(named.to_string(), vec![named])];
+        swarm.origin().0.role.set_tracker_policy(TrackerPolicy { named, withdrawn: vec![13] });
+        swarm.run_tracker(ADDED, TRACKER_CAP, its_key);
+        swarm.run(secs(1));
+        assert_eq!(tracker(&swarm, ADDED).refusal(false), refusal);
+        assert_eq!(listed(&mut swarm, ORIGIN).is_empty(), refusal.is_some(), "{refusal:?}");
+        assert_eq!(answers_a_stranger(&mut swarm, ADDED), refusal.is_none(), "{refusal:?}");
+    }
+}
+
+#[test]
+fn a_tracker_whose_key_is_withdrawn_or_expires_is_dropped_at_once_and_its_viewers_play_on() {
+    let mut swarm = servers(1, |it| it.paid = true);
+    let brief = TrackerKey::mint(&key(), "*", 2, WALL_CLOCK + 18);
+    swarm.run_tracker(ADDED, TRACKER_CAP, Some(brief));
+    gather(&mut swarm, 6);
+    swarm.origin().0.role.set_tracker_policy(TrackerPolicy { named: vec![], withdrawn: vec![1] });
+    swarm.run(TimeDelta::millis(200));
+    assert_eq!(listed(&mut swarm, ORIGIN), [(ADDED, 1)]);
+    swarm.run(secs(7));
+    assert_eq!(tracker(&swarm, ADDED).stats().announcements, 6);
+    swarm.run(secs(10));
+    assert_eq!(listed(&mut swarm, ORIGIN), []);
+    swarm.assert_undisturbed();
+}
+
+#[test]
+fn a_ticket_is_exchanged_at_five_addresses_however_many_trackers_are_asked_or_restart() {
+    let mut swarm = servers(4, |it| it.paid = true);
+    let servers = [&swarm.trackers[..], &[ORIGIN]].concat();
+    let sharers = Vec::from_iter((0..10).map(|it| address(200 + it, 1, 5000)));
+    let ((sender, given), all) = (mpsc::channel(), sharers.clone());
+    // Each sharer reaches one server, and no server is asked by more than two.
+    swarm.meddler = Some(Box::new(move |it| {
+        let own = all.iter().position(|&sharer| sharer == it.from).map(|it| servers[it % 5]);
+        match it.payload() {
+            Some(TrackerMessage::Credential(..)) => sender.send(it.to).unwrap(),
+            Some(_) if own.is_some_and(|own| own != it.to) => return vec![],
+            _ => {}
+        }
+        vec![it]
+    }));
+    swarm.ticket = ticket(0);
+    for (index, sharer) in sharers.into_iter().enumerate() {
+        swarm.join_at(sharer, ORIGIN);
+        if index == 4 {
+            swarm.run(secs(15));
+            swarm.run_tracker(swarm.trackers[1], TRACKER_CAP, good_key());
+            swarm.run(secs(4));
+        }
+    }
+    swarm.run(secs(15));
+    assert_eq!(BTreeSet::from_iter(given.try_iter()).len(), 5);
+    let shared = Event::State(State::Refused(Refusal::Ticket(Denial::Shared)));
+    let was_told = |it: &&SocketAddr| swarm.hosts[*it].events.iter().any(|it| it.1 == shared);
+    assert_eq!(swarm.audience.iter().filter(was_told).count(), 5);
+}
+
+fn join_the_edge(swarm: &mut Swarm) {
+    swarm.http = HttpSources::Edge;
+    let viewer = swarm.join_at(address(100 + swarm.audience.len() as u16, 1, 5000), ORIGIN);
+    swarm.viewer(viewer).set_uses_peers(false);
+}
+
+fn playing(swarm: &Swarm) -> Vec<SocketAddr> {
+    swarm.audience.iter().copied().filter(|&it| swarm.is_playing(it)).collect()
+}
+
+const EDGE_BUDGET: Rate = Rate::kbps(12_000);
+
+/// Twenty viewers who use no peers, of whom the edge has room for some. The origin's own port serves nobody.
+fn full_edge(trackers: usize) -> Swarm {
+    let mut params = Params::DEFAULT;
+    params.ledger.least_join_share = 1.0;
+    let mut swarm = servers(trackers, |it| it.params = Some(Box::leak(Box::new(params))));
+    swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
+    swarm.run(secs(12));
+    for _ in 0..20 {
+        join_the_edge(&mut swarm);
+        swarm.run(TimeDelta::millis(200));
+    }
+    swarm.run(secs(10));
+    swarm
+}
+
+#[test]
+fn trackers_fill_an_edge_as_the_origin_does_and_a_dead_ones_viewers_keep_their_places() {
+    let (alone, mut swarm) = (playing(&full_edge(0)).len(), full_edge(3));
+    let watching = playing(&swarm);
+    assert!((3..20).contains(&alone) && watching.len() == alone, "{watching:?} and {alone}");
+    swarm.hosts.remove(&swarm.trackers[0]);
+    let since = swarm.now;
+    swarm.run(secs(45));
+    assert_eq!(playing(&swarm), watching);
+    assert!(watching.iter().all(|&it| swarm.lost_since(it, since) == TimeDelta::ZERO));
+}
+
+#[test]
+fn shares_and_viewers_stay_within_the_edges_budget_through_crashes_and_partitions() {
+    for seed in 0..3 {
+        let (mut swarm, mut rng) = (full_edge(3), ChaCha8Rng::seed_from_u64(seed));
+        let most = EDGE_BUDGET.ratio(swarm.newest().manifest().bitrate) as usize;
+        for _ in 0..8 {
+            let victim = swarm.trackers[rng.random_range(0..3)];
+            match rng.random_range(0..4) {
+                0 => swarm.run_tracker(victim, TRACKER_CAP, good_key()),
+                1 => cut(&mut swarm, move |from, to| (from, to) == (victim, ORIGIN)),
+                2 => cut(&mut swarm, move |from, _| from == victim),
+                _ => swarm.meddler = None,
+            }
+            swarm.run_with(TimeDelta::millis(rng.random_range(300..15_000)), |swarm| {
+                let shares =
+                    swarm.trackers.iter().map(|&it| tracker(swarm, it).edge_share(swarm.now));
+                assert!(shares.sum::<Rate>() <= EDGE_BUDGET, "seed {seed} at {:?}", swarm.now);
+            });
+            assert!(playing(&swarm).len() <= most, "seed {seed}");
+        }
+    }
+}
