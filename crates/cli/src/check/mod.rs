@@ -67,6 +67,7 @@ fn examine(link: &StreamUrl) -> Vec<Finding> {
         let mut parts: Vec<_> = servers
             .map(|(role, name)| scope.spawn(move || servers::check(link, role, name)))
             .collect();
+        parts.push(scope.spawn(|| servers::check_added_trackers(link)));
         parts.push(scope.spawn(|| web::check_edge(link)));
         parts.push(scope.spawn(|| web::check_hls(link).into_iter().collect()));
         parts.push(scope.spawn(|| viewing().clone()));

@@ -1,12 +1,13 @@
 //! Checking an origin, a standby or a tracker from outside.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::thread;
 
 use swarmcast_media::WORRYING_LAG;
 use swarmcast_node::http_client::probe;
 use swarmcast_node::local_ip_towards;
 use swarmcast_proto::StreamUrl;
-use swarmcast_proto::wire::Versions;
+use swarmcast_proto::wire::{TrackerList, Versions};
 
 use super::finding::{Check, Finding};
 use super::{udp, web};
@@ -53,6 +54,22 @@ pub fn serves_hls(link: &StreamUrl) -> bool {
         serde_json::from_slice::<Status>(&reply.body).ok()
     };
     std::iter::once(&link.origin).chain(&link.standby).filter_map(ask).any(|status| status.hls)
+}
+
+/// Checks the trackers that the origin has listed, and the link does not name.
+pub fn check_added_trackers(link: &StreamUrl) -> Vec<Finding> {
+    let ask = |name: &String| {
+        let url = format!("{}{}{}", probe::origin_url(name), link.path(), TrackerList::PATH);
+        TrackerList::from_file(&probe::get(&url).ok()?.body, &link.stream)
+    };
+    let list = std::iter::once(&link.origin).chain(&link.standby).find_map(ask);
+    let names = list.iter().flat_map(|it| &it.trackers).map(|it| it.name.as_str());
+    let added = names.filter(|&name| link.trackers.iter().all(|it| it != name));
+    thread::scope(|scope| {
+        let parts =
+            Vec::from_iter(added.map(|it| scope.spawn(move || check(link, Role::Tracker, it))));
+        parts.into_iter().flat_map(|it| it.join().expect("a check does not panic")).collect()
+    })
 }
 
 pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
@@ -191,6 +208,10 @@ fn check_link(check: Check, link: &StreamUrl, status: Option<Status>) -> Finding
     match status {
         None => check.warn("it does not say which stream it tracks", "Upgrade it."),
         Some(it) if !is_of(link, &it.stream) => check.fail("it tracks another stream", REMEDY),
+        Some(it) if !it.ready => check.fail(
+            "no origin has accepted it, so it serves nobody",
+            "Its log says why. It needs UDP to the origin, and perhaps a key.",
+        ),
         Some(it) if it.paid != Some(link.paid) => {
             check.fail("its link and this one disagree on whether tickets are needed", REMEDY)
         }

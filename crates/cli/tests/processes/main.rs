@@ -47,5 +47,7 @@ mod serve;
 #[cfg(target_os = "linux")]
 mod serve_faults;
 #[cfg(target_os = "linux")]
+mod trackers;
+#[cfg(target_os = "linux")]
 mod transcoding;
 mod viewer_faults;

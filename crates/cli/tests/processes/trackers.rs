@@ -1,0 +1,88 @@
+//! Separate trackers that are added, killed and withdrawn on air.
+
+use std::fs;
+use std::net::{SocketAddr, TcpListener};
+
+use rustix::process::Signal;
+
+use crate::rig::*;
+
+/// An address of this test's own, so that no other takes its port meanwhile.
+fn free_address(host: u8) -> SocketAddr {
+    TcpListener::bind(SocketAddr::from(([127, 50, 0, host], 0))).unwrap().local_addr().unwrap()
+}
+
+/// Makes a key in the file `name`, and returns its id.
+fn make_key(rig: &Rig, name: &str) -> String {
+    let key = String::from_utf8(rig.output_of("tracker-key --data data")).unwrap();
+    fs::write(rig.path(name), &key).unwrap();
+    key.split(' ').nth(1).unwrap().into()
+}
+
+/// The latest value of a figure, for a server that logs in JSON.
+fn figure(server: &Process, name: &str) -> Option<u64> {
+    let read = |line: &str| serde_json::from_str::<serde_json::Value>(line).ok()?[name].as_u64();
+    server.said().lines().rev().find_map(read)
+}
+
+#[test]
+fn a_paid_stream_with_an_edge_goes_on_while_trackers_are_added_killed_and_withdrawn() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let [own, first, second] = [1, 2, 3].map(free_address);
+    // The origin's own port stands in for a cache that sends every request there.
+    let mut origin = rig.origin(&format!(
+        "--listen {own} --cap 40Mbit --require-tickets --tracker {first} --log-format json \
+         --edge http://{own} --edge-budget 100Mbit"
+    ));
+    let _encoder = Encoder::start(&mut origin);
+    let [_, id] = ["first", "second"].map(|name| make_key(&rig, name));
+    let start = |key: &str, at: SocketAddr| {
+        let tracker = rig.spawn(&format!("tracker data/link --key {key} --listen {at}"));
+        origin.wait_to_say(&format!("The tracker {at} has joined"));
+        tracker
+    };
+    let watch = |flags| {
+        let link = String::from_utf8(rig.output_of("ticket --data data")).unwrap();
+        Viewer::recording(link.trim(), flags)
+    };
+    let all_call_trackers = |count: usize| {
+        wait_until("the origin counts every viewer at a tracker, and nowhere else", || {
+            ["viewers", "viewers_at_trackers"].map(|it| figure(&origin, it))
+                == [Some(count as u64); 2]
+        });
+    };
+
+    let doomed = start("first", first);
+    let mut viewers = Vec::from(["", "", "--peers none"].map(watch));
+    watch_on(&viewers, 10);
+    all_call_trackers(3);
+
+    let added = start("second", second);
+    doomed.signal(Signal::KILL);
+    origin.wait_to_say(&format!("The tracker {first} has left"));
+    viewers.extend(["", "--peers none"].map(watch));
+    watch_on(&viewers, 10);
+    all_call_trackers(5);
+
+    rig.output_of(&format!("tracker-key --data data --withdraw {id}"));
+    added.wait_to_say("its key has been withdrawn");
+    origin.wait_to_say(&format!("The tracker {second} has left"));
+    watch_on(&viewers, 10);
+}
+
+#[test]
+fn a_tracker_that_cannot_prove_itself_says_what_to_do() {
+    let rig = Rig::new();
+    let _origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit");
+    let paid = format!("{}?paid", rig.link());
+    for (arguments, remedy) in [
+        (&*format!("tracker {paid} --listen 127.0.0.1:0"), "swarmcast tracker-key"),
+        ("tracker data/link --key data/key", "is not a tracker's key"),
+        ("tracker data/link --key missing", "check --key"),
+        ("tracker-key --data data --for no-port", "HOST:PORT"),
+        ("tracker-key --data data --withdraw 12", "8 hexadecimal digits"),
+    ] {
+        rig.spawn(arguments).fails_with(remedy);
+    }
+    rig.spawn("tracker data/link --listen 127.0.0.1:0").wait_to_say("make a key with");
+}
