@@ -90,6 +90,9 @@ pub struct Addresses {
     /// The same for a separate tracker; repeat it for more
     #[arg(long = "tracker", value_name = "IP:PORT")]
     pub trackers: Vec<SocketAddrV4>,
+    /// The same for a tracker that is in no link, and starts at the time for killing
+    #[arg(long, value_name = "IP:PORT")]
+    pub added_tracker: Option<SocketAddrV4>,
     /// The addresses of one machine's scripted browsers, which must be routed to it; repeat it for more
     #[arg(long = "crowd", value_name = "IP/BITS", required = true)]
     pub crowds: Vec<String>,
@@ -190,10 +193,14 @@ impl Plan {
         self.folder.join(format!("records/{part}.json"))
     }
 
-    /// In the order of the link: the origin, any standby, and the trackers.
+    /// In the order of the link: the origin, any standby, and the trackers. One that is added comes last.
     pub fn servers(&self) -> Vec<(Server, SocketAddrV4)> {
-        let Addresses { origin, standby, trackers, .. } = &self.addresses;
-        let trackers = trackers.iter().enumerate().map(|(index, &it)| (Server::Tracker(index), it));
+        let Addresses { origin, standby, trackers, added_tracker, .. } = &self.addresses;
+        let trackers = trackers
+            .iter()
+            .chain(added_tracker)
+            .enumerate()
+            .map(|(index, &it)| (Server::Tracker(index), it));
         let standby = standby.map(|it| (Server::Standby, it));
         [(Server::Origin, *origin)].into_iter().chain(standby).chain(trackers).collect()
     }

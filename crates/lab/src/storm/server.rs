@@ -27,7 +27,8 @@ const TAKEOVER: &str = "This origin is now broadcasting";
 pub fn run(stage: &Stage, server: Server, interfaces: &[String]) -> Result<ServerRecord> {
     let (interfaces, schedule) = (Interfaces::new(interfaces)?, stage.schedule);
     let mut command = command(stage, server)?;
-    sleep_until(schedule.start);
+    let is_added = server == Server::Tracker(stage.plan.addresses.trackers.len());
+    sleep_until(if is_added { schedule.kill } else { schedule.start });
     let is_origin = !matches!(server, Server::Tracker(_));
     let mut encoder = is_origin.then(|| clip::play(&stage.plan.clip())).transpose()?;
     if let Some(video) = encoder.as_mut().and_then(|it| it.0.stdout.take()) {

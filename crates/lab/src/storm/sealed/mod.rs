@@ -69,13 +69,18 @@ impl Options {
             origin: network::server_address(Server::Origin),
             standby: has_standby.then(|| network::server_address(Server::Standby)),
             trackers: (0..trackers.into()).map(tracker).collect(),
+            added_tracker: (self.load.kill == Some(Victim::Tracker))
+                .then(|| tracker(trackers.into())),
             crowds: vec![network::CROWD.to_string()],
         }
     }
 
     fn cores(&self) -> Result<Cores> {
-        let Addresses { standby, trackers, .. } = self.addresses();
-        Cores::divide(1 + standby.iter().len() + trackers.len(), self.cores.into())
+        let Addresses { standby, trackers, added_tracker, .. } = self.addresses();
+        Cores::divide(
+            1 + standby.iter().chain(&added_tracker).count() + trackers.len(),
+            self.cores.into(),
+        )
     }
 
     pub(super) fn check(&self) -> Result<()> {
