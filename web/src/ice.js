@@ -105,7 +105,8 @@ export class IceObserver {
   #gather(peer, versions) {
     return new Promise((resolve) => {
       setTimeout(() => {
-        const isWaiting = peer.iceGatheringState === "gathering" && peer.signalingState !== "closed";
+        const isWaiting =
+          peer.iceGatheringState === "gathering" && peer.signalingState !== "closed";
         if (isWaiting && (versions.size === 0 || this.doubtsServer))
           this.#doubtEnds = performance.now() + DOUBT_MS;
         resolve();

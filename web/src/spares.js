@@ -38,7 +38,9 @@ export class Spares {
     if (this.#owed === 0) return;
     if (--this.#owed > 0) setTimeout(() => this.#make());
     try {
-      this.#ready.push(new RTCPeerConnection({ ...this.#configuration(), iceCandidatePoolSize: 1 }));
+      this.#ready.push(
+        new RTCPeerConnection({ ...this.#configuration(), iceCandidatePoolSize: 1 }),
+      );
     } catch {
       // The browser's limit has been reached. A connection that is needed will report that.
     }

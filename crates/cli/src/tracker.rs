@@ -60,7 +60,11 @@ pub fn run(args: &Args) -> Result<()> {
     let origins = find_origins(&args.link, socket.local_addr()?);
     let advertised = args.advertise.as_deref().or(key.as_ref().and_then(TrackerKey::name));
     let name = address::public_name(advertised, socket.local_addr()?);
-    ensure!(ServerName::new(&name).is_some(), "{name} is not a HOST:PORT; check --advertise");
+    ensure!(
+        ServerName::new(&name).is_some(),
+        "{name} is not a HOST:PORT of at most {} characters; check --advertise",
+        ServerName::MAX_LEN
+    );
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
     socket.set_tag(swarmcast_node::StreamTag::needed_by(&args.link));
     let mut reporter = args.reporter.start(socket.egress(), &status)?;

@@ -282,7 +282,6 @@ pub fn assemble(
     }
     origin.set_when_full(args.when_full.into());
     origin.set_edge_budget(args.edge.edge_budget);
-    origin.set_tracker_policy(trackers.policy());
     let driver = Driver::new(origin, node, socket);
     Ok(Server::new(driver, Pipeline::new(ingest, recorder, disk, objects, bitrates), partner_watch))
 }

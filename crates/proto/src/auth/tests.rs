@@ -305,7 +305,7 @@ fn tracker_key() -> SigningKey {
 fn delegated(signer: &SigningKey) -> (TrackerAuthorizer, Credentials) {
     let delegation = Delegation::sign(tracker_key().stream().0, DELEGATED_UNTIL_S, signer);
     let mut gate = gate();
-    let policy = TicketPolicy { required: true, issuers: Vec::new() };
+    let policy = TicketPolicy { groups: Vec::new(), required: true, issuers: Vec::new() };
     gate.set_checker(Some(TicketChecker {
         key: tracker_key(),
         delegation: Some(delegation),

@@ -179,6 +179,7 @@ impl SeparateTracker {
             key: self.pass_key.clone(),
             delegation: Some(it.delegation),
             policy: TicketPolicy {
+                groups: Vec::new(),
                 required: true,
                 issuers: it.issuers.iter().copied().map(IssuerKey).collect(),
             },

@@ -402,7 +402,11 @@ fn a_withdrawal_is_repeated_until_it_is_heard_and_never_goes_to_a_tracker_that_w
     swarm.viewer(leaver).set_uses_peers(false);
     let mut losses = 0..2;
     swarm.meddler = Some(Box::new(move |it| {
-        if it.to != tracker || ![leaver, stranger].contains(&it.from) {
+        if ![leaver, stranger].contains(&it.from) || it.payload().is_none() {
+            return vec![it];
+        }
+        assert_eq!(it.to, tracker, "the origin's tracker was never used");
+        if it.from != leaver || !matches!(it.payload(), Some(TrackerMessage::Announce(..))) {
             return vec![it];
         }
         sender.send(it.from).unwrap();

@@ -7,6 +7,10 @@ use crate::rig::*;
 /// The heap bytes of the origin, a tracker and a viewer that stayed throughout.
 fn held_after(minutes: u16) -> [i64; 3] {
     let mut swarm = Swarm::playing(0);
+    // The dashboard's sample remembers who has left, which must have reached its limit in a minute.
+    let mut params = swarmcast_proto::Params::DEFAULT;
+    params.survey.memory = TimeDelta::secs(30);
+    swarm.params = Some(Box::leak(Box::new(params)));
     let tracker = swarm.start_tracker(Rate::kbps(10_000));
     swarm.gather(6);
     for newcomer in 0..minutes * 20 {

@@ -14,7 +14,7 @@ pub struct ServerName(String);
 
 impl ServerName {
     /// The longest name, in bytes.
-    pub const MAX_LEN: usize = 64;
+    pub const MAX_LEN: usize = 48;
 
     /// `None` unless `text` is `host:port`, and short enough.
     pub fn new(text: &str) -> Option<Self> {
@@ -27,7 +27,7 @@ impl ServerName {
     }
 }
 
-/// A length in one byte, at most 64, and then `host:port` in ASCII.
+/// A length in one byte, at most 48, and then `host:port` in ASCII.
 impl Field<'_> for ServerName {
     fn read(from: &mut Reader) -> Option<Self> {
         let len = from.u8()?;
@@ -175,15 +175,15 @@ mod tests {
     #[test]
     fn a_list_too_long_for_a_datagram_is_cut_by_its_signer_and_refused_by_its_reader() {
         let key = SigningKey::from_bytes(&[1; 32]);
-        let many = trackers(TrackerList::MAX_TRACKERS, &"a".repeat(60));
+        let many = trackers(TrackerList::MAX_TRACKERS, &"a".repeat(44));
         let list = TrackerList::sign(ListVersion::default(), &many, &key);
-        assert!(list.trackers.len() == 13 && list.to_file().len() < 1_000);
+        assert!(list.trackers.len() == 18 && list.to_file().len() < 1_000);
         assert!(!TrackerList { trackers: many, ..list }.is_signed_by(&key.stream()));
     }
 
     #[test]
     fn a_name_can_hold_nothing_but_a_host_and_a_port() {
-        for bad in ["a", "a:0", "a/b:1", "u@a:1", "a:1/x", &format!("{}:1", "a".repeat(63))] {
+        for bad in ["a", "a:0", "a/b:1", "u@a:1", "a:1/x", &format!("{}:1", "a".repeat(47))] {
             assert_eq!(ServerName::new(bad), None, "{bad}");
         }
     }

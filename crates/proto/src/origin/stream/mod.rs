@@ -389,8 +389,7 @@ impl Stream {
 
     fn tell_children_time(&mut self, now: Instant, net: &mut impl Net) {
         while let Some(root) = self.time_signer.children.poll(now) {
-            let time =
-                self.sign_time(now, TimeBatch { nonces: root.halves().into(), reserve: 0.0 });
+            let time = self.sign_time(now, TimeBatch { nonces: root.halves().into() });
             let top = NoncePath { nonce: root, siblings: Vec::new() };
             for (conn, path) in self.time_signer.children.answer(&top) {
                 let proof = DownstreamBody::TimeProof(time.clone().into(), path.into());
