@@ -3,8 +3,8 @@
 use std::fmt::Write as _;
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::time::Duration;
-use std::{env, fs};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, json};
@@ -24,6 +24,7 @@ pub const TOKEN_VARIABLE: &str = "SWARMCAST_API_TOKEN";
 pub const TOKEN_FILE: &str = "api-token";
 pub const ADDRESS_FILE: &str = "api-address";
 const TIMEOUT: Duration = Duration::from_secs(30);
+const STARTING_TIME: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 256 << 20;
 
 #[derive(clap::Args)]
@@ -172,7 +173,26 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 impl Args {
+    /// A service manager says that a server has started before that has opened its port.
+    fn await_start(&self) {
+        let answers = || {
+            let address = fs::read_to_string(self.data.join(ADDRESS_FILE));
+            address
+                .and_then(|it| probe::get(&format!("{}/api/streams", it.trim())))
+                .is_ok_and(|it| it.status != 404)
+        };
+        let began = Instant::now();
+        while self.server.is_none()
+            && fs::read_dir(&self.data).is_ok()
+            && began.elapsed() < STARTING_TIME
+            && !answers()
+        {
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+
     fn call(&self, method: &str, path: &str, body: Option<Value>) -> Result<Value> {
+        self.await_start();
         let read = |name| {
             let path = self.data.join(name);
             let text = fs::read_to_string(&path).map(|it| it.trim().to_owned());
