@@ -28,7 +28,9 @@ printed = sh(add)
 if not wait_for(lambda: "is valid until" in said("serve"), 60):
     failed("no certificate: " + said("serve"))
 for url in re.findall(r"publish +(\S+)", printed):
-    spawn("encoder", [*"ffmpeg -v error -re -i clip.mp4 -c copy -f flv -tls_verify 1 -ca_file trusted.crt".split(), url])
+    spawn(
+        "encoder", [*"ffmpeg -v error -re -i clip.mp4 -c copy -f flv -tls_verify 1 -ca_file trusted.crt".split(), url]
+    )
 links = re.findall(r"link +(\S+)", printed)
 viewers = [Viewer(f"viewer-{nth}", link, "--peers", ["share", "none"][nth]) for nth, link in enumerate(links)]
 faults = [] if wait_for(lambda: all(len(it.plays()) > 10 for it in viewers), 40) else ["a viewer has no picture"]

@@ -66,6 +66,14 @@ pub fn follow(
             // Those who are watching go on without a server, so silence ends nothing.
             all.values_mut().filter(|_| listed.is_none()).for_each(|it| it.listed = now);
             for (key, (link, audience)) in listed.unwrap_or_default() {
+                // A stream that was removed must give its name up before the next one takes it.
+                if let Some(old) = all
+                    .values_mut()
+                    .find(|it| it.link.name == link.name && it.link.stream != link.stream)
+                {
+                    old.listed = Instant::LONG_AGO;
+                    continue;
+                }
                 let link = StreamUrl { ticket: server.ticket.clone(), ..link };
                 let it = all.entry(key).or_insert(Followed {
                     link,

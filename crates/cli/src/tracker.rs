@@ -7,16 +7,21 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
+use parking_lot::Mutex;
+use swarmcast_node::{Driver, StreamTag, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::wire::ServerName;
 use swarmcast_proto::{
     Instant, Params, Rate, SeparateTracker, StreamUrl, TRACKER_CONNECTIONS, TrackerConfig,
     TrackerKey, TrackerRefusal,
 };
+use swarmcast_server::gateway::{Gateway, PublicStatus, Site};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
+use crate::browsers::Renewals;
+use crate::follower::{self, Task};
 use crate::quantity::{megabits, parse_rate};
+use crate::reporter::Reporter;
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
 use crate::{address, browsers, link_file, log, reporter, tracker_key};
@@ -57,7 +62,6 @@ pub fn run(args: &Args) -> Result<()> {
     socket.answer_from_called_address()?;
     let stop = Stop::for_server()?;
     let mut status = Status::start_as(args.log.log_format);
-    let origins = find_origins(&args.link, socket.local_addr()?);
     let advertised = args.advertise.as_deref().or(key.as_ref().and_then(TrackerKey::name));
     let name = address::public_name(advertised, socket.local_addr()?);
     ensure!(
@@ -66,57 +70,33 @@ pub fn run(args: &Args) -> Result<()> {
         ServerName::MAX_LEN
     );
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
-    socket.set_tag(swarmcast_node::StreamTag::needed_by(&args.link));
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Tracking on {name}"));
     let certificate = args.browsers.certificate(None);
     let mut renewals =
         args.browsers.open(&mut socket, &name, (&args.link, None), certificate, &status)?;
 
-    let stream = args.link.stream;
-    let started = clock::now();
-    let config = TrackerConfig {
-        stream,
-        budget: args.cap,
-        paid: args.link.paid,
-        wall_clock: clock::calendar_s(),
-        seed: fresh_seed()?,
-        params: &Params::DEFAULT,
-    };
-    let node = NodeConfig {
-        stream,
-        seed: fresh_seed()?,
-        cap: Some(args.cap),
-        max_connections: TRACKER_CONNECTIONS,
-    };
-    let mut driver = Driver::new(SeparateTracker::new(config, name, key, started), node, socket);
+    if args.link.is_of_server() {
+        return track_all(
+            args,
+            (name, key),
+            (socket, renewals),
+            (&mut reporter, &mut status),
+            &stop,
+        );
+    }
+    let public_status = renewals.public_status().cloned().unwrap_or_default();
+    let mut tracker = Tracking::new((&args.link, args.cap), (name, key), socket, public_status)?;
     let mut sent = Meter::default();
-    let mut is_paid = args.link.paid;
     while !stop.is_asked() {
-        driver.turn(Instant::NEVER, |_, _| {})?;
-        origins
-            .try_iter()
-            .for_each(|(standby, found)| driver.role_mut().set_origin(standby, found));
-        if is_paid != driver.role().is_paid() {
-            is_paid = !is_paid;
-            renewals.public_status().inspect(|it| it.set_paid(is_paid));
-            status.note(match is_paid {
-                true => "The origin now asks for tickets, so this tracker does too.",
-                false => "The origin no longer asks for tickets, so nor does this tracker.",
-            });
-        }
-        renewals.update(driver.socket_mut(), &status);
-        reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
-            let mut reading = reading(driver.role());
-            renewals.read(&mut reading);
-            renewals.public_status().inspect(|it| it.set(&reading, false));
-            renewals
-                .public_status()
-                .inspect(|it| it.set_trackers(driver.role().tracker_list(), false));
-            reading
-        });
+        tracker.turn(&status)?;
+        renewals.update(tracker.driver.socket_mut(), &status);
+        tracker.report((&mut reporter, &mut status), args.cap, |reading| renewals.read(reading));
         status.update(|elapsed| {
-            let (stats, out) = (driver.role().stats(), megabits(sent.read(driver.sent(), elapsed)));
+            let (stats, out) = (
+                tracker.driver.role().stats(),
+                megabits(sent.read(tracker.driver.sent(), elapsed)),
+            );
             format!(
                 "{} viewers with room, {} answers, out {out}",
                 stats.announcements, stats.answered
@@ -124,6 +104,141 @@ pub fn run(args: &Args) -> Result<()> {
         });
     }
     Ok(())
+}
+
+/// Tracks every running stream of a server, on one port and under one cap.
+fn track_all(
+    args: &Args,
+    identity: (String, Option<TrackerKey>),
+    (mut port, mut renewals): (WebRtc, Renewals),
+    (reporter, status): (&mut Reporter, &mut Status),
+    stop: &Stop,
+) -> Result<()> {
+    port.start_sharing()?;
+    let (gateway, own_status) =
+        (renewals.gateway(), renewals.public_status().cloned().unwrap_or_default());
+    let (sites, egress, port) =
+        (gateway.as_deref().map(Gateway::sites), port.egress().clone(), Mutex::new(port));
+    let site_with = |status: &PublicStatus| {
+        let mut site = Site::default();
+        site.status = status.clone();
+        site
+    };
+    sites
+        .inspect(|it| it.remove(StreamUrl::EVERY_STREAM))
+        .inspect(|it| it.insert("", site_with(&own_status)));
+    let carry = |link: &StreamUrl, task: &Task| {
+        let (name, public_status) =
+            (link.name.as_deref().unwrap_or_default(), own_status.sibling(link));
+        let (mut socket, mut site) =
+            (port.lock().share(StreamTag::of(&link.stream), 0)?, site_with(&public_status));
+        site.accept_tabs(&mut socket);
+        sites.inspect(|it| it.insert(name, site));
+        let mut tracker = Tracking::new((link, args.cap), identity.clone(), socket, public_status)?;
+        let (mut reporter, mut status) = (Reporter::new(None), Status::without_line());
+        while !task.is_stopped() {
+            tracker.turn(&status)?;
+            if let Some(reading) = tracker.report((&mut reporter, &mut status), args.cap, |_| {}) {
+                let (own, all) = *task.audience.lock();
+                tracker.driver.socket_mut().set_common_share(own / all);
+                *task.reading.lock() = Some(reading);
+            }
+        }
+        sites.inspect(|it| it.remove(name));
+        Ok(())
+    };
+    follower::follow(
+        &args.link,
+        stop,
+        |_| true,
+        carry,
+        |read| {
+            renewals.update(&mut port.lock(), status);
+            let reading =
+                reporter.update(status, (egress.sent(), args.cap), &Default::default(), |_| {
+                    let mut reading = read();
+                    renewals.read(&mut reading);
+                    reading
+                });
+            if let Some(reading) = reading {
+                own_status.set(&reading, false);
+                status.update(|_| follower::status_line(&reading));
+            }
+        },
+    );
+    Ok(())
+}
+
+/// One stream's tracker, on its socket.
+struct Tracking {
+    driver: Driver<SeparateTracker, WebRtc>,
+    origins: Receiver<(bool, Vec<SocketAddr>)>,
+    public_status: PublicStatus,
+    is_paid: bool,
+}
+
+impl Tracking {
+    fn new(
+        (link, cap): (&StreamUrl, Rate),
+        (name, key): (String, Option<TrackerKey>),
+        mut socket: WebRtc,
+        public_status: PublicStatus,
+    ) -> Result<Self> {
+        socket.set_tag(StreamTag::needed_by(link));
+        socket.tag_all();
+        let origins = find_origins(link, socket.beneath().local_addr()?);
+        let stream = link.stream;
+        let started = clock::now();
+        let config = TrackerConfig {
+            stream,
+            budget: cap,
+            paid: link.paid,
+            wall_clock: clock::calendar_s(),
+            seed: fresh_seed()?,
+            params: &Params::DEFAULT,
+        };
+        let node = NodeConfig {
+            stream,
+            seed: fresh_seed()?,
+            cap: Some(cap),
+            max_connections: TRACKER_CONNECTIONS,
+        };
+        let driver = Driver::new(SeparateTracker::new(config, name, key, started), node, socket);
+        Ok(Self { driver, origins, public_status, is_paid: link.paid })
+    }
+
+    fn turn(&mut self, status: &Status) -> Result<()> {
+        let Self { driver, origins, public_status, is_paid } = self;
+        driver.turn(Instant::NEVER, |_, _| {})?;
+        origins
+            .try_iter()
+            .for_each(|(standby, found)| driver.role_mut().set_origin(standby, found));
+        if *is_paid != driver.role().is_paid() {
+            *is_paid = !*is_paid;
+            public_status.set_paid(*is_paid);
+            status.note(match is_paid {
+                true => "The origin now asks for tickets, so this tracker does too.",
+                false => "The origin no longer asks for tickets, so nor does this tracker.",
+            });
+        }
+        Ok(())
+    }
+
+    /// Takes a reading if one is due, to which the caller may `add`.
+    fn report(
+        &self,
+        (reporter, status): (&mut Reporter, &mut Status),
+        cap: Rate,
+        add: impl FnOnce(&mut Reading),
+    ) -> Option<Reading> {
+        reporter.update(status, (self.driver.sent(), cap), self.driver.drops(), |_| {
+            let mut reading = reading(self.driver.role());
+            add(&mut reading);
+            self.public_status.set(&reading, false);
+            self.public_status.set_trackers(self.driver.role().tracker_list(), false);
+            reading
+        })
+    }
 }
 
 /// Looks each origin up again and again, on a thread, since a resolver can stall. Each answer says

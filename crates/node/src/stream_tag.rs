@@ -26,7 +26,11 @@ impl StreamTag {
     /// What to send in place of `datagram`, unless it cannot be for a server.
     pub fn wrap(self, datagram: &[u8]) -> Option<Vec<u8>> {
         (datagram.len() <= LONGEST_TAGGED_MESSAGE || !is_message(datagram))
-            .then(|| [&[TAGGED], &self.0[..], datagram].concat())
+            .then(|| self.before(datagram))
+    }
+
+    pub(crate) fn before(self, datagram: &[u8]) -> Vec<u8> {
+        [&[TAGGED], &self.0[..], datagram].concat()
     }
 
     pub(crate) fn read(datagram: &[u8]) -> Option<Self> {

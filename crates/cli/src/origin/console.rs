@@ -13,7 +13,7 @@ use super::dashboard::{self, Flow};
 use super::edge::EdgeMeter;
 use super::reload::Reloader;
 use super::summary::{Summary, Tally};
-use super::trackers::TrackerWatch;
+use super::trackers::{Roster, TrackerWatch};
 use super::{declared_rates, screens, standby};
 use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
@@ -78,11 +78,10 @@ impl Console {
         let sample = server.survey();
         let snapshot = server.snapshot();
         self.reloader.note_input(snapshot.pipeline.read_bytes);
-        self.trackers.note_changes(&snapshot.trackers, &self.status);
         let egress = (snapshot.sent, self.reloader.cap());
         self.reporter.update(&mut self.status, egress, &snapshot.drops, |elapsed| {
             let mut reading = self.readings.take(&snapshot, &sample, elapsed);
-            self.trackers.read(&snapshot.trackers, &mut reading);
+            self.trackers.read(&mut reading);
             self.reloader.read(&mut reading);
             self.renewals.read(&mut reading);
             let hears_partner = snapshot.partner.as_ref().is_some_and(|it| it.is_heard);
@@ -114,6 +113,7 @@ pub struct Readings {
     edge: EdgeMeter,
     screen_totals: ScreenTotals,
     tally: Tally,
+    trackers: Roster,
     price_per_gb: f64,
 }
 
@@ -137,6 +137,8 @@ impl Readings {
         self.edge.read(elapsed, snapshot, &mut reading);
         standby::read(snapshot, &mut reading);
         declared_rates::read(&snapshot.pipeline.declared_rates, &mut reading);
+        self.trackers.note_changes(&snapshot.trackers);
+        self.trackers.read(&snapshot.trackers, &mut reading);
         self.tally.add(snapshot, elapsed);
         reading.figures.extend(self.summary().figures(self.price_per_gb));
         reading

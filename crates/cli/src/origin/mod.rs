@@ -14,7 +14,7 @@ mod rtp;
 mod screens;
 mod standby;
 pub mod summary;
-mod trackers;
+pub mod trackers;
 mod when_full;
 
 use std::ffi::OsString;
@@ -24,7 +24,6 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, bail};
 use swarmcast_node::{Driver, Udp, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
-use swarmcast_proto::edge::object_key_prefix;
 use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TicketPolicy, TimeDelta,
 };
@@ -156,6 +155,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     }
     let tickets = args.tickets.load()?;
     let settings = Settings::new(args, &args.input.bitrate, tickets.issuers.clone(), arguments);
+    if args.data.join(crate::stream::ADDRESS_FILE).exists() {
+        bail!("{} belongs to `swarmcast serve`; choose another --data", args.data.display());
+    }
     let folder = DataFolder::lock(&args.data)?;
     let key = obtain_key(args, &folder)?;
     let stream = key.stream();
@@ -204,9 +206,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let renewals = args.browsers.open(&mut socket, &name, served, certificate, &status)?;
     let reloader = Reloader::start(settings, nginx, kernel_limit);
     let public_status = objects.status.clone();
-    let (key_prefix, folder, bitrates) =
-        (object_key_prefix(&key), args.data.clone(), args.input.bitrate.clone());
-    let parts = Parts { key, key_prefix, tickets, folder, log, ingest, objects, bitrates };
+    let (server_key, folder, bitrates) =
+        (key.clone(), args.data.clone(), args.input.bitrate.clone());
+    let parts = Parts { key, server_key, tickets, folder, log, ingest, objects, bitrates };
     let mut server = assemble((args, &args.input.encoders), parts, socket)?;
     server.apply(swarmcast_server::Change::TrackerPolicy(trackers.policy()))?;
     let readings = Readings::after(Default::default(), args.dashboard.price_per_gb);
@@ -233,8 +235,8 @@ pub fn describe_log(log: &Log, status: &Status) {
 /// What one stream's server is made of.
 pub struct Parts {
     pub key: SigningKey,
-    /// How its objects' keys begin, as the edge has been told.
-    pub key_prefix: u32,
+    /// See [`Origin::set_server_key`].
+    pub server_key: SigningKey,
     pub tickets: TicketPolicy,
     /// The one that its `log` is in.
     pub folder: PathBuf,
@@ -250,7 +252,7 @@ pub fn assemble(
     parts: Parts,
     mut socket: WebRtc,
 ) -> Result<Server> {
-    let Parts { key, key_prefix, tickets, folder, log, ingest, objects, bitrates } = parts;
+    let Parts { key, server_key, tickets, folder, log, ingest, objects, bitrates } = parts;
     let (stream, max_delay) = (key.stream(), args.max_delay());
     let (partner, partner_watch) = args.standby.find(socket.beneath().local_addr()?).unzip();
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
@@ -275,7 +277,7 @@ pub fn assemble(
     let recorder = Recorder::start(log, socket.beneath().waker());
     let disk = DiskWatch::start(folder, args.retention_bytes());
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
-    origin.set_object_key_prefix(key_prefix);
+    origin.set_server_key(&server_key);
     origin.set_rtp_policy(args.rtp.into());
     if let Some(seconds) = encoders.max_feed_lag {
         origin.set_max_feed_lag(TimeDelta::secs(seconds.into()));

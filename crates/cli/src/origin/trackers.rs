@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::Result;
 use swarmcast_node::clock;
 use swarmcast_proto::{TrackerPolicy, TrackerStatus};
+use swarmcast_server::Change;
 use swarmcast_server::monitor::{Figure, Reading, Warning};
-use swarmcast_server::{Change, Server};
 
-use crate::status::Status;
+use super::reload::Target;
 use crate::tracker_key;
 
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
@@ -31,8 +31,6 @@ pub struct TrackerWatch {
     news: Receiver<News>,
     /// Why the list of withdrawn keys cannot be read.
     trouble: Option<String>,
-    /// The names of those that were alive at the last report.
-    alive: Vec<String>,
 }
 
 impl TrackerWatch {
@@ -54,14 +52,14 @@ impl TrackerWatch {
                 thread::sleep(READ_INTERVAL);
             }
         });
-        Ok(Self { policy, news, trouble: None, alive: Vec::new() })
+        Ok(Self { policy, news, trouble: None })
     }
 
     pub fn policy(&self) -> TrackerPolicy {
         self.policy.clone()
     }
 
-    pub fn update(&mut self, server: &mut Server) {
+    pub fn update(&mut self, server: &mut impl Target) {
         let Ok(news) = self.news.try_recv() else { return };
         match news {
             News::Found(index, addresses) => self.policy.named[index].1 = addresses,
@@ -71,16 +69,32 @@ impl TrackerWatch {
         server.apply(Change::TrackerPolicy(self.policy())).expect("only a cap can fail");
     }
 
+    pub fn read(&self, reading: &mut Reading) {
+        reading.warnings.extend(self.trouble.iter().map(|trouble| Warning {
+            code: "withdrawn_trackers_unread",
+            text: format!("No further tracker's key can be withdrawn: {trouble}."),
+        }));
+    }
+}
+
+/// One stream's trackers.
+#[derive(Default)]
+pub struct Roster {
+    /// The names of those that were alive at the last report.
+    alive: Vec<String>,
+}
+
+impl Roster {
     /// Says which have come or gone since the last call.
-    pub fn note_changes(&mut self, trackers: &[TrackerStatus], status: &Status) {
+    pub fn note_changes(&mut self, trackers: &[TrackerStatus]) {
         let alive = Vec::from_iter(trackers.iter().filter(|it| it.is_alive));
         for new in alive.iter().filter(|it| !self.alive.contains(&it.name)) {
             let proof = new.key.map_or("no key".into(), |(id, _)| format!("key {id:08x}"));
-            status.note(format!("The tracker {} has joined, with {proof}.", new.name));
+            tracing::info!("The tracker {} has joined, with {proof}.", new.name);
         }
         let alive = Vec::from_iter(alive.into_iter().map(|it| it.name.clone()));
         for lost in self.alive.iter().filter(|it| !alive.contains(it)) {
-            status.note(format!("The tracker {lost} has left, and viewers are sent elsewhere."));
+            tracing::info!("The tracker {lost} has left, and viewers are sent elsewhere.");
         }
         self.alive = alive;
     }
@@ -99,10 +113,6 @@ impl TrackerWatch {
         reading.warnings.extend(expiring.map(|it| Warning {
             code: "tracker_key_expiring",
             text: format!("The key of the tracker {} expires within an hour. Replace it.", it.name),
-        }));
-        reading.warnings.extend(self.trouble.iter().map(|trouble| Warning {
-            code: "withdrawn_trackers_unread",
-            text: format!("No further tracker's key can be withdrawn: {trouble}."),
         }));
     }
 }

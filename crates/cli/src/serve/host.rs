@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use swarmcast_node::{StreamTag, WebRtc};
 use swarmcast_proto::StreamUrl;
 use swarmcast_proto::connection::ORIGIN_CONNECTIONS;
-use swarmcast_proto::edge::object_key_prefix;
 use swarmcast_server::gateway::{Gateway, Hls, Objects, Page, Site};
 use swarmcast_server::{Change, EncoderDirectory, Encoders, SharedBudget, key_file};
 
@@ -118,7 +117,7 @@ impl Host {
             args: self.args.clone(),
             settings: record.settings.clone(),
             key: self.secret.stream_key(id),
-            key_prefix: object_key_prefix(&self.secret.server_key()),
+            server_key: self.secret.server_key(),
             folder: self.store.folder_of(id),
             objects: site.objects.clone().expect("a stream's site has objects"),
             encoders: encoders.clone(),

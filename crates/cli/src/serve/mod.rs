@@ -49,6 +49,7 @@ use crate::origin::cap_file::CapFile;
 use crate::origin::input::{EncoderArgs, Scheme};
 use crate::origin::kernel_limit::KernelLimit;
 use crate::origin::reload::{self, Reloader, Target};
+use crate::origin::trackers::TrackerWatch;
 use crate::origin::{self, ServerArgs, dashboard, edge};
 use crate::reporter::Reporter;
 use crate::signals::Stop;
@@ -106,6 +107,8 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>) -> Result<()> {
     let mut reloader = Reloader::start(settings, nginx, kernel_limit);
     let mut streams = Streams::new(host);
     streams.apply(Change::TicketIssuers(issuers))?;
+    let mut trackers = TrackerWatch::start(&front.link.trackers, &streams.host.args.server.data)?;
+    streams.apply(Change::TrackerPolicy(trackers.policy()))?;
     streams.update()?;
     let streams = api.streams.get_or_init(|| streams.into());
     front.status.note("Ready. Add a match with: swarmcast stream add NAME");
@@ -117,9 +120,11 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>) -> Result<()> {
             streams.hears_partner = pair.is_heard();
         }
         streams.update()?;
+        trackers.update(&mut *streams);
         reloader.update(&mut *streams, &front.status);
         front.report(|| {
             let mut reading = overview::reading(&streams);
+            trackers.read(&mut reading);
             reloader.read(&mut reading);
             reading
         })
@@ -248,6 +253,7 @@ impl Front {
         )?;
         objects.edge_certificate.iter().try_for_each(|it| self.gateway.show_to_edge(it))?;
         objects.status = self.public_status.clone();
+        self.gateway.sites().update("", |root| root.objects = Some(objects.clone()));
         let host = Host {
             budget: SharedBudget::new(server.cap, server.edge.edge_budget),
             store,

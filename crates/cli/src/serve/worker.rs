@@ -69,7 +69,7 @@ pub struct Worker {
     pub args: Arc<Args>,
     pub settings: Settings,
     pub key: SigningKey,
-    pub key_prefix: u32,
+    pub server_key: SigningKey,
     pub folder: PathBuf,
     pub objects: Objects,
     pub encoders: Encoders,
@@ -155,7 +155,7 @@ impl Worker {
         socket.set_candidates(self.objects.status.candidates());
         let parts = Parts {
             key: self.key.clone(),
-            key_prefix: self.key_prefix,
+            server_key: self.server_key.clone(),
             tickets: TicketPolicy { required: self.settings.tickets, ..TicketPolicy::default() },
             folder: self.folder.clone(),
             log,
@@ -210,9 +210,15 @@ impl Worker {
                 reading
             });
         let Some(reading) = reading else { return };
+        server.note_input_rate(Rate::bytes_per_sec(
+            reading.figure("input_bytes_per_second").unwrap_or(0.0) as u64,
+        ));
+        let is_in_use =
+            has_encoder || snapshot.trackers.iter().any(|it| it.is_alive && it.viewers > 0);
         let partner = snapshot.partner.as_ref();
         self.objects.status.set(&reading, partner.is_some_and(|it| it.is_heard));
-        cause.wanted_here = cause.wanted_here.max(Some(if has_encoder {
+        self.objects.status.set_trackers(snapshot.tracker_list.as_ref(), snapshot.stands_by);
+        cause.wanted_here = cause.wanted_here.max(Some(if is_in_use {
             clock::now()
         } else {
             server.last_called()

@@ -278,3 +278,31 @@ fn one_relay_carries_every_match_that_is_live_and_drops_one_that_ends() {
     relay.succeeds();
     relay.wait_to_say("cup: Stopped");
 }
+
+#[test]
+fn one_tracker_with_one_key_lets_a_competitions_viewers_into_every_match() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (server, footage) = (Served::start(&rig, "data", ""), Footage::shoot(&rig, 1));
+    server.process.wait_to_say("Ready");
+    fs::write(rig.path("tracker-key"), rig.output_of("tracker-key --data data")).unwrap();
+    let _tracker = rig.spawn("tracker data/link --key tracker-key --listen 127.0.0.1:0");
+    let _matches = ["derby", "cup"].map(|name| {
+        let stream = server.put(name, &json!({"tickets": true, "competition": "league"}));
+        let encoder =
+            go_live(&server.process, || footage.publisher(text(&stream["publish"]["main"])));
+        server.process.wait_to_say(&format!("{name}: The tracker "));
+        let said = server.process.said();
+        let tracker = said.split("The tracker ").nth(1).unwrap().split(' ').next().unwrap();
+        let ticket = stream_command(&rig, "ticket --competition league");
+        let link = text(&stream["link"]).replace('?', &format!(",{tracker}?"));
+        let viewers =
+            [Viewer::recording(&format!("{link}&ticket={}", text(&ticket["ticket"])), "")];
+        watch_on(&viewers, 10);
+        wait_until("the viewer is counted at the tracker", || {
+            server
+                .metrics()
+                .contains(&format!("swarmcast_viewers_at_trackers{{stream=\"{name}\"}} 1"))
+        });
+        (encoder, viewers)
+    });
+}

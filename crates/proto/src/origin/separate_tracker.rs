@@ -179,7 +179,7 @@ impl SeparateTracker {
             key: self.pass_key.clone(),
             delegation: Some(it.delegation),
             policy: TicketPolicy {
-                groups: Vec::new(),
+                groups: it.groups.iter().copied().map(StreamKey).collect(),
                 required: true,
                 issuers: it.issuers.iter().copied().map(IssuerKey).collect(),
             },

@@ -117,6 +117,11 @@ impl Server {
         self.share_egress();
     }
 
+    /// If it [shares](Self::share) a cap, says how fast its input is coming.
+    pub fn note_input_rate(&mut self, rate: Rate) {
+        self.member.iter_mut().for_each(|member| member.input_rate = rate);
+    }
+
     /// If it [shares](Self::share) its port: when a viewer last asked for anything.
     pub fn last_called(&self) -> Instant {
         self.last_called
@@ -161,8 +166,7 @@ impl Server {
         if let Some((now, unix_s)) = self.calendar.poll() {
             self.driver.role_mut().set_wall_clock(now, unix_s);
         }
-        let edge_fraction = self.member.as_ref().map_or(1.0, |it| it.edge_fraction);
-        self.pipeline.serve_objects(self.driver.role_mut(), edge_fraction);
+        self.pipeline.serve_objects(self.driver.role_mut());
         self.follow_partner();
         self.events.extend(self.pipeline.notices().map(Event::Notice));
         Ok(())

@@ -122,12 +122,9 @@ impl Pipeline {
     }
 
     /// Gives the gateway the latest objects, and `origin` what the edge has told the gateway.
-    /// This `fraction` of the edge is the stream's.
-    pub(super) fn serve_objects(&self, origin: &mut Origin, fraction: f64) {
+    pub(super) fn serve_objects(&self, origin: &mut Origin) {
         self.objects.follow(origin.objects());
-        origin.set_edge_request_limit(
-            self.objects.request_limit().map(|it| (f64::from(it) * fraction) as u32),
-        );
+        origin.set_edge_request_limit(self.objects.request_limit());
     }
 
     /// Sends HLS players to the other origin, while it is the `broadcaster`.

@@ -14,8 +14,8 @@ use crate::Egress;
 const INTERVAL: TimeDelta = TimeDelta::millis(100);
 /// Rates of bytes and of calls are taken over about this long.
 const WINDOW: TimeDelta = TimeDelta::secs(2);
-/// A share of the edge's budget moves only by more than this, since each move reprices its leases.
-const EDGE_STEP: f64 = 0.02;
+/// A stream that stands by keeps room for this many copies of its input, to seed at once if it takes over.
+const TAKEOVER_COPIES: f64 = 6.0;
 /// After a takeover, the other origin's viewers have this long to show their places on the edge.
 const RETURNING_TIME: TimeDelta = TimeDelta::secs(15);
 
@@ -97,9 +97,8 @@ impl SharedBudget {
             number: state.last_number,
             last: None,
             common_rate: 0.0,
+            input_rate: Rate::ZERO,
             inherited: (Rate::ZERO, Instant::LONG_AGO),
-            edge_share: Rate::ZERO,
-            edge_fraction: 0.0,
         }
     }
 }
@@ -112,11 +111,9 @@ pub(super) struct Member {
     last: Option<(Instant, u64)>,
     /// The rate of those, in bytes a second.
     common_rate: f64,
+    pub input_rate: Rate,
     /// What it kept of the edge's budget while it stood by, and until when it still does.
     inherited: (Rate, Instant),
-    edge_share: Rate,
-    /// That, over the whole.
-    pub edge_fraction: f64,
 }
 
 impl Member {
@@ -156,27 +153,23 @@ impl Member {
             self.common_rate * kept + (common - common_then) as f64 / WINDOW.as_secs_f64();
 
         let origin = driver.role_mut();
-        let (swarms, mut on_edge) = (origin.audience(), origin.demand_on_edge(now));
+        let (swarms, mut on_edge) = (origin.audience(), origin.demand_on_edge(now, waiting));
         let audience = swarms.watching as f64 + swarms.queued.max(waiting as f64);
+        let mut on_cap = PoolDemand { audience, ..origin.demand_on_cap() };
+        if audience == 0.0 {
+            on_edge.least = Rate::ZERO;
+        }
         if !origin.is_active() {
+            on_cap.needed = on_cap.needed.max(self.input_rate.scaled(TAKEOVER_COPIES));
             self.inherited = (on_edge.in_use, now + RETURNING_TIME);
         } else if now < self.inherited.1 {
             on_edge.in_use = on_edge.in_use.max(self.inherited.0);
         }
 
         let state = &mut *self.budget.0.lock();
-        origin.set_cap_share(
-            state.cap.take(self.number, PoolDemand { audience, ..origin.demand_on_cap() }),
-        );
+        origin.set_cap_share(state.cap.take(self.number, on_cap));
         if let Some(pool) = &mut state.edge {
-            let share = pool.take(self.number, PoolDemand { audience, ..on_edge });
-            if self.edge_share > share || self.edge_share <= share.scaled(1.0 - 2.0 * EDGE_STEP) {
-                let has_slack =
-                    share < pool.total && share.scaled(1.0 - EDGE_STEP) > on_edge.in_use;
-                self.edge_share = if has_slack { share.scaled(1.0 - EDGE_STEP) } else { share };
-                self.edge_fraction = self.edge_share.ratio(pool.total);
-                origin.set_edge_budget(Some(self.edge_share));
-            }
+            origin.set_edge_part(pool.take(self.number, PoolDemand { audience, ..on_edge }));
         }
         let usage = state.streams.entry(self.number).or_default();
         let fill =

@@ -10,7 +10,7 @@ const SCHEME: &str = "swarmcast://";
 const MAX_TRACKERS: usize = 32;
 const MAX_NAME_LEN: usize = 40;
 /// A server's own paths start with these.
-const RESERVED_NAMES: [&str; 5] = ["api", "edge", "hls", "signal", "status"];
+const RESERVED_NAMES: [&str; 6] = ["api", "edge", "hls", "signal", "status", "trackers"];
 
 /// Names a stream and says where to ask for it.
 #[derive(Clone, Debug, PartialEq, Eq)]

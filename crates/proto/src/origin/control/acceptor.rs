@@ -30,7 +30,7 @@ pub(super) struct Acceptor {
     pub policy: TrackerPolicy,
     key: SigningKey,
     is_paid: bool,
-    master: [u8; 32],
+    pub master: [u8; 32],
     /// Keys for named addresses are derived from this, so they end with the process.
     secret: [u8; 32],
     signature: Option<Signature>,

@@ -13,6 +13,7 @@ const PERIOD_S: u64 = 300;
 pub(super) struct Delegator {
     pub key: SigningKey,
     pub issuers: Vec<IssuerKey>,
+    pub groups: Vec<crate::StreamKey>,
     /// It differs at every start.
     pub secret: [u8; 32],
 }
@@ -49,6 +50,11 @@ impl Delegator {
             *delegation = Delegation::sign(delegation.key, expires_s, &self.key);
         }
         let issuers = self.issuers.iter().map(|it| it.0).collect();
-        PassTerms { delegation: *delegation, issuers, keepers }
+        PassTerms {
+            delegation: *delegation,
+            issuers,
+            groups: self.groups.iter().map(|it| it.0).collect(),
+            keepers,
+        }
     }
 }

@@ -150,6 +150,7 @@ pub(in crate::origin) struct PassTerms {
     pub delegation: Delegation,
     /// The sellers whose tickets are good.
     pub issuers: Vec<[u8; 32]>,
+    pub groups: Vec<[u8; 32]>,
     pub keepers: KeeperGroup,
 }
 

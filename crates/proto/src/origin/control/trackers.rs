@@ -69,6 +69,7 @@ impl Trackers {
             delegator: config.tickets.required.then(|| Delegator {
                 key: config.key.clone(),
                 issuers: config.tickets.issuers.clone(),
+                groups: config.tickets.groups.clone(),
                 secret: blake3::derive_key("swarmcast keepers", &config.seed),
             }),
             all: Vec::new(),
@@ -83,6 +84,15 @@ impl Trackers {
 
     pub fn set_policy(&mut self, policy: TrackerPolicy) {
         self.acceptor.policy = policy;
+    }
+
+    /// Trackers' keys are those made with `key`.
+    pub fn set_minting_key(&mut self, key: &crate::SigningKey) {
+        self.acceptor.master = super::key::master_of(key);
+    }
+
+    pub fn set_ticket_groups(&mut self, groups: &[crate::StreamKey]) {
+        self.delegator.iter_mut().for_each(|it| it.groups = groups.into());
     }
 
     pub fn set_ticket_issuers(&mut self, issuers: &[IssuerKey]) {

@@ -155,7 +155,7 @@ impl Frontend {
 
     /// The edge's whole budget, and this origin's part if the other cannot be heard.
     pub fn edge_budget(&self, now: Instant) -> (Rate, Option<Rate>) {
-        (self.edge.budget.unwrap_or_default(), self.edge.parted_budget(now))
+        (self.edge.own_part().unwrap_or_default(), self.edge.parted_budget(now))
     }
 
     /// The holder of a lease on the origin's own port that has just been granted, and the most that it may draw.
@@ -445,8 +445,20 @@ impl Frontend {
         self.edge.own_leases()
     }
 
-    pub fn edge_in_use(&self, partners_places: Rate) -> Rate {
-        self.edge.budget_in_use(partners_places)
+    pub fn set_edge_part(&mut self, part: Rate) {
+        self.edge.allotted = Some(part);
+    }
+
+    /// See [`EdgeServer::parts_for`].
+    pub fn edge_parts_for(
+        &self,
+        now: Instant,
+        (others, partners_places): (LeaseUse, Rate),
+        further: [usize; 2],
+    ) -> (Rate, [Rate; 2]) {
+        let own = self.lease_use(now);
+        let used = (own.taken + others.taken, (own.places + others.places).max(partners_places));
+        self.edge.parts_for(now, used, further)
     }
 
     pub fn spare_egress(&self) -> Rate {
