@@ -14,6 +14,9 @@ const CHURN_MS = 5000;
 const AWAY_MS = 2000;
 const STALL_MS = 500;
 
+/** Each viewer's link is dead for this long, as Wi-Fi may be, once in every period. */
+const DROPOUT_MS = Number(process.env.DROPOUT_MS ?? 0);
+const DROPOUT_PERIOD_MS = 25_000;
 /** The longest round trip between two viewers. */
 const LONGEST_RTT_MS = Number(process.env.LONGEST_RTT_MS ?? 100);
 const JOIN_STEPS = ["admitted", "connected", "subscribed", "receiving", "playing"];
@@ -75,6 +78,13 @@ export async function watch(seats, url, seconds, churnMs = CHURN_MS) {
     await at((ARRIVALS_MS * index) / seats.length);
     for (const { ms, silently } of [...closings[index], { ms: seconds * 1000 }]) {
       const page = await open(profile, url);
+      const first = Date.now() - began + DROPOUT_PERIOD_MS * (0.3 + index / seats.length);
+      for (let next = first; DROPOUT_MS && next + DROPOUT_MS < ms; next += DROPOUT_PERIOD_MS) {
+        await at(next);
+        await host.setCut(true);
+        await sleep(DROPOUT_MS);
+        await host.setCut(false);
+      }
       await at(ms);
       visits.push({ link, closedAt: Date.now(), errors: page.errors, ...(await read(page)) });
       if (silently === undefined) return;
@@ -127,6 +137,8 @@ export function summarise(visits, began) {
     after_loading_s: percentiles(visits.map((it) => (first(it) - it.playerAt) / 1000)),
     stalls: stalls.length,
     stalled: stalls.reduce((sum, { ms }) => sum + ms, 0) / total(watchedMs),
+    stalled_150ms:
+      total(({ stills }) => stills.reduce((sum, ms) => sum + ms, 0)) / total(watchedMs),
     watched_s: total(watchedMs) / 1000,
   };
 }

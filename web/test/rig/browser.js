@@ -5,11 +5,17 @@ import { chromium } from "playwright-core";
 import { BARCODE_BITS } from "./clip.js";
 import { here } from "./network.js";
 
-/** Runs in the page. Notes the wall time and number of a frame on screen, five times a second. */
+/** Runs in the page. Notes the wall time and number of a frame on screen, five times a second.
+ * It also notes in `stills` for how many ms each frame stayed, if that was over 150. */
 function watchScreen(bits) {
   window.sightings = [];
   const context = new OffscreenCanvas(bits, 1).getContext("2d", { willReadFrequently: true });
+  window.stills = [];
+  let shownAt;
   const look = (video) => {
+    const now = performance.now();
+    if (now - shownAt > 150) stills.push(now - shownAt);
+    shownAt = now;
     if (Date.now() - (sightings.at(-1)?.at ?? 0) >= 190) {
       context.drawImage(video, 0, video.videoHeight - 10, video.videoWidth, 4, 0, 0, bits, 1);
       const { data } = context.getImageData(0, 0, bits, 1);
@@ -62,13 +68,14 @@ export async function open(profile, url) {
 export const read = (page) =>
   page.evaluate(() => {
     const player = document.querySelector("swarmcast-player") ?? window.player;
-    const { sightings, playerAt, downloaded } = window;
+    const { sightings, stills, playerAt, downloaded } = window;
     const muted = player?.shadowRoot?.querySelector("video").muted;
     return {
       ...player?.stats,
       state: player?.state,
       muted,
       sightings,
+      stills,
       playerAt,
       downloaded,
       openedAt: performance.timeOrigin,

@@ -231,7 +231,7 @@ impl ViewerSession {
         self.count_ready(index, verified, ledger, metrics);
         if let Some((interval, stalls)) = &mut self.connected {
             interval.played(index, watchable, ledger);
-            stalls.played(at, watchable && !entry.frames.is_empty(), self.group, metrics);
+            stalls.played(at, if watchable { entry.frames.len() } else { 0 }, self.group, metrics);
         }
     }
 

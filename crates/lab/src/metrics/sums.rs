@@ -121,6 +121,8 @@ pub struct Audience {
     pub join: Histogram<10_000>,
     /// Microseconds.
     pub stalled: Fraction,
+    /// The same, of every frame that stayed for over 150 ms.
+    pub stalled_150ms: Fraction,
     /// One entry for each downlink.
     pub overrun_each: Vec<f64>,
     /// One entry for each LAN: the bytes that entered it, and those of one stream meanwhile.
@@ -144,6 +146,7 @@ impl Audience {
         self.on_time_each.extend(&other.on_time_each);
         self.join.merge(&other.join);
         self.stalled.merge(other.stalled);
+        self.stalled_150ms.merge(other.stalled_150ms);
         self.overrun_each.extend(&other.overrun_each);
         self.copies_in_each.extend(&other.copies_in_each);
         self.admitted += other.admitted;

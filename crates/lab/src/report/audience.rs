@@ -26,6 +26,8 @@ pub struct AudienceFigures {
     pub join_s: Percentiles,
     /// The share of watching time in which the picture was frozen.
     pub stalled: Option<f64>,
+    /// The same, counting every frame that stayed for over 150 ms.
+    pub stalled_150ms: Option<f64>,
     /// The most that was sent towards a viewer in ten seconds, over what its downlink can carry.
     pub overrun: Percentiles,
     /// The bytes that entered a LAN for each byte of one stream, at the worst of them.
@@ -69,6 +71,7 @@ impl AudienceFigures {
             .value(),
             join_s: Percentiles::of(&audience.join, TimeDelta::secs(1)),
             stalled: audience.stalled.value(),
+            stalled_150ms: audience.stalled_150ms.value(),
             overrun: Percentiles::of_values(&audience.overrun_each),
             copies_in: (audience.copies_in_each.iter().filter_map(|site| site.value()))
                 .max_by(f64::total_cmp),

@@ -1,22 +1,17 @@
-//! The page's video element, steered as `web/src/pace.js` steers it.
+//! The page's video element, at the speeds that the page's own [`Pace`] chooses.
 //!
 //! A tab's core hands over every generation as soon as it can. What counts is when each reaches the
-//! screen: the first at once, and the rest a little slowly until there is enough in hand.
+//! screen: the first at once, and the rest a little slowly or fast until there is just enough in hand.
 
 use std::collections::VecDeque;
 
 use swarmcast_proto::webrtc::PLAYER_BUFFER;
-use swarmcast_proto::{Event, GenerationId, Instant, TimeDelta};
+use swarmcast_proto::{BufferReading, Event, GenerationId, Instant, Pace, TimeDelta};
 
 use crate::observation::ViewerObservation;
 
-/// With less than each of these many seconds in hand, play slows to that rate...
-const SLOWING: [(f64, f64); 3] = [(0.5, 0.8), (1.0, 0.9), (1.5, 0.95)];
-/// ...unless it is this far behind already. With more than this in hand, it hurries.
-const SLOWING_LIMIT: TimeDelta = TimeDelta::secs(6);
-const HURRYING: (f64, f64) = (2.5, 1.05);
-/// The least in hand is taken over this many generations: about three seconds.
-const MEMORY: usize = 20;
+/// About how long the newest generation in hand will last.
+const GENERATION: TimeDelta = TimeDelta::millis(150);
 
 struct Buffered {
     id: GenerationId,
@@ -31,7 +26,9 @@ pub struct PagePlayer {
     buffer: VecDeque<Buffered>,
     /// The generation on the screen, when it left the origin, when it was shown, and at what rate.
     showing: Option<(GenerationId, Instant, Instant, f64)>,
-    cushions: VecDeque<f64>,
+    /// The greatest age at which a generation has come since the last was shown.
+    latest: TimeDelta,
+    pace: Pace,
 }
 
 impl PagePlayer {
@@ -44,6 +41,7 @@ impl PagePlayer {
     ) -> Option<ViewerObservation> {
         let seen = ViewerObservation::of(event)?;
         let Event::Play { ref generation, delay, deadline } = *event else { return Some(seen) };
+        self.latest = self.latest.max(delay);
         let stale = now + (deadline - own_now) + PLAYER_BUFFER;
         self.buffer.push_back(Buffered {
             id: generation.id(),
@@ -72,16 +70,9 @@ impl PagePlayer {
         if now > stale {
             return Some(ViewerObservation::Skipped { from: id, until: following(id) });
         }
-        let cushion = (newest - born).as_secs_f64();
-        self.cushions.push_front(cushion);
-        self.cushions.truncate(MEMORY);
-        let least = self.cushions.iter().copied().fold(cushion, f64::min);
-        let mut steps = SLOWING.iter().zip([cushion, least, least]);
-        let rate = match steps.find(|((below, _), in_hand)| in_hand < below) {
-            _ if least > HURRYING.0 => HURRYING.1,
-            Some((&(_, slowed), _)) if now - born < SLOWING_LIMIT => slowed,
-            _ => 1.0,
-        };
+        let level = now - born - std::mem::take(&mut self.latest).max(now - newest - GENERATION);
+        let reading = BufferReading { delay: now - born, level, ..Default::default() };
+        let rate = self.pace.speed(now, reading, stale - born);
         self.showing = Some((id, born, now, rate));
         Some(played)
     }
