@@ -14,10 +14,10 @@ const JOIN_PERIODS: u8 = 2;
 /// Needs that are at most so many periods apart are taken to have one cause.
 const EPISODE_PERIODS: usize = 2;
 /// How far above the usual need one is provided for that has come once, and one that has come twice.
-const MOST_FOR_ONE: TimeDelta = TimeDelta::millis(500);
+const MOST_FOR_ONE: TimeDelta = TimeDelta::millis(400);
 const MOST_FOR_TWO: TimeDelta = TimeDelta::secs(2);
 /// A browser is slow to resume once it has run dry, so this much is kept beyond the need.
-const MARGIN: TimeDelta = TimeDelta::millis(300);
+const MARGIN: TimeDelta = TimeDelta::millis(250);
 /// The most that is added to a need for a processor that is short of time.
 const MOST_STRAIN: TimeDelta = TimeDelta::millis(1_200);
 /// With less than this in hand, play slows to this speed at once.
@@ -159,7 +159,7 @@ mod tests {
         for start in [USUAL_MS, 2_000, 3_500] {
             let steps = play(start, with_gaps(&[], 0));
             assert!(
-                steps[250..].iter().all(|it| it.speed == 1.0 && (850..1_000).contains(&it.delay))
+                steps[250..].iter().all(|it| it.speed == 1.0 && (800..950).contains(&it.delay))
             );
         }
     }
@@ -183,7 +183,7 @@ mod tests {
     #[test]
     fn a_processor_that_is_short_of_time_is_given_more_in_hand_up_to_a_limit() {
         let settled = |strain| play(1_000, |_| (USUAL_MS, strain))[600].delay - USUAL_MS;
-        assert!((750..900).contains(&settled(500)) && (1_450..1_600).contains(&settled(9_000)));
+        assert!((700..850).contains(&settled(500)) && (1_400..1_550).contains(&settled(9_000)));
     }
 
     #[test]
