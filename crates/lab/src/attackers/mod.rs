@@ -109,6 +109,11 @@ impl Actor {
         self.viewer.on_fetched(id, response);
     }
 
+    /// See [`Viewer::player_reserve`].
+    pub fn player_reserve(&self) -> swarmcast_proto::TimeDelta {
+        self.viewer.player_reserve()
+    }
+
     /// See [`Viewer::stats`].
     pub fn stats(&self) -> ViewerStats {
         self.viewer.stats()

@@ -32,6 +32,7 @@ fn one_lost_generation_spoils_the_picture_until_the_next_keyframe() {
     assert_eq!(report.on_time_worst_10s, ratio(49, 50));
     // Frozen from the play of 102 to that of 110, out of 59 s since the first play.
     assert_eq!(report.audience.stalled, ratio(1_600, 59_000));
+    assert!((ratio(1_400, 59_000)..ratio(1_600, 59_000)).contains(&report.audience.stalled_150ms));
     assert_eq!((report.ready_s.p99, report.ready_s.max), (Some(1.0), None));
     assert_eq!(report.series.0[20].served, ratio(15, 25));
     assert_eq!([21, 22, 23].map(|second| report.series.0[second].playing), [1, 0, 1]);

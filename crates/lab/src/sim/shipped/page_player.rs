@@ -28,6 +28,7 @@ pub struct PagePlayer {
     showing: Option<(GenerationId, Instant, Instant, f64)>,
     /// The greatest age at which a generation has come since the last was shown.
     latest: TimeDelta,
+    reserve: TimeDelta,
     pace: Pace,
 }
 
@@ -38,10 +39,11 @@ impl PagePlayer {
         now: Instant,
         own_now: Instant,
         event: &Event,
+        reserve: TimeDelta,
     ) -> Option<ViewerObservation> {
         let seen = ViewerObservation::of(event)?;
         let Event::Play { ref generation, delay, deadline } = *event else { return Some(seen) };
-        self.latest = self.latest.max(delay);
+        (self.latest, self.reserve) = (self.latest.max(delay), reserve);
         let stale = now + (deadline - own_now) + PLAYER_BUFFER;
         self.buffer.push_back(Buffered {
             id: generation.id(),
@@ -71,7 +73,12 @@ impl PagePlayer {
             return Some(ViewerObservation::Skipped { from: id, until: following(id) });
         }
         let level = now - born - std::mem::take(&mut self.latest).max(now - newest - GENERATION);
-        let reading = BufferReading { delay: now - born, level, ..Default::default() };
+        let reading = BufferReading {
+            delay: now - born,
+            level,
+            strain: TimeDelta::ZERO,
+            reserve: self.reserve,
+        };
         let rate = self.pace.speed(now, reading, stale - born);
         self.showing = Some((id, born, now, rate));
         Some(played)

@@ -73,7 +73,7 @@ where
             while let Some(event) = viewer.poll_event() {
                 skips.extend(matches!(event, Event::Skip { .. }).then(|| event.clone()));
                 let seen = match &mut self.page {
-                    Some(page) => page.take(now, own_now, &event),
+                    Some(page) => page.take(now, own_now, &event, viewer.player_reserve()),
                     None => ViewerObservation::of(&event),
                 };
                 if let Some(seen) = seen {

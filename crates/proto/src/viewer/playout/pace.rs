@@ -31,6 +31,11 @@ const TOLERANCE_MS: std::ops::Range<i64> = -60..120;
 /// Play slows no more at this much short of the limit on delay, or at this share of a low limit.
 const SLOWING_LIMIT: (TimeDelta, f64) = (TimeDelta::secs(2), 0.75);
 
+/// What covers a takeover or a failed fetch, for a viewer that has only HTTP.
+pub(crate) const RESERVE_ON_HTTP: TimeDelta = TimeDelta::millis(1_600);
+/// What covers a step down to a lower rendition, when a downlink suddenly falls.
+pub(crate) const RESERVE_TO_STEP_DOWN: TimeDelta = TimeDelta::millis(1_200);
+
 /// How a player stands.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BufferReading {
@@ -40,6 +45,8 @@ pub struct BufferReading {
     pub level: TimeDelta,
     /// How much more than usual it needs in hand, since its processor is short of time.
     pub strain: TimeDelta,
+    /// See [`Viewer::player_reserve`](crate::Viewer::player_reserve).
+    pub reserve: TimeDelta,
 }
 
 /// Chooses a player's speed.
@@ -51,7 +58,8 @@ pub struct Pace {
     recent: [TimeDelta; 2],
     period_ends: Option<Instant>,
     join_periods: u8,
-    /// What the past periods call for.
+    /// The median of the past periods, and what they call for.
+    usual: Option<TimeDelta>,
     expected: TimeDelta,
     speed: f64,
 }
@@ -64,6 +72,7 @@ impl Default for Pace {
             recent: [TimeDelta::ZERO; 2],
             period_ends: None,
             join_periods: JOIN_PERIODS,
+            usual: None,
             expected: TimeDelta::ZERO,
             speed: 1.0,
         }
@@ -73,9 +82,10 @@ impl Default for Pace {
 impl Pace {
     /// The speed to play at, where 1 is true. Call it several times a second, unless play is paused.
     pub fn speed(&mut self, now: Instant, reading: BufferReading, max_delay: TimeDelta) -> f64 {
-        let BufferReading { delay, level, strain } = reading;
+        let BufferReading { delay, level, strain, reserve } = reading;
         self.note(now, delay - level + strain.min(MOST_STRAIN));
         let target = self.recent[0].max(self.recent[1]).max(self.expected) + MARGIN;
+        let target = self.usual.map_or(target, |usual| target.max(usual + reserve));
         let excess = (delay - target).as_millis();
         let has_arrived = self.speed == 1.0 || (self.speed > 1.0) == (excess < 0);
         let speed = match SPEEDS.iter().find(|(below, _)| excess < *below) {
@@ -111,6 +121,7 @@ impl Pace {
         let (worst, worst_at) = needs.clone().zip(0usize..).max().unwrap_or_default();
         let others = needs.zip(0..).filter(|&(_, at)| worst_at.abs_diff(at) > EPISODE_PERIODS);
         let (repeated, _) = others.max().unwrap_or_default();
+        self.usual = Some(usual);
         self.expected = worst.min(usual + MOST_FOR_ONE).max(repeated.min(usual + MOST_FOR_TWO));
     }
 }
@@ -138,7 +149,7 @@ mod tests {
             let is_dry = need > delay;
             delay = delay.max(need);
             let [behind, level, strain] = [delay, delay - need, strain].map(TimeDelta::millis);
-            let reading = BufferReading { delay: behind, level, strain };
+            let reading = BufferReading { delay: behind, level, strain, ..Default::default() };
             let speed = pace.speed(at(now), reading, MAX_DELAY);
             delay += (STEP_MS as f64 * (1.0 - speed)).round() as i64;
             Step { delay, speed, is_dry }
