@@ -28,8 +28,8 @@ impl Profile {
         self == Self::Browser
     }
 
-    /// Whether HTTP reaches it much sooner and more cheaply than peers do. If so, it starts from an
-    /// edge, and falls back to the edge alone when its line has no room for peers.
+    /// Whether HTTP reaches it much sooner and more cheaply than peers do. If so, it falls back to
+    /// an edge alone when its line has no room for peers.
     pub fn prefers_http(self) -> bool {
         self == Self::Browser
     }

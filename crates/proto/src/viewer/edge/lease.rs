@@ -19,6 +19,8 @@ pub(in crate::viewer) struct Lease {
     began: Instant,
     ends: Instant,
     pub is_whole_stream: bool,
+    /// The latest grant was the first, and of a quick start.
+    is_first_start: bool,
     bucket: TokenBucket,
     /// Bytes of bodies fetched so far.
     pub drawn: u64,
@@ -59,6 +61,7 @@ impl Lease {
             began: now,
             ends: Instant::LONG_AGO,
             is_whole_stream: false,
+            is_first_start: false,
             bucket: TokenBucket::new(0.0, now),
             drawn: 0,
             unanswered: None,
@@ -81,6 +84,11 @@ impl Lease {
     /// The grant, while it lasts.
     pub fn current(&self, now: Instant) -> Option<Grant> {
         self.grant.filter(|_| now < self.ends)
+    }
+
+    /// Whether it still has the lease that it started on.
+    pub fn is_for_start(&self, now: Instant) -> bool {
+        self.is_first_start && now < self.ends
     }
 
     /// The server and the epoch of the latest grant.
@@ -248,6 +256,7 @@ impl Lease {
             return None;
         };
         self.tokens(now);
+        self.is_first_start = self.grant.is_none() && purpose == Purpose::Start;
         let old_burst = self.grant.map_or(0, |old| old.terms.burst);
         self.bucket.take(-(grant.terms.burst.saturating_sub(old_burst) as f32));
         (self.grant, self.ends) = (Some(grant), asked + grant.terms.duration);
