@@ -195,6 +195,11 @@ compare-hls: browser-rig
 	$(SEALED) node web/bench/hls/compare.js segments
 	$(SEALED) node web/bench/hls/compare.js parts
 
+# make receive-cost [KBPS=6000]: the cores that a browser takes beyond a plain player's, if it forwards nothing.
+.PHONY: receive-cost
+receive-cost: browser-rig
+	$(SEALED) node web/test/receive-cost.js
+
 # make tab-cost [VIEWERS=16] [DURATION=30]: where a tab's processor time and upload go.
 .PHONY: tab-cost
 tab-cost: browser-rig

@@ -7,9 +7,9 @@ cd "$(dirname "$0")/.."
 
 target=wasm32-unknown-unknown
 
-# core PROFILE FLAGS FOLDER
-core() {
-    local build=(build --locked --profile "$1" --target "$target" --package swarmcast-web)
+# module PROFILE FLAGS FOLDER FILE CARGO_OPTION...
+module() {
+    local build=(build --locked --profile "$1" --target "$target" "${@:5}")
     if [[ -d $(rustc --print target-libdir --target "$target") ]]; then
         RUSTFLAGS=$2 cargo "${build[@]}"
     else
@@ -19,10 +19,13 @@ core() {
             /usr/bin/cargo "${build[@]}" -Zbuild-std=std,panic_abort
     fi
     cargo run --quiet --locked --profile tool --package swarmcast-web --example bindgen -- \
-        "${CARGO_TARGET_DIR:-target}/$target/$1/swarmcast_web.wasm" "$3"
+        "${CARGO_TARGET_DIR:-target}/$target/$1/$4.wasm" "$3"
 }
-core wasm-portable "" web/core/portable &
-core wasm "-C target-feature=+simd128" web/core
+{
+    module wasm-portable "" web/core/portable swarmcast_web --package swarmcast-web
+    module wasm-portable "" web/core/opening examples/opening --package swarmcast-opening --example opening
+} &
+module wasm "-C target-feature=+simd128" web/core swarmcast_web --package swarmcast-web
 wait $!
 # One copy of the JavaScript glue serves both.
 cmp web/core/core.js web/core/portable/core.js

@@ -24,8 +24,14 @@ const common = {
   },
 };
 // Its fallback address for the core is never used, but a site's bundler would look for the file.
-const glue = readFileSync("core/core.js", "utf8");
-writeFileSync("core/core.js", glue.replace(/new URL\(.*import\.meta\.url\)/, "undefined"));
+for (const folder of ["core", "core/opening"]) {
+  const glue = readFileSync(`${folder}/core.js`, "utf8");
+  writeFileSync(`${folder}/core.js`, glue.replace(/new URL\(.*import\.meta\.url\)/, "undefined"));
+  writeFileSync(
+    `${folder}/core_bg.wasm.gz`,
+    gzipSync(readFileSync(`${folder}/core_bg.wasm`), { level: 9 }),
+  );
+}
 
 await build({
   ...common,
@@ -48,7 +54,6 @@ await build({
   format: "esm",
   minify: true,
 });
-writeFileSync("core/core_bg.wasm.gz", gzipSync(readFileSync("core/core_bg.wasm"), { level: 9 }));
 rmSync("lib", { recursive: true, force: true });
 await build({
   ...common,
@@ -62,6 +67,7 @@ copyFileSync("src/hls/index.d.ts", "lib/hls.d.ts");
 for (const name of ["LICENSE-MIT", "LICENSE-APACHE"]) copyFileSync(`../${name}`, `lib/${name}`);
 copyFileSync("core/core_bg.wasm", "dist/swarmcast.wasm");
 copyFileSync("core/portable/core_bg.wasm", "dist/swarmcast-portable.wasm");
+copyFileSync("core/opening/core_bg.wasm", "dist/swarmcast-opening.wasm");
 const inline = { entryPoints: ["src/inline.js"], banner: {}, minify: true, write: false };
 const [{ text: headStart }] = (await build({ ...common, ...inline })).outputFiles;
 const page = readFileSync("index.html", "utf8");
@@ -75,7 +81,8 @@ const downloaded = ["index.html", "swarmcast.js", "swarmcast.wasm"];
 const sizeOf = (name) => gzipSync(readFileSync(`dist/${name}`)).length;
 const total = downloaded.map(sizeOf).reduce((sum, size) => sum + size);
 const kB = (bytes) => `${Math.round(bytes / 1000)} kB`;
-console.log(`web/dist is ${kB(total)} gzipped. MPEG-TS adds ${kB(sizeOf("swarmcast-ts.js"))}.`);
+const [ts, opening] = ["swarmcast-ts.js", "swarmcast-opening.wasm"].map(sizeOf).map(kB);
+console.log(`web/dist is ${kB(total)} gzipped. MPEG-TS adds ${ts}, and a quick start ${opening}.`);
 if (total > MOST_GZIPPED_BYTES) {
   throw new Error(`the bundle may be ${MOST_GZIPPED_BYTES / 1000} kB at most`);
 }

@@ -1,10 +1,18 @@
 // `make compare`: Swarmcast and p2p-media-loader in turn, on the same video, browsers and links.
-// `node compare.js [SYSTEM...]` runs only some.
+// `node compare.js [SYSTEM...]` runs only some. With $TRACE it tells of each visit.
 
 import { readFileSync } from "node:fs";
 import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
-import { SERVER, cpuSeconds, gather, homeLink, summarise, watch } from "../test/rig/audience.js";
+import {
+  SERVER,
+  cpuSeconds,
+  describeVisit,
+  gather,
+  homeLink,
+  summarise,
+  watch,
+} from "../test/rig/audience.js";
 import { DIST, Origin, startSite } from "../test/rig/broadcast.js";
 import { loadClip } from "../test/rig/clip.js";
 import { Network } from "../test/rig/network.js";
@@ -47,6 +55,7 @@ async function run({ buildPage, startOrigin }, network) {
   const before = cpu();
   const visits = await watch(seats, `${site.url}/#${link}`, SECONDS);
   const [viewersCpu, originCpu] = cpu().map((seconds, index) => seconds - before[index]);
+  if (process.env.TRACE) visits.forEach((it) => console.error(describeVisit(it, began)));
   const { sent, peak } = await host.traffic();
   const total = (of) => visits.reduce((sum, visit) => sum + of(visit), 0);
   return {

@@ -23,11 +23,12 @@ async function startWithEdge(host, frames) {
   return origin;
 }
 
-const swarmcast = (startOrigin) => ({ buildPage: () => process.env.DIST ?? DIST, startOrigin });
+const swarmcast = (startOrigin) => ({ buildPage: () => DIST, startOrigin });
 const SYSTEMS = {
   edge: () => ({ ...swarmcast(startWithEdge), hasEdge: true }),
   // So small an origin leaves a newcomer to the viewer who is there already.
   swarm: () => swarmcast((host, frames) => Origin.start(host, frames, ["--cap", "4Mbit"])),
+  origin: () => swarmcast((host, frames) => Origin.start(host, frames, ["--cap", "100Mbit"])),
   "p2p-media-loader": () => import("./rival/index.js"),
 };
 
@@ -39,6 +40,19 @@ function watchSteps() {
     constructor(...details) {
       super(...details);
       this.addEventListener("open", () => note("socket open"));
+      this.addEventListener("message", () => note("first reply"));
+    }
+  };
+  window.Worker = class extends Worker {
+    constructor(...details) {
+      super(...details);
+      this.addEventListener("message", ({ data: [, calls] }) => {
+        if (calls.some(([method]) => method === "play")) note("first verified");
+      });
+    }
+    postMessage(message, ...rest) {
+      if (message[1].some(([, event]) => event === "onBytes")) note("first bytes");
+      super.postMessage(message, ...rest);
     }
   };
   const { instantiateStreaming, compileStreaming } = WebAssembly;
@@ -70,15 +84,21 @@ async function visit(browser, url) {
   const patience = { polling: 200, timeout: 15_000 };
   await page.waitForFunction("shownAt.length > 0", null, patience).catch(() => {});
   await sleep(MOTION_MS);
-  const { join, ...steps } = await page.evaluate(() => {
+  const { join, ...times } = await page.evaluate(() => {
     const { join, delay } = document.querySelector("swarmcast-player")?.stats ?? {};
     const gaps = [...shownAt.slice(1), performance.now()].map((at, nth) => at - shownAt[nth]);
     const page = performance.getEntriesByType("navigation")[0].responseEnd;
     const afterwards = { "longest still": Math.max(...gaps), behind: 1000 * delay };
+    const files = performance
+      .getEntriesByType("resource")
+      .filter((it) => /swarmcast|edge/.test(it.name));
+    const nameOf = ({ name }) =>
+      name.includes("/edge/") ? "first object" : name.split("/").at(-1);
+    files.forEach((it) => (steps[nameOf(it)] ??= it.responseEnd));
     return { page, ...steps, picture: shownAt[0], join, ...afterwards };
   });
   await profile.close();
-  return { ...Object.fromEntries(JOIN_STEPS.map((step, nth) => [step, join?.[nth]])), ...steps };
+  return { ...Object.fromEntries(JOIN_STEPS.map((step, nth) => [step, join?.[nth]])), ...times };
 }
 
 async function measure({ buildPage, startOrigin, hasEdge }, network) {

@@ -5,6 +5,8 @@ const SCRIPT = document.currentScript?.src || location.href;
 export const readCore = (hasSimd) =>
   fetch(new URL(hasSimd ? "swarmcast.wasm" : "swarmcast-portable.wasm", SCRIPT));
 
+export const readOpening = () => fetch(new URL("swarmcast-opening.wasm", SCRIPT));
+
 let imports = 0;
 
 /** A browser remembers that an import has failed, so each further attempt has another address. */

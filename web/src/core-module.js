@@ -5,8 +5,13 @@ export async function readCore(hasSimd) {
   if (!hasSimd || !globalThis.DecompressionStream) {
     return (await import("../core/portable/core_bg.wasm")).default;
   }
-  // Base64 compresses badly, so the compressing was done first.
-  const { default: gzipped } = await import("../core/core_bg.wasm.gz");
+  return unzipped(await import("../core/core_bg.wasm.gz"));
+}
+
+export const readOpening = async () => unzipped(await import("../core/opening/core_bg.wasm.gz"));
+
+/** Base64 compresses badly, so the compressing was done first. */
+function unzipped({ default: gzipped }) {
   const stream = new Blob([gzipped]).stream().pipeThrough(new DecompressionStream("gzip"));
   return new Response(stream, { headers: { "Content-Type": "application/wasm" } });
 }

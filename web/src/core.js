@@ -1,6 +1,6 @@
 // Loading the protocol core, in the fastest build that the browser can run, and the worker that runs it.
 
-import { readCore } from "#core-source";
+import { readCore, readOpening } from "#core-source";
 import WORKER_SOURCE from "../core/worker.txt";
 import { trusted } from "./content-policy.js";
 
@@ -9,6 +9,7 @@ const USES_SIMD =
   "\0asm\x01\0\0\0\x01\x05\x01\x60\0\x01\x7b\x03\x02\x01\0\x0a\x08\x01\x06\0\x41\0\xfd\x0f\x0b";
 
 let compiling;
+let compilingOpening;
 
 export const canLoadCore = () => typeof WebAssembly === "object" && typeof Worker === "function";
 
@@ -31,6 +32,12 @@ export function compileCore() {
     throw error;
   }));
 }
+
+/** The same for the small module that plays the opening. Without it, the first picture waits for the core. */
+export const compileOpening = () =>
+  (compilingOpening ??= readOpening().then(async (it) =>
+    WebAssembly.compile(await it.arrayBuffer()),
+  ));
 
 /** The worker's source is inside this script, so that it needs no file on the page's own site. */
 export function startWorker(workerUrl, signal) {

@@ -8,8 +8,11 @@ const UP_MS = 3_000;
 /** When each server last gave an answer that we could read. */
 const answered = new Map();
 
-/** Resolves to the status and the body. The status is 0 if it failed, or took or brought too much. */
-export async function fetchObject(url, range, mostBytes, timeoutMs, signal) {
+/**
+ * Resolves to the status and the body. The status is 0 if it failed, or took or brought too much.
+ * `onBytes`, if any, is given each piece of the body as it comes, and the status.
+ */
+export async function fetchObject(url, range, mostBytes, timeoutMs, signal, onBytes) {
   const aborter = new AbortController();
   const abort = () => aborter.abort();
   const timer = setTimeout(abort, timeoutMs);
@@ -35,6 +38,7 @@ export async function fetchObject(url, range, mostBytes, timeoutMs, signal) {
       // It throws if there is no room.
       body.set(value, length);
       length += value.length;
+      onBytes?.(value, response.status);
     }
   } catch {
     // A CDN's own refusal has no CORS header, so all that a page sees of it is a failure with no head.

@@ -1,8 +1,10 @@
 // What a page can do for its first picture before the core has come: open a socket to a tracker, get
-// a lease, and fetch the first video from the edge. The core verifies that video like any other.
+// a lease, and fetch the first video.
 // The origin's own page has a copy of this inside it, and so begins before any script has come.
 
 import { fetchObject } from "./edge.js";
+import { OpeningFetch } from "./opening-fetch.js";
+import { isHttps } from "./page-address.js";
 import { TrackerSocket } from "./tracker-socket.js";
 
 /** The most bytes and milliseconds that the list of trackers may take. */
@@ -13,36 +15,33 @@ export class HeadStart {
   /** What the page shows to every tracker, which makes it the same viewer to each. */
   secret = crypto.getRandomValues(new Uint8Array(16));
   socket;
+  opening;
   /** When it asked for a lease, if it did. */
   askedAt;
-  /** A promise of the status and the body of each object that the origin named. */
-  objects = [];
   /** The origin's list of trackers, once the edge has sent it, and a promise of that. The core verifies it. */
   trackerList;
   listFetched;
-  #isTakenOver = false;
   #aborter = new AbortController();
   #hint;
 
-  constructor(link) {
+  /** With no edge, it asks for a lease only if it `mayUseOrigin`. */
+  constructor(link, mayUseOrigin) {
     this.link = link;
     const [origin, ...trackers] = /@([\w.:,[\]-]+)/.exec(link)?.[1].split(",") ?? [];
     const authority = trackers[Math.floor(Math.random() * trackers.length)] ?? origin;
     const [, edge] = /[?&]edge=(https?:[^&]+?)\/?(&|$)/.exec(link) ?? [];
     // A ticket must be exchanged for a pass first, which takes the core.
-    const mayAsk = edge && !/[?&](paid|ticket=)/.test(link);
-    const open = () => {
-      if (!mayAsk || this.#isTakenOver) return;
-      this.askedAt = performance.now();
-      this.socket.send("start");
-    };
-    const text = (json) => {
-      const { paths, mostBytes, timeoutMs } = JSON.parse(json);
-      const { signal } = this.#aborter;
-      this.objects = paths.map((it) => fetchObject(edge + it, "", mostBytes, timeoutMs, signal));
-    };
+    const mayAsk = (edge || mayUseOrigin) && !/[?&](paid|ticket=)/.test(link);
     const path = /[?&]name=([\w-]+)/.exec(link)?.[1].replace(/^/, "/") ?? "";
-    this.socket = authority && new TrackerSocket(authority + path, this.secret, { open, text });
+    const servers = { edge, origin: `${isHttps() ? "https" : "http"}://${origin}${path}` };
+    const opening = (this.opening = new OpeningFetch(servers, this.#aborter.signal));
+    if (mayAsk) this.askedAt = performance.now();
+    const page = {
+      text: (json) => opening.onText(json, this.socket),
+      datagram: (bytes) => opening.onDatagram(bytes),
+    };
+    this.socket =
+      authority && new TrackerSocket(authority + path, this.secret, mayAsk ? page : undefined);
     if (!edge) return;
     const list = fetchObject(`${edge}/trackers`, "", ...LIST_LIMITS, this.#aborter.signal);
     this.listFetched = list.then(([, file]) => (this.trackerList = file));
@@ -51,18 +50,12 @@ export class HeadStart {
   }
 
   /** The one that the page has begun for `link`, or else a new one. */
-  static for(link) {
+  static for(link, mayUseOrigin) {
     const begun = globalThis.swarmcastHeadStart;
     delete globalThis.swarmcastHeadStart;
     if (begun?.link === link) return begun;
     begun?.close();
-    return new HeadStart(link);
-  }
-
-  /** The core has come, and asks for whatever has not been asked for. Returns `askedAt`. */
-  takeOver() {
-    this.#isTakenOver = true;
-    return this.askedAt;
+    return new HeadStart(link, mayUseOrigin);
   }
 
   close() {

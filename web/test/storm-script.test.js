@@ -24,6 +24,8 @@ const TRACKER_MESSAGES = { 0: "time request", 2: "peer request", 3: "announcemen
 const SIGNALS = { 0: "offer to the origin", 2: "offer", 3: "answer" };
 /** Whether these are sent depends on chance or on speed. The script never calls the origin for video. */
 const OCCASIONAL = ["lease", "answer", "offer to the origin"];
+/** The script fetches no video, so it needs nothing to verify that with. */
+const OF_A_LEASE = /^GET \/(edge\/|swarmcast-opening\.wasm)/;
 
 function kindOf(message) {
   if (message.length === 16) return "secret";
@@ -70,7 +72,8 @@ class Traffic {
   }
 
   get requests() {
-    return [...new Set(this.#lines.flatMap((it) => it.request ?? []))].sort();
+    const all = this.#lines.flatMap((it) => it.request?.replace(/=[\d,]+$/, "=SECRET") ?? []);
+    return [...new Set(all)].filter((it) => !OF_A_LEASE.test(it)).sort();
   }
 
   get kinds() {

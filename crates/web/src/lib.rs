@@ -11,7 +11,6 @@ mod host;
 mod path_event;
 mod picture;
 mod rtp_support;
-mod screen;
 mod sdp;
 mod servers;
 mod tab;

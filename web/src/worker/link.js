@@ -19,7 +19,7 @@ export class Link {
   #readers = [];
   #isOpen = false;
 
-  /** `listener` has `open()`, `datagram(bytes, isByRtp)` and `closed()`. */
+  /** `listener` has `open()`, `datagram(bytes, isByRtp, readArrival)` and `closed()`. */
   constructor(id, port, listener) {
     [this.#id, this.#port, this.#listener] = [id, port, listener];
     this.#rtp = new RtpSender((...details) => port.call("setRunning", id, ...details));
@@ -41,7 +41,8 @@ export class Link {
 
   /** No frame that arrives is passed on, so nothing is decoded or played. */
   takeTransformer({ readable, writable, options: { sender } }) {
-    const receive = ({ data }) => this.#receive(new Uint8Array(data), true);
+    const receive = (frame) =>
+      this.#receive(new Uint8Array(frame.data), true, () => frame.getMetadata().receiveTime);
     const reader = readable.getReader();
     this.#readers.push(reader);
     readEach(reader, sender === undefined ? receive : this.#rtp.addTrack(sender, writable));
@@ -85,9 +86,9 @@ export class Link {
   }
 
   /** A datagram can overtake the page's word that the connection is up. */
-  #receive(bytes, isByRtp) {
+  #receive(bytes, isByRtp, readArrival) {
     this.#open();
-    this.#listener.datagram(bytes, isByRtp);
+    this.#listener.datagram(bytes, isByRtp, readArrival);
   }
 
   #open() {

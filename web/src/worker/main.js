@@ -1,12 +1,14 @@
 // The worker in which the protocol core runs, so that no datagram waits for the page.
 
-import init from "../../core/core.js";
+import init, { Opener } from "../../core/core.js";
 import { Port } from "../port.js";
 import { Member } from "./member.js";
 import { Mirror } from "./mirror.js";
+import { Opening } from "./opening.js";
 
 let member;
 let mirror;
+let opening;
 
 const port = new Port(self, (method, ...details) =>
   method in lifecycle ? lifecycle[method](...details) : member?.take(method, ...details),
@@ -22,13 +24,17 @@ const lifecycle = {
     }
   },
 
+  open: (...details) => (opening = new Opening(port, ...details)),
+  tellOpening: (...event) => opening.take(...event),
+  loadOpening: (module) => opening.load(module).catch(() => {}),
+
   /** Another worker of the same source serves picture-in-picture, and has no core. */
   mirror: (writable) => (mirror = new Mirror(writable, port)),
   show: (...details) => mirror.show(...details),
 
   join(options) {
     try {
-      member = new Member(options, port);
+      member = new Member(options, port, (tab) => opening.use({ Opener, tab }));
     } catch (problem) {
       port.call("badLink", String(problem));
     }

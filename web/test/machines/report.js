@@ -11,8 +11,8 @@ const FIGURES = `served unserved.before_first_play unserved.after_return unserve
   page_load_s.p50 delay_s.p50 delay_s.max origin_peak`.split(/\s+/);
 const HLS_FIGURES = `bytes.servers_share bytes.players_mb bytes.site_and_cdn_mb bytes.origin_mb
   first_picture_s.p50 first_picture_s.p99 stalled delay_s.p50 origin_peak`.split(/\s+/);
-/** What a first visit downloads before the core runs. */
-const PAGE_FILES = ["index.html", "swarmcast.js", "swarmcast.wasm"];
+/** What a first visit downloads before its first picture. */
+const PAGE_FILES = ["index.html", "swarmcast.js", "swarmcast-ts.js", "swarmcast.wasm"];
 const GROUP_FIGURES = ["served", "join_s.p50", "join_s.p99", "first_picture_s.p50"];
 
 export default function report(path, { records, json }) {
@@ -119,7 +119,7 @@ function describeRun(plan, { machine, ready = [], finished = [], change = [], er
 function simulate(folder) {
   const path = folder.path("forecast.json");
   const pageBytes = sum(
-    PAGE_FILES,
+    PAGE_FILES.filter((it) => existsSync(folder.path(`site/${it}`))),
     (it) => gzipSync(readFileSync(folder.path(`site/${it}`))).length,
   );
   const flags = ["--page-bytes", pageBytes, "--report", path];

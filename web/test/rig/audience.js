@@ -115,6 +115,19 @@ export function joinSteps(visits) {
   };
 }
 
+/** In seconds: its first picture, each stall's start and length, and its delay every 8 s or so. */
+export function describeVisit({ sightings, openedAt }, began) {
+  const seconds = (ms) => (ms / 1000).toFixed(1);
+  const stalls = sightings.flatMap(({ at }, nth) => {
+    const ms = sightings[nth + 1]?.at - at;
+    return ms > STALL_MS ? `${seconds(at - openedAt)}+${seconds(ms)}` : [];
+  });
+  const delays = sightings
+    .filter((_, nth) => nth % 40 === 0)
+    .map((it) => ageOf(it, began).toFixed(1));
+  return `${seconds(sightings[0]?.at - openedAt)} [${stalls}] ${delays.join(" ")}`;
+}
+
 /** Figures from what was on screen, for a clip whose first frame went in at `began`. */
 export function summarise(visits, began) {
   const total = (of) => visits.reduce((sum, visit) => sum + of(visit), 0);

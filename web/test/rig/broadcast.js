@@ -9,7 +9,7 @@ import { playClip } from "./clip.js";
 import { here } from "./network.js";
 
 export const SWARMCAST = process.env.SWARMCAST ?? here("../../../target/debug/swarmcast");
-export const DIST = here("../../dist");
+export const DIST = process.env.DIST ?? here("../../dist");
 
 export function scratchFolder(network) {
   const folder = mkdtempSync(`${tmpdir()}/swarmcast-web-`);

@@ -30,4 +30,6 @@ pub(crate) struct Published {
     pub price: Price,
     pub objects: ObjectIndex,
     pub completes_object: bool,
+    /// It begins as MPEG-TS does, which at a keyframe tells the stream's container.
+    pub is_like_ts: bool,
 }

@@ -5,6 +5,7 @@ mod callers;
 mod come_back;
 mod edge_certificate;
 mod fills;
+mod first_objects;
 mod frames;
 mod hls;
 mod idle_timer;

@@ -6,11 +6,12 @@ use std::{fs, io};
 use hyper::body::Bytes;
 
 /// The bundle, and what each file is.
-const FILES: [(&str, &str); 5] = [
+const FILES: [(&str, &str); 6] = [
     ("index.html", "text/html; charset=utf-8"),
     ("swarmcast.js", "text/javascript"),
     ("swarmcast.wasm", "application/wasm"),
     ("swarmcast-portable.wasm", "application/wasm"),
+    ("swarmcast-opening.wasm", "application/wasm"),
     ("swarmcast-ts.js", "text/javascript"),
 ];
 /// Every visit needs the first so many files. A bundle may leave the others out.

@@ -10,7 +10,7 @@ use hyper::{HeaderMap, Method, StatusCode, Uri, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use swarmcast_node::{Class, clock};
-use swarmcast_proto::edge::ObjectName;
+use swarmcast_proto::edge::{ObjectName, head_start};
 use swarmcast_proto::wire::TrackerList;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -66,8 +66,13 @@ impl Routes {
                     Err(StatusCode::SERVICE_UNAVAILABLE)
                 }
                 (&Method::GET, _) if is_signalling => websocket::accept(&request).inspect(|_| {
-                    *upgrade.lock() =
-                        Some((hyper::upgrade::on(&mut request), caller, site.sockets.clone()))
+                    let early = request.uri().query().and_then(head_start::secret_in);
+                    *upgrade.lock() = Some((
+                        hyper::upgrade::on(&mut request),
+                        caller,
+                        early,
+                        site.sockets.clone(),
+                    ))
                 }),
                 (&Method::GET | &Method::HEAD, path) if path.starts_with(ObjectName::PREFIX) => {
                     site.object(path, request.headers(), connection).await
@@ -103,10 +108,12 @@ impl Routes {
             .with_upgrades();
         // Boxed, so that a WebSocket does not go on holding room for it.
         Box::pin(requests).await.map_err(io::Error::other)?;
-        let Some((upgrade, caller, Some(sockets))) = upgrade.lock().take() else { return Ok(()) };
+        let Some((upgrade, caller, early, Some(sockets))) = upgrade.lock().take() else {
+            return Ok(());
+        };
         let stream = TokioIo::new(upgrade.await.map_err(io::Error::other)?);
         connection.extend_life();
-        sockets.serve(stream, connection, caller).await;
+        sockets.serve(stream, connection, caller, early).await;
         Ok(())
     }
 

@@ -197,5 +197,9 @@ wire_struct! {
         pub is_active: bool = 7,
         /// The origin has lately been short of processor, so a slow answer says nothing of the viewer's connection.
         pub is_starved: bool = 12,
+        /// In answer to a quick start: the stream is MPEG-TS, for which a page must download more of its player.
+        pub is_ts: bool = 13,
+        /// With a page's head start: how many bytes come before `start` in its object, or zero if that is not known.
+        pub start_offset: u32 = 14,
     }
 }

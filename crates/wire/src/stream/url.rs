@@ -83,14 +83,19 @@ impl fmt::Display for StreamUrl {
     }
 }
 
+/// A link's key, and all that follows it.
+fn split_key(text: &str) -> Result<(StreamKey, &str), StreamUrlError> {
+    let (key, rest) = (text.trim().strip_prefix(SCHEME))
+        .and_then(|rest| rest.split_once('@'))
+        .ok_or(StreamUrlError::Outline)?;
+    Ok((StreamKey(hex::FromHex::from_hex(key).map_err(|_| StreamUrlError::Key)?), rest))
+}
+
 impl FromStr for StreamUrl {
     type Err = StreamUrlError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (key, addresses) = (text.trim().strip_prefix(SCHEME))
-            .and_then(|rest| rest.split_once('@'))
-            .ok_or(StreamUrlError::Outline)?;
-        let stream = StreamKey(hex::FromHex::from_hex(key).map_err(|_| StreamUrlError::Key)?);
+        let (stream, addresses) = split_key(text)?;
         let (addresses, options) = addresses.split_once('?').unwrap_or((addresses, ""));
         let mut addresses = addresses.split(',').map(host_and_port);
         let origin = addresses.next().ok_or(StreamUrlError::Outline)??;
@@ -133,6 +138,11 @@ impl StreamUrl {
     /// Whether it stands for [every stream](Self::EVERY_STREAM) of a server.
     pub fn is_of_server(&self) -> bool {
         self.name.as_deref() == Some(Self::EVERY_STREAM)
+    }
+
+    /// The key in a link, whose other parts are not checked.
+    pub fn key_of(text: &str) -> Option<StreamKey> {
+        split_key(text).ok().map(|(key, _)| key)
     }
 
     /// The address of the origin that made `epoch`: the first, or the standby.

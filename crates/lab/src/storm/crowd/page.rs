@@ -49,7 +49,12 @@ async fn download(route: &Route, tell: &impl Fn(PageEvent)) -> Result<Option<u64
     ensure!(page.status.is_success());
     tell(PageEvent::HeadStart);
     let core = first.fetch(Method::GET, "/swarmcast.wasm");
-    let (core, script) = try_join(core, second.fetch(Method::GET, "/swarmcast.js")).await?;
+    let scripts = async {
+        ensure!(second.fetch(Method::GET, "/swarmcast.js").await?.status.is_success());
+        // A storm's stream is MPEG-TS.
+        second.fetch(Method::GET, "/swarmcast-ts.js").await
+    };
+    let (core, script) = try_join(core, scripts).await?;
     ensure!(core.status.is_success() && script.status.is_success());
     Ok(None)
 }

@@ -22,6 +22,8 @@ struct Slot {
     is_connecting: bool,
     /// The page opened it before the core had come, and the core has yet to ask for it.
     is_head_start: bool,
+    /// The secret was in its address, which asks for a quick start.
+    asks_to_start: bool,
 }
 
 impl Slot {
@@ -63,13 +65,20 @@ impl Sockets {
     }
 
     fn open(&mut self, now: Instant, server: usize, services: &mut Services) {
+        let is_first = self.slots.iter().all(|slot| slot.serial == 0);
         let slot = &mut self.slots[server];
         slot.close(now);
+        slot.asks_to_start = is_first && !services.stage.plan.load.paid;
+        let query = match slot.asks_to_start {
+            true => format!("?start={}", self.secret.map(|it| it.to_string()).join(",")),
+            false => String::new(),
+        };
         slot.serial += 1;
         let (news, browser, serial) = (services.news.clone(), self.browser, slot.serial);
         let tell = move |event| _ = news.send((browser, News::Socket { server, serial, event }));
         let is_in_doubt = slot.refusals.is_in_doubt(now);
-        slot.socket = Some(WebSocket::open(services.route(self.ip, server), is_in_doubt, tell));
+        slot.socket =
+            Some(WebSocket::open(services.route(self.ip, server), query, is_in_doubt, tell));
         slot.is_connecting = !is_in_doubt;
         services.record.count(Count::SocketsTried, 1);
     }
@@ -111,7 +120,9 @@ impl Sockets {
         match event {
             SocketEvent::Connecting => slot.is_connecting = true,
             SocketEvent::Open => {
-                socket.send(self.secret.to_vec());
+                if !slot.asks_to_start {
+                    socket.send(self.secret.to_vec());
+                }
                 slot.is_connecting = false;
                 slot.refusals.note_success();
                 slot.policy.on_open(now);

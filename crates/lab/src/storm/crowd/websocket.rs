@@ -37,12 +37,13 @@ impl WebSocket {
     /// If the server `is_in_doubt`, it must first answer an ordinary request.
     pub fn open(
         route: Route,
+        query: String,
         is_in_doubt: bool,
         tell: impl Fn(SocketEvent) + Send + Sync + 'static,
     ) -> Self {
         let (sender, outgoing) = mpsc::unbounded_channel();
         tokio::spawn(async move {
-            let _ = run(&route, is_in_doubt, outgoing, &tell).await;
+            let _ = run(&route, &query, is_in_doubt, outgoing, &tell).await;
             tell(SocketEvent::Closed);
         });
         Self(sender)
@@ -56,6 +57,7 @@ impl WebSocket {
 
 async fn run(
     route: &Route,
+    query: &str,
     is_in_doubt: bool,
     mut outgoing: UnboundedReceiver<Vec<u8>>,
     tell: &impl Fn(SocketEvent),
@@ -66,7 +68,7 @@ async fn run(
             timeout(STATUS_TIMEOUT, Http::new(route).fetch(Method::HEAD, "/status")).await??;
             tell(SocketEvent::Connecting);
         }
-        handshake(route).await.map(Box::new)
+        handshake(route, query).await.map(Box::new)
     });
     let mut socket = match select(opening, pin!(outgoing.recv())).await {
         Either::Left((socket, _)) => socket?,
@@ -91,9 +93,9 @@ async fn run(
     Ok(())
 }
 
-async fn handshake(route: &Route) -> Result<WebSocketStream<TlsStream>> {
+async fn handshake(route: &Route, query: &str) -> Result<WebSocketStream<TlsStream>> {
     let stream = route.connect().await?;
-    let request = (route.request().uri(format!("wss://{}/signal", route.to)))
+    let request = (route.request().uri(format!("wss://{}/signal{query}", route.to)))
         .header(header::CONNECTION, "Upgrade")
         .header(header::UPGRADE, "websocket")
         .header(header::PRAGMA, "no-cache")

@@ -34,7 +34,7 @@ const SLOWING_LIMIT: (TimeDelta, f64) = (TimeDelta::secs(2), 0.75);
 /// What covers a takeover or a failed fetch, for a viewer that has only HTTP.
 pub(crate) const RESERVE_ON_HTTP: TimeDelta = TimeDelta::millis(1_600);
 /// What covers a step down to a lower rendition, when a downlink suddenly falls.
-pub(crate) const RESERVE_TO_STEP_DOWN: TimeDelta = TimeDelta::millis(1_200);
+pub(crate) const RESERVE_TO_STEP_DOWN: TimeDelta = TimeDelta::millis(1_500);
 
 /// How a player stands.
 #[derive(Clone, Copy, Debug, Default)]

@@ -4,6 +4,7 @@ mod decoder;
 mod downlink;
 mod edge;
 mod jitter_buffer;
+mod opening;
 mod pex;
 mod playout;
 mod pollution_alert;

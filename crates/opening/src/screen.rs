@@ -6,7 +6,7 @@ use swarmcast_proto::{
     Event, Generation, GenerationId, Heights, Instant, Manifest, Refusal, State, TimeDelta,
 };
 
-use crate::Host;
+use crate::Display;
 
 /// Outlives any one viewer, so that play stays in order when a tab starts afresh.
 pub struct Screen {
@@ -24,11 +24,13 @@ impl Default for Screen {
 }
 
 impl Screen {
+    /// Plays the sound track with this index, from the next keyframe on.
     pub fn choose_audio(&mut self, index: usize) {
         self.assembler.choose_audio(index);
     }
 
-    pub fn show(&mut self, now: Instant, event: Event, max_delay: TimeDelta, host: &Host) {
+    /// Passes `event` on, unless it is a play that would be late or out of order.
+    pub fn show(&mut self, now: Instant, event: Event, max_delay: TimeDelta, host: &Display) {
         match event {
             Event::Play { generation, delay, deadline } => {
                 let (id, time) = (generation.id(), generation.manifest().time);
@@ -70,7 +72,7 @@ impl Screen {
         })
     }
 
-    fn append(&mut self, generation: &Generation, host: &Host) {
+    fn append(&mut self, generation: &Generation, host: &Display) {
         if self.assembler.push(generation) == Some(Container::Ts) {
             host.append_ts(generation.bytes(), generation.manifest().keyframe);
         }

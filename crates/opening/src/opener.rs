@@ -1,0 +1,91 @@
+//! An [`Opening`], joined to the page.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use swarmcast_proto::wire::TimeNonce;
+use swarmcast_proto::{Instant, Opening, StreamUrl};
+use wasm_bindgen::prelude::wasm_bindgen;
+
+use crate::{Display, Screen};
+
+/// Shows what the page fetches by itself. Times are milliseconds on the worker's monotonic clock.
+#[wasm_bindgen]
+pub struct Opener {
+    opening: Rc<RefCell<Opening>>,
+    screen: Rc<RefCell<Screen>>,
+    display: Display,
+}
+
+/// The time that the worker gives in milliseconds.
+pub fn instant(millis: f64) -> Instant {
+    Instant::from_micros((millis * 1e3) as i64)
+}
+
+#[wasm_bindgen]
+impl Opener {
+    /// See [`Opening::new`]. There is none for a bad link.
+    pub fn begin(
+        link: &str,
+        asked: f64,
+        granted: f64,
+        nonce: &[u8],
+        display: Display,
+    ) -> Option<Opener> {
+        let (stream, nonce) = (StreamUrl::key_of(link)?, TimeNonce(nonce.try_into().ok()?));
+        let opening = Opening::new(stream, instant(asked), instant(granted), nonce);
+        Some(Self { opening: Rc::new(opening.into()), screen: Rc::default(), display })
+    }
+
+    /// A datagram has come on the page's socket.
+    #[wasm_bindgen(js_name = onDatagram)]
+    pub fn on_datagram(&self, now: f64, datagram: &[u8]) {
+        self.opening.borrow_mut().on_datagram(instant(now), datagram);
+        self.on_timer(now);
+    }
+
+    /// More has come of the `nth` object.
+    #[wasm_bindgen(js_name = onBytes)]
+    pub fn on_bytes(&self, now: f64, nth: usize, bytes: &[u8]) {
+        self.opening.borrow_mut().on_bytes(nth, bytes);
+        self.on_timer(now);
+    }
+
+    /// Its fetch has ended, with status 0 if it failed.
+    #[wasm_bindgen(js_name = onFetched)]
+    pub fn on_fetched(&self, now: f64, nth: usize, status: u16) {
+        self.opening.borrow_mut().on_fetched(instant(now), nth, status);
+        self.on_timer(now);
+    }
+
+    /// Plays the sound track with this index.
+    #[wasm_bindgen(js_name = chooseAudio)]
+    pub fn choose_audio(&self, _now: f64, index: usize) {
+        self.screen.borrow_mut().choose_audio(index);
+    }
+
+    /// Shows and fetches whatever is due. Call it ten times a second.
+    #[wasm_bindgen(js_name = onTimer)]
+    pub fn on_timer(&self, now: f64) {
+        let (now, mut opening) = (instant(now), self.opening.borrow_mut());
+        while let Some(event) = opening.poll_event(now) {
+            self.screen.borrow_mut().show(now, event, opening.max_delay(), &self.display);
+        }
+        if let Some(name) = opening.poll_fetch(now) {
+            self.display.fetch_next(&name.to_string());
+        }
+    }
+
+    /// Begins no more fetches, since the core has come.
+    pub fn stop(&self) {
+        self.opening.borrow_mut().stop();
+    }
+}
+
+impl Opener {
+    /// Shows its video on a viewer's `screen`, which passes over what either has shown already.
+    pub fn share(&mut self, screen: &Rc<RefCell<Screen>>) -> Rc<RefCell<Opening>> {
+        self.screen = Rc::clone(screen);
+        Rc::clone(&self.opening)
+    }
+}

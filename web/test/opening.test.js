@@ -1,0 +1,84 @@
+// The first seconds, which a page plays before its core has come.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { DIST } from "./rig/broadcast.js";
+import { read, until } from "./rig/browser.js";
+import { ageOf } from "./rig/clip.js";
+import { Nginx } from "./rig/nginx.js";
+import { download, eventually } from "./rig/polling.js";
+import { Stage, expectMotion } from "./rig/stage.js";
+
+/** A core that a busy machine starts any later than this finds the page's lease at its end. */
+const LEASE_MS = 4000;
+
+async function broadcast(stage, { hasEdge, flags = [] }) {
+  const host = await stage.host();
+  const edge = ["--edge", `http://${host.ip}:8080`, "--edge-budget", "100Mbit"];
+  const origin = await stage.origin(
+    "--cap",
+    "50Mbit",
+    "--page",
+    DIST,
+    ...(hasEdge ? edge : []),
+    ...flags,
+  );
+  if (hasEdge) await Nginx.start(host, readFileSync(`${origin.data}/edge-nginx.conf`, "utf8"));
+  const figures = () => download(origin.host, "http://127.0.0.1:7390/metrics");
+  // About four seconds of video.
+  await eventually(figures, (text) => /^swarmcast_generations_total (\d+)/m.exec(text)?.[1] >= 32);
+  return origin;
+}
+
+/** Opens a page whose core does not come until it is `release`d. */
+async function visit(stage, url) {
+  const page = await (await stage.profile()).newPage();
+  page.on("pageerror", (error) => (page.errors ??= []).push(error));
+  let hold;
+  const core = new Promise((resolve) => (hold = resolve));
+  await page.route("**/swarmcast.wasm", hold);
+  const fetched = page.waitForEvent("requestfinished", (it) => it.url().includes("/edge/"));
+  await page.goto(url, { waitUntil: "commit" });
+  return { page, fetched, release: async () => (await core).continue() };
+}
+
+for (const [name, options] of Object.entries({
+  "MPEG-TS from an edge": { hasEdge: true },
+  "CMAF from the origin's spare cap": { flags: ["--repackage"] },
+})) {
+  test(`${name} plays before the core has come, and the core goes on from there`, async (t) => {
+    const stage = new Stage(t);
+    const origin = await broadcast(stage, options);
+    const { page, release } = await visit(stage, `http://${origin.host.ip}:7350/`);
+    await until(page, ({ sightings }) => sightings?.length >= 2);
+    const source = () => page.locator("video").evaluate((it) => it.src);
+    const first = await source();
+    await release();
+    await until(page, ({ received, fetched }) => received > fetched);
+    const { sightings, skipped, join } = await expectMotion(page);
+    t.diagnostic(`the core's steps took ${join.map(Math.round)} ms, and it skipped ${skipped}`);
+    if (join[0] < LEASE_MS) assert.deepEqual([await source(), skipped], [first, 0]);
+    assert(sightings.every((it) => ageOf(it, origin.began) < 8));
+    const files = await page.evaluate(() => performance.getEntries().map((it) => it.name));
+    assert.equal(
+      files.some((it) => it.includes("swarmcast-ts.js")),
+      !options.flags,
+    );
+  });
+}
+
+test("an opening that another key has signed is not shown", async (t) => {
+  const stage = new Stage(t);
+  const [origin, other] = [await broadcast(stage, { hasEdge: true }), await stage.origin()];
+  const link = `${other.link.split("@")[0]}@${origin.link.split("@")[1]}`;
+  const { page, fetched, release } = await visit(stage, `${await stage.site()}/#${link}`);
+  await fetched;
+  await page.waitForFunction(() =>
+    performance.getEntries().some((it) => /opening\.wasm/.test(it.name)),
+  );
+  await release();
+  await until(page, ({ state, played }) => state === "bad-link" || played > 0);
+  const { played, sightings } = await read(page);
+  assert.deepEqual([played, sightings], [0, []]);
+});
