@@ -129,7 +129,7 @@ def check_match(name, viewings, killed, source):
     exported = rig.run("export", f"a/streams/{name}", f"b/streams/{name}", "--output", f"{name}.ts")
     is_whole = exported.returncode == 0 and pictures(f"{name}.ts") == source
     expect(
-        on_time >= 0.99 and all(pauses[it] <= TAKEOVER_S[it] for it in pauses) and were_told and is_whole,
+        on_time >= 0.99 and all(pauses[it] <= TAKEOVER_S[it] for it in pauses) and were_told and wait < 20 and is_whole,
         f"{name}: {len(viewings)} viewers, on_time {on_time:.4f}, slowest start {wait:.1f} s,"
         f" takeover {pauses[False]:.1f} s ({pauses[True]:.1f} s on the edge),"
         f" all watched to the end: {were_told}, recording whole: {is_whole}",

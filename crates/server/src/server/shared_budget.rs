@@ -16,6 +16,8 @@ const INTERVAL: TimeDelta = TimeDelta::millis(100);
 const WINDOW: TimeDelta = TimeDelta::secs(2);
 /// A stream that stands by keeps room for this many copies of its input, to seed at once if it takes over.
 const TAKEOVER_COPIES: f64 = 6.0;
+/// A new lease on the server's own port needs about this many copies of the cap, with its burst.
+const LEASE_COPIES: f64 = 3.0;
 /// After a takeover, the other origin's viewers have this long to show their places on the edge.
 const RETURNING_TIME: TimeDelta = TimeDelta::secs(15);
 
@@ -156,6 +158,7 @@ impl Member {
         let (swarms, mut on_edge) = (origin.audience(), origin.demand_on_edge(now, waiting));
         let audience = swarms.watching as f64 + swarms.queued.max(waiting as f64);
         let mut on_cap = PoolDemand { audience, ..origin.demand_on_cap() };
+        on_cap.wanted = on_cap.wanted + self.input_rate.scaled(LEASE_COPIES * waiting as f64);
         if audience == 0.0 {
             on_edge.least = Rate::ZERO;
         }

@@ -158,9 +158,9 @@ impl Budget {
         PoolDemand {
             least: gross(copy.scaled(params.essential_copies)).max(LEAST_OF_POOL),
             in_use: gross(in_use),
-            needed: gross(in_use.scaled(POOL_HEADROOM) + copy),
+            needed: gross(in_use.scaled(POOL_HEADROOM) + copy).max(LEAST_OF_POOL),
             wanted: gross(frontend.promised + frontend.joins + growth + copy),
-            audience: 0.0,
+            ..PoolDemand::default()
         }
     }
 

@@ -11,7 +11,7 @@ use crate::fair_share::{Demand, divide};
 /// Streams' first needs may take this share of the whole from those who are watching others.
 const LEAST_SHARE: f64 = 0.25;
 
-/// What one stream asks of a [`Pool`]. Each rate includes those before it.
+/// What one stream asks of a [`Pool`]. Each of the first four includes those before it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PoolDemand {
     /// Without this nobody can watch it at all.
@@ -22,6 +22,8 @@ pub struct PoolDemand {
     pub needed: Rate,
     /// What would let more in. Streams share this, and all that is left, by their audiences.
     pub wanted: Rate,
+    /// Less than this more is of no use to it, as with half a place on the edge.
+    pub grain: Rate,
     /// Those who are watching or waiting.
     pub audience: f64,
 }
@@ -44,14 +46,23 @@ impl Pool {
     pub fn take(&mut self, stream: u64, demand: PoolDemand) -> Rate {
         self.streams.entry(stream).or_default().0 = demand;
         let most_least = self.total.scaled(LEAST_SHARE / self.streams.len() as f64);
-        let steps = |&(it, held): &(PoolDemand, Rate)| {
+        let steps = |(&stream, &(it, held)): (&u64, &(PoolDemand, Rate))| {
             let (crowd, mut reached) = (it.audience + 1.0, Rate::ZERO);
+            let least = if most_least < it.grain { Rate::ZERO } else { it.least.min(most_least) };
+            let next_grain = if it.grain > Rate::ZERO {
+                it.needed.min(it.in_use + it.grain)
+            } else {
+                Rate::ZERO
+            };
+            let shared = |step| (step, Rate::ZERO, 0);
             [
-                (0, it.least.min(most_least), 1.0),
-                (1, it.in_use.min(held), 1.0),
-                (2, it.needed.max(it.in_use).max(it.least), 1.0),
-                (3, it.wanted, crowd),
-                (4, self.total, crowd),
+                (shared(0), least, 1.0),
+                (shared(1), it.in_use.min(held), 1.0),
+                // Equal parts of what is left might each be too small, so the poorest is served whole.
+                ((2, it.in_use, stream), next_grain, 1.0),
+                (shared(3), it.needed.max(it.in_use), 1.0),
+                (shared(4), it.wanted, crowd),
+                (shared(5), self.total, crowd),
             ]
             .map(|(priority, level, weight)| {
                 let wanted = level.less(reached);
@@ -59,7 +70,7 @@ impl Pool {
                 Demand { priority, wanted, weight }
             })
         };
-        let demands = Vec::from_iter(self.streams.values().map(steps));
+        let demands = Vec::from_iter(self.streams.iter().map(steps));
         let granted = divide(self.total, demands.as_flattened());
         let place = self.streams.range(..stream).count();
         let fair: Rate =
@@ -85,7 +96,7 @@ mod tests {
 
     fn demand([least, in_use, needed, wanted]: [u64; 4], audience: f64) -> PoolDemand {
         let [least, in_use, needed, wanted] = [least, in_use, needed, wanted].map(Rate::kbps);
-        PoolDemand { least, in_use, needed, wanted, audience }
+        PoolDemand { least, in_use, needed, wanted, grain: Rate::ZERO, audience }
     }
 
     /// Each stream's share in kbit/s, once all have taken theirs twice.
@@ -108,6 +119,12 @@ mod tests {
         let (mut pool, quiet) = (Pool::new(Rate::kbps(1_000)), demand([50, 700, 0, 0], 50.0));
         settle(&mut pool, [quiet, demand([50, 0, 0, 0], 1.0)]);
         assert_eq!(settle(&mut pool, [quiet, demand([90_000; 4], 1e6)]), [700, 300]);
+    }
+
+    #[test]
+    fn a_budget_that_holds_two_places_is_not_split_into_three_that_hold_none() {
+        let waiting = PoolDemand { grain: Rate::kbps(400), ..demand([400, 0, 400, 1_200], 5.0) };
+        assert_eq!(settle(&mut Pool::new(Rate::kbps(1_000)), [waiting; 3]), [400, 400, 200]);
     }
 
     proptest! {
