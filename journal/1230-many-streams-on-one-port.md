@@ -41,6 +41,11 @@ The other server's heartbeats must not count as calls, or the two would wake eac
 
 The call that wakes a stream is lost, and is repeated within a second. A stream that is live is always awake.
 
+## Bad neighbours
+
+`audit/cases/operations/bad_matches_spare_the_others.py` gives four matches garbage, 100 times their bitrate, a stopped ffmpeg and 20,000 junk datagrams a second, all at once.
+The three viewers of a fifth skipped nothing, and waited at most 0.5 s for a generation.
+
 ## What was wrong at first
 
 Each stream forecast the disk by its own rate, so ten matches each promised three hours of a disk that had eighteen minutes. The forecast now counts all that the process records.

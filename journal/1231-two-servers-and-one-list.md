@@ -36,4 +36,4 @@ If both die together and one is lost, the operator says `stream carry-on`.
 
 ## Not tried
 
-Kills are tested, but no real power cut. The order of writes is that of the key file and the link.
+Kills are tested, but no real power cut. `strace` shows the file synced, renamed and its folder synced, before the answer is sent.

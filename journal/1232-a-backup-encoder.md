@@ -19,6 +19,11 @@ So the break in the picture is at most one keyframe interval, and not that plus 
 - Time in which the one on air waits for us, as for a slow disk, is not silence.
 - Nothing switches back, since each switch is a glitch, unless one is marked as the backup. That may be a slate, or of lower quality, so it yields after 10 s of steady delivery.
 
+| Two ffmpegs with one key, each calling again after 2 s, for 55 s | Connections by RTMP | By SRT | Changes of encoder |
+|---|---|---|---|
+| Before | 17 | 18 | One for each |
+| Now | 2 | 2 | None |
+
 ## What is left
 
 Only the encoder on air is recorded. One that sends sound and no pictures, or a frozen picture, still counts as delivering.

@@ -23,3 +23,29 @@ Each fall of a share also counted as the operator lowering the budget, which rev
 
 Now leases are priced by the whole budget, and a stream's part only limits what it grants. It asks for the price of a place for each viewer who waits. The next run had 522 requests served.
 That first run also gave all viewers one ticket by mistake, so it had fewer of them.
+
+## What failed: equal parts of a tight budget
+
+That budget holds only about four places. Each stream with an audience was given a little for repairs, and those with viewers waiting shared the rest equally.
+In the third run no part but one held a whole place, and two viewers never played. Two things changed together, so neither was measured alone:
+
+- A demand has a *grain*. Each stream that waits is given one whole place, the poorest first, before the rest is shared. A reserve for repairs that would be under one grain is not kept.
+- A viewer who waits for a lease also asks for the cap, of which 12 Mbit/s lay idle.
+
+## A stream that stands by
+
+It publishes nothing, so it asked for nothing, and a match of one viewer had about 0.5 Mbit/s when it took over. It now asks for six copies of its input.
+Its takeover fell from 3.0 to 2.3 s, but viewers stopped needing a new signed time between the same two runs, so the gain is not all its own.
+
+## Results
+
+`make saturday`: 100 apps in ten paid matches of 310 kbit/s, from 60 viewers to 1, under a cap of 30 and a budget of 16 Mbit/s. Fifty move to the smallest in 10 s, and the first server is killed meanwhile.
+The programs are of the dev profile, on ten cores that other tests were using, with no delay or loss on the links. Each figure is the worst match's.
+
+| Run | Seed | `on_time` | Slowest start | Takeover; on the edge alone | Most of the cap; of the budget | Recordings whole |
+|---|---|---|---|---|---|---|
+| Priced by the whole budget | 101935 | 0.9957 | 9.2 s | 3.0 s, just over; 3.8 s | 17.7; 2.7 | 10 |
+| Room for a standby, and for repairs | 101935 | 0.9956 | never | 2.3 s; 3.3 s | 17.5; 0.3 | 10 |
+| Whole places | 101935 | 0.9955 | 10.6 s | 2.4 s; 2.8 s | 16.3; 2.7 | 10 |
+
+The edge is limited by nginx's requests here, long before its bytes, and the cap is never full. So these runs show that neither is broken, and only the pool's unit tests show what happens when the cap runs out.
