@@ -30,6 +30,19 @@ These are from before the other changes, with a margin of 300 ms and 0.5 s for a
 
 `make compare` dates a frame when it next looks, so it reads about 0.2 s high.
 
+With all the changes, `make compare` has 16 Chromiums at 5% loss. Each row is one run:
+
+| | Delay: median, 90th percentile | `stalled` | From 150 ms |
+|---|---|---|---|
+| 0.4, no edge | 2.60, 3.22 s | 0 | 0.10% |
+| Now | **1.38, 1.70 s** | 0.06% | 0.15% |
+| Now, with each link dead for 0.6 s in every 25 | 1.74, 2.00 s | 0.49% | 0.80% |
+| Now, with an edge | 1.86, 2.21 s; 1.98, 2.30 s | 0.29%; 0.92% | 0.51%; 1.14% |
+| On an overloaded machine, no edge: 0.4; now | 2.95, 3.67 s; 1.64, 2.17 s | 0; 0.36% | 0.13%; 0.63% |
+| The same with an edge | 3.41, 3.72 s; 2.13, 2.84 s | 0; 2.0% | 0.26%; 2.0% |
+
+**With an edge it is worse,** and we did not trace why. The edge's copy takes a quarter of that origin's cap, which may leave the swarm later, and a repair is not fetched until a generation is 2 s old.
+
 ## What failed
 
 A minute's memory gives no warning of a first fault, and two simulated tests said so.

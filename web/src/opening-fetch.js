@@ -3,8 +3,8 @@
 
 import { fetchObject } from "./edge.js";
 
-/** The origin's time is asked for so long after the grant. A later answer must confirm the first. */
-const TIME_REQUESTS_MS = [0, 70, 250];
+/** The origin's time is asked for again after each of these pauses, since a later answer must confirm the first. */
+const TIME_PAUSES_MS = [70, 180, 600];
 /** No answer to those is waited for any longer. */
 const LISTENING_MS = 5000;
 
@@ -12,6 +12,19 @@ const LISTENING_MS = 5000;
  * @typedef {{send(text: string): void}} Socket
  * @typedef {(event: string, ...details: unknown[]) => void} Listener
  */
+
+/**
+ * @param {Socket} socket
+ * @param {Uint8Array} nonce
+ */
+async function askTime(socket, nonce) {
+  socket.send(`time ${nonce}`);
+  // Timers that were set together would fire together in a busy page, and all get one answer.
+  for (const pause of TIME_PAUSES_MS) {
+    await new Promise((resolve) => setTimeout(resolve, pause));
+    socket.send(`time ${nonce}`);
+  }
+}
 
 export class OpeningFetch {
   #askedAt = performance.now();
@@ -59,7 +72,7 @@ export class OpeningFetch {
     const [nonce, now] = [crypto.getRandomValues(new Uint8Array(16)), performance.now()];
     [this.#terms, this.#listensUntil] = [terms, now + LISTENING_MS];
     this.#tell("begin", this.#askedAt, now, Date.now(), nonce);
-    for (const ms of TIME_REQUESTS_MS) setTimeout(() => socket.send(`time ${nonce}`), ms);
+    askTime(socket, nonce);
     for (const path of paths) this.fetch(path);
   }
 

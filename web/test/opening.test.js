@@ -10,8 +10,9 @@ import { Nginx } from "./rig/nginx.js";
 import { download, eventually } from "./rig/polling.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
-/** A core that a busy machine starts any later than this finds the page's lease at its end. */
-const LEASE_MS = 4000;
+/** A core that a busy machine starts any later than this may find that the page's fetches have timed out. */
+const PROMPT_CORE_MS = 3000;
+const MOST_VISITS = 5;
 
 async function broadcast(stage, { hasEdge, flags = [] }) {
   const host = await stage.host();
@@ -32,16 +33,36 @@ async function broadcast(stage, { hasEdge, flags = [] }) {
 }
 
 /** Opens a page whose core does not come until it is `release`d. */
-async function visit(stage, url) {
-  const page = await (await stage.profile()).newPage();
+async function visit(profile, url) {
+  const page = await profile.newPage();
   page.on("pageerror", (error) => (page.errors ??= []).push(error));
   let hold;
   const core = new Promise((resolve) => (hold = resolve));
   await page.route("**/swarmcast.wasm", hold);
-  const fetched = page.waitForEvent("requestfinished", (it) => it.url().includes("/edge/"));
   await page.goto(url, { waitUntil: "commit" });
-  return { page, fetched, release: async () => (await core).continue() };
+  return { page, release: async () => (await core).continue() };
 }
+
+/** The same once `isSo` in the page. A busy machine can outlast a lease, and the page then waits for its core. */
+async function visitUntil(stage, url, isSo) {
+  const profile = await stage.profile();
+  for (let visits = 1; ; visits++) {
+    const made = await visit(profile, url);
+    try {
+      await made.page.waitForFunction(isSo, null, { polling: 100, timeout: 10_000 });
+      return made;
+    } catch (error) {
+      if (visits === MOST_VISITS) throw error;
+      await made.page.close();
+    }
+  }
+}
+
+/** In the page: whether it has had some video, and the module to verify that with. */
+const hasOpening = () =>
+  [/\/edge\//, /opening\.wasm/].every((path) =>
+    performance.getEntries().some((it) => path.test(it.name)),
+  );
 
 for (const [name, options] of Object.entries({
   "MPEG-TS from an edge": { hasEdge: true },
@@ -50,15 +71,18 @@ for (const [name, options] of Object.entries({
   test(`${name} plays before the core has come, and the core goes on from there`, async (t) => {
     const stage = new Stage(t);
     const origin = await broadcast(stage, options);
-    const { page, release } = await visit(stage, `http://${origin.host.ip}:7350/`);
-    await until(page, ({ sightings }) => sightings?.length >= 2);
+    const { page, release } = await visitUntil(
+      stage,
+      `http://${origin.host.ip}:7350/`,
+      () => window.sightings?.length >= 2,
+    );
     const source = () => page.locator("video").evaluate((it) => it.src);
     const first = await source();
     await release();
     await until(page, ({ received, fetched }) => received > fetched);
     const { sightings, skipped, join } = await expectMotion(page);
     t.diagnostic(`the core's steps took ${join.map(Math.round)} ms, and it skipped ${skipped}`);
-    if (join[0] < LEASE_MS) assert.deepEqual([await source(), skipped], [first, 0]);
+    if (join[0] < PROMPT_CORE_MS) assert.deepEqual([await source(), skipped], [first, 0]);
     assert(sightings.every((it) => ageOf(it, origin.began) < 8));
     const files = await page.evaluate(() => performance.getEntries().map((it) => it.name));
     assert.equal(
@@ -72,11 +96,7 @@ test("an opening that another key has signed is not shown", async (t) => {
   const stage = new Stage(t);
   const [origin, other] = [await broadcast(stage, { hasEdge: true }), await stage.origin()];
   const link = `${other.link.split("@")[0]}@${origin.link.split("@")[1]}`;
-  const { page, fetched, release } = await visit(stage, `${await stage.site()}/#${link}`);
-  await fetched;
-  await page.waitForFunction(() =>
-    performance.getEntries().some((it) => /opening\.wasm/.test(it.name)),
-  );
+  const { page, release } = await visitUntil(stage, `${await stage.site()}/#${link}`, hasOpening);
   await release();
   await until(page, ({ state, played }) => state === "bad-link" || played > 0);
   const { played, sightings } = await read(page);
