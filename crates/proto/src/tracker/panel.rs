@@ -28,6 +28,8 @@ pub(super) struct Follower {
     pub header: RequestHeader,
     /// How many it stands for, itself included.
     pub weight: u32,
+    /// Until then its own last announcement stands.
+    offers_until: Instant,
     key: u64,
 }
 
@@ -116,7 +118,8 @@ impl Panel {
             && member.followers.len() < MAX_FOLLOWERS
         {
             member.followers.push(address);
-            self.followers.insert(address, Follower { address, header, weight, key });
+            self.followers
+                .insert(address, Follower { address, header, weight, offers_until: now, key });
             self.silent += weight;
         }
         false
@@ -141,6 +144,11 @@ impl Panel {
         follower.or((self.silent <= self.params.silent_rows).then_some(1))
     }
 
+    /// The tab at `address` is still being named, `until` then.
+    pub fn leave_alone(&mut self, address: SocketAddr, until: Instant) {
+        self.followers.entry(address).and_modify(|it| it.offers_until = until);
+    }
+
     /// Those whom `address` stands for, if it is time to enter them in the table of this `rendition`.
     /// A member chooses how often it announces, so this is what bounds the work that it causes.
     /// Any that the sample no longer has room for come once more, with no weight.
@@ -161,7 +169,7 @@ impl Panel {
             let weight = self.sample.weight(address, silent, self.params.silent_rows);
             let weight = weight.map_or(0, |it| it.max(follower.weight));
             self.silent = self.silent + weight - std::mem::replace(&mut follower.weight, weight);
-            due.push(*follower);
+            due.extend((now >= follower.offers_until || weight == 0).then_some(*follower));
             weight > 0 || self.followers.remove(&address).is_none()
         });
         due

@@ -284,7 +284,8 @@ impl Tracker {
         let count = match *payload {
             TrackerMessage::Announce(_, announcement) => {
                 let handler = &mut self.handlers[usize::from(rendition)];
-                return Some(handler.on_announce(request, announcement, &mut self.panel));
+                let answer = handler.on_announce(request, announcement, &mut self.panel);
+                return Some(handler.space_out(request, answer));
             }
             TrackerMessage::PeerRequest(_, count) => count.into(),
             _ => return None,
@@ -305,7 +306,7 @@ impl Tracker {
             }
         }
         self.shedder.attribute(request.from, request.priority, punch_bytes, signalling_bytes);
-        Some(answer)
+        Some(self.handler(now, rendition).space_out(request, answer))
     }
 }
 

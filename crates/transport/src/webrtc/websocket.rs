@@ -5,13 +5,15 @@
 
 use super::is_signal;
 use crate::connection::unconnected_payload;
-use crate::wire::TrackerMessage;
+use crate::wire::{AdmissionDecision, TrackerMessage};
 use crate::{Instant, TimeDelta};
 
 /// A tracker closes a WebSocket on which it has heard nothing for this long.
 pub const SOCKET_IDLE_TIMEOUT: TimeDelta = TimeDelta::secs(30);
 /// A tab closes it once it has been unused for this long, beyond any wait that the tracker has asked for.
 const LINGER: TimeDelta = TimeDelta::secs(3);
+/// The same after its last announcement, when only offers that are on their way are to come.
+const LAST_LINGER: TimeDelta = TimeDelta::millis(1_000);
 /// A socket that takes this long to open, or to bring a reply, is replaced. After an outage, TCP
 /// would back off for longer than a new one takes.
 const PATIENCE: TimeDelta = TimeDelta::secs(4);
@@ -81,6 +83,7 @@ pub struct TrackerSocket {
     state: State,
     /// The mean wait after the latest attempt, should it fail.
     retry: TimeDelta,
+    linger: TimeDelta,
     has_ever_opened: bool,
     /// The caller cannot tell a refusal from a closed port, and has had no other sign of the tracker.
     pub may_be_absent: bool,
@@ -89,7 +92,13 @@ pub struct TrackerSocket {
 impl Default for TrackerSocket {
     fn default() -> Self {
         let state = State::Closed { next_attempt: Instant::LONG_AGO };
-        Self { state, retry: TimeDelta::ZERO, has_ever_opened: false, may_be_absent: false }
+        Self {
+            state,
+            retry: TimeDelta::ZERO,
+            linger: LINGER,
+            has_ever_opened: false,
+            may_be_absent: false,
+        }
     }
 }
 
@@ -125,7 +134,7 @@ impl TrackerSocket {
             {
                 // A signal is for a peer, whose silence is no fault of the socket's.
                 if !is_signal(datagram) {
-                    *unanswered_since = now.min(*unanswered_since);
+                    (*unanswered_since, self.linger) = (now.min(*unanswered_since), LINGER);
                 }
                 *needed_until = now.max(*needed_until);
                 SocketAction::Send
@@ -140,13 +149,20 @@ impl TrackerSocket {
     /// The driver now sends the secret, and calls [`Role::on_tracker_connected`](crate::Role::on_tracker_connected).
     pub fn on_open(&mut self, now: Instant) {
         self.state = State::Open { unanswered_since: Instant::NEVER, needed_until: now };
-        self.has_ever_opened = true;
+        (self.linger, self.has_ever_opened) = (LINGER, true);
     }
 
     /// A datagram has come from the tracker.
     pub fn on_message(&mut self, now: Instant, datagram: &[u8]) {
         let State::Open { unanswered_since, needed_until } = &mut self.state else { return };
         let reply = unconnected_payload(datagram).and_then(TrackerMessage::parse);
+        if let Some(TrackerMessage::PeerResponse(answer)) = &reply
+            && answer.decision == AdmissionDecision::LastAnnounceAck
+            && answer.retry_after > TimeDelta::ZERO
+        {
+            self.linger = LAST_LINGER;
+            *needed_until = now;
+        }
         let wait = reply.and_then(|it| it.next_request_after()).unwrap_or_default();
         let wait = if wait + LINGER < SOCKET_IDLE_TIMEOUT { wait } else { TimeDelta::ZERO };
         (*unanswered_since, *needed_until) = (Instant::NEVER, (now + wait).max(*needed_until));
@@ -175,8 +191,7 @@ impl TrackerSocket {
 
     /// Whether the driver is to close it now. Ask every tenth of a second or so.
     pub fn poll_close(&mut self, now: Instant) -> bool {
-        let is_idle =
-            matches!(self.state, State::Open { needed_until, .. } if now > needed_until + LINGER);
+        let is_idle = matches!(self.state, State::Open { needed_until, .. } if now > needed_until + self.linger);
         if is_idle {
             self.on_closed(now);
         }

@@ -21,7 +21,7 @@ pub enum AdmissionDecision {
     /// Too few of the peers that the viewer can reach have upload to spare. If a parent is named,
     /// the viewer may use it only to test its NAT.
     NoPath,
-    /// The announcement is noted, and no more are wanted.
+    /// The announcement is noted, and no more are wanted. The viewer is still named until `retry_after`.
     LastAnnounceAck,
 }
 

@@ -153,3 +153,33 @@ fn apps_that_have_no_room_are_counted_by_a_sample_too() {
     assert!(crowd.rows() < 8_192, "{}", crowd.rows());
     crowd.assert_counts(80_000, 0.05);
 }
+
+#[test]
+fn only_in_a_rush_is_a_browsers_first_announcement_its_last() {
+    let holding = [1, 5].map(|joins_per_ms| {
+        let mut params = Params::DEFAULT;
+        params.discovery.offering_tabs = 10_000.0;
+        let mut crowd = Crowd::new(true, Box::leak(Box::new(params)));
+        crowd.run(12, joins_per_ms, |_| true);
+        assert!(crowd.last_short < crowd.arrived / 4, "{}", crowd.last_short);
+        // Seconds' worth of newcomers who still hold sockets.
+        crowd.due.len() as f64 / f64::from(1_000 * joins_per_ms)
+    });
+    assert!(holding[0] > 6.0 && holding[1] < 2.0, "{holding:?}");
+}
+
+#[test]
+fn a_crowd_of_browsers_outside_the_swarm_keeps_no_sockets_but_a_few_do() {
+    let keeps_socket = [100, 20_000].map(|callers| {
+        let (mut crowd, mut net) = (Crowd::new(true, &Params::DEFAULT), Notepad::default());
+        let header =
+            RequestHeader { age_s: 20, reach: Reach::ipv4(Nat::Blocked), ..Default::default() };
+        for number in 0..callers {
+            let request = TrackerMessage::PeerRequest(header, 15);
+            crowd.tracker.handle(at(0), crowd.address(number), (request, &[]), &mut net);
+        }
+        net.payloads.last().and_then(|it| it.next_request_after()).unwrap()
+            < crate::webrtc::SOCKET_IDLE_TIMEOUT
+    });
+    assert_eq!(keeps_socket, [true, false]);
+}

@@ -11,6 +11,7 @@ use crate::tuning::OVERLOAD_TIME;
 use crate::viewer::host::Host;
 use crate::viewer::host::tracker_client::{Server, TrackerClient};
 use crate::viewer::parents::selection::Need;
+use crate::webrtc::SOCKET_IDLE_TIMEOUT;
 use crate::wire::{
     AdmissionDecision, Announcement, Defaulter, EdgeRequest, Nat, PeerResponse, ProvenAddress,
     QoeReport, RequestHeader, TrackerMessage,
@@ -110,6 +111,8 @@ pub(in crate::viewer) struct Registration {
     unanswered: u8,
     /// Requests in a row that were answered, and needed again straight after.
     repeats: u8,
+    /// It asks again as soon as a socket opens.
+    awaits_socket: bool,
     has_stopped_announcing: bool,
     /// Until then the last tracker to name parents is taken to be overloaded.
     overload_ends: Instant,
@@ -130,6 +133,7 @@ impl Registration {
             asked_of: None,
             unanswered: 0,
             repeats: 0,
+            awaits_socket: false,
             has_stopped_announcing: false,
             overload_ends: now,
             qoe: QoeStats::new(now),
@@ -254,12 +258,16 @@ impl Registration {
         &mut self,
         now: Instant,
         trackers: &TrackerClient,
-        from: SocketAddr,
+        (from, decision): (SocketAddr, AdmissionDecision),
         has_played: bool,
     ) {
         if let Some(index) = trackers.index_of(from).filter(|&it| it != trackers.current()) {
             self.entry(trackers, index).withdrawals.0 = 0;
             return;
+        }
+        if decision == AdmissionDecision::LastAnnounceAck {
+            self.has_stopped_announcing = true;
+            return self.entry(trackers, trackers.current()).stop_announcing();
         }
         let pause = if has_played { REPORT_INTERVAL } else { REPORT_INTERVAL / 4 };
         self.entry(trackers, trackers.current()).next_announce = now + pause;
@@ -286,6 +294,9 @@ impl Registration {
     pub fn on_connected(&mut self, now: Instant, trackers: &TrackerClient, tracker: SocketAddr) {
         let Some(index) = trackers.index_of(tracker) else { return };
         self.entry(trackers, index).next_announce = now;
+        if std::mem::take(&mut self.awaits_socket) {
+            self.next_ask = now;
+        }
         if self.unanswered > 0 && trackers.may_ask(index) {
             (self.current, self.next_ask, self.unanswered, self.repeats) = (index, now, 0, 0);
         }
@@ -437,7 +448,10 @@ impl Registration {
             self.current = trackers.next_after(index, false);
         }
         if is_turned_away && !join.is_admitted() {
-            self.next_ask = now + retry_after;
+            // One with a picture can wait until the renewal of its lease opens a socket anyway.
+            self.awaits_socket =
+                join.is_fed_by_edge() && trackers.uses_tcp() && retry_after >= SOCKET_IDLE_TIMEOUT;
+            self.next_ask = now + retry_after * if self.awaits_socket { 4 } else { 1 };
         }
         match answer.decision {
             Admitted if !join.is_admitted() => {
