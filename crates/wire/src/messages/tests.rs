@@ -285,6 +285,18 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
         }),
         (any::<u64>(), manifest())
             .prop_map(|(token, it)| TrackerMessage::Ended(token, Box::new(it))),
+        any::<(u64, u8, u32)>().prop_map(|(token, weight, serial)| {
+            let trackers =
+                vec![
+                    ListedTracker { weight, name: ServerName::new("a.example:443").unwrap() };
+                    usize::from(weight % 4)
+                ];
+            let version = ListVersion { serial, ..Default::default() };
+            TrackerMessage::Trackers(
+                token,
+                Box::new(TrackerList { version, trackers, signature: [weight; 64] }),
+            )
+        }),
         call(),
         any::<([u64; 2], [u8; 32], u32)>().prop_map(|([token, cookie], key, expires_s)| {
             let delegation =
