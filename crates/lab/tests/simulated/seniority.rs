@@ -7,12 +7,15 @@ use swarmcast_lab::report::Report;
 use crate::seeds::{assert_at_most_two_miss, at_least, simulate_seed, within};
 
 fn simulate_case(name: &str, seed: u64) -> Report {
+    simulate_seed(seed, &read_case(name))
+}
+
+fn read_case(name: &str) -> String {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../audit/cases").join(name);
     let folder = path.parent().unwrap().display();
     let text = std::fs::read_to_string(&path).unwrap();
     let frames = |quote| (format!("frames = {quote}"), format!("frames = {quote}{folder}/"));
-    let text = ["'", "\""].map(frames).iter().fold(text, |text, (old, new)| text.replace(old, new));
-    simulate_seed(seed, &text)
+    ["'", "\""].map(frames).iter().fold(text, |text, (old, new)| text.replace(old, new))
 }
 
 /// In each of `seeds`, the `group` plays at least this share of its generations.
@@ -159,6 +162,16 @@ fn a_full_swarm_keeps_the_origins_lanes_through_a_short_scene() {
     let on_time = |seed| simulate_case(name, seed).figure("on_time").flatten().unwrap();
     let mean = (1..=4).map(on_time).sum::<f64>() / 4.0;
     assert!(mean >= 0.965, "{mean}");
+}
+
+/// Without smoothing, the early viewers played 98.9%. A takeover would cost them what is held back.
+#[test]
+fn a_deep_scene_is_spread_out_so_that_earlier_viewers_lose_nothing_and_no_standby_takes_over() {
+    let text = read_case("swarm/scenarios/deep_scene_in_a_full_swarm.toml")
+        .replace("origin = {", "origin = { standby = true,");
+    let on_time = |seed| simulate_seed(seed, &text).figure("groups.early.on_time").flatten();
+    let mean = (1..=4).map(|seed| on_time(seed).unwrap()).sum::<f64>() / 4.0;
+    assert!(mean >= 0.995, "{mean}");
 }
 
 /// Thirty come early, and a crowd that uploads little then fills the swarm.

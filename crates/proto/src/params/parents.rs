@@ -31,6 +31,8 @@ params! {
         /// The most that are kept for the reserve's sake, unless links are narrow. When upload is short
         /// nobody has any to offer, and more connections only cost more of it.
         most_for_reserve: usize = 14,
+        /// That is also the most while three in four say that this many percent of their uplinks are booked.
+        full_load: u8 = 85,
         /// A new parent has this long to deliver, and half of it to speak.
         trial: TimeDelta = TimeDelta::millis(1_200),
         /// A parent that delivers less than this share of what it should is replaced.

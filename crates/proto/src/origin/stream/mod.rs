@@ -18,6 +18,7 @@ mod seeder;
 mod seeders;
 mod segmenter;
 mod signer;
+mod smoother;
 mod standstills;
 mod time_signer;
 
@@ -414,7 +415,7 @@ impl Stream {
             self.seeders.expect_input(now, &mut self.signer);
         }
         let manifests = || self.seeders.iter().filter_map(|it| it.cache.newest());
-        let newest = manifests().map(|it| it.time).max();
+        let newest = self.seeders.iter().filter_map(Seeder::newest_time).max();
         let present = self.signer.input_date(now) - self.signer.clock_began;
         let is_within = |age| newest.is_some_and(|it| present - it < age);
         // Keyframes are held for children, and all of those may be asking for a rendition that has gone.

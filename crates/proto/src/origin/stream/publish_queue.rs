@@ -3,22 +3,32 @@
 //! A steady stream never waits. What piled up during a pause, a burst from the encoder and what
 //! must be sent again all drain at a pace that viewers can forward. After an outage a keyframe
 //! waits for the children to return, since only they can ask for it to be pushed. See journal 94.
+//! A busy scene also waits for the [`Smoother`].
 
 use std::collections::VecDeque;
 
+use super::smoother::Smoother;
 use crate::params::SeedingParams;
 use crate::tuning::LONGEST_GENERATION_TIME;
 use crate::{Generation, Instant, Manifest, TimeDelta};
 
 pub(super) struct PublishQueue {
+    pub smoother: Smoother,
     params: &'static SeedingParams,
     stale_age: TimeDelta,
-    /// Each with when its first byte came.
-    waiting: VecDeque<(Instant, Generation)>,
+    waiting: VecDeque<Waiting>,
     /// When the bucket will be full again.
     refilled: Instant,
     /// When the children will be back: never while there are none, and `None` before the first.
     reconnected: Option<Instant>,
+}
+
+struct Waiting {
+    generation: Generation,
+    /// When its first byte came.
+    came: Instant,
+    /// When the smoother lets it go.
+    smoothed: Instant,
 }
 
 /// A generation whose turn has come.
@@ -32,6 +42,7 @@ impl PublishQueue {
     pub fn new(params: &'static SeedingParams, had_audience: bool, max_delay: TimeDelta) -> Self {
         let stale_age = max_delay.scaled(params.stale_age);
         Self {
+            smoother: Smoother::new(params, max_delay),
             params,
             stale_age,
             waiting: VecDeque::new(),
@@ -41,12 +52,13 @@ impl PublishQueue {
     }
 
     pub fn push(&mut self, came: Instant, generation: Generation) {
-        self.waiting.push_back((came, generation));
+        let smoothed = self.smoother.schedule(came, generation.manifest().len.into());
+        self.waiting.push_back(Waiting { generation, came, smoothed });
     }
 
     /// Has a generation that went out already go again, ahead of the rest.
     pub fn put_back(&mut self, came: Instant, generation: Generation) {
-        self.waiting.push_front((came, generation));
+        self.waiting.push_front(Waiting { generation, came, smoothed: came });
     }
 
     /// Drops what waits.
@@ -69,7 +81,7 @@ impl PublishQueue {
 
     /// The next to go.
     pub fn upcoming(&self) -> Option<&Manifest> {
-        self.waiting.front().map(|(_, generation)| generation.manifest())
+        self.waiting.front().map(|it| it.generation.manifest())
     }
 
     pub fn is_stale(&self, now: Instant, came: Instant) -> bool {
@@ -79,15 +91,18 @@ impl PublishQueue {
     /// When the next may go.
     pub fn due(&self) -> Instant {
         let burst = self.params.burst.scaled(1.0 / self.params.pace);
-        let Some(&(came, ref generation)) = self.waiting.front() else { return Instant::NEVER };
+        let Some(&Waiting { ref generation, came, smoothed }) = self.waiting.front() else {
+            return Instant::NEVER;
+        };
         let held = self.reconnected.filter(|_| generation.manifest().keyframe).map_or(came, |at| {
             if at == Instant::NEVER { came + self.params.keyframe_hold } else { at }
         });
-        held.max(self.refilled - burst).clamp(came, came + self.stale_age)
+        held.max(smoothed).max(self.refilled - burst).clamp(came, came + self.stale_age)
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<Released> {
-        let (came, generation) = (self.due() <= now).then(|| self.waiting.pop_front())??;
+        let Waiting { generation, came, .. } =
+            (self.due() <= now).then(|| self.waiting.pop_front())??;
         let is_stale = self.is_stale(now, came);
         if !is_stale {
             let Manifest { bitrate, len, .. } = *generation.manifest();

@@ -88,12 +88,27 @@ impl Seeder {
         }
     }
 
-    /// Takes in the rate of the present `scene`. Keyframes alone make that differ a little.
-    pub fn follow_scene(&mut self, scene: Rate, is_bearable: bool) {
-        self.is_bearable = is_bearable;
+    /// Takes in the rate of the present `scene`, which keyframes alone make differ a little, and the
+    /// share by which the swarm could bear it to exceed the price.
+    pub fn follow_scene(
+        &mut self,
+        scene: Rate,
+        bearable_excess: Option<f64>,
+        has_lower_rendition: bool,
+    ) {
+        let (price, smoother) = (self.reported_price, &mut self.queue.smoother);
+        // Viewers step down when they fall behind, so a delay that all of them share would send all down.
+        smoother.set_limit(price, bearable_excess.filter(|_| !has_lower_rendition));
+        self.is_bearable = bearable_excess.is_none_or(|most| scene.ratio(price) - 1.0 <= most);
         let bitrate = self.cache.bitrate();
         let is_surging = scene > bitrate.scaled(self.params.own_surge);
         self.surge = if is_surging { scene.less(bitrate) } else { Rate::ZERO };
+    }
+
+    /// The date of the newest generation that it has published, or would have but for smoothing.
+    pub fn newest_time(&self) -> Option<TimeDelta> {
+        let held = self.queue.upcoming().map_or(TimeDelta::ZERO, |_| self.queue.smoother.hold());
+        self.cache.newest().map(|it| it.time + held)
     }
 
     pub fn lane_price(&self) -> Rate {

@@ -130,12 +130,12 @@ impl Seeders {
         let prefixes = reliances().map(|it| it.prefixes).sum::<f64>().max(1.0);
         let short = reliances().zip(&rates).filter(|(it, _)| it.owed > 0.0);
         let highest_short = short.map(|(_, &rate)| rate).max().unwrap_or_default();
+        let lowest = rates.iter().copied().filter(|&it| it > Rate::ZERO).min().unwrap_or_default();
 
         let mut demands = Vec::new();
         for ((seeder, swarm), rate) in self.all.iter_mut().zip(&audience.swarms).zip(rates) {
             let scene = signer.onset_rate(now, seeder.sender.rendition());
-            let excess = scene.ratio(seeder.reported_price) - 1.0;
-            seeder.follow_scene(scene, swarm.bearable_excess.is_none_or(|most| excess <= most));
+            seeder.follow_scene(scene, swarm.bearable_excess, rate > lowest);
 
             let mut reliance = swarm.reliance;
             // Those who arrive in a swarm while a higher one is short are mostly leaving that one.
@@ -183,7 +183,7 @@ impl Seeders {
             let id = seeder.sender.rendition();
             let children = seeder.sender.slot_holders(now, net);
             let relays = seeder.sender.heard_children(now) - children.len();
-            let newest = seeder.cache.newest().map(|it| signer.clock_began + it.time);
+            let newest = seeder.newest_time().map(|time| signer.clock_began + time);
             let offer = OriginOffer {
                 key: net.key(),
                 lane_price: seeder.lane_price(),
@@ -198,6 +198,7 @@ impl Seeders {
                 present_excess: signer.scene_rate(now, id).ratio(seeder.reported_price).max(1.0)
                     - 1.0,
                 copies_at_edge,
+                is_queue_full: seeder.queue.smoother.is_filling_up(),
                 is_sending: newest.is_some_and(|it| signer.input_date(now) - it < IDLE_AFTER),
             };
             let bitrate = match seeder.mean_rate.get() {

@@ -243,8 +243,9 @@ fn a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags() {
     let mut swarm = Swarm::loaded(0.8, false);
     swarm.own.present = 0.4;
     swarm.wait(TimeDelta::secs(10));
-    assert_eq!(swarm.beyond_capacity(), 0.0, "buffers can absorb it so far");
-    swarm.wait(TimeDelta::secs(3));
+    assert_eq!(swarm.beyond_capacity(), 0.0, "the origin can hold it back so far");
+    swarm.own.is_queue_full = true;
+    swarm.wait(TimeDelta::millis(400));
     assert!((swarm.beyond_capacity() - 0.2).abs() < 0.01, "{}", swarm.beyond_capacity());
     assert!(!swarm.admits(header(0, 60)));
     let cutoff = swarm.shortage.cutoff(swarm.now).unwrap();
@@ -257,21 +258,38 @@ fn a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags() {
 }
 
 #[test]
-fn a_doubled_rate_or_lost_upload_is_not_waited_out() {
-    let (mut doubled, mut halved) = (Swarm::loaded(0.8, false), Swarm::loaded(1.1, false));
-    doubled.own.present = 1.0;
-    for swarm in [&mut doubled, &mut halved] {
-        swarm.wait(TimeDelta::secs(3));
-        assert_eq!(swarm.beyond_capacity(), 0.0, "it may yet pass");
+fn upload_that_is_short_at_the_steady_price_is_not_waited_for() {
+    for (load, is_short) in [(1.1, true), (0.9, false)] {
+        let mut swarm = Swarm::loaded(load, false);
+        swarm.wait(TimeDelta::millis(400));
+        assert_eq!(swarm.beyond_capacity() > 0.0, is_short);
+    }
+}
+
+#[test]
+fn sums_that_just_suffice_are_not_believed_while_viewers_lag() {
+    for lagging in [false, true] {
+        let mut swarm = Swarm::loaded(0.95, lagging);
         swarm.wait(TimeDelta::secs(1));
-        assert!(swarm.beyond_capacity() > 0.0);
+        assert_eq!(swarm.beyond_capacity() > 0.0, lagging);
+    }
+}
+
+#[test]
+fn an_edges_spare_budget_stands_in_for_upload_only_while_viewers_keep_up() {
+    for lagging in [false, true] {
+        let mut swarm = Swarm::loaded(1.1, lagging);
+        swarm.own.at_edge = swarm.totals.balance().capacity as f64;
+        swarm.wait(TimeDelta::secs(1));
+        assert_eq!(swarm.beyond_capacity() > 0.0, lagging);
+        assert_eq!(swarm.shortage.bearable_excess() < 0.5, lagging);
     }
 }
 
 #[test]
 fn a_keyframes_peak_puts_nobody_more_beyond_capacity() {
     let mut swarm = Swarm::loaded(0.8, false);
-    swarm.own.present = 0.4;
+    (swarm.own.present, swarm.own.is_queue_full) = (0.4, true);
     swarm.wait(TimeDelta::secs(15));
     let before = swarm.beyond_capacity();
     swarm.own.present = 0.6;
@@ -285,12 +303,13 @@ fn a_keyframes_peak_puts_nobody_more_beyond_capacity() {
 fn crowds_of_invented_viewers_do_not_cut_short_the_wait_for_a_scene_to_pass() {
     let mut swarm = Swarm::loaded(0.8, false).with_sybils(STARVING);
     for _ in 0..2 {
-        swarm.own.present = 0.0;
+        (swarm.own.present, swarm.own.is_queue_full) = (0.0, false);
         swarm.wait(TimeDelta::secs(30));
         swarm.own.present = 0.4;
         swarm.wait(TimeDelta::secs(3));
         assert_eq!(swarm.beyond_capacity(), 0.0);
-        swarm.wait(TimeDelta::secs(12));
+        swarm.own.is_queue_full = true;
+        swarm.wait(TimeDelta::millis(400));
         assert!(swarm.beyond_capacity() > 0.0);
     }
 }
@@ -300,7 +319,7 @@ fn crowds_of_invented_viewers_do_not_cut_short_the_wait_for_a_scene_to_pass() {
 fn nobody_is_shed_for_a_deep_shortage_of_under_8_s() {
     let short_for = |span, lagging| {
         let mut swarm = Swarm::loaded(0.8, lagging);
-        swarm.own.present = 1.0;
+        (swarm.own.present, swarm.own.is_queue_full) = (1.0, true);
         while swarm.now < at(0) + span {
             assert!(!swarm.sheds(header(0, 1)), "at {:?}", swarm.now);
             swarm.wait(TICK);
@@ -326,58 +345,15 @@ fn nobody_is_shed_for_a_deep_shortage_of_under_8_s() {
 }
 
 #[test]
-fn a_deep_scene_is_met_before_viewers_are_far_behind() {
-    let mut swarm = Swarm::loaded(0.8, false);
-    swarm.own.present = 0.7;
-    swarm.wait(TimeDelta::secs(4));
-    assert!(swarm.shortage.cutoff(swarm.now).unwrap().patience < TimeDelta::secs(3));
-}
-
-#[test]
-fn so_is_a_run_of_short_scenes_that_leaves_no_time_to_catch_up() {
-    let mut swarm = Swarm::loaded(0.8, false);
-    for _ in 0..3 {
-        swarm.own.present = 0.1;
-        swarm.wait(TimeDelta::millis(3_300));
-        swarm.own.present = 1.0;
-        swarm.wait(TimeDelta::secs(3));
-    }
-    assert!(swarm.beyond_capacity() > 0.0);
-}
-
-#[test]
-fn at_first_a_cutoff_spares_those_who_upload_what_they_usually_take() {
-    let mut swarm = Swarm::loaded(0.8, false);
-    swarm.own.present = 1.0;
-    let covers = |swarm: &Swarm, lanes| {
-        swarm.shortage.cutoff(swarm.now).unwrap().covers(TimeDelta::ZERO, lanes)
-    };
-    swarm.wait(TimeDelta::secs(5));
-    assert!(covers(&swarm, STREAM / 2) && !covers(&swarm, 3 * STREAM / 2));
-    swarm.wait(TimeDelta::secs(3));
-    assert!(covers(&swarm, 3 * STREAM / 2));
-}
-
-#[test]
 fn a_swarm_can_bear_a_scene_only_as_far_as_it_has_upload_to_spare() {
     let shortage = Swarm::loaded(0.8, false).shortage;
     assert!((0.2..0.3).contains(&shortage.bearable_excess()));
 }
 
 #[test]
-fn upload_that_has_fallen_silent_is_not_waited_for_at_all() {
-    for (load, is_short) in [(1.1, true), (0.9, false)] {
-        let mut swarm = Swarm::loaded(load, false);
-        swarm.shortage.on_departures(0.2 * swarm.totals.balance().capacity as f64);
-        swarm.wait(TimeDelta::millis(400));
-        assert_eq!(swarm.beyond_capacity() > 0.0, is_short);
-    }
-}
-
-#[test]
 fn once_a_relay_is_lost_and_many_lag_the_newest_yield_though_they_keep_up() {
     let mut swarm = Swarm::loaded(1.1, true);
-    swarm.shortage.on_relay_lost();
+    swarm.shortage.on_relay_lost(swarm.now);
     swarm.wait(TimeDelta::secs(5));
     assert_eq!(swarm.shortage.cutoff(swarm.now).unwrap().patience, TimeDelta::ZERO);
 }
@@ -407,7 +383,7 @@ fn patience_among_liars() -> Option<TimeDelta> {
 #[test]
 fn a_relay_that_was_lost_long_ago_is_of_no_use_to_liars() {
     let mut swarm = among_liars();
-    swarm.shortage.on_relay_lost();
+    swarm.shortage.on_relay_lost(swarm.now);
     swarm.wait(TimeDelta::secs(21));
     assert!(swarm.shortage.cutoff(swarm.now).is_none_or(|it| it.patience > TimeDelta::secs(2)));
 }

@@ -71,6 +71,7 @@ impl Lottery {
             capacity: 128,
             room: 0,
             slots: SLOTS,
+            is_queue_full: false,
             is_sending: self.is_sending,
             top_up: self.top_up,
         };

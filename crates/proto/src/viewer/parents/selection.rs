@@ -61,6 +61,14 @@ fn most_for_reserve(parents: &Parents) -> usize {
     }
 }
 
+/// Where nearly every parent is full, so is everyone else, and each call would only use up more upload.
+fn most(parents: &Parents, now: Instant) -> usize {
+    let has_room = |it: &Parent| it.status().is_some_and(|it| it.load < parents.params.full_load);
+    let live = parents.select(|it| it.is_live(now)).len();
+    let with_room = parents.select(|it| it.is_live(now) && has_room(it)).len();
+    if 4 * with_room < live { parents.policy().most_for_reserve } else { parents.params.most }
+}
+
 pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     let (params, thin) = (parents.params, parents.timers.thin);
     let (mut counted, mut booked) = (0, 0);
@@ -74,7 +82,7 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     let for_lanes = counted + unbooked.div_ceil(thin.into());
     let short = (-surplus(parents, now) / f32::from(thin)).round() as usize;
     let for_reserve = (counted + short).min(most_for_reserve(parents));
-    let total = for_lanes.max(for_reserve).max(params.fewest).min(params.most);
+    let total = for_lanes.max(for_reserve).max(params.fewest).min(most(parents, now));
     let at_once = parents.spare_handshakes();
     Need {
         parents: total

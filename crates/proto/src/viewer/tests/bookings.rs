@@ -117,6 +117,18 @@ fn a_viewer_whose_parents_are_nearly_full_looks_for_a_reserve_though_no_lane_is_
 }
 
 #[test]
+fn one_that_lacks_lanes_stops_looking_once_it_has_many_parents_and_all_are_full() {
+    for (load, goes_on) in [(50, true), (95, false)] {
+        let mut parents = booked(&[2; 14]);
+        for id in (0..14).map(ParentId::new) {
+            parents.on_status(NOW, id, &Status { limit: 2, load, ..Status::default() });
+        }
+        let lacking = need(&parents, NOW);
+        assert_eq!((lacking.parents > 0, lacking.urgent), (goes_on, true));
+    }
+}
+
+#[test]
 fn an_idle_parent_is_let_go_only_if_the_reserve_can_spare_it() {
     let idle_one = |count| {
         let mut parents = booked(&vec![LANES; count]);

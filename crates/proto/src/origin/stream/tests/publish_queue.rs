@@ -3,6 +3,7 @@ use std::ops::Range;
 use crate::fixtures::{MAX_DELAY, at, full_generation};
 use crate::origin::stream::publish_queue::PublishQueue;
 use crate::params::SeedingParams;
+use crate::{Rate, TimeDelta};
 
 const PARAMS: &SeedingParams = &SeedingParams::DEFAULT;
 const STEP_MS: i64 = 150;
@@ -91,4 +92,85 @@ fn a_keyframe_that_returning_viewers_would_look_back_to_has_waited_for_them() {
         assert_eq!(fates[seq as usize].1, Some(back + 400));
         assert_steady_and_caught_up_by(&fates[seq as usize..], back + 10_000);
     }
+}
+
+/// What became of a stream that runs at 1.5 times its price during some `scenes`.
+struct Smoothed {
+    /// When each generation came and went, in ms.
+    times: Vec<(i64, i64)>,
+    /// When the queue first called for a cutoff.
+    filled: Option<i64>,
+}
+
+impl Smoothed {
+    fn new(scenes: &[(i64, i64)], bearable_excess: f64, max_delay: TimeDelta) -> Self {
+        let price = Rate::of(full_generation(0).manifest().len.into(), TimeDelta::millis(STEP_MS));
+        let mut queue = PublishQueue::new(PARAMS, false, max_delay);
+        queue.smoother.set_limit(price, Some(bearable_excess));
+        let (mut times, mut filled, mut next) = (Vec::new(), None, 0);
+        for millis in 0..60_000 {
+            if millis == next && millis < 55_000 {
+                queue.push(at(millis), full_generation(times.len() as u32));
+                times.push((millis, i64::MAX));
+                let is_busy = scenes.iter().any(|&(from, to)| (from..to).contains(&millis));
+                next += if is_busy { STEP_MS * 2 / 3 } else { STEP_MS };
+            }
+            while let Some(released) = queue.pop(at(millis)) {
+                assert!(!released.is_stale);
+                times[released.generation.id().seq as usize].1 = millis;
+            }
+            filled = filled.or(queue.smoother.is_filling_up().then_some(millis));
+        }
+        Self { times, filled }
+    }
+
+    fn longest_hold_from(&self, millis: i64) -> i64 {
+        let later = self.times.iter().filter(|(came, _)| *came >= millis);
+        later.map(|(came, went)| went - came).max().unwrap()
+    }
+}
+
+#[test]
+fn a_scene_that_the_swarm_can_carry_is_not_held() {
+    assert_eq!(Smoothed::new(&[(3_000, 30_000)], 0.55, MAX_DELAY).longest_hold_from(0), 0);
+}
+
+#[test]
+fn nor_is_a_stream_at_its_price_whatever_viewers_claim() {
+    assert_eq!(Smoothed::new(&[], -0.9, MAX_DELAY).longest_hold_from(0), 0);
+}
+
+#[test]
+fn a_backlog_is_not_taken_for_a_scene() {
+    let price = Rate::of(full_generation(0).manifest().len.into(), TimeDelta::millis(STEP_MS));
+    let mut queue = PublishQueue::new(PARAMS, false, MAX_DELAY);
+    queue.smoother.set_limit(price, Some(0.0));
+    (0..20).for_each(|seq| queue.push(at(i64::from(seq) * STEP_MS), full_generation(seq)));
+    assert_eq!(queue.smoother.hold(), TimeDelta::ZERO);
+}
+
+#[test]
+fn a_short_scene_goes_out_no_faster_than_the_swarm_can_carry_and_the_delay_then_passes() {
+    let smoothed = Smoothed::new(&[(3_000, 9_000)], 0.2, MAX_DELAY);
+    for span in smoothed.times.windows(41) {
+        assert!(span[40].1 - span[0].1 + BURST_MS + 1 >= 40 * STEP_MS * 10 / 12);
+    }
+    assert_eq!((smoothed.filled, smoothed.longest_hold_from(16_000)), (None, 0));
+}
+
+#[test]
+fn a_long_scene_is_held_for_2_5_s_at_most_and_for_less_under_a_tight_bound() {
+    for (max_delay, most) in [(MAX_DELAY, 2_500), (TimeDelta::secs(3), 1_000)] {
+        let smoothed = Smoothed::new(&[(3_000, 50_000)], 0.0, max_delay);
+        assert_eq!(smoothed.longest_hold_from(0), most);
+        let overflowed = smoothed.times.iter().find(|(came, went)| went - came == most).unwrap();
+        assert!(smoothed.filled.unwrap() <= overflowed.0, "that one is signed with a cutoff");
+    }
+}
+
+#[test]
+fn short_scenes_that_leave_no_time_to_catch_up_fill_the_queue_between_them() {
+    let scenes = [(3_000, 7_000), (10_000, 14_000), (17_000, 21_000)];
+    assert_eq!(Smoothed::new(&scenes[..1], 0.1, MAX_DELAY).filled, None);
+    assert!(Smoothed::new(&scenes, 0.1, MAX_DELAY).filled.is_some());
 }
