@@ -20,6 +20,7 @@ pub mod player;
 mod port_map;
 #[cfg(test)]
 mod samples;
+mod simulated;
 mod socket;
 #[cfg(target_os = "linux")]
 mod socket_options;
@@ -33,6 +34,7 @@ pub use admission::Admission;
 pub use driver::{Driver, Wakeups, fresh_seed};
 pub use egress::{Class, Egress, MIN_BUDGET_SHARE};
 pub use port_map::{Forward, PortMap};
+pub use simulated::ServerPolicy;
 pub use socket::Socket;
 pub use stream_tag::StreamTag;
 pub use throttle::{LEAST_UPLOAD_LIMIT, Throttled};

@@ -102,6 +102,7 @@ fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
     let only_simulated = [
         ("edge", scenario.edge.is_some()),
         ("standby", scenario.origin.standby),
+        ("cores", scenario.origin.cores.is_some()),
         ("frames", scenario.stream.frames.is_some()),
         ("renditions_kbps", scenario.stream.renditions.len() > 1),
         ("uplink_trace", any_group(|group| group.uplink_trace.is_some())),

@@ -11,6 +11,7 @@ mod overrun;
 mod presence;
 mod received_data;
 mod rendition;
+mod server_usage;
 mod session;
 mod stalls;
 mod steps;
@@ -19,6 +20,7 @@ mod traffic;
 
 pub use ledger::Ledger;
 pub use overrun::Overrun;
+pub use server_usage::ServerUsage;
 pub use session::{SessionOutcome, ViewerSession};
 pub(crate) use steps::TICK;
 pub use sums::Metrics;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::server_usage::ServerUsage;
 use crate::histogram::Histogram;
 
 /// Packets sent by viewers, attackers and separate trackers. The origin's go in the ledger.
@@ -17,6 +18,7 @@ pub struct Traffic {
     pub(crate) edge_requests: u64,
     /// Datagrams that a browser's data channel sent in two packets.
     pub(crate) split_datagrams: u64,
+    pub(crate) servers: ServerUsage,
 }
 
 impl Traffic {
@@ -58,5 +60,6 @@ impl Traffic {
         self.edge_bytes.iter_mut().zip(&other.edge_bytes).for_each(|(sum, bytes)| *sum += bytes);
         self.edge_requests += other.edge_requests;
         self.split_datagrams += other.split_datagrams;
+        self.servers.merge(&other.servers);
     }
 }

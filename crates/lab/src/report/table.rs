@@ -78,6 +78,7 @@ impl Table<'_> {
             ("supply", shown(report.supply, 2)),
             ("viewers", counts(&all.viewers)),
             ("violations", counts(&report.violations)),
+            ("servers", servers(run)),
             ("run", format!("{}, seed {}, {cost}; payloads: {}", run.mode, run.seed, run.payloads)),
         ];
         let groups = report.groups.iter().filter(|(_, group)| group.viewers.asked > 0);
@@ -172,6 +173,21 @@ fn shares(main: Option<f64>, others: &[(&str, Option<f64>)]) -> String {
 
 fn spread(&Percentiles { p50, p90, p99, p999, max }: &Percentiles, decimals: usize) -> String {
     named(&[("p50", p50), ("p90", p90), ("p99", p99), ("p99.9", p999), ("max", max)], decimals)
+}
+
+/// What the servers' work cost.
+fn servers(run: &super::Run) -> String {
+    match run.details.get("servers") {
+        None => "real".into(),
+        Some(serde_json::Value::Object(usage)) => {
+            let rounded = |it: &serde_json::Value| (it.as_f64().unwrap_or(0.0) * 1e2).round() / 1e2;
+            let figures = usage.iter().map(|(name, it)| format!("{name} {}", rounded(it)));
+            figures.collect::<Vec<_>>().join("  ")
+        }
+        Some(_) => {
+            "free: with no `origin.cores`, their processors and sockets have no limit".into()
+        }
+    }
 }
 
 fn idle(idle: &Idle) -> String {

@@ -97,6 +97,10 @@ pub struct OriginHost {
     pub standby: bool,
     /// What it does for newcomers when the swarm has nothing to spare.
     pub when_full: WhenFull,
+    /// The cores that it, a standby and each tracker have. With `None`, their work costs nothing.
+    pub cores: Option<usize>,
+    /// It serves a page of so many bytes to each browser, on its first visit.
+    pub page_bytes: Option<usize>,
 }
 
 /// An HTTP cache near every viewer, filled from the origin.

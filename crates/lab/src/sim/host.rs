@@ -7,10 +7,13 @@ use swarmcast_proto::connection::{Outbox, Transmit};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::batch::PacketMeta;
+use super::machine::Intake;
 use super::objects::Objects;
+use super::page_load::PageLoad;
 use super::port::{Port, SenderClass, WebRtc};
 use super::program::{Launch, NodeFactory, Outputs, Program};
 use super::routing::Outgoing;
+use super::served_page::ServedPage;
 use super::trace::Reading;
 use super::tunnel::{Arrival, Wire};
 use crate::network::{
@@ -45,6 +48,8 @@ pub struct SimHost<'w> {
     webrtc: Option<Box<WebRtc>>,
     /// Made when it is first needed.
     objects: Option<Box<Objects>>,
+    /// An origin that serves the page has one, and so has a browser until it has loaded that.
+    page: Option<Box<ServedPage>>,
     actions: VecDeque<Action>,
     id: HostId,
     /// What had gone up its link by the last tick, and how much of that in the second before.
@@ -71,6 +76,7 @@ impl<'w> SimHost<'w> {
             link: AccessLink::new(world, id),
             webrtc: None,
             objects: None,
+            page: None,
             actions: VecDeque::new(),
             id,
             uploaded_at_tick: 0,
@@ -124,7 +130,7 @@ impl<'w> SimHost<'w> {
         self.run_until(now + TimeDelta::micros(1), context);
         if self.link.lets_in(now, from, meta.to_port, meta.protocol()) {
             match &mut self.unread {
-                None => self.read(now, from, datagram, context),
+                None => self.take_in(now, from, datagram, context),
                 Some(unread) if unread.len() >= SOCKET_BUFFER_DATAGRAMS => {}
                 Some(unread) => unread.push((from, datagram.to_vec())),
             }
@@ -135,6 +141,7 @@ impl<'w> SimHost<'w> {
     pub fn tick(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
         self.sample(now, context);
         self.count_tcp_usage(now, context);
+        self.count_server_usage(context);
         self.sent_last_second = self.link.uploaded() - self.uploaded_at_tick;
         self.uploaded_at_tick = self.link.uploaded();
         self.count_unused_upload(now, context);
@@ -175,7 +182,8 @@ impl<'w> SimHost<'w> {
         if let Some(program) = self.program.take() {
             program.end(now, cause, &mut context.outputs);
             self.transmit(now, None, context);
-            (self.webrtc, self.objects) = (None, None);
+            self.count_server_usage(context);
+            (self.webrtc, self.objects, self.page) = (None, None, None);
         }
         (self.timer, self.unread) = (Instant::NEVER, None);
     }
@@ -185,6 +193,12 @@ impl<'w> SimHost<'w> {
         let (up, down) = self.link.take_tcp_usage(now);
         if self.is_connected() && self.class == SenderClass::Viewer {
             context.outputs.metrics.add_tcp_usage(up, down);
+        }
+    }
+
+    fn count_server_usage(&mut self, context: &mut Context<'_, 'w>) {
+        if let Some(machine) = self.webrtc.as_mut().and_then(|webrtc| webrtc.machine()) {
+            context.outputs.metrics.traffic.servers.merge(&machine.take_usage());
         }
     }
 
@@ -224,12 +238,15 @@ impl<'w> SimHost<'w> {
                 self.program = Some(context.factory.launch(launch));
                 let world = context.world;
                 let has_webrtc = (world.has_tabs() && self.class != SenderClass::Edge)
-                    || world.host(host).nat == Nat::NoUdp;
+                    || world.host(host).nat == Nat::NoUdp
+                    || (world.scenario.origin.cores.is_some()
+                        && world.trackers().any(|it| it == host));
                 self.webrtc = (has_webrtc || world.origins().any(|it| it == host))
                     .then(|| WebRtc::new(world, host, &self.link, now).into());
                 if let Some(edge) = world.edge().filter(|_| world.is_tab(host)) {
                     self.objects(now, context).preconnect(now, world.server_address(edge));
                 }
+                self.begin_page(now, world);
                 self.timer = now;
                 self.sample(now, context);
             }
@@ -240,7 +257,7 @@ impl<'w> SimHost<'w> {
             Change::Pause => (self.unread, self.timer) = (Some(Vec::new()), Instant::NEVER),
             Change::Resume => {
                 for (from, mut datagram) in self.unread.take().unwrap_or_default() {
-                    self.read(now, from, &mut datagram, context);
+                    self.take_in(now, from, &mut datagram, context);
                 }
                 self.timer = now;
             }
@@ -253,6 +270,33 @@ impl<'w> SimHost<'w> {
         }
     }
 
+    /// Reads a packet, unless a server's machine has it wait or refuses it.
+    #[inline]
+    fn take_in(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        context: &mut Context<'_, 'w>,
+    ) {
+        if let Some(webrtc) = &mut self.webrtc
+            && let Some(machine) = webrtc.machine()
+        {
+            match machine.take_in(now, from, datagram) {
+                Intake::Read => {}
+                Intake::Queued => {
+                    return self.timer = self.timer.min(machine.next_timer().max(now));
+                }
+                Intake::Reset(reset) => {
+                    let (port, _) = context.port(now, &mut self.link, self.class);
+                    webrtc.wire(port).send_segment(from, &reset, 0);
+                    return;
+                }
+            }
+        }
+        self.read(now, from, datagram, context);
+    }
+
     #[inline]
     fn read(
         &mut self,
@@ -263,6 +307,10 @@ impl<'w> SimHost<'w> {
     ) {
         if Objects::owns(datagram) && self.program.is_some() {
             self.objects(now, context).receive(now, from, datagram);
+            return self.transmit(now, None, context);
+        }
+        if context.world.scenario.origin.page_bytes.is_some() && ServedPage::owns(datagram) {
+            self.page.iter_mut().for_each(|page| page.receive(now, from, datagram));
             return self.transmit(now, None, context);
         }
         let from = match self.webrtc {
@@ -295,6 +343,11 @@ impl<'w> SimHost<'w> {
         let program = self.program.as_mut().expect("only a running program has a timer");
         self.timer = program.on_timer(now, &mut context.outputs);
         self.transmit(now, None, context);
+        while let Some((from, mut packet)) =
+            self.webrtc.as_mut().and_then(|webrtc| webrtc.machine()?.poll(now))
+        {
+            self.read(now, from, &mut packet, context);
+        }
     }
 
     /// Sends what the program has left in the outbox, which a datagram from `cause` may have led to.
@@ -305,6 +358,9 @@ impl<'w> SimHost<'w> {
         }
         if self.objects.is_some() {
             self.exchange_objects(now, context);
+        }
+        if self.page.is_some() {
+            self.exchange_page(now, context);
         }
         self.link.use_socket(self.program.as_ref().map_or(0, |program| program.socket()));
         if self.webrtc.is_some() {
@@ -347,6 +403,42 @@ impl<'w> SimHost<'w> {
         self.objects.take_if(|objects| objects.is_idle());
     }
 
+    /// A browser that comes back has the page in its cache.
+    fn begin_page(&mut self, now: Instant, world: &World) {
+        if world.scenario.origin.page_bytes.is_none() {
+            return;
+        }
+        if self.id == HostId::ORIGIN {
+            self.page = Some(ServedPage::at_origin().into());
+        } else if world.is_tab(self.id) && now == world.host(self.id).starts {
+            self.page =
+                Some(ServedPage::in_browser(now, world.server_address(HostId::ORIGIN)).into());
+            let nothing = PageLoad { html: Instant::NEVER, core: Instant::NEVER };
+            self.program.iter_mut().for_each(|program| program.on_page(nothing));
+        }
+    }
+
+    fn exchange_page(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
+        let (Some(page), Some(webrtc), Some(program), Some(bytes)) = (
+            &mut self.page,
+            &mut self.webrtc,
+            &mut self.program,
+            context.world.scenario.origin.page_bytes,
+        ) else {
+            return;
+        };
+        webrtc.machine().inspect(|machine| page.serve(now, bytes, &machine.policy));
+        let loaded = page.visit(now);
+        let mut wire = webrtc.wire(context.port(now, &mut self.link, self.class).0);
+        let due = page.flush(now, |to, packet, extra| wire.send_segment(to, packet, extra));
+        self.timer = self.timer.min(due);
+        if let Some(loaded) = loaded {
+            program.on_page(loaded);
+            self.timer = now;
+            self.page.take_if(|_| loaded.core == now);
+        }
+    }
+
     fn unwrap(
         &mut self,
         now: Instant,
@@ -370,10 +462,15 @@ impl<'w> SimHost<'w> {
         }
         let (port, outbox) = context.port(now, &mut self.link, self.class);
         let (sent_bytes, due) = webrtc.send(outbox, cause, port);
-        self.timer = self.timer.min(due);
+        let listeners =
+            [self.objects.as_ref().map(|it| &it.https), self.page.as_ref().map(|it| &it.https)];
+        self.timer = self.timer.min(due).min(webrtc.charge_messages(now, listeners).max(now));
         if let Some(program) = &mut self.program {
             program.on_sent_bytes(now, sent_bytes);
-            program.stranger_budget().into_iter().for_each(|it| webrtc.set_stranger_budget(it));
+            program
+                .stranger_budget()
+                .into_iter()
+                .for_each(|it| webrtc.set_stranger_budget(now, it));
             webrtc.path_events().for_each(|event| program.on_path_event(event));
             webrtc.opened_links().for_each(|(peer, carrier)| program.on_link(peer, carrier));
         }

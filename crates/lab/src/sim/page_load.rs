@@ -11,7 +11,7 @@ use super::https::{Event, Https, REQUEST_HEADER_BYTES, RESPONSE_HEADER_BYTES};
 use crate::network::{HostId, Rng, RngStream, SITE_RTT, World};
 
 /// The HTML, which names the other files, and so is fetched first.
-const HTML_BYTES: usize = 2_000;
+pub const HTML_BYTES: usize = 2_000;
 /// A download that has not ended by now is given up, and counted as ended.
 const PATIENCE: TimeDelta = TimeDelta::secs(60);
 const PEER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 443);

@@ -5,11 +5,13 @@ use std::net::SocketAddr;
 use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit};
 use swarmcast_proto::{Carrier, Instant, PathEvent, Rate, TimeDelta};
 
+use super::https::Https;
+use super::machine::Machine;
 use super::program::SentBytes;
 use super::routing::Outgoing;
 use super::tunnel::{Arrival, Tunnel, Wire};
 use crate::metrics::Metrics;
-use crate::network::{AccessLink, HostId, Protocol, Sent, World};
+use crate::network::{AccessLink, HostId, HostKind, Protocol, Sent, World};
 
 /// The specification's limit on a node's datagram.
 const LONGEST_DATAGRAM: usize = 1_252;
@@ -88,6 +90,8 @@ pub struct WebRtc {
 /// Counts bytes as they really are, and holds a capped node to its cap in those too.
 struct Meter {
     gate: Option<EgressLimiter>,
+    /// A server that has one keeps its cap by that instead.
+    machine: Option<Box<Machine>>,
     ip_bytes: usize,
     /// How long the latest packet that got into the uplink's queue waited there.
     waited: TimeDelta,
@@ -98,11 +102,30 @@ struct MeteredPort<'a>(&'a mut Meter, Port<'a>);
 impl WebRtc {
     pub fn new(world: &World, id: HostId, link: &AccessLink, now: Instant) -> Self {
         let cap = world.origins().any(|it| it == id).then_some(world.scenario.origin.cap);
-        let gate = cap.or(world.relay_cap(id)).map(|cap| EgressLimiter::new(cap, now));
-        Self {
-            tunnel: Tunnel::new(world, id, link, now),
-            meter: Meter { gate, ip_bytes: 0, waited: TimeDelta::ZERO },
-        }
+        let is_tracker = matches!(world.host(id).kind, HostKind::Tracker);
+        let server = cap.or(is_tracker.then(|| world.host(id).upload));
+        let machine = server.zip(world.scenario.origin.cores);
+        let mut tunnel = Tunnel::new(world, id, link, now);
+        // The machine divides the cap, so the tunnel's simpler budget must never be the one to refuse.
+        machine.inspect(|(cap, _)| tunnel.set_stranger_budget(cap.scaled(1_000.0)));
+        let machine = machine.map(|(cap, cores)| Machine::new(cap, cores, now).into());
+        let gate = cap.or(world.relay_cap(id)).filter(|_| machine.is_none());
+        let gate = gate.map(|cap| EgressLimiter::new(cap, now));
+        Self { tunnel, meter: Meter { gate, machine, ip_bytes: 0, waited: TimeDelta::ZERO } }
+    }
+
+    #[inline]
+    pub fn machine(&mut self) -> Option<&mut Machine> {
+        self.meter.machine.as_deref_mut()
+    }
+
+    /// Charges its machine for the messages on its WebSockets, and on the server's `other` listeners.
+    /// Says when that machine next has a packet to be read.
+    #[inline]
+    pub fn charge_messages(&mut self, now: Instant, other: [Option<&Https>; 2]) -> Instant {
+        let Some(machine) = &mut self.meter.machine else { return Instant::NEVER };
+        machine.follow(now, other.into_iter().flatten().chain([self.tunnel.https()]));
+        machine.next_timer()
     }
 
     /// If a packet is for the node, says whom the node should take it to be from.
@@ -138,8 +161,11 @@ impl WebRtc {
     }
 
     /// See [`Program::stranger_budget`](super::program::Program::stranger_budget).
-    pub fn set_stranger_budget(&mut self, rate: Rate) {
-        self.tunnel.set_stranger_budget(rate);
+    pub fn set_stranger_budget(&mut self, now: Instant, rate: Rate) {
+        match &self.meter.machine {
+            Some(machine) => machine.policy.set_stranger_budget(now, rate),
+            None => self.tunnel.set_stranger_budget(rate),
+        }
     }
 
     /// What ICE has found since the last call.
@@ -177,7 +203,9 @@ impl MeteredPort<'_> {
     /// `None` if the cap has no room for it.
     fn send_by(&mut self, protocol: Protocol, transmit: &Transmit<'_>) -> Option<Sent> {
         let Self(meter, port) = self;
-        if meter.gate.as_mut().is_some_and(|gate| !gate.take(port.now, transmit.ip_len())) {
+        if meter.gate.as_mut().is_some_and(|gate| !gate.take(port.now, transmit.ip_len()))
+            || meter.machine.as_mut().is_some_and(|it| !it.may_send(port.now, transmit))
+        {
             return None;
         }
         meter.ip_bytes += transmit.ip_len();

@@ -6,6 +6,7 @@ use swarmcast_proto::connection::Outbox;
 use swarmcast_proto::edge::{Fetch, ObjectStore, Response};
 use swarmcast_proto::{Carrier, Instant, PathEvent, Rate, Sample, SwarmStats, ViewerStats};
 
+use super::page_load::PageLoad;
 use crate::metrics::{Ledger, Metrics};
 use crate::network::{Change, HostId, Rng};
 
@@ -50,6 +51,9 @@ pub trait Program: Send {
     fn trackers(&self) -> Option<[SocketAddr; 2]> {
         None
     }
+
+    /// The origin is serving its page, and these are the times of the parts that have come just now.
+    fn on_page(&mut self, _page: PageLoad) {}
 
     /// A tab's WebSocket to `tracker` has opened.
     fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
@@ -157,6 +161,11 @@ pub trait NodeFactory: Sync {
     /// How often polluters were banned, and how often anyone else was.
     fn bans(&self) -> serde_json::Value {
         serde_json::Value::Null
+    }
+
+    /// How many viewers had a steady picture within 8 s, by the second in which they asked.
+    fn joined_by_second(&self) -> Vec<u64> {
+        Vec::new()
     }
 
     /// How long viewers took to reach each step of a join, by their own account.

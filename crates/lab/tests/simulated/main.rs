@@ -10,6 +10,7 @@ mod reachability;
 mod renditions;
 mod seeds;
 mod seniority;
+mod servers;
 mod simulated_swarms;
 mod small_swarms;
 mod standby;

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
 
 use super::bucket::TokenBucket;
+use super::counter_hasher::CounterHasher;
 
 const BURST_S: f64 = 0.04;
 /// Three full packets.
@@ -30,12 +31,6 @@ const LIGHT_SHARE: f64 = 0.6;
 const NAMED_SHARE: f64 = 0.05;
 const NAMED_TIME: TimeDelta = TimeDelta::secs(1);
 const MOST_NAMED: usize = 24;
-
-#[cfg(not(test))]
-pub(crate) type CounterHasher = std::hash::RandomState;
-/// With a secret key, any two prefixes of a test would share a counter in one run of 4,096.
-#[cfg(test)]
-pub(crate) type CounterHasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
 
 /// A kind of traffic that strangers can cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -23,11 +23,13 @@ const CAP_PER_THREAD: Rate = Rate::kbps(120_000);
 
 /// How many threads serve a port's callers: one for each core, as far as the cap could keep them busy.
 pub(crate) fn thread_count(egress: &Egress) -> usize {
+    threads_on(thread::available_parallelism().map_or(1, usize::from), egress)
+}
+
+/// The same on a machine with so many `cores`.
+pub(crate) fn threads_on(cores: usize, egress: &Egress) -> usize {
     let wanted = egress.cap().map_or(1.0, |cap| cap.ratio(CAP_PER_THREAD)) as usize;
-    match wanted {
-        ..2 => 1,
-        _ => thread::available_parallelism().map_or(1, |cores| cores.get().min(wanted)),
-    }
+    wanted.clamp(1, cores)
 }
 
 /// How many bytes strangers may leave unacknowledged, if there is a cap.

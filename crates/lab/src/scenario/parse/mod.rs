@@ -139,10 +139,15 @@ struct OriginTable {
     standby: bool,
     #[serde(default)]
     when_full: WhenFull,
+    cores: Option<Whole<1, 1_024>>,
+    page_kb: Option<Spanned<Whole<1, 100_000>>>,
 }
 
 impl OriginTable {
     fn check(self, network: &Network) -> Checked<OriginHost> {
+        if let (Some(page), None) = (&self.page_kb, &self.cores) {
+            return reject(page, "only an origin that has `cores` serves the page");
+        }
         Ok(OriginHost {
             cap: self.cap_kbps.kbps(),
             region: index_of(&self.region, &network.regions)?,
@@ -150,6 +155,8 @@ impl OriginTable {
             tickets: self.tickets,
             standby: self.standby,
             when_full: self.when_full,
+            cores: self.cores.map(|it| it.0 as usize),
+            page_bytes: self.page_kb.map(|it| it.get_ref().0 as usize * 1_000),
         })
     }
 }

@@ -52,6 +52,13 @@ pub enum Event {
     Closed(Socket),
 }
 
+/// As much of a packet as a kernel looks at.
+pub enum PacketKind {
+    Syn,
+    BareAck,
+    Other,
+}
+
 struct Connection {
     tcp: Tcp,
     /// Our flights of the handshake that are still to go, each in reply to one of the other end's.
@@ -75,6 +82,8 @@ pub struct Https {
     closing: Vec<Socket>,
     events: VecDeque<Event>,
     last_number: u32,
+    /// How many it has sent and received.
+    pub messages: u64,
 }
 
 impl Connection {
@@ -99,6 +108,23 @@ impl Https {
         matches!(packet.first(), Some(&(DATA | ACK | CLOSE)))
     }
 
+    pub fn kind_of(packet: &[u8]) -> PacketKind {
+        match parse(packet) {
+            Some((ACK, ..)) => PacketKind::BareAck,
+            Some((DATA, _, segment)) if segment.is_syn() => PacketKind::Syn,
+            _ => PacketKind::Other,
+        }
+    }
+
+    /// The packet that refuses the connection which `syn` would open.
+    pub fn reset_for(syn: &[u8]) -> Vec<u8> {
+        write(CLOSE, parse(syn).map_or(0, |(_, number, _)| number), &Segment::default())
+    }
+
+    pub fn open_connections(&self) -> usize {
+        self.connections.len()
+    }
+
     /// Starts to open a connection, which may be written to at once.
     pub fn connect(&mut self, now: Instant, peer: SocketAddr) -> Socket {
         // A restarted host must not take up its predecessor's connection.
@@ -115,6 +141,7 @@ impl Https {
     /// that the simulator leaves out.
     pub fn send(&mut self, now: Instant, socket: Socket, message: &[u8], extra: usize) {
         let Some(connection) = self.connections.get_mut(&socket) else { return };
+        self.messages += 1;
         match connection.flights {
             [] => connection.tcp.write(message, extra + RECORD_BYTES),
             _ => connection.early.push((message.to_vec(), extra + RECORD_BYTES)),
@@ -140,8 +167,7 @@ impl Https {
     /// Takes in a packet. A new connection is accepted only if the host `listens`.
     pub fn receive(&mut self, now: Instant, peer: SocketAddr, packet: &[u8], listens: bool) {
         let Some((kind, number, segment)) = parse(packet) else { return };
-        let (socket, is_syn) =
-            (Socket { peer, number }, segment.seq == Some(0) && segment.ack == 0);
+        let (socket, is_syn) = (Socket { peer, number }, segment.is_syn());
         if kind == CLOSE {
             return self
                 .events
@@ -156,6 +182,7 @@ impl Https {
         connection.tcp.receive(now, segment);
         while let Some(message) = connection.tcp.read() {
             if connection.awaited == 0 {
+                self.messages += 1;
                 self.events.push_back(Event::Message(socket, message));
             } else {
                 connection.awaited -= 1;

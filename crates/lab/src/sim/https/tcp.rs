@@ -30,6 +30,12 @@ pub struct Segment {
     pub len: usize,
 }
 
+impl Segment {
+    pub fn is_syn(&self) -> bool {
+        self.seq == Some(0) && self.ack == 0
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
     InFlight,

@@ -29,7 +29,7 @@ const ORIGIN_SHARE: f64 = 0.85;
 
 /// One host's part in all that.
 pub struct Objects {
-    https: Https,
+    pub https: Https,
     role: Role,
 }
 

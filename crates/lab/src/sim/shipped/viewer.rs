@@ -16,6 +16,7 @@ use crate::attackers::Actor;
 use crate::metrics::ViewerSession;
 use crate::network::{Change, HostId};
 use crate::observation::ViewerObservation;
+use crate::sim::page_load::PageLoad;
 use crate::sim::program::{Outputs, Program, SentBytes};
 
 pub struct ViewerProgram<'w, C: Cipher> {
@@ -123,6 +124,11 @@ where
         self.viewer.node.role_mut().on_fetched(id, response);
     }
 
+    fn on_page(&mut self, page: PageLoad) {
+        self.starts = page.core;
+        self.head_start = Some(page.html).filter(|&at| at != Instant::NEVER);
+    }
+
     fn poll_head_start(&mut self, now: Instant) -> bool {
         self.head_start.take_if(|at| *at <= now).is_some()
     }
@@ -175,6 +181,7 @@ where
         self.read_intake(now, outputs);
         self.joins.record(&self.viewer.node.role().stats());
         let outcome = self.session.close(now, outputs.ledger, outputs.metrics);
+        outcome.iter().for_each(|outcome| self.joins.record_outcome(outcome));
         if let (Some(why), Some(history), Some(outcome)) =
             (self.why, self.viewer.log.history.take(), outcome)
         {

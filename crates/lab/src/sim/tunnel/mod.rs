@@ -398,6 +398,10 @@ impl Tunnel {
         }
     }
 
+    pub fn https(&self) -> &Https {
+        &self.tracker_links.https
+    }
+
     pub fn set_stranger_budget(&mut self, rate: Rate) {
         self.stranger_budget.iter_mut().for_each(|budget| budget.set_rate(rate));
     }
@@ -504,6 +508,10 @@ fn stun_server(
     own_ipv6: Option<SocketAddr>,
 ) -> (SocketAddr, Option<SocketAddr>) {
     (world.server_address(id), own_ipv6.map(|_| world.server_address_ipv6(id)))
+}
+
+pub fn is_stun(datagram: &[u8]) -> bool {
+    matches!(datagram, [ASK_ADDRESS | TELL_ADDRESS])
 }
 
 fn carrier_of(description: &Description) -> Carrier {
