@@ -270,6 +270,8 @@ fn upload_that_is_short_at_the_steady_price_is_not_waited_for() {
 fn sums_that_just_suffice_are_not_believed_while_viewers_lag() {
     for lagging in [false, true] {
         let mut swarm = Swarm::loaded(0.95, lagging);
+        swarm.wait(TimeDelta::secs(3));
+        assert_eq!(swarm.beyond_capacity(), 0.0, "it may be only a hiccup");
         swarm.wait(TimeDelta::secs(1));
         assert_eq!(swarm.beyond_capacity() > 0.0, lagging);
     }
