@@ -29,7 +29,7 @@ LAYERS = {
         "bpf egress throttle",
         "admission udp",
         "driver tcp port_map hls",
-        "webrtc",
+        "simulated webrtc",
         "bootstrap http_client player",
     ],
 }
