@@ -1,0 +1,43 @@
+# 1211. Two triggers for the cutoff
+
+With [a queue at the origin](1210-the-origin-smooths-a-busy-scene.md), the tracker need not forecast. There is a cutoff when that queue is half full and the scene is still too busy, or when upload is short at the steady price.
+Gone are the arrears, the rules for deep scenes and for departures, the sliding patience, and the sparing of middling uploaders. A lost relay still counts as proof, since [real programs needed that](761-a-reserve-too-late-and-a-wait-too-long.md).
+
+All figures are what earlier viewers played in the simulator, as means over four to six draws. They are from the seeds that we tuned on.
+
+## Not on claims alone
+
+The prototype trusted the sums, and on the soak's seed 10700209 earlier viewers played 0.78: a relay died, the sums stayed a few points too high, and nobody yielded.
+Cutting from 94% load mended that seed. We did not keep it, since admission fills a large swarm to 96%, which would then always have a cutoff.
+
+Instead viewers' upload is marked down by up to 8% as soon as prefixes say that they lag, and by up to 24% after a relay's loss. That one figure replaces the old caution and the old late penalty, and also discounts an edge, which may be dead.
+Seed 10700209 then played 0.9995, in one run. The deeper mark took seed 12000184 from 0.969 to 0.980.
+
+## When the queue counts as full
+
+A cutoff is in manifests, so it waits in the queue too.
+
+| It is signed at | Those covered yield at | Seed 11000079 | Seed 10700216 | A deep scene in browsers: everyone |
+|---|---|---|---|---|
+| 2.0 s | 2.1 s behind | 0.959 | 1.000 | 0.973 |
+| 1.25 s | 2.1 s | 1.000 | 1.000 | 0.937 |
+| **1.25 s** | **3.2 s** | 1.000 | 1.000 | 0.968 |
+
+So a swarm that keeps up uses nearly all of the queue, and one that was behind already yields at once.
+
+## Viewers stop looking when all are full
+
+A viewer that lacked lanes called up to 20 parents. It now stops at 14 while three in four say that they are 85% booked, unless its links are narrow.
+By itself that took `uplinks_fall_behind_a_weak_crowd.toml` from 0.991 to 0.994, and changed nothing beyond noise in three other scenarios.
+
+## What failed
+
+- **No wait at all.** Uplinks seem slower for 3 s after a hiccup, and everyone lags. `hiccup_in_a_full_swarm.toml` fell from 0.998 to 0.988, over eight seeds. So a slight shortage still waits 3.5 s.
+- **Marking down without a bound** took that scenario from 0.999 to 0.979, on six seeds.
+- **Marking down the servers' upload too,** which is no claim. Admission then let in a fourth viewer whom the cutoff turned out, over and over. What admission allows is now never a shortage.
+- **No gain:** keeping a cutoff until the load is under 93%, keeping it until the queue has drained, and replacing full parents four times more slowly.
+- **Cutting to 92%** helped seed 12000184, from 0.969 to 0.998, and not seed 12000178. It cost everyone 1 to 2 points on two seeds of three.
+
+## What is left
+
+When much upload goes at once, the tracker counts it for up to 5 s more. On seed 12000178 over a third goes, and earlier viewers play 0.98.
