@@ -22,4 +22,4 @@ Both columns are of the code as it was [then](1084-a-distant-rush.md), with four
 
 **A wrong guess.** We first counted all who began to play, and got 245. A third of those had been told to come back, and had waited for over 8 s.
 
-The table now has the prices of [a thread for each core](): 26 µs a message, and two STUN packets of 9 µs on any core.
+The table now has the prices of a gateway with a thread for each core: 26 µs a message, and two STUN packets of 9 µs on any core.
