@@ -221,10 +221,10 @@ mod tests {
         for caller in 1..=10 * per_sec {
             let now = Instant::ZERO + TimeDelta::micros((caller * 1_000_000 / per_sec) as i64);
             let from = (Ipv4Addr::from_bits((0x20_0000 + caller as u32) << 8), 1).into();
+            while machine.poll(now).is_some() {}
             if let Intake::Read = machine.take_in(now, from, &syn) {
                 machine.take_in(now, from, &Https::reset_for(&syn));
             }
-            while machine.poll(now).is_some() {}
             if caller % per_sec == 0 {
                 usage = machine.take_usage();
             }
