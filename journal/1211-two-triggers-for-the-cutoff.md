@@ -10,8 +10,9 @@ All figures are what earlier viewers played in the simulator, as means over four
 The prototype trusted the sums, and on the soak's seed 10700209 earlier viewers played 0.78: a relay died, the sums stayed a few points too high, and nobody yielded.
 Cutting from 94% load mended that seed. We did not keep it, since admission fills a large swarm to 96%, which would then always have a cutoff.
 
-Instead viewers' upload is marked down by up to 8% as soon as prefixes say that they lag, and by up to 24% after a relay's loss. That one figure replaces the old caution and the old late penalty, and also discounts an edge, which may be dead.
-Seed 10700209 then played 0.9995, in one run. The deeper mark took seed 12000184 from 0.969 to 0.980.
+Instead upload is marked down by up to 8% as soon as prefixes say that they lag. For 20 s after a relay's loss, lagging counts 1.6 times, up to 24%.
+That one figure replaces the old caution and the old late penalty, and also discounts an edge, which may be dead.
+Without the 1.6, seed 10700209 played 0.94 on two draws of six: those who had yielded hid the shortage, the cutoff lapsed, and they came back.
 
 ## When the queue counts as full
 
@@ -32,9 +33,9 @@ By itself that took `uplinks_fall_behind_a_weak_crowd.toml` from 0.991 to 0.994,
 
 ## What failed
 
-- **No wait at all.** Uplinks seem slower for 3 s after a hiccup, and everyone lags. `hiccup_in_a_full_swarm.toml` fell from 0.998 to 0.988, over eight seeds. So a slight shortage still waits 3.5 s.
+- **No wait at all.** Uplinks seem slower for 3 s after a hiccup, and everyone lags. `hiccup_in_a_full_swarm.toml` fell from 0.998 to 0.988, over eight seeds. So a slight shortage still waits 3.5 s, which gives 0.995. That is still worse than before, and on one of those seeds two viewers were queued.
 - **Marking down without a bound** took that scenario from 0.999 to 0.979, on six seeds.
-- **Marking down the servers' upload too,** which is no claim. Admission then let in a fourth viewer whom the cutoff turned out, over and over. What admission allows is now never a shortage.
+- **Remembering doubt of the servers' upload,** as we do of viewers'. Admission forgets at once, so it let in a fourth viewer whom the cutoff turned out, over and over. What admission allows is now never a shortage.
 - **No gain:** keeping a cutoff until the load is under 93%, keeping it until the queue has drained, and replacing full parents four times more slowly.
 - **Cutting to 92%** helped seed 12000184, from 0.969 to 0.998, and not seed 12000178. It cost everyone 1 to 2 points on two seeds of three.
 

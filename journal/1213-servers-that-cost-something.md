@@ -19,7 +19,12 @@ Both columns are of the code as it was [then](1084-a-distant-rush.md), with four
 | Joined within 8 s, a second | Real | Simulated |
 |---|---|---|
 | 1,000 first visits a second, with the page | 161 to 163 | 188, and watchers lost nothing |
+| 4,444 a second, nearby | 1,141 and 1,283, before a last change to admission | 912, and watchers lost nothing |
+| The same at 100 ms | 972 to 1,009 | **520,** and those on HTTP played 61% |
+
+So the first row is within a fifth, and **the others are not.** At 100 ms the simulated origin fell 5.8 s behind, and took 20 s to recover.
+The real one did much the same until it dropped repeated signals and left a backlog of video to the kernel. Neither is in the model, which is the likely cause, and we have not shown that.
 
 **A wrong guess.** We first counted all who began to play, and got 245. A third of those had been told to come back, and had waited for over 8 s.
 
-The table now has the prices of a gateway with a thread for each core: 26 µs a message, and two STUN packets of 9 µs on any core.
+The table now has the prices of a gateway with a thread for each core: 26 µs a message, and two STUN packets of 9 µs on any core. Those have not been compared with a storm.
