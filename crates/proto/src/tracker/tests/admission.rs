@@ -258,11 +258,14 @@ fn a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags() {
 }
 
 #[test]
-fn upload_that_is_short_at_the_steady_price_is_not_waited_for() {
-    for (load, is_short) in [(1.1, true), (0.9, false)] {
+fn upload_that_is_short_at_the_steady_price_is_waited_for_only_if_little_is_lacking() {
+    // Only a part of these prefixes' demand is believed, so 1.1 counts as about 1.02.
+    for (load, at_once, later) in [(1.5, true, true), (1.1, false, true), (0.9, false, false)] {
         let mut swarm = Swarm::loaded(load, false);
-        swarm.wait(TimeDelta::millis(400));
-        assert_eq!(swarm.beyond_capacity() > 0.0, is_short);
+        for (wait_ms, is_short) in [(400, at_once), (2_600, at_once), (1_000, later)] {
+            swarm.wait(TimeDelta::millis(wait_ms));
+            assert_eq!(swarm.beyond_capacity() > 0.0, is_short, "{load} at {:?}", swarm.now);
+        }
     }
 }
 
@@ -282,7 +285,7 @@ fn an_edges_spare_budget_stands_in_for_upload_only_while_viewers_keep_up() {
     for lagging in [false, true] {
         let mut swarm = Swarm::loaded(1.1, lagging);
         swarm.own.at_edge = swarm.totals.balance().capacity as f64;
-        swarm.wait(TimeDelta::secs(1));
+        swarm.wait(TimeDelta::secs(4));
         assert_eq!(swarm.beyond_capacity() > 0.0, lagging);
         assert_eq!(swarm.shortage.bearable_excess() < 0.5, lagging);
     }
