@@ -29,6 +29,10 @@ pub const TRACKER_CONNECTIONS: usize = 4;
 const AGREEMENT_TIME: TimeDelta = TimeDelta::secs(4);
 /// How often the origin is sent figures for its dashboard.
 const FIGURES_INTERVAL: TimeDelta = TimeDelta::secs(1);
+/// Any caller can say that it is the origin's child, so no more than this many in a tick are passed on.
+const CLAIMS_PER_TICK: u16 = 256;
+/// What cannot wait for a tick goes no more often than this, however many callers there are.
+const FLUSH_INTERVAL: TimeDelta = TimeDelta::millis(4);
 /// The origins judge delivery by at most this many of the requests for leases in each tick.
 const LEASE_SAMPLES: u8 = 8;
 
@@ -65,10 +69,12 @@ pub struct SeparateTracker {
     is_cut_off: bool,
     needs_small_mtu: bool,
     lease_samples: u8,
+    claims: u16,
     /// It has passed a viewer's manifest on in this tick.
     has_passed_manifest: bool,
     survey_round: u8,
     next_tick: Instant,
+    next_flush: Instant,
     next_figures: Instant,
 }
 
@@ -100,6 +106,8 @@ impl SeparateTracker {
             is_cut_off: true,
             needs_small_mtu: false,
             lease_samples: 0,
+            claims: 0,
+            next_flush: now,
             has_passed_manifest: false,
             survey_round: 0,
             next_tick: now,
@@ -143,7 +151,9 @@ impl SeparateTracker {
     }
 
     fn orders(&self, now: Instant) -> Option<&Orders> {
-        self.origins[self.followed?].fresh_orders(now)
+        // A tracker that reaches only the origin that stands by would get no seeding for its viewers.
+        let orders = self.origins[self.followed?].fresh_orders(now);
+        orders.filter(|it| it.stream.is_active || !it.stream.is_partner_broadcasting)
     }
 
     /// Follows the origin that broadcasts. Where both think that they do, viewers follow the later run.
@@ -196,7 +206,8 @@ impl SeparateTracker {
     }
 
     fn tick(&mut self, now: Instant, net: &mut impl Net) {
-        (self.next_tick, self.lease_samples, self.has_passed_manifest) = (now + TICK, 0, false);
+        (self.next_tick, self.next_flush) = (now + TICK, now);
+        (self.lease_samples, self.claims, self.has_passed_manifest) = Default::default();
         self.origins.iter_mut().for_each(|it| it.tick(now, net));
         self.choose_origin(now);
         self.follow_orders(now, net);
@@ -292,13 +303,28 @@ impl SeparateTracker {
                 ChildNews::Invited(id, viewer) => {
                     self.send_to_followed(&ToOrigin::Invited(id, viewer))
                 }
-                ChildNews::Claims(viewer) => self.send_to_both(&ToOrigin::Claimed(viewer)),
+                ChildNews::Claims(_) if self.claims == CLAIMS_PER_TICK => {}
+                ChildNews::Claims(viewer) => {
+                    self.claims += 1;
+                    self.send_to_both(&ToOrigin::Claimed(viewer));
+                }
             }
         }
         while let Some(batch) = self.frontend.poll_time_batch(now) {
             self.send_to_followed(&ToOrigin::Time(batch));
         }
-        self.origins.iter_mut().for_each(|it| it.flush(net));
+        if now >= self.flush_due() {
+            self.next_flush = now + FLUSH_INTERVAL;
+            self.origins.iter_mut().for_each(|it| it.flush(net));
+        }
+    }
+
+    fn flush_due(&self) -> Instant {
+        if self.origins.iter().any(OriginClient::has_queued) {
+            self.next_flush
+        } else {
+            Instant::NEVER
+        }
     }
 
     fn on_origins_message(&mut self, now: Instant, message: ToTracker, net: &mut impl Net) {
@@ -465,6 +491,6 @@ impl Role for SeparateTracker {
     }
 
     fn next_timer(&self) -> Instant {
-        self.next_tick.min(self.frontend.next_timer())
+        self.next_tick.min(self.flush_due()).min(self.frontend.next_timer())
     }
 }

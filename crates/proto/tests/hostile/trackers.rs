@@ -163,6 +163,15 @@ fn a_tracker_serves_on_through_a_takeover_and_a_restart_of_the_origin() {
 }
 
 #[test]
+fn a_tracker_that_reaches_only_the_standby_keeps_no_newcomer_from_the_stream() {
+    let mut swarm = servers(2, |it| it.has_standby = true);
+    let first = swarm.trackers[0];
+    cut(&mut swarm, move |from, to| (from, to) == (first, ORIGIN));
+    swarm.run(secs(4));
+    gather(&mut swarm, 3);
+}
+
+#[test]
 fn whoever_cannot_prove_that_it_is_a_tracker_is_told_why_and_nothing_else() {
     use TrackerRefusal::*;
     let mint = |names, id, expires_s| Some(TrackerKey::mint(&key(), names, id, expires_s));
@@ -252,11 +261,16 @@ fn playing(swarm: &Swarm) -> Vec<SocketAddr> {
 const EDGE_BUDGET: Rate = Rate::kbps(12_000);
 
 /// Twenty viewers who use no peers, of whom the edge has room for some. The origin's own port serves nobody.
-fn full_edge(trackers: usize) -> Swarm {
+fn full_edge(trackers: usize, has_standby: bool) -> Swarm {
     let mut params = Params::DEFAULT;
     params.ledger.least_join_share = 1.0;
-    let mut swarm = servers(trackers, |it| it.params = Some(Box::leak(Box::new(params))));
-    swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
+    let mut swarm = servers(trackers, |it| {
+        it.params = Some(Box::leak(Box::new(params)));
+        it.has_standby = has_standby;
+    });
+    for origin in [ORIGIN].into_iter().chain(has_standby.then_some(STANDBY)) {
+        swarm.origin_at(origin).0.role.set_edge_budget(Some(EDGE_BUDGET));
+    }
     swarm.run(secs(12));
     for _ in 0..20 {
         join_the_edge(&mut swarm);
@@ -268,7 +282,7 @@ fn full_edge(trackers: usize) -> Swarm {
 
 #[test]
 fn trackers_fill_an_edge_as_the_origin_does_and_a_dead_ones_viewers_keep_their_places() {
-    let (alone, mut swarm) = (playing(&full_edge(0)).len(), full_edge(3));
+    let (alone, mut swarm) = (playing(&full_edge(0, false)).len(), full_edge(3, false));
     let watching = playing(&swarm);
     assert!((3..20).contains(&alone) && watching.len() == alone, "{watching:?} and {alone}");
     swarm.hosts.remove(&swarm.trackers[0]);
@@ -280,15 +294,28 @@ fn trackers_fill_an_edge_as_the_origin_does_and_a_dead_ones_viewers_keep_their_p
 
 #[test]
 fn shares_and_viewers_stay_within_the_edges_budget_through_crashes_and_partitions() {
-    for seed in 0..3 {
-        let (mut swarm, mut rng) = (full_edge(3), ChaCha8Rng::seed_from_u64(seed));
+    for seed in 0..8 {
+        let (mut swarm, mut rng) = (full_edge(3, seed % 2 == 1), ChaCha8Rng::seed_from_u64(seed));
         let most = EDGE_BUDGET.ratio(swarm.newest().manifest().bitrate) as usize;
         for _ in 0..8 {
             let victim = swarm.trackers[rng.random_range(0..3)];
-            match rng.random_range(0..4) {
+            match rng.random_range(0..7) {
                 0 => swarm.run_tracker(victim, TRACKER_CAP, good_key()),
                 1 => cut(&mut swarm, move |from, to| (from, to) == (victim, ORIGIN)),
                 2 => cut(&mut swarm, move |from, _| from == victim),
+                3 => {
+                    // The origin keeps one tracker and half of the viewers, and the standby has the rest.
+                    let side = [&[ORIGIN, victim], &swarm.audience[..10]].concat();
+                    cut(&mut swarm, move |from, to| side.contains(&from) && !side.contains(&to));
+                }
+                4 => {
+                    swarm.start_origin(
+                        ORIGIN,
+                        None,
+                        WALL_CLOCK + swarm.now.as_micros() as u64 / 1_000_000,
+                    );
+                    swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
+                }
                 _ => swarm.meddler = None,
             }
             swarm.run_with(TimeDelta::millis(rng.random_range(300..15_000)), |swarm| {

@@ -248,6 +248,10 @@ impl OriginClient {
         }
     }
 
+    pub fn has_queued(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
     pub fn flush(&mut self, net: &mut impl Net) {
         self.outgoing.flush(self.conn, net);
     }

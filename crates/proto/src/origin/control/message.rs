@@ -186,6 +186,10 @@ impl Outgoing {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// With no connection they are dropped.
     pub fn flush(&mut self, conn: Option<ConnectionId>, net: &mut impl Net) {
         for datagram in self.0.drain(..) {

@@ -20,7 +20,7 @@ use crate::origin::config::OriginConfig;
 use crate::origin::exchange::{FrontendSettings, FrontendShare, SeedOffer, SeedPlan, StreamStatus};
 use crate::tracker::Reliance;
 use crate::wire::{ListedTracker, ServerName, SignedTime, TrackerHello, TrackerList};
-use crate::{ConnectionId, Epoch, Instant, IssuerKey, Net, Params, Rate, Sample, TimeDelta};
+use crate::{ConnectionId, Epoch, Instant, Net, Params, Rate, Sample, IssuerKey, TimeDelta};
 
 /// A lost tracker's viewers have this long to come to another, before their lanes go to newcomers.
 const RETURN_TIME: TimeDelta = TimeDelta::secs(10);
@@ -49,6 +49,7 @@ pub(in crate::origin) struct Trackers {
     all: Vec<Remote>,
     published: PublishedLog,
     to_open: usize,
+    started: Instant,
     last_number: u8,
     /// The trackers' places on the edge when the other origin was last heard.
     places_at_parting: Rate,
@@ -75,6 +76,7 @@ impl Trackers {
             all: Vec::new(),
             published: PublishedLog::default(),
             to_open: 1,
+            started: now,
             last_number: 0,
             places_at_parting: Rate::ZERO,
             edge_budget: (Rate::ZERO, Instant::LONG_AGO),
@@ -345,7 +347,11 @@ impl Trackers {
             false => pool,
         };
         let claims = lease_shares::claims(&all, (now.as_micros() / TURN.as_micros()) as usize);
-        let on_edge = lease_shares::divide(pool, for_places, &all, &claims);
+        let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
+        // A tracker that has yet to reach us may still have a share from before we restarted.
+        if now - self.started < SHARE_LIFE {
+            on_edge.iter_mut().for_each(|it| it.for_anyone = Rate::ZERO);
+        }
 
         let is_port_unused = all.iter().all(|it| it.leases.on_own_port == Rate::ZERO);
         let most = claims.iter().copied().fold(0.0, f64::max);
