@@ -1,0 +1,36 @@
+# 1130. The control connection
+
+## The problem
+
+A separate tracker of 0.4 could only name parents. The time, passes, leases, the origin's slots and the dashboard's figures were the origin's alone, so every browser called the origin too.
+Simulated with four trackers, the origin still had every TLS handshake and 82% of the signals. And the link named the trackers, so none could be added on air.
+
+[1060](1060-the-origin-in-parts.md) had split off a `Frontend` that knows the stream only by plain values. What was missing was a way to carry those values to another machine.
+
+## What was built
+
+`SeparateTracker` is a `Frontend` with one connection to each origin. `origin/control/` has both ends. An origin with no trackers skips all division, so its own frontend gets exactly what it got before.
+
+## Choices
+
+These were settled by argument, and the losers were not built.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What carries it? | TCP with TLS in the drivers; a handshake of its own; the viewers' encrypted connection | The last. The simulator and the hostile rig then run the same code as real servers, and there is no new cryptography. The stream's key signs the origin's connection key, and the tracker shows its secret inside. |
+| Reliable or not? | A stream with acknowledgements; state that is repeated and expires | State. A late share or offer is worse than none, and a restart needs no special case. Only two things are sent again: the terms, until a report shows their version, and generations, from the first that is missing. |
+| How is it encoded? | The wire macros; serde with postcard | postcard. The values have floats, and change with every tuning of admission. The price is that servers must be of one release. |
+| Who is a tracker? | A public key listed at the origin; a secret derived from the stream's key | The secret. Both origins can check it with no list, so a machine can be added without touching either. Only withdrawals are listed. |
+| Who draws the origin's slots? | The origin, from nominations; each tracker, for its own viewers | The tracker, with the code that it had. The origin tells it of its children, and it names those who have lost. |
+
+**0.4's commands.** `origin --tracker ADDRESS` says that whoever is at that address is trusted. On a free stream the origin sends a key there, good for one caller and one process.
+It goes to the named address and not to the caller's, because a machine with two addresses may call from the other. On a paid stream that would hand the power to sign passes to anyone on the path, so there a key is required.
+
+## What went wrong
+
+- The simulator's check that nothing is sent before it is durable read control datagrams as coded packets, and reported up to 575 violations in a run. They now begin with a kind that no other message has.
+- A paused origin makes its trackers reconnect, and it then repeats the generations that it has. The lease server subtracted their numbers, and overflowed.
+- A tracker that lost both origins at once, of which only one asked for tickets, went back to serving without them. An existing test caught that.
+  The first fix, a wait of 4 s before any return to free, made viewers leave a tracker whose only origin had turned free. Now the wait applies only to the other origin's word.
+- Found by reading: a tracker that reached only the standby admitted newcomers to a swarm that nobody seeded. It now counts as cut off.
+- The servers could not land before the viewers did. A viewer of 0.4 announces to three trackers, and the sums counted it three times.
