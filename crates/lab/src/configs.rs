@@ -10,7 +10,7 @@ use swarmcast_proto::webrtc::PLAYER_BUFFER;
 use swarmcast_proto::{
     Claims, Epoch, Instant, OriginConfig, Params, Partner, Profile, Rate, SeparateTracker,
     SigningKey, StreamKey, TRACKER_CONNECTIONS, Ticket, TicketPolicy, TrackerConfig, TrackerKey,
-    ViewerConfig,
+    TrackerPolicy, ViewerConfig,
 };
 
 use crate::network::{HostId, HostKind, World};
@@ -76,6 +76,15 @@ impl<'w> Configs<'w> {
             tickets: TicketPolicy { required: scenario.origin.tickets, ..Default::default() },
             seed,
             params: self.params,
+        }
+    }
+
+    /// The trackers that the link names.
+    pub fn tracker_policy(&self) -> TrackerPolicy {
+        let addresses = self.world.trackers().map(|it| self.world.server_address(it));
+        TrackerPolicy {
+            named: addresses.map(|it| (it.to_string(), vec![it])).collect(),
+            withdrawn: Vec::new(),
         }
     }
 

@@ -63,6 +63,8 @@ fn a_paid_stream_with_an_edge_goes_on_while_trackers_are_added_killed_and_withdr
     viewers.extend(["", "--peers none"].map(watch));
     watch_on(&viewers, 10);
     all_call_trackers(5);
+    let checked = rig.command("check data/link").output().unwrap().stdout;
+    assert!(String::from_utf8_lossy(&checked).contains(&format!("{second} is 127.")));
 
     rig.output_of(&format!("tracker-key --data data --withdraw {id}"));
     added.wait_to_say("its key has been withdrawn");

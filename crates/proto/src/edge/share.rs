@@ -22,6 +22,8 @@ pub(crate) struct LeaseUse {
     pub taken: Rate,
     /// The peak rates of its places on the edge.
     pub places: Rate,
+    /// The same for all that it has ever issued to newcomers.
+    pub issued: Rate,
     /// Its leases on the origin's own port.
     pub on_own_port: Rate,
     /// What the edge takes to fill its cache for them.

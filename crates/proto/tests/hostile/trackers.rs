@@ -40,6 +40,8 @@ fn servers(trackers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
         swarm.start_origin(STANDBY, None, WALL_CLOCK);
     }
     (0..trackers).for_each(|_| _ = swarm.start_tracker(TRACKER_CAP));
+    let named = swarm.trackers.iter().map(|&it| (it.to_string(), vec![it])).collect();
+    swarm.origin().0.role.set_tracker_policy(TrackerPolicy { named, withdrawn: Vec::new() });
     swarm.run(secs(3));
     swarm
 }
@@ -167,6 +169,7 @@ fn a_tracker_that_reaches_only_the_standby_keeps_no_newcomer_from_the_stream() {
     let mut swarm = servers(2, |it| it.has_standby = true);
     let first = swarm.trackers[0];
     cut(&mut swarm, move |from, to| (from, to) == (first, ORIGIN));
+    swarm.run_tracker(first, TRACKER_CAP, good_key());
     swarm.run(secs(4));
     gather(&mut swarm, 3);
 }
@@ -294,7 +297,8 @@ fn trackers_fill_an_edge_as_the_origin_does_and_a_dead_ones_viewers_keep_their_p
 
 #[test]
 fn shares_and_viewers_stay_within_the_edges_budget_through_crashes_and_partitions() {
-    for seed in 0..8 {
+    // Each of the later seeds needs one of the rules in `edge_pool.rs`.
+    for seed in (0..6).chain([29, 31, 85, 109, 115, 401]) {
         let (mut swarm, mut rng) = (full_edge(3, seed % 2 == 1), ChaCha8Rng::seed_from_u64(seed));
         let most = EDGE_BUDGET.ratio(swarm.newest().manifest().bitrate) as usize;
         for _ in 0..8 {

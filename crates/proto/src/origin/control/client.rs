@@ -51,6 +51,7 @@ pub(in crate::origin) struct OriginClient {
     /// When the origin last spoke on `conn`.
     heard: Instant,
     terms_version: u32,
+    parted_share: Option<f32>,
     /// The version that is arriving, and its parts so far.
     coming_terms: (u32, Vec<Option<Vec<u8>>>),
     next_serial: u64,
@@ -78,6 +79,7 @@ impl OriginClient {
             conn: None,
             heard: Instant::LONG_AGO,
             terms_version: 0,
+            parted_share: None,
             coming_terms: (0, Vec::new()),
             next_serial: 0,
             has_gap: false,
@@ -193,6 +195,7 @@ impl OriginClient {
                 }
                 ToTracker::Orders(new) => {
                     if self.orders.as_ref().is_none_or(|old| old.serial < new.serial) {
+                        self.parted_share = new.parted_share;
                         self.orders = Some(new);
                     }
                 }
@@ -236,6 +239,7 @@ impl OriginClient {
         self.send(&ToOrigin::Report(Report {
             orders: self.orders.as_ref().map_or(0, |it| it.serial),
             terms: self.terms_version,
+            parted_share: self.parted_share,
             missing: self.has_gap.then_some(self.next_serial),
             ..report
         }));

@@ -104,6 +104,8 @@ pub(in crate::origin) struct Report {
     /// The first generation of this origin's that it lacks, if it has seen a later one.
     pub missing: Option<u64>,
     pub hears_both_origins: bool,
+    /// The last [`Orders::parted_share`] from this origin, which may since have restarted.
+    pub parted_share: Option<f32>,
     /// The share of the edge's budget that it is using, whichever origin gave it.
     pub edge_share: Rate,
     pub leases: LeaseUse,
@@ -125,6 +127,8 @@ pub(in crate::origin) struct Orders {
     pub unix_s: u64,
     pub stream: StreamStatus,
     pub edge: EdgeShare,
+    /// The share of the edge's budget that is this origin's, should it restart and not hear the other.
+    pub parted_share: Option<f32>,
     pub own_port: FrontendShare,
     /// After the orders with this serial number, the cap was lowered. It leaves this much for the
     /// tracker's leases on the origin's port.

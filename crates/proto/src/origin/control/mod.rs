@@ -7,6 +7,7 @@ mod acceptor;
 mod children;
 mod client;
 mod delegator;
+mod edge_pool;
 mod greeting;
 mod key;
 mod lane_shares;

@@ -28,6 +28,7 @@ pub(super) fn is_plausible(message: &ToOrigin) -> bool {
             let LeaseUse { taken, places, on_own_port, fill, spare_copies, .. } = report.leases;
             are_rates(&[report.edge_share, taken, places, on_own_port, fill])
                 && are_within(MOST, &[spare_copies])
+                && are_within(1.0, &[report.parted_share.unwrap_or(0.0).into()])
         }
         ToOrigin::Swarm(_, swarm) => {
             let it = swarm.audience.reliance;

@@ -63,6 +63,8 @@ pub(super) struct Remote {
     pub children: ClaimedChildren,
     pub own_leases: BTreeMap<SocketAddr, (Rate, Instant)>,
     pub liability: Liability,
+    /// The places that it had issued when the other origin was last heard.
+    pub issued_before: Rate,
     /// See [`Orders::lowered_room`](super::message::Orders::lowered_room).
     pub lowered_room: Option<(u32, Rate)>,
     /// The serial number of its latest orders, and when they were sent.
@@ -98,6 +100,7 @@ impl Remote {
             own_leases: BTreeMap::new(),
             liability: Liability::default(),
             lowered_room: None,
+            issued_before: Rate::ZERO,
             orders: (0, Instant::LONG_AGO),
             next_published: 0,
             rewound: Instant::LONG_AGO,

@@ -60,6 +60,7 @@ impl<'a> Sums<'a> {
         all.fold(LeaseUse { fill, ..LeaseUse::default() }, |sum, it| LeaseUse {
             taken: sum.taken + it.taken,
             places: sum.places + it.places,
+            issued: Rate::ZERO,
             on_own_port: sum.on_own_port + it.on_own_port,
             fill,
             spare_copies: sum.spare_copies + it.spare_copies,

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use super::acceptor::{Acceptor, TrackerPolicy};
 use super::delegator::{Delegator, keeper_name};
+use super::edge_pool::EdgePool;
 use super::greeting::TrackerRefusal;
 use super::key::TrackerKey;
 use super::lane_shares::{self, Swarm};
@@ -20,7 +21,7 @@ use crate::origin::config::OriginConfig;
 use crate::origin::exchange::{FrontendSettings, FrontendShare, SeedOffer, SeedPlan, StreamStatus};
 use crate::tracker::Reliance;
 use crate::wire::{ListedTracker, ServerName, SignedTime, TrackerHello, TrackerList};
-use crate::{ConnectionId, Epoch, Instant, Net, Params, Rate, Sample, IssuerKey, TimeDelta};
+use crate::{ConnectionId, Epoch, Instant, IssuerKey, Net, Params, Rate, Sample, TimeDelta};
 
 /// A lost tracker's viewers have this long to come to another, before their lanes go to newcomers.
 const RETURN_TIME: TimeDelta = TimeDelta::secs(10);
@@ -49,10 +50,8 @@ pub(in crate::origin) struct Trackers {
     all: Vec<Remote>,
     published: PublishedLog,
     to_open: usize,
-    started: Instant,
     last_number: u8,
-    /// The trackers' places on the edge when the other origin was last heard.
-    places_at_parting: Rate,
+    edge_pool: EdgePool,
     /// The edge's budget, and when it was last lowered.
     edge_budget: (Rate, Instant),
     /// What each of `all` is to have by its next orders.
@@ -76,9 +75,8 @@ impl Trackers {
             all: Vec::new(),
             published: PublishedLog::default(),
             to_open: 1,
-            started: now,
             last_number: 0,
-            places_at_parting: Rate::ZERO,
+            edge_pool: EdgePool::new(now),
             edge_budget: (Rate::ZERO, Instant::LONG_AGO),
             lease_shares: Vec::new(),
         }
@@ -253,7 +251,7 @@ impl Trackers {
         net: &mut impl Net,
     ) {
         self.acceptor.tick(now, net);
-        let lease_life = SHARE_LIFE + self.params.edge.max_lease + FETCH_TIMEOUT;
+        let lease_life = self.lease_life();
         let viewers = own_viewers + self.sums().viewers();
         self.all.retain_mut(|it| {
             if let Err(why) = self.acceptor.check_claims(&it.claims, unix_s) {
@@ -290,6 +288,11 @@ impl Trackers {
         }
     }
 
+    /// For how long after its last report a tracker's leases may be drawn on.
+    fn lease_life(&self) -> TimeDelta {
+        SHARE_LIFE + self.params.edge.max_lease + FETCH_TIMEOUT
+    }
+
     /// The share of newcomers that goes to the origin's own frontend, and then to each tracker.
     fn weights(&self) -> Vec<f64> {
         let open = self.all.iter().map(|it| it.is_open);
@@ -321,10 +324,8 @@ impl Trackers {
         (budget, parted): (Rate, Option<Rate>),
         has_partner: bool,
     ) -> (EdgeShare, FrontendShare) {
-        if parted.is_none() {
-            self.places_at_parting = self.sums().leases().places;
-        }
-        let pool = parted.map_or(budget, |it| (it + self.places_at_parting).min(budget));
+        let lease_life = self.lease_life();
+        let pool = self.edge_pool.update(now, (budget, parted), &mut self.all, lease_life);
         let lowered = if budget < self.edge_budget.0 { now } else { self.edge_budget.1 };
         self.edge_budget = (budget, lowered);
         let is_lowered = now - lowered < SHARE_LIFE;
@@ -343,14 +344,17 @@ impl Trackers {
         // The other origin would take half of what seems free, and cannot count a share that it has not heard of.
         let is_unheard = |it: &Remote| it.is_open && !it.report.hears_both_origins;
         let pool = match has_partner && parted.is_none() && self.all.iter().any(is_unheard) {
-            true => (pool + own.places + self.places_at_parting).scaled(0.5).min(pool),
+            true => (pool + own.places + self.sums().leases().places).scaled(0.5).min(pool),
             false => pool,
         };
         let claims = lease_shares::claims(&all, (now.as_micros() / TURN.as_micros()) as usize);
         let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
-        // A tracker that has yet to reach us may still have a share from before we restarted.
-        if now - self.started < SHARE_LIFE {
-            on_edge.iter_mut().for_each(|it| it.for_anyone = Rate::ZERO);
+        if !self.edge_pool.may_raise(now) {
+            let present =
+                [own.taken].into_iter().chain(self.all.iter().map(|it| it.report.edge_share));
+            for (share, present) in on_edge.iter_mut().zip(present) {
+                share.for_anyone = share.for_anyone.min(present);
+            }
         }
 
         let is_port_unused = all.iter().all(|it| it.leases.on_own_port == Rate::ZERO);
@@ -405,6 +409,9 @@ impl Trackers {
     /// Ends a tick, after [`Self::divide_leases`].
     pub fn send_orders(&mut self, now: Instant, state: OriginState, net: &mut impl Net) {
         let OriginState { run, unix_s, stream, settings, list } = state;
+        if !stream.is_active {
+            self.edge_pool.on_passive(now);
+        }
         let mut terms = Terms {
             settings,
             number: 0,
@@ -432,6 +439,10 @@ impl Trackers {
                 let lowered_room = remote.lowered_room.filter(|it| it.0 >= remote.report.orders);
                 let orders = Orders {
                     lowered_room,
+                    parted_share: terms
+                        .settings
+                        .has_partner
+                        .then(|| self.edge_pool.share_to_remember(remote)),
                     serial,
                     echo,
                     run,
@@ -455,7 +466,8 @@ impl Trackers {
 /// Whether `remote` is to have orders in this tick, from an origin that `is_active` or not.
 fn is_due(remote: &Remote, now: Instant, is_active: bool) -> bool {
     let is_busy = !remote.is_alive || (is_active && (remote.is_open || remote.is_used()));
-    remote.is_heard(now) && (is_busy || now - remote.orders.1 >= IDLE_INTERVAL)
+    let has_reported = remote.report.stamp > Instant::LONG_AGO.as_micros();
+    has_reported && remote.is_heard(now) && (is_busy || now - remote.orders.1 >= IDLE_INTERVAL)
 }
 
 fn send_now(conn: ConnectionId, message: &ToTracker, net: &mut impl Net) {

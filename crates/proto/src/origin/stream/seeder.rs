@@ -132,8 +132,9 @@ impl Seeder {
         let Reliance { viewers, prefixes, relays, owed, short, claimed_short, .. } = audience;
         // An empty swarm is kept ready for its first viewer.
         let everyone = (viewers + relays).max(1.0) * f64::from(MAX_LANES);
+        let seed_copies = params.seed_copies * (1.0 + audience.further_swarms);
         let seeding = |audience: f64, short: f64| {
-            let copies = params.seed_copies + relays + audience / params.viewers_per_copy;
+            let copies = seed_copies + relays + audience / params.viewers_per_copy;
             (copies * f64::from(LANES) + short).min(everyone)
         };
         let decay = (-TICK.as_secs_f64() / params.handover_half_life.as_secs_f64()).exp2();
