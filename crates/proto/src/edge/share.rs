@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Rate;
+use crate::{Rate, TimeDelta};
 
 /// How much of the edge's budget one tracker may grant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub(crate) struct LeaseUse {
     pub fill: Rate,
     /// How many more copies of the stream its share could give.
     pub spare_copies: f64,
+    /// No lease that it grants now is longer than this.
+    pub longest: TimeDelta,
     /// Somebody holds a lease from it.
     pub has_viewers: bool,
     /// It has refused a lease for lack of room, in the last few seconds.

@@ -61,13 +61,12 @@ impl EdgePool {
     }
 
     /// This origin's part of `budget`, in this tick. If the other origin is not heard, its own frontend
-    /// would have `parted`. No lease outlasts `lease_life`.
+    /// would have `parted`.
     pub fn update(
         &mut self,
         now: Instant,
         (budget, parted): (Rate, Option<Rate>),
         all: &mut [Remote],
-        lease_life: TimeDelta,
     ) -> Rate {
         if std::mem::replace(&mut self.was_parted, parted.is_some()) && parted.is_none() {
             self.rival_at = now;
@@ -76,7 +75,7 @@ impl EdgePool {
             all.iter_mut().for_each(|it| it.issued_before = it.report.leases.issued);
             self.places_before =
                 all.iter().filter(|it| it.is_alive).map(|it| it.report.leases.places).sum();
-            self.settles = Some(now + lease_life);
+            self.settles = all.iter().map(|it| it.leases_end).max();
         }
         if self.settles.is_some() {
             let is_last = self.settles.take_if(|it| now >= *it).is_some();

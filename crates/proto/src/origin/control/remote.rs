@@ -6,7 +6,10 @@ use std::net::SocketAddr;
 use super::children::ClaimedChildren;
 use super::key::KeyClaims;
 use super::lease_shares::Liability;
-use super::message::{Outgoing, Report, SILENCE, TERMS_PART, Terms, ToOrigin, ToTracker};
+use super::message::{
+    Outgoing, Report, SHARE_LIFE, SILENCE, TERMS_PART, Terms, ToOrigin, ToTracker,
+};
+use crate::edge::FETCH_TIMEOUT;
 use crate::origin::exchange::{FrontendFigures, SwarmReport};
 use crate::wire::Delegation;
 use crate::{ConnectionId, Instant, MAX_RENDITIONS, Rate, Sample, SwarmStats, TimeDelta};
@@ -47,6 +50,8 @@ pub(super) struct Remote {
     pub conn: Option<ConnectionId>,
     /// When its latest report came.
     pub heard: Instant,
+    /// If it is not heard again, its leases may be drawn on until then.
+    pub leases_end: Instant,
     /// See [`TrackerStatus`]. These are set at each tick.
     pub is_alive: bool,
     pub is_open: bool,
@@ -87,6 +92,7 @@ impl Remote {
             delegation: Delegation { key: [0; 32], expires_s: 0, signature: [0; 64] },
             conn: None,
             heard: now,
+            leases_end: now + SHARE_LIFE,
             is_alive: false,
             is_open: false,
             others_had: 0.0,
@@ -157,6 +163,8 @@ impl Remote {
             return;
         }
         (self.report, self.heard) = (report, now);
+        self.leases_end =
+            self.leases_end.max(now + SHARE_LIFE + report.leases.longest + FETCH_TIMEOUT);
         self.liability.on_report(report.orders, report.edge_share.max(report.leases.taken));
         // A lost tracker's leases are still running, so these expire only while it is heard.
         self.own_leases.retain(|_, &mut (_, until)| now < until);

@@ -61,6 +61,7 @@ impl<'a> Sums<'a> {
             taken: sum.taken + it.taken,
             places: sum.places + it.places,
             issued: Rate::ZERO,
+            longest: sum.longest.max(it.longest),
             on_own_port: sum.on_own_port + it.on_own_port,
             fill,
             spare_copies: sum.spare_copies + it.spare_copies,

@@ -16,7 +16,7 @@ use super::remote::{Remote, TrackerStatus};
 use super::sums::Sums;
 use super::weights;
 use crate::auth::KeeperGroup;
-use crate::edge::{EdgeShare, FETCH_TIMEOUT, GRANTORS, LeaseUse, PlaceKeys, Published};
+use crate::edge::{EdgeShare, GRANTORS, LeaseUse, PlaceKeys, Published};
 use crate::origin::config::OriginConfig;
 use crate::origin::exchange::{FrontendSettings, FrontendShare, SeedOffer, SeedPlan, StreamStatus};
 use crate::tracker::Reliance;
@@ -251,7 +251,6 @@ impl Trackers {
         net: &mut impl Net,
     ) {
         self.acceptor.tick(now, net);
-        let lease_life = self.lease_life();
         let viewers = own_viewers + self.sums().viewers();
         self.all.retain_mut(|it| {
             if let Err(why) = self.acceptor.check_claims(&it.claims, unix_s) {
@@ -261,7 +260,7 @@ impl Trackers {
                 it.others_had = viewers - it.viewers();
             }
             it.is_alive = it.is_heard(now) && it.report.terms > 0;
-            let is_kept = now - it.heard < lease_life;
+            let is_kept = now < it.leases_end;
             it.conn.take_if(|_| !is_kept).inspect(|&conn| net.close(conn));
             is_kept
         });
@@ -286,11 +285,6 @@ impl Trackers {
                 false => 0.0,
             };
         }
-    }
-
-    /// For how long after its last report a tracker's leases may be drawn on.
-    fn lease_life(&self) -> TimeDelta {
-        SHARE_LIFE + self.params.edge.max_lease + FETCH_TIMEOUT
     }
 
     /// The share of newcomers that goes to the origin's own frontend, and then to each tracker.
@@ -324,8 +318,7 @@ impl Trackers {
         (budget, parted): (Rate, Option<Rate>),
         has_partner: bool,
     ) -> (EdgeShare, FrontendShare) {
-        let lease_life = self.lease_life();
-        let pool = self.edge_pool.update(now, (budget, parted), &mut self.all, lease_life);
+        let pool = self.edge_pool.update(now, (budget, parted), &mut self.all);
         let lowered = if budget < self.edge_budget.0 { now } else { self.edge_budget.1 };
         self.edge_budget = (budget, lowered);
         let is_lowered = now - lowered < SHARE_LIFE;
