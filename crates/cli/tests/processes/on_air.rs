@@ -133,7 +133,8 @@ fn a_running_tracker_follows_the_origin_when_tickets_are_turned_on_and_off() {
     // No other test takes a port at this address while the origin is away.
     let mut origin = rig.origin("--listen 127.0.0.78:0 --cap 5Mbit");
     let address = rig.address();
-    let tracker = rig.spawn("tracker data/link --listen 127.0.0.79:0");
+    fs::write(rig.path("key"), rig.output_of("tracker-key --data data")).unwrap();
+    let tracker = rig.spawn("tracker data/link --key key --listen 127.0.0.79:0");
     tracker.wait_to_say("Tracking on");
     for (flag, news) in [("--require-tickets", "now asks for"), ("", "no longer asks for")] {
         drop(origin);
