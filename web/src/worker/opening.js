@@ -1,6 +1,7 @@
 // Shows what the page fetches before the core has come: by a small module if that comes first, and
 // then by the same code inside the core. See journal 1253.
 
+// @ts-ignore: `make web` writes this file, and the lints may run first.
 import init, { Opener } from "../../core/opening/core.js";
 
 const TICK_MS = 100;
