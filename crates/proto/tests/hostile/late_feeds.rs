@@ -1,6 +1,6 @@
 //! An encoder whose link holds its video up. The rig fails any generation that is played late.
 
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Event, Instant, TimeDelta};
 
 use crate::rig::*;
 
@@ -50,6 +50,18 @@ fn a_feed_that_stays_a_few_seconds_behind_is_played_by_newcomers_too() {
         swarm.run(TimeDelta::secs(15));
         swarm.join_with_no_peers();
         swarm.gather(2);
+    }
+}
+
+#[test]
+fn the_delay_that_viewers_report_includes_all_of_a_feeds_lag() {
+    let mut swarm = with_feed(with_a_lease(), |filmed| filmed + TimeDelta::secs(3));
+    swarm.run(TimeDelta::secs(10));
+    swarm.assert_all_play();
+    for (at, event) in swarm.audience.iter().flat_map(|it| &swarm.hosts[it].events) {
+        if let Event::Play { generation, delay, .. } = event {
+            assert!(*at - filmed_at(generation) - *delay < TimeDelta::millis(20));
+        }
     }
 }
 

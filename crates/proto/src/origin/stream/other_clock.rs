@@ -11,6 +11,10 @@ const DRIFT: f64 = 0.0015;
 const BEYOND_DRIFT: TimeDelta = TimeDelta::secs(8);
 /// A healthy feed is this much late at times, with reordered frames and a muxer's buffer.
 const JITTER: TimeDelta = TimeDelta::millis(300);
+/// A reading is prompt if it is no later than this...
+const PROMPT: TimeDelta = TimeDelta::millis(40);
+/// ...and a feed that has had none for this long is not jittering, but late.
+const JITTER_PERIOD: TimeDelta = TimeDelta::secs(1);
 /// A reading has leapt if it comes this much sooner than seemed possible.
 const LEAP: TimeDelta = TimeDelta::secs(1);
 /// A clock that steps by more than this has been replaced.
@@ -40,6 +44,9 @@ struct Readings {
     came: Instant,
     /// The latest that it can have been made, by our clock.
     made: Instant,
+    /// See [`OtherClock::date`].
+    date: Instant,
+    last_prompt: Instant,
     /// What the readings have lately gained on the best before them, and since when.
     gain: TimeDelta,
     gaining_since: Instant,
@@ -55,6 +62,8 @@ impl OtherClock {
             latest: micros,
             came: now,
             made: now - lag,
+            date: now - lag + allowance(lag, TimeDelta::ZERO),
+            last_prompt: now,
             gain: TimeDelta::ZERO,
             gaining_since: now,
             habit: TimeDelta::ZERO,
@@ -82,7 +91,7 @@ impl OtherClock {
     /// The latest date that the highest reading may be given. Within the jitter of a healthy feed,
     /// this is after its arrival, which then dates it.
     pub fn date(&self) -> Instant {
-        self.0.as_ref().map_or(Instant::NEVER, |it| it.made + JITTER)
+        self.0.as_ref().map_or(Instant::NEVER, |it| it.date)
     }
 
     /// While the readings keep gaining, nothing shows how old they are: our clock may have stood
@@ -97,13 +106,25 @@ impl OtherClock {
     }
 }
 
+/// How much of a `lag` may pass for jitter, in a feed that has been late for `so_long`. It tapers off,
+/// so that dates have no gap. See journal 1112.
+fn allowance(lag: TimeDelta, so_long: TimeDelta) -> TimeDelta {
+    let excess = (lag - JITTER).max((so_long - JITTER_PERIOD) / 2);
+    JITTER - excess.clamp(TimeDelta::ZERO, JITTER)
+}
+
 impl Readings {
     fn advance(&mut self, now: Instant, micros: i64) -> bool {
         let step = TimeDelta::micros(micros.wrapping_sub(self.latest));
         let drift = if self.came - self.made < BEYOND_DRIFT { DRIFT } else { 0.0 };
         let expected = self.made + step + step.scaled(drift);
         let (early_by, elapsed) = ((expected - now).max(TimeDelta::ZERO), now - self.came);
+        let last_date = self.date.min(self.came);
         (self.latest, self.came, self.made) = (micros, now, expected.min(now));
+        if now - self.made <= PROMPT {
+            self.last_prompt = now;
+        }
+        self.date = last_date.max(self.made + allowance(now - self.made, now - self.last_prompt));
 
         let was_backlog = self.is_backlog();
         let left = self.gain - elapsed.scaled(FAST_CLOCK);
@@ -167,6 +188,16 @@ mod tests {
     fn a_backlog_is_dated_by_when_it_was_made_however_slowly_it_is_made_up() {
         for speed in [1_002, 1_010, 1_050, 1_090, 1_250, 2_000, 10_000, 1_000_000] {
             assert!(is_dated_truly(&dates(80, after_a_stall(speed))), "{speed}");
+        }
+    }
+
+    #[test]
+    fn a_feed_that_stays_late_gets_no_allowance_for_jitter() {
+        for lag in [100, 300, 450, 700, 4_000] {
+            let dates = dates(12, |made| Some(if made < 2_000 { made } else { made + lag }));
+            assert!(dates.is_sorted_by_key(|&(.., date)| date));
+            let settled = dates.iter().filter(|&&(made, ..)| made > 4_000 || lag > 600);
+            assert!(settled.map(|(made, _, date)| date - made).max() < Some(20), "{lag}");
         }
     }
 
