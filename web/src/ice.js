@@ -1,5 +1,7 @@
 // What ICE shows of this tab's network, for the core to choose parents that it can reach.
 
+import { checkNetwork } from "./network-check.js";
+
 /** If no STUN server has answered by now, we make do with local addresses. */
 const GATHERING_MS = 1000;
 /** After the page's first public address, one in the other version of IP is given this long to come. */
@@ -36,6 +38,8 @@ export class IceObserver {
   /** The connection that `findAddresses` has made. */
   #finder;
   #doubtEnds = 0;
+  /** The public addresses that our connections have had. */
+  #addresses = new Set();
   #inspected = 0;
   /** Whether any answered connection has begun its checks. It is undefined until one has had time to. */
   #hasChecked;
@@ -67,6 +71,13 @@ export class IceObserver {
     peer.createDataChannel("");
     this.#gather(peer, new Set());
     await peer.setLocalDescription();
+  }
+
+  /** See {@link checkNetwork}. */
+  async checkNetwork(configuration, parents, onChanged) {
+    this.close();
+    this.#finder = new RTCPeerConnection(configuration);
+    await checkNetwork(this.#finder, this.#addresses, parents, onChanged);
   }
 
   close() {
@@ -115,6 +126,7 @@ export class IceObserver {
       peer.onicecandidate = ({ candidate }) => {
         if (!candidate?.candidate) return resolve();
         if (candidate.type !== "srflx") return;
+        this.#addresses.add(candidate.address);
         versions.add(isIpv6(candidate));
         this.#versions.add(isIpv6(candidate));
         this.#report(isIpv6(candidate) ? "public-ipv6" : "public-ipv4");

@@ -13,6 +13,7 @@ mod picture;
 mod rtp_support;
 mod sdp;
 mod servers;
+mod silence;
 mod tab;
 
 pub use host::Host;

@@ -52,6 +52,12 @@ impl Spares {
         }
     }
 
+    /// Replaces them all, with enough for a new set of parents.
+    pub fn renew(&mut self, now: Instant, steps: &mut VecDeque<Step>) {
+        steps.extend(self.made.drain(..).map(|_| Step::DropSpare));
+        self.add(now, AT_FIRST, steps);
+    }
+
     fn add(&mut self, now: Instant, count: usize, steps: &mut VecDeque<Step>) {
         self.made.extend(repeat_n(now, count));
         steps.extend(repeat_n(Step::AddSpare, count));

@@ -189,6 +189,12 @@ impl TrackerSocket {
         self.state = State::Closed { next_attempt };
     }
 
+    /// It cannot work any more. Returns whether the driver has one to close.
+    pub fn abandon(&mut self, now: Instant) -> bool {
+        let before = std::mem::replace(&mut self.state, State::Closed { next_attempt: now });
+        !matches!(before, State::Closed { .. })
+    }
+
     /// Whether the driver is to close it now. Ask every tenth of a second or so.
     pub fn poll_close(&mut self, now: Instant) -> bool {
         let is_idle = matches!(self.state, State::Open { needed_until, .. } if now > needed_until + self.linger);
