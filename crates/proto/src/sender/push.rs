@@ -1,4 +1,6 @@
 //! Pushing: each generation goes round the children, one packet to each in every round.
+//!
+//! A parent of hundreds does several rounds at once, so that each child's packets leave together.
 
 use super::GenerationSource;
 use super::child::Child;
@@ -10,6 +12,10 @@ use crate::{Instant, Lanes, TimeDelta};
 
 /// By now the children have pulled what a push has not brought.
 const PUSH_LIFE: TimeDelta = TimeDelta::millis(2_100);
+/// A run waits until it can be this long, which is all that most children book...
+const LEAST_RUN: u8 = 4;
+/// ...and is no longer than a home's downlink takes in one burst.
+const LONGEST_RUN: u8 = 8;
 
 struct Push {
     seq: u32,
@@ -20,6 +26,10 @@ struct Push {
     /// Rounds that may go so far.
     released: u8,
     round: u8,
+    /// Rounds go several at once.
+    in_runs: bool,
+    /// How many are going now.
+    run: u8,
     /// The next slot of this round.
     cursor: usize,
     /// Some child is due a packet in the next round.
@@ -29,6 +39,10 @@ struct Push {
 }
 
 impl Push {
+    fn may_go(&self) -> bool {
+        self.released.saturating_sub(self.round) >= if self.in_runs { LEAST_RUN } else { 1 }
+    }
+
     /// How many packets a child is due. A verify-first one can pass on nothing short of a whole generation,
     /// so the origin pools the lanes of such children and gives them whole ones by turns.
     fn quota(&mut self, child: &Child, by_turns: bool) -> u8 {
@@ -61,6 +75,8 @@ impl Push {
 /// The pushes under way, oldest first. They hold no packets: each is coded as it is sent.
 pub(super) struct PushQueue {
     pushes: Vec<Push>,
+    /// The last packet given out, and how many more of its run are to follow.
+    run: Option<(Due, u8)>,
     /// When a held round may next go.
     pub next_release: Instant,
     /// A push has ended since this was last cleared.
@@ -69,13 +85,13 @@ pub(super) struct PushQueue {
 
 impl Default for PushQueue {
     fn default() -> Self {
-        Self { pushes: Vec::new(), next_release: Instant::NEVER, ended: false }
+        Self { pushes: Vec::new(), run: None, next_release: Instant::NEVER, ended: false }
     }
 }
 
 impl PushQueue {
     /// Starts a generation's push, from the beginning if it had one.
-    pub fn start(&mut self, schedule: Release, seq: u32, blocks: usize) {
+    pub fn start(&mut self, schedule: Release, seq: u32, blocks: usize, in_runs: bool) {
         self.pushes.retain(|push| push.seq != seq);
         let at = self.pushes.partition_point(|push| push.seq < seq);
         let carrying = Lanes::carrying(seq, blocks);
@@ -89,6 +105,8 @@ impl PushQueue {
                 rank: Some(0),
                 released: 0,
                 round: 0,
+                in_runs,
+                run: 1,
                 cursor: 0,
                 more: false,
                 pooled: 0,
@@ -105,7 +123,7 @@ impl PushQueue {
             None => source.cache().generation(seq).is_none().then_some(0),
         };
         self.next_release = self.next_release.min(push.release(now));
-        push.round < push.released
+        push.may_go()
     }
 
     /// Lets go the rounds that have been held long enough.
@@ -119,7 +137,7 @@ impl PushQueue {
     }
 
     pub fn has_work(&self) -> bool {
-        self.pushes.iter().any(|push| push.round < push.released)
+        self.pushes.iter().any(Push::may_go)
     }
 
     pub fn expire(&mut self, now: Instant) {
@@ -129,17 +147,26 @@ impl PushQueue {
     }
 
     pub fn next(&mut self, now: Instant, epoch: u8, children: &Children) -> Option<Due> {
+        if let Some((due, rest @ 1..)) = &mut self.run {
+            (due.left, *rest) = (due.left - 1, *rest - 1);
+            return Some(*due);
+        }
         loop {
-            let index = self.pushes.iter().position(|push| push.round < push.released)?;
+            let index = self.pushes.iter().position(Push::may_go)?;
             let push = &mut self.pushes[index];
+            if push.cursor == 0 && push.in_runs {
+                push.run = (push.released - push.round).min(LONGEST_RUN);
+            }
             while let Some(slot) = children.slots.get(push.cursor) {
                 push.cursor += 1;
                 let Some(child) = slot else { continue };
                 let quota = push.quota(child, children.allocator.of_origin);
                 if quota > push.round && child.awaits(now, epoch, push.seq) {
                     let left = quota - push.round - 1;
-                    push.more |= left > 0;
-                    return Some(Due { conn: child.conn, seq: push.seq, request_id: 0, left });
+                    push.more |= left >= push.run;
+                    let due = Due { conn: child.conn, seq: push.seq, request_id: 0, left };
+                    self.run = Some((due, left.min(push.run - 1)));
+                    return Some(due);
                 }
             }
             if std::mem::take(&mut push.more) {

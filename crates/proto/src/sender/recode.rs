@@ -9,6 +9,7 @@ use crate::stream::generation::{Layout, coefficients_len};
 use crate::wire::{Message, PacketHeader, Pull, Ranks, Status, TruncatedSeq};
 
 /// A packet that is due.
+#[derive(Clone, Copy)]
 pub(super) struct Due {
     pub conn: ConnectionId,
     pub seq: u32,
