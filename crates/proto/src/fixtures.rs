@@ -22,6 +22,8 @@ pub struct Notepad {
     pub closed: Vec<ConnectionId>,
     /// Every connection leads to a tab.
     pub to_tabs: bool,
+    /// Messages are dropped, as by a node that has reached its cap.
+    pub is_over_cap: bool,
     sent: u64,
     connects: u16,
 }
@@ -52,6 +54,9 @@ impl Net for Notepad {
     }
 
     fn send_truncated(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
+        if self.is_over_cap {
+ return;
+ }
         self.sent += (message.len() + omitted + CONNECTION_OVERHEAD + UDP_OVERHEAD) as u64;
         self.messages.push((conn, message.to_vec()));
     }

@@ -48,3 +48,14 @@ fn a_viewer_whose_upload_was_off_for_long_has_no_debt_to_work_off_when_it_is_tur
     rig.run(SECOND / 2);
     assert_eq!(rig.packets().iter().filter(|(_, it)| it.seq == TruncatedSeq(2)).count(), 2);
 }
+
+#[test]
+fn a_packet_that_the_cap_drops_does_not_take_the_rest_of_the_queue_with_it() {
+    let mut rig = Rig::new(100, &[20; 3]);
+    rig.publish(1);
+    rig.net.is_over_cap = true;
+    rig.run(TimeDelta::millis(10));
+    rig.net.is_over_cap = false;
+    rig.run(SECOND);
+    assert_eq!(rig.packets().len(), 59);
+}

@@ -61,3 +61,18 @@ fn a_generation_is_offered_for_pulls_only_once_no_more_of_it_will_be_pushed() {
     }));
     assert!(rig.status(0).have.contains(1));
 }
+
+#[test]
+fn hundreds_of_children_get_their_packets_in_runs_of_up_to_eight() {
+    let bookings = [&[10, 0, 1][..], &[3; 500]].concat();
+    let mut rig = Rig::new(4_000, &bookings);
+    rig.receive(2);
+    rig.run(SECOND / 2);
+    assert_eq!(rig.packets().len(), 0);
+    rig.publish(1);
+    rig.run(SECOND);
+    let packets = rig.packets();
+    let runs = Vec::from_iter(packets.chunk_by(|one, next| one.0 == next.0).map(<[_]>::len));
+    assert_eq!(runs, [&[8, 1][..], &[3; 500], &[2]].concat());
+    assert!(packets.iter().filter(|it| it.0 == 0).map(|it| it.1.left).eq((0..10).rev()));
+}
