@@ -55,8 +55,8 @@ impl Net for Notepad {
 
     fn send_truncated(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
         if self.is_over_cap {
- return;
- }
+            return;
+        }
         self.sent += (message.len() + omitted + CONNECTION_OVERHEAD + UDP_OVERHEAD) as u64;
         self.messages.push((conn, message.to_vec()));
     }

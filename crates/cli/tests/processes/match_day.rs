@@ -150,6 +150,23 @@ fn a_relay_carries_viewers_who_give_nothing_and_whom_the_origin_could_not_feed()
 }
 
 #[test]
+fn each_thread_of_a_relay_is_a_relay_to_the_swarm_and_all_end_with_the_broadcast() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 30Mbit --dashboard 127.0.0.1:0");
+    let encoder = Encoder::start(&mut origin);
+    let flags = "--cap 90Mbit --threads 3 --listen 127.0.0.1:0 --metrics 127.0.0.1:0";
+    let mut relay = rig.spawn(&format!("relay {} {flags}", ticket(&rig, "--relay")));
+    let (dashboard, metrics) =
+        (address_after(&origin, "Dashboard at"), address_after(&relay, "Metrics at"));
+    wait_until("the origin counts three", || metric(&dashboard, "relays") == Some(3.0));
+    // No one thread can have more than the origin and the other two.
+    wait_until("their figures are summed", || metric(&metrics, "parents") > Some(3.0));
+    assert!(metric(&metrics, "uplink_bytes_per_second").unwrap() <= 90e6 / 8.0);
+    encoder.finish();
+    relay.succeeds();
+}
+
+#[test]
 fn a_paid_stream_plays_for_tickets_from_the_origin_or_its_shop_and_for_nobody_else() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let shop = ed25519_dalek::SigningKey::from_bytes(&[2; 32]).verifying_key();

@@ -1,7 +1,10 @@
 //! `swarmcast relay`: a viewer with no screen, whose upload the swarm takes on trust.
 
+mod threads;
+
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::num::NonZero;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -26,9 +29,9 @@ Example:
   swarmcast ticket --data match --relay > relay-link    on the origin's machine
   swarmcast relay relay-link --cap 1Gbit                on each rented one";
 
-/// The rest of these are for a relay of many streams. This share of its cap is left for `--metrics`.
+/// With several threads, this share of the cap is left for `--metrics`.
 const METRICS_SHARE: f64 = 0.01;
-/// A stream keeps this many times what it is sending, since a swarm is never loaded to the full.
+/// The rest are for a relay of many streams. Each keeps this many times what it is sending, since a swarm is never loaded to the full.
 const KEPT_PER_SENT: f64 = 1.5;
 /// Every stream has this much, however small its audience.
 const LEAST_SHARE: Rate = Rate::kbps(1_000);
@@ -47,6 +50,9 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7353")]
     #[arg(value_parser = address::parse)]
     listen: SocketAddr,
+    /// Threads to share one stream's cap, each on the next port [default: one for each Gbit, up to the cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<u8>>,
     /// Its public address behind a cloud NAT that passes the port on, so that anyone may dial it
     #[arg(long, value_name = "IP")]
     advertise: Option<IpAddr>,
@@ -72,10 +78,40 @@ pub fn run(args: &Args) -> Result<()> {
     );
     let stop = Stop::for_server()?;
     if args.link.is_of_server() {
+        ensure!(
+            args.threads.is_none(),
+            "--threads is for one stream's link; with a server's, each stream has a thread"
+        );
         return relay_all(args, &stop, &mut status);
+    }
+    let threads = args.threads.map_or_else(|| threads::usual_count(args.cap), |it| it.get().into());
+    if threads > 1 {
+        return relay_on_threads(args, threads, &stop, &mut status);
     }
     let limit = |_| (!stop.is_asked()).then_some(args.cap);
     relay(args, (&args.link, args.listen), &args.reporter, &mut status, limit)
+}
+
+/// Relays one stream on so many threads, which share the cap equally.
+fn relay_on_threads(args: &Args, count: u16, stop: &Stop, status: &mut Status) -> Result<()> {
+    let for_metrics = args.cap.scaled(METRICS_SHARE);
+    let mut reporter = args.reporter.start(&Egress::new(Some(for_metrics)), status)?;
+    let share = args.cap.less(for_metrics).scaled(f64::from(count).recip());
+    let one = |listen, goes_on: threads::Progress| {
+        let limit = |reading| (goes_on(reading) && !stop.is_asked()).then_some(share);
+        relay(args, (&args.link, listen), &Default::default(), &mut Status::without_line(), limit)
+    };
+    threads::run(&threads::addresses(args.listen, count)?, one, |parts| {
+        let sum = |name| parts.iter().filter_map(|it| it.figure(name)).sum::<f64>() as u64;
+        let (ready, sent) = (parts.iter().any(|it| it.ready), sum("sent_bytes_total"));
+        let whole = threads::combine(reading(ready, &ViewerStats::default()), &parts);
+        reporter.update(status, (sent, args.cap), &whole.drops.clone(), |_| whole);
+        let [uplink, out] = ["uplink_bytes_per_second", "egress_bytes_per_second"]
+            .map(|it| Rate::bytes_per_sec(sum(it)));
+        let stats =
+            ViewerStats { uplink, children: sum("children") as usize, ..Default::default() };
+        status.update(|_| describe(ready, &stats, out, sent));
+    })
 }
 
 /// Relays every stream that is live, each on a port of its own, under one cap.
@@ -209,7 +245,8 @@ fn relay(
         });
         dns.follow(driver.role_mut());
         status.update(|elapsed| {
-            describe(supply.has_stream(), &driver, sent.read(driver.sent(), elapsed))
+            let out = sent.read(driver.sent(), elapsed);
+            describe(supply.has_stream(), &driver.role().stats(), out, driver.sent())
         });
     }
     driver.shut_down();
@@ -240,15 +277,14 @@ impl Supply {
     }
 }
 
-fn describe(has_stream: bool, driver: &Driver<Viewer, WebRtc>, out: Rate) -> String {
-    let stats = driver.role().stats();
+fn describe(has_stream: bool, stats: &ViewerStats, out: Rate, sent: u64) -> String {
     format!(
         "{}: out {} of {} to {} directly, sent {}",
-        reading(has_stream, &stats).state,
+        reading(has_stream, stats).state,
         megabits(out),
         megabits(stats.uplink),
         stats.children,
-        megabytes(driver.sent()),
+        megabytes(sent),
     )
 }
 
