@@ -170,7 +170,7 @@ impl PushQueue {
                 }
             }
             if std::mem::take(&mut push.more) {
-                (push.round, push.cursor, push.pooled) = (push.round + 1, 0, 0);
+                (push.round, push.cursor, push.pooled) = (push.round + push.run, 0, 0);
             } else {
                 self.pushes.remove(index);
                 self.ended = true;

@@ -65,7 +65,7 @@ fn a_generation_is_offered_for_pulls_only_once_no_more_of_it_will_be_pushed() {
 #[test]
 fn hundreds_of_children_get_their_packets_in_runs_of_up_to_eight() {
     let bookings = [&[10, 0, 1][..], &[3; 500]].concat();
-    let mut rig = Rig::new(4_000, &bookings);
+    let mut rig = Rig::new(8_000, &bookings);
     rig.receive(2);
     rig.run(SECOND / 2);
     assert_eq!(rig.packets().len(), 0);

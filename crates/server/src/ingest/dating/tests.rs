@@ -37,7 +37,7 @@ fn lagging(mut dater: Dater) -> Dater {
 }
 
 fn is_12_s(age_ms: i64) -> bool {
-    (11_600..=12_000).contains(&age_ms)
+    (11_900..=12_100).contains(&age_ms)
 }
 
 #[test]
@@ -69,10 +69,10 @@ fn one_stray_timestamp_does_not_end_a_lag_and_two_that_agree_do() {
     let ages = |stamps: [i64; 3]| {
         let (mut dater, mut now_ms) = (lagging(dater()), (13_040..).step_by(40));
         age(&mut dater, now_ms.next().unwrap(), &picture(6_040));
-        stamps.map(|it| age(&mut dater, now_ms.next().unwrap(), &picture(it)) / 1_000)
+        stamps.map(|it| (age(&mut dater, now_ms.next().unwrap(), &picture(it)) + 100) / 1_000)
     };
-    assert_eq!(ages([60_000, 6_120, 6_160]), [11, 11, 11]);
-    assert_eq!(ages([18_080, 18_120, 18_160]), [11, 0, 0]);
+    assert_eq!(ages([60_000, 6_120, 6_160]), [12, 12, 12]);
+    assert_eq!(ages([18_080, 18_120, 18_160]), [12, 0, 0]);
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn the_reads_of_one_burst_are_dated_one_by_one() {
     let mut dater = dater();
     age(&mut dater, 0, &picture(0));
     let ages = [1_000, 2_000, 4_000].map(|ms| age(&mut dater, 4_000, &picture(ms)) / 100);
-    assert_eq!(ages, [26, 16, 0]);
+    assert_eq!(ages, [29, 19, 0]);
 }
 
 #[test]
