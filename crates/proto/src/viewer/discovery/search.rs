@@ -3,10 +3,11 @@
 use rand::Rng;
 
 use super::Mesh;
+use crate::tuning::LANES;
 use crate::viewer::host::Host;
 use crate::viewer::parents::{ParentId, selection};
 use crate::wire::RequestHeader;
-use crate::{Instant, Net, PeerAddress, TimeDelta};
+use crate::{Instant, Net, PeerAddress, PeerKey, TimeDelta};
 
 /// With fewer parents than this, there are too few to ask for more.
 const FEWEST_TO_ASK: usize = 2;
@@ -69,7 +70,11 @@ impl Mesh {
         }
         self.request_peers(now, host, rng, net);
         let wants_pass = !host.trackers.may_call_origin();
-        if !header.admitted || header.provisional || wants_pass || self.may_ask_tracker(now) {
+        if !header.admitted
+            || header.provisional
+            || wants_pass
+            || self.may_ask_tracker(now, net.key())
+        {
             self.registration.ask(now, &mut host.trackers, need, header, net);
         }
         if !header.admitted && self.registration.qoe.has_misses() {
@@ -126,12 +131,14 @@ impl Mesh {
         self.registration.is_tracker_overloaded(now) || self.registration.has_stopped_announcing()
     }
 
-    fn may_ask_tracker(&self, now: Instant) -> bool {
+    fn may_ask_tracker(&self, now: Instant, key: PeerKey) -> bool {
         let neighbours = self
             .parents
             .select(|it| it.is_live(now) || selection::is_expected(&self.parents, it, now));
+        // With parents that serve us, it is most likely the whole swarm that is late.
+        let is_served = neighbours.len() >= FEWEST_TO_ASK && self.parents.granted() >= LANES / 2;
         !self.spares_tracker(now)
-            || self.watchdog.has_expired(now)
+            || self.watchdog.has_expired(now, is_served.then_some(key))
             || (neighbours.len() < FEWEST_TO_ASK
                 && !self.join.is_lost()
                 && self.next_recall.is_none())

@@ -168,7 +168,7 @@ impl Host {
         can_spare_server: bool,
         net: &mut impl Net,
     ) {
-        if self.clock.needs_server(now, nonce, can_spare_server) {
+        if self.clock.needs_server(now, can_spare_server) {
             let request = TrackerMessage::time_request(nonce, self.trackers.tracker_cookie());
             net.send_unconnected(self.trackers.tracker(), &request.write());
         }

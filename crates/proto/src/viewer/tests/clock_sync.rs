@@ -157,14 +157,13 @@ fn a_tie_to_another_run_or_from_before_our_reading_is_of_no_use() {
 
 #[test]
 fn a_viewer_that_can_spare_its_server_calls_it_only_once_its_parents_have_failed() {
-    for (can_spare, expected) in [(false, 0..=0), (true, 3_000..=7_600)] {
+    for (can_spare, expected) in [(false, 0..=0), (true, 3_000..=16_600)] {
         let mut clock = ClockSync::default();
         exchange(&mut clock, 0, 10, 10);
         assert_eq!(ask(&mut clock, at(1_000), EPOCH), None);
         let calls_server = |&waited: &i64| {
             let now = at(5_000 + waited);
-            ask(&mut clock, now, NEXT_EPOCH)
-                .is_some_and(|it| clock.needs_server(now, it, can_spare))
+            ask(&mut clock, now, NEXT_EPOCH).is_some_and(|_| clock.needs_server(now, can_spare))
         };
         let waited = (0..20_000).step_by(100).find(calls_server).unwrap();
         assert!(expected.contains(&waited), "{waited}");
