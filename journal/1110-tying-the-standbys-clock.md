@@ -22,7 +22,7 @@ The standby therefore picks a heartbeat from before its first keyframe, and keep
 **The cost.** The standby's video seems older by one heartbeat's journey, until the next reading.
 
 **What it gains by itself.** With 2,000 simulated browsers over 90 s, on one seed, `stalled` fell from 0.032 to 0.007, and `served` stayed at 0.958.
-We had expected 0.99. The rest was [another fault](1115-a-queue-lost-to-the-cap.md).
+We had expected 0.99. The rest was [another fault](1115-a-queue-lost-to-the-cap.md). With that fixed too, `takeover-tabs.toml` gave 0.9964 on seed 1.
 
 **What is left.** A viewer on HTTP alone needs no time, but still asks a tracker once for the new epoch and its keys. It keeps its place.
 The standby could draw its next epoch in advance, so that every lease could name it. A key handed out so early would outlive its ticket, and we did not build that.

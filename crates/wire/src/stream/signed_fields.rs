@@ -38,6 +38,8 @@ signed_fields! {
         TRUE_SINCE_MS: i16 = 25, at most 2;
         /// On a keyframe: the Unix seconds from which `time` counts, unless the epoch's count is within 2 s of that.
         CLOCK_ZERO_S: u64 = 26, at most 8;
+        /// On a keyframe: how late the input is when it reaches the origin, if that is over half a second.
+        INPUT_LAG_MS: u16 = 29, at most 2;
         /// For a while after a takeover: how to date this run by the clock of the one before.
         CLOCK_TIE: ClockTie = 30, at most 21;
         /// Who is beyond the capacity of a swarm that has run short.

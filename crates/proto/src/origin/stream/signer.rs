@@ -305,6 +305,9 @@ impl Signer {
             if self.epoch.count.abs_diff(self.clock_zero_s) > 2 {
                 fields.set(field::CLOCK_ZERO_S, &self.clock_zero_s);
             }
+            if let lag_ms @ 501.. = input.segmenter.lag().as_millis() {
+                fields.set(field::INPUT_LAG_MS, &u16::try_from(lag_ms).unwrap_or(u16::MAX));
+            }
             if self.softens {
                 fields.set(field::SOFTENS, &());
             }
