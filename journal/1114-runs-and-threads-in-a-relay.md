@@ -4,6 +4,7 @@
 Sending costs 5.3 µs a packet singly, and 2.1 µs in runs of four.
 
 **Runs.** A parent of 500 or more does four to eight rounds at once. Smaller ones are as before, since a packet each in turn reaches all their children sooner.
+With that limit lowered to 45, 375 simulated browsers were served 0.957 against 0.960, on one seed. We did not simulate an origin that really has 500.
 
 **Threads.** A relay runs one viewer for each Gbit/s of its cap, each on its own port. They share nothing but a reading each second.
 
