@@ -40,4 +40,5 @@ So a page cannot stop reminders, and a server can. The page's part is to ask one
 
 - We first believed a viewer's own tracker about which parents are relays. A test of a lying tracker refused that, and relays still prove themselves.
 - The active origin's word on the standby was first taken after the choice of whom to ask next, and never by a queued viewer. `an_origin_whose_uplink_cannot_carry_the_stream_is_replaced` then left one or two of twelve viewers not playing. It passes with the word taken first. We did not trace the steps between.
+- A request that was meant for the passive origin went to a lone origin instead, and moved a lease back to a dead edge. Its test passed on the usual draw, and failed on five of eight.
 - A tracker's memory seemed to grow by 27% between one minute and five. It now keeps the dashboard's sample, which remembers leavers for five minutes, in 512 prefixes at most.

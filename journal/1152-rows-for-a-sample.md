@@ -20,7 +20,7 @@ Drawing a member for each new follower walked the panel of 1,000 twice. It is no
 
 ## Result
 
-`tracker/tests/millions.rs` drives the real tracker without sockets, at 25,000 joins a second. All 2,000,000 are admitted, every one after the first 100,000 is named at least twelve parents, under 40,000 rows remain, and the count is within 5%.
+`cargo test -p swarmcast-proto two_millionth -- --ignored` drives the real tracker without sockets, at 25,000 joins a second. All 2,000,000 are admitted, every one after the first 100,000 is named at least twelve parents, under 40,000 rows remain, and the count is within 5%.
 
 ## Costs
 

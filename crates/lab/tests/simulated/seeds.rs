@@ -29,6 +29,19 @@ pub fn assert_at_most_two_miss(seeds: u64, try_seed: impl Fn(u64) -> Outcome + S
 /// The same, but returns those of the first twelfth that miss, for a test that marks them as known.
 #[track_caller]
 pub fn first_seeds_that_miss(seeds: u64, try_seed: impl Fn(u64) -> Outcome + Sync) -> Vec<u64> {
+    let misses = seeds_that_miss(seeds, ALLOWED_MISSES, try_seed);
+    misses.into_iter().filter(|&seed| seed <= seeds / 12).collect()
+}
+
+/// As [`assert_at_most_two_miss`], with the same rate over three times the seeds, which chance moves less.
+#[track_caller]
+pub fn assert_rate_of_two_in(seeds: u64, try_seed: impl Fn(u64) -> Outcome + Sync) {
+    let misses = seeds_that_miss(3 * seeds, 3 * ALLOWED_MISSES, try_seed);
+    assert!(misses.iter().all(|&seed| seed > seeds / 12), "one of the first seeds missed");
+}
+
+#[track_caller]
+fn seeds_that_miss(seeds: u64, most: usize, try_seed: impl Fn(u64) -> Outcome + Sync) -> Vec<u64> {
     let next = AtomicU64::new(1);
     let work = || {
         let untried = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
@@ -41,8 +54,8 @@ pub fn first_seeds_that_miss(seeds: u64, try_seed: impl Fn(u64) -> Outcome + Syn
     });
     misses.sort();
     println!("{} of {seeds} seeds missed: {misses:?}", misses.len());
-    assert!(misses.len() <= ALLOWED_MISSES, "too many seeds missed");
-    misses.into_iter().map(|(seed, _)| seed).filter(|&seed| seed <= seeds / 12).collect()
+    assert!(misses.len() <= most, "too many seeds missed");
+    misses.into_iter().map(|(seed, _)| seed).collect()
 }
 
 /// Simulates the text of a scenario with `seed`, and panics if a promise is broken.

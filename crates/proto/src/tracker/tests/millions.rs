@@ -128,18 +128,29 @@ impl Crowd {
     }
 }
 
-#[test]
-fn the_two_millionth_browser_gets_parents_from_a_tracker_that_keeps_only_a_sample() {
-    let mut crowd = Crowd::new(true, &Params::DEFAULT);
-    crowd.run(80, 25, |_| true);
+/// Browsers join for 80 s, and then half of them leave.
+fn assert_all_get_parents_and_are_counted(joins_per_ms: u32, params: &'static Params) {
+    let (mut crowd, viewers) = (Crowd::new(true, params), 80_000 * joins_per_ms);
+    crowd.run(80, joins_per_ms, |_| true);
     crowd.run(30, 0, |_| true);
-    assert_eq!(crowd.admitted, 2_000_000);
-    assert!(crowd.last_short < 100_000, "only the first find too few: {}", crowd.last_short);
-    assert!(crowd.rows() < 40_000, "{}", crowd.rows());
-    crowd.assert_counts(2_000_000, 0.05);
+    assert_eq!(crowd.admitted, viewers);
+    assert!(crowd.last_short < viewers / 20, "only the first find too few: {}", crowd.last_short);
+    assert!(crowd.rows() < params.discovery.silent_rows as usize * 6 / 5, "{}", crowd.rows());
+    crowd.assert_counts(viewers, 0.05);
 
     crowd.run(70, 0, |number| number % 2 == 0);
-    crowd.assert_counts(1_000_000, 0.12);
+    crowd.assert_counts(viewers / 2, 0.12);
+}
+
+#[test]
+fn the_last_of_a_crowd_gets_parents_from_a_tracker_that_keeps_only_a_sample() {
+    assert_all_get_parents_and_are_counted(2, &Params::DEFAULT);
+}
+
+#[test]
+#[ignore = "takes two minutes"]
+fn so_does_the_two_millionth_browser() {
+    assert_all_get_parents_and_are_counted(25, &Params::DEFAULT);
 }
 
 #[test]
