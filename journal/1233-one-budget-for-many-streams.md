@@ -47,5 +47,8 @@ The programs are of the dev profile, on ten cores that other tests were using, w
 | Priced by the whole budget | 101935 | 0.9957 | 9.2 s | 3.0 s, just over; 3.8 s | 17.7; 2.7 | 10 |
 | Room for a standby, and for repairs | 101935 | 0.9956 | never | 2.3 s; 3.3 s | 17.5; 0.3 | 10 |
 | Whole places | 101935 | 0.9955 | 10.6 s | 2.4 s; 2.8 s | 16.3; 2.7 | 10 |
+| The same | 603547 | 0.9951 | 8.8 s | 2.2 s; 2.9 s | 17.5; 2.6 | 10 |
+| The same, with a cap of 15 | 101935 | 0.9950 | never | 2.2 s; 1.6 s | 10.7; 2.6 | 10 |
 
-The edge is limited by nginx's requests here, long before its bytes, and the cap is never full. So these runs show that neither is broken, and only the pool's unit tests show what happens when the cap runs out.
+The edge is limited by nginx's requests here, long before its bytes, and a cap of 30 is never full.
+Under half of that, all who were let in stayed on time, and the eight matches that had no crowd let everyone in. Some in the other two never played, though the server sent only 71% of its cap. Why was not traced.
