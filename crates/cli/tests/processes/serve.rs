@@ -148,7 +148,14 @@ fn two_matches_share_every_port_and_one_ends_while_the_other_plays_on() {
     assert_eq!(stream_command(&rig, "list derby")["summary"]["peak_viewers"], 1);
 
     let kept = stream_command(&rig, "remove derby");
-    assert_decodes(&rig.output_of(&format!("export {}", text(&kept["recording"]))));
+    rig.output_of(&format!("export {} --output derby.ts", text(&kept["recording"])));
+    let mut replay = Screen::playing(rig.path("derby.ts").to_str().unwrap());
+    replay.process.succeeds();
+    let mut recorded = replay.pictures();
+    assert!(recorded.len() >= 50);
+    // The match ended before the B-frames that are shown between its last pictures were sent.
+    recorded.truncate(recorded.len() - 3);
+    assert!(recorded.iter().eq(takes[0].pictures.iter().cycle().take(recorded.len())));
     drop(second);
     viewers[1].process.wait_to_say("is interrupted");
     stream_command(&rig, "remove cup --delete-recording");
