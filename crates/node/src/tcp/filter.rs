@@ -201,6 +201,7 @@ impl ListenerFilters {
         let handshakes =
             self.handshakes.on_accepted(now, accepted, budget.unwrap_or_default(), is_in_debt);
         let is_overdrawn = egress.is_overdrawn(now, account) || self.handshakes.is_overdrawn();
+        self.flood.note_handshakes(handshakes, self.handshakes.is_overdrawn());
         self.flood.tick(replies + handshakes, is_overdrawn);
 
         let mut dropped = 0;

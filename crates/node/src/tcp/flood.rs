@@ -15,8 +15,6 @@ type Groups = u32;
 const SAMPLED_REPLIES: f64 = 16.0;
 /// Replies that are this many times more or fewer than expected have begun or stopped.
 const STEP_FACTOR: f64 = 4.0;
-/// Cleared groups that draw a reply a tick for this long, all of it in debt, hold a slow flood.
-const SLOW_FLOOD_TICKS: u32 = 25;
 /// While there are gauges, they take one in this many segments from groups that are not suspects.
 pub(super) const CLEAR_SAMPLE: u32 = 32;
 
@@ -39,8 +37,8 @@ pub(super) struct FloodControl {
     pub sampling: Sampling,
     /// The replies that the flood would draw in a tick, with no filter.
     flood: f64,
-    /// How many ticks in a row only cleared groups have passed, in debt, and the replies that they drew.
-    leak: (u32, f64),
+    /// Handshakes that cleared groups have finished since handshakes went over their share.
+    leaked: usize,
     random: RandomState,
     ticks: u64,
 }
@@ -48,7 +46,7 @@ pub(super) struct FloodControl {
 impl FloodControl {
     pub fn new() -> Self {
         let sampling = Sampling { suspects: 0, sampled: 0, pass_share: 1.0 };
-        Self { sampling, flood: 0.0, leak: (0, 0.0), random: RandomState::new(), ticks: 0 }
+        Self { sampling, flood: 0.0, leaked: 0, random: RandomState::new(), ticks: 0 }
     }
 
     /// Corrects an estimate that other programs' replies may have inflated, by how many segments our
@@ -57,17 +55,21 @@ impl FloodControl {
         self.flood = self.flood.min(dropped as f64 + SAMPLED_REPLIES);
     }
 
+    /// Takes in a tick's finished handshakes. A flood of those can be too slow for one tick to show
+    /// that it was cleared by mistake. Unlike other replies they are surely ours, so they add up.
+    pub fn note_handshakes(&mut self, count: usize, are_overdrawn: bool) {
+        self.leaked = if are_overdrawn { self.leaked + count } else { 0 };
+    }
+
     /// Takes in how many `replies` the kernel sent under the last sampling, and sets the next.
     pub fn tick(&mut self, replies: usize, is_overdrawn: bool) {
         let Sampling { suspects, sampled, pass_share } = &mut self.sampling;
         let (replies, expected) = (replies as f64, self.flood * *pass_share);
         let only_cleared_passed = *sampled == 0 && ![0, Groups::MAX].contains(suspects);
-        let leaks = is_overdrawn && only_cleared_passed;
-        let (ticks, drawn) =
-            if leaks { (self.leak.0 + 1, self.leak.1 + replies) } else { (0, 0.0) };
-        self.leak = (ticks, drawn);
-        if leaks
-            && (replies > SAMPLED_REPLIES || (ticks >= SLOW_FLOOD_TICKS && drawn >= ticks.into()))
+        if !only_cleared_passed {
+            self.leaked = 0;
+        }
+        if is_overdrawn && only_cleared_passed && replies.max(self.leaked as f64) > SAMPLED_REPLIES
         {
             // Part of the flood was cleared by mistake, and its replies have inflated the estimate.
             (*suspects, self.flood) = (Groups::MAX, replies);
@@ -129,6 +131,19 @@ mod tests {
         assert!(flood(&mut control, Groups::MAX) < 420.0 * BUDGET_PER_TICK);
         flood(&mut control, 0);
         assert_eq!(control.sampling.suspects, 0);
+    }
+
+    #[test]
+    fn a_trickle_from_cleared_groups_restarts_the_search_only_if_it_is_of_excess_handshakes() {
+        for are_handshakes in [false, true] {
+            let mut control = FloodControl::new();
+            (control.sampling.suspects, control.flood) = (1, FLOOD_PER_TICK);
+            for _ in 0..100 {
+                control.note_handshakes(2, are_handshakes);
+                control.tick(2, true);
+            }
+            assert_eq!(control.sampling.suspects == Groups::MAX, are_handshakes);
+        }
     }
 
     #[test]
