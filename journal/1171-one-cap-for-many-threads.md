@@ -16,7 +16,7 @@ A round of measuring was due after a fixed number of segments, so its cost for e
 While the budget has room, it says yes to every light prefix. So a thread may spend 12 kB, for at most 5 ms, on signalling and STUN. It notes who had each byte, and hands the notes in under one lock.
 With the purse come the prefixes that have had over 5% of the budget. Those, and everyone while the budget is short, are judged for each write as before. So the rules against floods are unchanged.
 
-All purses together hold at most 0.16% of a second's cap, of the 2% that is left unused. A server with one thread has none. The window's counts by prefix are atomic counters, by hash.
+All purses together hold at most 0.2% of a second's cap, of the 2% that is left unused. A server with one thread has none. The window's counts by prefix are atomic counters, by hash.
 
 ## Measuring less
 

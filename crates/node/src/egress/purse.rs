@@ -8,7 +8,7 @@ use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
 
 use super::budget::{Account, Class};
 
-/// A server has two for each 120 Mbit/s at most, so together they hold 0.16% of a second's cap.
+/// A server has about two for each 120 Mbit/s at most, so together they hold 0.2% of a second's cap.
 pub(super) const PURSE_BYTES: usize = 12_000;
 /// The kinds of traffic that are many and small.
 pub(super) const CLASSES: [Class; 2] = [Class::Signalling, Class::Stun];

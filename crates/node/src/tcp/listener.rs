@@ -67,7 +67,7 @@ pub fn serve_callers<F: Future + Send + 'static>(
             shared.clone(),
             if count > 1 { egress.with_purse() } else { egress.clone() },
         );
-        worker.start_thread(name).map(|runtime| (worker, runtime))
+        worker.start_thread(name, count).map(|runtime| (worker, runtime))
     };
     let (workers, runtimes): (Vec<_>, Vec<_>) = (0..count).map(start).collect::<io::Result<_>>()?;
     let mut port_meter = match egress.cap() {
@@ -84,7 +84,8 @@ pub fn serve_callers<F: Future + Send + 'static>(
         };
     }
     let admission = shared.admission.clone();
-    let listener = Listener { socket, shared, workers, runtimes };
+    let egress = if count > 1 { egress.with_purse() } else { egress };
+    let listener = Listener { socket, egress, shared, workers, runtimes };
     thread::Builder::new()
         .name(name.into())
         .spawn(move || listener.run(caller_of, handle))
@@ -93,6 +94,8 @@ pub fn serve_callers<F: Future + Send + 'static>(
 
 struct Listener {
     socket: TcpListener,
+    /// This thread's handle on the cap.
+    egress: Egress,
     shared: Arc<Shared>,
     workers: Vec<Arc<Worker>>,
     /// Each worker's.
@@ -126,6 +129,7 @@ impl Listener {
                     }
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.egress.report(now);
                     self.wait(std::mem::take(&mut batch));
                 }
                 // Out of descriptors, most likely; that passes.
@@ -149,14 +153,14 @@ impl Listener {
     /// Pays for a new connection's handshake, and for its reset unless it is to be served.
     fn judge(&self, stream: &TcpStream, peer: SocketAddr, caller: IpAddr) -> bool {
         let (now, account) = (clock::now(), Account::new(Class::Signalling, (caller, 0).into()));
-        let is_offender =
-            self.workers[0].is_capped && self.shared.is_over_share(now, account.prefix);
+        let is_offender = self.workers[0].is_capped
+            && self.shared.is_over_share_by(&self.egress, now, account.prefix);
         let is_admitted = self.shared.admits(now, caller);
         let refusal = match is_admitted {
             true => 0,
             false => HEADER_BYTES + os::tcp_info(stream.into()).map_or(0, |it| it.ip_bytes_sent()),
         };
-        self.shared.egress.charge(now, account, HEADER_BYTES + refusal);
+        self.egress.charge(now, account, HEADER_BYTES + refusal);
         let meter = &self.workers[0].meter;
         meter.explain(1 + refusal / HEADER_BYTES, meter.sweeps());
         let mut held = self.shared.held.lock();

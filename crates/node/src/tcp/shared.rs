@@ -32,6 +32,16 @@ pub(crate) fn threads_on(cores: usize, egress: &Egress) -> usize {
     wanted.clamp(1, cores)
 }
 
+/// For one of so many `threads` that serve callers. In a rush those fill every core, and must not
+/// keep the video, or the thread that refuses callers, waiting for one.
+pub(crate) fn give_way(threads: usize) {
+    // Elsewhere this would apply to the whole process.
+    if threads > 1 && cfg!(target_os = "linux") {
+        #[cfg(unix)]
+        let _ = rustix::process::nice(5);
+    }
+}
+
 /// How many bytes strangers may leave unacknowledged, if there is a cap.
 pub(super) fn window(egress: &Egress) -> Option<usize> {
     egress.stranger_budget().map(|rate| rate.bytes_in(WINDOW) as usize)
@@ -99,13 +109,23 @@ impl Shared {
     }
 
     pub fn is_over_share(&self, now: Instant, prefix: Option<IpPrefix>) -> bool {
+        self.is_over_share_by(&self.egress, now, prefix)
+    }
+
+    /// The same, by one thread's handle on the cap.
+    pub fn is_over_share_by(
+        &self,
+        egress: &Egress,
+        now: Instant,
+        prefix: Option<IpPrefix>,
+    ) -> bool {
         let is_full = self.permits.available_permits() <= self.max_connections / KEPT_FOR_KNOWN;
         let has_too_many = {
             let connections = &self.held.lock().connections;
             connections.is_at_bound(prefix) || (is_full && connections.holds_most(prefix))
         };
         let account = Account { class: Class::Signalling, prefix };
-        prefix.is_some() && (has_too_many || self.egress.is_over_share(now, account))
+        prefix.is_some() && (has_too_many || egress.is_over_share(now, account))
     }
 
     /// Waits until a caller could be given a connection. Until then callers wait in the kernel's

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::meter::ConnectionMeter;
 use super::pace::{FEWEST_TO_PROBE, Pace};
-use super::shared::Shared;
+use super::shared::{Shared, give_way};
 use super::units::TICK;
 use crate::{Egress, clock};
 
@@ -35,8 +35,8 @@ impl Worker {
         Arc::new(Self { shared, egress, meter, pace, is_capped, has_connections })
     }
 
-    /// The thread runs until the process ends.
-    pub fn start_thread(self: &Arc<Self>, name: &str) -> io::Result<Handle> {
+    /// One of so many `threads`. It runs until the process ends.
+    pub fn start_thread(self: &Arc<Self>, name: &str, threads: usize) -> io::Result<Handle> {
         let [parking, unparking] = [self.clone(), self.clone()];
         let runtime = Builder::new_current_thread()
             .enable_all()
@@ -46,7 +46,10 @@ impl Worker {
             .on_thread_unpark(move || unparking.pace.on_unpark())
             .build()?;
         let handle = runtime.handle().clone();
-        let run = move || runtime.block_on(std::future::pending::<()>());
+        let run = move || {
+            give_way(threads);
+            runtime.block_on(std::future::pending::<()>())
+        };
         thread::Builder::new().name(name.into()).spawn(run).map(|_| handle)
     }
 

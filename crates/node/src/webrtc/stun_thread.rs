@@ -34,6 +34,7 @@ impl StunThread {
         let owner = Arc::downgrade(&alive);
         // Once the socket is closed, the kernel gives the requests to the node's own again.
         let run = move || {
+            crate::tcp::give_way(count);
             _ = serve(socket, server, &admission, Strangers::new(clock::now(), count), &owner)
         };
         thread::Builder::new().name("stun".into()).spawn(run)?;
