@@ -11,7 +11,6 @@ So more cores did not help: with eight, 436 of 4,444 a second got in. The profil
 - **Signals go from socket to socket,** through a table of mailboxes with 256 locks. The quota on signals lives in the mailbox.
 - **Rounds.** With over 256 sockets open, a worker wakes at most every 4 ms. The busier it is, the longer a socket rests after a signal, up to 150 ms. That used to begin only once callers were refused.
 - **Framing without the library's stream,** which kept two buffers and four wakers for each socket. A short read is taken to have emptied the socket, which saves a system call. A socket that the browser has closed is reset, which saves attaching a filter.
-- **No TLS tickets in a crowd,** where the cache of 256 sessions is overwritten within a second.
 - **As many sockets as the descriptors and half the memory allow.** Over 20,000 is untested, since our machines allow a process no more.
 
 These were not timed apart.
@@ -36,7 +35,15 @@ The last column also has browsers that hold their sockets briefly.
 
 The emulated links fell behind in the last row's runs, so those prove nothing. A valid run, with another exchange of signals that made no difference elsewhere, took 1,858. In all of them the 20,000 descriptors ran out.
 
-At 7,500, the thread that accepts got an eighth of a core, though it needed half. We take it that it lost its turn whenever a lock was held. So it now has a purse, and the workers run at nice 5.
+**More threads made overload worse at first.** At 7,500 the thread that accepts got an eighth of a core, and needed half. Callers who were not refused promptly went on asking for STUN.
+That thread now has a purse too, and the workers and STUN's threads run at nice 5. The two were not timed apart.
+
+| 7,500 offered to four cores, by turns | Joins a second | STUN requests for each | UDP dropped |
+|---|---|---|---|
+| Without those (`7d97cac9`) | 686, 526, 675 | 56, 69, 62 | 20%, 23%, 18% |
+| **With them** (`23410d0a`) | 1,541, 1,547, 1,488 | 18, 17, 18 | None |
+
+Watchers lost nothing in any of the six. These builds, and those with short holds above, also gave no TLS tickets in a crowd, and limited a rush only once the workers were half busy.
 
 ## Wrong guesses
 
