@@ -34,6 +34,7 @@ Paying a header ahead for each read would keep the count at zero. We left that, 
 
 In profiles of 600 joins a second on a busy machine, `getsockopt` went from 2.0% of 4.9 ms a join to 1.2% of 2.9 ms. The purse was not timed by itself.
 
-The audit's `costly_handshakes` made the origin use 0.36 cores, in one run. It had been 0.74 to 0.81, and the limit is 0.5. That has this change and [the rounds](1170-a-thread-for-each-core.md) together.
+**`costly_handshakes` is better, and not cured.** Its limit is 0.5 cores. A first run took 0.36, and we unlisted the issue on that alone, which was wrong.
+Later runs, at a load of 60 to 90, took 0.63 and 0.52, and then 0.57 and 0.54 beside the old code's 0.72 and 0.59. Two more were starved, and proved nothing. What remains is not traced.
 
 The audit's attacks have caps of at most 200 Mbit/s, so they meet one thread and no purse. Unit tests in `egress/tests.rs` flood eight purses on simulated time.

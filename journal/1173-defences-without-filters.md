@@ -31,7 +31,7 @@ The audit's attacks, with every program under `setpriv --bounding-set=-all`. The
 
 With a filter, every dropped segment is also paid for as a possible reply, and that debt had hidden a fault: a flood of 250 handshakes a second, once cleared by mistake, was never suspected again.
 
-We first restarted the search after 25 ticks in debt with a reply in each. Resets at another port met that test, and `syn_flood_at_two_ports` then shut a browser out in three runs of five. Now only finished handshakes add up.
+We first restarted the search after 25 ticks in debt with a reply in each. Resets at another port met that test, and `syn_flood_at_two_ports` then shut a browser out in three runs of five. Now only finished handshakes add up, and it did so in one run of ten. The old code did in none of seven.
 
 ## What is left
 
