@@ -26,6 +26,15 @@ These were settled by argument, and the losers were not built.
 **0.4's commands.** `origin --tracker ADDRESS` says that whoever is at that address is trusted. On a free stream the origin sends a key there, good for one caller and one process.
 It goes to the named address and not to the caller's, because a machine with two addresses may call from the other. On a paid stream that would hand the power to sign passes to anyone on the path, so there a key is required.
 
+## On real sockets
+
+`make storm TRACKERS=4 PAID=1 KILL=tracker DURATION=20` kills one tracker half way, and starts a fifth that no link names. These are single runs of the dev profile, with one core for each server, of which other programs took half or more.
+
+| Offered a second | `joined` | `join_s.p99` | The origin | Watchers |
+|---|---|---|---|---|
+| 300 | 1.000 | 2.0 s | 0.13 cores, 35 descriptors | All on time |
+| 700 | 0.46, but the generator fell 2.4 s behind, so this proves nothing | | 0.12 cores | All on time |
+
 ## What went wrong
 
 - The simulator's check that nothing is sent before it is durable read control datagrams as coded packets, and reported up to 575 violations in a run. They now begin with a kind that no other message has.
@@ -34,3 +43,4 @@ It goes to the named address and not to the caller's, because a machine with two
   The first fix, a wait of 4 s before any return to free, made viewers leave a tracker whose only origin had turned free. Now the wait applies only to the other origin's word.
 - Found by reading: a tracker that reached only the standby admitted newcomers to a swarm that nobody seeded. It now counts as cut off.
 - The servers could not land before the viewers did. A viewer of 0.4 announces to three trackers, and the sums counted it three times.
+- With one tracker, a viewer's search for the standby went to that tracker, or to a lone origin, and asked for a lease on the edge. That moved it from the origin's port back to an edge that was down. Two of four draws lost video before the fix, and none of eight fell under 0.99 after it.

@@ -29,6 +29,7 @@ All are simulated, with 5% loss. `on_time` was at least 0.9999 in every run.
 | `extra/blackout-300`; 2 seeds | `served` | 0.9992, 0.9989 | 0.9993, 0.9989 before the change |
 | | Latecomers' `join_s.p99` | 2.4, 1.9 s | 3.0, 2.9 s |
 | | Everyone's | 5.9, 8.2 s | 4.2, 8.0 s |
+| `blackout`: 4,500 viewers; seed 1 | `served`; latecomers' `join_s.p99` | 0.9993; 2.5 s | Not run |
 
 What two rules gain by themselves, in `four-swarms`:
 
