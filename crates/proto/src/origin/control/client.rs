@@ -1,5 +1,6 @@
 //! A tracker's end of the control connection to one origin.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use rand::{Rng, SeedableRng};
@@ -55,7 +56,8 @@ pub(in crate::origin) struct OriginClient {
     /// The version that is arriving, and its parts so far.
     coming_terms: (u32, Vec<Option<Vec<u8>>>),
     next_serial: u64,
-    has_gap: bool,
+    /// Generations that have come ahead of `next_serial`. The origin keeps only the latest, which bounds this.
+    early: BTreeMap<u64, ToTracker>,
     outgoing: Outgoing,
 }
 
@@ -82,7 +84,7 @@ impl OriginClient {
             parted_share: None,
             coming_terms: (0, Vec::new()),
             next_serial: 0,
-            has_gap: false,
+            early: BTreeMap::new(),
             outgoing: Outgoing::default(),
         }
     }
@@ -179,8 +181,7 @@ impl OriginClient {
     /// The next connection may be to another process, which numbers everything afresh.
     pub fn on_closed(&mut self) {
         (self.conn, self.heard, self.orders, self.terms) = (None, Instant::LONG_AGO, None, None);
-        (self.terms_version, self.coming_terms, self.next_serial, self.has_gap) =
-            Default::default();
+        (self.terms_version, self.coming_terms, self.next_serial, self.early) = Default::default();
     }
 
     /// Takes in a datagram, and returns the messages that are for the tracker itself. Generations
@@ -203,11 +204,16 @@ impl OriginClient {
                     self.on_terms_part(version, index.into(), count.into(), bytes);
                 }
                 ToTracker::Published { serial, is_oldest, .. } => {
-                    if serial == self.next_serial || (serial > self.next_serial && is_oldest) {
-                        (self.next_serial, self.has_gap) = (serial + 1, false);
-                        others.push(message);
+                    if is_oldest && serial > self.next_serial {
+                        (self.next_serial, self.early) = (serial, self.early.split_off(&serial));
                     }
-                    self.has_gap |= serial > self.next_serial;
+                    if serial >= self.next_serial {
+                        self.early.insert(serial, message);
+                    }
+                    while let Some(next) = self.early.remove(&self.next_serial) {
+                        self.next_serial += 1;
+                        others.push(next);
+                    }
                 }
                 other => others.push(other),
             }
@@ -240,7 +246,7 @@ impl OriginClient {
             orders: self.orders.as_ref().map_or(0, |it| it.serial),
             terms: self.terms_version,
             parted_share: self.parted_share,
-            missing: self.has_gap.then_some(self.next_serial),
+            missing: (!self.early.is_empty()).then_some(self.next_serial),
             ..report
         }));
     }
@@ -258,5 +264,34 @@ impl OriginClient {
 
     pub fn flush(&mut self, net: &mut impl Net) {
         self.outgoing.flush(self.conn, net);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::published_log::PublishedLog;
+    use super::*;
+    use crate::edge::{ObjectMaker, Price};
+    use crate::fixtures::{EPOCH, MAX_DELAY, Notepad, at, generation, key};
+
+    #[test]
+    fn generations_whose_datagrams_pass_each_other_need_not_be_sent_again() {
+        let (mut log, mut objects) = (PublishedLog::default(), ObjectMaker::new(&key(), MAX_DELAY));
+        (0..20)
+            .for_each(|seq| log.push(objects.push(&generation(EPOCH, seq, 1), Price::default())));
+        let (mut outgoing, mut net) = (Outgoing::default(), Notepad::default());
+        log.send(&mut 0, &mut outgoing);
+        outgoing.flush(Some(ConnectionId(0)), &mut net);
+        assert!(net.messages.len() > 1);
+
+        let (stream, name) = (key().stream(), String::new());
+        let identity = Identity { stream, name, key: None, run: 0, pass_key: [0; 32] };
+        let mut client = OriginClient::new(identity, [0; 32]);
+        let taken = net.messages.iter().rev().flat_map(|(_, it)| client.on_datagram(at(0), it));
+        let serials = taken.map(|it| match it {
+            ToTracker::Published { serial, .. } => serial,
+            _ => unreachable!(),
+        });
+        assert!(serials.eq(0..20));
     }
 }
