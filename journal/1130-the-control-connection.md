@@ -44,3 +44,6 @@ It goes to the named address and not to the caller's, because a machine with two
 - Found by reading: a tracker that reached only the standby admitted newcomers to a swarm that nobody seeded. It now counts as cut off.
 - The servers could not land before the viewers did. A viewer of 0.4 announces to three trackers, and the sums counted it three times.
 - With one tracker, a viewer's search for the standby went to that tracker, or to a lone origin, and asked for a lease on the edge. That moved it from the origin's port back to an edge that was down. Two of four draws lost video before the fix, and none of eight fell under 0.99 after it.
+- A tracker first dropped any generation that came out of order, and waited for a repeat. A ladder of 14.5 Mbit/s needs several datagrams in a tick, and 5 ms of jitter reordered them, and each repeat too.
+  Its leases then started about 5 s back. No test had both a ladder and an edge behind a tracker. In `league-faults` cut to 40 viewers and no faults, `served` was 0.931 on seed 1.
+  With early generations kept it is 0.987, 0.995, 0.988 and 0.991 on four seeds, against 0.995, 1.000, 0.988 and 0.994 with no trackers. The median paid join is 0.2 s longer than with none.
