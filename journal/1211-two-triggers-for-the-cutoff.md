@@ -3,7 +3,7 @@
 With [a queue at the origin](1210-the-origin-smooths-a-busy-scene.md), the tracker need not forecast. There is a cutoff when that queue is half full and the scene is still too busy, or when upload is short at the steady price.
 Gone are the arrears, the rules for deep scenes and for departures, the sliding patience, and the sparing of middling uploaders. A lost relay still counts as proof, since [real programs needed that](761-a-reserve-too-late-and-a-wait-too-long.md).
 
-All figures are what earlier viewers played in the simulator, as means over four to six draws. They are from the seeds that we tuned on.
+Until the result, figures are what earlier viewers played in the simulator, as means over four to eight draws. They are from the seeds that we tuned on.
 
 ## Not on claims alone
 
@@ -39,6 +39,16 @@ By itself that took `uplinks_fall_behind_a_weak_crowd.toml` from 0.991 to 0.994,
 - **No gain:** keeping a cutoff until the load is under 93%, keeping it until the queue has drained, and replacing full parents four times more slowly.
 - **Cutting to 92%** helped seed 12000184, from 0.969 to 0.998, and not seed 12000178. It cost everyone 1 to 2 points on two seeds of three.
 
+## The result
+
+`shortage.rs` went from 302 lines to 264, and its tunables from 16 to 10, beside three new constants. The smoother adds 59 lines and three tunables, and the search for parents one.
+
+On 200 fresh seeds of the soak, from 13,000,000, the crowd harmed earlier viewers in two, which played 0.984 and 0.985. On seed 13000132 they played 0.926, and within a point of that with no crowd.
+That is 1%, for 3% before on other seeds. **The aim of 0.5% is not met,** and so few seeds cannot tell the two apart.
+
+Earlier viewers played 1.000 on each of eight seeds of `deep_scene_in_a_full_swarm.toml`, `a_dead_relay_is_met_late.toml`, `rate_rises_in_a_full_swarm.toml` and `origin_takes_lanes_from_a_full_swarm.toml`.
+
 ## What is left
 
-When much upload goes at once, the tracker counts it for up to 5 s more. On seed 12000178 over a third goes, and earlier viewers play 0.98.
+- Seed 10700209 still played 0.93 on one draw of eight. Before this change, two draws of three were under 0.97.
+- When much upload goes at once, the tracker counts it for up to 5 s more. On seed 12000178 over a third goes, and earlier viewers play about 0.98, and once played 0.88.
