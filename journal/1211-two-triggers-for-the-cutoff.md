@@ -43,8 +43,8 @@ By itself that took `uplinks_fall_behind_a_weak_crowd.toml` from 0.991 to 0.994,
 
 `shortage.rs` went from 302 lines to 264, and its tunables from 16 to 10, beside three new constants. The smoother adds 59 lines and three tunables, and the search for parents one.
 
-On 200 fresh seeds of the soak, from 13,000,000, the crowd harmed earlier viewers in two, which played 0.984 and 0.985. On seed 13000132 they played 0.926, and within a point of that with no crowd.
-That is 1%, for 3% before on other seeds. **The aim of 0.5% is not met,** and so few seeds cannot tell the two apart.
+On 240 fresh seeds of the soak, from 13,000,000, the crowd harmed earlier viewers in three, which played 0.972, 0.984 and 0.985. On seed 13000132 they played 0.926, and within a point of that with no crowd.
+That is 1.25%, for 3% before on other seeds, and too few seeds to be sure of the gain. **The aim of 0.5% is not met.**
 
 Earlier viewers played 1.000 on each of eight seeds of `deep_scene_in_a_full_swarm.toml`, `a_dead_relay_is_met_late.toml`, `rate_rises_in_a_full_swarm.toml` and `origin_takes_lanes_from_a_full_swarm.toml`.
 
