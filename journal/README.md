@@ -622,5 +622,43 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1090. A second reading of the recording](1090-a-second-reading-of-the-recording.md)
 - [1095. Checking the recording, the dating and the ways in](1095-checking-the-recording-and-the-dating.md)
 - [1096. The check on seed 15](1096-the-check-on-seed-15.md)
+- [1100. Protocol 2](1100-protocol-2.md)
+- [1101. A recording that resumed too soon](1101-a-recording-that-resumed-too-soon.md)
+- [1102. Wrong answers that were left](1102-wrong-answers-that-were-left.md)
+- [1110. Tying the standby's clock to the origin's](1110-tying-the-standbys-clock.md)
+- [1111. The time through trackers and parents](1111-the-time-through-parents.md)
+- [1112. No allowance for a late feed](1112-no-allowance-for-a-late-feed.md)
+- [1113. A browser that changes network](1113-a-change-of-network.md)
+- [1114. Runs and threads in a relay](1114-runs-and-threads-in-a-relay.md)
+- [1115. A whole queue lost to the cap](1115-a-queue-lost-to-the-cap.md)
+- [1116. A swarm that is late together](1116-a-swarm-that-is-late-together.md)
+- [1130. The control connection](1130-the-control-connection.md)
+- [1131. A swarm for each tracker](1131-a-swarm-for-each-tracker.md)
+- [1132. One budget for many trackers](1132-one-budget-for-many-trackers.md)
+- [1133. Passes from trackers](1133-passes-from-trackers.md)
+- [1150. The list of trackers](1150-the-list-of-trackers.md)
+- [1151. A viewer calls one tracker](1151-one-tracker.md)
+- [1152. Rows for only a sample](1152-rows-for-a-sample.md)
+- [1153. An absent origin, or a busy one](1153-absent-or-busy.md)
+- [1154. Sockets are held briefly](1154-sockets-held-briefly.md)
+- [1155. A join as one request and one reply](1155-one-request-one-reply.md)
+- [1170. A thread for each core](1170-a-thread-for-each-core.md)
+- [1171. One cap for many threads](1171-one-cap-for-many-threads.md)
+- [1172. Ending STUN keepalives](1172-ending-stun-keepalives.md)
+- [1173. Defences without filters](1173-defences-without-filters.md)
+- [1210. The origin smooths a busy scene](1210-the-origin-smooths-a-busy-scene.md)
+- [1211. Two triggers for the cutoff](1211-two-triggers-for-the-cutoff.md)
+- [1213. Servers that cost something](1213-servers-that-cost-something.md)
+- [1214. Slow joins in a new swarm](1214-slow-joins-in-a-new-swarm.md)
+- [1230. Many streams on one port](1230-many-streams-on-one-port.md)
+- [1231. Two servers and one list of streams](1231-two-servers-and-one-list.md)
+- [1232. A backup encoder](1232-a-backup-encoder.md)
+- [1233. One cap and one edge budget for many streams](1233-one-budget-for-many-streams.md)
+- [1234. One tracker or relay for every stream](1234-following-a-server.md)
+- [1250. mpegts.js only for streams that need it](1250-mpegts-on-demand.md)
+- [1251. A buffer that follows the supply](1251-an-adaptive-buffer.md)
+- [1252. Quick starts for apps, and from the origin](1252-quick-starts-for-all.md)
+- [1253. Playing the opening while the core loads](1253-the-opening.md)
+- [1254. A worker that sleeps between ticks](1254-a-sleeping-worker.md)
 
 <!-- End of the list. -->
