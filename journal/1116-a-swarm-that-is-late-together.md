@@ -14,4 +14,6 @@ and the handshakes take the cap that should be seeding. We inferred this from th
 | The time, while it has some reading | 30 to 150 s |
 | The time, while it has none | 3 to 15 s |
 
+The same seed then gave 0.9986. By then viewers also called only one tracker, and played nearer to live, so not all of that need be this fix's.
+
 **The cost.** A group that is cut off together is mended by its first member's turn, so a small one waits longer.

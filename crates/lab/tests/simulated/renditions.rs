@@ -213,7 +213,7 @@ fn mean(seeds: u32, scenario: &str, key: &str) -> f64 {
     (1..=seeds).map(figure).sum::<f64>() / f64::from(seeds)
 }
 
-/// The same over longer paths. The step down itself accounts for about 0.02. See journal 780.
+/// The same over longer paths. The step down itself accounts for about 0.02. See journals 780 and 1117.
 #[test]
 fn a_trial_that_crowds_out_the_rendition_that_is_playing_is_soon_given_up() {
     const SCENARIO: &str = "
@@ -226,7 +226,7 @@ fn a_trial_that_crowds_out_the_rendition_that_is_playing_is_soon_given_up() {
           { name = 'slowed', count = 24, join_s = [3, 7], upload_kbps = { p0 = 500, p50 = 3000, p100 = 20_000 }, download_kbps = [10_000, 10_000], buffer_ms = [220, 220], throttles_download = true },
           { name = 'homes', count = 16, join_s = [3, 7], upload_kbps = [2000, 12_000] },
         ]";
-    let stalled = mean(10, SCENARIO, "groups.slowed.stalled");
+    let stalled = mean(30, SCENARIO, "groups.slowed.stalled");
     assert!(stalled <= 0.034, "they stalled for {stalled} of the time");
 }
 
