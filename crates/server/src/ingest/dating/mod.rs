@@ -134,6 +134,8 @@ struct Dater {
     last_came: Option<Instant>,
     /// The latest date that any timestamp has given.
     latest: Instant,
+    /// When that was set. Its allowance for jitter may reach beyond then, and must not hide a lag that follows.
+    latest_came: Instant,
     lag: TimeDelta,
     /// The timestamps have shown that our clock may have stood still.
     has_leapt: bool,
@@ -143,7 +145,18 @@ impl Dater {
     fn new(dates: Dates, keeps_lag: bool) -> Self {
         let (splitter, latest) = (Some(Splitter::default()), Instant::LONG_AGO);
         let (picture, sounds, last_came, lag, has_leapt) = Default::default();
-        Self { dates, splitter, keeps_lag, picture, sounds, last_came, latest, lag, has_leapt }
+        Self {
+            dates,
+            splitter,
+            keeps_lag,
+            picture,
+            sounds,
+            last_came,
+            latest,
+            latest_came: latest,
+            lag,
+            has_leapt,
+        }
     }
 
     /// Takes in bytes that are read `now`, and `came` no earlier than that. Returns a time of arrival
@@ -204,8 +217,8 @@ impl Dater {
     }
 
     fn note(&mut self, now: Instant, came: Instant, date: Instant, lag: TimeDelta) {
-        if date >= self.latest {
-            (self.latest, self.lag) = (date, lag);
+        if date >= self.latest.min(self.latest_came) {
+            (self.latest, self.latest_came, self.lag) = (date, now, lag);
         }
         let backlog = self.picture.as_ref().and_then(|it| it.clock.backlog_date());
         // A picture that has gone still cannot show that its backlog is over.
