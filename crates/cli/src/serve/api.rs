@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
-use swarmcast_node::StreamTag;
+use swarmcast_node::{StreamTag, fresh_seed};
 use swarmcast_proto::StreamUrl;
 use swarmcast_server::Ingest;
 use swarmcast_server::gateway::{self, ApiRequest, ApiResponse};
@@ -267,7 +267,9 @@ fn put(catalogue: &mut Catalogue, name: &str, settings: Settings) -> Answer<u16>
             "by a rare chance its key begins as another stream's does; choose another name",
         ));
     }
-    catalogue.streams.insert(id, Record { settings, ..Record::default() });
+    let seed = fresh_seed().map_err(|error| ApiResponse::error(500, error))?;
+    let creations = [u64::from_be_bytes(*seed.first_chunk().expect("it has 32 bytes"))].into();
+    catalogue.streams.insert(id, Record { settings, creations, ..Record::default() });
     Ok(201)
 }
 

@@ -3,7 +3,7 @@
 //! Two copies merge to the same result in any order, and nothing in a record ever goes back. So two
 //! servers need no leader, and an old copy cannot undo an end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,10 @@ pub enum Stage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub stage: Stage,
+    /// A random number for each time that it was made: servers that could not hear each other may each
+    /// have used its id. Once it is deleted, these are the ones that the deletion named. See journal 1285.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub creations: BTreeSet<u64>,
     /// How often its settings have changed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub revision: u64,
@@ -75,11 +79,12 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 }
 
 impl Record {
-    /// Of a removed stream, only that fact is kept.
+    /// Of a removed stream, only that fact and its creations are kept.
     pub fn advance(&mut self, stage: Stage) {
         self.stage = self.stage.max(stage);
         if self.stage >= Stage::Removed {
-            *self = Self { stage: self.stage, ..Self::default() };
+            let creations = std::mem::take(&mut self.creations);
+            *self = Self { stage: self.stage, creations, ..Self::default() };
         }
     }
 
@@ -92,6 +97,11 @@ impl Record {
         let rank = |it: &Self| (it.settings.tickets, it.revision, it.settings.clone());
         (_, self.revision, self.settings) = rank(self).max(rank(&other));
         self.summaries = [0, 1].map(|nth| self.summaries[nth].latest(other.summaries[nth]));
+        match [self.stage, other.stage].map(|it| it == Stage::Deleted) {
+            [true, false] => {}
+            [false, true] => self.creations = other.creations,
+            _ => self.creations.extend(other.creations),
+        }
         self.advance(other.stage);
     }
 }
@@ -142,7 +152,12 @@ mod tests {
 
     fn with(stage: Stage, revision: u64, title: &str, tickets: bool) -> Catalogue {
         let settings = Settings { title: Some(title.into()), tickets, ..Settings::default() };
-        let mut record = Record { revision, settings, ..Record::default() };
+        let mut record = Record {
+            revision,
+            settings,
+            creations: [title.as_bytes()[0].into()].into(),
+            ..Record::default()
+        };
         record.advance(stage);
         Catalogue {
             secret: None,
@@ -161,7 +176,7 @@ mod tests {
     #[test]
     fn copies_merge_alike_in_any_order_and_none_undoes_an_end_or_makes_a_match_free() {
         let mut copies = Vec::new();
-        for stage in [Stage::Open, Stage::Over, Stage::Removed] {
+        for stage in [Stage::Open, Stage::Over, Stage::Removed, Stage::Deleted] {
             for (revision, title, tickets) in
                 [(0, "x", false), (0, "y", false), (5, "w", false), (0, "w", true)]
             {
@@ -172,9 +187,17 @@ mod tests {
             let (alone, both) = (merged(&[a]), merged(&[a, b]));
             assert!(both.stage >= alone.stage);
             assert!(
-                both.settings.tickets >= alone.settings.tickets || both.stage == Stage::Removed
+                both.settings.tickets >= alone.settings.tickets || both.stage >= Stage::Removed
             );
             copies.iter().for_each(|c| assert_eq!(merged(&[a, b, c]), merged(&[c, b, a, b])));
         }
+    }
+
+    #[test]
+    fn a_deletion_names_only_the_creations_that_were_known_to_it() {
+        let [deleted, x, y] = [(Stage::Deleted, "x"), (Stage::Open, "x"), (Stage::Open, "y")]
+            .map(|(stage, title)| with(stage, 0, title, false));
+        assert_eq!(merged(&[&y, &deleted]).creations, merged(&[&x]).creations);
+        assert_eq!(merged(&[&y, &x]).creations.len(), 2);
     }
 }

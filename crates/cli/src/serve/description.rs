@@ -44,7 +44,7 @@ pub fn of(
         "audiences": {
             "stream": hex::encode(link.stream.0),
             "competition": settings.competition.as_ref().map(|it| audience(host.secret.competition_key(it))),
-            "server": audience(host.secret.server_key()),
+            "server": audience(host.secret.all_streams_key()),
         },
         "viewers": count("viewers"),
         "encoders": count("encoders"),

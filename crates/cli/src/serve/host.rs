@@ -18,7 +18,7 @@ use super::Args;
 use super::catalogue::{Record, StreamId};
 use super::keys::ServerSecret;
 use super::settings::Settings;
-use super::store::{Store, create_folder};
+use super::store::{Store, add_creations, create_folder};
 use super::worker::{Changes, Order, Report, Worker};
 use crate::{link_file, log};
 
@@ -92,7 +92,8 @@ impl Host {
     /// What a running stream must be told of its `settings`.
     pub fn changes_for(&self, settings: &Settings) -> Vec<Change> {
         let competition = settings.competition.iter().map(|it| self.secret.competition_key(it));
-        let groups = competition.chain([self.secret.server_key()]).map(|key| key.stream());
+        let of_all = [self.secret.server_key(), self.secret.all_streams_key()];
+        let groups = competition.chain(of_all).map(|key| key.stream());
         vec![
             Change::Bitrates(settings.bitrates().unwrap_or_default()),
             Change::TicketGroups(groups.collect()),
@@ -108,6 +109,7 @@ impl Host {
     ) -> Result<Running> {
         let link = self.link_of(id, &record.settings);
         prepare_folder(&self.store.folder_of(id), self.secret.of_stream(id), &link)?;
+        add_creations(&self.store.folder_of(id), &record.creations)?;
         let mut socket = self.port.lock().share(StreamTag::of(&link.stream), ORIGIN_CONNECTIONS)?;
         site.accept_tabs(&mut socket);
         let (waker, (orders, to_obey)) = (socket.beneath().waker(), mpsc::channel());

@@ -31,7 +31,13 @@ impl ServerSecret {
         SigningKey::from_bytes(&self.derive("swarmcast serve competition key", name))
     }
 
-    /// The edge's secrets follow from this. A ticket that names it is good for every stream.
+    /// A ticket that names this key is good for every stream. Its holder can read the key, so nothing follows from it.
+    pub fn all_streams_key(&self) -> SigningKey {
+        SigningKey::from_bytes(&self.derive("swarmcast serve all streams key", ""))
+    }
+
+    /// The edge's secrets follow from this, and relays' tickets name it. Even its public half opens the
+    /// directory, so no viewer may see that.
     pub fn server_key(&self) -> SigningKey {
         SigningKey::from_bytes(&self.of_server())
     }

@@ -17,6 +17,7 @@ use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::host::{Host, Running};
 use super::pages;
 use super::state::State;
+use super::store::creations_in;
 use super::worker::{Changes, Order, Report};
 use crate::directory::Entry;
 use crate::origin::dashboard::Flow;
@@ -252,13 +253,20 @@ impl Streams {
     }
 
     fn delete_recordings(&mut self, catalogue: &Catalogue) {
-        for (id, _) in catalogue.streams.iter().filter(|(_, it)| it.stage == Stage::Deleted) {
+        for (id, record) in catalogue.streams.iter().filter(|(_, it)| it.stage == Stage::Deleted) {
             if self.all.contains_key(id) || !self.deleted.insert(id.clone()) {
                 continue;
             }
             let (folder, stream) =
                 (self.host.store.folder_of(id), self.host.secret.stream_key(id).stream());
-            // A deletion that was cut short may have taken the key first.
+            // A deletion that was cut short may have taken the creations or the key first.
+            if !creations_in(&folder).is_ok_and(|it| it.is_subset(&record.creations)) {
+                tracing::warn!(
+                    "Kept {}: it may not be the recording that was deleted.",
+                    folder.display()
+                );
+                continue;
+            }
             if folder.exists()
                 && key_file::load(&folder.join("key"))
                     .is_ok_and(|key| key.is_none_or(|it| it.stream() == stream))

@@ -313,3 +313,26 @@ fn one_tracker_with_one_key_lets_a_competitions_viewers_into_every_match() {
         (encoder, viewers)
     });
 }
+
+#[test]
+fn a_shops_ticket_for_every_stream_is_good_and_does_not_hold_the_key_to_the_directory() {
+    use swarmcast_proto::{Claims, SigningKey, StreamKey, StreamUrl, Ticket};
+    const SHOP: &str = "MCowBQYDK2VwAyEA6kpsY+KcUgq+9VB7Ey7F+ZVHdq6+vnuSQh7qaRRG0iw=";
+
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let pem = format!("-----BEGIN PUBLIC KEY-----\n{SHOP}\n-----END PUBLIC KEY-----\n");
+    fs::write(rig.path("shop.pem"), pem).unwrap();
+    let server = Served::start(&rig, "data", "--ticket-issuer shop.pem");
+    let stream = server.put("derby", &json!({"tickets": true}));
+    let aud = hex::decode(text(&stream["audiences"]["server"])).unwrap();
+    let aud = StreamKey(aud.try_into().unwrap());
+    let link_in = |it: &Value| text(&it["link"]).parse::<StreamUrl>().unwrap();
+    assert_ne!(aud, link_in(&stream_command(&rig, "ticket --relay")).stream);
+
+    let expires_s = swarmcast_node::clock::wall().as_secs() + 3_600;
+    let claims = Claims { expires_s, subject: None, relay: false };
+    let ticket = Ticket::mint(&claims, &aud, &SigningKey::from_bytes(&[7; 32])).ok();
+    let footage = Footage::shoot(&rig, 1);
+    let _encoder = go_live(&server.process, || footage.publisher(text(&stream["publish"]["main"])));
+    watch_on(&[Viewer::recording(&StreamUrl { ticket, ..link_in(&stream) }.to_string(), "")], 10);
+}

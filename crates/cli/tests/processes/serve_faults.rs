@@ -151,3 +151,24 @@ fn the_standby_takes_over_every_match_and_can_end_one() {
     viewers[0].process.succeeds();
     watch_on(&viewers[1..], 10);
 }
+
+#[test]
+fn an_earlier_deletion_spares_a_recording_that_an_old_disk_made_under_the_same_name() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 9);
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/cup");
+    wait_to_catch_up(&b);
+    drop(a);
+    b.put("derby", &json!({}));
+    b.ok("DELETE", "/api/streams/derby?recording=delete", "");
+    wait_until("the recording is gone", || !rig.path("b/streams/derby").exists());
+    drop(b);
+
+    let a = pair.start("a");
+    rig.output_of("stream carry-on --data a");
+    a.put("derby", &json!({}));
+    let _b = pair.start("b");
+    a.process.wait_to_say("may not be the recording that was deleted");
+    assert!(rig.path("a/streams/derby/key").exists());
+}
