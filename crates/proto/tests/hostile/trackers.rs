@@ -296,6 +296,23 @@ fn trackers_fill_an_edge_as_the_origin_does_and_a_dead_ones_viewers_keep_their_p
 }
 
 #[test]
+fn a_dead_trackers_leases_are_kept_from_other_streams_until_they_have_run_out() {
+    let mut swarm = full_edge(1, false);
+    let in_use = |swarm: &mut Swarm| {
+        let now = swarm.now;
+        swarm.origin().0.role.demand_on_edge(now, 0).in_use
+    };
+    let (before, viewers) = (in_use(&mut swarm), swarm.audience.clone());
+    assert!(before > EDGE_BUDGET.scaled(0.5));
+    swarm.hosts.remove(&swarm.trackers[0]);
+    cut(&mut swarm, move |from, to| viewers.contains(&from) && to == ORIGIN);
+    swarm.run(secs(3));
+    assert!(in_use(&mut swarm) >= before.scaled(0.95));
+    swarm.run(secs(30));
+    assert_eq!(in_use(&mut swarm), Rate::ZERO);
+}
+
+#[test]
 fn shares_and_viewers_stay_within_the_edges_budget_through_crashes_and_partitions() {
     // Each of the later seeds needs one of the rules in `edge_pool.rs`.
     for seed in (0..6).chain([29, 31, 85, 109, 115, 401]) {

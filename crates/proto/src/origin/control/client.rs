@@ -147,6 +147,8 @@ impl OriginClient {
             Ok(Welcome::Refused(TrackerRefusal::WrongKey)) if self.named_key.is_some() => {
                 self.named_key = None;
             }
+            // No origin says this to a tracker that has shown a key, and believing it would stop all answers.
+            Ok(Welcome::Refused(TrackerRefusal::NeedsKey)) if self.identity.key.is_some() => {}
             Ok(Welcome::Refused(why)) => (self.refusal, self.refused) = (Some(why), now),
             Ok(Welcome::Named(key)) if self.key().is_none() && key.claims.names.len() <= 255 => {
                 self.named_key = Some(key);
@@ -293,5 +295,20 @@ mod tests {
             _ => unreachable!(),
         });
         assert!(serials.eq(0..20));
+    }
+
+    #[test]
+    fn only_a_tracker_with_no_key_believes_that_it_needs_one() {
+        for its_key in [None, Some(TrackerKey::mint(&key(), "*", 1, u64::MAX))] {
+            let expected = its_key.is_none().then_some(TrackerRefusal::NeedsKey);
+            let (stream, name) = (key().stream(), String::new());
+            let identity = Identity { stream, name, key: its_key, run: 0, pass_key: [0; 32] };
+            let (mut client, mut net) = (OriginClient::new(identity, [0; 32]), Notepad::default());
+            client.addresses.push(([192, 0, 2, 1], 7000).into());
+            client.tick(at(0), &mut net);
+            let refusal = body_of(&Welcome::Refused(TrackerRefusal::NeedsKey));
+            client.on_welcome(at(1), client.nonce, &refusal.0, &mut net);
+            assert_eq!(client.refusal, expected);
+        }
     }
 }

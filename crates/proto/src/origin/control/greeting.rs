@@ -38,7 +38,7 @@ pub(super) type Hello = Option<(KeyClaims, [u8; 32])>;
 /// The body of a `TrackerWelcome`.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Welcome {
-    /// Anyone on the path could forge this, so it is only shown to the operator.
+    /// Anyone on the path could forge this, so a tracker with a key only shows it to the operator.
     Refused(TrackerRefusal),
     /// Sent only to an address given as `--tracker`. Whoever receives there may say hello with this.
     Named(TrackerKey),

@@ -70,6 +70,15 @@ impl<'a> Sums<'a> {
         })
     }
 
+    /// The same, with what lost trackers' leases still take of the edge. No report counts for more
+    /// than the edge's whole `budget`.
+    pub fn leases_with_lost(self, budget: Rate) -> LeaseUse {
+        let sum = |part: fn(&LeaseUse) -> Rate| {
+            self.0.iter().map(|it| part(&it.report.leases)).sum::<Rate>().min(budget)
+        };
+        LeaseUse { taken: sum(|it| it.taken), places: sum(|it| it.places), ..self.leases() }
+    }
+
     pub fn own_leases(self) -> impl Iterator<Item = (SocketAddr, Rate)> {
         self.0.iter().flat_map(|it| &it.own_leases).map(|(&holder, &(rate, _))| (holder, rate))
     }

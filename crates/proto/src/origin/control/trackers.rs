@@ -178,7 +178,13 @@ impl Trackers {
         net: &mut impl Net,
     ) -> Vec<ToOrigin> {
         if let Some(remote) = self.all.iter_mut().find(|it| it.conn == Some(conn)) {
-            let messages = parse(datagram).filter(is_plausible);
+            let messages = parse(datagram).filter(is_plausible).map(|mut message| {
+                // This is how long its last report counts once it is lost.
+                if let ToOrigin::Report(report) = &mut message {
+                    report.leases.longest = report.leases.longest.min(self.params.edge.max_lease);
+                }
+                message
+            });
             return messages.filter_map(|it| remote.on_message(now, it)).collect();
         }
         if let Some(ToOrigin::Introduce { name, run, key, pass_key }) = parse(datagram).next() {
@@ -255,6 +261,9 @@ impl Trackers {
         self.all.retain_mut(|it| {
             if let Err(why) = self.acceptor.check_claims(&it.claims, unix_s) {
                 it.conn.take().inspect(|&conn| refuse(conn, why, net));
+                // Its word no longer holds any of the cap. Its leases on the edge cannot be taken back.
+                it.report.leases.fill = Rate::ZERO;
+                it.own_leases.clear();
             }
             if it.is_alive {
                 it.others_had = viewers - it.viewers();
@@ -472,4 +481,54 @@ fn send_now(conn: ConnectionId, message: &ToTracker, net: &mut impl Net) {
 fn refuse(conn: ConnectionId, why: TrackerRefusal, net: &mut impl Net) {
     send_now(conn, &ToTracker::Refused(why), net);
     net.close(conn);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::key::KeyClaims;
+    use super::super::message::Report;
+    use super::*;
+    use crate::fixtures::{MAX_DELAY, Notepad, at, key};
+
+    #[test]
+    fn a_withdrawn_trackers_last_report_holds_none_of_the_cap_and_the_edge_for_one_lease() {
+        let (start, conn, budget) = (at(0), ConnectionId(0), Rate::kbps(10_000));
+        let config = OriginConfig {
+            key: key(),
+            cap: budget,
+            max_delay: MAX_DELAY,
+            last_epoch: None,
+            wall_clock: 0,
+            partner: None,
+            tickets: Default::default(),
+            seed: [0; 32],
+            params: &Params::DEFAULT,
+        };
+        let (mut trackers, mut net) = (Trackers::new(&config, start), Notepad::default());
+        let claims = KeyClaims { id: 1, expires_s: u64::MAX, names: "*".into() };
+        trackers.all.push(Remote::new(String::new(), 0, claims, 1, start));
+        trackers.all[0].conn = Some(conn);
+        let (huge, longest) = (budget.scaled(100.0), TimeDelta::secs(599));
+        let leases =
+            LeaseUse { taken: huge, places: huge, fill: huge, longest, ..LeaseUse::default() };
+        for lie in [
+            ToOrigin::Report(Report { leases, terms: 1, ..Report::default() }),
+            ToOrigin::OwnLease(([192, 0, 2, 1], 5000).into(), huge),
+        ] {
+            let mut outgoing = Outgoing::default();
+            outgoing.push(&lie);
+            outgoing.flush(Some(conn), &mut net);
+            let (_, datagram) = net.messages.pop().unwrap();
+            trackers.on_datagram((start, 0), conn, &datagram, &mut net);
+        }
+        let mut held = |withdrawn: &[u32], seconds| {
+            trackers.set_policy(TrackerPolicy { named: Vec::new(), withdrawn: withdrawn.into() });
+            trackers.review((start + TimeDelta::secs(seconds), 0), 0.0, (budget, budget), &mut net);
+            let LeaseUse { fill, taken, places, .. } = trackers.sums().leases_with_lost(budget);
+            ([fill, trackers.sums().own_leases().map(|it| it.1).sum()], [taken, places])
+        };
+        assert_eq!(held(&[], 0), ([huge; 2], [budget; 2]));
+        assert_eq!(held(&[1], 1), ([Rate::ZERO; 2], [budget; 2]));
+        assert_eq!(held(&[1], 31), ([Rate::ZERO; 2], [Rate::ZERO; 2]));
+    }
 }
