@@ -4,14 +4,14 @@ use swarmcast_proto::*;
 
 use crate::rig::*;
 
-/// The heap bytes of the origin, a tracker and a viewer that stayed throughout.
-fn held_after(minutes: u16) -> [i64; 3] {
+/// The heap bytes of the origin, a viewer that stayed throughout, and any tracker.
+fn held_after(minutes: u16, has_tracker: bool) -> Vec<i64> {
     let mut swarm = Swarm::playing(0);
     // The dashboard's sample remembers who has left, which must have reached its limit in a minute.
     let mut params = swarmcast_proto::Params::DEFAULT;
     params.survey.memory = TimeDelta::secs(30);
     swarm.params = Some(Box::leak(Box::new(params)));
-    let tracker = swarm.start_tracker(Rate::kbps(10_000));
+    let tracker = has_tracker.then(|| swarm.start_tracker(Rate::kbps(10_000)));
     swarm.gather(6);
     for newcomer in 0..minutes * 20 {
         let crashed = swarm.audience.remove(1);
@@ -23,16 +23,20 @@ fn held_after(minutes: u16) -> [i64; 3] {
     }
     // The checkers share the nodes' generations, and would keep them from being freed.
     swarm.promises = Default::default();
-    [ORIGIN, tracker, swarm.audience[0]].map(|at| {
+    let nodes = [ORIGIN, swarm.audience[0]].into_iter().chain(tracker);
+    Vec::from_iter(nodes.map(|at| {
         let Host { program, .. } = swarm.hosts.remove(&at).unwrap();
         -allocation_counter::measure(|| drop(program)).bytes_current
-    })
+    }))
 }
 
 fn assert_flat(minutes: u16) {
-    let (early, late) = (held_after(1), held_after(minutes));
-    println!("origin, tracker, viewer: {early:?} bytes, then {late:?}");
-    assert!(early.iter().zip(late).all(|(early, late)| late < early + early / 10));
+    // Viewers call the origin only if there is no tracker.
+    for has_tracker in [true, false] {
+        let (early, late) = (held_after(1, has_tracker), held_after(minutes, has_tracker));
+        println!("origin, viewer, tracker: {early:?} bytes, then {late:?}");
+        assert!(early.iter().zip(late).all(|(early, late)| late < early + early / 10));
+    }
 }
 
 #[test]
