@@ -104,7 +104,7 @@ def renamed(binary, seed):
 
 
 LYING_EDGE = """
-import http.server, random, sys, time, urllib.request
+import http.server, os, random, sys, time, urllib.request
 began, seen, replays = float(sys.argv[2]), [], []
 
 class Edge(http.server.BaseHTTPRequestHandler):
@@ -124,7 +124,7 @@ class Edge(http.server.BaseHTTPRequestHandler):
             elif kind == "old":
                 body = seen[0]
                 replays.append(now)
-            print(kind, now, flush=True)
+            os.write(1, f"{kind} {now}\\n".encode())  # One write, so that threads cannot mix their lines.
         self.send_response(reply.status)
         for name, value in reply.headers.items():
             name.lower() in ("content-length", "transfer-encoding", "connection") or self.send_header(name, value)
