@@ -16,6 +16,7 @@ mod message;
 mod plausible;
 mod published_log;
 mod remote;
+mod remote_sample;
 mod sums;
 mod trackers;
 mod weights;

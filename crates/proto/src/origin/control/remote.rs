@@ -9,18 +9,18 @@ use super::lease_shares::Liability;
 use super::message::{
     Outgoing, Report, SHARE_LIFE, SILENCE, TERMS_PART, Terms, ToOrigin, ToTracker,
 };
+use super::remote_sample::RemoteSample;
 use crate::edge::FETCH_TIMEOUT;
 use crate::origin::exchange::{FrontendFigures, SwarmReport};
 use crate::wire::Delegation;
-use crate::{ConnectionId, Instant, MAX_RENDITIONS, Rate, Sample, SwarmStats, TimeDelta};
+use crate::{ConnectionId, Instant, MAX_RENDITIONS, Rate, SwarmStats, TimeDelta};
 
 /// Terms and generations that have not arrived are sent again no more often than this.
 const REPEAT: TimeDelta = TimeDelta::millis(300);
 /// A lease on the origin's port is honoured for this long after the tracker last spoke of it.
 const OWN_LEASE_LIFE: TimeDelta = TimeDelta::millis(3_500);
-/// These bound what one tracker can have an origin remember.
+/// This bounds what one tracker can have an origin remember.
 const MOST_OWN_LEASES: usize = 1 << 14;
-const MOST_RESPONDENTS: usize = 1 << 10;
 
 /// How one separate tracker stands, by its origin's account.
 #[derive(Clone, Debug, PartialEq)]
@@ -63,8 +63,7 @@ pub(super) struct Remote {
     pub swarms: [SwarmReport; MAX_RENDITIONS],
     pub stats: [SwarmStats; MAX_RENDITIONS],
     pub figures: FrontendFigures,
-    /// Its latest round of the survey.
-    pub sample: (u8, Sample),
+    pub sample: RemoteSample,
     pub children: ClaimedChildren,
     pub own_leases: BTreeMap<SocketAddr, (Rate, Instant)>,
     pub liability: Liability,
@@ -145,11 +144,7 @@ impl Remote {
                 }
             }
             ToOrigin::Respondent { round, ratio, respondent } => {
-                if round != self.sample.0 {
-                    self.sample = (round, Sample { ratio: ratio.into(), ..Sample::default() });
-                }
-                let respondents = &mut self.sample.1.respondents;
-                respondents.extend((respondents.len() < MOST_RESPONDENTS).then_some(respondent));
+                self.sample.add(round, ratio.into(), respondent);
             }
             ToOrigin::LeaseAsked(_) | ToOrigin::StaleEpoch(_) | ToOrigin::Time(_) => {
                 return Some(message);

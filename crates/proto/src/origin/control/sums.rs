@@ -102,9 +102,9 @@ impl<'a> Sums<'a> {
 
     /// Adds the trackers' samples to `sample`, each thinned to the sparsest.
     pub fn add_sample(self, sample: &mut Sample) {
-        for theirs in self.alive().map(|it| &it.sample.1).filter(|it| !it.respondents.is_empty()) {
+        for theirs in self.alive().map(|it| &it.sample).filter(|it| !it.is_empty()) {
             sample.ratio = sample.ratio.min(theirs.ratio);
-            sample.respondents.extend(&theirs.respondents);
+            sample.respondents.extend(theirs.respondents());
             let threshold = (sample.ratio * u64::MAX as f64) as u64;
             sample.respondents.retain(|it| it.prefix <= threshold);
             sample.respondents.sort_by_key(|it| it.prefix);

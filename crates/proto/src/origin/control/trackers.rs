@@ -137,7 +137,7 @@ impl Trackers {
     /// Adds the trackers' samples to `sample`. Each start is new only once.
     pub fn poll_screens(&mut self, sample: &mut Sample) {
         self.sums().add_sample(sample);
-        let respondents = self.all.iter_mut().flat_map(|it| &mut it.sample.1.respondents);
+        let respondents = self.all.iter_mut().flat_map(|it| it.sample.respondents_mut());
         respondents.for_each(|it| it.is_new_start = false);
     }
 
