@@ -7,6 +7,9 @@ use crate::{Instant, Rate, TimeDelta};
 const PERIOD: TimeDelta = TimeDelta::secs(1);
 /// The limit grows by this factor after a period in which as many times the load would not have been too much.
 const IDLE_INCREASE: f64 = 3.0;
+/// The first period after an overload settles nothing if it was at least this near to being one.
+/// A stall goes uncounted when a datagram ends it before any timer is due.
+const NEARLY_OVERLOADED: f64 = 0.7;
 
 /// A limit on upload, with multiplicative decrease and increase.
 pub(crate) struct ProcessorLimit {
@@ -16,12 +19,20 @@ pub(crate) struct ProcessorLimit {
     busy: TimeDelta,
     /// How many periods in a row have been too busy.
     overloads: u8,
+    was_overloaded: bool,
     limit: Option<Rate>,
 }
 
 impl ProcessorLimit {
     pub fn new(params: &'static ProcessorParams, now: Instant) -> Self {
-        Self { params, began: (now, 0), busy: TimeDelta::ZERO, overloads: 0, limit: None }
+        Self {
+            params,
+            began: (now, 0),
+            busy: TimeDelta::ZERO,
+            overloads: 0,
+            was_overloaded: false,
+            limit: None,
+        }
     }
 
     pub fn limit(&self) -> Option<Rate> {
@@ -45,6 +56,11 @@ impl ProcessorLimit {
         let busy = std::mem::take(&mut self.busy);
         // A period that overran is a pause or a suspend, which says nothing about the load.
         let is_overloaded = busy > elapsed.scaled(self.params.max_busy) && elapsed < PERIOD * 2;
+        let has_eased =
+            std::mem::replace(&mut self.was_overloaded, is_overloaded) && !is_overloaded;
+        if has_eased && busy > elapsed.scaled(self.params.max_busy * NEARLY_OVERLOADED) {
+            return None;
+        }
         self.overloads = if is_overloaded { self.overloads.saturating_add(1) } else { 0 };
         // One busy period is often a first child's handshake, when next to nothing has been sent yet.
         // So its cut waits for a second.
