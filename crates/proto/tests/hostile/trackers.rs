@@ -147,6 +147,21 @@ fn a_restarted_tracker_answers_nobody_until_it_has_the_present_terms() {
 }
 
 #[test]
+fn a_viewer_with_no_peers_follows_a_takeover_by_way_of_its_tracker() {
+    for outage_s in [0, 4] {
+        let mut swarm = servers(1, |it| it.has_standby = true);
+        let viewer = swarm.join_with_no_peers();
+        swarm.gather(0);
+        swarm.hosts.remove(&ORIGIN);
+        swarm.origin_at(STANDBY).1.camera_off = true;
+        swarm.run(secs(outage_s));
+        swarm.origin_at(STANDBY).1.camera_off = false;
+        swarm.run(secs(8));
+        assert!(swarm.is_playing(viewer), "after {outage_s} s with no stream");
+    }
+}
+
+#[test]
 fn a_tracker_serves_on_through_a_takeover_and_a_restart_of_the_origin() {
     let mut swarm = servers(1, |it| (it.paid, it.has_standby) = (true, true));
     gather(&mut swarm, 6);
