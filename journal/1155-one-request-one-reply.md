@@ -6,7 +6,7 @@ A browser's join passes 15 offers and 15 answers through its tracker, and then w
 
 ## What was built
 
-All three are in the commit "Try standing offers, bundled signals and a handshake in the offer", on the branch `handshake-in-offer`, where `EXCHANGE` chooses among them.
+All three are in the commit "Try standing offers, bundled signals and a handshake in the offer", `0f819c10`, where `EXCHANGE` chooses among them.
 
 | Change | How |
 |---|---|
