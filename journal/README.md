@@ -625,6 +625,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1100. Protocol 2](1100-protocol-2.md)
 - [1101. A recording that resumed too soon](1101-a-recording-that-resumed-too-soon.md)
 - [1102. Wrong answers that were left](1102-wrong-answers-that-were-left.md)
+- [1103. What the merged servers broke](1103-what-the-merged-servers-broke.md)
+- [1104. Work that is only in the history](1104-work-that-is-only-in-the-history.md)
 - [1110. Tying the standby's clock to the origin's](1110-tying-the-standbys-clock.md)
 - [1111. The time through trackers and parents](1111-the-time-through-parents.md)
 - [1112. No allowance for a late feed](1112-no-allowance-for-a-late-feed.md)
@@ -632,6 +634,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1114. Runs and threads in a relay](1114-runs-and-threads-in-a-relay.md)
 - [1115. A whole queue lost to the cap](1115-a-queue-lost-to-the-cap.md)
 - [1116. A swarm that is late together](1116-a-swarm-that-is-late-together.md)
+- [1117. Thirty seeds for a trial that crowds out](1117-thirty-seeds-for-a-trial.md)
 - [1130. The control connection](1130-the-control-connection.md)
 - [1131. A swarm for each tracker](1131-a-swarm-for-each-tracker.md)
 - [1132. One budget for many trackers](1132-one-budget-for-many-trackers.md)
@@ -660,5 +663,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1252. Quick starts for apps, and from the origin](1252-quick-starts-for-all.md)
 - [1253. Playing the opening while the core loads](1253-the-opening.md)
 - [1254. A worker that sleeps between ticks](1254-a-sleeping-worker.md)
+- [1270. A second reading of the changed tests](1270-a-second-reading-of-the-changed-tests.md)
+- [1285. Words that outlast their speaker](1285-words-that-outlast-their-speaker.md)
 
 <!-- End of the list. -->
