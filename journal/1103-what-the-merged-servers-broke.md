@@ -18,3 +18,4 @@ We first blamed the shorter buffer. Keeping the reserve from the first second ch
 
 The test now wants a mean of 0.83 over 36 seeds of the same scenario. Seeds spread by about 0.037, so by calculation a swarm with a true mean of 0.83 passes either test about half the time. One with 0.82 passed the old test one time in four, and passes the new one in twenty.
 With the rule that it guards turned off, by `--set edge.full_line_delay=100`, the mean of twelve seeds is 0.751.
+A second reader found it not quite as strict, since a mean allows a worse tail. No seed may now be under 0.72. Seed 1 no longer has to reach 0.8, and gives 0.799.

@@ -118,10 +118,13 @@ fn a_tab_whose_line_is_filled_by_its_first_fetch_starts_again_on_the_lowest_rend
         { name = 'homes', count = 30, join_s = [0, 10], upload_kbps = [4000, 16_000] },\
         { name = 'thin', count = 30, join_s = [12, 22], upload_kbps = [90, 250], download_kbps = [900, 2500], transport = 'webrtc', nat = 'cone' }]";
     let world = WORLD.replace("duration_s = 70", "duration_s = 40");
+    let scenario = format!("{world}{viewers}\nedge.budget_kbps = 200_000");
     let served =
-        mean(36, &format!("{world}{viewers}\nedge.budget_kbps = 200_000"), "groups.thin.served");
+        |seed| simulate_seed(seed, &scenario).figure("groups.thin.served").flatten().unwrap();
+    let served = Vec::from_iter((1..=36).map(served));
     // With this mean, about one seed in five is under 0.8. See journal 1103.
-    assert!(served >= 0.83, "they were served {served} of the time");
+    assert!(served.iter().sum::<f64>() / 36.0 >= 0.83, "{served:?}");
+    assert!(served.iter().all(|&it| it >= 0.72), "{served:?}");
 }
 
 /// In each of these a long busy scene sends most viewers down at once.

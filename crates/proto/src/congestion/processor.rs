@@ -58,7 +58,10 @@ impl ProcessorLimit {
         let is_overloaded = busy > elapsed.scaled(self.params.max_busy) && elapsed < PERIOD * 2;
         let has_eased =
             std::mem::replace(&mut self.was_overloaded, is_overloaded) && !is_overloaded;
-        if has_eased && busy > elapsed.scaled(self.params.max_busy * NEARLY_OVERLOADED) {
+        if has_eased
+            && self.overloads > 1
+            && busy > elapsed.scaled(self.params.max_busy * NEARLY_OVERLOADED)
+        {
             return None;
         }
         self.overloads = if is_overloaded { self.overloads.saturating_add(1) } else { 0 };

@@ -22,6 +22,10 @@ pub(super) struct RemoteSample {
 
 impl RemoteSample {
     pub fn add(&mut self, round: u8, ratio: f64, respondent: Respondent) {
+        // It has been overtaken on the way.
+        if (1..=KEPT_ROUNDS).contains(&self.round.wrapping_sub(round)) {
+            return;
+        }
         if std::mem::replace(&mut self.round, round) != round {
             self.heard_this_round = 0;
             self.prefixes
