@@ -70,7 +70,7 @@ lint:
 	CHECK=1 scripts/cross.sh x86_64-pc-windows-gnu --target-dir target/lint --package swarmcast --package swarmcast-ffi
 
 # Python and JavaScript, but for the files that scripts/lint/exempt.txt lists.
-new-lint:
+new-lint: web
 	@scripts/setup.sh script-linters
 	scripts/lint/check.py
 
