@@ -665,5 +665,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1254. A worker that sleeps between ticks](1254-a-sleeping-worker.md)
 - [1270. A second reading of the changed tests](1270-a-second-reading-of-the-changed-tests.md)
 - [1285. Words that outlast their speaker](1285-words-that-outlast-their-speaker.md)
+- [1290. The check on seed 16](1290-the-check-on-seed-16.md)
 
 <!-- End of the list. -->
