@@ -217,6 +217,8 @@ impl ViewerSession {
     fn count_play(&mut self, at: Instant, index: u32, ledger: &Ledger, metrics: &mut Metrics) {
         let entry = ledger.entry(index);
         metrics.played_bytes += u64::from(entry.len);
+        let second = super::steps::second_of(entry.time);
+        metrics.timeline.played_by_second.add(second..second + 1, entry.len.into());
         let unbroken = self.picture_needs == Some(index) && entry.follows_on;
         let watchable = unbroken || entry.starts_keyframe;
         if watchable {

@@ -234,6 +234,8 @@ pub struct Timeline {
     pub queued_by_tick: Steps,
     pub received_by_second: Steps,
     pub wasted_by_second: Steps,
+    /// Bytes, by the second in which the source produced them.
+    pub played_by_second: Steps,
     pub unused_relay_by_second: Steps,
     pub unused_upload_by_second: Steps,
 }
@@ -250,6 +252,7 @@ impl Timeline {
         self.queued_by_tick.merge(&other.queued_by_tick);
         self.received_by_second.merge(&other.received_by_second);
         self.wasted_by_second.merge(&other.wasted_by_second);
+        self.played_by_second.merge(&other.played_by_second);
         self.unused_relay_by_second.merge(&other.unused_relay_by_second);
         self.unused_upload_by_second.merge(&other.unused_upload_by_second);
     }

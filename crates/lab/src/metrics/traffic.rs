@@ -3,20 +3,30 @@
 use serde::{Deserialize, Serialize};
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::steps::second_of;
 use crate::histogram::Histogram;
 
 /// Packets sent by viewers, attackers and separate trackers. The origin's go in the ledger.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     pub(crate) ip_bytes: u64,
-    /// The part that separate trackers, relays and the edge sent.
-    pub(crate) broadcaster_ip_bytes: u64,
+    /// The part that separate trackers, relays and the edge sent, in each second of the run.
+    pub(crate) broadcaster_bytes: Vec<u64>,
     pub(crate) uplink_waits: Histogram,
     /// What the edge sent, by [`Self::EDGE_BIN`].
     pub(crate) edge_bytes: Vec<u64>,
     pub(crate) edge_requests: u64,
     /// Datagrams that a browser's data channel sent in two packets.
     pub(crate) split_datagrams: u64,
+}
+
+fn add_at(bins: &mut Vec<u64>, bin: usize, bytes: u64) {
+    bins.resize(bins.len().max(bin + 1), 0);
+    bins[bin] += bytes;
+}
+
+fn add_all(bins: &mut Vec<u64>, more: &[u64]) {
+    more.iter().enumerate().for_each(|(bin, &bytes)| add_at(bins, bin, bytes));
 }
 
 impl Traffic {
@@ -26,8 +36,7 @@ impl Traffic {
     /// The edge sent a packet. It is [sent](Self::sent) as well.
     pub fn edge_sent(&mut self, at: Instant, ip_bytes: u64) {
         let bin = (at.as_micros() / Self::EDGE_BIN.as_micros()) as usize;
-        self.edge_bytes.resize(self.edge_bytes.len().max(bin + 1), 0);
-        self.edge_bytes[bin] += ip_bytes;
+        add_at(&mut self.edge_bytes, bin, ip_bytes);
     }
 
     /// What the edge sent in one second of the run.
@@ -38,9 +47,11 @@ impl Traffic {
 
     /// A node sent a packet, whatever then became of it.
     #[inline]
-    pub fn sent(&mut self, ip_bytes: u64, by_broadcaster: bool) {
+    pub fn sent(&mut self, at: Instant, ip_bytes: u64, by_broadcaster: bool) {
         self.ip_bytes += ip_bytes;
-        self.broadcaster_ip_bytes += if by_broadcaster { ip_bytes } else { 0 };
+        if by_broadcaster {
+            add_at(&mut self.broadcaster_bytes, second_of(at) as usize, ip_bytes);
+        }
     }
 
     /// A packet waited this long in the uplink queue of an honest or freeloading viewer.
@@ -52,10 +63,9 @@ impl Traffic {
     /// Adds everything that `other` counted.
     pub fn merge(&mut self, other: &Self) {
         self.ip_bytes += other.ip_bytes;
-        self.broadcaster_ip_bytes += other.broadcaster_ip_bytes;
+        add_all(&mut self.broadcaster_bytes, &other.broadcaster_bytes);
         self.uplink_waits.merge(&other.uplink_waits);
-        self.edge_bytes.resize(self.edge_bytes.len().max(other.edge_bytes.len()), 0);
-        self.edge_bytes.iter_mut().zip(&other.edge_bytes).for_each(|(sum, bytes)| *sum += bytes);
+        add_all(&mut self.edge_bytes, &other.edge_bytes);
         self.edge_requests += other.edge_requests;
         self.split_datagrams += other.split_datagrams;
     }

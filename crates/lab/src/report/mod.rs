@@ -51,6 +51,8 @@ pub struct Report {
     pub wire_cost: Option<f64>,
     /// 1 − the IP bytes that the broadcaster's hosts sent for each stream byte played.
     pub offload: Option<f64>,
+    /// The same for the ten seconds of which most was played.
+    pub offload_peak: Option<f64>,
     /// The edge's busiest ten seconds, as a share of its budget.
     pub edge_peak: Option<f64>,
     /// What the edge carried, and what that would cost.
@@ -169,7 +171,7 @@ impl Report {
         violations.merge(&ledger.violations);
         let origin_sent: u64 = ledger.egress_by_second.iter().sum();
         let sent = origin_sent + metrics.traffic.ip_bytes;
-        let paid_for = origin_sent + metrics.traffic.broadcaster_ip_bytes;
+        let paid_for = origin_sent + metrics.traffic.broadcaster_bytes.iter().sum::<u64>();
         let of_received = |part| Fraction { part, whole: metrics.payload.received }.value();
         let of_wanted = |part| Fraction { part, whole: everyone.served.whole }.value();
         let series = Series::new(scenario, ledger, metrics, &everyone);
@@ -192,6 +194,7 @@ impl Report {
             offload: Fraction { part: paid_for, whole: metrics.played_bytes }
                 .value()
                 .map(|paid| 1.0 - paid),
+            offload_peak: series::offload_at_peak(ledger, metrics),
             edge_peak: scenario.edge.map(|it| edge::peak(&it, &metrics.traffic)),
             edge: scenario.edge.map(|it| EdgeBill::new(&it, scenario, metrics)),
             origin_peak: ledger.caps[0].peak().max(ledger.caps[1].peak()),

@@ -130,6 +130,18 @@ pub(super) fn worst_on_time(ledger: &Ledger, metrics: &Metrics) -> Option<f64> {
     by_frame.windows(window).filter_map(pooled).min_by(f64::total_cmp)
 }
 
+/// The offload of the ten seconds of which most was played.
+pub(super) fn offload_at_peak(ledger: &Ledger, metrics: &Metrics) -> Option<f64> {
+    let played = metrics.timeline.played_by_second.values(ledger.egress_by_second.len());
+    let sent = ledger.egress_by_second.iter().enumerate().map(|(second, by_origin)| {
+        by_origin + metrics.traffic.broadcaster_bytes.get(second).unwrap_or(&0)
+    });
+    let by_second = fractions(sent.collect(), played);
+    let windows = by_second.windows(by_second.len().clamp(1, 10));
+    let busiest = windows.max_by_key(|window| window.iter().map(|it| it.whole).sum::<u64>())?;
+    pooled(busiest).map(|paid| 1.0 - paid)
+}
+
 /// Played and owed generations, by the frame in which they start.
 fn on_time_by_frame(ledger: &Ledger, metrics: &Metrics) -> Vec<Fraction> {
     let mut by_frame = vec![Fraction::default(); ledger.source().frames() as usize + 1];

@@ -73,7 +73,14 @@ impl Table<'_> {
             ("uplink_queue_ms", spread(&report.uplink_queue_ms, 0)),
             ("wasted", shares(report.wasted, &wastes)),
             ("wire_cost", shown(report.wire_cost, 3)),
-            ("offload", shown(report.offload, 4)),
+            (
+                "offload",
+                format!(
+                    "{}  at the peak {}",
+                    shown(report.offload, 4),
+                    shown(report.offload_peak, 4)
+                ),
+            ),
             ("origin_peak", shown(Some(report.origin_peak), 3)),
             ("supply", shown(report.supply, 2)),
             ("viewers", counts(&all.viewers)),

@@ -59,7 +59,7 @@ impl Port<'_> {
         *self.packets += 1;
         if self.class != SenderClass::None {
             let is_paid_for = matches!(self.class, SenderClass::Broadcaster | SenderClass::Edge);
-            self.metrics.traffic.sent(transmit.ip_len() as u64, is_paid_for);
+            self.metrics.traffic.sent(self.now, transmit.ip_len() as u64, is_paid_for);
         }
         if self.class == SenderClass::Edge {
             self.metrics.traffic.edge_sent(self.now, transmit.ip_len() as u64);

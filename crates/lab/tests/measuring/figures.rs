@@ -5,6 +5,7 @@ use swarmcast_lab::observation::ViewerObservation::{
 };
 use swarmcast_lab::observation::{AdmissionState, OriginObservation, ViewerObservation};
 use swarmcast_lab::report::ViewerCounts;
+use swarmcast_proto::Instant;
 use swarmcast_proto::{ReceiveCounters, TimeDelta};
 
 use crate::script::{Broadcast, GENERATION_LEN, id, ratio};
@@ -190,7 +191,7 @@ fn unplayed_bytes_are_waste_only_if_the_viewer_stayed_until_they_were_due() {
 fn wire_cost_is_all_bytes_sent_over_those_verified_in_time() {
     let mut broadcast = Broadcast::whole();
     broadcast.origin(0, OriginObservation::Sent { ip_bytes: 47_000 });
-    broadcast.metrics.traffic.sent(94_000, false);
+    broadcast.metrics.traffic.sent(Instant::ZERO, 94_000, false);
     broadcast.viewer(0).plays(0..10).sees(10_001, Verified { id: id(1, 10) }).stays();
     broadcast.viewer_in(2, 0).plays(0..10).stays();
     let report = broadcast.report();
@@ -270,9 +271,19 @@ fn offload_charges_only_what_the_broadcaster_sent() {
     let mut broadcast = Broadcast::whole();
     broadcast.viewer(0).plays(0..100).stays();
     broadcast.origin(1_000, OriginObservation::Sent { ip_bytes: 15 * GENERATION_LEN as u32 });
-    broadcast.metrics.traffic.sent(10 * GENERATION_LEN, true);
-    broadcast.metrics.traffic.sent(90 * GENERATION_LEN, false);
+    broadcast.metrics.traffic.sent(Instant::ZERO, 10 * GENERATION_LEN, true);
+    broadcast.metrics.traffic.sent(Instant::ZERO, 90 * GENERATION_LEN, false);
     assert_eq!(broadcast.report().offload, Some(0.75));
+}
+
+#[test]
+fn the_offload_at_the_peak_leaves_out_what_was_sent_at_other_times() {
+    let mut broadcast = Broadcast::whole();
+    broadcast.viewer(0).plays(0..40).stays();
+    broadcast.metrics.traffic.sent(Instant::ZERO, 10 * GENERATION_LEN, true);
+    broadcast.origin(20_000, OriginObservation::Sent { ip_bytes: 10 * GENERATION_LEN as u32 });
+    let report = broadcast.report();
+    assert_eq!((report.offload, report.offload_peak), (Some(0.5), Some(0.75)));
 }
 
 #[test]

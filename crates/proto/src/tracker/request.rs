@@ -56,6 +56,9 @@ impl Request {
             swarms: vec![],
             is_crowd: false,
             is_passive: false,
+            stay_on_edge: false,
+            edge_room: 0,
+            edge_is_reserve: false,
         }
     }
 }

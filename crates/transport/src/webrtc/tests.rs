@@ -317,6 +317,9 @@ fn response(decision: crate::wire::AdmissionDecision, wait_s: i64) -> Vec<u8> {
     let response = crate::wire::PeerResponse {
         is_crowd: false,
         is_passive: false,
+        stay_on_edge: false,
+        edge_room: 0,
+        edge_is_reserve: false,
         token: 0,
         retry_after,
         decision,

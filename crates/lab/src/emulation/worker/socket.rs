@@ -195,7 +195,7 @@ impl Socket for EmulatedSocket<'_> {
         SEND_BUFFER.set((wrapped, bounds));
         self.reading.uploaded += self.link.uploaded() - uploaded;
         if self.host() != HostId::ORIGIN {
-            self.reading.traffic.sent(burst.into(), self.world.is_broadcasters(self.host()));
+            self.reading.traffic.sent(now, burst.into(), self.world.is_broadcasters(self.host()));
         } else if burst > 0 {
             self.last_burst = Some((now, burst));
         }

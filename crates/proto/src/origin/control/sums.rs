@@ -80,7 +80,10 @@ impl<'a> Sums<'a> {
     pub fn edge_stats(self, server: Server, own: EdgeStats) -> EdgeStats {
         let theirs = self.alive().map(|it| it.figures.leases[server as usize]);
         let sum = theirs.fold(own, EdgeStats::plus);
-        // Every tracker states the whole of the edge's budget.
+        // What the viewers of a lost tracker have fetched stays on the bill.
+        let usage =
+            self.0.iter().fold(own.usage, |sum, it| sum + it.figures.leases[server as usize].usage);
+        let sum = EdgeStats { usage, ..sum }; // Every tracker states the whole of the edge's budget.
         EdgeStats { budget: if server == Server::Edge { own.budget } else { sum.budget }, ..sum }
     }
 

@@ -416,6 +416,7 @@ impl Frontend {
         self.tracker.set_share(share.joins, share.promised, self.edge.grants_starts());
         self.edge.lend(now, share.urgent_leases);
         self.edge.tick(now, share.leases, share.raises);
+        self.tracker.edge_room = self.edge.room(now);
         while let Some((to, notice)) = self.edge.poll_notice() {
             self.tracker.send_unconnected(to, &TrackerMessage::EdgeResponse(notice), net);
         }

@@ -24,6 +24,7 @@ pub(in crate::viewer) struct Lease {
     bucket: TokenBucket,
     /// Bytes of bodies fetched so far.
     pub drawn: u64,
+    requests: u32,
     /// The requests since the last response: how many, when the first left, and what the last wanted.
     unanswered: Option<(u32, Instant, (Purpose, bool))>,
     next_request: Instant,
@@ -35,6 +36,8 @@ pub(in crate::viewer) struct Lease {
     pub lacks_whole: bool,
     /// Requests in a row for which the budget had no room.
     pub refusals: u32,
+    /// The last of them was for a quick start, which says nothing of more pressing needs.
+    pub was_start_refused: bool,
     /// The best rendition that the origin has said it has room for, if it has named one.
     pub best: Option<u8>,
     /// The value of `drawn` when the lease was last granted.
@@ -64,12 +67,14 @@ impl Lease {
             is_first_start: false,
             bucket: TokenBucket::new(0.0, now),
             drawn: 0,
+            requests: 0,
             unanswered: None,
             next_request: now,
             vain_since: Instant::NEVER,
             is_refused: false,
             lacks_whole: false,
             refusals: 0,
+            was_start_refused: false,
             best: None,
             drawn_before: 0,
             waited: TimeDelta::ZERO,
@@ -110,6 +115,7 @@ impl Lease {
         self.tokens(now);
         self.bucket.take(bytes as f32);
         self.drawn += bytes as u64;
+        self.requests += 1;
     }
 
     /// How long ago it was last granted.
@@ -124,7 +130,9 @@ impl Lease {
     }
 
     pub fn needs_renewal(&self, now: Instant) -> bool {
-        now + RENEWAL_LEAD >= self.ends
+        // A long lease is renewed earlier, and by each holder at another time.
+        let share = f64::from(self.holder % 256 + 256) / 8_192.0;
+        now + RENEWAL_LEAD.max((self.ends - self.began).scaled(share)) >= self.ends
     }
 
     /// Stops using a grant that has turned out to be out of date.
@@ -146,6 +154,9 @@ impl Lease {
         server: Server,
         is_behind: bool,
     ) -> Option<EdgeRequest> {
+        if purpose == Purpose::NoPath && std::mem::take(&mut self.was_start_refused) {
+            (self.next_request, self.refusals) = (now, 0);
+        }
         if now < self.next_request {
             return None;
         }
@@ -170,6 +181,7 @@ impl Lease {
             holder,
             server,
             drawn,
+            requests: self.requests,
             whole_stream,
             is_behind,
             purpose: Some(purpose),
@@ -217,6 +229,7 @@ impl Lease {
             holder: self.holder,
             server,
             drawn: self.drawn,
+            requests: self.requests,
             whole_stream: false,
             is_behind: false,
             purpose: None,
@@ -246,6 +259,8 @@ impl Lease {
         self.is_refused = response.decision == EdgeDecision::Full && purpose == Purpose::NoPath;
         self.lacks_whole = response.decision == EdgeDecision::Full && whole_stream;
         self.best = response.best;
+        self.was_start_refused =
+            response.decision == EdgeDecision::Full && purpose == Purpose::Start;
         self.refusals = if response.decision == EdgeDecision::Full { self.refusals + 1 } else { 0 };
         let EdgeDecision::Granted(grant) = response.decision else {
             self.next_request = now

@@ -14,8 +14,13 @@ fn cost(params: &ParentParams, parent: &Parent, nth: u8, thin: u8) -> f32 {
     if parent.is_origin() {
         -1.0 - 2.0 * params.lan_cost
     } else if parent.is_relay() {
-        // It can give thick bookings, and is to be about as busy as viewers are. See journal 61.
-        f32::from(nth) / 8.0 + load * 5.0 / 3.0 + loss
+        // Its bytes are paid for, so it comes after any thin booking from a viewer. See journal 1193.
+        f32::from(nth) / 8.0
+            + f32::from(thin)
+            + params.load_cost
+            + params.hysteresis
+            + load / 3.0
+            + loss
     } else if parent.place == Place::Senior {
         // A LAN's hop is so short that a thick booking holds nothing up.
         f32::from(nth) / 2.0 + load + 2.0 * loss - params.lan_cost

@@ -47,6 +47,9 @@ fn tell(
     let answer = PeerResponse {
         is_crowd: false,
         is_passive: false,
+        stay_on_edge: false,
+        edge_room: 0,
+        edge_is_reserve: false,
         token,
         decision,
         retry_after,

@@ -1,0 +1,63 @@
+//! Peers give what they can, and servers send the rest.
+
+use swarmcast_lab::report::Report;
+
+use crate::seeds::{assert_at_most_two_miss, simulate_seed, within};
+
+fn simulate(seed: u64, stream: &str, viewers: &str, more: &str) -> Report {
+    let scenario = format!(
+        "duration_s = 40\nstream = {{ {stream} }}\norigin = {{ cap_kbps = 30_000, region = 'near' }}\n\
+         network = {{ loss = 0.01, jitter_ms = 5, regions = ['near'], rtt_ms = [[30]] }}\n\
+         viewers = [{viewers}]\n{more}"
+    );
+    simulate_seed(seed, &scenario)
+}
+
+const AMPLE_EDGE: &str = "edge.budget_kbps = 400_000";
+
+#[test]
+fn viewers_who_upload_half_a_stream_all_get_the_best_rendition_and_go_on_uploading() {
+    let stream = "bitrate_kbps = 2000, renditions_kbps = [2000, 500]";
+    let phones = "{ name = 'phones', count = 60, join_s = [0, 10], upload_kbps = [1200, 1600] }";
+    assert_at_most_two_miss(6, |seed| {
+        let report = simulate(seed, stream, phones, AMPLE_EDGE);
+        within(&report, "quality", 0.95..=1.0)?;
+        within(&report, "served", 0.995..=1.0)?;
+        within(&report, "viewers.shed", 0.0..=0.0)?;
+        within(&report, "offload", 0.3..=1.0)
+    });
+}
+
+#[test]
+fn when_the_strongest_viewers_crash_the_edge_covers_for_them_and_nobody_is_shed() {
+    let viewers = "{ name = 'strong', count = 10, join_s = [0, 3], upload_kbps = [10_000, 12_000] }, \
+        { name = 'weak', count = 40, join_s = [4, 10], upload_kbps = [600, 1000] }";
+    let more = format!(
+        "{AMPLE_EDGE}\nfaults = [{{ kind = 'crash', group = 'strong', share = 0.7, during_s = [18, 18] }}]"
+    );
+    assert_at_most_two_miss(6, |seed| {
+        let report = simulate(seed, "bitrate_kbps = 2000", viewers, &more);
+        within(&report, "groups.weak.served", 0.995..=1.0)?;
+        within(&report, "viewers.shed", 0.0..=0.0)
+    });
+}
+
+#[test]
+fn a_viewer_on_http_makes_at_most_two_requests_a_second_at_any_bitrate() {
+    let television = "{ name = 'tv', count = 1, join_s = [0, 0], upload_kbps = [9000, 9000], \
+        download_kbps = [90_000, 90_000], transport = 'webrtc', nat = 'no_udp' }";
+    for kbps in [2_000, 3_000, 6_000, 10_000] {
+        let report = simulate(1, &format!("bitrate_kbps = {kbps}"), television, AMPLE_EDGE);
+        within(&report, "served", 0.9..=1.0).unwrap();
+        within(&report, "edge.requests", 30.0..=80.0).unwrap();
+    }
+}
+
+#[test]
+fn relays_carry_little_while_viewers_have_upload_to_spare() {
+    let apps = "{ name = 'apps', count = 80, join_s = [2, 10], upload_kbps = [3500, 4500] }";
+    let relays = "relays = [{ name = 'relays', count = 2, cap_kbps = 200_000 }]";
+    let report = simulate(1, "bitrate_kbps = 2000", apps, relays);
+    within(&report, "served", 0.995..=1.0).unwrap();
+    within(&report, "offload", 0.65..=1.0).unwrap();
+}
