@@ -189,7 +189,7 @@ async fn visit(
                     signalling.connect(now, parent.address, &HANDSHAKE_INIT, Some(tracker));
                 }
             }
-            _ if is_signal(&message) => signalling.on_signal(now, tracker, &message, |_| true),
+            _ if is_signal(&message) => _ = signalling.on_signal(now, tracker, &message, |_| true),
             _ => {}
         }
         while let Some(step) = signalling.poll() {

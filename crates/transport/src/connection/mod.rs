@@ -29,6 +29,7 @@ pub use endpoint::NodeConfig;
 pub use node::Node;
 pub use noise::Noise;
 pub use outbox::{Outbox, Transmit, ip_len};
+pub(crate) use packet::{INIT_LEN, is_handshake_response};
 pub use packet::{is_handshake_init, is_message, unconnected_datagram, unconnected_payload};
 
 /// [`NodeConfig::max_connections`] for a viewer.

@@ -24,7 +24,7 @@ pub(super) type Token = [u8; 8];
 /// A keyed hash of an address. Returning it proves that the sender receives at that address.
 pub(super) type Cookie = [u8; 8];
 
-const INIT_LEN: usize = 1 + size_of::<(Token, Cookie, SealedInit)>();
+pub(crate) const INIT_LEN: usize = 1 + size_of::<(Token, Cookie, SealedInit)>();
 pub(super) const RETRY_LEN: usize = 1 + size_of::<(Token, Cookie)>();
 pub(super) const RESPONSE_LEN: usize = 1 + size_of::<(Token, SealedResponse)>();
 const PUNCH_PADDING: [u8; 13] = [0; 13];
@@ -135,6 +135,11 @@ impl<'a> Handshake<'a> {
 /// Whether a datagram begins a handshake.
 pub fn is_handshake_init(datagram: &[u8]) -> bool {
     datagram.first() == Some(&INIT)
+}
+
+/// Whether a datagram completes one.
+pub(crate) fn is_handshake_response(datagram: &[u8]) -> bool {
+    datagram.first() == Some(&RESPONSE)
 }
 
 /// Whether a datagram is a message on a connection.

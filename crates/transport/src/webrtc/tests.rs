@@ -68,9 +68,10 @@ impl Trio {
             Step::Answered(_, answer) => self.ends.get_mut(&at).unwrap().1 = Some(answer),
             Step::AddSpare | Step::DropSpare => {}
             Step::HangUp(_) => _ = self.ends.remove(&at),
+            Step::Paired(..) => {}
             Step::Send(..) | Step::Relay(..) if self.losses > 0 => self.losses -= 1,
             Step::Send(to, it) | Step::Relay(to, it) => {
-                self.signalling(to).on_signal(now, at, &it, |_| true)
+                self.signalling(to).on_signal(now, at, &it, |_| true);
             }
         }
     }
@@ -159,7 +160,14 @@ fn offer(
     (peer, via): (SocketAddr, SocketAddr),
 ) -> (bool, Option<SocketAddr>) {
     let description = description("secret".into());
-    let signal = Signal { leg: Leg::From(peer), is_answer: false, session: 1, description };
+    let signal = Signal {
+        pairing: signal::Pairing::None,
+        handshake: vec![],
+        leg: Leg::From(peer),
+        is_answer: false,
+        session: 1,
+        description,
+    };
     node.on_signal(now, via, &signal.write(), |_| true);
     let steps: Vec<_> = std::iter::from_fn(|| node.poll()).collect();
     let hung_up = |step: &Step| if let Step::HangUp(peer) = step { Some(*peer) } else { None };
@@ -222,7 +230,15 @@ fn a_signal_cannot_smuggle_a_line_into_sdp() {
     let parses = |password: &str| {
         let description = description(password.into());
         Signal::parse(
-            &Signal { leg: Leg::Direct, is_answer: false, session: 0, description }.write(),
+            &Signal {
+                pairing: signal::Pairing::None,
+                handshake: vec![],
+                leg: Leg::Direct,
+                is_answer: false,
+                session: 0,
+                description,
+            }
+            .write(),
         )
     };
     assert!(parses("secret").is_some());
@@ -255,7 +271,14 @@ proptest! {
 
 /// The first thing that a node with room for `sessions` does about an offer.
 fn reaction(sessions: usize, from: SocketAddr, leg: Leg, is_welcome: bool) -> Option<Step> {
-    let offer = Signal { leg, is_answer: false, session: 1, description: description("a".into()) };
+    let offer = Signal {
+        pairing: signal::Pairing::None,
+        handshake: vec![],
+        leg,
+        is_answer: false,
+        session: 1,
+        description: description("a".into()),
+    };
     let mut signalling = Signalling::new(sessions);
     signalling.on_signal(Instant::ZERO, from, &offer.write(), |_| is_welcome);
     signalling.poll()
@@ -410,4 +433,36 @@ fn a_caller_that_finds_the_port_closed_keeps_calling_and_still_backs_off_if_it_i
         socket.on_port_closed(at(ms));
     }
     assert!(attempts_ms(socket, 30_000, true).len() <= 10);
+}
+
+/// All that `node` sends, once each connection that it asks for has been described.
+fn sent_by(node: &mut Signalling) -> Vec<Vec<u8>> {
+    let mut sent = Vec::new();
+    while let Some(step) = node.poll() {
+        match step {
+            Step::Connect(peer, _) => {
+                node.on_described(Instant::ZERO, peer, description("pw".into()))
+            }
+            Step::Send(_, datagram) | Step::Relay(_, datagram) => sent.push(datagram),
+            _ => {}
+        }
+    }
+    sent
+}
+
+#[test]
+fn a_tabs_init_travels_in_its_offer_and_the_response_leaves_as_the_channel_opens() {
+    let (now, via) = (Instant::ZERO, SocketAddr::from(([192, 0, 2, 1], 443)));
+    let (init, response) = (vec![6; crate::connection::INIT_LEN], vec![8; 40]);
+    let [mut child, mut parent] = [(); 2].map(|()| Signalling::in_tab(96, now));
+    let mut tracker = Signalling::new(0);
+    child.connect(now, tab(2), &init, Some(via));
+    assert_eq!(tracker.on_signal(now, tab(1), &sent_by(&mut child)[0], |_| true), None);
+    let offer = &sent_by(&mut tracker)[0];
+    assert_eq!(parent.on_signal(now, via, offer, |_| false), None);
+    assert_eq!(parent.on_signal(now, via, offer, |_| true), Some((tab(1), init)));
+    parent.connect(now, tab(1), &response, None);
+    assert!(!sent_by(&mut parent).contains(&response));
+    parent.on_open(now, tab(1));
+    assert_eq!(sent_by(&mut parent), [response]);
 }

@@ -91,6 +91,8 @@ pub struct Tunnel {
     agent: Agent,
     pub observer: PathObserver,
     signalling: Signalling,
+    /// An Init that has come in an offer, and its sender.
+    offered_init: Option<(SocketAddr, Vec<u8>)>,
     spares: Spares,
     channels: BTreeMap<SocketAddr, Channel>,
     /// The peers whose packets come from another address than the one that they are known by.
@@ -168,6 +170,7 @@ impl Tunnel {
             } else {
                 Signalling::new(MAX_CALLS.1)
             },
+            offered_init: None,
             spares: Spares::default(),
             channels: BTreeMap::new(),
             owed_bytes: 0,
@@ -230,7 +233,9 @@ impl Tunnel {
                 }
                 self.on_flight(now, peer, real, flight, wire);
             }
-            _ if is_signal(datagram) => self.signalling.on_signal(now, from, datagram, |_| true),
+            _ if is_signal(datagram) => {
+                self.offered_init = self.signalling.on_signal(now, from, datagram, |_| true)
+            }
             _ if is_open || !(from_tab || self.in_tab) => {
                 self.signalling.on_datagram(now, from, datagram);
                 return Some(from);
@@ -243,9 +248,12 @@ impl Tunnel {
     /// The next news for the node that has come by HTTPS.
     pub fn poll_datagram(&mut self, now: Instant) -> Option<Arrival> {
         loop {
+            if let Some((peer, init)) = self.offered_init.take() {
+                return Some(Arrival::Datagram(peer, init));
+            }
             match self.tracker_links.poll(now)? {
                 Arrival::Datagram(from, signal) if is_signal(&signal) => {
-                    self.signalling.on_signal(now, from, &signal, |_| true)
+                    self.offered_init = self.signalling.on_signal(now, from, &signal, |_| true)
                 }
                 arrival => return Some(arrival),
             }
@@ -366,6 +374,15 @@ impl Tunnel {
                     channel.negotiate(self.carrier, carrier_of(&answer));
                 }
                 (peer, Stage::Calling(0))
+            }
+            Step::Paired(nobody, peer, offer) => {
+                let Some(standing) = self.channels.remove(&nobody) else { return };
+                let mut channel = Channel::new(now, peer, false);
+                channel.ice.local_id = standing.ice.local_id;
+                channel.ice.on_remote_description(&offer, mdns);
+                channel.negotiate(self.carrier, carrier_of(&offer));
+                self.channels.insert(peer, channel);
+                (peer, Stage::Described)
             }
             Step::HangUp(peer) => {
                 self.aliases.retain(|_, known_as| *known_as != peer);
