@@ -75,24 +75,10 @@ impl Channels {
     }
 
     pub fn accept(&mut self, peer: SocketAddr, answer: Description, host: &Host) {
-        self.complete(peer, &answer, &sdp_of(peer, &answer, false), host);
-    }
-
-    /// See [`Step::Paired`](swarmcast_proto::webrtc::Step::Paired).
-    pub fn pair(&mut self, nobody: SocketAddr, peer: SocketAddr, offer: Description, host: &Host) {
-        if let Some(link) = self.links.remove(&nobody) {
-            self.peers.insert(link.number, peer);
-            self.links.insert(peer, link);
-            let sdp = sdp_of(peer, &offer, false).replace("setup:active", "setup:passive");
-            self.complete(peer, &offer, &sdp, host);
-        }
-    }
-
-    fn complete(&mut self, peer: SocketAddr, answer: &Description, sdp: &str, host: &Host) {
         if let Some(link) = self.links.get_mut(&peer) {
             let streams = link.rtp.as_ref().map_or_else(Vec::new, |_| answer.rtp_streams());
             link.rtp.take_if(|_| streams.is_empty());
-            host.accept(link.number, sdp, streams);
+            host.accept(link.number, &sdp_of(peer, &answer, false), streams);
         }
     }
 

@@ -305,9 +305,7 @@ impl<S: Socket> WebRtc<S> {
                     Err(_) => self.signalling.hang_up(tab),
                 },
                 Step::Answered(_, theirs) => Channels::punch(now, &theirs, &mut self.queue),
-                Step::Paired(..) | Step::AddSpare | Step::DropSpare => {
-                    unreachable!("only a tab gathers")
-                }
+                Step::AddSpare | Step::DropSpare => unreachable!("only a tab gathers"),
                 Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.queue),
                 Step::Relay(to, _) if !is_tab(to) && !self.recent_peers.contains(to) => {}
                 Step::Relay(to, signal) => {

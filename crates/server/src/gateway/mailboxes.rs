@@ -18,7 +18,6 @@ pub(super) struct Mailbox {
     /// The tab's real address.
     pub caller: IpAddr,
     pub quota: Mutex<SignalQuota>,
-    pub standing_offers: Mutex<swarmcast_proto::webrtc::StandingOffers>,
     contents: Mutex<Contents>,
 }
 
@@ -82,8 +81,7 @@ impl Mailboxes {
 
     pub fn open(&self, tab: SocketAddr, caller: IpAddr) -> OpenMailbox<'_> {
         let (quota, contents) = Default::default();
-        let mailbox =
-            Arc::new(Mailbox { standing_offers: Mutex::default(), caller, quota, contents });
+        let mailbox = Arc::new(Mailbox { caller, quota, contents });
         let older = self.stripe(tab).insert(tab, mailbox.clone());
         if let Some(older) = older {
             // Answers to offers that it made by the old socket are still expected.

@@ -5,8 +5,6 @@ use std::net::{IpAddr, SocketAddr};
 
 use super::lan::drop_private_candidates;
 use super::signal::{Leg, Signal, SignalKind};
-use super::standing_offers::StandingOffers;
-use crate::Instant;
 
 /// A signal that asks to be passed on.
 pub struct PassingSignal {
@@ -26,16 +24,6 @@ impl PassingSignal {
     /// Which half of a call it is.
     pub fn kind(&self) -> SignalKind {
         self.signal.kind()
-    }
-
-    /// The answer for its sender, which is at `from`, if the receiver has left one among its `offers`.
-    pub fn answer_from(
-        &mut self,
-        now: Instant,
-        offers: &mut StandingOffers,
-        from: SocketAddr,
-    ) -> Option<Self> {
-        Some(Self { to: from, signal: offers.answer(now, &mut self.signal)? })
     }
 
     /// What to send on, if it came `from` that tab, and the two `ends` are really at those addresses.

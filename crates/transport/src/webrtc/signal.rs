@@ -67,21 +67,8 @@ pub(super) struct Signal {
     /// The [`Description::id`] of the offer.
     pub session: u64,
     pub description: Description,
-    pub pairing: Pairing,
     /// The Init of the connection that the channel is for, or nothing.
     pub handshake: Vec<u8>,
-}
-
-/// An offer's part in a call that needs no answer from the peer. See `standing_offers.rs`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Pairing {
-    None = 0,
-    /// The tracker may answer it with one of the peer's standing offers.
-    Allowed = 1,
-    /// It is for the tracker to keep.
-    Standing = 2,
-    /// It has been answered with the receiver's standing offer, whose id is the session.
-    Done = 3,
 }
 
 /// Whether a datagram is for the [`Signalling`](super::Signalling) rather than the node.
@@ -150,10 +137,6 @@ impl Description {
 }
 
 impl Signal {
-    pub fn new(leg: Leg, is_answer: bool, session: u64, description: Description) -> Self {
-        Self { leg, is_answer, session, description, pairing: Pairing::None, handshake: Vec::new() }
-    }
-
     pub fn kind(&self) -> SignalKind {
         if self.is_answer {
             SignalKind::Answer(self.session)
@@ -165,15 +148,13 @@ impl Signal {
     pub fn parse(datagram: &[u8]) -> Option<Self> {
         let from = &mut Reader::new(datagram.strip_prefix(&[SIGNAL])?);
         let flags = from.u8()?;
-        let leg = match (flags & 0x8f) >> 1 {
+        let leg = match (flags & !HAS_HANDSHAKE) >> 1 {
             0 => Leg::Direct,
             1 => Leg::To(from.field()?),
             2 => Leg::From(from.field()?),
             _ => return None,
         };
         let session = from.field()?;
-        let pairings = [Pairing::None, Pairing::Allowed, Pairing::Standing, Pairing::Done];
-        let pairing = pairings[usize::from(flags >> 4 & 3)];
         let handshake = from.bytes(if flags & HAS_HANDSHAKE == 0 { 0 } else { INIT_LEN })?.to_vec();
         let description = Description {
             fingerprint: from.array()?,
@@ -187,7 +168,6 @@ impl Signal {
             is_answer: flags & 1 == 1,
             session,
             description,
-            pairing,
             handshake,
         })
     }
@@ -196,7 +176,7 @@ impl Signal {
         let mut message = Message::default();
         let (to, answer) = (message.u8(SIGNAL), u8::from(self.is_answer));
         let has_handshake = if self.handshake.is_empty() { 0 } else { HAS_HANDSHAKE };
-        let flags = answer | (self.pairing as u8) << 4 | has_handshake;
+        let flags = answer | has_handshake;
         match self.leg {
             Leg::Direct => to.u8(flags),
             Leg::To(peer) => to.u8(2 | flags).field(&peer),

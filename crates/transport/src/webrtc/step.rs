@@ -17,9 +17,6 @@ pub enum Step {
     DropSpare,
     /// The peer has answered our offer.
     Answered(SocketAddr, Description),
-    /// The connection that was made as a standing offer, under this first address, is now to the peer
-    /// at the second. That one's offer is to be taken as the answer of a DTLS server.
-    Paired(SocketAddr, SocketAddr, Description),
     /// Close the connection.
     HangUp(SocketAddr),
     /// Send a datagram to a peer or a go-between.

@@ -68,7 +68,6 @@ impl Trio {
             Step::Answered(_, answer) => self.ends.get_mut(&at).unwrap().1 = Some(answer),
             Step::AddSpare | Step::DropSpare => {}
             Step::HangUp(_) => _ = self.ends.remove(&at),
-            Step::Paired(..) => {}
             Step::Send(..) | Step::Relay(..) if self.losses > 0 => self.losses -= 1,
             Step::Send(to, it) | Step::Relay(to, it) => {
                 self.signalling(to).on_signal(now, at, &it, |_| true);
@@ -161,7 +160,6 @@ fn offer(
 ) -> (bool, Option<SocketAddr>) {
     let description = description("secret".into());
     let signal = Signal {
-        pairing: signal::Pairing::None,
         handshake: vec![],
         leg: Leg::From(peer),
         is_answer: false,
@@ -231,7 +229,6 @@ fn a_signal_cannot_smuggle_a_line_into_sdp() {
         let description = description(password.into());
         Signal::parse(
             &Signal {
-                pairing: signal::Pairing::None,
                 handshake: vec![],
                 leg: Leg::Direct,
                 is_answer: false,
@@ -272,7 +269,6 @@ proptest! {
 /// The first thing that a node with room for `sessions` does about an offer.
 fn reaction(sessions: usize, from: SocketAddr, leg: Leg, is_welcome: bool) -> Option<Step> {
     let offer = Signal {
-        pairing: signal::Pairing::None,
         handshake: vec![],
         leg,
         is_answer: false,

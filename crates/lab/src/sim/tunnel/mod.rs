@@ -375,15 +375,6 @@ impl Tunnel {
                 }
                 (peer, Stage::Calling(0))
             }
-            Step::Paired(nobody, peer, offer) => {
-                let Some(standing) = self.channels.remove(&nobody) else { return };
-                let mut channel = Channel::new(now, peer, false);
-                channel.ice.local_id = standing.ice.local_id;
-                channel.ice.on_remote_description(&offer, mdns);
-                channel.negotiate(self.carrier, carrier_of(&offer));
-                self.channels.insert(peer, channel);
-                (peer, Stage::Described)
-            }
             Step::HangUp(peer) => {
                 self.aliases.retain(|_, known_as| *known_as != peer);
                 let closed = self.channels.remove(&peer);

@@ -197,13 +197,6 @@ impl Peers {
                     return Some(PeerEvent::ParentReady(peer));
                 }
             }
-            Step::Paired(nobody, peer, offer) => {
-                let call = self.calls.remove(self.call_with(nobody)?);
-                self.ready.push(call.port);
-                let is_ours_good = call.stage == CallStage::Described { is_reachable: true };
-                return (is_ours_good && is_reachable(peer, &offer))
-                    .then_some(PeerEvent::ChildReady);
-            }
             // Signalling gives up on those that are ready too, since they never open. Their ports stay.
             Step::HangUp(peer) => stun.close(self.calls.remove(self.call_with(peer)?).port),
             Step::Send(to, signal) => return Some(PeerEvent::Send(to, signal)),
