@@ -664,6 +664,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1253. Playing the opening while the core loads](1253-the-opening.md)
 - [1254. A worker that sleeps between ticks](1254-a-sleeping-worker.md)
 - [1270. A second reading of the changed tests](1270-a-second-reading-of-the-changed-tests.md)
+- [1280. Servers killed in a storm](1280-servers-killed-in-a-storm.md)
 - [1285. Words that outlast their speaker](1285-words-that-outlast-their-speaker.md)
 - [1290. The check on seed 16](1290-the-check-on-seed-16.md)
 
