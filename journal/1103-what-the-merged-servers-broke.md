@@ -19,3 +19,10 @@ We first blamed the shorter buffer. Keeping the reserve from the first second ch
 The test now wants a mean of 0.83 over 36 seeds of the same scenario. Seeds spread by about 0.037, so by calculation a swarm with a true mean of 0.83 passes either test about half the time. One with 0.82 passed the old test one time in four, and passes the new one in twenty.
 With the rule that it guards turned off, by `--set edge.full_line_delay=100`, the mean of twelve seeds is 0.751.
 A second reader found it not quite as strict, since a mean allows a worse tail. No seed may now be under 0.72. Seed 1 no longer has to reach 0.8, and gives 0.799.
+
+## Not fixed: an office stands still at a takeover
+
+In `standby.test.js`, a browser with no UDP may stand still for 8 s when the origin's link goes dead. At 91f00649 it did so for 0.3 s, in five runs of five. It now takes about 4 s as a rule, and took over 8 s in 5 runs of 32, so that test fails now and then. **This is a regression.**
+
+The page's diagnostics show the standby refusing its lease from 2 s after the loss until about 6.6 s. That would fit `EdgeServer::is_early`, which turns away those with no place, so the place may not be honoured. The browser was also still a member of the swarm at the loss, and left it 4 s later. Neither lead has been followed to a cause.
+Running several copies of that one test at once shows it in 40 s.
