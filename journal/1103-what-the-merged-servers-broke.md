@@ -20,9 +20,8 @@ The test now wants a mean of 0.83 over 36 seeds of the same scenario. Seeds spre
 With the rule that it guards turned off, by `--set edge.full_line_delay=100`, the mean of twelve seeds is 0.751.
 A second reader found it not quite as strict, since a mean allows a worse tail. No seed may now be under 0.72. Seed 1 no longer has to reach 0.8, and gives 0.799.
 
-## Not fixed: an office stands still at a takeover
+## An office stood still at a takeover
 
-In `standby.test.js`, a browser with no UDP may stand still for 8 s when the origin's link goes dead. At 91f00649 it did so for 0.3 s, in five runs of five. It now takes about 4 s as a rule, and took over 8 s in 5 runs of 32, so that test fails now and then. **This is a regression.**
+In `standby.test.js`, a browser with no UDP may stand still for 8 s when the origin's link goes dead. At 91f00649 it did so for 0.3 s. It now took about 4 s on a busy machine and 10 s on an idle one.
 
-The page's diagnostics show the standby refusing its lease from 2 s after the loss until about 6.6 s. That would fit `EdgeServer::is_early`, which turns away those with no place, so the place may not be honoured. The browser was also still a member of the swarm at the loss, and left it 4 s later. Neither lead has been followed to a cause.
-Running several copies of that one test at once shows it in 40 s.
+We guessed that the standby did not honour its place. A log of the standby's decisions showed otherwise. The page renamed the lease only in requests to its own tracker. So the standby granted the place under one name, became the tracker, and refused the same place under the other. The lease now has the page's name at every server.
