@@ -126,7 +126,7 @@ impl Gateway {
         let Some(tls) = self.tls.get().filter(|_| first_byte == tls::HANDSHAKE) else {
             return self.routes.serve(connection.stream(), &connection, false).await;
         };
-        let handshake = (tls.acceptor())
+        let handshake = (tls.acceptor(connection.need_for_batching() > 0.0))
             .accept_with(connection.stream(), |it| it.set_buffer_limit(Some(TLS_BUFFER_BYTES)));
         // Boxed, so that a connection without TLS does not hold room for it.
         let serve = async {

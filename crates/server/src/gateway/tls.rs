@@ -26,6 +26,8 @@ const ACME_PROTOCOL: &[u8] = b"acme-tls/1";
 #[derive(Clone)]
 pub struct Tls {
     acceptor: TlsAcceptor,
+    /// It gives no tickets. In a crowd, a session is forgotten long before it could be resumed.
+    for_crowds: TlsAcceptor,
     certificates: Arc<Certificates>,
 }
 
@@ -54,7 +56,9 @@ impl Tls {
         let certificates = Arc::new(Certificates::default());
         let mut config = server_config(certificates.clone());
         config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into(), ACME_PROTOCOL.into()];
-        Self { acceptor: Arc::new(config).into(), certificates }
+        let acceptor = Arc::new(config.clone()).into();
+        config.send_tls13_tickets = 0;
+        Self { acceptor, for_crowds: Arc::new(config).into(), certificates }
     }
 
     /// Gives new connections this chain and key, both in PEM. If they cannot be used, as when the
@@ -97,8 +101,8 @@ impl Tls {
         config.into()
     }
 
-    pub(super) fn acceptor(&self) -> TlsAcceptor {
-        self.acceptor.clone()
+    pub(super) fn acceptor(&self, is_crowded: bool) -> TlsAcceptor {
+        if is_crowded { &self.for_crowds } else { &self.acceptor }.clone()
     }
 }
 
