@@ -4,6 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use swarmcast_proto::Preparer;
 use swarmcast_proto::connection::Transmit;
 
 /// Carries datagrams. [`Udp`](crate::Udp) is the real thing; the lab wraps it in emulated links.
@@ -29,6 +30,9 @@ pub trait Socket {
     fn sent_on_shared_port(&self) -> (u64, u64) {
         (0, 0)
     }
+
+    /// Has its other threads, if it has any, show this what they receive.
+    fn set_preparer(&mut self, _preparer: Option<Preparer>) {}
 
     /// The next batch may connect to a tab that was named `by` this peer, who can pass an offer on to it.
     fn introduce(&mut self, _tab: SocketAddr, _by: SocketAddr) {}

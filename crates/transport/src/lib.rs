@@ -20,7 +20,7 @@ pub mod webrtc;
 pub use join_state::{Departure, JoinState, JoinStep, Refusal};
 pub use link::{Carrier, LinkProfile, Links};
 pub use profile::Profile;
-pub use role::{ConnectionId, Net, Role};
+pub use role::{ConnectionId, Net, Preparer, Role};
 #[cfg(test)]
 use swarmcast_wire::fixtures;
 use swarmcast_wire::{

@@ -97,6 +97,11 @@ pub trait Role {
     /// A tab's socket to `tracker` has opened. What was sent there before it did has been dropped.
     fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
 
+    /// A driver with several threads may show this each datagram first.
+    fn preparer(&self) -> Option<Preparer> {
+        None
+    }
+
     /// A tracker message that has just been handled came from `tab`, whose real address is `ip`.
     fn on_tab_located(&mut self, _now: Instant, _tab: SocketAddr, _ip: IpAddr) {}
 
@@ -122,3 +127,7 @@ pub trait Role {
     /// When [`Self::on_timer`] should next be called. Any `&mut` call may change it.
     fn next_timer(&self) -> Instant;
 }
+
+/// Does costly work on a datagram, on any thread, so that its role need not. It changes no answer.
+/// Returns whether there was such work, of which a driver must allow each caller only a little.
+pub type Preparer = std::sync::Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;

@@ -33,7 +33,7 @@ use swarmcast_proto::webrtc::{
     Description, LanPolicy, SignalKind, Signalling, Step, hide_private_candidates, is_signal,
     is_tab, may_go_by_http,
 };
-use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_proto::{Instant, Preparer, Rate, TimeDelta};
 
 use self::channels::Channels;
 use self::first_byte::{DTLS, OURS, RTP, STUN};
@@ -61,6 +61,9 @@ pub trait TabSockets: Send {
     fn longest_wait(&self) -> Duration {
         Duration::MAX
     }
+
+    /// Sockets that open from now on show this what they receive.
+    fn set_preparer(&self, _preparer: Option<Preparer>) {}
 
     /// Where this tab's socket comes from, if it has one.
     fn caller(&self, tab: SocketAddr) -> Option<IpAddr>;
@@ -416,6 +419,12 @@ impl<S: Socket> Socket for WebRtc<S> {
         }
         self.take_steps(now, None);
         self.queue.flush(now, &mut self.socket);
+    }
+
+    fn set_preparer(&mut self, preparer: Option<Preparer>) {
+        if let Some((sockets, _)) = &self.gateway {
+            sockets.set_preparer(preparer);
+        }
     }
 
     fn introduce(&mut self, tab: SocketAddr, by: SocketAddr) {

@@ -5,6 +5,7 @@
 
 mod check_budget;
 mod credentials;
+mod early_checks;
 mod first_seen;
 mod holder_key;
 mod issuer;
@@ -30,7 +31,7 @@ use crate::wire::{Challenge, Credential, CredentialProof, Denial, pass_fields};
 use crate::{Instant, IssuerKey, PeerKey, StreamKey};
 
 /// What an origin asks of viewers. By default, nothing.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct TicketPolicy {
     /// Nobody gets data or addresses without a ticket.
     pub required: bool,

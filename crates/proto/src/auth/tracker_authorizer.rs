@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use super::check_budget::CheckBudget;
+use super::early_checks::EarlyChecks;
 use super::issuer::{MEMORY, beginning_of, network_of};
 use super::keeper_link::Note;
 use super::keepers::{KeeperGroup, Keepers, Waiter};
@@ -13,7 +15,7 @@ use super::{CredentialIssuer, CredentialVerifier, HolderKey, TicketChecker};
 use crate::wire::{
     Challenge, Credential, CredentialProof, Denial, Message, SealedRequest, pass_fields,
 };
-use crate::{Instant, Net, TimeDelta};
+use crate::{Instant, Net, Preparer, TimeDelta};
 
 /// The most callers remembered. Once the table is full, a new pass is checked each time that it is
 /// shown.
@@ -71,6 +73,7 @@ pub(crate) struct TrackerAuthorizer {
     whereabouts: Whereabouts,
     keepers: Keepers,
     checks: CheckBudget,
+    early_checks: EarlyChecks,
     next_sweep: Instant,
 }
 
@@ -87,6 +90,7 @@ impl TrackerAuthorizer {
             caller: None,
             whereabouts: Whereabouts::default(),
             checks,
+            early_checks: EarlyChecks::default(),
             next_sweep: now + MEMORY,
         }
     }
@@ -106,6 +110,12 @@ impl TrackerAuthorizer {
     /// budget has room.
     pub fn may_check(&mut self, now: Instant, from: SocketAddr) -> bool {
         self.checks.take(now, from).is_some()
+    }
+
+    /// Opens tickets on other threads.
+    pub fn preparer(&self) -> Preparer {
+        let early_checks = self.early_checks.clone();
+        Arc::new(move |datagram| early_checks.prepare(datagram))
     }
 
     /// `tab` has called from the real address `ip`.
@@ -223,7 +233,7 @@ impl TrackerAuthorizer {
         let (stream, issuer) = (self.verifier.stream, self.issuer.as_mut()?);
         let terms = (&stream, self.verifier.unix_s(now));
         self.checks.take(now, from)?;
-        let opened = issuer.checker.open(sealed, cookie, terms)?;
+        let opened = self.early_checks.open(&issuer.checker, (sealed, cookie), terms)?;
         let home = issuer.note_caller(&sealed.holder, from.ip());
         self.caller = Some((from, Some(opened.key)));
         let pass = match issuer.checker.sign(&opened, (sealed.holder, home), terms) {

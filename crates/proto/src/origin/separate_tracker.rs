@@ -17,9 +17,9 @@ use crate::tracker::{ChildNews, OriginOffer};
 use crate::tuning::TICK;
 use crate::wire::{TimeNonce, TrackerList, TrackerMessage, Versions};
 use crate::{
-    ConnectionId, Epoch, GenerationId, Instant, IssuerKey, MAX_RENDITIONS, Manifest, Net, Rate,
-    Rendition, Role, SigningKey, StreamKey, TicketPolicy, TimeDelta, TrackerConfig, TrackerStats,
-    inbound,
+    ConnectionId, Epoch, GenerationId, Instant, IssuerKey, MAX_RENDITIONS, Manifest, Net, Preparer,
+    Rate, Rendition, Role, SigningKey, StreamKey, TicketPolicy, TimeDelta, TrackerConfig,
+    TrackerStats, inbound,
 };
 
 /// The connections that a tracker's node needs: one to each origin, and one to replace it.
@@ -472,6 +472,10 @@ impl Role for SeparateTracker {
             _ => {}
         }
         self.flush(now, net);
+    }
+
+    fn preparer(&self) -> Option<Preparer> {
+        Some(self.frontend.preparer())
     }
 
     fn on_tab_located(&mut self, now: Instant, tab: SocketAddr, ip: IpAddr) {

@@ -24,8 +24,8 @@ use crate::wire::{
     EdgeDecision, EdgeRequest, RequestHeader, SignedTime, TimeNonce, TrackerList, TrackerMessage,
 };
 use crate::{
-    Instant, IssuerKey, LinkProfile, Net, Params, Rate, Role, Sample, SwarmStats, TimeDelta,
-    Tracker, TrackerConfig, TrackerStats,
+    Instant, IssuerKey, LinkProfile, Net, Params, Preparer, Rate, Role, Sample, SwarmStats,
+    TimeDelta, Tracker, TrackerConfig, TrackerStats,
 };
 
 pub(super) struct Frontend {
@@ -312,6 +312,10 @@ impl Frontend {
 
     pub fn on_child_connected(&mut self, rendition: u8, address: SocketAddr) {
         self.tracker.on_origin_connected(rendition, address);
+    }
+
+    pub fn preparer(&self) -> Preparer {
+        self.tracker.authorizer.preparer()
     }
 
     pub fn on_tab_located(&mut self, now: Instant, tab: SocketAddr, ip: IpAddr) {
