@@ -37,6 +37,8 @@ const LONGEST_STEP: TimeDelta = TimeDelta::millis(500);
 pub(super) struct Capacity {
     threads: f64,
     limit: Option<f64>,
+    /// The threads are idle for most of the time, so the first limit would be too low for this machine.
+    pub has_slack: bool,
     /// While there is no limit, how many more have come than the first would have let in.
     surplus: f64,
     /// The longest since the last tick.
@@ -55,6 +57,7 @@ impl Capacity {
         Self {
             threads,
             limit: None,
+            has_slack: false,
             surplus: 0.0,
             delay,
             delays: [delay; 3],
@@ -100,7 +103,8 @@ impl Capacity {
         self.delays[0] = std::mem::take(&mut self.delay);
         let first_limit = FIRST_LIMIT * self.threads;
         self.surplus = (self.surplus - first_limit * elapsed.as_secs_f64()).clamp(0.0, 2.0 * RUSH);
-        if self.limit.is_none() && self.surplus > RUSH && self.delays[0] > RUSH_DELAY {
+        let is_rush = self.surplus > RUSH && self.delays[0] > RUSH_DELAY && !self.has_slack;
+        if self.limit.is_none() && is_rush {
             (self.limit, self.overloaded) = (Some(first_limit), now);
         }
         let excess_s = self.standing_delay_s() - TARGET_DELAY.as_secs_f64();
@@ -115,7 +119,7 @@ impl Capacity {
             self.limit.take_if(|_| now - self.refused.max(self.overloaded) > CALM_TIME);
             return;
         } else {
-            let is_low = self.limit.is_some_and(|it| it < first_limit);
+            let is_low = self.has_slack || self.limit.is_some_and(|it| it < first_limit);
             let rise = if is_low { RISE_PER_SEC } else { CAUTIOUS_RISE_PER_SEC };
             -excess_s / TARGET_DELAY.as_secs_f64() * rise
         };

@@ -50,6 +50,7 @@ struct State {
     capacity: Capacity,
     connections: FairLimit,
     visits: Visits,
+    full: Instant,
 }
 
 impl Admission {
@@ -57,7 +58,14 @@ impl Admission {
     pub(crate) fn new(threads: usize) -> Self {
         let (edge, fetchers, connections, visits) = Default::default();
         let capacity = Capacity::new(threads);
-        let state = Arc::new(Mutex::new(State { edge, fetchers, capacity, connections, visits }));
+        let state = Arc::new(Mutex::new(State {
+            edge,
+            fetchers,
+            capacity,
+            connections,
+            visits,
+            full: Instant::LONG_AGO,
+        }));
         Self { state, known: Arc::default() }
     }
 
@@ -142,6 +150,22 @@ impl Admission {
         if delay > RUSH_DELAY {
             self.state.lock().capacity.note_delay(delay);
         }
+    }
+
+    /// Says whether the threads are idle for most of the time.
+    pub(crate) fn set_slack(&self, has_slack: bool) {
+        self.state.lock().capacity.has_slack = has_slack;
+    }
+
+    /// A caller has been refused for want of a socket.
+    pub(crate) fn note_full(&self, now: Instant) {
+        self.state.lock().full = now;
+    }
+
+    /// Whether it is [shedding](Self::is_shedding), or has just been [full](Self::note_full).
+    pub(crate) fn is_refusing(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        state.capacity.is_shedding(now) || now - state.full < TimeDelta::secs(1)
     }
 
     /// Follows the delays that have been noted since the last call.

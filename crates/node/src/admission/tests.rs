@@ -79,6 +79,17 @@ fn a_rush_is_limited_before_the_bulk_of_its_work_has_come() {
 }
 
 #[test]
+fn a_rush_that_leaves_the_threads_mostly_idle_is_not_limited() {
+    let mut server = Server::new();
+    server.admission.set_slack(true);
+    for ms in 0..5_000 {
+        server.due_ms.clear();
+        server.backlog_ms = 10.0;
+        assert_eq!(server.step(ms, 5), 5);
+    }
+}
+
+#[test]
 fn a_server_is_swamped_from_its_first_refusal_until_it_has_caught_up() {
     let mut server = Server { backlog_ms: 1e6, ..Server::new() };
     let is_swamped_after = |server: &mut Server, span: std::ops::Range<u32>, newcomers| {

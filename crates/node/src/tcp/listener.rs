@@ -116,6 +116,7 @@ impl Listener {
                 probed = now;
                 let longest = self.workers.iter().map(|it| it.pace.delay(now)).max();
                 self.shared.admission.note_delay(longest.unwrap_or_default());
+                self.shared.admission.set_slack(self.workers.iter().all(|it| it.pace.has_slack()));
                 self.shared.admission.tick(now);
             }
             match self.socket.accept() {

@@ -21,6 +21,8 @@ pub(super) const CROWD: usize = 256;
 const ROUND: TimeDelta = TimeDelta::millis(4);
 /// Batching begins when a thread is busy for the first share of its time, and is full at the second.
 const BUSY: (f64, f64) = (0.15, 0.6);
+/// A thread that is busy for less than this share could take twice the callers.
+const SLACK_BELOW: f64 = 0.5;
 /// That share is a mean over about this long.
 const SMOOTHING: TimeDelta = TimeDelta::millis(500);
 
@@ -86,6 +88,10 @@ impl Pace {
         let lateness = times.due.map(|due| (now - due).max(times.lateness));
         // Waiting for a round, or for a timer's next millisecond, shows no shortage.
         (lateness.unwrap_or_default() - ROUND - TimeDelta::millis(1)).max(TimeDelta::ZERO)
+    }
+
+    pub fn has_slack(&self) -> bool {
+        self.times.lock().busy_share < SLACK_BELOW
     }
 
     pub fn need_for_batching(&self) -> f64 {

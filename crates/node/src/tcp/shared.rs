@@ -144,6 +144,9 @@ impl Shared {
         let table = &mut self.held.lock().connections;
         let has_room =
             !table.is_at_bound(prefix) && (!is_full || table.displaced_for(prefix).is_some());
+        if is_full && !has_room {
+            self.admission.note_full(now);
+        }
         let is_admitted = has_room && self.admission.admits_connection(now, caller);
         if is_admitted && is_full {
             table.displace_for(prefix).inspect(|displaced| displaced.reset());

@@ -52,11 +52,11 @@ fn serve(
     let mut replies = Vec::new();
     while owner.strong_count() > 0 {
         let (now, mut received) = (clock::now(), 0);
-        let is_shedding = admission.is_shedding(now);
+        let is_refusing = admission.is_refusing(now);
         socket.receive(|from, request| {
             received += 1;
             let is_welcome =
-                || !is_shedding || admission.knows(from.ip()) || strangers.admit(now, from.ip());
+                || !is_refusing || admission.knows(from.ip()) || strangers.admit(now, from.ip());
             if !is_tab(from)
                 && let Some(reply) = server.reply(now, from, request, is_welcome)
             {
