@@ -15,6 +15,7 @@ mod ingest;
 pub mod key_file;
 pub mod log;
 pub mod monitor;
+mod on_demand;
 mod recorder;
 #[cfg(test)]
 #[path = "../../node/src/samples.rs"]

@@ -10,6 +10,7 @@ pub mod input;
 pub mod kernel_limit;
 mod offload;
 pub mod reload;
+pub mod rewind;
 mod rtp;
 mod screens;
 mod standby;
@@ -28,7 +29,7 @@ use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TicketPolicy, TimeDelta,
 };
 use swarmcast_server::gateway::Objects;
-use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, Log};
+use swarmcast_server::log::{Archive, DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, Log};
 use swarmcast_server::{Ingest, Pipeline, Recorder, Server, key_file};
 
 use crate::quantity::{parse_rate, parse_retention};
@@ -105,6 +106,9 @@ pub struct ServerArgs {
     /// oldest video is deleted first [default: delete nothing, and stop recording when the disk is full]
     #[arg(long, value_name = "SIZE", value_parser = parse_retention)]
     retain: Option<u64>,
+    /// Let viewers pause, go back this far, such as 3h, and watch a replay after the end
+    #[arg(long, value_name = "LENGTH", value_parser = rewind::parse_window)]
+    pub rewind: Option<TimeDelta>,
     /// No viewer plays further behind than this; a lower bound skips more when the swarm is in trouble
     #[arg(long, value_name = "SECONDS", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u8).range(4..=8))]
@@ -153,6 +157,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     if args.edge.hls && args.input.follows_hls() {
         bail!("the input is HLS already, so give players its address and leave out --hls");
     }
+    if args.rewind.is_some() && args.input.follows_hls() {
+        bail!("players of an HLS input rewind by its own playlist, so leave out --rewind");
+    }
     let tickets = args.tickets.load()?;
     let settings = Settings::new(args, &args.input.bitrate, tickets.issuers.clone(), arguments);
     if args.data.join(crate::stream::ADDRESS_FILE).exists() {
@@ -192,6 +199,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let (mut objects, nginx) =
         edge::prepare(&args.edge, &key, (&args.data, &link), edge::Paths::Unnamed, &status)?;
     objects.status.is_standby = is_standby;
+    objects.archive = args.rewind.map(|window| Archive::open(&args.data, stream, window));
     let stop = Stop::for_server()?;
     let reporter = dashboard::start(&args.dashboard, socket.egress(), &status)?;
     describe_log(&log, &status);

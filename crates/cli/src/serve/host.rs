@@ -12,6 +12,7 @@ use swarmcast_node::{StreamTag, WebRtc};
 use swarmcast_proto::StreamUrl;
 use swarmcast_proto::connection::ORIGIN_CONNECTIONS;
 use swarmcast_server::gateway::{Gateway, Hls, Objects, Page, Site};
+use swarmcast_server::log::Archive;
 use swarmcast_server::{Change, EncoderDirectory, Encoders, SharedBudget, key_file};
 
 use super::Args;
@@ -80,12 +81,15 @@ impl Host {
     }
 
     /// A stream's site, with no page yet, and no node for tabs to call.
-    pub fn site_of(&self, link: &StreamUrl) -> Site {
+    pub fn site_of(&self, id: &StreamId, settings: &Settings) -> Site {
+        let link = &self.link_of(id, settings);
         let mut site = Site::default();
         site.status = self.objects.status.sibling(link);
         site.status.serves_hls = self.args.server.edge.hls && !link.paid;
         let objects = site.objects.insert(self.objects.sibling(site.status.clone()));
         objects.hls = site.status.serves_hls.then(Hls::default);
+        let open = |window| Archive::open(&self.store.folder_of(id), link.stream, window);
+        objects.archive = self.args.server.rewind.map(open);
         site
     }
 

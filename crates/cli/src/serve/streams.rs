@@ -115,14 +115,13 @@ impl Stream {
         if let Some(outcome) = &outcome {
             let summary = self.report.lock().summary;
             *self.report.lock() = Report { summary, ..Report::default() };
-            self.site = host.site_of(&host.link_of(id, &self.record.settings));
+            self.site = host.site_of(id, &self.record.settings);
             self.shown = None;
             outcome.as_ref().err().inspect(|error| self.fail(id, error));
         }
         let is_due = self.fault.as_ref().is_none_or(|(_, at)| clock::now() - *at >= RETRY_INTERVAL);
         if self.record.stage == Stage::Open && self.running.is_none() && is_due {
-            (self.site, self.shown) =
-                (host.site_of(&host.link_of(id, &self.record.settings)), None);
+            (self.site, self.shown) = (host.site_of(id, &self.record.settings), None);
             match host.start(
                 (id, &self.record),
                 &mut self.site,
@@ -241,7 +240,7 @@ impl Streams {
         if let Some(stream) = self.all.get_mut(id) {
             stream.follow(&self.host, id, record);
         } else if record.stage < Stage::Removed {
-            let site = self.host.site_of(&self.host.link_of(id, &record.settings));
+            let site = self.host.site_of(id, &record.settings);
             let report =
                 Report { summary: record.summaries[self.host.side()], ..Report::default() };
             let (record, report) = (record.clone(), Arc::new(report.into()));

@@ -13,6 +13,7 @@ mod keeper_link;
 mod keepers;
 mod peer_authorizer;
 mod seal;
+mod sealed_proof;
 mod sighting;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ pub(crate) use self::holder_key::HolderKey;
 pub(crate) use self::issuer::CredentialIssuer;
 pub(crate) use self::keepers::KeeperGroup;
 pub(crate) use self::peer_authorizer::PeerAuthorizer;
+pub use self::sealed_proof::prove_ticket;
 pub(crate) use self::ticket_checker::TicketChecker;
 pub(crate) use self::tracker_authorizer::TrackerAuthorizer;
 use crate::wire::{Challenge, Credential, CredentialProof, Denial, pass_fields};

@@ -59,6 +59,11 @@ fn first_piece(bytes: &[u8]) -> Piece<'_> {
     }
 }
 
+/// The length of the record whose frame `bytes` begin with.
+pub fn record_len(bytes: &[u8]) -> Option<usize> {
+    header(bytes).map(|(len, _)| len)
+}
+
 /// The length is stored twice so that a flipped bit in it cannot pass for a torn write.
 fn header(bytes: &[u8]) -> Option<(usize, [u8; 8])> {
     let (len, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;

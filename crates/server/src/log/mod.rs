@@ -2,6 +2,7 @@
 //!
 //! Journal entry 03 gives the reasons for its shape.
 
+mod archive;
 #[cfg(test)]
 mod crash_tests;
 mod disk;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use swarmcast_proto::{Epoch, Generation, StreamKey};
 
+pub use archive::{Archive, Group};
 use disk::{Disk, Folder};
 use ends::EndsFile;
 use input::{InputTap, Sent, WriterThread};

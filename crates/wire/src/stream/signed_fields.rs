@@ -46,6 +46,8 @@ signed_fields! {
         CUTOFF: Cutoff = 31, at most 10;
         /// One of the trackers that viewers are to call. Manifests take turns to name them all.
         TRACKER: ListEntry = 40, at most 8 + ServerName::MAX_LEN;
+        /// Viewers may rewind: to this Unix second, or with 0 as far as they have watched.
+        REWIND_FROM_S: u32 = 41, at most 4;
     }
 }
 

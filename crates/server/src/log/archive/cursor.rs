@@ -1,0 +1,132 @@
+//! Goes through a folder of segments as it grows, reading only the start of each record.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use swarmcast_proto::{Instant, Manifest, StreamKey, TimeDelta};
+
+use super::index::{Entry, Index, Source};
+use crate::clock;
+use crate::log::disk::{Disk, Folder};
+use crate::log::frame::{HEADER_BYTES, pieces, record_len};
+
+/// Segments that have been deleted are noticed within this long.
+const LIST_INTERVAL: TimeDelta = TimeDelta::secs(2);
+/// A frame's header and the longest manifest.
+const HEAD_BYTES: usize = 512;
+/// Files' times and signed dates may differ by this much.
+const DATE_SLACK: Duration = Duration::from_secs(3_600);
+
+pub struct Cursor {
+    pub source: Source,
+    /// The segments that were there when the folder was last `listed`.
+    segments: Vec<u64>,
+    listed: Instant,
+    /// The segment and the offset of the next record.
+    next: Option<(u64, u64)>,
+}
+
+impl Cursor {
+    pub fn new(source: Source) -> Self {
+        Self { source, segments: Vec::new(), listed: Instant::LONG_AGO, next: None }
+    }
+
+    /// Brings `index` up to date with all that is durable in `folder`.
+    pub fn advance(
+        &mut self,
+        folder: &Folder,
+        (stream, window): (&StreamKey, TimeDelta),
+        index: &RwLock<Index>,
+    ) {
+        self.list(folder, index);
+        let Some(&newest) = self.segments.last() else { return };
+        let (first, mut offset) = self.next.unwrap_or_else(|| (self.first_in(folder, window), 0));
+        for &segment in &self.segments[self.segments.partition_point(|&it| it < first)..] {
+            offset = if segment == first { offset } else { 0 };
+            // A segment is synced before the next is made. What is copied was durable where it came from.
+            let durable = match self.source == Source::Log && segment == newest {
+                true => folder.ends().and_then(|it| it.get(&segment).copied()).unwrap_or(0),
+                false => u64::MAX,
+            };
+            let found = match File::open(folder.path_of(segment)) {
+                Ok(file) => self.scan(&file, segment, &mut offset, durable),
+                Err(error) if is_passing(&error) => return,
+                Err(_) => Vec::new(),
+            };
+            self.next = Some((segment, offset));
+            if !found.is_empty() {
+                let mut index = index.write();
+                found.iter().for_each(|(manifest, entry)| index.add(manifest, *entry, stream));
+                index.keep_within(window);
+            }
+        }
+    }
+
+    fn list(&mut self, folder: &Folder, index: &RwLock<Index>) {
+        let has_grown = || self.segments.last().is_none_or(|it| folder.path_of(it + 1).exists());
+        if clock::now() < self.listed + LIST_INTERVAL && !has_grown() {
+            return;
+        }
+        let listed = match folder.list() {
+            Err(error) if is_passing(&error) => return,
+            listed => Vec::from_iter(listed.into_iter().flatten().map(|(number, _)| number)),
+        };
+        if !listed.starts_with(&self.segments) {
+            let is_there = |it: &Entry| listed.binary_search(&it.segment).is_ok();
+            index.write().retain(|entry| entry.source != self.source || is_there(entry));
+            // In a folder that has been emptied, numbers begin again.
+            self.next.take_if(|(segment, _)| listed.last().is_none_or(|last| last < segment));
+        }
+        (self.segments, self.listed) = (listed, clock::now());
+    }
+
+    /// The oldest segment that may have anything of the `window`.
+    fn first_in(&self, folder: &Folder, window: TimeDelta) -> u64 {
+        let window = Duration::from_secs_f64(window.as_secs_f64()) + DATE_SLACK;
+        let since = self.segments.last().and_then(|&it| folder.written_at(it)?.checked_sub(window));
+        self.segments.iter().copied().find(|&it| folder.written_at(it) >= since).unwrap_or(0)
+    }
+
+    /// The records from `offset` that end by `durable`. Their manifests have not been verified.
+    fn scan(
+        &self,
+        file: &File,
+        segment: u64,
+        offset: &mut u64,
+        durable: u64,
+    ) -> Vec<(Manifest, Entry)> {
+        let end = file.metadata().map_or(0, |it| it.len()).min(durable).min(u32::MAX.into());
+        let (mut found, mut buffer) = (Vec::new(), [0; HEAD_BYTES]);
+        while let left @ HEADER_BYTES.. = end.saturating_sub(*offset) as usize {
+            let head = &mut buffer[..left.min(HEAD_BYTES)];
+            if file.read_exact_at(head, *offset).is_err() {
+                break;
+            }
+            let Some(len) = record_len(head) else {
+                let mut rest = vec![0; left];
+                let _ = file.read_exact_at(&mut rest, *offset);
+                *offset += pieces(&rest).next().map_or(left, |damage| damage.span()) as u64;
+                continue;
+            };
+            if HEADER_BYTES + len > left {
+                break;
+            }
+            if let Some(manifest) = Manifest::of_record(&head[HEADER_BYTES..]) {
+                let entry =
+                    Entry::new(&manifest, (self.source, segment, *offset as u32), len as u32);
+                found.push((manifest, entry));
+            }
+            *offset += (HEADER_BYTES + len) as u64;
+        }
+        found
+    }
+}
+
+/// The process is short of descriptors or memory, which says nothing of the files.
+fn is_passing(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}

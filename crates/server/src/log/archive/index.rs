@@ -1,0 +1,224 @@
+//! Where each generation of the window lies on the disk, and when it was broadcast.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use swarmcast_proto::{Epoch, GenerationId, Heights, Manifest, StreamKey, TimeDelta};
+
+use crate::log::frame::HEADER_BYTES;
+
+/// A manifest that is dated further than this from the one before is believed only if it is signed.
+const LONGEST_USUAL_STEP: TimeDelta = TimeDelta::secs(2);
+/// Nothing says how long the last generation before a gap was.
+const USUAL_LENGTH: TimeDelta = TimeDelta::millis(150);
+
+/// A folder of segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// What this origin has signed.
+    Log,
+    /// What it has fetched from the other.
+    Copies,
+}
+
+/// One generation's record.
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    pub seq: u32,
+    time: TimeDelta,
+    is_keyframe: bool,
+    is_last: bool,
+    pub source: Source,
+    pub segment: u64,
+    pub offset: u32,
+    pub len: u32,
+}
+
+impl Entry {
+    pub fn new(
+        manifest: &Manifest,
+        (source, segment, offset): (Source, u64, u32),
+        len: u32,
+    ) -> Self {
+        let &Manifest { id, time, keyframe: is_keyframe, last: is_last, .. } = manifest;
+        Self { seq: id.seq, time, is_keyframe, is_last, source, segment, offset, len }
+    }
+
+    pub fn framed_len(&self) -> usize {
+        HEADER_BYTES + self.len as usize
+    }
+}
+
+/// A keyframe's generation, and those that follow it up to the next keyframe, a gap or the end of the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Group {
+    /// The keyframe's.
+    pub first: GenerationId,
+    /// How many there are.
+    pub count: u32,
+    /// The signed time of the first.
+    pub time: TimeDelta,
+    /// The same, since 1970. Two runs' dates agree only as well as their machines' clocks, and to 3 s.
+    pub date: TimeDelta,
+    /// By the signed times.
+    pub length: TimeDelta,
+    /// Those of their records.
+    pub bytes: u64,
+}
+
+impl Group {
+    /// Whether `next` goes on from it with nothing missing.
+    pub fn is_followed_by(&self, next: &Self) -> bool {
+        next.first == GenerationId { seq: self.first.seq + self.count, ..self.first }
+    }
+}
+
+/// One rendition of one run. It is never empty, and begins with a keyframe.
+struct Track {
+    clock_zero: TimeDelta,
+    heights: Heights,
+    entries: VecDeque<Entry>,
+}
+
+impl Track {
+    fn position(&self, seq: u32) -> usize {
+        self.entries.partition_point(|it| it.seq < seq)
+    }
+
+    fn span(&self) -> Range<TimeDelta> {
+        let last = self.entries.len() - 1;
+        self.clock_zero + self.entries[0].time..self.clock_zero + self.entries[last].time
+    }
+
+    /// Whether `manifest` is just what would come next. To verify every one would take 50 times as long.
+    fn expects(&self, manifest: &Manifest) -> bool {
+        let last = self.entries[self.entries.len() - 1];
+        manifest.id.seq.checked_sub(1) == Some(last.seq)
+            && (last.time..=last.time + LONGEST_USUAL_STEP).contains(&manifest.time)
+            && !manifest.last
+    }
+}
+
+#[derive(Default)]
+pub struct Index {
+    /// By run, and then by rendition.
+    tracks: BTreeMap<(Epoch, u8), Track>,
+}
+
+fn key_of(epoch: Epoch) -> (Epoch, u8) {
+    (epoch.run(), epoch.rendition)
+}
+
+impl Index {
+    pub(super) fn add(&mut self, manifest: &Manifest, entry: Entry, stream: &StreamKey) {
+        let key = key_of(manifest.id.epoch);
+        if let Some(track) = self.tracks.get_mut(&key) {
+            let is_new = track.position(entry.seq) == track.entries.len();
+            if is_new && (track.expects(manifest) || manifest.is_signed_by(stream)) {
+                track.entries.push_back(entry);
+                track.heights =
+                    if manifest.keyframe { Heights::of(manifest) } else { track.heights };
+            }
+        } else if let Some(zero_s) = manifest.clock_zero_s()
+            && manifest.is_signed_by(stream)
+        {
+            let (clock_zero, heights) = (TimeDelta::secs(zero_s as i64), Heights::of(manifest));
+            self.tracks.insert(key, Track { clock_zero, heights, entries: [entry].into() });
+        }
+    }
+
+    pub(super) fn retain(&mut self, keeps: impl Fn(&Entry) -> bool) {
+        self.tracks.values_mut().for_each(|track| track.entries.retain(&keeps));
+        self.forget_before(TimeDelta::ZERO);
+    }
+
+    pub(super) fn forget(&mut self, id: GenerationId) {
+        if let Some(track) = self.tracks.get_mut(&key_of(id.epoch)) {
+            track.entries.retain(|it| it.seq != id.seq);
+        }
+        self.forget_before(TimeDelta::ZERO);
+    }
+
+    pub(super) fn keep_within(&mut self, window: TimeDelta) {
+        if let Some(span) = self.span() {
+            self.forget_before(span.end - window);
+        }
+    }
+
+    fn forget_before(&mut self, date: TimeDelta) {
+        self.tracks.retain(|_, Track { clock_zero, entries, .. }| {
+            let first =
+                entries.iter().position(|it| it.is_keyframe && *clock_zero + it.time >= date);
+            entries.drain(..first.unwrap_or(entries.len()));
+            !entries.is_empty()
+        });
+    }
+
+    /// Every run's renditions, oldest run first.
+    pub fn epochs(&self) -> impl DoubleEndedIterator<Item = Epoch> {
+        self.tracks.keys().map(|&(run, rendition)| Epoch { rendition, ..run })
+    }
+
+    fn newest_tracks(&self) -> impl Iterator<Item = &Track> {
+        let newest = self.epochs().next_back().unwrap_or_default().run();
+        self.tracks.range((newest, 0)..).map(|(_, track)| track)
+    }
+
+    /// From the date of the oldest video to that of the newest run's last.
+    pub fn span(&self) -> Option<Range<TimeDelta>> {
+        let start = self.tracks.values().map(|it| it.span().start).min()?;
+        Some(start..self.newest_tracks().map(|it| it.span().end).max()?)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.newest_tracks().any(|it| it.entries.back().is_some_and(|it| it.is_last))
+    }
+
+    /// Those of so many generations in a row, if it has them all.
+    pub fn entries(&self, first: GenerationId, count: u32) -> Option<Vec<Entry>> {
+        let track = self.tracks.get(&key_of(first.epoch))?;
+        let found = track.entries.range(track.position(first.seq)..).take(count as usize);
+        let found = Vec::from_iter(found.copied());
+        (found.last()?.seq - first.seq == count - 1 && found.len() == count as usize)
+            .then_some(found)
+    }
+
+    pub fn groups(&self, rendition: u8) -> Vec<Group> {
+        let epochs = self.epochs().filter(|it| it.rendition == rendition);
+        epochs.flat_map(|epoch| self.groups_from(GenerationId { epoch, seq: 0 })).collect()
+    }
+
+    /// The groups of one epoch, from the one that `id` is in, or else from the next.
+    pub fn groups_from(&self, id: GenerationId) -> impl Iterator<Item = Group> {
+        let track = self.tracks.get(&key_of(id.epoch));
+        let may_grow = self.epochs().next_back().is_some_and(|it| it.run() == id.epoch.run());
+        let mut at = track.map_or(0, |track| {
+            let mut earlier = track.entries.range(..track.position(id.next().seq));
+            earlier.rposition(|it| it.is_keyframe).unwrap_or(0)
+        });
+        let groups = std::iter::from_fn(move || {
+            let Track { clock_zero, entries, .. } = track?;
+            at += entries.range(at..).position(|it| it.is_keyframe)?;
+            let first = entries[at];
+            let rest = entries.range(at + 1..).zip(first.seq + 1..);
+            let count = 1 + rest.take_while(|(it, seq)| it.seq == *seq && !it.is_keyframe).count();
+            let bytes = entries.range(at..at + count).map(|it| u64::from(it.len)).sum();
+            at += count;
+            let end = match (entries[at - 1], entries.get(at)) {
+                (last, Some(next)) if next.seq == last.seq + 1 => next.time,
+                (last, _) if last.is_last => last.time,
+                (_, None) if may_grow => return None,
+                (last, _) => last.time + USUAL_LENGTH,
+            };
+            Some(Group {
+                first: GenerationId { seq: first.seq, ..id },
+                count: count as u32,
+                time: first.time,
+                date: *clock_zero + first.time,
+                length: end - first.time,
+                bytes,
+            })
+        });
+        groups.filter(move |it| it.first.seq + it.count > id.seq)
+    }
+}

@@ -1,0 +1,149 @@
+//! The last hours of the log, indexed by time, for those who rewind. See journal 1440.
+//!
+//! It knows the log only by its files, and so shares no lock and no thread with live video.
+
+mod cursor;
+mod index;
+#[cfg(test)]
+mod tests;
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{io, thread};
+
+use parking_lot::{RwLock, RwLockReadGuard};
+use swarmcast_proto::{Generation, GenerationId, StreamKey, TimeDelta};
+
+use self::cursor::Cursor;
+pub use self::index::Group;
+pub(crate) use self::index::Index;
+use self::index::{Entry, Source};
+use super::disk::Folder;
+use super::frame::{Piece, pieces};
+use super::segments_in;
+use crate::on_demand::OnDemand;
+
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What can be played again. Clones share it. Only [`Self::read`] waits for the disk.
+#[derive(Clone)]
+pub struct Archive(Arc<Shared>);
+
+struct Shared {
+    data: PathBuf,
+    stream: StreamKey,
+    window: TimeDelta,
+    index: RwLock<Index>,
+    is_loaded: AtomicBool,
+    begins_s: AtomicU32,
+    follower: OnDemand,
+}
+
+impl Archive {
+    /// For the data folder `data`, as far as `window` before its newest video. It reads nothing
+    /// until it is first asked.
+    pub fn open(data: &Path, stream: StreamKey, window: TimeDelta) -> Self {
+        let (data, (index, is_loaded, begins_s, follower)) = (data.into(), Default::default());
+        Self(Arc::new(Shared { data, stream, window, index, is_loaded, begins_s, follower }))
+    }
+
+    /// How far back it may reach.
+    pub fn window(&self) -> TimeDelta {
+        self.0.window
+    }
+
+    /// Whether it has been through what was on the disk.
+    pub fn is_loaded(&self) -> bool {
+        self.follow();
+        self.0.is_loaded.load(SeqCst)
+    }
+
+    /// The Unix second in which its oldest video lies, or 0. It takes no lock.
+    pub fn begins_s(&self) -> u32 {
+        self.follow();
+        self.0.begins_s.load(SeqCst)
+    }
+
+    /// Whether the newest run ended the broadcast.
+    pub fn is_over(&self) -> bool {
+        self.index().is_over()
+    }
+
+    /// A rendition's groups that can grow no more, in the order in which they were broadcast.
+    pub fn groups(&self, rendition: u8) -> Vec<Group> {
+        self.index().groups(rendition)
+    }
+
+    /// So many generations in a row, verified. One that cannot be read is in no group from then on.
+    pub fn read(&self, first: GenerationId, count: u32) -> io::Result<Vec<Generation>> {
+        self.read_with(first, count, |record| Generation::from_record(record, &self.0.stream))
+    }
+
+    fn read_with<T>(
+        &self,
+        first: GenerationId,
+        count: u32,
+        parse: impl Fn(&[u8]) -> Option<T>,
+    ) -> io::Result<Vec<T>> {
+        let entries = self.index().entries(first, count).ok_or(io::ErrorKind::NotFound)?;
+        let read = |entry: &Entry| {
+            let path = folder_of(&self.0.data, entry.source).path_of(entry.segment);
+            let mut framed = vec![0; entry.framed_len()];
+            // A lack of descriptors says nothing of the record.
+            let is_read = match File::open(path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                file => file.and_then(|it| it.read_exact_at(&mut framed, entry.offset.into())),
+            };
+            let parsed = match (is_read, pieces(&framed).next()) {
+                (Ok(()), Some(Piece::Record(record))) => parse(record),
+                _ => None,
+            };
+            parsed.ok_or_else(|| {
+                self.0.index.write().forget(GenerationId { seq: entry.seq, ..first });
+                io::ErrorKind::NotFound.into()
+            })
+        };
+        entries.iter().map(read).collect()
+    }
+
+    pub(crate) fn index(&self) -> RwLockReadGuard<'_, Index> {
+        self.follow();
+        self.0.index.read()
+    }
+
+    fn follow(&self) {
+        let shared = Arc::downgrade(&self.0);
+        self.0.follower.want("archive", move || follow(&shared));
+    }
+}
+
+fn folder_of(data: &Path, source: Source) -> Folder {
+    Folder::new(&match source {
+        Source::Log => segments_in(data),
+        Source::Copies => data.join("rewind"),
+    })
+}
+
+fn follow(shared: &Weak<Shared>) {
+    let mut cursors = [Source::Log, Source::Copies].map(Cursor::new);
+    while let Some(shared) = shared.upgrade() {
+        if !shared.follower.is_wanted() {
+            shared.is_loaded.store(false, SeqCst);
+            *shared.index.write() = Index::default();
+            return shared.follower.note_end();
+        }
+        for cursor in &mut cursors {
+            let folder = folder_of(&shared.data, cursor.source);
+            cursor.advance(&folder, (&shared.stream, shared.window), &shared.index);
+        }
+        let begins = shared.index.read().span().map_or(0, |it| it.start.as_millis() / 1_000);
+        shared.begins_s.store(begins.try_into().unwrap_or(0), SeqCst);
+        shared.is_loaded.store(true, SeqCst);
+        drop(shared);
+        thread::sleep(FOLLOW_INTERVAL);
+    }
+}

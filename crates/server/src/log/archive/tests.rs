@@ -1,0 +1,83 @@
+use std::fs;
+use std::path::Path;
+
+use super::*;
+use crate::log::disk::Disk;
+use crate::log::frame::frame;
+use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log, trim};
+use crate::samples::{generations, key};
+
+const HOUR: TimeDelta = TimeDelta::secs(3_600);
+
+/// Each call writes a segment of its own.
+fn record(data: &Path, generations: &[Generation]) {
+    let folder = DataFolder::lock(data).unwrap();
+    let mut log = Log::open(folder, &key().stream(), DEFAULT_RETENTION_BYTES).unwrap();
+    log.record(generations).unwrap();
+}
+
+/// Waits until the groups are those with these first numbers and counts.
+fn await_groups(archive: &Archive, expected: &[(u32, u32)]) {
+    let groups = || Vec::from_iter(archive.groups(0).iter().map(|it| (it.first.seq, it.count)));
+    let began = std::time::Instant::now();
+    while !archive.is_loaded() || groups() != expected {
+        assert!(began.elapsed() < Duration::from_secs(30), "{:?}", groups());
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn it_follows_a_growing_log_and_reads_back_what_was_signed() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("K..K.K...K"));
+    record(data.path(), &made[..4]);
+    let archive = Archive::open(data.path(), key().stream(), HOUR);
+    await_groups(&archive, &[(0, 3)]);
+    record(data.path(), &made[4..]);
+    await_groups(&archive, &[(0, 3), (3, 2), (5, 4)]);
+    assert_eq!(archive.read(made[3].id(), 2).unwrap(), made[3..5]);
+    assert_eq!(archive.groups(0)[1].length, TimeDelta::millis(300));
+    assert!(archive.read(made[9].id(), 2).is_err() && !archive.is_over());
+}
+
+#[test]
+fn what_is_written_but_not_synced_is_not_offered() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKK"));
+    record(data.path(), &made[..2]);
+    let path = folder_of(data.path(), Source::Log).path_of(0);
+    let unsynced = made[2..].iter().flat_map(|it| frame(&it.to_record()));
+    fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().into_iter().chain(unsynced))).unwrap();
+    let archive = Archive::open(data.path(), key().stream(), HOUR);
+    await_groups(&archive, &[(0, 1)]);
+    assert!(archive.read(made[2].id(), 1).is_err());
+}
+
+#[test]
+fn it_forgets_what_is_trimmed_or_outside_the_window() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("K.K.K.K.K."));
+    made.chunks(2).for_each(|group| record(data.path(), group));
+    let archive = Archive::open(data.path(), key().stream(), TimeDelta::millis(1_100));
+    await_groups(&archive, &[(2, 2), (4, 2), (6, 2)]);
+    assert!(archive.read(made[0].id(), 1).is_err());
+    trim::remove(&mut folder_of(data.path(), Source::Log), 2).unwrap();
+    await_groups(&archive, &[(2, 2), (6, 2)]);
+}
+
+#[test]
+fn damage_anywhere_in_a_record_costs_only_the_rest_of_its_group() {
+    let made = generations("K..K.K");
+    let before = frame(&made[0].to_record()).len();
+    for offset in (0..60).chain([5_000]) {
+        let data = tempfile::tempdir().unwrap();
+        let mut folder = folder_of(data.path(), Source::Copies);
+        let mut bytes = Vec::from_iter(made.iter().flat_map(|it| frame(&it.to_record())));
+        bytes[before + offset] ^= 0x40;
+        fs::create_dir(folder.path()).unwrap();
+        folder.create(0).and_then(|()| folder.append(&bytes)).unwrap();
+        let archive = Archive::open(data.path(), key().stream(), HOUR);
+        while !archive.is_loaded() {
+            thread::yield_now();
+        }
+        assert!(archive.read(made[0].id(), 3).is_err(), "{offset}");
+        await_groups(&archive, &[(0, 1), (3, 2)]);
+    }
+}
