@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Reach, State};
+use crate::{OffAir, Reach, State};
 
 /// A snapshot of a [`Client`](crate::Client). The counts run from its start.
 #[derive(Clone, Copy, Debug)]
@@ -10,6 +10,8 @@ use crate::{Reach, State};
 pub struct Stats {
     /// Whether it is connecting, queued or live. While it is suspended, it is connecting.
     pub state: State,
+    /// Why a match of `swarmcast serve` has no video, once its server has said.
+    pub off_air: Option<OffAir>,
     /// How far behind the origin the latest video was when it was handed over. A player's buffer adds to it.
     pub delay: Option<Duration>,
     /// The broadcast's bound on that delay.
@@ -38,6 +40,7 @@ impl Default for Stats {
     fn default() -> Self {
         Self {
             state: State::Connecting,
+            off_air: None,
             delay: None,
             max_delay: Duration::ZERO,
             rendition: None,

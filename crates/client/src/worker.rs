@@ -11,6 +11,7 @@ use swarmcast_proto::{Event, Instant, StreamUrl, TimeDelta};
 
 use crate::continuity::Continuity;
 use crate::local_server::LocalServer;
+use crate::off_air::OffAirWatch;
 use crate::outputs::{Ending, Outputs};
 use crate::session::{Session, Settings};
 use crate::{Error, PlayerCommand, Quality, Rendition, State, Stats, Upload};
@@ -47,6 +48,7 @@ pub(crate) struct Worker {
     session: Option<Session>,
     is_suspended: bool,
     playback: Playback,
+    off_air: OffAirWatch,
     shared: Finishing,
     next_network_check: Instant,
     next_stats: Instant,
@@ -80,6 +82,7 @@ impl Worker {
         let session = Session::open(&link, settings)?;
         *shared.waker.lock() = Some(session.waker());
         Ok(Self {
+            off_air: OffAirWatch::new(&link),
             link,
             settings,
             session: Some(session),
@@ -153,6 +156,11 @@ impl Worker {
         let Some(session) = &mut self.session else { return };
         if now >= self.next_stats {
             self.next_stats = now + STATS_INTERVAL;
+            self.off_air.update(&self.playback.stats);
+            self.playback.stats.off_air = self.off_air.cause();
+            if self.off_air.is_over() {
+                return self.playback.handle(Event::State(State::Ended), now);
+            }
             *self.shared.0.stats.lock() =
                 self.playback.outputs.correct(session.add_to(self.playback.stats));
             let (renditions, server) = (session.renditions(), &self.playback.outputs.server);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use swarmcast_client::{Client, Error, Rate, State, Upload};
 
-pub use self::status::{ViewerState, ViewerStats};
+pub use self::status::{OffAirCause, ViewerState, ViewerStats};
 
 uniffi::setup_scaffolding!("swarmcast");
 

@@ -1,6 +1,6 @@
 //! What an app is told, in types that cross to other languages.
 
-use swarmcast_client::{Refusal, State, Stats};
+use swarmcast_client::{OffAir, Refusal, State, Stats};
 
 /// Where a viewer stands.
 #[derive(uniffi::Enum)]
@@ -44,6 +44,15 @@ impl From<State> for ViewerState {
     }
 }
 
+/// Why a match that is not over has no video.
+#[derive(uniffi::Enum)]
+pub enum OffAirCause {
+    /// It has had none yet.
+    NotBegun,
+    /// Its encoder has gone, and may come back.
+    Interrupted,
+}
+
 /// A snapshot of a viewer. The counts run from its start.
 #[derive(uniffi::Record)]
 pub struct ViewerStats {
@@ -63,6 +72,9 @@ pub struct ViewerStats {
     pub parents: u32,
     /// Peers that it sends to.
     pub children: u32,
+    /// Why a match of `swarmcast serve` has no video, once its server has said.
+    #[uniffi(default = None)]
+    pub off_air: Option<OffAirCause>,
 }
 
 impl From<Stats> for ViewerStats {
@@ -76,6 +88,10 @@ impl From<Stats> for ViewerStats {
             gaps: stats.gaps,
             parents: stats.parents as u32,
             children: stats.children as u32,
+            off_air: stats.off_air.map(|cause| match cause {
+                OffAir::NotBegun => OffAirCause::NotBegun,
+                OffAir::Interrupted => OffAirCause::Interrupted,
+            }),
         }
     }
 }

@@ -2,7 +2,6 @@
 
 mod events;
 mod launch;
-mod off_air;
 mod players;
 mod progress;
 
@@ -85,9 +84,6 @@ pub fn run(args: &Args) -> Result<()> {
 
     let mut progress = Progress::new(&args.link);
     while !client.wait_timeout(POLL_INTERVAL) && !stop.is_asked() && players.lock().is_open() {
-        if progress.finds_it_over(&client.stats()) {
-            break;
-        }
         let renditions = client.renditions();
         let players_choice = players.lock().offer_renditions(&renditions);
         if args.quality == Quality::Auto {
@@ -100,7 +96,7 @@ pub fn run(args: &Args) -> Result<()> {
     let stats = client.stats();
     let outcome = client.stop();
 
-    let ended = stats.state == State::Ended || progress.finds_it_over(&stats);
+    let ended = stats.state == State::Ended;
     let grace = if ended { stats.max_delay } else { GRACE_AFTER_SIGNAL };
     let players = Arc::into_inner(players).expect("the client has stopped").into_inner();
     let tally = players.finish(TimeDelta::from_secs_f64(grace.as_secs_f64()), &stop)?;

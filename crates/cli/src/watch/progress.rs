@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use swarmcast_client::{Nat, Reach, Refusal, Rendition, State, Stats};
+use swarmcast_client::{Nat, OffAir, Reach, Refusal, Rendition, State, Stats};
 use swarmcast_proto::{StreamUrl, TimeDelta};
 
-use super::off_air::OffAir;
 use super::players::Players;
 use crate::check::OldLink;
 use crate::quantity::{megabits, megabytes};
@@ -16,9 +15,6 @@ const USUAL_CONNECT: TimeDelta = TimeDelta::secs(10);
 
 pub struct Progress {
     old_link: OldLink,
-    off_air: OffAir,
-    /// The generations played when that was last updated.
-    played_by_update: u64,
     /// For how long it has been connecting.
     connecting: TimeDelta,
     played: u64,
@@ -29,22 +25,7 @@ pub struct Progress {
 impl Progress {
     pub fn new(link: &StreamUrl) -> Self {
         let (connecting, played, received, sent) = Default::default();
-        Self {
-            old_link: OldLink::new(link),
-            off_air: OffAir::new(link),
-            played_by_update: 0,
-            connecting,
-            played,
-            received,
-            sent,
-        }
-    }
-
-    /// Whether the servers say that the match has been ended. Call it often.
-    pub fn finds_it_over(&mut self, stats: &Stats) -> bool {
-        let has_played = std::mem::replace(&mut self.played_by_update, stats.played) < stats.played;
-        self.off_air.update(!has_played && matches!(stats.state, State::Connecting | State::Live));
-        self.off_air.is_over()
+        Self { old_link: OldLink::new(link), connecting, played, received, sent }
     }
 
     pub fn describe(
@@ -77,7 +58,11 @@ impl Progress {
         let has_played = std::mem::replace(&mut self.played, stats.played) < stats.played;
         // An origin that queues us or turns us away has said why, and is spared the question.
         let is_waiting = !has_played && matches!(stats.state, State::Connecting | State::Live);
-        if let Some(why) = self.old_link.poll(is_waiting).or(self.off_air.in_words()) {
+        let off_air = stats.off_air.map(|cause| match cause {
+            OffAir::NotBegun => "the broadcast has not begun",
+            OffAir::Interrupted => "the broadcast is interrupted",
+        });
+        if let Some(why) = self.old_link.poll(is_waiting).or(off_air) {
             return why.into();
         }
         match (stats.state, stats.delay.filter(|_| has_played)) {

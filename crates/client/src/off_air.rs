@@ -8,41 +8,58 @@ use swarmcast_node::clock;
 use swarmcast_node::http_client::probe;
 use swarmcast_proto::{Instant, StreamUrl, TimeDelta};
 
+use crate::State::{Connecting, Live};
+use crate::Stats;
+
 /// A takeover is over sooner, so its whole audience does not ask.
 const FIRST_PAUSE: TimeDelta = TimeDelta::secs(3);
 const LONGEST_PAUSE: TimeDelta = TimeDelta::secs(30);
 const PAUSE_PER_TIME_WAITED: f64 = 0.2;
 
+/// Why a match that is not over has no video.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OffAir {
+    /// It has had none yet.
+    NotBegun,
+    /// Its encoder has gone, and may come back.
+    Interrupted,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum State {
-    NotBegun,
-    Interrupted,
+    OffAir(OffAir),
     Live,
     Over,
 }
 
-pub struct OffAir {
+pub(crate) struct OffAirWatch {
     link: StreamUrl,
     /// When video last came, or the viewer began.
     since: Instant,
     asked: Instant,
+    /// The generations played by the last update.
+    played: u64,
     asking: Option<JoinHandle<Option<State>>>,
     answer: Option<State>,
 }
 
-impl OffAir {
+impl OffAirWatch {
     pub fn new(link: &StreamUrl) -> Self {
         Self {
             link: link.clone(),
             since: clock::now(),
             asked: clock::now(),
+            played: 0,
             asking: None,
             answer: None,
         }
     }
 
-    /// Asks now and then, for as long as the viewer `is_waiting`. It never blocks.
-    pub fn update(&mut self, is_waiting: bool) {
+    /// Asks now and then, for as long as the viewer waits for video. It never blocks.
+    pub fn update(&mut self, stats: &Stats) {
+        let has_played = std::mem::replace(&mut self.played, stats.played) < stats.played;
+        // A server that queues us or turns us away has said why, and is spared the question.
+        let is_waiting = !has_played && matches!(stats.state, Connecting | Live);
         let now = clock::now();
         let pause =
             (now - self.since).scaled(PAUSE_PER_TIME_WAITED).clamp(FIRST_PAUSE, LONGEST_PAUSE);
@@ -67,10 +84,9 @@ impl OffAir {
         self.answer == Some(State::Over)
     }
 
-    pub fn in_words(&self) -> Option<&'static str> {
+    pub fn cause(&self) -> Option<OffAir> {
         match self.answer? {
-            State::NotBegun => Some("the broadcast has not begun"),
-            State::Interrupted => Some("the broadcast is interrupted"),
+            State::OffAir(cause) => Some(cause),
             State::Live | State::Over => None,
         }
     }
@@ -82,8 +98,8 @@ fn ask(link: &StreamUrl, server: &str) -> Option<State> {
     let is_ours = hex::encode(link.stream.0).starts_with(status["stream"].as_str()?);
     is_ours.then_some(match status["state"].as_str()? {
         "over" => State::Over,
-        "waiting for input" if status["has_begun"] == true => State::Interrupted,
-        "waiting for input" => State::NotBegun,
+        "waiting for input" if status["has_begun"] == true => State::OffAir(OffAir::Interrupted),
+        "waiting for input" => State::OffAir(OffAir::NotBegun),
         _ => State::Live,
     })
 }
