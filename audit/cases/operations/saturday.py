@@ -4,7 +4,7 @@ the smallest match within 10 s, and the first server is killed in that rush.
 Every machine has a network namespace and a /24 of its own. It checks what viewers played, what
 crossed each server's link, nginx's log and the recordings. Then it measures a hundred idle streams.
 
-    saturday.py SWARMCAST [SEED]
+    saturday.py SWARMCAST [SEED [CAP_MBIT]]
 """
 
 import bisect
@@ -22,7 +22,7 @@ from rig import BINARY, failed, path, said, sh, spawn, stop, verdict, wait_for
 
 AUDIENCES = [60, 16, 8, 5, 3, 2, 2, 2, 1, 1]
 # Ten equal shares of either would be too little for the largest match.
-CAP, BUDGET = 30e6, 16e6
+CAP, BUDGET = float(sys.argv[3]) * 1e6 if sys.argv[3:] else 30e6, 16e6
 VIDEO_KBIT, CLIP_S, RUSH_S, SETTLING_S = 250, 110, 10, 25
 # In turn. The last has only the edge.
 VIEWER_FLAGS = (

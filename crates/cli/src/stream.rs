@@ -50,7 +50,7 @@ enum Action {
     /// Make a stream, and print its page, its link and where to publish. It can be repeated, and then replaces the settings
     Add {
         /// Up to 40 of a-z, 0-9 and -. It is the path of the stream's page
-        #[arg(value_parser = StreamUrl::parse_name)]
+        #[arg(value_parser = parse_stream)]
         name: String,
         #[command(flatten)]
         settings: Settings,
@@ -58,19 +58,19 @@ enum Action {
     /// Print every stream's state and audience, or all about one
     List {
         /// The stream
-        #[arg(value_parser = StreamUrl::parse_name)]
+        #[arg(value_parser = parse_stream)]
         name: Option<String>,
     },
     /// Tell viewers that a match is over, and refuse its encoders. This cannot be undone
     End {
         /// The stream
-        #[arg(value_parser = StreamUrl::parse_name)]
+        #[arg(value_parser = parse_stream)]
         name: String,
     },
     /// End a stream, take its page away and free its name. Its recording is kept
     Remove {
         /// The stream
-        #[arg(value_parser = StreamUrl::parse_name)]
+        #[arg(value_parser = parse_stream)]
         name: String,
         /// Delete its recording too, on both servers
         #[arg(long)]
@@ -121,6 +121,13 @@ struct TicketArgs {
     /// Make it for `swarmcast relay`, for every stream unless one is named. Keep it to yourself
     #[arg(long)]
     relay: bool,
+}
+
+/// A stream's name, or its id, which is a name and a number.
+fn parse_stream(text: &str) -> Result<String> {
+    let id = text.split_once('.').filter(|(_, number)| number.parse::<u32>().is_ok());
+    StreamUrl::parse_name(id.map_or(text, |(name, _)| name))?;
+    Ok(text.into())
 }
 
 pub fn parse_server(text: &str) -> Result<String, &'static str> {
@@ -251,7 +258,7 @@ fn table(streams: &[Value]) -> String {
 
 fn details(answer: &Value) -> String {
     let mut lines = Vec::from_iter(
-        ["title", "state", "ticket", "page", "link", "hls"]
+        ["title", "id", "state", "ticket", "page", "link", "hls"]
             .map(|key| (key.to_owned(), &answer[key])),
     );
     for input in

@@ -9,14 +9,15 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
-use swarmcast_node::{StreamTag, fresh_seed};
-use swarmcast_proto::StreamUrl;
+use swarmcast_node::clock;
 use swarmcast_server::Ingest;
 use swarmcast_server::gateway::{self, ApiRequest, ApiResponse};
 
-use super::catalogue::{Catalogue, Record, Stage, StreamId};
+use super::catalogue::{Catalogue, Stage, StreamId};
+use super::edits::Author;
 use super::inputs::Inlet;
 use super::pair::{self, Pair};
+use super::requests::{self, Answer, no_such_stream};
 use super::settings::Settings;
 use super::store::Store;
 use super::streams::Streams;
@@ -39,12 +40,6 @@ pub struct Api {
     /// Empty until the server has caught up.
     pub streams: OnceLock<Mutex<Streams>>,
     pub directory: OnceLock<Directory>,
-}
-
-type Answer<T = ApiResponse> = Result<T, ApiResponse>;
-
-fn no_such_stream(name: &str) -> ApiResponse {
-    ApiResponse::error(404, format!("there is no stream called {name:?}"))
 }
 
 impl gateway::Api for Api {
@@ -125,7 +120,11 @@ impl Api {
             ("GET" | "HEAD", ["streams"]) => self.list(),
             ("GET" | "HEAD", ["streams", name]) => {
                 self.catch_up()?;
-                Ok(ApiResponse::json(200, &self.describe(name)?))
+                let id = self.store.read().listed_as(name).pop();
+                Ok(ApiResponse::json(
+                    200,
+                    &self.describe(&id.ok_or_else(|| no_such_stream(name))?)?,
+                ))
             }
             ("PUT", ["streams", name]) => self.put(name, body),
             ("POST", ["streams", name, "end"]) => self.end(name),
@@ -149,11 +148,12 @@ impl Api {
         }
     }
 
-    fn catch_up(&self) -> Answer<()> {
-        self.pair.iter().for_each(|pair| pair.refresh());
+    /// Returns whether there is another server, which did not answer.
+    fn catch_up(&self) -> Answer<bool> {
+        let is_alone = self.pair.as_ref().is_some_and(|pair| !pair.refresh());
         match &self.pair {
             Some(pair) if !pair.has_caught_up() => Err(ApiResponse::error(503, pair.why_waiting())),
-            _ => self.streams().map(drop),
+            _ => self.streams().map(|_| is_alone),
         }
     }
 
@@ -168,16 +168,17 @@ impl Api {
         Ok(streams)
     }
 
-    /// Makes a `change` durable. It also returns whether the other server has it, if there is one.
+    /// Makes a `change` durable, and tells it whether this server is alone.
+    /// It also returns whether the other server has it, if there is one.
     fn commit<T>(
         &self,
-        change: impl FnOnce(&mut Catalogue) -> Answer<T>,
+        change: impl FnOnce(&mut Catalogue, bool) -> Answer<T>,
     ) -> Answer<(T, Option<bool>)> {
-        self.catch_up()?;
+        let is_alone = self.catch_up()?;
         let unsaved = |error: io::Error| {
             ApiResponse::error(507, format!("the change cannot be saved: {error}"))
         };
-        let outcome = self.store.change(change).map_err(unsaved)??;
+        let outcome = self.store.change(|it| change(it, is_alone)).map_err(unsaved)??;
         Ok((outcome, self.pair.as_ref().map(|pair| pair.replicate())))
     }
 
@@ -193,10 +194,10 @@ impl Api {
         ApiResponse::json(status, &answer)
     }
 
-    fn describe(&self, name: &str) -> Answer<Value> {
+    fn describe(&self, id: &StreamId) -> Answer<Value> {
         let streams = self.streams()?;
         let stream =
-            streams.listed().find(|(id, _)| id.name == name).ok_or_else(|| no_such_stream(name))?;
+            streams.listed().find(|(it, _)| *it == id).ok_or_else(|| no_such_stream(&id.name))?;
         Ok(description::of(stream, &streams.host, &self.inlets, self.pair.as_deref()))
     }
 
@@ -213,22 +214,27 @@ impl Api {
 
     fn put(&self, name: &str, body: &[u8]) -> Answer {
         let bad = |why: String| ApiResponse::error(400, why);
-        let name = StreamUrl::parse_name(name).map_err(|error| bad(error.to_string()))?;
         let settings = Settings::parse(body).map_err(bad)?;
         let renditions = settings.renditions().map_err(bad)?;
         Ingest::builder(renditions, Waker::noop().clone())
             .map_err(|error| bad(format!("ladder: {error}")))?;
-        let (status, on_standby) = self.commit(|catalogue| put(catalogue, &name, settings))?;
-        Ok(self.confirm(status, self.describe(&name)?, on_standby))
+        let side = self.pair.as_ref().is_some_and(|it| it.is_standby).into();
+        let author = Author { side, unix_ms: clock::wall().as_millis() as u64 };
+        let ((id, status), on_standby) = self.commit(|catalogue, is_alone| {
+            requests::put(catalogue, name, settings, author, is_alone)
+        })?;
+        Ok(self.confirm(status, self.describe(&id)?, on_standby))
     }
 
     fn end(&self, name: &str) -> Answer {
-        let (_, on_standby) = self.commit(|catalogue| advance(catalogue, name, Stage::Over))?;
-        Ok(self.confirm(200, self.describe(name)?, on_standby))
+        let ((id, _), on_standby) =
+            self.commit(|catalogue, _| requests::advance(catalogue, name, Stage::Over))?;
+        Ok(self.confirm(200, self.describe(&id)?, on_standby))
     }
 
     fn remove(&self, name: &str, stage: Stage) -> Answer {
-        let ((id, stage), on_standby) = self.commit(|catalogue| advance(catalogue, name, stage))?;
+        let ((id, stage), on_standby) =
+            self.commit(|catalogue, _| requests::advance(catalogue, name, stage))?;
         drop(self.streams()?);
         let recording =
             (stage == Stage::Removed).then(|| self.store.folder_of(&id).display().to_string());
@@ -238,44 +244,4 @@ impl Api {
             on_standby,
         ))
     }
-}
-
-/// Returns the HTTP status.
-fn put(catalogue: &mut Catalogue, name: &str, settings: Settings) -> Answer<u16> {
-    let last = catalogue.last_named(name).map(|(id, record)| (id.clone(), record.stage));
-    if let Some((id, Stage::Open | Stage::Over)) = &last {
-        let record = catalogue.streams.get_mut(id).expect("it was just found");
-        if let Some(field) = record.settings.fixed_change(&settings) {
-            let why = format!(
-                "{field}: it cannot change once a stream exists; give it as before, or remove {name} first"
-            );
-            return Err(ApiResponse::error(409, why));
-        }
-        record.revision += u64::from(record.settings != settings);
-        record.settings = settings;
-        return Ok(200);
-    }
-    let id = StreamId { name: name.into(), number: last.map_or(1, |(id, _)| id.number + 1) };
-    let tag = |id| catalogue.secret.map(|secret| StreamTag::of(&secret.stream_key(id).stream()));
-    let new_tag = tag(&id);
-    if catalogue
-        .listed()
-        .any(|(other, record)| record.stage == Stage::Open && tag(other) == new_tag)
-    {
-        return Err(ApiResponse::error(
-            409,
-            "by a rare chance its key begins as another stream's does; choose another name",
-        ));
-    }
-    let seed = fresh_seed().map_err(|error| ApiResponse::error(500, error))?;
-    let creations = [u64::from_be_bytes(*seed.first_chunk().expect("it has 32 bytes"))].into();
-    catalogue.streams.insert(id, Record { settings, creations, ..Record::default() });
-    Ok(201)
-}
-
-fn advance(catalogue: &mut Catalogue, name: &str, stage: Stage) -> Answer<(StreamId, Stage)> {
-    let id = catalogue.last_named(name).ok_or_else(|| no_such_stream(name))?.0.clone();
-    let record = catalogue.streams.get_mut(&id).expect("it was just found");
-    record.advance(stage);
-    Ok((id, record.stage))
 }

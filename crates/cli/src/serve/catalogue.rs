@@ -1,14 +1,16 @@
-//! Every stream that the API has made. See journal 1231.
+//! Every stream that the API has made. See journals 1231 and 1400.
 //!
 //! Two copies merge to the same result in any order, and nothing in a record ever goes back. So two
 //! servers need no leader, and an old copy cannot undo an end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use swarmcast_proto::StreamUrl;
 
+use super::edits::{Author, Edits};
 use super::keys::ServerSecret;
 use super::settings::Settings;
 use crate::origin::summary::Summary;
@@ -17,8 +19,16 @@ use crate::origin::summary::Summary;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct StreamId {
+    /// What its link, its page and its encoders' addresses call it.
     pub name: String,
     pub number: u32,
+}
+
+impl StreamId {
+    /// What the API calls it, to tell it from any other of its name.
+    pub fn in_full(&self) -> String {
+        format!("{}.{}", self.name, self.number)
+    }
 }
 
 impl fmt::Display for StreamId {
@@ -60,13 +70,11 @@ pub enum Stage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub stage: Stage,
-    /// A random number for each time that it was made: servers that could not hear each other may each
-    /// have used its id. Once it is deleted, these are the ones that the deletion named. See journal 1285.
+    /// The name that it was added under, if its id has another because its server was alone.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub creations: BTreeSet<u64>,
-    /// How often its settings have changed.
+    pub alias: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
-    pub revision: u64,
+    pub edits: Edits,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Settings,
     /// What the first server has counted, and what the standby has.
@@ -79,12 +87,26 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 }
 
 impl Record {
-    /// Of a removed stream, only that fact and its creations are kept.
+    /// The name that it was added under.
+    pub fn name<'a>(&'a self, id: &'a StreamId) -> &'a str {
+        self.alias.as_ref().unwrap_or(&id.name)
+    }
+
+    /// Of several streams with one name, the name stands for the one in which this is greatest.
+    pub fn precedence(&self, id: &StreamId) -> impl Ord + use<> {
+        (Reverse(self.stage.min(Stage::Removed)), self.summary().has_begun(), id.number)
+    }
+
+    pub fn set(&mut self, settings: Settings, author: Author) {
+        self.edits.note(&self.settings, &settings, author);
+        self.settings = settings;
+    }
+
+    /// Of a removed stream, only that fact and its name are kept.
     pub fn advance(&mut self, stage: Stage) {
         self.stage = self.stage.max(stage);
         if self.stage >= Stage::Removed {
-            let creations = std::mem::take(&mut self.creations);
-            *self = Self { stage: self.stage, creations, ..Self::default() };
+            *self = Self { stage: self.stage, alias: self.alias.take(), ..Self::default() };
         }
     }
 
@@ -92,17 +114,13 @@ impl Record {
         self.summaries[0].plus(self.summaries[1])
     }
 
-    fn merge(&mut self, other: Self) {
-        // Servers that could not hear each other may each have made it. Then it is paid if either said so.
-        let rank = |it: &Self| (it.settings.tickets, it.revision, it.settings.clone());
-        (_, self.revision, self.settings) = rank(self).max(rank(&other));
+    fn merge(&mut self, other: Self) -> serde_json::Result<()> {
+        self.edits.merge(other.edits);
+        self.settings = self.edits.applied_to((&self.settings).max(&other.settings))?;
         self.summaries = [0, 1].map(|nth| self.summaries[nth].latest(other.summaries[nth]));
-        match [self.stage, other.stage].map(|it| it == Stage::Deleted) {
-            [true, false] => {}
-            [false, true] => self.creations = other.creations,
-            _ => self.creations.extend(other.creations),
-        }
+        self.alias = self.alias.take().max(other.alias);
         self.advance(other.stage);
+        Ok(())
     }
 }
 
@@ -120,6 +138,24 @@ impl Catalogue {
         self.streams.range(id(0)..=id(u32::MAX)).next_back()
     }
 
+    /// Every stream that has had this `name` or has it as its id, ending with the one that it stands for.
+    pub fn called(&self, name: &str) -> Vec<(&StreamId, &Record)> {
+        let is_called = |(id, record): &(&StreamId, &Record)| {
+            id.name == name
+                || record.name(id) == name
+                || (name.contains('.') && id.in_full() == name)
+        };
+        let mut streams = Vec::from_iter(self.streams.iter().filter(is_called));
+        streams.sort_by_key(|(id, record)| record.precedence(id));
+        streams
+    }
+
+    /// Of those, the ones that have not been removed. There are two only if each server added one.
+    pub fn listed_as(&self, name: &str) -> Vec<StreamId> {
+        let listed = self.called(name).into_iter().filter(|(_, it)| it.stage < Stage::Removed);
+        listed.map(|(id, _)| id.clone()).collect()
+    }
+
     /// Those that have not been removed.
     pub fn listed(&self) -> impl Iterator<Item = (&StreamId, &Record)> {
         self.streams.iter().filter(|(_, record)| record.stage < Stage::Removed)
@@ -131,9 +167,13 @@ impl Catalogue {
             "its streams have other keys; give one of the two an empty --data folder"
         );
         self.secret = self.secret.or(other.secret);
-        other.streams.into_iter().for_each(|(id, record)| {
-            self.streams.entry(id).and_modify(|it| it.merge(record.clone())).or_insert(record);
-        });
+        for (id, theirs) in other.streams {
+            match self.streams.get_mut(&id) {
+                Some(ours) if *ours == theirs => {}
+                Some(ours) => ours.merge(theirs)?,
+                None => _ = self.streams.insert(id, theirs),
+            }
+        }
         Ok(())
     }
 
@@ -150,14 +190,10 @@ impl Catalogue {
 mod tests {
     use super::*;
 
-    fn with(stage: Stage, revision: u64, title: &str, tickets: bool) -> Catalogue {
+    fn with(stage: Stage, unix_ms: u64, title: &str, tickets: bool) -> Catalogue {
         let settings = Settings { title: Some(title.into()), tickets, ..Settings::default() };
-        let mut record = Record {
-            revision,
-            settings,
-            creations: [title.as_bytes()[0].into()].into(),
-            ..Record::default()
-        };
+        let mut record = Record::default();
+        record.set(settings, Author { side: usize::from(title == "y"), unix_ms });
         record.advance(stage);
         Catalogue {
             secret: None,
@@ -177,10 +213,10 @@ mod tests {
     fn copies_merge_alike_in_any_order_and_none_undoes_an_end_or_makes_a_match_free() {
         let mut copies = Vec::new();
         for stage in [Stage::Open, Stage::Over, Stage::Removed, Stage::Deleted] {
-            for (revision, title, tickets) in
+            for (unix_ms, title, tickets) in
                 [(0, "x", false), (0, "y", false), (5, "w", false), (0, "w", true)]
             {
-                copies.push(with(stage, revision, title, tickets));
+                copies.push(with(stage, unix_ms, title, tickets));
             }
         }
         for (a, b) in copies.iter().flat_map(|a| copies.iter().map(move |b| (a, b))) {
@@ -194,10 +230,19 @@ mod tests {
     }
 
     #[test]
-    fn a_deletion_names_only_the_creations_that_were_known_to_it() {
-        let [deleted, x, y] = [(Stage::Deleted, "x"), (Stage::Open, "x"), (Stage::Open, "y")]
-            .map(|(stage, title)| with(stage, 0, title, false));
-        assert_eq!(merged(&[&y, &deleted]).creations, merged(&[&x]).creations);
-        assert_eq!(merged(&[&y, &x]).creations.len(), 2);
+    fn edits_made_apart_are_both_kept_and_a_slow_clock_cannot_undo_a_later_one() {
+        let titled = |title: &str| Settings { title: Some(title.into()), ..Settings::default() };
+        let mut a = Record::default();
+        a.set(titled("first"), Author { side: 0, unix_ms: 10 });
+        let mut b = a.clone();
+        a.set(Settings { public: false, ..titled("a") }, Author { side: 0, unix_ms: 20 });
+        b.set(titled("b"), Author { side: 1, unix_ms: 30 });
+        a.merge(b.clone()).unwrap();
+        assert_eq!(a.settings, Settings { public: false, ..titled("b") });
+        assert_eq!(Vec::from_iter(a.edits.conflicts()), [("title", "\"a\"")]);
+
+        a.set(titled("last"), Author { side: 0, unix_ms: 5 });
+        b.merge(a).unwrap();
+        assert_eq!((b.edits.conflicts().count(), b.settings), (0, titled("last")));
     }
 }

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use swarmcast_proto::{SigningKey, StreamUrl};
 use swarmcast_server::gateway::Hls;
 
-use super::catalogue::StreamId;
+use super::catalogue::{Stage, StreamId};
 use super::host::Host;
 use super::inputs::{Encoder, Inlet};
 use super::pair::Pair;
@@ -32,7 +32,8 @@ pub fn of(
     let hls = link.edge.clone().unwrap_or(address_of(&link, host)) + Hls::PLAYLIST;
     let warnings = reading.iter().flat_map(|it| &it.warnings).map(|it| &it.text[..]);
     json!({
-        "name": id.name,
+        "name": stream.record.name(id),
+        "id": id.in_full(),
         "title": stream.title(id),
         "state": stream.state().name(),
         "settings": settings,
@@ -48,10 +49,30 @@ pub fn of(
         },
         "viewers": count("viewers"),
         "encoders": count("encoders"),
-        "warnings": Vec::from_iter(warnings.chain(stream.fault())),
+        "warnings": Vec::from_iter(warnings.chain(stream.fault()).map(String::from).chain(conflicts(id, host))),
         "summary": stream.summary().to_json(host.args.server.dashboard.price_per_gb),
         "recording": host.store.folder_of(id).display().to_string(),
     })
+}
+
+/// What the two servers confirmed while apart that does not fit together.
+fn conflicts(id: &StreamId, host: &Host) -> Vec<String> {
+    let catalogue = host.store.read();
+    let record = &catalogue.streams[id];
+    let edits = record.edits.conflicts().map(|(field, value)| {
+        format!(
+            "While the servers were apart, its {field} was also set to {value}. The later change holds; add it again to settle that."
+        )
+    });
+    let is_open = |id: &StreamId| catalogue.streams[id].stage == Stage::Open;
+    let namesakes = catalogue.listed_as(record.name(id)).into_iter();
+    let twins = namesakes.filter(|other| other != id && is_open(other) && is_open(id)).map(|other| {
+        format!(
+            "While the servers were apart, {} was added under the same name. Both work; remove by its id one that you do not need.",
+            other.in_full()
+        )
+    });
+    edits.chain(twins).collect()
 }
 
 /// Where a stream's encoders publish by the protocol of `ours`.

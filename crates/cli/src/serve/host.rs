@@ -19,7 +19,7 @@ use super::Args;
 use super::catalogue::{Record, StreamId};
 use super::keys::ServerSecret;
 use super::settings::Settings;
-use super::store::{Store, add_creations, create_folder};
+use super::store::{Store, create_folder};
 use super::worker::{Changes, Order, Report, Worker};
 use crate::{link_file, log};
 
@@ -113,7 +113,6 @@ impl Host {
     ) -> Result<Running> {
         let link = self.link_of(id, &record.settings);
         prepare_folder(&self.store.folder_of(id), self.secret.of_stream(id), &link)?;
-        add_creations(&self.store.folder_of(id), &record.creations)?;
         let mut socket = self.port.lock().share(StreamTag::of(&link.stream), ORIGIN_CONNECTIONS)?;
         site.accept_tabs(&mut socket);
         let (waker, (orders, to_obey)) = (socket.beneath().waker(), mpsc::channel());

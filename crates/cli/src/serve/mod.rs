@@ -6,14 +6,17 @@
 //! ```
 
 mod api;
+mod body;
 mod catalogue;
 mod description;
+mod edits;
 mod host;
 mod inputs;
 mod keys;
 mod overview;
 mod pages;
 mod pair;
+mod requests;
 mod settings;
 mod state;
 mod store;

@@ -19,7 +19,7 @@ use swarmcast_server::monitor::Warning;
 use super::catalogue::Catalogue;
 use super::inputs::Inlet;
 use super::store::Store;
-use super::survivor::SurvivorNote;
+use super::survivor::SurvivorCopy;
 use crate::directory::post_sealed;
 
 pub const PATH: &str = "/api/pair";
@@ -48,8 +48,8 @@ pub struct Other {
     heard: Option<Instant>,
     pub wanted: BTreeSet<String>,
     pub inlets: Vec<Inlet>,
-    /// Why the last call to it failed, if it did.
-    fault: Option<String>,
+    /// Why the last call to it failed, if it did, and when.
+    fault: Option<(String, Instant)>,
 }
 
 pub struct Pair {
@@ -65,7 +65,7 @@ pub struct Pair {
     wanted: Mutex<BTreeSet<String>>,
     has_news: Condvar,
     other: Mutex<Other>,
-    survivor: Mutex<SurvivorNote>,
+    survivor: Mutex<SurvivorCopy>,
     has_caught_up: AtomicBool,
 }
 
@@ -90,7 +90,7 @@ impl Pair {
             wanted,
             has_news,
             other,
-            survivor: SurvivorNote::in_folder(data).into(),
+            survivor: SurvivorCopy::of(data, token).into(),
             has_caught_up,
         }
     }
@@ -108,10 +108,9 @@ impl Pair {
                 } else {
                     API_TIMEOUT
                 };
-                self.has_caught_up.fetch_or(
-                    self.survivor.lock().is_set() && self.store.read().secret.is_some(),
-                    Ordering::SeqCst,
-                );
+                if !self.has_caught_up() && self.catch_up_alone() {
+                    self.has_caught_up.store(true, Ordering::SeqCst);
+                }
                 self.note_survival(clock::now() - SILENCE);
             }
             self.has_news.wait_while_for(&mut self.wanted.lock(), |it| *it == told, INTERVAL);
@@ -123,21 +122,27 @@ impl Pair {
         self.has_caught_up.load(Ordering::SeqCst)
     }
 
+    /// Returns whether an earlier run had outlived the other server, and all that it knew is now on disk.
+    fn catch_up_alone(&self) -> bool {
+        // A folder that was emptied may be meant as a new start.
+        let copy = self.survivor.lock().read().filter(|it| it.secret == self.store.read().secret);
+        copy.is_some_and(|copy| matches!(self.store.change(|ours| ours.merge(copy)), Ok(Ok(()))))
+    }
+
     /// Takes the operator's word that the other server is lost.
     pub fn carry_on(&self) -> Result<()> {
         if !self.has_caught_up() && !self.exchange(API_TIMEOUT) {
             self.store.begin()?;
-            self.survivor.lock().set()?;
+            self.survivor.lock().keep(self.store.read());
             self.has_caught_up.store(true, Ordering::SeqCst);
         }
         Ok(())
     }
 
-    /// Takes in what the other server has, unless it is known to be away.
-    pub fn refresh(&self) {
-        if self.other.lock().fault.is_none() {
-            self.exchange(API_TIMEOUT);
-        }
+    /// Takes in what the other server has, unless it is known to be away. Returns whether it did.
+    pub fn refresh(&self) -> bool {
+        let Other { heard, fault, .. } = self.other();
+        fault.is_none_or(|(_, failed)| heard > Some(failed)) && self.exchange(API_TIMEOUT)
     }
 
     /// Returns whether the other server's disk now has all that ours had.
@@ -152,10 +157,9 @@ impl Pair {
 
     /// Does so if the other has not been heard `since` then.
     fn note_survival(&self, since: Instant) {
-        let survivor = self.survivor.lock();
+        let mut survivor = self.survivor.lock();
         if self.has_caught_up() && self.other.lock().heard.is_none_or(|it| it < since) {
-            // Without the note, a restart only waits for the other server.
-            let _ = survivor.set();
+            survivor.keep(self.store.read());
         }
     }
 
@@ -173,7 +177,7 @@ impl Pair {
     }
 
     pub fn warning(&self) -> Option<Warning> {
-        let (name, fault) = (&self.name, self.other.lock().fault.clone()?);
+        let (name, fault) = (&self.name, self.other.lock().fault.clone()?.0);
         Some(match self.has_caught_up() {
             true => Warning {
                 code: "not_replicated",
@@ -199,7 +203,7 @@ impl Pair {
             .call(false, timeout)
             .and_then(|is_copied| Ok(is_copied || self.call(true, timeout)?));
         let mut other = self.other.lock();
-        other.fault = outcome.as_ref().err().map(|error| format!("{error:#}"));
+        other.fault = outcome.as_ref().err().map(|error| (format!("{error:#}"), clock::now()));
         if outcome.is_err() {
             other.wanted.clear();
         }
@@ -264,7 +268,7 @@ impl Pair {
             self.store.begin()?;
         }
         // From now on the other may outlive us.
-        let survivor = self.survivor.lock();
+        let mut survivor = self.survivor.lock();
         survivor.clear()?;
         let mut other = self.other.lock();
         *other = Other { heard: Some(clock::now()), wanted, inlets, fault: other.fault.take() };

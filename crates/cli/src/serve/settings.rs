@@ -1,7 +1,6 @@
 //! What the API may say of a stream.
 
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
 use swarmcast_proto::{MAX_RENDITIONS, Rate, StreamUrl};
 use swarmcast_server::Renditions;
 
@@ -32,15 +31,7 @@ impl Default for Settings {
 impl Settings {
     /// Reads a request's body. Each error names its field.
     pub fn parse(body: &[u8]) -> Result<Self, String> {
-        let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-        let fields: Map<String, Value> = serde_json::from_slice(body).map_err(|error| {
-            format!("the body must be a JSON object in UTF-8, such as {{}}: {error}")
-        })?;
-        for (name, value) in fields {
-            let alone = Value::from_iter([(name.clone(), value)]);
-            Self::deserialize(alone).map_err(|error| format!("{name}: {error}"))?;
-        }
-        let settings: Self = serde_json::from_slice(body).map_err(|error| error.to_string())?;
+        let settings: Self = super::body::parse(body)?;
         settings.check().map(|()| settings)
     }
 

@@ -1,6 +1,5 @@
 //! The catalogue on disk. A change is durable before anybody can see it.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -16,7 +15,6 @@ use super::keys::ServerSecret;
 
 const FILE: &str = "streams.json";
 const STREAMS: &str = "streams";
-const CREATIONS: &str = "creations.json";
 
 pub struct Store {
     data: PathBuf,
@@ -92,25 +90,6 @@ impl Store {
     pub fn folder_of(&self, stream: &StreamId) -> PathBuf {
         self.data.join(STREAMS).join(stream.to_string())
     }
-}
-
-/// The [creations](super::catalogue::Record::creations) that may have recorded in a stream's `folder`.
-pub fn creations_in(folder: &Path) -> Result<BTreeSet<u64>> {
-    let path = folder.join(CREATIONS);
-    let unreadable = || format!("cannot read {}", path.display());
-    match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
-        text => serde_json::from_slice(&text.with_context(unreadable)?).with_context(unreadable),
-    }
-}
-
-/// Call it before any of these `creations` records in `folder`.
-pub fn add_creations(folder: &Path, creations: &BTreeSet<u64>) -> Result<()> {
-    let before = creations_in(folder)?;
-    if !creations.is_subset(&before) {
-        write_private(&folder.join(CREATIONS), &serde_json::to_vec(&(&before | creations))?)?;
-    }
-    Ok(())
 }
 
 /// Makes a folder and any above it, so that they outlast a power cut.

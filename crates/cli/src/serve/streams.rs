@@ -17,7 +17,6 @@ use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::host::{Host, Running};
 use super::pages;
 use super::state::State;
-use super::store::creations_in;
 use super::worker::{Changes, Order, Report};
 use crate::directory::Entry;
 use crate::origin::dashboard::Flow;
@@ -52,7 +51,7 @@ impl Stream {
     }
 
     pub fn title<'a>(&'a self, id: &'a StreamId) -> &'a str {
-        self.record.settings.title.as_ref().unwrap_or(&id.name)
+        self.record.settings.title.as_ref().map_or(self.record.name(id), |it| it)
     }
 
     pub fn fault(&self) -> Option<&str> {
@@ -171,6 +170,8 @@ pub struct Streams {
     followed: Arc<Catalogue>,
     /// To the whole server, since it started.
     changes: Changes,
+    /// The streams of which only a status is served.
+    removed: BTreeSet<StreamId>,
     /// The streams whose recordings are gone, or going.
     deleted: BTreeSet<StreamId>,
     front_page: String,
@@ -181,12 +182,13 @@ pub struct Streams {
 
 impl Streams {
     pub fn new(host: Host) -> Self {
-        let (all, followed, changes, deleted, front_page) = Default::default();
+        let (all, followed, changes, removed, deleted, front_page) = Default::default();
         Self {
             host,
             all,
             followed,
             changes,
+            removed,
             deleted,
             front_page,
             saved: clock::now(),
@@ -221,15 +223,14 @@ impl Streams {
                 && !saved.summary().has_begun();
             if catalogue.last_named(&id.name).is_some_and(|(last, _)| last == id) {
                 stream.show(host, id, *hears_partner)?;
-                if stream.record.stage >= Stage::Removed && stream.running.is_none() {
-                    host.gateway.sites().remove(&id.name);
-                }
             }
         }
         all.retain(|_, stream| stream.record.stage < Stage::Removed || stream.running.is_some());
         if has_changed || must_save {
             self.delete_recordings(&catalogue);
+            self.show_removed(&catalogue);
         }
+        self.show_aliases();
         if must_save || clock::now() - self.saved >= SAVE_INTERVAL {
             self.save_summaries();
         }
@@ -251,21 +252,47 @@ impl Streams {
         }
     }
 
+    /// Leaves only a status where a removed stream was, so that whoever has its link learns that it is over.
+    fn show_removed(&mut self, catalogue: &Catalogue) {
+        for (id, record) in catalogue.streams.iter().filter(|(id, _)| !self.all.contains_key(id)) {
+            if !self.removed.insert(id.clone()) {
+                continue;
+            }
+            let mut site = Site::default();
+            site.status =
+                self.host.objects.status.sibling(&self.host.link_of(id, &record.settings));
+            site.status.describe(record.name(id), false, true);
+            site.status.set(&Reading::default(), false);
+            for path in [&id.name[..], record.name(id)].into_iter().filter(|it| !self.has_path(it))
+            {
+                self.host.gateway.sites().insert(path, site.clone());
+            }
+        }
+    }
+
+    /// Serves a stream under the name that it was added with too, unless that is another's path.
+    fn show_aliases(&self) {
+        let mut aliased = Vec::from_iter(self.listed().filter(|(_, it)| it.record.alias.is_some()));
+        aliased.sort_by_key(|(id, stream)| stream.record.precedence(id));
+        let sites =
+            BTreeMap::from_iter(aliased.iter().map(|(id, it)| (it.record.name(id), &it.site)));
+        for (alias, site) in sites.into_iter().filter(|(alias, _)| !self.has_path(alias)) {
+            self.host.gateway.sites().insert(alias, site.clone());
+        }
+    }
+
+    fn has_path(&self, path: &str) -> bool {
+        self.followed.last_named(path).is_some_and(|(id, _)| self.all.contains_key(id))
+    }
+
     fn delete_recordings(&mut self, catalogue: &Catalogue) {
-        for (id, record) in catalogue.streams.iter().filter(|(_, it)| it.stage == Stage::Deleted) {
+        for (id, _) in catalogue.streams.iter().filter(|(_, it)| it.stage == Stage::Deleted) {
             if self.all.contains_key(id) || !self.deleted.insert(id.clone()) {
                 continue;
             }
             let (folder, stream) =
                 (self.host.store.folder_of(id), self.host.secret.stream_key(id).stream());
-            // A deletion that was cut short may have taken the creations or the key first.
-            if !creations_in(&folder).is_ok_and(|it| it.is_subset(&record.creations)) {
-                tracing::warn!(
-                    "Kept {}: it may not be the recording that was deleted.",
-                    folder.display()
-                );
-                continue;
-            }
+            // A deletion that was cut short may have taken the key first.
             if folder.exists()
                 && key_file::load(&folder.join("key"))
                     .is_ok_and(|key| key.is_none_or(|it| it.stream() == stream))

@@ -1,48 +1,59 @@
-//! `DIR/survivor`: a server's note that it has outlived the other one. Its catalogue is then the
-//! latest, so it may start again without asking. See journal 1231.
+//! The copy of its catalogue that a server keeps while it has outlived the other one. After a crash it
+//! catches up from that, and need not wait.
+//!
+//! No disk can show that it has not been rolled back. So the copy is in the machine's memory, which
+//! no backup or snapshot of a disk holds, and which a reboot empties. See journal 1400.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{env, fs, io};
 
-const NAME: &str = "survivor";
+use swarmcast_server::Seal;
 
-pub struct SurvivorNote {
-    data: PathBuf,
+use super::catalogue::Catalogue;
+use super::store::write_private;
+
+/// systemd empties `/dev/shm` of a service's files when it stops, and gives it this folder instead.
+const FOLDER_VARIABLE: &str = "RUNTIME_DIRECTORY";
+const SHARED_MEMORY: &str = "/dev/shm";
+
+pub struct SurvivorCopy {
+    path: PathBuf,
+    seal: Seal,
+    written: Option<Arc<Catalogue>>,
 }
 
-/// What differs in any copy of a file, so that a note which comes back from a backup does not count.
-fn identity(file: &File) -> io::Result<String> {
-    let metadata = file.metadata()?;
-    let born = metadata.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-    Ok(format!("{} {}\n", metadata.ino(), born.unwrap_or_default().as_nanos()))
-}
-
-impl SurvivorNote {
-    pub fn in_folder(data: &Path) -> Self {
-        Self { data: data.into() }
+impl SurvivorCopy {
+    /// For the server that has this `data` folder and this `token`.
+    pub fn of(data: &Path, token: &str) -> Self {
+        let key = blake3::derive_key("swarmcast survivor seal", token.as_bytes());
+        let data = fs::canonicalize(data).unwrap_or(data.into());
+        let name = blake3::keyed_hash(&key, data.as_os_str().as_encoded_bytes()).to_hex();
+        let folder = PathBuf::from(env::var_os(FOLDER_VARIABLE).unwrap_or(SHARED_MEMORY.into()));
+        let path = folder.join(format!("swarmcast-survivor-{}", &name[..32]));
+        Self { path, seal: Seal(key), written: None }
     }
 
-    pub fn is_set(&self) -> bool {
-        let read = |file: File| Ok(identity(&file)? == io::read_to_string(file)?);
-        File::open(self.data.join(NAME)).and_then(read).unwrap_or(false)
+    pub fn read(&self) -> Option<Catalogue> {
+        serde_json::from_slice(&self.seal.open(&fs::read(&self.path).ok()?, &[])?).ok()
     }
 
-    pub fn set(&self) -> io::Result<()> {
-        if self.is_set() {
-            return Ok(());
+    /// Afterwards there is a copy of `catalogue`, or none at all: then a restart only has to wait.
+    pub fn keep(&mut self, catalogue: Arc<Catalogue>) {
+        if self.written.as_ref().is_some_and(|it| Arc::ptr_eq(it, &catalogue)) && self.path.exists()
+        {
+            return;
         }
-        let mut file = File::create(self.data.join(NAME))?;
-        file.write_all(identity(&file)?.as_bytes())?;
-        file.sync_all()?;
-        File::open(&self.data)?.sync_all()
+        let sealed = self.seal.close(catalogue.to_json(), &[]);
+        match sealed.is_ok_and(|it| write_private(&self.path, &it).is_ok()) {
+            true => self.written = Some(catalogue),
+            false => _ = self.clear(),
+        }
     }
 
-    pub fn clear(&self) -> io::Result<()> {
-        match fs::remove_file(self.data.join(NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome.and_then(|()| File::open(&self.data)?.sync_all()),
-        }
+    pub fn clear(&mut self) -> io::Result<()> {
+        self.written = None;
+        // Another user's file of that name cannot be removed, but it is no copy either.
+        fs::remove_file(&self.path).or_else(|error| self.read().map_or(Ok(()), |_| Err(error)))
     }
 }

@@ -23,15 +23,19 @@ struct Request {
 pub fn mint(host: &Host, body: &[u8]) -> Result<Value, ApiResponse> {
     let bad = |why: String| ApiResponse::error(400, why);
     let Request { stream, competition, relay, valid, subject } =
-        serde_json::from_slice(body).map_err(|error| bad(error.to_string()))?;
+        super::body::parse(body).map_err(bad)?;
     let valid = humantime::parse_duration(valid.as_deref().unwrap_or(ticket::USUAL_VALIDITY));
-    let valid = valid.map_err(|_| bad("valid: write a time such as 90min, 3h or 2days".into()))?;
+    let valid = valid
+        .ok()
+        .filter(|it| it.as_secs() > 0)
+        .ok_or_else(|| bad("valid: write a time such as 90min, 3h or 2days".into()))?;
     let catalogue = host.store.read();
     let (key, link) = match (stream, competition) {
         (Some(name), None) => {
-            let found = catalogue.listed().find(|(id, _)| id.name == name);
-            let (id, record) = found
+            let found = catalogue.listed_as(&name).pop();
+            let id = &found
                 .ok_or(ApiResponse::error(404, format!("there is no stream called {name:?}")))?;
+            let record = &catalogue.streams[id];
             if !record.settings.tickets && !relay {
                 return Err(ApiResponse::error(409, format!("{name} is free to watch")));
             }

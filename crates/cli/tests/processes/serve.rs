@@ -156,6 +156,11 @@ fn two_matches_share_every_port_and_one_ends_while_the_other_plays_on() {
     // The match ended before the B-frames that are shown between its last pictures were sent.
     recorded.truncate(recorded.len() - 3);
     assert!(recorded.iter().eq(takes[0].pictures.iter().cycle().take(recorded.len())));
+    let sound = sound_in(&rig.path("derby.ts"));
+    assert!(sound.iter().eq(sound_in(&takes[0].path).iter().cycle().take(sound.len())));
+    let (sound_s, pictures_s) =
+        (sound.len() as f64 * 1024.0 / 44_100.0, recorded.len() as f64 / 25.0);
+    assert!((sound_s - pictures_s).abs() < 0.5, "{sound_s} s of sound, {pictures_s} of pictures");
     drop(second);
     viewers[1].process.wait_to_say("is interrupted");
     stream_command(&rig, "remove cup --delete-recording");
@@ -164,6 +169,25 @@ fn two_matches_share_every_port_and_one_ends_while_the_other_plays_on() {
     rig.output_of("verify data/streams/derby");
     server.process.signal(Signal::TERM);
     server.process.succeeds();
+}
+
+#[test]
+fn an_app_is_told_that_a_match_has_not_begun_and_that_it_is_over_however_late_it_comes() {
+    use swarmcast_client::{Client, OffAir, State};
+    let rig = Rig::new();
+    let server = Served::start(&rig, "data", "");
+    let [early, ended, removed] =
+        ["early", "ended", "removed"].map(|name| server.put(name, &json!({})));
+    server.ok("POST", "/api/streams/ended/end", "");
+    server.ok("DELETE", "/api/streams/removed", "");
+    let mut viewer = Viewer::recording(text(&removed["link"]), "");
+    let [early, late @ ..] = [early, ended, removed]
+        .map(|it| Client::builder(text(&it["link"])).port_mapping(false).start().unwrap());
+    wait_until("it has not begun", || early.stats().off_air == Some(OffAir::NotBegun));
+    wait_until("both are over", || late.iter().all(|it| it.stats().state == State::Ended));
+    viewer.process.succeeds();
+    viewer.process.wait_to_say("The broadcast has ended");
+    assert_eq!(server.call("GET", "/removed/", "").0, 404);
 }
 
 #[test]
@@ -202,6 +226,11 @@ fn a_put_can_be_repeated_and_bad_input_changes_nothing() {
             "{request}: {given} {answer}"
         );
     }
+    for body in [r#"{"stream": "derby", "valid": "0s"}"#, r#"{"stream": "derby", "valid": 3}"#] {
+        let (status, answer) = server.call("POST", "/api/tickets", body);
+        assert!(status == 400 && text(&answer["error"]).starts_with("valid:"), "{answer}");
+    }
+    server.ok("POST", "/api/tickets", "\u{feff}{\"stream\": \"derby\"}");
     for path in ["/api/streams", "/api/streams/derby/end", "/api/tickets", "/api/carry-on"] {
         assert_eq!(server.call_as(&TOKEN[1..], "POST", path, "").0, 401);
     }

@@ -160,15 +160,81 @@ fn an_earlier_deletion_spares_a_recording_that_an_old_disk_made_under_the_same_n
     on_both(&a, "PUT", "/api/streams/cup");
     wait_to_catch_up(&b);
     drop(a);
-    b.put("derby", &json!({}));
+    let old = b.put("derby", &json!({}));
+    assert!(rig.path(text(&old["recording"])).exists());
     b.ok("DELETE", "/api/streams/derby?recording=delete", "");
-    wait_until("the recording is gone", || !rig.path("b/streams/derby").exists());
+    wait_until("the recording is gone", || !rig.path(text(&old["recording"])).exists());
     drop(b);
 
     let a = pair.start("a");
     rig.output_of("stream carry-on --data a");
-    a.put("derby", &json!({}));
-    let _b = pair.start("b");
-    a.process.wait_to_say("may not be the recording that was deleted");
-    assert!(rig.path("a/streams/derby/key").exists());
+    let new = a.put("derby", &json!({}));
+    let b = pair.start("b");
+    on_both(&a, "PUT", "/api/streams/cup");
+    for server in [&a, &b] {
+        assert_eq!(server.states(), ["cup not-begun", "derby not-begun"]);
+        assert_eq!(server.ok("GET", "/api/streams/derby", "")["link"], new["link"]);
+        assert_eq!(server.ok("GET", "/derby/status", "")["state"], "waiting for input");
+    }
+    assert!(new["link"] != old["link"] && rig.path(text(&new["recording"])).join("key").exists());
+    Viewer::recording(text(&old["link"]), "").process.wait_to_say("The broadcast has ended");
+}
+
+#[test]
+fn all_that_each_server_confirms_while_they_are_apart_is_kept() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let pair = Pair::new(&rig, 10);
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/cup");
+    wait_to_catch_up(&b);
+    drop(a);
+    b.put("cup", &json!({"title": "Earlier", "public": false}));
+    let on_b = b.put("derby", &json!({}));
+    drop(b);
+    let a = pair.start("a");
+    rig.output_of("stream carry-on --data a");
+    a.put("cup", &json!({"title": "Later", "bitrate": ["1Mbit"]}));
+    let on_a = a.put("derby", &json!({}));
+
+    let b = pair.start("b");
+    wait_to_catch_up(&b);
+    for server in [&a, &b] {
+        let cup = server.ok("GET", "/api/streams/cup", "");
+        let kept = ["title", "public", "bitrate"].map(|field| &cup["settings"][field]);
+        assert_eq!(json!(kept), json!(["Later", false, ["1Mbit"]]));
+        assert!(text(&cup["warnings"][0]).contains("title was also set to \"Earlier\""));
+    }
+    let footage = Footage::shoot(&rig, 1);
+    let _encoders = [&on_a, &on_b].map(|it| {
+        go_live(&a.process, || {
+            footage.publisher(text(&a.ok("GET", &path_of(it), "")["publish"]["main"]))
+        })
+    });
+    let mut viewers = [&on_a, &on_b].map(|it| Viewer::recording(text(&it["link"]), ""));
+    watch_on(&viewers, 10);
+    assert_eq!(a.call("DELETE", "/api/streams/derby?recording=delete", "").0, 409);
+    rig.output_of(&format!("stream remove {} --data a", text(&on_a["id"])));
+    viewers[0].process.succeeds();
+    watch_on(&viewers[1..], 10);
+}
+
+fn path_of(stream: &serde_json::Value) -> String {
+    format!("/api/streams/{}", text(&stream["id"]))
+}
+
+#[test]
+fn a_survivor_whose_disk_is_rolled_back_in_place_catches_up_from_memory() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 11);
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/derby");
+    drop(b);
+    a.put("cup", &json!({}));
+    let snapshot = fs::read(rig.path("a/streams.json")).unwrap();
+    a.ok("POST", "/api/streams/derby/end", "");
+    drop(a);
+    fs::write(rig.path("a/streams.json"), snapshot).unwrap();
+    let a = pair.start("a");
+    wait_to_catch_up(&a);
+    assert_eq!(a.states(), ["cup not-begun", "derby over"]);
 }

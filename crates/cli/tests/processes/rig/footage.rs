@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tempfile::NamedTempFile;
@@ -42,6 +42,16 @@ impl Footage {
 pub fn publisher(path: &str, url: &str) -> Command {
     let format = if url.starts_with("rtmp:") { "flv" } else { "mpegts" };
     ffmpeg(&format!("-re -stream_loop 150 -i {path} -t 600 -c copy -f {format} {url}"))
+}
+
+/// A hash of each packet of AAC in a file, whatever its container.
+pub fn sound_in(file: &Path) -> Vec<String> {
+    let options = "-map 0:a -c copy -bsf:a aac_adtstoasc -f framemd5 -";
+    let mut reader = Screen::run(ffmpeg(&format!("-i {} {options}", file.display())));
+    reader.process.succeeds();
+    let text = fs::read_to_string(reader.shown.path()).unwrap();
+    let rows = text.lines().filter(|line| !line.starts_with('#'));
+    rows.map(|row| row.split(',').nth(5).unwrap().to_owned()).collect()
 }
 
 /// ffmpeg, decoding pictures and sound, and noting what it shows.
