@@ -1,6 +1,6 @@
 # One tracker on each labelled node. Give the origin each node's public name as --tracker NAME:7351.
 #   kubectl create secret generic swarmcast-tracker --from-file=link=DATA/link
-#   For a paid stream, or to add nodes on air, put a key from `swarmcast tracker-key` in that secret too, and add --key=/secret/key to args.
+#   For a paid stream or a server of many matches, or to add nodes on air, put a key from `swarmcast tracker-key` in that secret too, and add --key=/secret/key to args.
 #   kubectl label node NODE swarmcast/tracker=true
 apiVersion: apps/v1
 kind: DaemonSet

@@ -74,7 +74,7 @@ fn a_unit_loads_a_credential_only_if_it_reads_it() {
     let read = |name: &str| {
         fs::read_to_string(format!("{}/../../deploy/systemd/{name}", env!("CARGO_MANIFEST_DIR")))
     };
-    for role in ["origin", "relay", "tracker"] {
+    for role in ["origin", "relay", "serve", "tracker"] {
         let parts = [&format!("swarmcast-{role}.service"), "swarmcast-.service.d/shared.conf"];
         let unit = parts.map(|name| read(name).unwrap()).concat();
         assert_eq!(unit.contains("LoadCredential=config:"), unit.contains("%d/config"), "{role}");
@@ -100,6 +100,39 @@ fn the_units_and_manifests_start_their_servers_which_leave_cleanly_on_sigterm() 
         server.succeeds();
     }
     assert!(!rig.logged().is_empty());
+}
+
+#[test]
+fn the_manifests_start_a_pair_of_servers_whose_tracker_and_relay_carry_a_match() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let address = |nth: usize| format!("127.{high}.{low}.{}:7350", 110 + nth);
+    let servers = [(0, "standby"), (1, "standby-for")].map(|(nth, role)| {
+        let (own, other, token) = (address(nth), address(1 - nth), "0123456789abcdef".repeat(2));
+        let config = format!(
+            "[serve]\ncap = '40Mbit'\nlisten = '{own}'\n{role} = '{other}'\napi-token = '{token}'\n\
+             input = 'rtmp://127.0.0.1:0'\ndashboard = '127.0.0.1:0'"
+        );
+        fs::write(rig.path(format!("config-{nth}")), config).unwrap();
+        let line = arguments_in("kubernetes/matches/serve.yaml", "args:");
+        let line = line.replace("/secret/$(POD_NAME)", &format!("config-{nth}"));
+        rig.spawn(&line.replace("/data", &format!("data-{nth}")))
+    });
+    servers.iter().for_each(|server| server.wait_to_say("Ready"));
+    fs::write(rig.path("relay-link"), rig.output_of("ticket --data data-0 --relay")).unwrap();
+    fs::write(rig.path("key"), rig.output_of("tracker-key --data data-0")).unwrap();
+    let (relay, tracker) =
+        (pod(&rig, "relay", "relay-link"), pod(&rig, "tracker", "data-0/link --key=key"));
+    let added = rig.output_of("stream add derby --data data-0 --json");
+    let added: serde_json::Value = serde_json::from_slice(&added).unwrap();
+    let (footage, url) = (Footage::shoot(&rig, 1), crate::serve::text(&added["publish"]["main"]));
+    let _encoder = crate::ingest::go_live(&servers[0], || footage.publisher(url));
+    relay.wait_to_say("relaying");
+    servers[0].wait_to_say("The tracker ");
+    for mut process in [relay, tracker].into_iter().chain(servers) {
+        process.signal(Signal::TERM);
+        process.succeeds();
+    }
 }
 
 /// With a limit for 12 kbit/s, the kernel would drop nearly every handshake and acknowledgement.
