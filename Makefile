@@ -183,6 +183,11 @@ first-picture: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund
 	$(SEALED) node web/bench/first-picture.js
 
+# make change-of-match [ROUND_TRIP_MS=40] [CHANGES=12]: from one match of a server to another.
+.PHONY: change-of-match
+change-of-match: browser-rig
+	$(SEALED) node web/test/change-of-match.js
+
 # make compare [ROUNDS=3] [DURATION=75] [VIEWERS=16]: the same crowd, against p2p-media-loader.
 compare: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund

@@ -2,6 +2,7 @@
 
 const ASK = "Ask the broadcaster for a new link.";
 export const WRONG_KEY = "its server now has another broadcast. Ask the broadcaster for a new link";
+export const NOT_OVER = "keep this page open, and it will carry on when the video returns";
 const ticket = (heading) => ["stopped", "No entry", heading, ASK];
 
 const STATES = {
@@ -115,7 +116,8 @@ const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
 /** `detail` is the seconds to wait in a queue, or what is wrong with a link or a site. */
 export function describeState(state, detail) {
-  const [mood, badge, heading, explanation] = STATES[state];
+  const [mood, badge, usualHeading, explanation] = STATES[state];
+  const heading = detail === NOT_OVER ? "The broadcast is interrupted" : usualHeading;
   const wait =
     detail < 90 ? `${Math.ceil(detail / 5) * 5} seconds` : `${Math.round(detail / 60)} minutes`;
   const particular =

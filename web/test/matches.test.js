@@ -1,45 +1,20 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { json } from "node:stream/consumers";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { DIST, SWARMCAST, scratchFolder, start } from "./rig/broadcast.js";
 import { open, read, until } from "./rig/browser.js";
-import { loadClip, playClip } from "./rig/clip.js";
+import { serve } from "./rig/matches.js";
 import { here } from "./rig/network.js";
-import { eventually } from "./rig/polling.js";
+import { MONITORING, Prometheus } from "./rig/prometheus.js";
 import { Stage, expectMotion, expectState } from "./rig/stage.js";
 
 const DASHBOARD_TOKEN = "0123456789abcdef";
 const TITLE = `City <img src=x onerror="document.title='run'"> & United`;
 
-/** `swarmcast serve` over HTTPS, with a way to run `swarmcast stream` and to feed a match. */
-async function serve(stage) {
-  const [host, data] = [await stage.host(), scratchFolder(stage.network)];
-  const pem = `${data}/site.pem`;
-  const request = `req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout ${pem} -out ${pem}`;
-  execFileSync("openssl", request.split(" "), { stdio: "ignore" });
-  const flags = `--cap 20Mbit --dashboard 0.0.0.0:7390 --dashboard-token ${DASHBOARD_TOKEN}`;
-  const files = ["--data", data, "--page", DIST, "--tls-cert", pem];
-  const { log } = await start(host, ["serve", ...files, ...flags.split(" ")]);
-  await eventually(() => log.some((line) => line.startsWith("Ready")), Boolean);
-  const stream = (...words) => {
-    const stdio = ["ignore", "pipe", "inherit"];
-    const args = ["stream", ...words, "--data", data, "--json"];
-    return json(host.spawn(SWARMCAST, args, { stdio }).stdout);
-  };
-  const publish = ({ publish }) => {
-    const args = "-v fatal -analyzeduration 1000000 -f mpegts -i - -c copy -f mpegts".split(" ");
-    const stdio = ["pipe", "ignore", "ignore"];
-    const encoder = host.spawn("ffmpeg", [...args, publish.main], { stdio });
-    playClip(loadClip(120), encoder.stdin, Date.now());
-    return encoder;
-  };
-  return { host, stream, publish };
-}
-
 test("a fan with a season ticket goes from match to match, and is told how each stands", async (t) => {
   const stage = new Stage(t);
-  const { host, stream, publish } = await serve(stage);
+  const flags = `--cap 20Mbit --dashboard 0.0.0.0:7390 --dashboard-token ${DASHBOARD_TOKEN}`;
+  const host = await stage.host();
+  const { stream, publish } = await serve(host, flags);
   const add = (...words) => stream("add", ...words, "--tickets", "--competition", "league");
   const [derby, cup] = [await add("derby", "--title", TITLE), await add("cup")];
   await add("rehearsal", "--unlisted");
@@ -76,10 +51,42 @@ test("a fan with a season ticket goes from match to match, and is told how each 
   assert(downloads.includes("/swarmcast.js") && !downloads.includes("/cup/swarmcast.js"));
 
   encoders[1].kill("SIGKILL");
-  await until(page, ({ state }) => state === "waiting");
+  await page.getByText("The broadcast is interrupted", { exact: true }).waitFor();
+  // Its frames are numbered from the start again.
+  await page.evaluate("sightings.length = 0");
+  const returned = publish(cup);
+  await until(page, ({ state }) => state === "live");
+  await expectMotion(page);
+  returned.kill("SIGKILL");
+  await expectState(page, "interrupted", "The broadcast is interrupted");
   await stream("end", "cup");
   await expectState(page, "ended", "The broadcast has ended");
   assert.equal((await read(page)).state, "ended");
   await page.reload();
   await page.getByText("This match is over").waitFor();
+});
+
+test("Prometheus has every figure of the matches' dashboard, and names a match that is interrupted", async (t) => {
+  const stage = new Stage(t);
+  const host = await stage.host();
+  const flags = `--cap 20Mbit --edge http://${host.ip}:8080 --edge-budget 100Mbit`;
+  const { stream, publish } = await serve(host, flags);
+  const prometheus = new Prometheus(host);
+  const [derby, cup] = [await stream("add", "derby"), await stream("add", "cup")];
+  await stream("add", "final");
+  const encoders = [derby, cup].map(publish);
+  await expectMotion(await stage.visit(derby.page));
+  await prometheus.until('swarmcast_stream_state{stream="cup",state="live"}');
+  encoders[1].kill("SIGKILL");
+
+  const grafana = JSON.parse(readFileSync(`${MONITORING}/grafana/dashboards/matches.json`));
+  for (const { expr } of grafana.panels.flatMap((panel) => panel.targets))
+    await prometheus.until(expr);
+  await prometheus.until('ALERTS{alertname="MatchInterrupted",alertstate="firing"}');
+  const names = 'alertname=~"MatchInterrupted|NotBroadcasting"';
+  const alerts = await prometheus.query(`ALERTS{${names},alertstate="firing"}`);
+  assert.deepEqual(
+    alerts.map((it) => it.stream),
+    ["cup"],
+  );
 });
