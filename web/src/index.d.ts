@@ -193,6 +193,10 @@ export interface Config {
   maxUpload?: number;
   /** Upload even where the browser reports mobile data or data saving. By default it does not. */
   uploadOnMetered?: boolean;
+  /** The first value of {@link Swarmcast.maxBitrate}. */
+  maxBitrate?: number;
+  /** Choose no level above the smallest that fills the element. It is on by default. */
+  capLevelToPlayerSize?: boolean;
   /** The first value of {@link Swarmcast.pinnedLevel}. */
   pinnedLevel?: number;
   /** The first value of {@link Swarmcast.audioTrack}. */
@@ -245,6 +249,11 @@ export class Swarmcast {
   readonly currentLevel: Level | undefined;
   /** The id of a level to keep to, or `undefined` to choose by the line and the swarm. */
   pinnedLevel: number | undefined;
+  /**
+   * The highest level to choose, in bit/s. If none is so low, it plays the lowest. A pinned level may be higher.
+   * @throws RangeError if it is set to anything but a number from 0 to `Infinity`, the default.
+   */
+  maxBitrate: number;
   /** Empty until the stream plays, and for MPEG-TS that the origin carries byte for byte. */
   readonly audioTracks: AudioTrack[];
   /** The id of the one to play. A change is heard after the next keyframe, once the buffer has run through. */

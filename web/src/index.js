@@ -5,6 +5,7 @@ import { Diagnostics } from "./diagnostics.js";
 import { canPlay } from "./media-source.js";
 import { isMetered } from "./metered.js";
 import { awaitNextBroadcast } from "./next-broadcast.js";
+import { shownSize } from "./screen-size.js";
 import { Session } from "./session.js";
 import { describeState } from "./strings.js";
 import { withTicket } from "./ticket.js";
@@ -15,9 +16,9 @@ const CRASH_PAUSE_MS = 8000;
 /** The states that only another `loadSource` leads out of. */
 const ERROR = /^(ticket-|version-|bad-link|no-video|no-key|no-core|site-policy)/;
 
-function checkedRate(rate) {
+function checkedRate(rate, name = "maxUpload") {
   if (typeof rate === "number" && rate >= 0) return rate;
-  throw new RangeError(`maxUpload is in bit/s, from 0 to Infinity, and cannot be ${rate}`);
+  throw new RangeError(`${name} is in bit/s, from 0 to Infinity, and cannot be ${rate}`);
 }
 
 function checkedPeers(mode) {
@@ -34,6 +35,9 @@ export class Swarmcast {
   #peers;
   #maxUpload;
   #pinnedLevel;
+  #maxBitrate;
+  /** The last `shownSize` that was known. */
+  #screen;
   #audioTrack;
   /** While there is a session, that has the truth. */
   #textTrack;
@@ -51,6 +55,7 @@ export class Swarmcast {
   constructor({
     peers = "share",
     maxUpload = Infinity,
+    maxBitrate = Infinity,
     pinnedLevel,
     audioTrack,
     textTrack,
@@ -59,13 +64,14 @@ export class Swarmcast {
   } = {}) {
     [this.#config, this.#maxUpload] = [config, checkedRate(maxUpload)];
     this.#peers = checkedPeers(peers);
+    this.#maxBitrate = checkedRate(maxBitrate, "maxBitrate");
     [this.#pinnedLevel, this.#audioTrack, this.#textTrack] = [pinnedLevel, audioTrack, textTrack];
     this.#diagnostics = new Diagnostics(diagnostics);
   }
 
   attachMedia(media) {
     if (typeof media?.play !== "function") throw new TypeError("attachMedia needs a <video>");
-    this.#media = media;
+    [this.#media, this.#screen] = [media, undefined];
     this.#restart();
   }
 
@@ -125,6 +131,15 @@ export class Swarmcast {
 
   set pinnedLevel(id) {
     this.#pinnedLevel = id ?? undefined;
+    this.#configure();
+  }
+
+  get maxBitrate() {
+    return this.#maxBitrate;
+  }
+
+  set maxBitrate(rate) {
+    this.#maxBitrate = checkedRate(rate, "maxBitrate");
     this.#configure();
   }
 
@@ -242,12 +257,21 @@ export class Swarmcast {
       peers: this.#peers,
       maxUpload: savesData || this.#peers !== "share" ? 0 : this.#maxUpload,
       pinned: this.#pinnedLevel,
+      ceiling: { bitrate: this.#maxBitrate, screen: this.#screen },
       audioTrack: this.audioTrack,
       diagnostics: this.#diagnostics.level,
     });
   }
 
+  #followSize() {
+    const screen = this.#config.capLevelToPlayerSize !== false && shownSize(this.#media);
+    if (!screen || screen === this.#screen) return;
+    this.#screen = screen;
+    this.#configure();
+  }
+
   #refresh() {
+    this.#followSize();
     this.#session.refresh();
     this.#tellTracks();
     this.#tellLevels();

@@ -1,32 +1,11 @@
 // How much the viewer lets the page upload.
 
 import { isMetered } from "./metered.js";
+import { followPreference, loadPreference, savePreference } from "./preferences.js";
 
 const STORAGE_KEY = "swarmcast-upload";
 /** Carries a choice to this page's other players. The browser tells only other pages. */
 const choices = new EventTarget();
-
-/** Storage may be forbidden, and then the choice lasts only as long as the page. */
-function withStorage(use) {
-  try {
-    return use(localStorage);
-  } catch {
-    return undefined;
-  }
-}
-
-/** A choice that could not be stored. It must still hold for a player that restarts, or is added. */
-let unsaved;
-
-function saveChoice(value) {
-  unsaved = value;
-  withStorage((storage) => {
-    storage.setItem(STORAGE_KEY, value);
-    unsaved = undefined;
-  });
-}
-
-const loadChoice = () => unsaved ?? withStorage((storage) => storage.getItem(STORAGE_KEY));
 
 /** Keeps a `<select>`, whose values are "auto" or kbit/s, and calls `changed` when the limit does. */
 export class Sharing {
@@ -38,7 +17,7 @@ export class Sharing {
     this.#select = select;
     const chosen = () => {
       this.spared = false;
-      saveChoice(select.value);
+      savePreference(STORAGE_KEY, select.value);
       choices.dispatchEvent(new CustomEvent("choice", { detail: select.value }));
     };
     const follow = (value) => {
@@ -46,16 +25,8 @@ export class Sharing {
       select.value = value;
       changed();
     };
-    const followStorage = () => follow(loadChoice());
     choices.addEventListener("choice", ({ detail }) => follow(detail), { signal });
-    const stored = ({ key, newValue }) => {
-      if (key !== STORAGE_KEY || newValue === null) return;
-      unsaved = undefined;
-      followStorage();
-    };
-    addEventListener("storage", stored, { signal });
-    // A page that the browser kept for its Back button has heard nothing meanwhile.
-    addEventListener("pageshow", ({ persisted }) => persisted && followStorage(), { signal });
+    followPreference(STORAGE_KEY, () => follow(loadPreference(STORAGE_KEY)), signal);
     let wasMetered = isMetered();
     const moved = () => {
       if (wasMetered === isMetered()) return;
@@ -70,7 +41,7 @@ export class Sharing {
 
   #reset() {
     this.spared = isMetered();
-    this.#select.value = this.spared ? "0" : loadChoice();
+    this.#select.value = this.spared ? "0" : loadPreference(STORAGE_KEY);
     this.#select.value ||= "auto";
   }
 

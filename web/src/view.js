@@ -3,10 +3,14 @@
 import { trusted } from "./content-policy.js";
 import style from "./player.css";
 import markup from "./player.html";
+import { loadPreference, savePreference } from "./preferences.js";
 import { describeState } from "./strings.js";
 
 /** Each key presses one of the buttons, while the focus is in the player. */
-const SHORTCUTS = { k: ".pause", m: ".mute", f: ".fullscreen" };
+const SHORTCUTS = { k: ".pause", " ": ".pause", m: ".mute", f: ".fullscreen" };
+/** In full screen, the controls hide once they have been left alone for this long. */
+const IDLE_MS = 3000;
+const [VOLUME_KEY, MUTED_KEY] = ["swarmcast-volume", "swarmcast-muted"];
 
 /** A constructed sheet needs no leave from a Content Security Policy, but Safari 15 has none. */
 function addStyle(root) {
@@ -25,6 +29,8 @@ export class View {
   #change = { state: "idle" };
   /** The element that plays the site's own stream, while there is one. */
   #fallback;
+  /** The last touch was to bring back hidden controls, and not to pause. */
+  #isRevealing = false;
   /** Is called when the viewer asks for the swarm's video to play. */
   onPlay;
 
@@ -36,8 +42,26 @@ export class View {
     this.video.onloadeddata = () => (this.part("canvas").hidden = true);
     this.#connectPause();
     this.#connectSound();
-    this.part(".fullscreen").onclick = this.video.ondblclick = () => this.#toggleFullscreen();
+    this.#connectFullscreen();
     this.part(".player").onkeydown = (event) => this.#onKey(event);
+  }
+
+  /** Gives the player the keys that are pressed while nothing on the page has the focus. */
+  takePageKeys(signal) {
+    const { body } = this.video.ownerDocument;
+    const pass = (event) => {
+      if (event.target !== body) return;
+      const { key, altKey, ctrlKey, metaKey, shiftKey, repeat } = event;
+      const details = { key, altKey, ctrlKey, metaKey, shiftKey, repeat, cancelable: true };
+      const copy = new KeyboardEvent("keydown", details);
+      if (!this.part(".player").dispatchEvent(copy)) event.preventDefault();
+    };
+    body.addEventListener("keydown", pass, { signal });
+  }
+
+  /** Starts without sound if the site asks for that, or if the viewer last chose it. */
+  startMuted(isAsked) {
+    this.video.muted = isAsked || loadPreference(MUTED_KEY) === "true";
   }
 
   part(selector) {
@@ -67,12 +91,7 @@ export class View {
     video.removeAttribute("src");
     // Whoever has paused the swarm's video does not want another to start by itself.
     video.autoplay = !(this.video.paused && this.video.played.length > 0);
-    Object.assign(video, {
-      className: "fallback",
-      muted,
-      volume,
-      ondblclick: this.video.ondblclick,
-    });
+    Object.assign(video, { className: "fallback", muted, volume });
     this.part("canvas").after(video);
     const show = async () => {
       if (video.autoplay) await this.#start(video);
@@ -121,7 +140,7 @@ export class View {
     const change = this.showsFallback ? { state: ofFallback } : this.#change;
     const { mood, badge, heading, explanation } = { ...describeState(change.state), ...change };
     const focused = this.#root.activeElement;
-    this.part(".player").dataset.mood = mood;
+    Object.assign(this.part(".player").dataset, { mood, state: change.state });
     for (const [name, text] of Object.entries({ badge, heading, explanation })) {
       // A screen reader announces the notice whenever it is written to.
       const part = this.part(`.${name}`);
@@ -149,38 +168,80 @@ export class View {
   #connectPause() {
     const toggle = () => {
       const fallback = this.showsFallback ? this.#fallback : undefined;
-      if (this.#mood === "live") (fallback ?? this.video).pause();
-      else if (this.#mood === "tap") fallback ? fallback.play() : this.onPlay();
+      const video = fallback ?? this.video;
+      if (this.#mood !== "live" && this.#mood !== "tap") return;
+      // The mood follows the element only after a moment, and a second press may come sooner.
+      if (!video.paused) video.pause();
+      else if (fallback) fallback.play();
+      else this.onPlay();
     };
-    this.part(".pause").onclick = this.part(".start").onclick = toggle;
+    this.part(".pause").onclick = toggle;
+    this.part(".stage").onclick = ({ target }) => {
+      const button = target.closest("button");
+      if (button ? button.matches(".start") : !this.#isRevealing) toggle();
+    };
+  }
+
+  #connectFullscreen() {
+    const [player, button] = [this.part(".player"), this.part(".fullscreen")];
+    button.onclick = () => this.#toggleFullscreen();
+    this.part(".stage").ondblclick = () => this.#toggleFullscreen();
+    let timer;
+    const wake = () => {
+      player.classList.remove("idle");
+      clearTimeout(timer);
+      if (this.#root.fullscreenElement)
+        timer = setTimeout(() => player.classList.add("idle"), IDLE_MS);
+    };
+    player.onpointerdown = ({ pointerType }) => {
+      this.#isRevealing = pointerType === "touch" && player.classList.contains("idle");
+    };
+    player.onfullscreenchange = () => {
+      const label = this.#root.fullscreenElement ? "Exit full screen" : "Full screen";
+      button.setAttribute("aria-label", label);
+    };
+    for (const event of ["pointerdown", "pointermove", "keydown", "fullscreenchange"]) {
+      player.addEventListener(event, wake);
+    }
   }
 
   #connectSound() {
     const setSound = (settings) => {
       [this.video, this.#fallback].forEach((video) => video && Object.assign(video, settings));
       this.part(".unmute").dataset.seen = "";
+      savePreference(VOLUME_KEY, `${this.video.volume}`);
+      savePreference(MUTED_KEY, `${this.video.muted}`);
     };
-    this.part(".mute").onclick = () => setSound({ muted: !this.video.muted });
+    const remembered = parseFloat(loadPreference(VOLUME_KEY));
+    if (remembered >= 0 && remembered <= 1) this.video.volume = remembered;
+    // A narrow player has no slider, so its button must be able to undo a volume of 0.
+    const unmute = () => setSound({ muted: false, volume: this.video.volume || 1 });
+    this.part(".mute").onclick = () => (this.video.muted ? unmute() : setSound({ muted: true }));
     this.part(".unmute").onclick = () => {
-      setSound({ muted: false });
+      unmute();
       this.part(".mute").focus();
     };
     this.part(".volume").oninput = ({ target }) =>
-      setSound({ volume: target.valueAsNumber, muted: false });
+      setSound({ volume: target.valueAsNumber, muted: target.valueAsNumber === 0 });
     this.video.onvolumechange = () => this.#showSound();
   }
 
   #showSound() {
     const [{ muted, volume }, offer] = [this.video, this.part(".unmute")];
     this.part(".mute").setAttribute("aria-pressed", muted);
+    this.part(".volume").value = volume;
     this.part(".volume").setAttribute("aria-valuetext", `${Math.round(100 * volume)}%`);
     offer.hidden = !muted || "seen" in offer.dataset || this.#mood !== "live";
   }
 
-  #onKey({ key, target, altKey, ctrlKey, metaKey }) {
-    // In a menu, a letter picks an entry.
-    if (altKey || ctrlKey || metaKey || target.matches("select")) return;
-    if (Object.hasOwn(SHORTCUTS, key)) this.part(SHORTCUTS[key]).click();
+  #onKey(event) {
+    const { key, target, altKey, ctrlKey, metaKey } = event;
+    // In a menu, a letter picks an entry. The space bar presses whichever button has the focus.
+    if (altKey || ctrlKey || metaKey || target.matches(key === " " ? "select, button" : "select"))
+      return;
+    if (!Object.hasOwn(SHORTCUTS, key)) return;
+    event.preventDefault();
+    if (!event.repeat) this.part(SHORTCUTS[key]).click();
   }
 
   #toggleFullscreen() {

@@ -4,8 +4,8 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Origin } from "./rig/broadcast.js";
-import { read } from "./rig/browser.js";
+import { DIST, Origin } from "./rig/broadcast.js";
+import { read, until } from "./rig/browser.js";
 import { ageOf, loadClip, playClip } from "./rig/clip.js";
 import { here } from "./rig/network.js";
 import { Stage, expectMotion, expectState } from "./rig/stage.js";
@@ -77,4 +77,51 @@ test("a viewer with only a keyboard waits for the start, pauses, and rejoins liv
   origin.end();
   await expectState(page, "ended", "The broadcast has ended");
   await expectAccessible(page, "has ended");
+});
+
+test("the controls suit a mouse and a phone held sideways, and remember the volume", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin("--player", DIST);
+  const address = `http://${origin.host.ip}:7350/`;
+  const page = await stage.visit(address);
+  await page.setViewportSize({ width: 1000, height: 700 });
+  await expectMotion(page);
+  await page.getByText("Other viewers can see your IP address").waitFor();
+  const [video, picture] = [page.locator("video").first(), page.locator(".stage")];
+  const isPaused = () => video.evaluate((it) => it.paused);
+
+  // Nothing has the focus yet, and the second press comes before the first has been shown.
+  await page.keyboard.press("Space");
+  assert(await isPaused());
+  await page.keyboard.press("k");
+  assert(!(await isPaused()));
+  await expectMotion(page);
+  for (const expected of [true, false]) {
+    await picture.click({ position: { x: 300, y: 80 } });
+    assert.equal(await isPaused(), expected);
+    await until(page, ({ state }) => state === (expected ? "paused" : "live"));
+  }
+
+  await page.getByLabel("Volume").fill("0.25");
+  await page.reload();
+  await expectMotion(page);
+  assert.equal(await video.evaluate((it) => it.volume), 0.25);
+  assert.equal(await page.getByLabel("Volume").inputValue(), "0.25");
+
+  await page.setViewportSize({ width: 844, height: 390 });
+  const menu = await page.getByLabel("Upload limit").boundingBox();
+  assert(menu.y + menu.height <= 390);
+  await page.screenshot({ path: here("../../../reports/browser/live-sideways.png") });
+  await page.getByLabel("Full screen").click();
+  await page.getByLabel("Exit full screen").waitFor();
+  const bar = await page.locator(".bar").elementHandle();
+  const fadesTo = (opacity) =>
+    page.waitForFunction(([it, to]) => getComputedStyle(it).opacity === to, [bar, opacity]);
+  await fadesTo("0");
+  assert.equal((await picture.boundingBox()).height, await page.evaluate(() => innerHeight));
+  await page.mouse.move(100, 100);
+  await fadesTo("1");
+
+  assert.equal((await page.goto(`${address}matc`)).status(), 404);
+  await page.getByText("copy the whole link again").waitFor();
 });

@@ -3,6 +3,7 @@ import { writeFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { DIST, Origin, scratchFolder, startSite } from "./rig/broadcast.js";
+import { launch, newProfile } from "./rig/browser.js";
 import { LADDER_HEIGHTS, ladderPath } from "./rig/clip.js";
 import { KernelInternet } from "./rig/kernel-nat.js";
 import { VIEWERS, longestFreeze, reportingPage, timeUntil } from "./rig/reporting.js";
@@ -69,4 +70,29 @@ test("the menu pins each rendition in turn, with no gap in the picture or the so
   }));
   assert.deepEqual(played.ranges, [1, 1]);
   assert(played.seconds > (sightings.at(-1).frame - sightings[0].frame) / 25 - 0.5);
+});
+
+test("the rendition fits the player and the site's ceiling, and a choice is remembered", async (t) => {
+  const { home, url } = await broadcastLadder(t);
+  const phone = { viewport: { width: 390, height: 844 } };
+  const page = await (await newProfile(await launch(home), phone)).newPage();
+  const shows = (wanted) =>
+    page.waitForFunction(
+      (height) => document.querySelector("swarmcast-player").player?.media.videoHeight === height,
+      wanted,
+    );
+  const player = page.locator("swarmcast-player");
+  await page.goto(url);
+  await shows(LOWEST);
+  await page.setViewportSize({ width: 1280, height: 800 });
+  await shows(TOP);
+  await player.evaluate((it) => it.setAttribute("max-bitrate", "1500000"));
+  await shows(LADDER_HEIGHTS[1]);
+  const names = await page.getByLabel("Quality").locator("option").allTextContents();
+  assert.deepEqual(names.slice(1), [`${LADDER_HEIGHTS[1]}p`, `${LOWEST}p`]);
+
+  await page.getByLabel("Quality").selectOption("2");
+  await page.reload();
+  await shows(LOWEST);
+  assert.equal(await page.getByLabel("Quality").inputValue(), "2");
 });

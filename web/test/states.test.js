@@ -16,7 +16,7 @@ test("the page says what is wrong with a link, a browser or a network", async (t
   await expectState(
     await visit(`swarmcast://abc@198.18.99.2:7350`),
     "bad-link",
-    "64 hexadecimal digits",
+    "missing or mistyped",
   );
   const nowhere = `swarmcast://${KEY}@198.18.99.2:7350`;
   await expectState(await visit(nowhere, "delete window.WebAssembly"), "no-core", "WebAssembly");

@@ -1,5 +1,7 @@
 //! Which rendition the owner wants.
 
+use swarmcast_proto::Ceiling;
+
 use crate::{Rate, Rendition};
 
 /// Which rendition to play. With any but [`Self::Auto`], the viewer keeps to it even if its line
@@ -10,6 +12,8 @@ pub enum Quality {
     /// The best that the line and the swarm allow.
     #[default]
     Auto,
+    /// As [`Quality::Auto`], but with a mean rate no higher than this, or else the lowest.
+    AtMost(Rate),
     /// The one with the highest rate.
     Best,
     /// The one with the lowest.
@@ -21,11 +25,16 @@ pub enum Quality {
 }
 
 impl Quality {
+    pub(crate) fn ceiling(self) -> Ceiling {
+        let bitrate = if let Self::AtMost(rate) = self { Some(rate) } else { None };
+        Ceiling { bitrate, screen: None }
+    }
+
     /// `renditions` has the highest first.
     pub(crate) fn pick(self, renditions: &[Rendition]) -> Option<u8> {
         let distance = |a: Rate, b: Rate| a.as_bytes_per_sec().abs_diff(b.as_bytes_per_sec());
         let picked = match self {
-            Self::Auto => None,
+            Self::Auto | Self::AtMost(_) => None,
             Self::Best => renditions.first(),
             Self::Lowest => renditions.last(),
             Self::Nearest(rate) => renditions.iter().min_by_key(|it| distance(it.bitrate, rate)),

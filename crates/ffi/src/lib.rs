@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_client::{Client, Error, Rate, State, Upload};
+use swarmcast_client::{Client, Error, Quality, Rate, State, Upload};
 
 pub use self::status::{OffAirCause, ViewerState, ViewerStats};
 
@@ -29,6 +29,9 @@ pub struct ViewerOptions {
     /// broadcaster's servers.
     #[uniffi(default = true)]
     pub peers: bool,
+    /// The highest rendition to choose, in kbit/s. If none is so low, it plays the lowest.
+    #[uniffi(default = None)]
+    pub max_bitrate_kbps: Option<u32>,
 }
 
 /// Why a viewer could not start. The message can be shown to the user.
@@ -84,6 +87,7 @@ impl Viewer {
         let client = Client::builder(link)
             .upload(upload(options.max_upload_kbps))
             .peers(options.peers)
+            .quality(quality(options.max_bitrate_kbps))
             .metered(options.metered)
             .upload_when_metered(options.upload_when_metered)
             .serve_locally()
@@ -125,6 +129,11 @@ impl Viewer {
         Ok(self.with(|client| client.set_upload(upload(kbps))).unwrap_or(Ok(()))?)
     }
 
+    /// Changes the option of the same name, at a keyframe soon after.
+    pub fn set_max_bitrate_kbps(&self, kbps: Option<u32>) {
+        self.with(|client| client.set_quality(quality(kbps)));
+    }
+
     /// Changes the option of the same name. Call it when the user gives or withdraws consent.
     pub fn set_peers(&self, allowed: bool) {
         self.with(|client| client.set_peers(allowed));
@@ -160,6 +169,10 @@ fn telling(listener: Option<Arc<dyn ViewerListener>>) -> impl FnMut(State) + Sen
         let tell = || listener.iter().for_each(|it| it.on_state(state.into()));
         let _ = catch_unwind(AssertUnwindSafe(tell));
     }
+}
+
+fn quality(max_kbps: Option<u32>) -> Quality {
+    max_kbps.map_or(Quality::Auto, |kbps| Quality::AtMost(Rate::kbps(kbps.into())))
 }
 
 fn upload(max_kbps: Option<u32>) -> Upload {

@@ -39,7 +39,8 @@ pub struct Args {
     link: StreamUrl,
     #[command(flatten)]
     players: players::Args,
-    /// Which rendition to play: auto, best, lowest, or the one nearest to a rate such as 1Mbit
+    /// Which rendition to play: auto, best, lowest, the one nearest to a rate such as 1Mbit, or auto
+    /// under a ceiling, such as max:3Mbit
     #[arg(long, value_name = "CHOICE", default_value = "auto", value_parser = parse_quality)]
     quality: Quality,
     /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
@@ -128,7 +129,10 @@ fn parse_quality(text: &str) -> Result<Quality, &'static str> {
         "auto" => Ok(Quality::Auto),
         "best" => Ok(Quality::Best),
         "lowest" => Ok(Quality::Lowest),
-        rate => (parse_rate(rate).map(Quality::Nearest))
-            .map_err(|_| "write auto, best, lowest, or a rate such as 1Mbit"),
+        _ => match text.strip_prefix("max:") {
+            Some(rate) => parse_rate(rate).map(Quality::AtMost),
+            None => parse_rate(text).map(Quality::Nearest),
+        }
+        .map_err(|_| "write auto, best, lowest, or a rate such as 1Mbit or max:3Mbit"),
     }
 }

@@ -62,6 +62,7 @@ fn unsupported_key(scenario: &Scenario) -> Option<&'static str> {
         ("tcp_up", any_group(|it| it.tcp_up > 0.0)),
         ("tcp_down", any_group(|it| it.tcp_down > 0.0)),
         ("extra_loss", any_group(|it| it.extra_loss > 0.0)),
+        ("max_bitrate_kbps", any_group(|it| it.max_bitrate.is_some())),
         ("throttles_download", any_group(|it| it.throttles_download)),
         ("per_address", any_group(|it| it.per_address > most_per_address(it.nat))),
         ("lan", any_group(|it| it.lan)),

@@ -160,6 +160,8 @@ pub struct Group {
     pub tcp_down: f64,
     /// Loss on this link, each way.
     pub extra_loss: f64,
+    /// The highest rendition that they choose.
+    pub max_bitrate: Option<Rate>,
     /// A throttle slows the downlink, and not the uplink.
     pub throttles_download: bool,
     /// The share of the group in each of the network's regions. They add up to 1.

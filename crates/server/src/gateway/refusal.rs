@@ -17,3 +17,18 @@ pub(super) fn refusal(status: StatusCode) -> Response {
     refusal.headers_mut().insert(header::CACHE_CONTROL, header::HeaderValue::from_static(control));
     refusal
 }
+
+/// Whether a person has opened this address, and so will be shown the answer.
+pub(super) fn is_navigation(headers: &header::HeaderMap) -> bool {
+    headers.get(header::ACCEPT).is_some_and(|it| it.as_bytes().starts_with(b"text/html"))
+}
+
+/// A 404 with words, where a browser would show an error of its own.
+pub(super) fn no_such_page() -> Response {
+    const PAGE: &str = "<!doctype html><meta name=viewport content='width=device-width'>\
+        <title>Not found</title><p>There is nothing to watch at this address. \
+        Part of it may be missing, so copy the whole link again.";
+    let mut page = refusal(StatusCode::NOT_FOUND).map(|_| PAGE.into());
+    page.headers_mut().insert(header::CONTENT_TYPE, header::HeaderValue::from_static("text/html"));
+    page
+}

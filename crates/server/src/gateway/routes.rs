@@ -15,7 +15,7 @@ use swarmcast_proto::wire::TrackerList;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::idle_timer::IdleTimer;
-use super::refusal::refusal;
+use super::refusal::{is_navigation, no_such_page, refusal};
 use super::sites::{Site, Sites};
 use super::{Callers, Hls, PublicStatus, Response, api, come_back, tracker_list, websocket};
 use crate::Egress;
@@ -89,7 +89,10 @@ impl Routes {
                 }
                 _ => Err(StatusCode::NOT_FOUND),
             };
-            let mut response = response.unwrap_or_else(refusal);
+            let mut response = match response {
+                Err(StatusCode::NOT_FOUND) if is_navigation(request.headers()) => no_such_page(),
+                other => other.unwrap_or_else(refusal),
+            };
             if !response.status().is_client_error() && !response.status().is_server_error() {
                 connection.admission().remember(caller);
             }

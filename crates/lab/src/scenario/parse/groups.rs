@@ -39,6 +39,7 @@ pub struct ViewersTable {
     tcp_down: Share,
     #[serde(default)]
     extra_loss: Share,
+    max_bitrate_kbps: Option<Kbps>,
     #[serde(default)]
     throttles_download: bool,
     regions: Option<RegionShares>,
@@ -78,6 +79,7 @@ impl ViewersTable {
             tcp_up: self.tcp_up.0,
             tcp_down: self.tcp_down.0,
             extra_loss: self.extra_loss.0,
+            max_bitrate: self.max_bitrate_kbps.map(Number::kbps),
             throttles_download: self.throttles_download,
             regions: region_shares(self.regions, &scenario.network.regions)?,
             nat: self.nat.unwrap_or(Nat::None),
@@ -158,6 +160,7 @@ impl RelaysTable {
             tcp_up: 0.0,
             tcp_down: 0.0,
             extra_loss: 0.0,
+            max_bitrate: None,
             throttles_download: false,
             regions: region_shares(self.regions, &scenario.network.regions)?,
             nat: Nat::None,
