@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Checks the layering of the core that the compiler cannot.
 
-Between crates, Cargo refuses a cycle. Within each of the core's crates and node, this checks that a top-level
+Between crates, Cargo refuses a cycle. Within each of the core's crates, node and server, this checks that a top-level
 module imports only from the layers below its own, and that no files import each other in a circle.
+In server, only the layers are checked: files in one folder may share the types of its mod.rs.
 An import counts against the file that defines the name, however it is re-exported. Tests are exempt.
 """
 
@@ -15,7 +16,7 @@ CRATES = Path(__file__).resolve().parent.parent / "crates"
 # Each crate's top-level modules, lowest first. Modules that share a layer may not import each other.
 LAYERS = {
     "wire": ["units fidelity", "format", "stream peer", "messages fixtures"],
-    "transport": ["join_state prefix profile token_bucket", "diagnostics link", "role", "connection inbound", "webrtc"],
+    "transport": ["cookies join_state prefix profile token_bucket", "diagnostics link", "role", "connection inbound", "webrtc"],
     "proto": [
         "sorting as_wire",
         "params tuning slot_holder fair_share",
@@ -31,6 +32,13 @@ LAYERS = {
         "driver tcp port_map hls",
         "simulated webrtc",
         "bootstrap http_client player",
+    ],
+    "server": [
+        "edge_certificate key_file samples seal validity",
+        "monitor",
+        "log tls",
+        "acme certificate_files gateway ingest recorder",
+        "server",
     ],
 }
 
@@ -127,7 +135,7 @@ def faults(name, layers):
         for other in sorted(others):
             if module and module[0] != other[0] and height.get(other[0], -1) >= height.get(module[0], len(layers)):
                 yield f"{crate.files[module]} imports {'::'.join(other)}, which is not in a layer below it"
-    for group in circles(imports):
+    for group in circles(imports) if name != "server" else []:
         lines = [
             f"  {crate.files[one]} imports " + ", ".join("::".join(other) for other in group if other in imports[one])
             for one in group

@@ -10,6 +10,7 @@
 
 pub mod acme;
 mod certificate_files;
+mod edge_certificate;
 pub mod gateway;
 mod ingest;
 pub mod key_file;
@@ -23,6 +24,7 @@ mod recorder;
 mod samples;
 mod seal;
 mod server;
+mod tls;
 mod validity;
 
 pub use certificate_files::CertificateFiles;

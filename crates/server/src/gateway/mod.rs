@@ -3,7 +3,6 @@
 mod api;
 mod callers;
 mod come_back;
-mod edge_certificate;
 mod fills;
 mod first_objects;
 mod frames;
@@ -20,7 +19,6 @@ mod routes;
 mod signal_tests;
 mod sites;
 mod status;
-mod tls;
 mod tracker_list;
 mod websocket;
 
@@ -35,15 +33,15 @@ use tokio::time::timeout;
 
 pub use self::api::{Api, ApiRequest, ApiResponse};
 pub use self::callers::Callers;
-pub use self::edge_certificate::EdgeCertificate;
 pub use self::hls::Hls;
 pub use self::objects::Objects;
 pub use self::page::Page;
 use self::routes::Routes;
 pub use self::sites::{Site, Sites};
 pub use self::status::PublicStatus;
-pub use self::tls::Tls;
+pub use crate::edge_certificate::EdgeCertificate;
 use crate::tcp::{self, Connection};
+pub use crate::tls::Tls;
 
 /// Encrypted bytes that may wait for the budget. The default of 64 KiB would be most of the
 /// memory that a stalled download holds.
@@ -123,7 +121,7 @@ impl Gateway {
 
     async fn accept(self: Arc<Self>, connection: Arc<Connection>) -> io::Result<()> {
         let first_byte = timeout(READ_TIMEOUT, connection.peek()).await??;
-        let Some(tls) = self.tls.get().filter(|_| first_byte == tls::HANDSHAKE) else {
+        let Some(tls) = self.tls.get().filter(|_| first_byte == crate::tls::HANDSHAKE) else {
             return self.routes.serve(connection.stream(), &connection, false).await;
         };
         let handshake = (tls.acceptor(connection.need_for_batching() > 0.0))

@@ -13,12 +13,12 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
 
-use super::EdgeCertificate;
+use crate::edge_certificate::EdgeCertificate;
 use crate::monitor::Warning;
 use crate::validity::Validity;
 
 /// The first byte of a TLS handshake, which begins no HTTP request.
-pub(super) const HANDSHAKE: u8 = 22;
+pub(crate) const HANDSHAKE: u8 = 22;
 /// A certificate authority asks for this protocol to see that the name is ours (RFC 8737).
 const ACME_PROTOCOL: &[u8] = b"acme-tls/1";
 
@@ -87,7 +87,7 @@ impl Tls {
         Ok(())
     }
 
-    pub(super) fn install_for_edge(&self, certificate: &EdgeCertificate) -> io::Result<()> {
+    pub(crate) fn install_for_edge(&self, certificate: &EdgeCertificate) -> io::Result<()> {
         let pair = certificate.pair.as_bytes();
         *self.certificates.for_edge.lock() = Some(parse(pair, pair)?.into());
         Ok(())
@@ -101,7 +101,7 @@ impl Tls {
         config.into()
     }
 
-    pub(super) fn acceptor(&self, is_crowded: bool) -> TlsAcceptor {
+    pub(crate) fn acceptor(&self, is_crowded: bool) -> TlsAcceptor {
         if is_crowded { &self.for_crowds } else { &self.acceptor }.clone()
     }
 }
