@@ -22,7 +22,7 @@ class FarBroadcast(Broadcast):
         super().__init__(program, folder, seed)
         self.late_homes = [network.Host(next(self.numbers), kbps) for kbps in LATECOMERS_KBPS]
         hosts = [self.studio, self.limited, *self.homes, *self.phones, *self.late_homes]
-        self.recorders += network.add_distance(hosts, ROUND_TRIPS_MS, folder)
+        self.recorders += network.add_distance(program, hosts, ROUND_TRIPS_MS, folder)
         self.studio.note_whom_it_feeds()
 
     def plan(self):

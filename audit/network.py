@@ -52,16 +52,16 @@ def counted(counter):
     return int(words[words.index("packets") + 1])
 
 
-def start_recorder(script, device, path, *arguments):
-    """Starts one of our scripts on a device. It writes what it saw to `path` when it is stopped."""
-    recorder = subprocess.Popen([sys.executable, Path(__file__).with_name(script), device, path, *arguments])
+def start_recorder(command, device, path, *arguments):
+    """Starts a program on a device. It writes what it saw to `path` when it is stopped."""
+    recorder = subprocess.Popen([*command, device, path, *arguments])
     while not path.exists():
-        assert recorder.poll() is None, f"{script} did not start"
+        assert recorder.poll() is None, f"{command} did not start"
         time.sleep(0.01)
     return recorder
 
 
-def add_distance(hosts, round_trips_ms, folder):
+def add_distance(program, hosts, round_trips_ms, folder):
     """Deals hosts into regions, and routes what each region sends through a delay line of its own.
 
     Not every kernel has netem.
@@ -69,7 +69,7 @@ def add_distance(hosts, round_trips_ms, folder):
     lines = []
     for region, row in enumerate(round_trips_ms):
         device, table = f"far{region}", 10 + region
-        lines.append(start_recorder("line.py", device, folder / f"{device}.line", *(str(ms / 2000) for ms in row)))
+        lines.append(start_recorder([f"{program}-lab", "line"], device, folder / f"{device}.line", str([[ms / 2 for ms in row]])))
         for scope in ("all", device):
             Path(f"/proc/sys/net/ipv4/conf/{scope}/rp_filter").write_text("0")
         script = [f"link set {device} txqueuelen 10000 up", f"route add default dev {device} table {table}"]
@@ -141,7 +141,7 @@ class Host:
 
     def tap(self, path):
         """Records what this host sends, before any of it is lost."""
-        return start_recorder("tap.py", self.port, path)
+        return start_recorder([sys.executable, Path(__file__).with_name("tap.py")], self.port, path)
 
     def note_whom_it_feeds(self):
         run("nft", "-f", "-", script=f"""

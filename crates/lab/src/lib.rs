@@ -19,6 +19,8 @@ pub mod soak;
 pub mod source;
 #[cfg(target_os = "linux")]
 pub mod storm;
+#[cfg(target_os = "linux")]
+pub mod tun;
 pub mod wiretap;
 
 pub mod stand_in;

@@ -56,6 +56,12 @@ enum Command {
     /// Carry IP packets between the rig's machines, with the scenario's delay and loss
     #[cfg(target_os = "linux")]
     Tunnel(rig::tunnel::Options),
+    /// Make a network device that hands each packet back after a delay
+    #[cfg(target_os = "linux")]
+    Line(swarmcast_lab::tun::line::Options),
+    /// Join network namespaces with delay, loss and queues, as commands on standard input say
+    #[cfg(target_os = "linux")]
+    Router,
     /// Send a crowd of scripted browsers to real servers, while whole viewers watch
     #[cfg(target_os = "linux")]
     #[command(subcommand)]
@@ -105,6 +111,16 @@ fn main() -> ExitCode {
                 ExitCode::SUCCESS
             }
             Err(error) => job::complain(&*error, job::Outcome::BadInput).into(),
+        },
+        #[cfg(target_os = "linux")]
+        Command::Line(options) => match swarmcast_lab::tun::line::run(&options) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => job::complain(&error, job::Outcome::Failed).into(),
+        },
+        #[cfg(target_os = "linux")]
+        Command::Router => match swarmcast_lab::tun::router::run() {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => job::complain(&*error, job::Outcome::Failed).into(),
         },
         #[cfg(target_os = "linux")]
         Command::Tunnel(options) => match rig::tunnel::run(&options) {

@@ -1,4 +1,4 @@
-// Hosts in network namespaces of their own, joined by router.py. Nothing can leave them.
+// Hosts in network namespaces of their own, joined by `swarmcast-lab router`. Nothing can leave them.
 // Run under `unshare --map-root-user --net`, so that no privilege is needed.
 
 import { spawn } from "node:child_process";
@@ -11,6 +11,7 @@ import { StarvationMeter } from "./starvation.js";
 
 export const here = (path) => fileURLToPath(new URL(path, import.meta.url));
 
+export const LAB = process.env.SWARMCAST_LAB ?? here("../../../target/debug/swarmcast-lab");
 const LOGS = here("../../../target/tmp/logs");
 /** So many lines of a log are kept, and so many of them are printed when a test fails. */
 const [LOG_LINES, TAIL_LINES] = [50_000, 60];
@@ -118,7 +119,7 @@ export class Processes {
 }
 
 export class Network extends Processes {
-  #router = this.spawn("python3", [here("router.py")], { stdio: ["pipe", "pipe", "inherit"] });
+  #router = this.spawn(LAB, ["router"], { stdio: ["pipe", "pipe", "inherit"] });
   #replies = createInterface(this.#router.stdout)[Symbol.asyncIterator]();
   #turn = Promise.resolve();
   #hosts = 0;

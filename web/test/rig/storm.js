@@ -1,9 +1,7 @@
 // The lab's storm, on the rig's hosts.
 
 import { once } from "node:events";
-import { here } from "./network.js";
-
-const LAB = here("../../../target/debug/swarmcast-lab");
+import { LAB } from "./network.js";
 
 /** Runs `swarmcast-lab storm` on a host, or among some `Processes`, until it ends. */
 export async function storm(where, ...args) {

@@ -3,8 +3,6 @@
 //!
 //! NATs, rates and queues are the kernel's. Nothing is ever sent but to the listed machines.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
 use std::error::Error;
 use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
@@ -23,13 +21,13 @@ use tappers::{Interface, Tun};
 
 use super::{Setup, actions, ports};
 use crate::network::{AccessLink, Change, HostId, Rng, RngStream, SITE_RTT, World};
+use crate::tun::{BUFFER_BYTES, DelayQueue, SlidingSecond};
 
 /// The broadcaster's web site. Every machine has a copy, as near to its viewers as a CDN would be.
 const SITE: IpAddr = IpAddr::V4(Ipv4Addr::new(11, 0, 0, 1));
 /// A packet that leaves this long after it should have counts as late.
 const LATE: TimeDelta = TimeDelta::millis(10);
 const SECOND: TimeDelta = TimeDelta::secs(1);
-const MOST_PACKET_BYTES: usize = 1500;
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 
 /// One machine's end of the tunnel.
@@ -65,9 +63,6 @@ struct Counters {
     site_bytes: usize,
 }
 
-/// A packet, with when it is to go on and to which machine. They sort by time.
-type Delayed = Reverse<(Instant, usize, Vec<u8>)>;
-
 /// Runs until it is killed.
 pub fn run(options: &Options) -> Result<(), Box<dyn Error>> {
     let (world, placement) = options.setup.draw()?;
@@ -85,13 +80,13 @@ pub fn run(options: &Options) -> Result<(), Box<dyn Error>> {
     let received = AtomicU64::new(0);
     thread::scope(|scope| {
         scope.spawn(|| {
-            let mut buffer = [0; MOST_PACKET_BYTES];
+            let mut buffer = [0; BUFFER_BYTES];
             while let Ok(len) = device.recv(&mut buffer) {
                 let _ = sender.send((now(), buffer[..len].to_vec()));
             }
         });
         scope.spawn(|| {
-            let mut buffer = [0; MOST_PACKET_BYTES];
+            let mut buffer = [0; BUFFER_BYTES];
             while let Ok((len, from)) = socket.recv_from(&mut buffer) {
                 if machines.contains(&from) && device.send(&buffer[..len]).is_ok() {
                     received.fetch_add(1, Relaxed);
@@ -123,27 +118,28 @@ fn forward(
     send: impl Fn(usize, &[u8]),
     received: &AtomicU64,
 ) -> ! {
-    let (mut delayed, mut counters) = (BinaryHeap::<Delayed>::new(), Counters::default());
+    let (mut delayed, mut counters) =
+        (DelayQueue::<(usize, Vec<u8>)>::default(), Counters::default());
     let mut report_at = now();
     loop {
-        while delayed.peek().is_some_and(|Reverse((due, ..))| *due <= now()) {
-            let Reverse((due, machine, packet)) = delayed.pop().expect("it was just seen");
+        while let Some((due, (machine, packet))) = delayed.pop_due(now()) {
             counters.packets += 1;
             counters.late += u64::from(now() - due > LATE);
             counters.to_machines += u64::from(machine != paths.machine);
             send(machine, &packet);
         }
         if report_at <= now() {
-            (counters.from_machines, counters.origin_peak) = (received.load(Relaxed), paths.peak);
+            counters.from_machines = received.load(Relaxed);
+            counters.origin_peak = paths.origin_egress.iter().map(|it| it.peak).fold(0, usize::max);
             (counters.origin_bytes, counters.site_bytes) = (paths.origin_bytes, paths.site_bytes);
             println!("{}", serde_json::to_string(&counters).expect("counters are plain numbers"));
             report_at += SECOND;
         }
-        let next = delayed.peek().map_or(report_at, |Reverse((due, ..))| report_at.min(*due));
+        let next = delayed.next_due().map_or(report_at, |due| report_at.min(due));
         if let Ok((at, packet)) = packets.recv_timeout(clock::until(clock::now() + (next - now())))
+            && let Some((due, machine)) = paths.route(at, &packet)
         {
-            let route = paths.route(at, &packet);
-            delayed.extend(route.map(|(due, machine)| Reverse((due, machine, packet))));
+            delayed.push(due, (machine, packet));
         }
     }
 }
@@ -158,9 +154,8 @@ struct Paths<'w> {
     /// When each host is cut off. One that has crashed is too, or its kernel would say goodbye for it.
     outages: Vec<Vec<Range<Instant>>>,
     site_loss: Rng,
-    /// What the origin and the standby have each sent in the last second, and the most so far.
-    origin_egress: [(VecDeque<(Instant, usize)>, usize); 2],
-    peak: usize,
+    /// What the origin and the standby have each sent.
+    origin_egress: [SlidingSecond; 2],
     origin_bytes: usize,
     site_bytes: usize,
 }
@@ -187,7 +182,6 @@ impl<'w> Paths<'w> {
             outages,
             site_loss: world.rng(RngStream::Path, HostId(u32::MAX)),
             origin_egress: Default::default(),
-            peak: 0,
             origin_bytes: 0,
             site_bytes: 0,
         }
@@ -207,7 +201,7 @@ impl<'w> Paths<'w> {
             self.origin_bytes += packet.len();
             // What an origin sends to the HLS service that it follows is outside its cap.
             if destination.ip() != SITE {
-                self.count_origin_egress(nth, now, packet.len());
+                self.origin_egress[nth].count(now, packet.len());
             }
         } else if source.ip() == SITE {
             self.site_bytes += packet.len();
@@ -229,17 +223,6 @@ impl<'w> Paths<'w> {
             self.links[from.index()].propagate(world, now, destination)?
         };
         Some((due, machine))
-    }
-
-    fn count_origin_egress(&mut self, nth: usize, now: Instant, len: usize) {
-        let (packets, bytes) = &mut self.origin_egress[nth];
-        packets.push_back((now, len));
-        *bytes += len;
-        while let Some(&(_, len)) = packets.front().filter(|(at, _)| now - *at >= SECOND) {
-            packets.pop_front();
-            *bytes -= len;
-        }
-        self.peak = self.peak.max(*bytes);
     }
 }
 
