@@ -14,7 +14,7 @@ with Rig(sys.argv[1]) as rig:
     rig.feed(4), rig.until(4), rig.stop()
     segments = [it for it in glob.glob(f"{rig.work}/origin/log/*.seg") if os.path.getsize(it)]
     saved = glob.glob(f"{rig.work}/origin/input/*.rec")
-    is_control_sound = segments and saved and can_read(f"{rig.work}/origin.log") and not can_read(f"{rig.work}/origin/key")
+    is_control_sound = segments and saved and can_read(f"{rig.work}/origin.err") and not can_read(f"{rig.work}/origin/key")
     readable = sum(map(can_read, segments + saved))
 print(f"another user can read {readable} of the log's {len(segments)} segments and the input's {len(saved)}")
 sys.exit(2 if not is_control_sound else int(readable > 0))
