@@ -81,7 +81,7 @@ test("a viewer with only a keyboard waits for the start, pauses, and rejoins liv
 
 test("the controls suit a mouse and a phone held sideways, and remember the volume", async (t) => {
   const stage = new Stage(t);
-  const origin = await stage.origin("--player", DIST);
+  const origin = await stage.origin("--page", DIST);
   const address = `http://${origin.host.ip}:7350/`;
   const page = await stage.visit(address);
   await page.setViewportSize({ width: 1000, height: 700 });
