@@ -34,7 +34,7 @@ LAYERS = {
         "bootstrap http_client player",
     ],
     "server": [
-        "edge_certificate key_file samples seal validity",
+        "edge_certificate key_file on_demand samples seal validity",
         "monitor",
         "log tls",
         "acme certificate_files gateway ingest recorder",
