@@ -9,7 +9,7 @@ from .browser import PAGE_BYTES, open_websocket, stun_request
 from .edge import get
 from .gateway import Load
 from .hoarders import CONNECTIONS
-from .tracker import REPAIR, Caller, object_path
+from .tracker import REPAIR, Caller, newest_object, object_path
 
 CROWD = 250
 # Allows for a busy machine, and for one lost SYN or STUN request.
@@ -98,7 +98,7 @@ def fetch_from_the_edge(target, load, source, viewers):
 
     async def fetch():
         reader, writer = await asyncio.open_connection(*target.edge, local_addr=(source, 0))
-        writer.write(get(object_path(grants[-1], grants[-1].seq // 4 - 1))[:-2] + b"Range: bytes=0-999\r\n\r\n")
+        writer.write(get(object_path(grants[-1], newest_object(grants[-1]) - 1))[:-2] + b"Range: bytes=0-999\r\n\r\n")
         load.seen[source, int((await reader.read())[9:12])] += 1
         writer.close()
 

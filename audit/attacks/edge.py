@@ -9,7 +9,7 @@ from pathlib import Path
 
 from . import attack, require, understood
 from .gateway import Load, drop_and_count
-from .tracker import NO_PATH, REPAIR, Caller, object_path
+from .tracker import NO_PATH, REPAIR, Caller, newest_object, object_path
 
 # Room for about thirty viewers, of whom four are there.
 BUDGET_KBPS = 100_000
@@ -25,7 +25,7 @@ def keyed_requests(target, load):
     follow()
     understood(grants, "it got no lease, so it knows no object's name")
     load.at_rate(1, follow)
-    path = lambda: object_path(grants[-1], grants[-1].seq // 4 - 1)
+    path = lambda: object_path(grants[-1], newest_object(grants[-1]) - 1)
     return lambda: f"GET {path()} HTTP/1.1\r\nHost: x\r\nConnection: close\r\nSwarmcast-Edge-Key: {key}\r\n\r\n".encode()
 
 

@@ -14,7 +14,7 @@ from . import attack, require, set_cap, understood
 from .browser import PAGE_BYTES
 from .edge import BUDGET_KBPS, get
 from .gateway import Load
-from .tracker import NO_PATH, REPAIR, Caller, WebSocketCaller, object_path
+from .tracker import NO_PATH, REPAIR, Caller, WebSocketCaller, newest_object, object_path
 
 # In bytes a second. The tape's best rendition is a little over this.
 STREAM_RATE = 1_900_000 // 8
@@ -57,7 +57,7 @@ def shared_object_names(target):
     understood(grants, "it got no lease, so it knows no object's name")
     load.at_rate(1, follow)
     for source in target.addresses:
-        load.over_and_over(2, lambda source=source: load.fetch(get(object_path(grants[-1], grants[-1].seq // 4 - 1)), source=source))
+        load.over_and_over(2, lambda source=source: load.fetch(get(object_path(grants[-1], newest_object(grants[-1]) - 1)), source=source))
     return load.finish("downloads")
 
 

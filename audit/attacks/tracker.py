@@ -17,11 +17,15 @@ REPAIR, NO_PATH = 0, 1
 DEFAULTER_TAG, RENDITION_TAG = 10, 16
 GRANTED = 0
 
-Grant = namedtuple("Grant", "rate burst duration_s key count nonce seq")
+Grant = namedtuple("Grant", "rate burst duration_s span key count nonce seq")
+
+
+def newest_object(grant):
+    return grant.seq // ((4 + 2 * (grant.span % 2)) << grant.span // 2)
 
 
 def object_path(grant, number):
-    return f"/edge/{grant.count}-{grant.nonce:016x}/0/{number}-{grant.key:016x}.bin"
+    return f"/edge/{grant.count}-{grant.nonce:016x}/0/{grant.span * 10**9 + number}-{grant.key:016x}.bin"
 
 
 def address_field(address):
@@ -81,8 +85,8 @@ class Caller:
         reply = self.ask(self.lease_request(*terms, **more), EDGE_RESPONSE)
         self.retry_after_s = reply and int.from_bytes(reply[:2], "big") / 1000
         if reply and reply[2] == GRANTED:
-            rate, burst, duration_ms, key, count, nonce, seq = struct.unpack_from(">4xIIH4xQ8x5sQI", reply)
-            return Grant(rate, burst, duration_ms / 1000, key, int.from_bytes(count, "big") >> 3, nonce, seq)
+            rate, burst, duration_us, span, key, count, nonce, seq = struct.unpack_from(">4xIIIB4xQ8x5sQI", reply)
+            return Grant(rate, burst, duration_us / 1e6, span, key, int.from_bytes(count, "big") >> 3, nonce, seq)
 
 
 class WebSocketCaller(Caller):

@@ -4,6 +4,8 @@
 
 mod address;
 #[cfg(unix)]
+mod bill;
+#[cfg(unix)]
 mod browsers;
 mod check;
 mod config;
@@ -92,6 +94,10 @@ enum Command {
     /// Write out what an origin's log holds, as playable MPEG-TS
     #[cfg(unix)]
     Export(recording::ExportArgs),
+    /// Print a match's bill: viewer-hours, bytes by source, offload and cost
+    #[command(after_help = bill::report::EXAMPLE)]
+    #[cfg(unix)]
+    Report(bill::report::Args),
     /// Print a config file that has every option, with its default and a comment
     Config,
     /// Print the manual page, in roff
@@ -138,6 +144,8 @@ fn main() -> ExitCode {
         Command::Verify(args) => recording::verify(&args),
         #[cfg(unix)]
         Command::Export(args) => recording::export(&args),
+        #[cfg(unix)]
+        Command::Report(args) => bill::report::run(&args),
         Command::Config => print(config::COMMENTED.as_bytes()),
         Command::Manual => manual::render(program()).map_err(Into::into).and_then(|it| print(&it)),
         Command::Completions { shell } => print(&completions(shell)),

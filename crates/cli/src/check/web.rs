@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swarmcast_node::http_client::probe::{self, Certificate, Reply};
-use swarmcast_proto::edge::{HLS_PLAYLIST, ObjectName};
+use swarmcast_proto::edge::{HLS_PLAYLIST, ObjectName, Span};
 use swarmcast_proto::{Epoch, StreamUrl};
 
 use super::cdn::Cdn;
@@ -96,7 +96,12 @@ pub fn check_edge(link: &StreamUrl) -> Vec<Finding> {
     // The highest bit of an epoch's nonce says that the standby made it.
     let origins = [("origin", 0), ("standby", u64::MAX)].into_iter();
     for (role, nonce) in origins.take(1 + usize::from(link.standby.is_some())) {
-        let name = ObjectName { epoch: Epoch { nonce, ..Epoch::default() }, number: 0, key: 0 };
+        let name = ObjectName {
+            epoch: Epoch { nonce, ..Epoch::default() },
+            span: Span::Of4,
+            number: 0,
+            key: 0,
+        };
         let url = format!("{edge}{name}");
         findings.push(match probe::get(&url) {
             Err(error) => check(role).fail(

@@ -1,6 +1,7 @@
 //! The operator's side of a running origin: settings in, and notes, the status line and readings out.
 
 use std::ops::ControlFlow;
+use std::path::Path;
 
 use anyhow::Result;
 use swarmcast_media::Damage;
@@ -15,6 +16,7 @@ use super::reload::Reloader;
 use super::summary::{Summary, Tally};
 use super::trackers::{Roster, TrackerWatch};
 use super::{declared_rates, screens, standby};
+use crate::bill::{Bill, BillFile, Prices};
 use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
 use crate::reporter::Reporter;
@@ -59,6 +61,7 @@ impl Console {
             self.update(server);
             if stop.is_asked() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
+        self.readings.count(&server.snapshot(), TimeDelta::ZERO);
         self.status.note(summary(&server.snapshot()));
         Ok(())
     }
@@ -114,13 +117,14 @@ pub struct Readings {
     screen_totals: ScreenTotals,
     tally: Tally,
     trackers: Roster,
-    price_per_gb: f64,
+    prices: Prices,
+    file: Option<BillFile>,
 }
 
 impl Readings {
-    /// For a stream whose earlier runs have come to this `summary`.
-    pub fn after(summary: Summary, price_per_gb: f64) -> Self {
-        let mut readings = Self { price_per_gb, ..Self::default() };
+    /// For a stream whose earlier runs have come to this `summary`. Its bill is kept in `folder`.
+    pub fn after(summary: Summary, prices: Prices, folder: &Path) -> Self {
+        let mut readings = Self { prices, file: Some(BillFile::start(folder)), ..Self::default() };
         readings.tally.summary = summary;
         readings
     }
@@ -139,9 +143,18 @@ impl Readings {
         declared_rates::read(&snapshot.pipeline.declared_rates, &mut reading);
         self.trackers.note_changes(&snapshot.trackers);
         self.trackers.read(&snapshot.trackers, &mut reading);
-        self.tally.add(snapshot, elapsed);
-        reading.figures.extend(self.summary().figures(self.price_per_gb));
+        self.count(snapshot, elapsed);
+        reading.figures.extend(self.summary().figures(self.prices));
         reading
+    }
+
+    /// Brings the bill up to date. Viewers make their last reports just before a run ends, so call it then too.
+    pub fn count(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) {
+        self.tally.add(snapshot, elapsed);
+        let bill = Bill { summary: self.tally.corrected(), prices: self.prices };
+        if let Some(file) = self.file.as_mut().filter(|_| bill.summary.has_begun()) {
+            file.update(bill, elapsed);
+        }
     }
 }
 

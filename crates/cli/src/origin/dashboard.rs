@@ -11,6 +11,7 @@ use swarmcast_server::Snapshot;
 use swarmcast_server::monitor::{Access, Figure, Monitor, Reading, Warning};
 
 use crate::address;
+use crate::bill::Prices;
 use crate::quantity::megabits;
 use crate::reporter::{Reporter, rate};
 use crate::status::Status;
@@ -29,14 +30,8 @@ pub struct Args {
     /// Show figures only to those who know this secret. Any address but loopback needs one
     #[arg(long, value_name = "SECRET")]
     dashboard_token: Option<String>,
-    /// What a CDN would charge for a gigabyte, in any currency. The dashboard counts the money saved by it
-    #[arg(long, value_name = "PRICE", default_value = "0.01", value_parser = parse_price)]
-    pub price_per_gb: f64,
-}
-
-fn parse_price(text: &str) -> Result<f64, &'static str> {
-    let price = text.parse().ok().filter(|price| (0.0..1e9).contains(price));
-    price.ok_or("write only a number, with a point for any decimals, such as 0.01")
+    #[command(flatten)]
+    pub prices: Prices,
 }
 
 pub fn start(args: &Args, egress: &Egress, status: &Status) -> Result<Reporter> {

@@ -5,12 +5,13 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, object_key_prefix};
-use swarmcast_proto::{Params, Rate, SigningKey, StreamUrl, TimeDelta};
+use swarmcast_proto::edge::{EdgeStats, Purpose, UNLIMITED, object_key_prefix};
+use swarmcast_proto::{Rate, SigningKey, StreamUrl, TimeDelta};
 use swarmcast_server::Snapshot;
 use swarmcast_server::gateway::{EdgeCertificate, Hls, Objects, PublicStatus};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
+use super::nginx_limits::Limits;
 use crate::quantity::{megabits, parse_rate};
 use crate::reporter::rate;
 use crate::status::{Meter, Status};
@@ -21,16 +22,6 @@ const AUTHORITY_FILE: &str = "edge-trust.pem";
 const CERTIFICATE_FILE: &str = "edge-certificate.pem";
 const NGINX_FILE: &str = "edge-nginx.conf";
 const NGINX_TEMPLATE: &str = include_str!("../../../../deploy/nginx/edge.conf");
-/// Of the requests that ten seconds of the budget allow, nginx takes this share at once. Viewers all
-/// ask for an object as soon as it is made, and this is two objects' time: one may be lent to a
-/// single address, and the other is still there for everyone else.
-const BURST_SHARE: f64 = 0.12;
-/// This share more may come at once, but only from addresses that ask little. See journal 802.
-const RESERVE_SHARE: f64 = 0.02;
-/// So many of an address's requests, in a minute and at once, go before all others. They are enough for
-/// one viewer of 6 Mbit/s.
-const FIRST_PER_MINUTE: f64 = 360.0;
-const FIRST_BURST: f64 = 10.0;
 /// Viewers say what they have drawn when they renew a lease, so rates are taken over longer than one.
 const RATE_WINDOW: TimeDelta = TimeDelta::secs(30);
 
@@ -40,8 +31,8 @@ pub struct Args {
     /// An HTTP cache or CDN in front of this origin, for those whom the swarm does not reach in time
     #[arg(long, value_name = "URL", requires = "edge_budget", value_parser = StreamUrl::parse_edge)]
     pub edge: Option<String>,
-    /// The most that viewers will draw from the edge in any ten seconds, in kbit, Mbit or Gbit
-    #[arg(long, value_name = "RATE", requires = "edge", value_parser = parse_rate)]
+    /// The most that viewers will draw from the edge in any ten seconds, in kbit, Mbit or Gbit, or "unlimited"
+    #[arg(long, value_name = "RATE", requires = "edge", value_parser = parse_budget)]
     pub edge_budget: Option<Rate>,
     /// Also serve low-latency HLS, to anyone. Its players verify nothing, and are outside --edge-budget
     #[arg(long)]
@@ -55,12 +46,19 @@ pub enum Paths {
     Named,
 }
 
+fn parse_budget(text: &str) -> Result<Rate, String> {
+    if text.eq_ignore_ascii_case("unlimited") {
+        return Ok(UNLIMITED);
+    }
+    parse_rate(text).map_err(|advice| format!("{advice}, or \"unlimited\""))
+}
+
 /// Writes what a cache needs to know, if an edge is named.
 pub fn prepare(
     args: &Args,
     key: &SigningKey,
     (folder, link): (&Path, &StreamUrl),
-    paths: Paths,
+    (paths, bitrates): (Paths, &[Rate]),
     status: &Status,
 ) -> Result<(Objects, Option<NginxFile>)> {
     // They follow from the stream's key, so a standby or a restart needs no change at the cache.
@@ -76,6 +74,7 @@ pub fn prepare(
         secret: secret.clone(),
         key_prefix: object_key_prefix(key),
         serves_hls: args.hls,
+        bitrate: bitrates.iter().max().copied(),
         authority: authority.clone(),
     });
     let mut objects = Objects::new(&secret);
@@ -106,6 +105,8 @@ pub struct NginxFile {
     secret: String,
     key_prefix: u32,
     serves_hls: bool,
+    /// That of the best rendition, if it was declared.
+    bitrate: Option<Rate>,
     /// The file by which nginx knows the origin.
     authority: PathBuf,
 }
@@ -115,9 +116,13 @@ impl NginxFile {
     fn write(&self, budget: Rate) -> Result<String> {
         let Self { path, url, .. } = self;
         write_secret(path, &nginx_config(self, budget))?;
-        let (budget, path) = (megabits(budget), path.display());
+        let path = path.display();
+        let budget = match budget {
+            UNLIMITED => "whatever they need".into(),
+            _ => format!("at most {}", megabits(budget)),
+        };
         Ok(format!(
-            "Viewers will draw at most {budget} from {url}. For nginx there, use {path} with {AUTHORITY_FILE}"
+            "Viewers will draw {budget} from {url}. For nginx there, use {path} with {AUTHORITY_FILE}"
         ))
     }
 
@@ -154,15 +159,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
     let (authority, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
     let port = authority.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     let port: u16 = port.unwrap_or(if scheme == "https" { 443 } else { 80 });
-    let cost = Fetch::MAX_BODY_LEN as f64 * Params::DEFAULT.edge.overhead;
-    let requests = budget.bytes_in(TimeDelta::secs(10)) as f64 / cost;
-    let (burst, reserve) = (requests * BURST_SHARE, requests * RESERVE_SHARE);
-    let per_minute = (requests - burst - reserve) * 6.0;
-    // Even under a small budget, one address must have room for one viewer's start.
-    let (third, burst_third) = ((per_minute / 3.0).max(200.0), (burst / 3.0).max(10.0));
-    let (first, burst_first) =
-        (FIRST_PER_MINUTE.min(third / 2.0), FIRST_BURST.min(burst_third / 2.0));
-    let whole = |number: f64, least: f64| number.max(least).floor().to_string();
+
     let host = authority.strip_suffix(&format!(":{port}")).unwrap_or(authority);
     let if_https =
         |text: &str, otherwise: &str| if scheme == "https" { text } else { otherwise }.into();
@@ -174,14 +171,6 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("host", host.into()),
-        ("requests_per_minute", whole(per_minute, 1.0)),
-        ("requests_per_minute_first", whole(first, 1.0)),
-        ("requests_per_minute_rest", whole(third - first, 1.0)),
-        ("burst", whole(burst + reserve - 1.0, 1.0)),
-        ("burst_lent", whole(burst / 2.0 - 1.0, 1.0)),
-        ("burst_thirds", whole(burst - 1.0, 1.0)),
-        ("burst_first", whole(burst_first, 1.0)),
-        ("burst_rest", whole(burst_third - burst_first, 1.0)),
         ("origin", link.origin.clone()),
         ("standby", standby.clone()),
         ("port", port.to_string()),
@@ -193,7 +182,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
     ];
     let fill =
         |text: String, (name, value): (_, String)| text.replace(&format!("{{{{{name}}}}}"), &value);
-    values.into_iter().fold(NGINX_TEMPLATE.to_owned(), fill)
+    values.into_iter().fold(Limits::new(budget, file.bitrate).fill(NGINX_TEMPLATE), fill)
 }
 
 /// Turns the origin's counts into rates.
@@ -235,7 +224,7 @@ impl EdgeMeter {
                 own.leases.iter().sum::<u32>().into(),
             ),
         ]);
-        if edge.budget > Rate::ZERO {
+        if edge.budget > Rate::ZERO && edge.budget < UNLIMITED {
             reading.figures.extend([
                 rate("edge_budget_bytes_per_second", "The most that viewers may draw", edge.budget),
                 rate(
@@ -243,6 +232,10 @@ impl EdgeMeter {
                     "The most that their leases allow",
                     edge.granted,
                 ),
+            ]);
+        }
+        if edge.budget > Rate::ZERO {
+            reading.figures.extend([
                 rate("edge_bytes_per_second", "What they say that they draw", drawn),
                 rate("edge_repair_bytes_per_second", "Of that, for repairs", repair),
                 rate("edge_no_path_bytes_per_second", "For viewers with no other path", no_path),

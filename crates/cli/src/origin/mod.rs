@@ -8,6 +8,7 @@ mod domain;
 pub mod edge;
 pub mod input;
 pub mod kernel_limit;
+mod nginx_limits;
 mod offload;
 pub mod reload;
 pub mod rewind;
@@ -35,7 +36,7 @@ use swarmcast_server::{Ingest, Pipeline, Recorder, Server, key_file};
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
 use crate::status::Status;
-use crate::{address, browsers, link_file, log, ticket};
+use crate::{address, bill, browsers, link_file, log, ticket};
 use console::{Console, Readings};
 use reload::{Reloader, Settings};
 
@@ -196,8 +197,13 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     listeners.insert(0, socket.beneath().local_addr()?);
     let kernel_limit = kernel_limit::KernelLimit::start(listeners, args.cap, cap_file);
 
-    let (mut objects, nginx) =
-        edge::prepare(&args.edge, &key, (&args.data, &link), edge::Paths::Unnamed, &status)?;
+    let (mut objects, nginx) = edge::prepare(
+        &args.edge,
+        &key,
+        (&args.data, &link),
+        (edge::Paths::Unnamed, &args.input.bitrate),
+        &status,
+    )?;
     objects.status.is_standby = is_standby;
     objects.archive = args.rewind.map(|window| Archive::open(&args.data, stream, window));
     let stop = Stop::for_server()?;
@@ -219,7 +225,8 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let parts = Parts { key, server_key, tickets, folder, log, ingest, objects, bitrates };
     let mut server = assemble((args, &args.input.encoders), parts, socket)?;
     server.apply(swarmcast_server::Change::TrackerPolicy(trackers.policy()))?;
-    let readings = Readings::after(Default::default(), args.dashboard.price_per_gb);
+    let readings =
+        Readings::after(bill::earlier_runs(&args.data), args.dashboard.prices, &args.data);
     Console::new(status, (reporter, readings), reloader, trackers, renewals, public_status)
         .run(&mut server, &stop)
 }

@@ -1,16 +1,39 @@
 //! What a broadcast has come to so far.
 
+use std::collections::VecDeque;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use swarmcast_node::clock;
 use swarmcast_proto::TimeDelta;
+use swarmcast_proto::edge::{Usage, requests_per_second, span_for};
 use swarmcast_server::Snapshot;
 use swarmcast_server::monitor::Figure;
 
+use crate::bill::Prices;
+
+/// About what the headers of a cache's response come to, in bytes.
+const RESPONSE_HEADERS: u64 = 280;
+const PEAK_TIME: TimeDelta = TimeDelta::secs(10);
+
+/// The bytes that viewers played in some time, and those that all the broadcaster's servers sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Delivery {
+    played_bytes: u64,
+    sent_bytes: u64,
+}
+
+impl Delivery {
+    pub fn offload(self) -> Option<f64> {
+        let saved = self.played_bytes.saturating_sub(self.sent_bytes);
+        (self.played_bytes > 0).then(|| saved as f64 / self.played_bytes as f64)
+    }
+}
+
 /// Every field only ever rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Summary {
     /// When it was first and last on air, in Unix seconds.
     began: Option<u64>,
@@ -19,9 +42,16 @@ pub struct Summary {
     viewer_ms: u64,
     /// Of those, the ones whose video came too late to be played.
     missed_ms: u64,
-    played_bytes: u64,
-    sent_bytes: u64,
-    edge_bytes: u64,
+    pub played_bytes: u64,
+    pub sent_bytes: u64,
+    /// What viewers booked from relays.
+    pub relay_bytes: u64,
+    pub edge_bytes: u64,
+    pub edge_requests: u64,
+    /// Those that an edge would have had, had it sent all that was played.
+    requests_without_swarm: u64,
+    /// The ten seconds in which most was played.
+    pub peak: Delivery,
 }
 
 impl Summary {
@@ -35,6 +65,13 @@ impl Summary {
             played_bytes: counts(self.played_bytes, other.played_bytes),
             sent_bytes: counts(self.sent_bytes, other.sent_bytes),
             edge_bytes: counts(self.edge_bytes, other.edge_bytes),
+            relay_bytes: counts(self.relay_bytes, other.relay_bytes),
+            edge_requests: counts(self.edge_requests, other.edge_requests),
+            requests_without_swarm: counts(
+                self.requests_without_swarm,
+                other.requests_without_swarm,
+            ),
+            peak: self.peak.max(other.peak),
         }
     }
 
@@ -52,15 +89,34 @@ impl Summary {
         self.began.is_some()
     }
 
-    fn saved_bytes(&self) -> u64 {
-        self.played_bytes.saturating_sub(self.sent_bytes + self.edge_bytes)
+    pub fn viewer_hours(&self) -> f64 {
+        self.viewer_ms as f64 / 3.6e6
+    }
+
+    pub fn delivery(&self) -> Delivery {
+        Delivery {
+            played_bytes: self.played_bytes,
+            sent_bytes: self.sent_bytes + self.relay_bytes + self.edge_bytes,
+        }
+    }
+
+    pub fn cost(&self, prices: Prices) -> f64 {
+        prices.of(self.delivery().sent_bytes, self.edge_requests)
+    }
+
+    pub fn cost_without_swarm(&self, prices: Prices) -> f64 {
+        prices.of(self.played_bytes, self.requests_without_swarm)
+    }
+
+    pub fn saved_bytes(&self) -> u64 {
+        self.played_bytes.saturating_sub(self.delivery().sent_bytes)
     }
 
     fn saved_money(&self, price_per_gb: f64) -> f64 {
         self.saved_bytes() as f64 / 1e9 * price_per_gb
     }
 
-    pub fn figures(&self, price_per_gb: f64) -> [Figure; 3] {
+    pub fn figures(&self, prices: Prices) -> [Figure; 12] {
         [
             Figure::new(
                 "played_bytes_total",
@@ -69,13 +125,34 @@ impl Summary {
             ),
             Figure::new(
                 "saved_bytes",
-                "That, less what the server and the edge sent",
+                "That, less what the server, relays and the edge sent",
                 self.saved_bytes() as f64,
             ),
             Figure::new(
                 "saved_money",
                 "What that would cost at --price-per-gb",
-                self.saved_money(price_per_gb),
+                self.saved_money(prices.price_per_gb),
+            ),
+            Figure::new("bill_viewer_hours", "Watched in this match", self.viewer_hours()),
+            Figure::new("bill_origin_bytes", "What the origin has sent", self.sent_bytes as f64),
+            Figure::new("bill_relay_bytes", "What was booked from relays", self.relay_bytes as f64),
+            Figure::new(
+                "bill_edge_bytes",
+                "What was fetched from the edge",
+                self.edge_bytes as f64,
+            ),
+            Figure::new("bill_edge_requests", "Requests to the edge", self.edge_requests as f64),
+            Figure::new("bill_offload_ratio", "Of the whole match", self.delivery().offload()),
+            Figure::new(
+                "bill_peak_offload_ratio",
+                "Of its busiest ten seconds",
+                self.peak.offload(),
+            ),
+            Figure::new("bill_cost", "What the match has cost", self.cost(prices)),
+            Figure::new(
+                "bill_cost_without_swarm",
+                "The same had the edge sent everything",
+                self.cost_without_swarm(prices),
             ),
         ]
     }
@@ -91,7 +168,7 @@ impl Summary {
             "began": self.began.map(date),
             "last_on_air": self.last_on_air.map(date),
             "peak_viewers": self.peak_viewers,
-            "viewer_hours": round(self.viewer_ms as f64 / 3.6e6),
+            "viewer_hours": round(self.viewer_hours()),
             "on_time": on_time,
             "played_bytes": self.played_bytes,
             "sent_bytes": self.sent_bytes,
@@ -106,17 +183,45 @@ impl Summary {
 #[derive(Default)]
 pub struct Tally {
     pub summary: Summary,
-    /// The run's generations, its bytes sent and those drawn from the edge, at the last reading.
-    counts: [u64; 3],
+    /// The run's generations and its bytes sent, at the last reading.
+    counts: [u64; 2],
+    /// The most that it has been known to have fetched from the edge.
+    fetched: Usage,
+    /// By how much later reports have shown that to be too high.
+    overestimate: Usage,
+    /// The length of each reading of the last [`PEAK_TIME`], and the totals before it.
+    recent: VecDeque<(TimeDelta, Delivery)>,
+}
+
+fn with_headers(usage: Usage) -> u64 {
+    usage.bytes.saturating_add(usage.requests.saturating_mul(RESPONSE_HEADERS))
 }
 
 impl Tally {
+    /// The summary by the latest reports. Unlike that, its figures for the edge can fall a little.
+    pub fn corrected(&self) -> Summary {
+        Summary {
+            edge_bytes: self.summary.edge_bytes.saturating_sub(with_headers(self.overestimate)),
+            edge_requests: self.summary.edge_requests.saturating_sub(self.overestimate.requests),
+            ..self.summary
+        }
+    }
+
     pub fn add(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) {
-        let counts =
-            [snapshot.stats.published, snapshot.sent, snapshot.edge_leases.drawn.iter().sum()];
+        let counts = [snapshot.stats.published, snapshot.sent];
         let before = std::mem::replace(&mut self.counts, counts);
-        let [published, sent_bytes, edge_bytes] =
-            [0, 1, 2].map(|nth| counts[nth].saturating_sub(before[nth]));
+        let [published, sent_bytes] = [0, 1].map(|nth| counts[nth].saturating_sub(before[nth]));
+        let fetched = self.fetched.raise_to(snapshot.edge_leases.usage);
+        // Separate trackers report to both origins, and it goes on the bill of the one that broadcasts.
+        let ours = |it| if snapshot.stands_by { Usage::default() } else { it };
+        let (edge_bytes, edge_requests) = (with_headers(ours(fetched)), ours(fetched).requests);
+        self.overestimate = ours(self.fetched.less(snapshot.edge_leases.usage));
+        self.recent.push_back((elapsed, self.summary.delivery()));
+        while self.recent.iter().skip(1).fold(TimeDelta::ZERO, |sum, it| sum + it.0) >= PEAK_TIME {
+            self.recent.pop_front();
+        }
+        self.summary =
+            self.summary.plus(Summary { edge_bytes, edge_requests, ..Summary::default() });
         if published == 0 {
             return;
         }
@@ -127,7 +232,6 @@ impl Tally {
             last_on_air: now,
             peak_viewers,
             sent_bytes,
-            edge_bytes,
             ..Summary::default()
         };
         for (rendition, swarm) in &snapshot.renditions {
@@ -136,7 +240,16 @@ impl Tally {
             step.viewer_ms += viewer_ms as u64;
             step.missed_ms += (viewer_ms * (1.0 - on_time)) as u64;
             step.played_bytes += rendition.bitrate.scaled(viewers * on_time).bytes_in(elapsed);
+            step.relay_bytes += swarm.relay_load.bytes_in(elapsed);
+            let each = requests_per_second(rendition.bitrate, span_for(rendition.bitrate));
+            step.requests_without_swarm += (viewer_ms / 1e3 * on_time * each).round() as u64;
         }
         self.summary = self.summary.plus(step);
+        let (now, (_, then)) = (self.summary.delivery(), self.recent[0]);
+        let latest = Delivery {
+            played_bytes: now.played_bytes - then.played_bytes,
+            sent_bytes: now.sent_bytes - then.sent_bytes,
+        };
+        self.summary.peak = self.summary.peak.max(latest);
     }
 }

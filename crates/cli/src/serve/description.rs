@@ -50,7 +50,7 @@ pub fn of(
         "viewers": count("viewers"),
         "encoders": count("encoders"),
         "warnings": Vec::from_iter(warnings.chain(stream.fault()).map(String::from).chain(conflicts(id, host))),
-        "summary": stream.summary().to_json(host.args.server.dashboard.price_per_gb),
+        "summary": stream.summary().to_json(host.args.server.dashboard.prices.price_per_gb),
         "recording": host.store.folder_of(id).display().to_string(),
     })
 }

@@ -251,7 +251,7 @@ impl Front {
             &server.edge,
             &key,
             (&server.data, &self.link),
-            edge::Paths::Named,
+            (edge::Paths::Named, &[]),
             &self.status,
         )?;
         objects.edge_certificate.iter().try_for_each(|it| self.gateway.show_to_edge(it))?;

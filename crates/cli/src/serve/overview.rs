@@ -8,12 +8,12 @@ use crate::origin::summary::Summary;
 use crate::reporter::rate;
 
 pub fn reading(streams: &Streams) -> Reading {
-    let price_per_gb = streams.host.args.server.dashboard.price_per_gb;
+    let prices = streams.host.args.server.dashboard.prices;
     let rows = Vec::from_iter(streams.listed().map(|(id, stream)| StreamReading {
         name: id.name.clone(),
         title: stream.title(id).into(),
         state: stream.state().name(),
-        summary: stream.summary().to_json(price_per_gb),
+        summary: stream.summary().to_json(prices.price_per_gb),
         reading: stream.reading(),
     }));
     let running = || rows.iter().filter_map(|it| it.reading.as_ref());
@@ -49,7 +49,7 @@ pub fn reading(streams: &Streams) -> Reading {
     }
     let total =
         streams.listed().map(|(_, it)| it.summary()).fold(Summary::default(), Summary::plus);
-    figures.extend(total.figures(price_per_gb));
+    figures.extend(total.figures(prices));
     let warnings = Vec::from_iter(streams.warning());
     Reading {
         state: "serving",

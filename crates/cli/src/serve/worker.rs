@@ -172,8 +172,11 @@ impl Worker {
     fn serve(&mut self, socket: WebRtc, cause: &mut Cause) -> Result<WebRtc> {
         let (mut status, mut reporter) = (Status::without_line(), Reporter::new(None));
         let mut server = self.open(socket, &status)?;
-        let mut readings =
-            Readings::after(self.report.lock().summary, self.args.server.dashboard.price_per_gb);
+        let mut readings = Readings::after(
+            self.report.lock().summary,
+            self.args.server.dashboard.prices,
+            &self.folder,
+        );
         server.run(|server| {
             self.take_orders(cause, Some(server));
             console::tell_events(server, &status);
@@ -187,6 +190,8 @@ impl Worker {
             }
             if cause.is_stopped { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
+        readings.count(&server.snapshot(), TimeDelta::ZERO);
+        self.report.lock().summary = readings.summary();
         Ok(server.into_socket())
     }
 

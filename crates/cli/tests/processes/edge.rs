@@ -149,32 +149,111 @@ fn an_edge_finds_the_playlist_when_the_first_of_two_proxies_has_lost_its_origin(
     });
 }
 
-#[test]
-fn a_few_addresses_that_flood_an_edge_leave_room_for_one_that_asks_little() {
-    let (rig, edge) = (Rig::new(), Rig::new());
-    let _origin = rig.origin(FLAGS);
-    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+/// An edge on `rig`'s file with no origin behind it, and a function that says whether it lets through
+/// a request from some address for the object with some number.
+fn limiter<'a>(rig: &Rig, edge: &'a Rig) -> (Process, impl Fn(usize, u64) -> bool + use<'a>) {
     // A header stands for the address. Rates are by the minute, cut to a sixtieth, so that time plays little part.
     let slowed =
         |word: &str| match word.strip_prefix("rate=").and_then(|it| it.strip_suffix("r/m;\n")) {
-            Some(rate) => format!("rate={}r/m;\n", rate.parse::<u32>().unwrap() / 60),
+            Some(rate) => format!("rate={}r/m;\n", (rate.parse::<u32>().unwrap() / 60).max(1)),
             None => word.to_owned(),
         };
-    let site: String = site_in(&edge, &rig, [STANDBY; 2])
+    let site: String = site_in(edge, rig, [STANDBY; 2])
         .replace("$binary_remote_addr", "$http_from")
         .replace("$remote_addr", "$http_from")
         .split_inclusive([' ', '\n'])
         .map(slowed)
         .collect();
     let (before, _) = site.split_once("[0-9a-f]{8}").unwrap();
-    let path = format!("/edge/1-{:016}/0/1-{}{:08}.bin", 0, &before[before.len() - 8..], 0);
-    let _nginx = nginx(&edge, &site, "edge");
-    // With no origin behind it, the edge answers 502 to a request that it lets through.
-    let passes = |from: usize| {
-        let answer = answer_to(&edge, &format!("HEAD {path} HTTP/1.0\r\nFrom: {from}\r\n\r\n"));
+    let prefix = before[before.len() - 8..].to_owned();
+    let passes = move |from: usize, number: u64| {
+        let path = format!("/edge/1-{:016}/0/{number}-{prefix}{:08}.bin", 0, 0);
+        let answer = answer_to(edge, &format!("HEAD {path} HTTP/1.0\r\nFrom: {from}\r\n\r\n"));
         assert!(answer.contains(" 502 ") || answer.contains(" 429 "), "{answer}");
         answer.contains(" 502 ")
     };
+    (nginx(edge, &site, "edge"), passes)
+}
+
+#[test]
+fn an_edge_counts_a_large_object_as_several_and_none_if_its_budget_is_unlimited() {
+    let passed = |flags: &str, number| {
+        let (rig, edge) = (Rig::new(), Rig::new());
+        let _origin = rig.origin(flags);
+        wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+        let (_nginx, passes) = limiter(&rig, &edge);
+        (0..1_500).filter(|nth| passes(nth % 20, number)).count()
+    };
+    // Objects of 4, 8 and 16 generations. The burst is about 1,030 of the first.
+    for (number, weight) in [(1, 1), (2_000_000_001, 2), (4_000_000_001, 4)] {
+        let counted = passed(FLAGS, number) * weight;
+        assert!((800..1_450).contains(&counted), "{counted} at a weight of {weight}");
+    }
+    assert_eq!(passed(&FLAGS.replace("1Gbit", "unlimited"), 4_000_000_001), 1_500);
+}
+
+#[test]
+fn the_bill_agrees_with_the_edges_log_and_outlasts_a_restart() {
+    let (_turn, rig, edge) = (take_turn(), Rig::new(), Rig::new());
+    let (listener, socket) = (TcpListener::bind("127.0.0.1:0").unwrap(), edge.path("edge"));
+    let port = listener.local_addr().unwrap().port();
+    let url = format!("http://127.0.0.1:{port}");
+    thread::spawn(move || {
+        for caller in listener.incoming() {
+            let (mut caller, mut server) = (caller?, UnixStream::connect(&socket)?);
+            let (mut from, mut to) = (server.try_clone()?, caller.try_clone()?);
+            thread::spawn(move || std::io::copy(&mut from, &mut to));
+            thread::spawn(move || std::io::copy(&mut caller, &mut server));
+        }
+        std::io::Result::Ok(())
+    });
+    let flags = format!("--listen 127.0.0.1:0 --cap 50Mbit --edge {url} --edge-budget unlimited");
+    let mut origin = rig.origin(&flags);
+    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+    let site = site_in(&edge, &rig, [&address(&rig), STANDBY])
+        .replace(" buffer=64k flush=1s", "")
+        .replace(
+            &format!("listen {port};"),
+            &format!("listen unix:{};", edge.path("edge").display()),
+        );
+    let (_nginx, encoder) = (nginx(&edge, &site, "edge"), Encoder::start(&mut origin));
+    let mut viewers = [(); 3].map(|()| Viewer::recording(&rig.link(), "--peers none"));
+    watch_on(&viewers, 100);
+    encoder.finish();
+    viewers.iter_mut().for_each(|it| it.process.succeeds());
+    origin.succeeds();
+
+    let bill = |name: &str| {
+        let report: serde_json::Value =
+            serde_json::from_slice(&rig.output_of("report data --json")).unwrap();
+        report[name].as_f64().unwrap()
+    };
+    let log = fs::read_to_string(edge.path("swarmcast.log")).unwrap();
+    let sent = log.lines().map(|line| line.split(' ').nth(2).unwrap().parse::<f64>().unwrap());
+    for (name, logged) in
+        [("edge_requests", log.lines().count() as f64), ("edge_bytes", sent.sum())]
+    {
+        println!("{name}: {} billed, {logged} logged", bill(name));
+        assert!((bill(name) / logged - 1.0).abs() < 0.03);
+    }
+
+    let before = ["edge_bytes", "origin_bytes"].map(bill);
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 50Mbit");
+    let encoder = Encoder::start(&mut origin);
+    wait_until("the link is new", || !rig.link().contains("edge="));
+    watch_on(&rig.viewers(1), 20);
+    encoder.finish();
+    origin.succeeds();
+    assert!(bill("edge_bytes") == before[0] && bill("origin_bytes") > before[1]);
+}
+
+#[test]
+fn a_few_addresses_that_flood_an_edge_leave_room_for_one_that_asks_little() {
+    let (rig, edge) = (Rig::new(), Rig::new());
+    let _origin = rig.origin(&format!("{FLAGS} --bitrate 2Mbit"));
+    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+    let (_nginx, passes) = limiter(&rig, &edge);
+    let passes = |from| passes(from, 1);
     let lent = (0..5_000).take_while(|_| passes(0)).count();
     let thirds = (0..5_000).take_while(|nth| passes(1 + nth % 3)).count();
     assert!(

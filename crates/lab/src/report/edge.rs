@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use swarmcast_proto::TimeDelta;
+use swarmcast_proto::edge::{requests_per_second, span_for};
 
 use crate::metrics::{Metrics, Traffic};
 use crate::scenario::{Edge, Scenario};
@@ -20,7 +21,7 @@ pub struct EdgeBill {
     pub cost: f64,
     /// The forecast for a thousand such viewers who watch for an hour.
     pub cost_per_1000_viewer_hours: Option<f64>,
-    /// The same if the edge carried the whole stream to each, not counting requests or headers.
+    /// The same if the edge carried the whole stream to each, not counting headers.
     pub without_swarm_per_1000_viewer_hours: f64,
     /// The most that its bytes can cost in an hour, whatever the audience.
     pub ceiling_per_hour: f64,
@@ -35,13 +36,16 @@ impl EdgeBill {
         let hour_of = |rate: swarmcast_proto::Rate| {
             rate.bytes_in(TimeDelta::secs(3_600)) as f64 / GIGABYTE * edge.price_per_gb
         };
+        let bitrate = scenario.stream.bitrate;
+        let hour_of_requests = requests_per_second(bitrate, span_for(bitrate)) * 3_600.0 / 1e6
+            * edge.price_per_million;
         let viewer_hours = metrics.connected_us as f64 / 3_600e6;
         Self {
             gigabytes,
             requests: *edge_requests,
             cost,
             cost_per_1000_viewer_hours: (viewer_hours > 0.0).then(|| cost / viewer_hours * 1e3),
-            without_swarm_per_1000_viewer_hours: hour_of(scenario.stream.bitrate) * 1e3,
+            without_swarm_per_1000_viewer_hours: (hour_of(bitrate) + hour_of_requests) * 1e3,
             ceiling_per_hour: hour_of(edge.budget),
         }
     }

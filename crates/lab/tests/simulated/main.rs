@@ -7,6 +7,7 @@ mod few_parents;
 mod instruments;
 mod match_day;
 mod reachability;
+mod remainder;
 mod renditions;
 mod seeds;
 mod seniority;

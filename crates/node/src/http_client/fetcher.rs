@@ -60,9 +60,15 @@ impl Fetcher {
             .unwrap_or_else(|| origin_url_for(&self.link, self.link.origin_of(fetch.name.epoch)));
         let shared = self.shared.clone();
         self.thread.spawn(async move {
-            let outcome =
-                timeout(TIMEOUT, shared.get(server, &fetch.name.to_string(), fetch.range_header()))
-                    .await;
+            let outcome = timeout(
+                TIMEOUT,
+                shared.get(
+                    server,
+                    &fetch.name.to_string(),
+                    (fetch.range_header(), fetch.max_body_len()),
+                ),
+            )
+            .await;
             let response = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
             let response = response.inspect_err(|error| tracing::debug!("A fetch failed: {error}"));
             shared.ended.lock().push((fetch.id, response.unwrap_or_default()));
@@ -74,7 +80,9 @@ impl Fetcher {
     pub fn fetch_tracker_list(&self) {
         let (Some(edge), shared) = (self.link.edge.clone(), self.shared.clone()) else { return };
         self.thread.spawn(async move {
-            if let Ok(Ok(file)) = timeout(TIMEOUT, shared.get(edge, TrackerList::PATH, None)).await
+            if let Ok(Ok(file)) =
+                timeout(TIMEOUT, shared.get(edge, TrackerList::PATH, (None, Fetch::MAX_BODY_LEN)))
+                    .await
             {
                 *shared.tracker_list.lock() = Some(file.body);
                 shared.driver.wake_by_ref();
@@ -100,7 +108,7 @@ impl Shared {
         &self,
         server: String,
         path: &str,
-        range: Option<String>,
+        (range, most_bytes): (Option<String>, usize),
     ) -> Result<Response, Box<dyn Error + Send + Sync>> {
         let url: Uri = format!("{server}{path}").parse()?;
         let mut connection = match self.take_idle(&server) {
@@ -115,7 +123,7 @@ impl Shared {
             range.into_iter().fold(get_request(&url), |it, range| it.header(header::RANGE, range));
         connection.ready().await?;
         let (head, body) = connection.send_request(request.body(Empty::new())?).await?.into_parts();
-        let body = Limited::new(body, Fetch::MAX_BODY_LEN).collect().await?.to_bytes().into();
+        let body = Limited::new(body, most_bytes).collect().await?.to_bytes().into();
         self.idle.lock().push((server, connection));
         Ok(Response { status: head.status.as_u16(), body })
     }

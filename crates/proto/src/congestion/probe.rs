@@ -18,7 +18,8 @@ const RESOLVED_GAP: TimeDelta = TimeDelta::millis(7);
 const LONG_TRAIN: (TimeDelta, u8, u8) = (TimeDelta::millis(100), 14, 36);
 /// Even that cannot resolve a shorter gap.
 const LEAST_GAP: TimeDelta = TimeDelta::micros(200);
-const LEAST_BURST_GAP: TimeDelta = TimeDelta::micros(500);
+/// A short train that is vague resolves no shorter one than this. See journal 1302.
+const LEAST_VAGUE_GAP: TimeDelta = TimeDelta::micros(500);
 /// One parent does the timing, so it must not be able to rule out uploading for good.
 const MOST_GAP: TimeDelta = TimeDelta::millis(60);
 /// Links that acknowledge must also tell the uplinks that can take a middle rendition from the rest.
@@ -140,7 +141,8 @@ impl Prober {
         let (gap, error) =
             (TimeDelta::micros(timing.gap_us.into()), TimeDelta::micros(timing.error_us.into()));
         if self.burst.is_some() {
-            return self.on_burst_measured(gap.clamp(LEAST_BURST_GAP, MOST_BURST_GAP), error);
+            let least_gap = (error * 5).clamp(LEAST_GAP, LEAST_VAGUE_GAP);
+            return self.on_burst_measured(gap.clamp(least_gap, MOST_BURST_GAP), error);
         }
         let vague = error * 5 > gap;
         self.was_vague = vague || gap >= MOST_GAP;
@@ -205,6 +207,12 @@ mod tests {
             rate.map(Rate::as_kbps)
         };
         trains.iter().filter_map(measure).collect()
+    }
+
+    #[test]
+    fn an_even_train_shows_a_tab_a_fast_uplink_and_a_vague_one_does_not() {
+        assert_eq!(findings(&[(96, 20)]), [43_923]);
+        assert_eq!(findings(&[(96, 200)]), [15_373]);
     }
 
     #[test]

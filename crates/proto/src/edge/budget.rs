@@ -8,7 +8,7 @@ pub(super) const WINDOW: TimeDelta = TimeDelta::secs(10);
 /// Windows end this far apart, and are this much longer, so that any other lies inside one.
 pub(super) const STEP: TimeDelta = TimeDelta::millis(250);
 /// They reach beyond the longest lease that a grant can state.
-const WINDOWS: usize = 512;
+const WINDOWS: usize = 1_024;
 
 /// What one viewer's token bucket lets through: its `burst`, and what refills meanwhile.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,6 +21,8 @@ pub(super) struct Allowance {
     pub burst: u64,
     /// What it drew in all, once that is known.
     pub total: Option<u64>,
+    /// It was granted with no budget, and so is entered in no window.
+    pub is_unlimited: bool,
 }
 
 impl Allowance {
@@ -38,7 +40,7 @@ impl Allowance {
     /// The most bytes in each window that ends at step `from` or later.
     fn by_window(self, from: i64) -> impl Iterator<Item = (usize, u64)> {
         let steps = from.max(step_of(self.active.0))..=step_of(self.active.1 + WINDOW);
-        steps.take(WINDOWS).map(move |step| {
+        steps.take(if self.is_unlimited { 0 } else { WINDOWS }).map(move |step| {
             let end = Instant::ZERO + STEP * (step + 1);
             let refill = end.min(self.refills.1) - (end - WINDOW - STEP).max(self.refills.0);
             let bytes = self.burst + self.rate.bytes_in(refill.max(TimeDelta::ZERO));

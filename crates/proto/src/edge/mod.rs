@@ -6,6 +6,7 @@
 
 mod budget;
 pub mod head_start;
+mod lease_length;
 mod leases;
 pub(crate) mod object;
 mod parting;
@@ -19,27 +20,40 @@ mod starvation;
 mod store;
 #[cfg(test)]
 mod tests;
+mod usage;
 
 use std::ops::Range;
 
+pub(crate) use self::lease_length::longest_under;
 pub use self::leases::EdgeStats;
-pub use self::object::ObjectName;
+pub use self::object::{ObjectName, max_object_len, span_for};
 pub(crate) use self::place_keys::{CurrentPlaceKeys, PlaceKeys};
 pub(crate) use self::places::GRANTORS;
 pub(crate) use self::published::{Price, Published};
+pub use self::request_limit::requests_per_second;
 pub(crate) use self::server::EdgeServer;
 pub(crate) use self::share::{EdgeShare, LeaseUse};
 pub use self::store::{Lookup, ObjectStore, object_key_prefix};
 pub(crate) use self::store::{ObjectMaker, withhold_next_key};
-use crate::TimeDelta;
-pub use crate::wire::{Purpose, Server};
+pub use self::usage::Usage;
+pub use crate::wire::{Purpose, Server, Span};
+use crate::{Rate, TimeDelta};
 
+/// The budget of an edge that may send any amount. No audience comes near it.
+pub const UNLIMITED: Rate = Rate::bytes_per_sec(1 << 52);
+/// What a CDN is taken to charge for a million requests, unless the broadcaster says.
+pub const PRICE_PER_MILLION_REQUESTS: f64 = 1.0;
 /// A driver must abort a fetch that has not ended by then.
 pub const FETCH_TIMEOUT: TimeDelta = TimeDelta::secs(3);
 /// A server holds a request for an object that is still being made for this long.
 pub const HOLD_TIME: TimeDelta = TimeDelta::millis(1_500);
 /// The path at which an origin or an edge serves the playlist for plain HLS players.
 pub const HLS_PLAYLIST: &str = "/hls/stream.m3u8";
+
+/// Whether `budget` is [`UNLIMITED`], or one of many streams' parts of that.
+pub fn is_unlimited(budget: Rate) -> bool {
+    budget >= UNLIMITED.scaled(0.001)
+}
 
 /// Where a viewer's driver can fetch objects from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,7 +82,12 @@ pub struct Fetch {
 
 impl Fetch {
     /// No response to any fetch has a longer body, so a driver need read no more.
-    pub const MAX_BODY_LEN: usize = object::MAX_OBJECT_LEN;
+    pub const MAX_BODY_LEN: usize = max_object_len(Span::WIDEST);
+
+    /// No response to this one has.
+    pub fn max_body_len(&self) -> usize {
+        max_object_len(self.name.span)
+    }
 
     /// The value of the `Range` header, if one is needed.
     pub fn range_header(&self) -> Option<String> {

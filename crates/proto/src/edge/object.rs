@@ -1,28 +1,39 @@
 //! What an object holds, and what it is called. See journal 100.
 //!
-//! Object `n` is generations `4n` to `4n + 3`, each as its manifest and then its source blocks.
+//! Object `n` of a [`Span`] of `k` is generations `kn` to `kn + k - 1`, each as its manifest and then its source blocks.
 //! Nothing else is in it, so the manifests say where every block lies.
 
 use std::fmt;
-use std::ops::Range;
+
 use std::str::FromStr;
 
 use crate::stream::generation::MAX_GENERATION_LEN;
 pub(crate) use crate::wire::OBJECTS_PER_KEY;
-use crate::wire::SignedExtensions;
 use crate::wire::format::{Field, Reader};
-use crate::{Epoch, Manifest};
+use crate::wire::{Grant, SignedExtensions, Span};
+use crate::{Epoch, Manifest, Rate};
 
-/// Generations in an object. Only the last of a broadcast may have fewer.
-pub(crate) const GENERATIONS: u32 = 4;
+/// No viewer is to need more objects than this in a second.
+const MOST_REQUESTS: u64 = 2;
+/// In a path, the digit of this value in an object's number gives its span. So a cache that checks the
+/// form of a path need not know of spans.
+const SPAN_DIGIT: u64 = 1_000_000_000;
 /// The most that one generation takes of an object.
 pub(crate) const MAX_RECORD_LEN: usize = MAX_GENERATION_LEN + 160 + SignedExtensions::MAX_LEN;
-pub(crate) const MAX_OBJECT_LEN: usize = GENERATIONS as usize * MAX_RECORD_LEN;
 
-/// The generations in the same object as `seq`.
-pub(crate) fn object_of(seq: u32) -> Range<u32> {
-    let first = seq - seq % GENERATIONS;
-    first..first.saturating_add(GENERATIONS)
+/// The most bytes in an object.
+pub const fn max_object_len(span: Span) -> usize {
+    span.generations() as usize * MAX_RECORD_LEN
+}
+
+/// The narrowest span in which a stream of this `rate` takes no more than two requests a second.
+pub fn span_for(rate: Rate) -> Span {
+    let carried =
+        |span: &Span| MOST_REQUESTS * u64::from(span.generations()) * MAX_GENERATION_LEN as u64;
+    Span::ALL
+        .into_iter()
+        .find(|span| carried(span) >= rate.as_bytes_per_sec())
+        .unwrap_or(Span::WIDEST)
 }
 
 /// An object's address. The epoch makes it unique, so it never has two contents.
@@ -30,7 +41,9 @@ pub(crate) fn object_of(seq: u32) -> Range<u32> {
 pub struct ObjectName {
     /// The run of the origin that made it, and its rendition.
     pub epoch: Epoch,
-    /// Its number in that rendition, from 0.
+    /// How many generations it holds.
+    pub span: Span,
+    /// Its number in that rendition and span, from 0 to 999,999,999.
     pub number: u32,
     /// A secret that comes with a lease. A cache holds the object under no other name, so it keeps
     /// strangers out without knowing anything.
@@ -40,11 +53,19 @@ pub struct ObjectName {
 impl ObjectName {
     /// Every object's path starts with this.
     pub const PREFIX: &str = "/edge/";
+
+    /// The object that holds generation `seq`, if `grant` has its key.
+    pub(crate) fn holding(seq: u32, grant: &Grant) -> Option<Self> {
+        let (span, epoch) = (grant.keys.span, grant.newest.epoch);
+        let number = seq / span.generations();
+        Some(Self { epoch, span, number, key: grant.keys.of(number)? })
+    }
 }
 
 impl fmt::Display for ObjectName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { epoch: Epoch { count, nonce, rendition }, number, key } = self;
+        let Self { epoch: Epoch { count, nonce, rendition }, span, number, key } = self;
+        let number = *span as u64 * SPAN_DIGIT + u64::from(*number);
         write!(f, "{}{count}-{nonce:016x}/{rendition}/{number}-{key:016x}.bin", Self::PREFIX)
     }
 }
@@ -63,7 +84,9 @@ impl FromStr for ObjectName {
             let mut next = |radix| u64::from_str_radix(parts.next()?, radix).ok();
             let epoch =
                 Epoch { count: next(10)?, nonce: next(16)?, rendition: next(10)?.try_into().ok()? };
-            Some(Self { epoch, number: next(10)?.try_into().ok()?, key: next(16)? })
+            let number = next(10)?;
+            let span = *Span::ALL.get(usize::try_from(number / SPAN_DIGIT).ok()?)?;
+            Some(Self { epoch, span, number: (number % SPAN_DIGIT) as u32, key: next(16)? })
         };
         parse().filter(|name| name.to_string() == path).ok_or(NotAnObject)
     }

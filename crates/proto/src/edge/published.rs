@@ -16,7 +16,7 @@ pub(crate) struct Price {
 /// Which objects a rendition has.
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ObjectIndex {
-    /// The number of the next object.
+    /// The first generation that is in no complete object.
     pub end: u32,
     #[serde(with = "crate::as_wire")]
     pub keys: ObjectKeys,

@@ -2,7 +2,7 @@
 //!
 //! The objects of a slow stream are small, so its viewers would use up the requests long before the budget.
 
-use super::object::GENERATIONS;
+use super::Span;
 use crate::stream::generation::{MAX_BLOCK_LEN, MAX_GENERATION_LEN};
 use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
 use crate::{Rate, TimeDelta};
@@ -15,14 +15,20 @@ const BUDGET_SHARE: f64 = 0.655;
 /// This share of a stream's own rate is added, so that a lower rendition is always the cheaper.
 const TIE_BREAK: f64 = 0.001;
 
-/// The price of a stream of this `rate`, at an edge that answers so many `requests` a minute.
-pub(super) fn price(rate: Rate, budget: Rate, requests: u32) -> Rate {
+/// At most how many objects of this `span` a stream of this `rate` makes in a second.
+pub fn requests_per_second(rate: Rate, span: Span) -> f64 {
     let time_for = |bytes: usize| rate.max(Rate::kbps(1)).time_for(bytes as u64);
     let interval =
         time_for(FEW_BLOCKS * MAX_BLOCK_LEN).clamp(GENERATION_TIME, LONGEST_GENERATION_TIME);
     // A fast stream's are cut by size. That counts once the budget has been raised, and the limit has not.
     let interval = interval.min(time_for(MAX_GENERATION_LEN));
     let generations = interval.as_secs_f64().recip() + KEYFRAME_INTERVAL.as_secs_f64().recip();
-    let share = 60.0 * generations / f64::from(GENERATIONS) / f64::from(requests.max(1));
+    generations / f64::from(span.generations())
+}
+
+/// The price of a stream of this `rate`, at an edge that answers so many `requests` a minute.
+pub(super) fn price(rate: Rate, span: Span, budget: Rate, requests: u32) -> Rate {
+    let counted = requests_per_second(rate, span) * f64::from(span.weight());
+    let share = 60.0 * counted / f64::from(requests.max(1));
     rate.max(budget.scaled(BUDGET_SHARE * share) + rate.scaled(TIE_BREAK))
 }

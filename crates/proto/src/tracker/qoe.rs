@@ -37,6 +37,8 @@ pub struct SwarmStats {
     pub relays: usize,
     /// Their part of the supply.
     pub relay_supply: Rate,
+    /// The part of that which viewers have booked.
+    pub relay_load: Rate,
 }
 
 impl SwarmStats {
@@ -57,6 +59,7 @@ impl SwarmStats {
             demand_each: self.demand_each.scaled(1.0 - weight) + other.demand_each.scaled(weight),
             queue_load: self.queue_load.max(other.queue_load),
             relays: self.relays.max(other.relays),
+            relay_load: self.relay_load + other.relay_load,
             relay_supply: self.relay_supply + other.relay_supply,
         }
     }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use super::peer_table::PeerTable;
 use super::reachability::Caller;
 use super::reachability::Supply;
-use crate::params::AdmissionParams;
+use crate::params::{AdmissionParams, SenderParams};
 use crate::wire::{Announcement, RequestHeader};
 use crate::{Instant, TimeDelta};
 
@@ -36,6 +36,11 @@ impl Relays {
     /// The lanes that nobody has booked.
     pub fn room(&self) -> u32 {
         (f64::from(self.table.prefix_totals().all().room) * (1.0 - self.others_share)) as u32
+    }
+
+    /// About how many are booked. A relay announces only the room that it has for newcomers.
+    pub fn booked(&self, params: &SenderParams) -> u32 {
+        ((self.capacity() as f32 * params.newcomer_load) as u32).saturating_sub(self.room())
     }
 
     /// How many of a caller's `count` parents should be relays, for them to be as busy as `viewers`.

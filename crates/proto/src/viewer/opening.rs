@@ -105,7 +105,7 @@ impl Opening {
         let EdgeDecision::Granted(grant) = response.decision else { return };
         let bucket = TokenBucket::new(grant.terms.burst as f32, self.granted);
         self.lease = Some(Lease { grant, bucket });
-        head_start::objects(&response).into_iter().for_each(|it| self.begin(&grant, it));
+        head_start::objects(&response).into_iter().for_each(|it| self.begin(it));
         self.has_stopped |= self.objects.is_empty();
         // What comes before the keyframe is fetched afterwards, and is of use only to the viewer.
         if let Some(first) = self.objects.first_mut().filter(|_| response.start_offset > 0) {
@@ -113,8 +113,8 @@ impl Opening {
         }
     }
 
-    fn begin(&mut self, grant: &Grant, name: ObjectName) {
-        let next = GenerationId { epoch: name.epoch, seq: head_start::seqs(grant, name).start };
+    fn begin(&mut self, name: ObjectName) {
+        let next = GenerationId { epoch: name.epoch, seq: head_start::seqs(name).start };
         self.objects.push(Object { next, rest: Vec::new(), cost: 0, has_ended: false });
     }
 
@@ -184,7 +184,7 @@ impl Opening {
         let lease = self.lease.as_mut().filter(|_| !self.has_stopped)?;
         let grant = lease.grant;
         let name = head_start::object(&grant, self.objects.len())?;
-        let unmade = i64::from(head_start::seqs(&grant, name).end) - i64::from(grant.newest.seq);
+        let unmade = i64::from(head_start::seqs(name).end) - i64::from(grant.newest.seq);
         let in_hand = self.time_base? + self.cache.newest()?.time - now;
         let under_way = self.objects.iter().filter(|it| !it.has_ended).count();
         let is_due = in_hand < ENOUGH_IN_HAND
@@ -193,7 +193,7 @@ impl Opening {
             && now < self.asked + grant.terms.duration.min(KEPT)
             && lease.tokens(now) >= (under_way + 1) * head_start::most_bytes(&grant);
         is_due.then(|| {
-            self.begin(&grant, name);
+            self.begin(name);
             self.last_fetch = now;
             name
         })

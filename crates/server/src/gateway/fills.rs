@@ -83,7 +83,12 @@ mod tests {
     }
 
     fn name() -> ObjectName {
-        ObjectName { epoch: Default::default(), number: 0, key: 0 }
+        ObjectName {
+            epoch: Default::default(),
+            span: swarmcast_proto::edge::Span::Of4,
+            number: 0,
+            key: 0,
+        }
     }
 
     /// How many of 40 requests from a `network` get the object.

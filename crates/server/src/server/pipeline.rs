@@ -125,6 +125,7 @@ impl Pipeline {
     pub(super) fn serve_objects(&self, origin: &mut Origin) {
         self.objects.follow(origin.objects());
         origin.set_edge_request_limit(self.objects.request_limit());
+        origin.set_widest_span(self.objects.widest_span());
     }
 
     /// Sends HLS players to the other origin, while it is the `broadcaster`.

@@ -51,6 +51,8 @@ wire_struct! {
         pub place: Option<Place> = 33,
         /// The edge has lately brought it a genuine generation, and has not failed since.
         pub is_served: bool = 34,
+        /// The HTTP requests that the viewer has made in all, for the bill.
+        pub requests: u32 = 52,
     }
 }
 
@@ -88,7 +90,54 @@ wire_struct! {
         /// The most bytes that it holds.
         pub burst: u32,
         /// No fetch may begin later than this after the request was sent.
-        pub duration: TimeDelta as Millis,
+        pub duration: TimeDelta as Micros<32>,
+    }
+}
+
+wire_code! {
+    /// How many generations each object holds. A faster stream has more of them in a second, so its
+    /// objects hold more, and a viewer needs at most two requests a second.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    pub enum Span: u8 {
+        /// 4 generations, for up to 2.4 Mbit/s.
+        Of4 = 0,
+        /// 6 generations, for up to 3.6 Mbit/s.
+        Of6 = 1,
+        /// 8 generations, for up to 4.8 Mbit/s.
+        Of8 = 2,
+        /// 12 generations, for up to 7.2 Mbit/s.
+        Of12 = 3,
+        /// 16 generations, for up to 9.6 Mbit/s.
+        Of16 = 4,
+        /// 24 generations, for up to 14.4 Mbit/s.
+        Of24 = 5,
+        /// 32 generations, for up to 19.2 Mbit/s.
+        Of32 = 6,
+        /// 48 generations, for up to 28.8 Mbit/s.
+        Of48 = 7,
+        /// 64 generations, for up to 38.4 Mbit/s.
+        Of64 = 8,
+    }
+}
+
+impl Span {
+    /// The one with the most generations.
+    pub const WIDEST: Self = Self::Of64;
+
+    /// Only the last object of a broadcast may have fewer.
+    pub const fn generations(self) -> u32 {
+        (4 + 2 * (self as u32 % 2)) << (self as u32 / 2)
+    }
+
+    /// How many of the smallest objects one of these counts as, at an edge that limits requests.
+    pub const fn weight(self) -> u32 {
+        self.generations().div_ceil(Self::Of4.generations())
+    }
+
+    /// The generations in the same object as `seq`.
+    pub fn object_of(self, seq: u32) -> std::ops::Range<u32> {
+        let first = seq - seq % self.generations();
+        first..first.saturating_add(self.generations())
     }
 }
 
@@ -96,6 +145,8 @@ wire_struct! {
     /// The secrets in the names of objects. Each serves a period of 256 objects.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct ObjectKeys {
+        /// The objects that they open. Those of any other span have other keys.
+        pub span: Span,
         /// The first period's number.
         pub period: u32,
         /// That period's key.
@@ -105,7 +156,7 @@ wire_struct! {
     }
 }
 
-/// This many objects share a key: two and a half minutes at 2 Mbit/s.
+/// This many objects share a key: over two minutes, at any bitrate.
 pub const OBJECTS_PER_KEY: u32 = 256;
 
 impl ObjectKeys {

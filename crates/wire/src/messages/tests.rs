@@ -220,7 +220,7 @@ prop_compose! {
         header in header(), purpose in maybe(select(&Purpose::ALL[..])), drawn in 0..1u64 << 48,
         server in select(&[Server::Edge, Server::Origin][..]), whole_stream in any::<bool>(), place in maybe(place()),
     ) -> TrackerMessage {
-        TrackerMessage::EdgeRequest(header, EdgeRequest { holder: drawn as u32, server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose, waited: drawn as u8, place, is_served: drawn % 3 == 0 })
+        TrackerMessage::EdgeRequest(header, EdgeRequest { holder: drawn as u32, server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose, waited: drawn as u8, place, is_served: drawn % 3 == 0, requests: drawn as u32 / 9 })
     }
 }
 
@@ -232,7 +232,7 @@ prop_compose! {
     ) -> TrackerMessage {
         let (duration, interval) = (TimeDelta::millis(millis.into()), TimeDelta::micros(millis.into()));
         let terms = LeaseTerms { rate: Rate::bytes_per_sec(rate.into()), burst, duration };
-        let (keys, newest) = (ObjectKeys { period, current, next }, GenerationId { epoch, seq });
+        let (keys, newest) = (ObjectKeys { span: Span::ALL[seq as usize % Span::ALL.len()], period, current, next }, GenerationId { epoch, seq });
         let grant = Grant { server: Server::Edge, terms, keys, newest, start, resume: start / 2, interval };
         let decision = [EdgeDecision::Granted(grant), EdgeDecision::Full, EdgeDecision::NoStream][kind];
         TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8), place, revoked, is_active: kind == 2, is_starved: kind == 1, is_ts: kind == 0, start_offset: token as u32 })

@@ -17,6 +17,7 @@ use faults::FaultTable;
 use groups::{RelaysTable, ViewersTable};
 use number::{Kbps, Millis, Number, Range, Seconds, Share, Whole};
 use serde::Deserialize;
+use swarmcast_proto::edge::PRICE_PER_MILLION_REQUESTS;
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 use toml::Spanned;
 
@@ -176,7 +177,9 @@ impl EdgeTable {
             budget: self.budget_kbps.kbps(),
             rtt: self.rtt_ms.map_or(TimeDelta::millis(20), Number::millis),
             price_per_gb: self.price_per_gb.map_or(0.02, |price| price.0),
-            price_per_million: self.price_per_million_requests.unwrap_or_default().0,
+            price_per_million: self
+                .price_per_million_requests
+                .map_or(PRICE_PER_MILLION_REQUESTS, |price| price.0),
         }
     }
 }

@@ -5,13 +5,14 @@ use rand::Rng;
 
 use super::budget::WINDOW;
 use super::leases::{Application, Headroom, Leases};
-use super::object::{GENERATIONS, MAX_OBJECT_LEN, OBJECTS_PER_KEY, records};
+use super::object::{OBJECTS_PER_KEY, records};
 use super::store::Objects;
 use super::*;
 use crate::fixtures::*;
 use crate::params::EdgeParams;
 use crate::{Epoch, Instant, Rate};
 
+const GENERATIONS: u32 = Span::Of4.generations();
 const BUDGET: Rate = Rate::kbps(300_000);
 
 fn store_of(epoch: Epoch, generations: u32) -> Objects {
@@ -31,6 +32,38 @@ fn an_object_is_served_only_once_it_is_whole_and_holds_its_four_generations() {
 }
 
 #[test]
+fn a_faster_stream_has_wider_objects_and_a_key_opens_only_those_of_its_span() {
+    let mut maker = ObjectMaker::new(&key(), MAX_DELAY);
+    let mut push = |seq, kbps| {
+        let price = Price { least: Rate::kbps(kbps), ..Price::default() };
+        maker.push(&generation(EPOCH, seq, 100), price).objects.keys
+    };
+    let (narrow, wide) =
+        (push(0, 2_000), (1..32).map(|seq| push(seq, 8_000)).collect::<Vec<_>>()[30]);
+    let seqs =
+        |span, key| match maker.store().get(&ObjectName { epoch: EPOCH, span, number: 1, key }) {
+            Lookup::Found(object) => records(&object).map(|(it, _)| it.id.seq).collect(),
+            _ => Vec::new(),
+        };
+    assert_eq!(seqs(narrow.span, narrow.current), Vec::from_iter(4..8));
+    assert_eq!(seqs(wide.span, wide.current), Vec::from_iter(16..32));
+    assert!(seqs(wide.span, narrow.current).is_empty());
+}
+
+#[test]
+fn leases_grow_longer_with_the_audience_and_those_with_no_budget_fill_no_window() {
+    let mut leases = leases();
+    leases.is_unlimited = true;
+    let short = leases.longest();
+    assert!(
+        (0..30_000)
+            .all(|it| leases.grant(at(0), application(it, Purpose::NoPath), UNLIMITED).is_some())
+    );
+    assert_eq!([short, leases.longest()], [25, 120].map(TimeDelta::secs));
+    assert_eq!(leases.granted(), Rate::ZERO);
+}
+
+#[test]
 fn the_end_of_a_broadcast_closes_its_object() {
     let mut store = store_of(EPOCH, 5);
     assert!(store.push(generation(EPOCH, 5, 0)));
@@ -42,7 +75,7 @@ fn no_object_is_longer_than_a_driver_will_read() {
     let mut store = store_of(EPOCH, 0);
     (0..GENERATIONS).for_each(|seq| _ = store.push(full_generation(seq)));
     let Lookup::Found(object) = store.get(&store.name(0)) else { panic!("it is whole") };
-    assert!(object.len() + 4 * crate::wire::SignedExtensions::MAX_LEN <= MAX_OBJECT_LEN);
+    assert!(object.len() + 4 * crate::wire::SignedExtensions::MAX_LEN <= max_object_len(Span::Of4));
 }
 
 #[test]
@@ -63,10 +96,11 @@ fn a_key_opens_only_the_objects_of_its_period() {
 proptest! {
     #[test]
     fn a_name_has_exactly_one_spelling(
-        (count, nonce, rendition, number, key) in any::<(u64, u64, u8, u32, u64)>(),
+        (count, nonce, rendition, key) in any::<(u64, u64, u8, u64)>(),
+        (span, number) in (prop::sample::select(&Span::ALL), 0..1_000_000_000_u32),
         (at, extra) in (any::<prop::sample::Index>(), "[0+./?A-]"),
     ) {
-        let name = ObjectName { epoch: Epoch { count, nonce, rendition }, number, key };
+        let name = ObjectName { epoch: Epoch { count, nonce, rendition }, span, number, key };
         let mut path = name.to_string();
         prop_assert_eq!(path.parse(), Ok(name));
         path.insert_str(at.index(path.len() + 1), &extra);
@@ -74,12 +108,16 @@ proptest! {
     }
 }
 
+fn bytes(bytes: u64) -> Usage {
+    Usage { bytes, requests: 0 }
+}
+
 fn application(viewer: u16, purpose: Purpose) -> Application {
     let (holder, burst) = ((address(viewer), viewer.into()), BITRATE.bytes_in(TimeDelta::secs(2)));
     Application {
         holder,
         purpose,
-        drawn: 0,
+        drawn: Usage::default(),
         rate: BITRATE,
         usual: BITRATE,
         burst,
@@ -118,7 +156,7 @@ fn viewers_that_keep_to_their_leases_keep_the_budget_however_they_time_their_fet
         leases.expire(now);
         for (viewer, (ends, tokens, drawn)) in (0..).zip(&mut viewers) {
             let asked = application(viewer, Purpose::ALL[usize::from(viewer % 3)]);
-            let asked = Application { drawn: *drawn, ..asked };
+            let asked = Application { drawn: bytes(*drawn), ..asked };
             if now < *ends {
                 *tokens = asked.burst.min(*tokens + asked.rate.bytes_in(STEP));
                 if step % 97 == 0 || rng.random_ratio(1, 4) && viewer % 9 != 0 {
@@ -126,14 +164,14 @@ fn viewers_that_keep_to_their_leases_keep_the_budget_however_they_time_their_fet
                     *tokens = 0;
                 }
                 if viewer % 7 == 0 && rng.random_ratio(1, 50) {
-                    leases.release(now, asked.holder, *drawn);
+                    leases.release(now, asked.holder, bytes(*drawn));
                     *ends = now;
                 }
             }
             let is_new = leases.standing(&asked.holder).is_none();
             if rng.random_ratio(1, 30)
                 && let Some(terms) =
-                    leases.grant(now, Application { drawn: *drawn, ..asked }, BUDGET)
+                    leases.grant(now, Application { drawn: bytes(*drawn), ..asked }, BUDGET)
             {
                 (*ends, *tokens) =
                     (now + terms.duration, if is_new { asked.burst } else { *tokens });
@@ -211,7 +249,7 @@ fn newcomers_beside(prefixes: u16, cheat: impl Fn(&mut Leases, Instant, Applicat
 fn leases_that_are_drawn_and_given_back_count_against_the_prefix_and_displace_nobody() {
     let cheat = |leases: &mut Leases, now, asked: Application| {
         leases.grant(now, asked, BUDGET);
-        leases.release(now, asked.holder, u64::MAX);
+        leases.release(now, asked.holder, bytes(u64::MAX));
     };
     assert!(newcomers_beside(1, cheat) > 30);
     newcomers_beside(100, cheat);
@@ -285,8 +323,9 @@ fn leases_rise_only_within_the_headroom_and_more_of_it_is_open_to_promised_strea
 fn a_lease_that_is_given_back_frees_what_was_not_drawn_and_a_boast_is_not_counted() {
     let mut leases = leases();
     let inside = granted(&mut leases, at(0), 0..500, Purpose::Start) as u16;
-    (1..inside).for_each(|viewer| leases.release(at(1_000), (address(viewer), viewer.into()), 9));
-    leases.release(at(1_000), (address(0), 0), u64::MAX);
+    (1..inside)
+        .for_each(|viewer| leases.release(at(1_000), (address(viewer), viewer.into()), bytes(9)));
+    leases.release(at(1_000), (address(0), 0), bytes(u64::MAX));
     assert!(granted(&mut leases, at(1_000), 500..1_000, Purpose::Start) + 2 >= inside.into());
     assert!(leases.stats(BUDGET).drawn[Purpose::Start as usize] < 2_000_000);
 }

@@ -74,6 +74,7 @@ impl Rig {
             holder: 0,
             server: Server::Edge,
             drawn: 0,
+            requests: 0,
             whole_stream: true,
             is_behind: false,
             purpose,

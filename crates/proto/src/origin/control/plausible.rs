@@ -39,7 +39,7 @@ pub(super) fn is_plausible(message: &ToOrigin) -> bool {
                 && swarm.audience.bearable_excess.is_none_or(|it| !it.is_nan())
         }
         ToOrigin::Stats(_, it) => {
-            are_rates(&[it.supply, it.demand, it.demand_each, it.relay_supply])
+            are_rates(&[it.supply, it.demand, it.demand_each, it.relay_supply, it.relay_load])
                 && are_within(MOST_VIEWERS, &[it.watching as f64, it.queued])
                 && are_within(MOST_VIEWERS, &[it.demand_each.as_bytes_per_sec() as f64])
                 && are_within(1.0, &[it.on_time.unwrap_or(0.0), it.queue_load])
@@ -48,6 +48,7 @@ pub(super) fn is_plausible(message: &ToOrigin) -> bool {
         ToOrigin::Figures(figures) => figures.leases.iter().all(|it: &EdgeStats| {
             are_rates(&[it.budget, it.granted])
                 && it.drawn.iter().chain(&it.refused).all(|&count| count <= MOST as u64)
+                && it.usage.bytes.max(it.usage.requests) <= MOST as u64
                 && it.leases.iter().all(|&count| count < 1 << 24)
         }),
         ToOrigin::Respondent { ratio, respondent, .. } => {

@@ -10,7 +10,7 @@ use super::message::{
     Outgoing, Report, SHARE_LIFE, SILENCE, TERMS_PART, Terms, ToOrigin, ToTracker,
 };
 use super::remote_sample::RemoteSample;
-use crate::edge::FETCH_TIMEOUT;
+use crate::edge::{FETCH_TIMEOUT, Server, Usage};
 use crate::origin::exchange::{FrontendFigures, SwarmReport};
 use crate::wire::Delegation;
 use crate::{ConnectionId, Instant, MAX_RENDITIONS, Rate, SwarmStats, TimeDelta};
@@ -63,6 +63,10 @@ pub(super) struct Remote {
     pub swarms: [SwarmReport; MAX_RENDITIONS],
     pub stats: [SwarmStats; MAX_RENDITIONS],
     pub figures: FrontendFigures,
+    /// The most that it has said its viewers have fetched from the edge. Its first word covers earlier runs.
+    fetched: Option<Usage>,
+    /// By how much that has risen since it was last put on the bill.
+    pub unbilled: Usage,
     pub sample: RemoteSample,
     pub children: ClaimedChildren,
     pub own_leases: BTreeMap<SocketAddr, (Rate, Instant)>,
@@ -100,6 +104,8 @@ impl Remote {
             swarms: Default::default(),
             stats: Default::default(),
             figures: FrontendFigures::default(),
+            fetched: None,
+            unbilled: Usage::default(),
             sample: Default::default(),
             children: ClaimedChildren::default(),
             own_leases: BTreeMap::new(),
@@ -134,7 +140,12 @@ impl Remote {
             ToOrigin::Report(report) => self.on_report(now, report),
             ToOrigin::Swarm(id, swarm) => *self.swarms.get_mut(usize::from(id))? = swarm,
             ToOrigin::Stats(id, stats) => *self.stats.get_mut(usize::from(id))? = stats,
-            ToOrigin::Figures(figures) => self.figures = figures,
+            ToOrigin::Figures(figures) => {
+                let fetched = figures.leases[Server::Edge as usize].usage;
+                self.unbilled =
+                    self.unbilled + self.fetched.get_or_insert(fetched).raise_to(fetched);
+                self.figures = figures;
+            }
             ToOrigin::Invited(rendition, viewer) => self.children.invite(now, rendition, viewer),
             ToOrigin::Claimed(viewer) => self.children.claim(now, viewer),
             ToOrigin::Verdict(verdict) => self.children.on_verdict(now, verdict),

@@ -16,7 +16,7 @@ use super::remote::{Remote, TrackerStatus};
 use super::sums::Sums;
 use super::weights;
 use crate::auth::KeeperGroup;
-use crate::edge::{EdgeShare, GRANTORS, LeaseUse, PlaceKeys, Published};
+use crate::edge::{EdgeShare, GRANTORS, LeaseUse, PlaceKeys, Published, Usage, longest_under};
 use crate::origin::config::OriginConfig;
 use crate::origin::exchange::{FrontendSettings, FrontendShare, SeedOffer, SeedPlan, StreamStatus};
 use crate::tracker::Reliance;
@@ -56,6 +56,10 @@ pub(in crate::origin) struct Trackers {
     edge_budget: (Rate, Instant),
     /// What each of `all` is to have by its next orders.
     lease_shares: Vec<(EdgeShare, FrontendShare)>,
+    /// The longest lease that any budget of this run has allowed.
+    longest_lease: TimeDelta,
+    /// What their viewers have fetched from the edge in this run, those of lost trackers included.
+    pub fetched: Usage,
 }
 
 impl Trackers {
@@ -79,6 +83,8 @@ impl Trackers {
             edge_pool: EdgePool::new(now),
             edge_budget: (Rate::ZERO, Instant::LONG_AGO),
             lease_shares: Vec::new(),
+            fetched: Usage::default(),
+            longest_lease: config.params.edge.max_lease,
         }
     }
 
@@ -181,11 +187,13 @@ impl Trackers {
             let messages = parse(datagram).filter(is_plausible).map(|mut message| {
                 // This is how long its last report counts once it is lost.
                 if let ToOrigin::Report(report) = &mut message {
-                    report.leases.longest = report.leases.longest.min(self.params.edge.max_lease);
+                    report.leases.longest = report.leases.longest.min(self.longest_lease);
                 }
                 message
             });
-            return messages.filter_map(|it| remote.on_message(now, it)).collect();
+            let rest = messages.filter_map(|it| remote.on_message(now, it)).collect();
+            self.fetched = self.fetched + std::mem::take(&mut remote.unbilled);
+            return rest;
         }
         if let Some(ToOrigin::Introduce { name, run, key, pass_key }) = parse(datagram).next() {
             self.acceptor.forget(conn);
@@ -330,6 +338,7 @@ impl Trackers {
         let pool = self.edge_pool.update(now, (budget, parted), &mut self.all);
         let lowered = if budget < self.edge_budget.0 { now } else { self.edge_budget.1 };
         self.edge_budget = (budget, lowered);
+        self.longest_lease = self.longest_lease.max(longest_under(budget, &self.params.edge));
         let is_lowered = now - lowered < SHARE_LIFE;
         let for_places =
             budget.scaled(if is_lowered { self.params.edge.no_path_share } else { 1.0 });

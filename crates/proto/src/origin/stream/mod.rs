@@ -39,7 +39,7 @@ use super::exchange::{
 use super::randomness::StreamRandomness;
 use crate::congestion::vote::Voter;
 use crate::diagnostics::{ChildDrop, Diagnostic};
-use crate::edge::{ObjectMaker, ObjectStore, Published};
+use crate::edge::{ObjectMaker, ObjectStore, Published, Span};
 use crate::webrtc::RtpPolicy;
 use crate::wire::{
     DownstreamBody, Feedback, Heartbeat, ListedTracker, NoncePath, SignedExtensions, SignedTime,
@@ -508,6 +508,10 @@ impl Stream {
 
     pub fn objects(&self) -> &ObjectStore {
         self.objects.store()
+    }
+
+    pub fn set_widest_span(&mut self, span: Span) {
+        self.objects.widest = span;
     }
 
     pub fn rendition_count(&self) -> u8 {

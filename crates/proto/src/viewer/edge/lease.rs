@@ -24,6 +24,8 @@ pub(in crate::viewer) struct Lease {
     bucket: TokenBucket,
     /// Bytes of bodies fetched so far.
     pub drawn: u64,
+    /// Fetches begun so far.
+    pub requests: u32,
     /// The requests since the last response: how many, when the first left, and what the last wanted.
     unanswered: Option<(u32, Instant, (Purpose, bool))>,
     next_request: Instant,
@@ -64,6 +66,7 @@ impl Lease {
             is_first_start: false,
             bucket: TokenBucket::new(0.0, now),
             drawn: 0,
+            requests: 0,
             unanswered: None,
             next_request: now,
             vain_since: Instant::NEVER,
@@ -124,7 +127,9 @@ impl Lease {
     }
 
     pub fn needs_renewal(&self, now: Instant) -> bool {
-        now + RENEWAL_LEAD >= self.ends
+        // A long lease is renewed earlier, and by each holder at another time.
+        let share = f64::from(self.holder % 256 + 256) / 8_192.0;
+        now + RENEWAL_LEAD.max((self.ends - self.began).scaled(share)) >= self.ends
     }
 
     /// Stops using a grant that has turned out to be out of date.
@@ -170,6 +175,7 @@ impl Lease {
             holder,
             server,
             drawn,
+            requests: self.requests,
             whole_stream,
             is_behind,
             purpose: Some(purpose),
@@ -217,6 +223,7 @@ impl Lease {
             holder: self.holder,
             server,
             drawn: self.drawn,
+            requests: self.requests,
             whole_stream: false,
             is_behind: false,
             purpose: None,

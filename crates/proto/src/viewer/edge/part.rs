@@ -2,10 +2,8 @@
 
 use std::ops::Range;
 
-use crate::edge::Response;
-use crate::edge::object::{
-    MAX_OBJECT_LEN, MAX_RECORD_LEN, object_of, record_cost, record_len, records,
-};
+use crate::edge::object::{MAX_RECORD_LEN, max_object_len, record_cost, record_len, records};
+use crate::edge::{Response, Span};
 use crate::viewer::receive::Receiver;
 use crate::{Epoch, Generation, GenerationId, Manifest, StreamKey};
 
@@ -24,12 +22,12 @@ impl Part {
     /// What to fetch to get generations `seqs`, which lie in one object. With `may_complete`, one
     /// generation that is partly here is completed with as many source blocks as it lacks.
     pub fn covering(
-        epoch: Epoch,
+        (epoch, span): (Epoch, Span),
         seqs: Range<u32>,
         may_complete: bool,
         receiver: &Receiver,
     ) -> Self {
-        let (object, cache) = (object_of(seqs.start), &receiver.cache);
+        let (object, cache) = (span.object_of(seqs.start), &receiver.cache);
         let manifest = |seq| cache.manifest(seq).filter(|_| cache.epoch() == epoch);
         let offset = |end: u32| -> Option<usize> {
             (object.start..end).map(|seq| Some(record_len(manifest(seq)?))).sum()
@@ -43,7 +41,7 @@ impl Part {
         }
         let start = if offset(seqs.start).is_some() { seqs.start } else { object.start };
         let end = if offset(seqs.end).is_some() { seqs.end } else { object.end };
-        let range = offset(start).unwrap_or(0)..offset(end).unwrap_or(MAX_OBJECT_LEN);
+        let range = offset(start).unwrap_or(0)..offset(end).unwrap_or(max_object_len(span));
         let range = Some(range).filter(|_| (start..end) != object);
         let cost = (start..end).map(cost).sum();
         Self { epoch, seqs: start..end, range, is_blocks: false, cost }

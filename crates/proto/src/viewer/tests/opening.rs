@@ -15,7 +15,7 @@ fn grant(rate: Rate) -> Grant {
     let mut grant = Grant {
         server: Server::Edge,
         terms: LeaseTerms { rate, burst: 0, duration: TimeDelta::secs(5) },
-        keys: ObjectKeys { period: 0, current: 1, next: 2 },
+        keys: ObjectKeys { span: crate::edge::Span::Of4, period: 0, current: 1, next: 2 },
         newest: GenerationId { epoch: EPOCH, seq: 31 },
         start: 20,
         resume: 0,

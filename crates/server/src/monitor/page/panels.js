@@ -4,6 +4,8 @@ const digits = (value, most) => value.toLocaleString("en", { maximumSignificantD
 export const count = (value) => Math.round(value).toLocaleString("en");
 export const percent = (share) => `${+(share * 100).toFixed(2)}%`;
 const seconds = (value) => `${value.toFixed(1)} s`;
+const gigabytes = (bytes) => `${digits(bytes / 1e9, 3)} GB`;
+const money = (value) => value.toFixed(2);
 export const bits = (bytesPerSecond) => bytesPerSecond * 8;
 
 export function rate(bitsPerSecond) {
@@ -197,7 +199,7 @@ export const panels = [
     title: "Edge",
     format: rate,
     least: 4e6,
-    isShown: (it) => "edge_budget_bytes_per_second" in it,
+    isShown: (it) => "edge_bytes_per_second" in it,
     aside: (it) => `to ${several(it.edge_viewers, "viewer")}`,
     lines: [
       { name: "Drawn", colour: "blue", read: (it) => bits(it.edge_bytes_per_second) },
@@ -208,8 +210,38 @@ export const panels = [
         name: "Budget",
         colour: "grey",
         limit: true,
-        read: (it) => bits(it.edge_budget_bytes_per_second),
+        read: (it) =>
+          it.edge_budget_bytes_per_second ? bits(it.edge_budget_bytes_per_second) : null,
       },
+    ],
+  },
+  {
+    id: "sources",
+    title: "Bytes by source",
+    format: gigabytes,
+    least: 1e8,
+    headline: (it) => gigabytes(it.bill_played_bytes),
+    aside: (it) => `played in ${digits(it.bill_viewer_hours, 3)} viewer-hours`,
+    lines: [
+      { name: "Viewers", colour: "green", read: (it) => it.bill_peer_bytes },
+      { name: "Edge", colour: "blue", read: (it) => it.bill_edge_bytes },
+      { name: "Origin", colour: "violet", read: (it) => it.bill_origin_bytes },
+      { name: "Relays", colour: "amber", read: (it) => it.bill_relay_bytes },
+    ],
+  },
+  {
+    id: "bill",
+    title: "The bill",
+    format: money,
+    least: 1,
+    aside: (it) =>
+      several(it.bill_edge_requests, "request") +
+      (it.bill_peak_offload_ratio === null
+        ? ""
+        : `, ${percent(it.bill_peak_offload_ratio)} offload at the peak`),
+    lines: [
+      { name: "Cost", colour: "blue", read: (it) => it.bill_cost },
+      { name: "With no swarm", colour: "grey", read: (it) => it.bill_cost_without_swarm },
     ],
   },
   {

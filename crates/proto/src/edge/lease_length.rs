@@ -1,0 +1,22 @@
+//! How long a settled holder's lease lasts. Each renewal may cost a tracker a TLS handshake, so that
+//! grows with the number of holders. See journal 1300.
+
+use crate::params::EdgeParams;
+use crate::{Rate, TimeDelta};
+
+/// Leases are long enough for renewals to come no closer together than this...
+const RENEWAL_SPACING: TimeDelta = TimeDelta::millis(5);
+/// ...but end before the keys that came with them do.
+const LONGEST: TimeDelta = TimeDelta::secs(120);
+/// Holders are counted as no more than one for each part of the budget of this size.
+const LEAST_PART: Rate = Rate::kbps(1_000);
+
+/// The length for so many `holders`, who have `taken` this much of a budget.
+pub(super) fn for_holders(holders: usize, taken: Rate, params: &EdgeParams) -> TimeDelta {
+    (RENEWAL_SPACING * holders as i64).clamp(params.max_lease, longest_under(taken, params))
+}
+
+/// A bound on that for whoever knows the `budget`, but cannot know or trust the number of holders.
+pub(crate) fn longest_under(budget: Rate, params: &EdgeParams) -> TimeDelta {
+    RENEWAL_SPACING.scaled(budget.ratio(LEAST_PART)).min(LONGEST).max(params.max_lease)
+}
