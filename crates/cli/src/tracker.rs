@@ -210,6 +210,7 @@ impl Tracking {
     fn turn(&mut self, status: &Status) -> Result<()> {
         let Self { driver, origins, public_status, is_paid } = self;
         driver.turn(Instant::NEVER, |_, _| {})?;
+        public_status.set_trackers(driver.role().tracker_list(), false);
         origins
             .try_iter()
             .for_each(|(standby, found)| driver.role_mut().set_origin(standby, found));
@@ -235,7 +236,6 @@ impl Tracking {
             let mut reading = reading(self.driver.role());
             add(&mut reading);
             self.public_status.set(&reading, false);
-            self.public_status.set_trackers(self.driver.role().tracker_list(), false);
             reading
         })
     }

@@ -190,6 +190,9 @@ impl Session {
     }
 
     fn find_trackers(&mut self) {
+        if let Some(server) = self.driver.socket_mut().beneath().take_first_reached() {
+            self.driver.role_mut().on_udp_blocked(clock::now(), server);
+        }
         let (now, viewer) = (clock::now(), self.driver.role());
         if now >= self.next_list_fetch && !viewer.has_reached_server() {
             self.next_list_fetch = now + LIST_INTERVAL;

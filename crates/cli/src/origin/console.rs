@@ -89,7 +89,6 @@ impl Console {
             self.renewals.read(&mut reading);
             let hears_partner = snapshot.partner.as_ref().is_some_and(|it| it.is_heard);
             self.public_status.set(&reading, hears_partner);
-            self.public_status.set_trackers(snapshot.tracker_list.as_ref(), snapshot.stands_by);
             reading
         });
     }

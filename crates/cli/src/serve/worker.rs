@@ -222,7 +222,6 @@ impl Worker {
             has_encoder || snapshot.trackers.iter().any(|it| it.is_alive && it.viewers > 0);
         let partner = snapshot.partner.as_ref();
         self.objects.status.set(&reading, partner.is_some_and(|it| it.is_heard));
-        self.objects.status.set_trackers(snapshot.tracker_list.as_ref(), snapshot.stands_by);
         cause.wanted_here = cause.wanted_here.max(Some(if is_in_use {
             clock::now()
         } else {

@@ -1,7 +1,7 @@
 //! Separate trackers that are added, killed and withdrawn on air.
 
-use std::fs;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::{fs, io, thread};
 
 use rustix::process::Signal;
 
@@ -70,6 +70,42 @@ fn a_paid_stream_with_an_edge_goes_on_while_trackers_are_added_killed_and_withdr
     added.wait_to_say("its key has been withdrawn");
     origin.wait_to_say(&format!("The tracker {second} has left"));
     watch_on(&viewers, 10);
+}
+
+/// Passes connections on to `server`, as a firewall that drops all UDP would.
+fn forward_only_tcp(listener: TcpListener, server: SocketAddr) {
+    thread::spawn(move || {
+        for caller in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(server) else { continue };
+            let back = (server.try_clone().unwrap(), caller.try_clone().unwrap());
+            for (mut from, mut to) in [(caller, server), back] {
+                thread::spawn(move || io::copy(&mut from, &mut to));
+            }
+        }
+    });
+}
+
+#[test]
+fn apps_with_no_udp_call_their_tracker_and_not_the_origin() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let [own, real] = [4, 5].map(free_address);
+    let [to_origin, to_tracker] = [(); 2].map(|()| TcpListener::bind("127.50.0.6:0").unwrap());
+    let named = to_tracker.local_addr().unwrap();
+    let mut origin = rig.origin(&format!(
+        "--listen {own} --cap 40Mbit --tracker {named} --edge http://{own} --edge-budget 100Mbit"
+    ));
+    let _encoder = Encoder::start(&mut origin);
+    make_key(&rig, "key");
+    let _tracker =
+        rig.spawn(&format!("tracker data/link --key key --listen {real} --advertise {named}"));
+    origin.wait_to_say("has joined");
+    forward_only_tcp(to_tracker, real);
+
+    let link =
+        rig.link().replace(&format!("@{own}"), &format!("@{}", to_origin.local_addr().unwrap()));
+    watch_on(&[(); 4].map(|()| Viewer::recording(&link, "")), 10);
+    to_origin.set_nonblocking(true).unwrap();
+    assert!(to_origin.accept().is_err(), "an app called the origin");
 }
 
 #[test]

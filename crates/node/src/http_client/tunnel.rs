@@ -12,7 +12,7 @@ use futures_util::{SinkExt, StreamExt};
 use hyper::header;
 use parking_lot::Mutex;
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
-use swarmcast_proto::webrtc::{SocketAction, TabSecret, TrackerSocket, UDP_PATIENCE};
+use swarmcast_proto::webrtc::{SocketAction, TabSecret, TcpFallback, TrackerSocket};
 use swarmcast_proto::{Instant, StreamUrl, ViewerConfig};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -33,8 +33,8 @@ const MAX_QUEUED: usize = 64;
 /// A socket that falls back on TCP for trackers, for as long as no datagram has ever come.
 pub struct Tunnelled<S> {
     socket: S,
-    /// Never, once UDP has been seen to work.
-    falls_back: Instant,
+    /// `None` once UDP has been seen to work.
+    fallback: Option<TcpFallback>,
     uses_udp: bool,
     /// To the origin, to its standby, and to each tracker that the viewer has called.
     tunnels: Vec<Tunnel>,
@@ -85,15 +85,24 @@ impl<S> Tunnelled<S> {
         });
         Ok(Self {
             socket,
-            falls_back: clock::now() + UDP_PATIENCE,
+            fallback: Some(TcpFallback::new(
+                [config.origin].into_iter().chain(config.standby).collect(),
+            )),
             uses_udp: true,
             tunnels: tunnels.collect(),
         })
     }
 
     /// Sends nothing by UDP, and so uses TCP from the start.
-    pub fn without_udp(self) -> Self {
-        Self { uses_udp: false, falls_back: clock::now(), ..self }
+    pub fn without_udp(mut self) -> Self {
+        self.fallback.as_mut().map(TcpFallback::give_up_on_udp);
+        Self { uses_udp: false, ..self }
+    }
+
+    /// The server that has shown UDP to be blocked, by opening a socket. It is given once.
+    pub fn take_first_reached(&mut self) -> Option<SocketAddr> {
+        let reached = self.tunnels.iter().find(|it| it.state.has_ever_opened())?;
+        self.fallback.as_mut()?.give_up_on_udp().then_some(reached.address)
     }
 
     /// Undoes [`Self::without_udp`]. TCP is used too, until the origin answers by UDP.
@@ -234,25 +243,31 @@ impl<S: Socket> Socket for Tunnelled<S> {
                 return;
             }
             if self.tunnels.iter().any(|it| it.address == from) {
-                self.falls_back = Instant::NEVER;
+                self.fallback = None;
                 self.tunnels.clear();
             }
             deliver(from, datagram);
         })?;
-        self.tunnels.iter_mut().for_each(|it| it.receive(&mut deliver));
+        let Some(fallback) = &mut self.fallback else { return Ok(()) };
+        let (now, due) = (clock::now(), fallback.poll_open(clock::now()));
+        for tunnel in &mut self.tunnels {
+            if due == Some(tunnel.address) && tunnel.link.is_none() {
+                tunnel.state = TrackerSocket::opening(now);
+                tunnel.open();
+            }
+            tunnel.receive(&mut deliver);
+        }
         Ok(())
     }
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
-        if self.falls_back == Instant::NEVER && self.uses_udp {
-            return self.socket.send(datagrams);
-        }
+        let Some(fallback) = &mut self.fallback else { return self.socket.send(datagrams) };
         let (now, datagrams) = (clock::now(), datagrams.collect::<Vec<_>>());
         for Transmit { to, datagram, .. } in &datagrams {
-            if now >= self.falls_back
-                && let datagram = &datagram[crate::StreamTag::len_in(datagram)..]
+            if let datagram = &datagram[crate::StreamTag::len_in(datagram)..]
                 && unconnected_payload(datagram).is_some()
                 && let Some(tunnel) = self.tunnels.iter_mut().find(|it| it.address == *to)
+                && fallback.on_send(now, *to)
             {
                 tunnel.send(now, datagram);
             }

@@ -181,6 +181,9 @@ impl Role for Viewer {
     }
 
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
+        if !self.host.trackers.uses_tcp() {
+            self.on_udp_blocked(now, tracker);
+        }
         self.host.trackers.is_reliable = true;
         if self.host.trackers.is_tracker(tracker) {
             self.host.clock.retry_now();

@@ -52,6 +52,15 @@ impl Viewer {
         self.choose_tracker(now);
     }
 
+    /// `server` answers only by TCP. If the viewer has left it for its silence, it goes back.
+    pub fn on_udp_blocked(&mut self, now: Instant, server: SocketAddr) {
+        if self.host.trackers.return_to(server) {
+            self.choose_tracker(now);
+            self.host.clock.retry_now();
+            self.for_each(|it, host| it.on_tracker_connected(now, server, host));
+        }
+    }
+
     /// A socket to `server` has failed to open.
     pub fn on_socket_refused(&mut self, server: SocketAddr) {
         self.host.trackers.on_socket_refused(server);

@@ -249,8 +249,6 @@ impl Server {
             is_active: origin.is_active(),
             partner,
             trackers: origin.trackers(),
-            tracker_list: origin.tracker_list().cloned(),
-            stands_by: origin.is_partner_broadcasting(),
             stats: origin.stats(),
             audience: origin.audience(),
             renditions: origin.renditions(),

@@ -121,9 +121,10 @@ impl Pipeline {
         })
     }
 
-    /// Gives the gateway the latest objects, and `origin` what the edge has told the gateway.
+    /// Gives the gateway the latest objects and trackers, and `origin` what the edge has told the gateway.
     pub(super) fn serve_objects(&self, origin: &mut Origin) {
         self.objects.follow(origin.objects());
+        self.objects.status.set_trackers(origin.tracker_list(), origin.is_partner_broadcasting());
         origin.set_edge_request_limit(self.objects.request_limit());
         origin.set_widest_span(self.objects.widest_span());
     }

@@ -3,7 +3,6 @@
 use swarmcast_media::{Damage, InputWarning};
 use swarmcast_proto::diagnostics::DropCounters;
 use swarmcast_proto::edge::EdgeStats;
-use swarmcast_proto::wire::TrackerList;
 use swarmcast_proto::{
     MAX_RENDITIONS, OriginStats, Rate, Rendition, SwarmStats, TimeDelta, TrackerStatus,
 };
@@ -18,10 +17,6 @@ pub struct Snapshot {
     pub partner: Option<PartnerSnapshot>,
     /// Its separate trackers. The figures below include theirs.
     pub trackers: Vec<TrackerStatus>,
-    /// Those that viewers are to call, as it has signed them.
-    pub tracker_list: Option<TrackerList>,
-    /// The other origin is broadcasting.
-    pub stands_by: bool,
     /// What it has published, and to how many.
     pub stats: OriginStats,
     /// The whole audience.

@@ -25,9 +25,6 @@ const BACK_OFF: [TimeDelta; 3] = [TimeDelta::secs(1), TimeDelta::secs(4), TimeDe
 /// The longest of those waits, while the tracker may not have started yet. See journal 1153.
 const ABSENT_RETRY: TimeDelta = TimeDelta::millis(1_500);
 
-/// A native viewer that has had no reply by UDP for this long opens a WebSocket to the origin too.
-pub const UDP_PATIENCE: TimeDelta = TimeDelta::millis(1_500);
-
 /// Whether a datagram may go by WebSocket: tracker messages and signals may, but nothing of a connection.
 pub fn may_go_by_http(datagram: &[u8]) -> bool {
     is_signal(datagram) || unconnected_payload(datagram).is_some()
@@ -172,6 +169,11 @@ impl TrackerSocket {
     pub fn on_port_closed(&mut self, now: Instant) {
         self.retry = RETRY;
         self.on_closed(now);
+    }
+
+    /// Whether this one or an earlier one has opened.
+    pub fn has_ever_opened(&self) -> bool {
+        self.has_ever_opened
     }
 
     /// Whether it is yet to open.

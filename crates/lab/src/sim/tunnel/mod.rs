@@ -18,7 +18,7 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::webrtc::{
-    Candidate, Description, Signalling, Step, UDP_PATIENCE, is_signal, is_tab, may_go_by_http,
+    Candidate, Description, Signalling, Step, TcpFallback, is_signal, is_tab, may_go_by_http,
 };
 use swarmcast_proto::{Carrier, Instant, Rate, TimeDelta};
 
@@ -79,8 +79,8 @@ pub struct Tunnel {
     pub opened: Vec<(SocketAddr, Carrier)>,
     /// See [`Network::sctp_acks`](crate::scenario::Network::sctp_acks).
     sctp_acks: bool,
-    /// From when a native viewer whose UDP is blocked reaches the origin as a tab does.
-    gives_up_on_udp: Instant,
+    /// A native viewer whose UDP is blocked comes to reach servers as a tab does.
+    tcp_fallback: Option<TcpFallback>,
     /// A tracker's allowance for HTTPS and STUN.
     stranger_budget: Option<StrangerBudget>,
     tracker_links: TrackerLinks,
@@ -145,11 +145,7 @@ impl Tunnel {
             carrier: world.carrier(id),
             opened: Vec::new(),
             sctp_acks: world.scenario.network.sctp_acks,
-            gives_up_on_udp: if world.host(id).nat == Nat::NoUdp {
-                now + UDP_PATIENCE
-            } else {
-                Instant::NEVER
-            },
+            tcp_fallback: (world.host(id).nat == Nat::NoUdp && !in_tab).then(|| TcpFallback::new(origins.clone())),
             stranger_budget: cap.map(|cap| StrangerBudget::new(cap, now)),
             tracker_links: TrackerLinks::new(cap.is_some()),
             origins: origins.clone(),
@@ -247,7 +243,10 @@ impl Tunnel {
                 Arrival::Datagram(from, signal) if is_signal(&signal) => {
                     self.signalling.on_signal(now, from, &signal, |_| true)
                 }
-                arrival => return Some(arrival),
+                arrival => {
+                    self.tcp_fallback.as_mut().map(TcpFallback::give_up_on_udp);
+                    return Some(arrival);
+                }
             }
         }
     }
@@ -261,10 +260,10 @@ impl Tunnel {
         wire: &mut impl Wire,
     ) {
         let real = stand_in::real(to);
-        if !self.in_tab
-            && now >= self.gives_up_on_udp
+        if let Some(fallback) = &mut self.tcp_fallback
             && (self.origins.contains(&to) || self.agent.stun_servers[0].0 == to)
             && may_go_by_http(datagram)
+            && fallback.on_send(now, to)
         {
             self.tracker_links.send(now, to, datagram);
         } else if !self.in_tab && !is_tab(to) {
@@ -308,6 +307,9 @@ impl Tunnel {
             self.signalling.tick(now);
             self.give_up_gathering(now);
             self.tracker_links.tick(now);
+            if let Some(tracker) = self.tcp_fallback.as_mut().and_then(|it| it.poll_open(now)) {
+                self.tracker_links.send(now, tracker, &[]);
+            }
             self.owed_bytes += self.reminders.min(1) * REMINDERS.1;
             self.reminders = self.reminders.saturating_sub(1);
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use super::greeting::{CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, signed_bytes};
+use super::greeting::{CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, needs_key_bytes, signed_bytes};
 use super::key::{KeyClaims, TrackerKey, master_of};
 use crate::token_bucket::TokenBucket;
 use crate::wire::{TrackerHello, TrackerMessage};
@@ -133,7 +133,9 @@ impl Acceptor {
             return;
         }
         self.strangers.take(1.0);
-        if why != TrackerRefusal::Unknown || !is_named {
+        if why == TrackerRefusal::NeedsKey {
+            send(from, Welcome::NeedsKey(self.key.sign(&needs_key_bytes(hello.nonce))));
+        } else if why != TrackerRefusal::Unknown || !is_named {
             send(from, Welcome::Refused(why));
         }
         // A machine with several addresses may call from another than its named one.

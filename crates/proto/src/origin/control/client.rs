@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::greeting::{CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, signed_bytes};
+use super::greeting::{CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, needs_key_bytes, signed_bytes};
 use super::key::TrackerKey;
 use super::message::{
     Orders, Outgoing, Report, SHARE_LIFE, SILENCE, Terms, ToOrigin, ToTracker, parse,
@@ -147,9 +147,19 @@ impl OriginClient {
             Ok(Welcome::Refused(TrackerRefusal::WrongKey)) if self.named_key.is_some() => {
                 self.named_key = None;
             }
-            // No origin says this to a tracker that has shown a key, and believing it would stop all answers.
-            Ok(Welcome::Refused(TrackerRefusal::NeedsKey)) if self.identity.key.is_some() => {}
-            Ok(Welcome::Refused(why)) => (self.refusal, self.refused) = (Some(why), now),
+            // Anyone can have the origin sign this for our nonce, so it is nothing to one that has a key.
+            Ok(Welcome::NeedsKey(signature))
+                if self.identity.key.is_none()
+                    && self.identity.stream.verify(&needs_key_bytes(nonce), &signature) =>
+            {
+                (self.refusal, self.refused) = (Some(TrackerRefusal::NeedsKey), now);
+            }
+            // What is not signed may neither say that nor take it back.
+            Ok(Welcome::Refused(why))
+                if ![Some(why), self.refusal].contains(&Some(TrackerRefusal::NeedsKey)) =>
+            {
+                (self.refusal, self.refused) = (Some(why), now);
+            }
             Ok(Welcome::Named(key)) if self.key().is_none() && key.claims.names.len() <= 255 => {
                 self.named_key = Some(key);
                 self.say_hello(now, net);
@@ -298,17 +308,23 @@ mod tests {
     }
 
     #[test]
-    fn only_a_tracker_with_no_key_believes_that_it_needs_one() {
+    fn only_a_tracker_with_no_key_believes_that_it_needs_one_and_only_from_the_origin() {
         for its_key in [None, Some(TrackerKey::mint(&key(), "*", 1, u64::MAX))] {
-            let expected = its_key.is_none().then_some(TrackerRefusal::NeedsKey);
+            let believed = its_key.is_none().then_some(TrackerRefusal::NeedsKey);
             let (stream, name) = (key().stream(), String::new());
             let identity = Identity { stream, name, key: its_key, run: 0, pass_key: [0; 32] };
             let (mut client, mut net) = (OriginClient::new(identity, [0; 32]), Notepad::default());
             client.addresses.push(([192, 0, 2, 1], 7000).into());
             client.tick(at(0), &mut net);
-            let refusal = body_of(&Welcome::Refused(TrackerRefusal::NeedsKey));
-            client.on_welcome(at(1), client.nonce, &refusal.0, &mut net);
-            assert_eq!(client.refusal, expected);
+            let signed = |nonce| Welcome::NeedsKey(key().sign(&needs_key_bytes(nonce)));
+            for (welcome, expected) in [
+                (Welcome::Refused(TrackerRefusal::NeedsKey), None),
+                (signed(client.nonce ^ 1), None),
+                (signed(client.nonce), believed),
+            ] {
+                client.on_welcome(at(1), client.nonce, &body_of(&welcome).0, &mut net);
+                assert_eq!(client.refusal, expected);
+            }
         }
     }
 }

@@ -38,12 +38,19 @@ pub(super) type Hello = Option<(KeyClaims, [u8; 32])>;
 /// The body of a `TrackerWelcome`.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Welcome {
-    /// Anyone on the path could forge this, so a tracker with a key only shows it to the operator.
+    /// Anyone on the path could forge this, so a tracker only shows it to the operator.
     Refused(TrackerRefusal),
     /// Sent only to an address given as `--tracker`. Whoever receives there may say hello with this.
     Named(TrackerKey),
     /// The origin's connection key, signed with the stream's.
     Connect(#[serde(with = "crate::as_wire")] PeerKey, #[serde(with = "crate::as_wire")] [u8; 64]),
+    /// The stream is paid for. That stops a tracker with no key from answering anyone, so it is signed.
+    NeedsKey(#[serde(with = "crate::as_wire")] [u8; 64]),
+}
+
+/// What the signature in [`Welcome::NeedsKey`] covers, given the hello's `nonce`.
+pub(super) fn needs_key_bytes(nonce: u64) -> Vec<u8> {
+    [&b"swarmcast tracker needs a key"[..], &nonce.to_be_bytes()].concat()
 }
 
 /// What the signature in [`Welcome::Connect`] covers.

@@ -71,6 +71,10 @@ pub(super) struct Remote {
     pub children: ClaimedChildren,
     pub own_leases: BTreeMap<SocketAddr, (Rate, Instant)>,
     pub liability: Liability,
+    /// Its word is taken for what it was given and for what nobody else has, but no more. See journal 1361.
+    pub most_believed: Option<Rate>,
+    /// It has reported more places than that, and is the one to give them up.
+    pub claims_too_much: bool,
     /// The places that it had issued when the other origin was last heard.
     pub issued_before: Rate,
     /// See [`Orders::lowered_room`](super::message::Orders::lowered_room).
@@ -110,6 +114,8 @@ impl Remote {
             children: ClaimedChildren::default(),
             own_leases: BTreeMap::new(),
             liability: Liability::default(),
+            most_believed: None,
+            claims_too_much: false,
             lowered_room: None,
             issued_before: Rate::ZERO,
             orders: (0, Instant::LONG_AGO),
@@ -164,9 +170,13 @@ impl Remote {
         None
     }
 
-    fn on_report(&mut self, now: Instant, report: Report) {
+    fn on_report(&mut self, now: Instant, mut report: Report) {
         if report.stamp <= self.report.stamp {
             return;
+        }
+        self.claims_too_much = self.most_believed.is_some_and(|most| report.leases.places > most);
+        for claim in [&mut report.edge_share, &mut report.leases.taken, &mut report.leases.places] {
+            *claim = self.most_believed.map_or(*claim, |most| most.min(*claim));
         }
         (self.report, self.heard) = (report, now);
         self.leases_end =

@@ -54,6 +54,8 @@ pub(in crate::origin) struct Trackers {
     edge_pool: EdgePool,
     /// The edge's budget, and when it was last lowered.
     edge_budget: (Rate, Instant),
+    /// What the origin's own frontend leaves of that. `None` while a tracker may have a share from another giver.
+    for_trackers: Option<Rate>,
     /// What each of `all` is to have by its next orders.
     lease_shares: Vec<(EdgeShare, FrontendShare)>,
     /// The longest lease that any budget of this run has allowed.
@@ -82,6 +84,7 @@ impl Trackers {
             last_number: 0,
             edge_pool: EdgePool::new(now),
             edge_budget: (Rate::ZERO, Instant::LONG_AGO),
+            for_trackers: None,
             lease_shares: Vec::new(),
             fetched: Usage::default(),
             longest_lease: config.params.edge.max_lease,
@@ -183,7 +186,10 @@ impl Trackers {
         datagram: &[u8],
         net: &mut impl Net,
     ) -> Vec<ToOrigin> {
+        let others = self.all.iter().filter(|it| it.is_alive && it.conn != Some(conn));
+        let unclaimed = self.for_trackers.map(|it| it.less(others.map(|it| it.liability.get()).sum()));
         if let Some(remote) = self.all.iter_mut().find(|it| it.conn == Some(conn)) {
+            remote.most_believed = unclaimed.map(|it| it.max(remote.liability.get()));
             let messages = parse(datagram).filter(is_plausible).map(|mut message| {
                 // This is how long its last report counts once it is lost.
                 if let ToOrigin::Report(report) = &mut message {
@@ -360,6 +366,10 @@ impl Trackers {
         };
         let claims = lease_shares::claims(&all, (now.as_micros() / TURN.as_micros()) as usize);
         let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
+        for (share, it) in on_edge[1..].iter_mut().zip(&self.all).filter(|(_, it)| it.claims_too_much) {
+            share.cut_to.get_or_insert(it.report.leases.places);
+        }
+        self.for_trackers = self.edge_pool.may_raise(now).then(|| budget.less(own.taken));
         if !self.edge_pool.may_raise(now) {
             let present =
                 [own.taken].into_iter().chain(self.all.iter().map(|it| it.report.edge_share));
@@ -499,12 +509,13 @@ mod tests {
     use super::*;
     use crate::fixtures::{MAX_DELAY, Notepad, at, key};
 
-    #[test]
-    fn a_withdrawn_trackers_last_report_holds_none_of_the_cap_and_the_edge_for_one_lease() {
-        let (start, conn, budget) = (at(0), ConnectionId(0), Rate::kbps(10_000));
+    const BUDGET: Rate = Rate::kbps(10_000);
+
+    /// So many trackers, each on the connection of its number.
+    fn connected(count: u16) -> Trackers {
         let config = OriginConfig {
             key: key(),
-            cap: budget,
+            cap: BUDGET,
             max_delay: MAX_DELAY,
             last_epoch: None,
             wall_clock: 0,
@@ -513,10 +524,46 @@ mod tests {
             seed: [0; 32],
             params: &Params::DEFAULT,
         };
-        let (mut trackers, mut net) = (Trackers::new(&config, start), Notepad::default());
-        let claims = KeyClaims { id: 1, expires_s: u64::MAX, names: "*".into() };
-        trackers.all.push(Remote::new(String::new(), 0, claims, 1, start));
-        trackers.all[0].conn = Some(conn);
+        let mut trackers = Trackers::new(&config, at(0));
+        for conn in 0..count {
+            let claims = KeyClaims { id: 1, expires_s: u64::MAX, names: "*".into() };
+            let mut remote = Remote::new(conn.to_string(), 0, claims, conn as u8 + 1, at(0));
+            remote.conn = Some(ConnectionId(conn));
+            trackers.all.push(remote);
+        }
+        trackers
+    }
+
+    fn hear(trackers: &mut Trackers, now: Instant, conn: u16, message: &ToOrigin) {
+        let (mut outgoing, mut net) = (Outgoing::default(), Notepad::default());
+        outgoing.push(message);
+        outgoing.flush(Some(ConnectionId(conn)), &mut net);
+        let (_, datagram) = net.messages.pop().unwrap();
+        trackers.on_datagram((now, 0), ConnectionId(conn), &datagram, &mut net);
+    }
+
+    #[test]
+    fn a_tracker_that_claims_the_whole_edge_takes_no_place_from_another() {
+        let (mut trackers, honest) = (connected(2), BUDGET.scaled(0.7));
+        for second in 1..10 {
+            let now = at(0) + TimeDelta::secs(second);
+            for (conn, places) in [(1, if second > 4 { BUDGET } else { Rate::ZERO }), (0, honest)] {
+                let leases = LeaseUse { taken: places, places, ..LeaseUse::default() };
+                let report = Report { stamp: second, leases, terms: 1, ..Report::default() };
+                hear(&mut trackers, now, conn, &ToOrigin::Report(report));
+            }
+            trackers.review((now, 0), 0.0, (BUDGET, BUDGET), &mut Notepad::default());
+            trackers.divide_leases(now, Default::default(), (BUDGET, None), false);
+            let (share, _) = trackers.lease_shares[0];
+            assert!(share.for_places >= honest && share.cut_to.is_none(), "at {second} s");
+        }
+        assert_eq!(trackers.lease_shares[1].0.cut_to, Some(BUDGET.less(honest)));
+    }
+
+    #[test]
+    fn a_withdrawn_trackers_last_report_holds_none_of_the_cap_and_the_edge_for_one_lease() {
+        let (start, budget) = (at(0), BUDGET);
+        let (mut trackers, mut net) = (connected(1), Notepad::default());
         let (huge, longest) = (budget.scaled(100.0), TimeDelta::secs(599));
         let leases =
             LeaseUse { taken: huge, places: huge, fill: huge, longest, ..LeaseUse::default() };
@@ -524,11 +571,7 @@ mod tests {
             ToOrigin::Report(Report { leases, terms: 1, ..Report::default() }),
             ToOrigin::OwnLease(([192, 0, 2, 1], 5000).into(), huge),
         ] {
-            let mut outgoing = Outgoing::default();
-            outgoing.push(&lie);
-            outgoing.flush(Some(conn), &mut net);
-            let (_, datagram) = net.messages.pop().unwrap();
-            trackers.on_datagram((start, 0), conn, &datagram, &mut net);
+            hear(&mut trackers, start, 0, &lie);
         }
         let mut held = |withdrawn: &[u32], seconds| {
             trackers.set_policy(TrackerPolicy { named: Vec::new(), withdrawn: withdrawn.into() });

@@ -119,7 +119,7 @@ impl TrackerChoice {
         tracker.is_some_and(|it| self.directory.is_open(it))
     }
 
-    fn move_to(&mut self, tracker: Option<SocketAddr>) {
+    pub fn move_to(&mut self, tracker: Option<SocketAddr>) {
         (self.chosen, self.unanswered) = (tracker, (0, Instant::NEVER));
         (self.turned_away_since, self.displaced_since) = (Instant::NEVER, Instant::NEVER);
         self.is_listed = tracker.is_some_and(|it| self.directory.name_of(it).is_some());

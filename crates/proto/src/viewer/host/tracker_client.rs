@@ -144,6 +144,16 @@ impl TrackerClient {
         }
     }
 
+    /// Calls `server` afresh, if that is a separate tracker, and says whether it is.
+    pub fn return_to(&mut self, server: SocketAddr) -> bool {
+        let is_tracker = !self.calls_all && !self.is_any_origin(server);
+        if is_tracker {
+            self.choice.move_to(Some(server));
+            self.follow_choice();
+        }
+        is_tracker
+    }
+
     fn follow_choice(&mut self) {
         let wanted: Vec<_> = match self.calls_all {
             true => self.choice.directory.live().collect(),
