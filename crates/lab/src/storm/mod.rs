@@ -7,6 +7,8 @@
 
 mod clip;
 mod crowd;
+mod edge;
+mod layout;
 mod meter;
 mod part;
 mod plan;
@@ -19,12 +21,13 @@ mod server;
 mod stage;
 mod watcher;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 
 use self::part::Part;
 use self::plan::{Addresses, Load, Plan};
+use self::process::find_program;
 use self::report::Report;
 use self::schedule::Schedule;
 use self::stage::Stage;
@@ -35,7 +38,11 @@ use crate::job::Outcome;
 pub enum Command {
     /// Run a whole storm on this machine, in network namespaces that have no way out
     Run(sealed::Options),
-    /// Write the folder that each machine of a storm needs, and list its parts
+    /// Write the folder for such a storm on several machines, whose namespaces a tunnel joins
+    Spread(sealed::SpreadOptions),
+    /// Play one machine's share of that, and write its records into FOLDER/records
+    Machine(sealed::MachineOptions),
+    /// Write the folder that each machine of a storm on their own addresses needs, and list its parts
     Plan {
         /// The folder, which must not exist yet
         folder: PathBuf,
@@ -95,7 +102,12 @@ impl Command {
     fn check(&self) -> Result<()> {
         match self {
             Self::Run(options) => options.check(),
-            Self::Plan { load, addresses, .. } => load.check(addresses),
+            Self::Spread(options) => options.check(),
+            Self::Machine(options) => options.check(),
+            Self::Plan { load, addresses, .. } => {
+                ensure!(!load.power_loss, "--power-loss needs namespaces; use `run` or `spread`");
+                load.check(addresses)
+            }
             Self::Part(options) => options.stage().map(drop),
             Self::Report { folder, .. } => Plan::read(folder).map(drop),
         }
@@ -104,6 +116,8 @@ impl Command {
     fn run(self) -> Result<Outcome> {
         match self {
             Self::Run(options) => sealed::run(&options),
+            Self::Spread(options) => options.write().map(|()| Outcome::Kept),
+            Self::Machine(options) => options.run(),
             Self::Plan { folder, load, addresses } => {
                 let plan = Plan::create(&folder, load, addresses)?;
                 plan.parts().iter().for_each(|part| println!("{part}"));
@@ -134,16 +148,10 @@ impl PartOptions {
         let stage = self.stage()?;
         match (stage.part, self.shard) {
             (Part::Server(server), _) => stage.save(&server::run(&stage, server, &self.interface)?),
+            (Part::Edge, _) => edge::run(&stage),
             (Part::Watcher(kind, _), _) => stage.save(&watcher::run(&stage, kind)?),
             (Part::Crowd(index), None) => stage.save(&crowd::run(&stage, index, self.start)?),
             (Part::Crowd(index), Some(shard)) => crowd::run_shard(stage, index, shard),
         }
     }
-}
-
-fn find_program(given: Option<&Path>) -> Result<PathBuf> {
-    let beside = std::env::current_exe()?.with_file_name("swarmcast");
-    let path = given.unwrap_or(&beside);
-    path.canonicalize()
-        .with_context(|| format!("cannot find {}; name it with --program", path.display()))
 }

@@ -8,6 +8,7 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
     Server(Server),
+    Edge,
     Watcher(WatcherKind, usize),
     Crowd(usize),
 }
@@ -35,6 +36,7 @@ impl fmt::Display for Part {
             Self::Server(Server::Origin) => write!(f, "origin"),
             Self::Server(Server::Standby) => write!(f, "standby"),
             Self::Server(Server::Tracker(index)) => write!(f, "tracker-{index}"),
+            Self::Edge => write!(f, "edge"),
             Self::Watcher(WatcherKind::Swarm, index) => write!(f, "swarm-{index}"),
             Self::Watcher(WatcherKind::Http, index) => write!(f, "http-{index}"),
             Self::Watcher(WatcherKind::Chromium, index) => write!(f, "chromium-{index}"),

@@ -19,6 +19,7 @@ use super::part::{Part, Server, WatcherKind};
 /// A browser that takes longer than this has not joined.
 pub const JOIN_LIMIT: TimeDelta = TimeDelta::secs(JOIN_LIMIT_S as i64);
 const JOIN_LIMIT_S: u32 = 8;
+pub const KILL_GAP_S: u32 = 5;
 /// Brings the certificate to the size of a public chain of ECDSA certificates, about 2.5 kB.
 const CERTIFICATE_PADDING: usize = 2_100;
 const TICKET_LIFE_S: u64 = 24 * 3_600;
@@ -38,12 +39,18 @@ pub struct Load {
     /// The stream needs tickets, and each has its own
     #[arg(long)]
     pub paid: bool,
-    /// Kill this server
-    #[arg(long, value_name = "SERVER")]
-    pub kill: Option<Victim>,
+    /// This share of them allow no peers, and live on leases. It needs an edge
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub http_share: f64,
+    /// Kill this server, or both: `tracker,origin` kills the origin 5 s after the tracker
+    #[arg(long, value_name = "SERVER", value_delimiter = ',')]
+    pub kill: Vec<Victim>,
     /// How long after the first arrival to kill it [default: half the duration]
     #[arg(long, value_name = "SECONDS", requires = "kill")]
     pub kill_at: Option<u32>,
+    /// A killed server falls silent, and does not even close its connections
+    #[arg(long, requires = "kill")]
+    pub power_loss: bool,
     /// Each server's cap
     #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(10..))]
     pub cap_mbit: u32,
@@ -93,12 +100,40 @@ pub struct Addresses {
     /// The same for a tracker that is in no link, and starts at the time for killing
     #[arg(long, value_name = "IP:PORT")]
     pub added_tracker: Option<SocketAddrV4>,
+    /// The same for an edge, which is nginx
+    #[arg(long, value_name = "IP:PORT")]
+    pub edge: Option<SocketAddrV4>,
     /// The addresses of one machine's scripted browsers, which must be routed to it; repeat it for more
     #[arg(long = "crowd", value_name = "IP/BITS", required = true)]
     pub crowds: Vec<String>,
 }
 
 impl Addresses {
+    /// In the order of the link: the origin, any standby, and the trackers. One that is added comes last.
+    pub(super) fn servers(&self) -> Vec<(Server, SocketAddrV4)> {
+        let Addresses { origin, standby, trackers, added_tracker, .. } = self;
+        let trackers = trackers
+            .iter()
+            .chain(added_tracker)
+            .enumerate()
+            .map(|(index, &it)| (Server::Tracker(index), it));
+        let standby = standby.map(|it| (Server::Standby, it));
+        [(Server::Origin, *origin)].into_iter().chain(standby).chain(trackers).collect()
+    }
+
+    pub(super) fn parts(&self, load: &Load) -> Vec<Part> {
+        let watchers = [
+            (WatcherKind::Swarm, load.swarm_watchers),
+            (WatcherKind::Http, load.http_watchers),
+            (WatcherKind::Chromium, if load.player.is_some() { load.chromiums } else { 0 }),
+        ];
+        let each = |(kind, count)| (0..usize::from(count)).map(move |it| Part::Watcher(kind, it));
+        let servers = self.servers().into_iter().map(|(server, _)| Part::Server(server));
+        let crowds = (0..self.crowds.len()).map(Part::Crowd);
+        let servers = servers.chain(self.edge.map(|_| Part::Edge));
+        servers.chain(watchers.into_iter().flat_map(each)).chain(crowds).collect()
+    }
+
     pub(super) fn crowd(&self, index: usize) -> Result<Ipv4Net> {
         let range = &self.crowds[index];
         range.parse().ok().with_context(|| format!("{range} is not a range such as 16.0.0.0/8"))
@@ -114,19 +149,26 @@ impl Load {
         Rate::kbps(1_000 * u64::from(self.cap_mbit))
     }
 
-    pub(super) fn victim(&self) -> Option<Server> {
-        self.kill.map(|it| if it == Victim::Origin { Server::Origin } else { Server::Tracker(0) })
+    pub(super) fn victims(&self) -> impl Iterator<Item = Server> {
+        self.kill
+            .iter()
+            .map(|&it| if it == Victim::Origin { Server::Origin } else { Server::Tracker(0) })
     }
 
     pub(super) fn check(&self, addresses: &Addresses) -> Result<()> {
-        match self.kill {
-            Some(Victim::Origin) => ensure!(addresses.standby.is_some(), "--kill needs a standby"),
-            Some(Victim::Tracker) => {
-                ensure!(!addresses.trackers.is_empty(), "there is no tracker to kill")
+        for (victim, nth) in self.kill.iter().zip(0..) {
+            match victim {
+                Victim::Origin => ensure!(addresses.standby.is_some(), "--kill needs a standby"),
+                Victim::Tracker => {
+                    ensure!(!addresses.trackers.is_empty(), "there is no tracker to kill")
+                }
             }
-            None => {}
+            ensure!(!self.kill[..nth as usize].contains(victim), "--kill names a server twice");
+            let at = self.kill_at.unwrap_or(self.duration / 2).saturating_add(nth * KILL_GAP_S);
+            ensure!(at < self.duration + self.tail, "--kill-at is after the end");
         }
-        ensure!(self.kill_at < Some(self.duration + self.tail), "--kill-at is after the end");
+        ensure!((0.0..=1.0).contains(&self.http_share), "--http-share is a share, such as 0.2");
+        ensure!(self.http_share == 0.0 || addresses.edge.is_some(), "--http-share needs an edge");
         if let Some(player) = &self.player {
             let has_page = player.join("index.html").is_file();
             ensure!(has_page, "{} has no index.html; run `make web`", player.display());
@@ -189,33 +231,16 @@ impl Plan {
         self.load.player.as_ref().map(|_| self.folder.join("player"))
     }
 
-    pub fn record_path(&self, part: Part) -> PathBuf {
+    pub fn record_path(&self, part: impl std::fmt::Display) -> PathBuf {
         self.folder.join(format!("records/{part}.json"))
     }
 
-    /// In the order of the link: the origin, any standby, and the trackers. One that is added comes last.
     pub fn servers(&self) -> Vec<(Server, SocketAddrV4)> {
-        let Addresses { origin, standby, trackers, added_tracker, .. } = &self.addresses;
-        let trackers = trackers
-            .iter()
-            .chain(added_tracker)
-            .enumerate()
-            .map(|(index, &it)| (Server::Tracker(index), it));
-        let standby = standby.map(|it| (Server::Standby, it));
-        [(Server::Origin, *origin)].into_iter().chain(standby).chain(trackers).collect()
+        self.addresses.servers()
     }
 
     pub fn parts(&self) -> Vec<Part> {
-        let load = &self.load;
-        let watchers = [
-            (WatcherKind::Swarm, load.swarm_watchers),
-            (WatcherKind::Http, load.http_watchers),
-            (WatcherKind::Chromium, if load.player.is_some() { load.chromiums } else { 0 }),
-        ];
-        let each = |(kind, count)| (0..usize::from(count)).map(move |it| Part::Watcher(kind, it));
-        let servers = self.servers().into_iter().map(|(server, _)| Part::Server(server));
-        let crowds = (0..self.addresses.crowds.len()).map(Part::Crowd);
-        servers.chain(watchers.into_iter().flat_map(each)).chain(crowds).collect()
+        self.addresses.parts(&self.load)
     }
 
     pub fn stream(&self) -> StreamKey {
@@ -231,7 +256,7 @@ impl Plan {
             trackers: self.addresses.trackers.iter().map(ToString::to_string).collect(),
             paid: self.load.paid,
             tls: false,
-            edge: None,
+            edge: self.addresses.edge.map(|it| format!("http://{it}")),
             ticket: None,
         }
     }

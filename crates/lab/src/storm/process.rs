@@ -1,6 +1,7 @@
 //! Child processes that end with their owner.
 
 use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result, ensure};
@@ -38,4 +39,12 @@ pub fn run(command: &mut Command) -> Result<()> {
     let status = Process::start(command)?.0.wait()?;
     ensure!(status.success(), "{command:?} ended with {status}");
     Ok(())
+}
+
+/// The `swarmcast` to test.
+pub fn find_program(given: Option<&Path>) -> Result<PathBuf> {
+    let beside = std::env::current_exe()?.with_file_name("swarmcast");
+    let path = given.unwrap_or(&beside);
+    path.canonicalize()
+        .with_context(|| format!("cannot find {}; name it with --program", path.display()))
 }

@@ -27,6 +27,19 @@ pub struct ServerRecord {
     pub crashed: bool,
 }
 
+/// What one of several machines carried to the others, from the first arrival to the end.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct MachineRecord {
+    /// Packets. Those that overflowed a queue count as sent.
+    pub sent: u64,
+    pub received: u64,
+    pub late: u64,
+    /// The mean number of its cores that were busy in the second half of the arrivals.
+    pub cores: f64,
+    /// Those of them that the tunnel took.
+    pub tunnel_cores: f64,
+}
+
 /// What one whole viewer played from the first arrival to the end.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WatcherRecord {
@@ -79,6 +92,10 @@ pub enum Count {
     JoinedInSecondHalf,
     /// They had a parent when one origin took over from the other.
     FollowedTakeover,
+    /// They allow no peers.
+    OnHttpAlone,
+    /// One of those was left with no lease, after it had joined.
+    LeaseLapses,
     // What they sent and got.
     PageVisits,
     ToldToComeBack,

@@ -9,9 +9,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use swarmcast_proto::TimeDelta;
 
+use super::layout::Layout;
 use super::part::{Part, Server, WatcherKind};
 use super::plan::{Load, Plan};
-use super::record::{Count, CrowdRecord, ServerRecord, Violations, WatcherRecord};
+use super::record::{Count, CrowdRecord, MachineRecord, ServerRecord, Violations, WatcherRecord};
 use crate::histogram::Histogram;
 use crate::job::Outcome;
 
@@ -39,6 +40,7 @@ pub struct Report {
     browsers: BTreeMap<Count, u64>,
     servers: BTreeMap<String, ServerRecord>,
     generator: Generator,
+    machines: Vec<MachineRecord>,
     load: Load,
 }
 
@@ -98,7 +100,7 @@ struct Generator {
     processes: usize,
 }
 
-fn read<T: DeserializeOwned>(plan: &Plan, part: Part) -> Result<T> {
+fn read<T: DeserializeOwned>(plan: &Plan, part: impl fmt::Display + Copy) -> Result<T> {
     let path = plan.record_path(part);
     let record = fs::read(&path).and_then(|json| Ok(serde_json::from_slice(&json)?));
     record.with_context(|| format!("cannot read the record of {part}, {}", path.display()))
@@ -117,18 +119,35 @@ fn shortcomings(crowd: &CrowdRecord, browsers: u32) -> Vec<String> {
     found.map(|how| format!("the generator could not keep up: {how}")).collect()
 }
 
+/// Says so if over a hundredth of the packets between `machines` were late or lost.
+fn tunnel_doubt(machines: &[MachineRecord]) -> Option<String> {
+    let sum = |count: fn(&MachineRecord) -> u64| machines.iter().map(count).sum::<u64>();
+    let (sent, late) = (sum(|it| it.sent), sum(|it| it.late));
+    let lost = sent.saturating_sub(sum(|it| it.received));
+    (late + lost > sent / 100).then(|| {
+        format!(
+            "the tunnels could not keep up: of {sent} packets, {late} were late and {lost} lost"
+        )
+    })
+}
+
 impl Report {
     /// `doubts` are the ways in which the emulated network did not keep up.
     pub fn gather(plan: &Plan, mut doubts: Vec<String>) -> Result<Self> {
         let (mut crowd, mut servers, mut watchers) = (CrowdRecord::default(), vec![], vec![]);
         for part in plan.parts() {
             match part {
+                Part::Edge => {}
                 Part::Crowd(_) => crowd.merge(&read(plan, part)?),
                 Part::Server(server) => servers.push((server, read::<ServerRecord>(plan, part)?)),
                 Part::Watcher(kind, _) => watchers.push((part, kind, read(plan, part)?)),
             }
         }
         doubts.extend(shortcomings(&crowd, plan.load.browsers()));
+        let machines = 0..Layout::read(plan).map_or(0, |it| it.machines.len());
+        let machines = machines.map(|it| read(plan, &Layout::record_name(it)));
+        let machines = machines.collect::<Result<Vec<_>>>()?;
+        doubts.extend(tunnel_doubt(&machines));
         let (duration, joined) = (f64::from(plan.load.duration), crowd.get(Count::Joined) as f64);
         let joined_in = |second| crowd.joined_by_second.get(&second).copied().unwrap_or(0);
         let records = || servers.iter().map(|(_, record)| record);
@@ -159,6 +178,7 @@ impl Report {
                 processes: crowd.processes,
             },
             doubts,
+            machines,
             browsers: crowd.counts,
             servers: (servers.into_iter())
                 .map(|(server, record)| (Part::Server(server).to_string(), record))
@@ -231,6 +251,14 @@ impl fmt::Display for Report {
             ("STUN requests", Count::StunRequests),
         ];
         row("Each", &traffic.map(|(name, what)| format!("{:.1} {name}", each(what))))?;
+        if count(Count::OnHttpAlone) > 0 {
+            let cells = [("browsers", Count::OnHttpAlone), ("leases lapsed", Count::LeaseLapses)];
+            row("HTTP alone", &cells.map(|(name, what)| format!("{} {name}", count(what))))?;
+        }
+        for (index, MachineRecord { cores, tunnel_cores, .. }) in self.machines.iter().enumerate() {
+            let usage = format!("{cores:.1} cores, of which its tunnel took {tunnel_cores:.1}");
+            row(&Layout::record_name(index), &[usage])?;
+        }
         for (name, server) in &self.servers {
             let cells = [
                 format!(

@@ -5,7 +5,11 @@ use std::thread;
 use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::part::Server;
 use super::plan::Load;
+
+/// From the killing of one server to that of the next.
+const KILL_GAP: TimeDelta = TimeDelta::secs(super::plan::KILL_GAP_S as i64);
 
 /// Times on this machine's monotonic clock.
 #[derive(Clone, Copy)]
@@ -18,7 +22,7 @@ pub struct Schedule {
     pub first_arrival: Instant,
     pub half_time: Instant,
     pub last_arrival: Instant,
-    /// A server is killed, if the plan says so.
+    /// The first server is killed, if the plan says so.
     pub kill: Instant,
     pub end: Instant,
     unix_epoch: Instant,
@@ -47,6 +51,11 @@ impl Schedule {
     /// Whether a part that starts now is in time for the crowd, and will not wait for long.
     pub fn is_ahead(&self) -> bool {
         (self.start - TimeDelta::secs(3_600)..self.first_arrival).contains(&clock::now())
+    }
+
+    /// Which servers are killed, and when.
+    pub fn deaths(self, load: &Load) -> impl Iterator<Item = (Server, Instant)> {
+        load.victims().zip(0..).map(move |(victim, nth)| (victim, self.kill + KILL_GAP * nth))
     }
 
     pub fn at_unix_ms(&self, unix_ms: i64) -> Instant {

@@ -20,13 +20,22 @@ use super::stage::Stage;
 const TRAFFIC_INTERVAL: TimeDelta = TimeDelta::millis(2);
 const USAGE_INTERVAL: TimeDelta = TimeDelta::millis(100);
 /// A server outlives the watchers by this much, in case their machines' clocks differ.
-const LINGER: TimeDelta = TimeDelta::millis(500);
+pub const LINGER: TimeDelta = TimeDelta::millis(500);
+/// The edge has this much for every viewer, so that its budget turns nobody away.
+const EDGE_MBIT_EACH: u64 = 4;
 /// What an origin logs when it takes over from the other.
 const TAKEOVER: &str = "This origin is now broadcasting";
 
 pub fn run(stage: &Stage, server: Server, interfaces: &[String]) -> Result<ServerRecord> {
     let (interfaces, schedule) = (Interfaces::new(interfaces)?, stage.schedule);
     let mut command = command(stage, server)?;
+    let (_, address) = stage
+        .plan
+        .servers()
+        .into_iter()
+        .find(|&(it, _)| it == server)
+        .context("it has no address")?;
+    command.args(["--listen", &address.to_string()]);
     let is_added = server == Server::Tracker(stage.plan.addresses.trackers.len());
     sleep_until(if is_added { schedule.kill } else { schedule.start });
     let is_origin = !matches!(server, Server::Tracker(_));
@@ -40,20 +49,19 @@ pub fn run(stage: &Stage, server: Server, interfaces: &[String]) -> Result<Serve
     let log = || fs::read_to_string(stage.scratch("log"));
     ensure!(!process.has_ended(), "{} ended before the crowd came:\n{}", stage.part, log()?);
     let earlier_takeovers = log()?.matches(TAKEOVER).count();
-    let is_victim = stage.plan.load.victim() == Some(server);
-    let until = if is_victim { schedule.kill } else { schedule.end };
+    let death = schedule.deaths(&stage.plan.load).find(|&(victim, _)| victim == server);
+    let until = death.map_or(schedule.end, |(_, at)| at);
     let record = measure(stage, &mut process, &interfaces, until)?;
     let takeovers = log()?.matches(TAKEOVER).count() - earlier_takeovers;
-    if !is_victim {
+    if death.is_none() {
         sleep_until(until + LINGER);
     }
     Ok(ServerRecord { takeovers, ..record })
 }
 
-fn command(stage: &Stage, server: Server) -> Result<Command> {
+/// All of it but where to listen.
+pub fn command(stage: &Stage, server: Server) -> Result<Command> {
     let plan = &stage.plan;
-    let (_, address) =
-        plan.servers().into_iter().find(|&(it, _)| it == server).context("it has no address")?;
     let mut command = match server {
         Server::Origin => origin_command(stage, "--standby", plan.addresses.standby)?,
         Server::Standby => origin_command(stage, "--standby-for", Some(plan.addresses.origin))?,
@@ -63,7 +71,6 @@ fn command(stage: &Stage, server: Server) -> Result<Command> {
             command
         }
     };
-    command.args(["--listen", &address.to_string()]);
     command.args(["--cap", &format!("{}Mbit", plan.load.cap_mbit)]);
     command.arg("--tls-cert").arg(plan.certificate());
     match plan.player() {
@@ -80,6 +87,10 @@ fn origin_command(stage: &Stage, flag: &str, partner: Option<SocketAddrV4>) -> R
     command.args(partner.map(|it| format!("{flag}={it}")));
     command.args(plan.addresses.trackers.iter().map(|it| format!("--tracker={it}")));
     command.args(plan.load.paid.then_some("--require-tickets"));
+    if let Some(url) = plan.link().edge {
+        let budget_mbit = EDGE_MBIT_EACH * (u64::from(plan.load.browsers()) + u64::from(u8::MAX));
+        command.args([format!("--edge={url}"), format!("--edge-budget={budget_mbit}Mbit")]);
+    }
     Ok(command)
 }
 

@@ -88,6 +88,7 @@ impl<S> Tunnelled<S> {
             fallback: Some(TcpFallback::new(
                 [config.origin].into_iter().chain(config.standby).collect(),
             )),
+            first_reached: None,
             uses_udp: true,
             tunnels: tunnels.collect(),
         })

@@ -39,7 +39,11 @@ impl TcpFallback {
         let server = if is_origin { self.origins[0] } else { server };
         let known = self.called.iter().find(|it| it.server == server).map(|it| it.falls_back);
         if known.is_none() {
-            self.called.push(Called { server, falls_back: now + UDP_PATIENCE, is_tried: is_origin });
+            self.called.push(Called {
+                server,
+                falls_back: now + UDP_PATIENCE,
+                is_tried: is_origin,
+            });
         }
         known.is_some_and(|falls_back| now >= falls_back)
     }

@@ -145,7 +145,8 @@ impl Tunnel {
             carrier: world.carrier(id),
             opened: Vec::new(),
             sctp_acks: world.scenario.network.sctp_acks,
-            tcp_fallback: (world.host(id).nat == Nat::NoUdp && !in_tab).then(|| TcpFallback::new(origins.clone())),
+            tcp_fallback: (world.host(id).nat == Nat::NoUdp && !in_tab)
+                .then(|| TcpFallback::new(origins.clone())),
             stranger_budget: cap.map(|cap| StrangerBudget::new(cap, now)),
             tracker_links: TrackerLinks::new(cap.is_some()),
             origins: origins.clone(),

@@ -22,12 +22,15 @@ use crate::storm::record::Count;
 pub const PATIENCE: TimeDelta = TimeDelta::secs(30);
 pub const TICK: TimeDelta = TimeDelta::millis(100);
 /// One that has joined and closed its sockets has next to nothing to do, and there are many such.
-const SETTLED_TICK: TimeDelta = TimeDelta::secs(1);
+/// It rests for half as long as it has been here, within these limits.
+const SETTLED_TICK: (TimeDelta, TimeDelta) = (TimeDelta::secs(1), TimeDelta::secs(10));
 
 /// What runs once the page has loaded.
 struct Core {
     viewer: ScriptedViewer,
-    peers: Peers,
+    /// `None` if it allows no peers.
+    peers: Option<Peers>,
+    had_lease: bool,
 }
 
 enum State {
@@ -95,18 +98,18 @@ impl Browser {
                 match event {
                     SocketEvent::Open => {
                         core.viewer.on_tracker_connected(now, from);
-                        core.peers.on_socket_open(now, from);
+                        core.peers.iter_mut().for_each(|it| it.on_socket_open(now, from));
                         self.next_tick = now;
                     }
                     SocketEvent::Datagram(it) if is_signal(&it) => {
-                        core.peers.on_signal(now, from, &it)
+                        core.peers.iter_mut().for_each(|peers| peers.on_signal(now, from, &it))
                     }
                     SocketEvent::Datagram(it) => core.viewer.on_datagram(now, from, &it),
                     SocketEvent::Closed => {
                         if was_opening {
                             core.viewer.on_socket_refused(from);
                         }
-                        core.peers.on_socket_closed();
+                        core.peers.iter_mut().for_each(Peers::on_socket_closed);
                     }
                     SocketEvent::Connecting => {}
                 }
@@ -140,7 +143,7 @@ impl Browser {
         if !has_joined && now >= self.arrived + PATIENCE {
             self.leave(services);
         }
-        let Core { viewer, peers } = match &mut self.state {
+        let Core { viewer, peers, had_lease } = match &mut self.state {
             State::Running(core) => &mut **core,
             State::Loading(..) => return self.arrived + PATIENCE,
             State::Gone => return Instant::NEVER,
@@ -148,13 +151,20 @@ impl Browser {
         if now >= self.next_tick {
             services.record.count(Count::FollowedTakeover, viewer.on_stream(services.epoch).into());
             viewer.tick(now);
-            let stun_servers =
-                [viewer.tracker(), viewer.next_tracker()].map(|it| services.index_of(it));
-            peers.tick(now, stun_servers, &mut services.stun);
+            if let Some(peers) = peers {
+                let second = peers.is_in_doubt(now).then(|| viewer.next_tracker());
+                let stun_servers =
+                    [Some(viewer.tracker()), second].map(|it| services.index_of(it?));
+                peers.tick(now, stun_servers, &mut services.stun);
+            } else if std::mem::replace(had_lease, viewer.has_lease(now)) && !*had_lease {
+                services.record.count(Count::LeaseLapses, 1);
+            }
             self.sockets.tick(now);
-            let is_settled =
-                viewer.has_enough_parents() && viewer.has_time() && self.sockets.are_all_closed();
-            self.next_tick = now + if is_settled { SETTLED_TICK } else { TICK };
+            self.next_tick = now + TICK;
+            if has_joined && self.sockets.are_all_closed() {
+                let rest = ((now - self.arrived) / 2).clamp(SETTLED_TICK.0, SETTLED_TICK.1);
+                self.next_tick = viewer.content_until().clamp(now + TICK, now + rest);
+            }
         }
         while let Some(action) = viewer.poll_action() {
             self.next_tick = self.next_tick.min(now + TICK);
@@ -162,17 +172,20 @@ impl Browser {
                 ScriptedAction::Send(to, datagram) => {
                     self.sockets.send(now, to, datagram, services)
                 }
-                ScriptedAction::Call { parent, via } => peers.call(now, parent, via),
+                ScriptedAction::Call { parent, via } => {
+                    peers.iter_mut().for_each(|it| it.call(now, parent, via))
+                }
             }
         }
-        while let Some(event) = peers.poll(now, &mut services.stun) {
+        while let Some(event) = peers.as_mut().and_then(|it| it.poll(now, &mut services.stun)) {
             match event {
                 PeerEvent::Send(to, signal) => self.sockets.send(now, to, signal, services),
                 PeerEvent::ParentReady(parent) => viewer.on_parent_ready(parent),
                 PeerEvent::ChildReady => viewer.on_child_ready(),
             }
         }
-        let next = self.next_tick.min(peers.next_timer(&services.stun));
+        let next =
+            peers.iter().map(|it| it.next_timer(&services.stun)).fold(self.next_tick, Instant::min);
         if !has_joined {
             self.note_progress(now, services);
         }
@@ -182,7 +195,9 @@ impl Browser {
     fn leave(&mut self, services: &mut Services) {
         match std::mem::replace(&mut self.state, State::Gone) {
             State::Loading(visit, _) => visit.abort(),
-            State::Running(core) => core.peers.close(&mut services.stun),
+            State::Running(core) => {
+                core.peers.into_iter().for_each(|it| it.close(&mut services.stun))
+            }
             State::Gone => return,
         }
         self.sockets = Sockets::new(self.owner.browser, self.owner.ip, services);
@@ -202,9 +217,10 @@ impl Browser {
 
     fn note_progress(&mut self, now: Instant, services: &mut Services) {
         let State::Running(core) = &self.state else { return };
-        let (is_admitted, has_time) = (core.viewer.is_admitted(), core.viewer.has_time());
         let (has_parents, has_lease) =
             (core.viewer.has_enough_parents(), core.viewer.has_lease(now));
+        let is_admitted = if core.peers.is_some() { core.viewer.is_admitted() } else { has_lease };
+        let has_time = core.viewer.has_time();
         let has_joined = is_admitted && has_time && (has_parents || has_lease);
         let schedule = services.stage.schedule;
         let steps = [
@@ -240,13 +256,17 @@ impl Core {
             player_buffer: PLAYER_BUFFER,
             max_upload: None,
             ticket: plan.ticket_for(&owner.ip.to_string()),
-            http: HttpSources::Origin,
+            http: plan.addresses.edge.map_or(HttpSources::Origin, |_| HttpSources::Edge),
             seed: services.rng.random(),
             params: &Params::DEFAULT,
         };
-        let peers = Peers::new(now, owner, services.rng.random(), &mut services.stun);
+        let uses_peers = !services.rng.random_bool(plan.load.http_share);
+        let peers =
+            uses_peers.then(|| Peers::new(now, owner, services.rng.random(), &mut services.stun));
+        services.record.count(Count::OnHttpAlone, (!uses_peers).into());
         let mut viewer = ScriptedViewer::new(&config, now);
+        viewer.set_uses_peers(uses_peers);
         viewer.prefer_tracker(now, services.servers[owner.first_server()].into());
-        Box::new(Self { viewer, peers })
+        Box::new(Self { viewer, peers, had_lease: false })
     }
 }

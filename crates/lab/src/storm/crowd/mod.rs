@@ -82,15 +82,15 @@ pub fn run_shard(stage: Stage, crowd: usize, shard: usize) -> Result<()> {
     Ok(())
 }
 
-/// Enough even if every browser holds a socket to each of its servers until it gives up.
+/// Enough even if every browser holds a socket to its tracker, and to the one before, until it gives up.
 fn shard_count(plan: &Plan) -> usize {
     let rate = u64::from(plan.load.rate).div_ceil(plan.addresses.crowds.len() as u64);
-    let servers = 1 + plan.addresses.standby.iter().len() + plan.addresses.trackers.len().min(2);
+    let servers = plan.servers().len().min(2);
     let each = (servers + if plan.load.page { page::CONNECTIONS } else { 0 }) as u64;
     let stay_s = f64::from(plan.load.duration).min(browser::PATIENCE.as_secs_f64());
     let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) as f64;
     let for_sockets = ((rate * each) as f64 * stay_s / (USABLE_DESCRIPTORS * limit)).ceil() as u64;
     let cores = thread::available_parallelism().map_or(1, |it| it.get() as u64);
-    let for_work = (rate * each).div_ceil(RATE_PER_SHARD).min(2 * cores);
+    let for_work = (rate * each).div_ceil(RATE_PER_SHARD).min(cores);
     for_sockets.max(for_work).min(MOST_SHARDS) as usize
 }

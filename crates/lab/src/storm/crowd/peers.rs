@@ -116,9 +116,14 @@ impl Peers {
         self.signalling.on_signal(now, from, signal, |_| true);
     }
 
-    /// New connections ask the first of these `servers` for STUN, and while that is in doubt, the second too.
+    /// Whether it asks a second server for STUN too.
+    pub fn is_in_doubt(&self, now: Instant) -> bool {
+        now < self.doubt_ends
+    }
+
+    /// New connections ask these `servers` for STUN.
     pub fn tick(&mut self, now: Instant, servers: [Option<u8>; 2], stun: &mut Stun) {
-        let second = servers[1].filter(|_| now < self.doubt_ends && servers[1] != servers[0]);
+        let second = servers[1].filter(|_| servers[1] != servers[0]);
         let old = std::mem::replace(&mut self.owner.servers, [servers[0], second]);
         let has_address =
             !self.ready.is_empty() || self.spares.iter().any(|&it| stun.is_answered(it));

@@ -25,7 +25,7 @@ use crate::storm::stage::Stage;
 
 /// It sleeps out the rest of this rather than wait on its sockets, since on one machine the cost of
 /// waking it would be charged to the server.
-const TURN: TimeDelta = TimeDelta::millis(2);
+const TURN: TimeDelta = TimeDelta::millis(5);
 
 /// Which of the plan's browsers are this process's.
 #[derive(Clone, Copy)]
@@ -77,7 +77,13 @@ impl Shard {
             rng,
             stage,
         };
-        Ok(Self { services, news, scout, browsers: Vec::new(), timers })
+        Ok(Self {
+            services,
+            news,
+            scout,
+            browsers: Vec::with_capacity(crowds.len().div_ceil(share.shards)),
+            timers,
+        })
     }
 
     pub async fn run(mut self) -> Result<CrowdRecord> {

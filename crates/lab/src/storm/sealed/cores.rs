@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity};
 
-use crate::storm::part::Part;
+use crate::storm::part::{Part, Server};
 
 /// The watchers have one in this many of the cores that the servers leave. With fewer they share the crowd's.
 const WATCHERS_SHARE: usize = 6;
@@ -11,22 +11,28 @@ const WATCHERS_SHARE: usize = 6;
 pub struct Cores {
     /// Those that no server has taken yet.
     for_servers: Vec<usize>,
-    each: usize,
+    /// For each origin, and for each tracker.
+    each: [usize; 2],
     for_watchers: Vec<usize>,
     for_crowd: Vec<usize>,
 }
 
+fn count_for(server: Server, each: [usize; 2]) -> usize {
+    each[usize::from(matches!(server, Server::Tracker(_)))]
+}
+
 impl Cores {
     /// Divides the cores that this process may use.
-    pub fn divide(servers: usize, each: usize) -> Result<Self> {
+    pub fn divide(servers: impl Iterator<Item = Server>, each: [usize; 2]) -> Result<Self> {
+        let needed = servers.map(|it| count_for(it, each)).sum();
         let allowed = sched_getaffinity(None)?;
         let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it)).collect();
         ensure!(
-            all.len() > servers * each,
-            "{servers} servers with {each} cores each leave none of {} for the crowd",
+            all.len() > needed,
+            "servers with {needed} cores in all leave none of {} for the crowd",
             all.len()
         );
-        let (for_servers, rest) = all.split_at(servers * each);
+        let (for_servers, rest) = all.split_at(needed);
         let (for_watchers, for_crowd) = rest.split_at(rest.len() / WATCHERS_SHARE);
         let for_watchers = if for_watchers.is_empty() { for_crowd } else { for_watchers };
         let [for_servers, for_watchers, for_crowd] =
@@ -44,8 +50,8 @@ impl Cores {
     /// A list for `taskset`.
     pub fn take_for(&mut self, part: Part) -> String {
         let cores = match part {
-            Part::Server(_) => self.for_servers.drain(..self.each).collect(),
-            Part::Watcher(..) => self.for_watchers.clone(),
+            Part::Server(it) => self.for_servers.drain(..count_for(it, self.each)).collect(),
+            Part::Watcher(..) | Part::Edge => self.for_watchers.clone(),
             Part::Crowd(_) => self.for_crowd.clone(),
         };
         cores.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")

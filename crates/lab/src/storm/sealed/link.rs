@@ -20,7 +20,7 @@ use swarmcast_node::{clock, fresh_seed};
 use swarmcast_proto::{Instant, TimeDelta};
 use tappers::{Interface, Tun};
 
-const MOST_PACKET_BYTES: usize = 1_500;
+pub const MOST_PACKET_BYTES: usize = 1_500;
 /// No more packets than this are read before those that are due are sent.
 const BATCH: usize = 256;
 /// A link sleeps rather than wait for a packet, since waking it would be charged to the sender.
@@ -29,7 +29,7 @@ const PAUSE: Duration = Duration::from_millis(1);
 const LATE: TimeDelta = TimeDelta::millis(100);
 
 /// What every path is like.
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Conditions {
     /// The share of packets that are lost, each way
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
@@ -125,7 +125,7 @@ impl Links {
     }
 }
 
-fn open(name: &str) -> io::Result<Arc<Tun>> {
+pub fn open(name: &str) -> io::Result<Arc<Tun>> {
     let mut device = Tun::new_named(Interface::new(name)?)?;
     device.set_nonblocking(true)?;
     Ok(Arc::new(device))

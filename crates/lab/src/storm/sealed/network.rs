@@ -1,39 +1,25 @@
 //! A namespace for each server and watcher. This process's own routes between them, and holds the crowd.
-//!
-//! The addresses look public, because servers ration by prefix only those that do.
 
 use std::fs::{self, File};
 use std::io::Read;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::Ipv4Addr;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use ipnet::Ipv4Net;
 
+use super::cast::{CROWD, range_of};
 use super::link::{Conditions, Links};
 use crate::storm::meter;
-use crate::storm::part::{Part, Server};
+use crate::storm::part::Part;
 use crate::storm::plan::Plan;
 use crate::storm::process::{self, Process};
 
-/// It has 262,144 prefixes of 24 bits.
-pub const CROWD: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(16, 0, 0, 0), 6);
 const ROUTER: Ipv4Addr = Ipv4Addr::new(11, 255, 0, 1);
-const PORT: u16 = 7350;
 /// One pair of TUN devices carries the packets of this many arrivals a second.
 const RATE_PER_DEVICE: u32 = 150;
 const MOST_DEVICES: u32 = 32;
 /// In packets. It holds what comes while a link's thread waits for a core.
-const TUN_QUEUE: usize = 30_000;
-
-pub fn server_address(server: Server) -> SocketAddrV4 {
-    let number = match server {
-        Server::Origin => 0,
-        Server::Standby => 1,
-        Server::Tracker(index) => 2 + index as u8,
-    };
-    SocketAddrV4::new(Ipv4Addr::new(11, 0, number, 1), PORT)
-}
+pub const TUN_QUEUE: usize = 30_000;
 
 struct Host {
     part: Part,
@@ -63,7 +49,7 @@ impl Host {
     }
 }
 
-fn ip(arguments: &str) -> Result<()> {
+pub fn ip(arguments: &str) -> Result<()> {
     process::run(Command::new("ip").args(arguments.split(' ')))
 }
 
@@ -73,20 +59,23 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn build(plan: &Plan, conditions: Conditions) -> Result<Self> {
+    pub fn build(plan: &Plan, parts: &[Part], conditions: Conditions) -> Result<Self> {
         // The table has a heading, and a line for each route.
         let routes = fs::read_to_string("/proc/net/route")?;
         ensure!(routes.lines().count() <= 1, "this network namespace is not a new one");
         ip("link set lo up")?;
         ip(&format!("address add {ROUTER} dev lo"))?;
-        ip(&format!("route add local {CROWD} dev lo"))?;
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
         let mut network = Self { hosts: Vec::new(), links: Links::new(conditions, CROWD) };
-        for (number, part) in plan.parts().into_iter().enumerate() {
+        for &part in parts {
+            let range = range_of(plan, part)?;
             let (address, rate) = match part {
-                Part::Server(server) => (*server_address(server).ip(), plan.load.rate),
-                Part::Watcher(..) => (Ipv4Addr::new(12, (number >> 8) as u8, number as u8, 1), 1),
-                Part::Crowd(_) => continue,
+                Part::Server(_) => (range.addr(), plan.load.rate),
+                Part::Watcher(..) | Part::Edge => (range.addr(), 1),
+                Part::Crowd(_) => {
+                    ip(&format!("route add local {range} dev lo"))?;
+                    continue;
+                }
             };
             let mut host = Host::new(part)?;
             host.ip("link set lo up")?;
@@ -114,13 +103,24 @@ impl Network {
         self.host(part).map_or(&[], |host| &host.interfaces)
     }
 
+    /// From now on no packet leaves `part`, if it is on this machine.
+    pub fn unplug(&self, part: Part) -> Result<()> {
+        let Some(host) = self.host(part) else { return Ok(()) };
+        host.ip("route replace default dev lo")
+    }
+
     /// How the network failed to behave as it was asked to, if it did.
     pub fn doubts(&self) -> Result<Vec<String>> {
+        Ok(self.links.doubt(self.overflowed()?).into_iter().collect())
+    }
+
+    /// How many packets have found no room in a device's queue.
+    pub fn overflowed(&self) -> Result<u64> {
         let mut overflowed = 0;
         for pid in self.hosts.iter().map(|it| it.holder.0.id()).chain([std::process::id()]) {
             overflowed += meter::sent_by_interface(pid)?.iter().map(|it| it.dropped).sum::<u64>();
         }
-        Ok(self.links.doubt(overflowed).into_iter().collect())
+        Ok(overflowed)
     }
 }
 

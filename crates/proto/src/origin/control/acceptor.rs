@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use super::greeting::{CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, needs_key_bytes, signed_bytes};
+use super::greeting::{
+    CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, needs_key_bytes, signed_bytes,
+};
 use super::key::{KeyClaims, TrackerKey, master_of};
 use crate::token_bucket::TokenBucket;
 use crate::wire::{TrackerHello, TrackerMessage};

@@ -6,7 +6,9 @@ use std::net::SocketAddr;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::greeting::{CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, needs_key_bytes, signed_bytes};
+use super::greeting::{
+    CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, needs_key_bytes, signed_bytes,
+};
 use super::key::TrackerKey;
 use super::message::{
     Orders, Outgoing, Report, SHARE_LIFE, SILENCE, Terms, ToOrigin, ToTracker, parse,

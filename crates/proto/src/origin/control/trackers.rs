@@ -187,7 +187,8 @@ impl Trackers {
         net: &mut impl Net,
     ) -> Vec<ToOrigin> {
         let others = self.all.iter().filter(|it| it.is_alive && it.conn != Some(conn));
-        let unclaimed = self.for_trackers.map(|it| it.less(others.map(|it| it.liability.get()).sum()));
+        let unclaimed =
+            self.for_trackers.map(|it| it.less(others.map(|it| it.liability.get()).sum()));
         if let Some(remote) = self.all.iter_mut().find(|it| it.conn == Some(conn)) {
             remote.most_believed = unclaimed.map(|it| it.max(remote.liability.get()));
             let messages = parse(datagram).filter(is_plausible).map(|mut message| {
@@ -366,7 +367,9 @@ impl Trackers {
         };
         let claims = lease_shares::claims(&all, (now.as_micros() / TURN.as_micros()) as usize);
         let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
-        for (share, it) in on_edge[1..].iter_mut().zip(&self.all).filter(|(_, it)| it.claims_too_much) {
+        for (share, it) in
+            on_edge[1..].iter_mut().zip(&self.all).filter(|(_, it)| it.claims_too_much)
+        {
             share.cut_to.get_or_insert(it.report.leases.places);
         }
         self.for_trackers = self.edge_pool.may_raise(now).then(|| budget.less(own.taken));

@@ -232,8 +232,27 @@ impl Registration {
         }
     }
 
+    /// Says whatever is due, for a viewer that allows no peers.
+    pub fn report(
+        &mut self,
+        now: Instant,
+        host: &mut Host,
+        header: RequestHeader,
+        net: &mut impl Net,
+    ) {
+        let header =
+            RequestHeader { distance: host.clock.rtt().as_4ms(), no_peers: true, ..header };
+        if host.trackers.may_call_origin() {
+            self.withdraw(now, &mut host.trackers, header, net);
+            self.announce(now, &mut host.trackers, header, 0, net);
+        } else {
+            // Until it has a pass, this asks an origin for that and for nothing else.
+            self.ask(now, &mut host.trackers, Need { parents: 0, urgent: false }, header, net);
+        }
+    }
+
     /// Tells those that are due. The current tracker hears it in every report.
-    pub fn withdraw(
+    fn withdraw(
         &mut self,
         now: Instant,
         trackers: &mut TrackerClient,

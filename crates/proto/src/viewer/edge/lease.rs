@@ -127,9 +127,13 @@ impl Lease {
     }
 
     pub fn needs_renewal(&self, now: Instant) -> bool {
+        now >= self.renewal_due()
+    }
+
+    pub fn renewal_due(&self) -> Instant {
         // A long lease is renewed earlier, and by each holder at another time.
         let share = f64::from(self.holder % 256 + 256) / 8_192.0;
-        now + RENEWAL_LEAD.max((self.ends - self.began).scaled(share)) >= self.ends
+        self.ends - RENEWAL_LEAD.max((self.ends - self.began).scaled(share))
     }
 
     /// Stops using a grant that has turned out to be out of date.

@@ -25,7 +25,7 @@ use super::parents::Parents;
 use super::parents::selection::{self, Need};
 use super::screen::{Picture, ScreenMeter};
 use crate::connection::unconnected_payload;
-use crate::edge::{Purpose, Server};
+use crate::edge::{HttpSources, Purpose, Server};
 use crate::tuning::LANES;
 use crate::wire::{PeerResponse, ProvenAddress, RequestHeader, ScreenReport, TrackerMessage};
 use crate::{Carrier, Epoch, Instant, LinkProfile, Net, Params, PeerKey, StreamKey, TimeDelta};
@@ -47,6 +47,8 @@ pub struct ScriptedViewer {
     join: Join,
     registration: Registration,
     lease: Lease,
+    /// Where it would fetch from.
+    server: Server,
     screen: ScreenMeter,
     /// That of the stream which it pretends to play, or the default while it has none.
     epoch: Epoch,
@@ -76,6 +78,7 @@ impl ScriptedViewer {
             join: Join::new(now),
             registration: Registration::new(&host.trackers, now, &mut rng),
             lease: Lease::new(rng.random(), now),
+            server: if config.http == HttpSources::Edge { Server::Edge } else { Server::Origin },
             screen: ScreenMeter::new(&config.params.survey, now),
             epoch: Epoch::default(),
             parents_wanted: selection::need(&no_parents, now).parents,
@@ -111,6 +114,20 @@ impl ScriptedViewer {
     /// Whether [`Self::ENOUGH_PARENTS`] are ready.
     pub fn has_enough_parents(&self) -> bool {
         self.parents.len() >= Self::ENOUGH_PARENTS
+    }
+
+    /// Until when it will want nothing of a server, if it has joined.
+    pub fn content_until(&self) -> Instant {
+        match self.host.uses_peers {
+            true if self.has_enough_parents() => Instant::NEVER,
+            true => Instant::LONG_AGO,
+            false => self.lease.renewal_due(),
+        }
+    }
+
+    /// As [`Viewer::set_uses_peers`](crate::Viewer::set_uses_peers), before its first tick.
+    pub fn set_uses_peers(&mut self, uses_peers: bool) {
+        self.host.uses_peers = uses_peers;
     }
 
     /// As [`Viewer::tracker`](crate::Viewer::tracker).
@@ -205,6 +222,9 @@ impl ScriptedViewer {
             TrackerMessage::Cookie { cookie, reflexive_address: address, .. } => {
                 let (proof, has_played) = (ProvenAddress { address, cookie }, self.is_playing(now));
                 self.registration.on_cookie(now, &mut self.host, from, proof, has_played);
+                if self.host.trackers.credentials.is_some() {
+                    self.lease.repeat_request(now);
+                }
                 self.discover(now);
             }
             TrackerMessage::PeerResponse(answer) => self.on_answer(now, from, &answer),
@@ -229,7 +249,11 @@ impl ScriptedViewer {
     }
 
     fn choose_tracker(&mut self, now: Instant) {
-        let standing = if self.is_admitted() { Standing::Member } else { Standing::Newcomer };
+        let standing = match self.is_admitted() {
+            true => Standing::Member,
+            false if self.has_lease(now) => Standing::Leaseholder,
+            false => Standing::Newcomer,
+        };
         self.host.trackers.tick(now, standing);
         self.registration.follow(&self.host.trackers, &mut self.rng);
     }
@@ -254,6 +278,15 @@ impl ScriptedViewer {
     }
 
     fn on_answer(&mut self, now: Instant, from: SocketAddr, answer: &PeerResponse) {
+        if !self.host.uses_peers {
+            let (answer, has_played) = ((from, answer.decision), self.is_playing(now));
+            return self.registration.on_report_answered(
+                now,
+                &self.host.trackers,
+                answer,
+                has_played,
+            );
+        }
         let trackers = &mut self.host.trackers;
         if let Some(event) = self.registration.on_answer(now, trackers, from, answer, &self.join) {
             self.join.handle(now, event);
@@ -285,6 +318,10 @@ impl ScriptedViewer {
     }
 
     fn discover(&mut self, now: Instant) {
+        if !self.host.uses_peers {
+            let header = self.header();
+            return self.registration.report(now, &mut self.host, header, &mut self.actions);
+        }
         self.calls.retain(|&(_, called)| now - called < LinkProfile::RTP.setup_time);
         let counted = self.parents.len() + self.calls.len();
         let urgent = counted < Self::ENOUGH_PARENTS;
@@ -306,18 +343,21 @@ impl ScriptedViewer {
         }
     }
 
-    /// A browser that reaches no parent asks for the stream from the origin's own port.
+    /// A browser that reaches no parent asks for the stream over HTTP.
     fn keep_lease(&mut self, now: Instant) {
+        self.lease.is_served = self.server == Server::Edge && self.has_lease(now);
         if self.has_lease(now) {
             let allowed = self.lease.tokens(now);
             self.lease.pay(now, allowed);
         }
         let request = if !self.parents.is_empty() {
             self.lease.release(now)
-        } else if self.has_been_admitted_for(now, self.params.edge.start_patience)
+        } else if (!self.host.uses_peers
+            || self.has_been_admitted_for(now, self.params.edge.start_patience))
+            && self.host.trackers.may_call_origin()
             && self.lease.needs_renewal(now)
         {
-            self.lease.request(now, (Purpose::NoPath, true), Server::Origin, false)
+            self.lease.request(now, (Purpose::NoPath, true), self.server, false)
         } else {
             None
         };

@@ -3,8 +3,6 @@
 use super::Subscription;
 use crate::viewer::discovery::join::JoinEvent;
 use crate::viewer::host::Host;
-use crate::viewer::parents::selection::Need;
-use crate::wire::RequestHeader;
 use crate::{Departure, Instant, Net};
 
 impl Subscription {
@@ -25,21 +23,7 @@ impl Subscription {
 
     /// Takes the place of discovery. The origin's answer says which renditions there are.
     pub(super) fn report_to_origin(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
-        let header =
-            RequestHeader { distance: host.clock.rtt().as_4ms(), no_peers: true, ..self.header() };
-        let registration = &mut self.mesh.registration;
-        if host.trackers.may_call_origin() {
-            registration.withdraw(now, &mut host.trackers, header, net);
-            registration.announce(now, &mut host.trackers, header, 0, net);
-        } else {
-            // Until it has a pass, this asks an origin for that and for nothing else.
-            registration.ask(
-                now,
-                &mut host.trackers,
-                Need { parents: 0, urgent: false },
-                header,
-                net,
-            );
-        }
+        let header = self.header();
+        self.mesh.registration.report(now, host, header, net);
     }
 }
