@@ -28,6 +28,11 @@ pub fn now() -> Instant {
     Instant::ZERO + TimeDelta::secs(3_600) + TimeDelta::micros(FIRST.elapsed().as_micros() as i64)
 }
 
+/// What tells this boot's [`now`] from another's. It is empty on systems that do not say.
+pub fn boot_id() -> String {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().into()
+}
+
 /// How long it is until `moment`; zero if that has passed.
 pub fn until(moment: Instant) -> Duration {
     Duration::from_micros((moment - now()).as_micros().max(0) as u64)

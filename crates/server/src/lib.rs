@@ -37,7 +37,7 @@ pub use ingest::{
 pub use recorder::{Progress, Recorder};
 pub use seal::Seal;
 pub use server::{
-    Change, DeclaredRate, Event, PartnerSnapshot, PartnerWatch, Pipeline, PipelineSnapshot, Server,
-    ServerError, SharedBudget, Snapshot,
+    Change, ClockFile, DeclaredRate, Event, PartnerSnapshot, PartnerWatch, Pipeline,
+    PipelineSnapshot, Server, ServerError, SharedBudget, Snapshot,
 };
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};

@@ -290,8 +290,9 @@ pub fn assemble(
         max_connections: ORIGIN_CONNECTIONS,
     };
     let recorder = Recorder::start(log, socket.beneath().waker());
-    let disk = DiskWatch::start(folder, args.retention_bytes());
+    let disk = DiskWatch::start(folder.clone(), args.retention_bytes());
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
+    let clock_file = swarmcast_server::ClockFile::open(&folder, &mut origin);
     origin.set_server_key(&server_key);
     origin.set_rtp_policy(args.rtp.into());
     if let Some(seconds) = encoders.max_feed_lag {
@@ -300,7 +301,12 @@ pub fn assemble(
     origin.set_when_full(args.when_full.into());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
-    Ok(Server::new(driver, Pipeline::new(ingest, recorder, disk, objects, bitrates), partner_watch))
+    Ok(Server::new(
+        driver,
+        Pipeline::new(ingest, recorder, disk, objects, bitrates),
+        partner_watch,
+        clock_file,
+    ))
 }
 
 /// A folder keeps to one stream. Beside a log or a link, a key that is missing or new is a mistake.

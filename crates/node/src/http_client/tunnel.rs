@@ -88,7 +88,6 @@ impl<S> Tunnelled<S> {
             fallback: Some(TcpFallback::new(
                 [config.origin].into_iter().chain(config.standby).collect(),
             )),
-            first_reached: None,
             uses_udp: true,
             tunnels: tunnels.collect(),
         })

@@ -20,9 +20,8 @@ struct Start {
 
 impl Start {
     fn at(date: Instant) -> Self {
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
         let unix_ms = clock::wall_at(date).as_millis() as i64;
-        Self { unix_ms, uptime_ms: (date - Instant::ZERO).as_millis(), boot: boot.trim().into() }
+        Self { unix_ms, uptime_ms: (date - Instant::ZERO).as_millis(), boot: clock::boot_id() }
     }
 
     fn parse(text: &str) -> Option<Self> {

@@ -3,6 +3,7 @@
 //! Whoever runs it gives it [`Change`]s, and takes [`Event`]s and [`Snapshot`]s. It prints nothing
 //! and reads no settings.
 
+mod clock_file;
 mod partner;
 mod pipeline;
 mod shared_budget;
@@ -20,6 +21,7 @@ use swarmcast_proto::{
     WhenFull,
 };
 
+pub use self::clock_file::ClockFile;
 pub use self::partner::PartnerWatch;
 pub use self::pipeline::Pipeline;
 pub use self::shared_budget::SharedBudget;
@@ -81,6 +83,7 @@ pub struct Server {
     driver: Driver<Origin, WebRtc>,
     pipeline: Pipeline,
     partner: Option<PartnerWatch>,
+    clock_file: ClockFile,
     calendar: clock::Calendar,
     next_sharing: Instant,
     awaiting_leases: usize,
@@ -96,11 +99,13 @@ impl Server {
         driver: Driver<Origin, WebRtc>,
         pipeline: Pipeline,
         partner: Option<PartnerWatch>,
+        clock_file: ClockFile,
     ) -> Self {
         Self {
             driver,
             pipeline,
             partner,
+            clock_file,
             calendar: clock::Calendar::default(),
             next_sharing: Instant::LONG_AGO,
             awaiting_leases: 0,
@@ -168,6 +173,7 @@ impl Server {
         }
         self.pipeline.serve_objects(self.driver.role_mut());
         self.follow_partner();
+        self.clock_file.update(self.driver.role());
         self.events.extend(self.pipeline.notices().map(Event::Notice));
         Ok(())
     }

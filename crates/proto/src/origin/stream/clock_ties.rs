@@ -18,7 +18,7 @@ const IN_KEYFRAMES: TimeDelta = TimeDelta::secs(60);
 
 #[derive(Default)]
 pub(super) struct ClockTies {
-    /// One for each recent heartbeat of the run that the partner last broadcast.
+    /// One for each recent heartbeat of the run that the partner last broadcast, or else one for our own last run.
     heard: VecDeque<ClockTie>,
     /// The date of our epoch's first generation, and the tie that was chosen for it.
     chosen: Option<(TimeDelta, Option<ClockTie>)>,
@@ -41,8 +41,9 @@ impl ClockTies {
 
     /// The tie to sign with a generation of this `date`.
     pub fn for_manifest(&mut self, date: TimeDelta, is_keyframe: bool) -> Option<ClockTie> {
-        // Another rendition's first keyframe may be dated a little earlier.
-        let latest = || self.heard.iter().rfind(|it| it.ours <= date - SKEW).copied();
+        // Another rendition's first keyframe may be dated a little earlier, but none is before zero.
+        let latest =
+            || self.heard.iter().rfind(|it| it.ours <= (date - SKEW).max(TimeDelta::ZERO)).copied();
         let (first, tie) = *self.chosen.get_or_insert_with(|| (date, latest()));
         tie.filter(|_| date - first < if is_keyframe { IN_KEYFRAMES } else { IN_EVERY_MANIFEST })
     }

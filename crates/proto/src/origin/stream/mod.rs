@@ -30,6 +30,7 @@ pub use self::other_clock::OtherClock;
 use self::seeder::Seeder;
 use self::seeders::{STOPPED_AFTER, Seeders};
 use self::signer::Signer;
+pub use self::time_signer::RunClock;
 use self::time_signer::TimeSigner;
 use super::config::{OriginConfig, WhenFull};
 use super::exchange::{
@@ -96,6 +97,16 @@ impl Stream {
 
     pub fn allow_input_since(&mut self, earliest: Instant) {
         self.signer.clock_began = self.signer.clock_began.min(earliest);
+    }
+
+    pub fn run_clock(&self) -> RunClock {
+        self.time_signer.run_clock(&self.signer)
+    }
+
+    pub fn follow_run(&mut self, earlier: RunClock) {
+        if let Some(tie) = self.time_signer.tie_to_earlier(earlier, &self.signer) {
+            self.signer.ties.note(tie, true);
+        }
     }
 
     pub fn set_wall_clock(&mut self, now: Instant, unix_s: u64) {

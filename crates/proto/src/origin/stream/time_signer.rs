@@ -5,8 +5,19 @@ use crate::origin::OriginConfig;
 use crate::origin::exchange::TimeBatch;
 use crate::time_batcher::{BatchTiming, TimeBatcher};
 use crate::wire::SignedTime;
-use crate::wire::{ClockReport, ClockTie, Heartbeat};
+use crate::wire::{ClockReport, ClockTie, Heartbeat, Message};
 use crate::{ConnectionId, Instant, Params, SigningKey, TimeDelta};
+
+/// What the next run on the same machine needs, to date its video by the clock that viewers know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct RunClock {
+    /// The nonce of its epoch.
+    run: u64,
+    /// What the machine's clock read when its own began, in microseconds.
+    began_us: i64,
+    /// A hash of the terms that viewers learn with the time.
+    terms: u64,
+}
 
 pub(super) struct TimeSigner {
     key: SigningKey,
@@ -58,6 +69,21 @@ impl TimeSigner {
             ours: ours.time,
             slack: round_trip.as_4ms(),
         })
+    }
+
+    pub fn run_clock(&self, signer: &Signer) -> RunClock {
+        let (began, mut terms) = (signer.clock_began, Message::default());
+        terms.field(&self.report(began, signer));
+        let terms = siphasher::sip::SipHasher13::new().hash(&terms);
+        RunClock { run: signer.epoch.nonce, began_us: began.as_micros(), terms }
+    }
+
+    /// The same as [`Self::tie`], for an `earlier` run that counted by the same clock as we do.
+    pub fn tie_to_earlier(&self, earlier: RunClock, signer: &Signer) -> Option<ClockTie> {
+        let ours = self.run_clock(signer);
+        let theirs = TimeDelta::micros(ours.began_us.checked_sub(earlier.began_us)?);
+        let tie = ClockTie { run: earlier.run, theirs, ours: TimeDelta::ZERO, slack: 0 };
+        (ours.terms == earlier.terms && theirs > TimeDelta::ZERO).then_some(tie)
     }
 
     /// The time `now` by the `signer`'s clock, and `unix_s` by the wall clock.
