@@ -3,7 +3,7 @@
 use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 
-use swarmcast_proto::{Event, Instant, StreamUrl, TimeDelta, Viewer, ViewerConfig};
+use swarmcast_proto::{Epoch, Event, Instant, StreamUrl, TimeDelta, Viewer, ViewerConfig};
 
 use super::resolve::second_route;
 use super::tracker_names::TrackerNames;
@@ -13,6 +13,8 @@ use crate::clock;
 const SILENCE: TimeDelta = TimeDelta::secs(2);
 /// ...and then this often.
 const INTERVAL: TimeDelta = TimeDelta::secs(5);
+/// A new run may be on another machine, and its video may come before its name has changed.
+const DOUBT_TIME: TimeDelta = TimeDelta::secs(300);
 
 /// Looks up the name of a viewer's origin, and of its standby, while no video comes. It also
 /// looks up the trackers that the origin lists.
@@ -20,6 +22,8 @@ pub struct OriginNames {
     origin: DnsRefresh,
     standby: Option<DnsRefresh>,
     trackers: TrackerNames,
+    /// The run that was last played, and until when it may not be where the last one was.
+    run: Option<(Epoch, Instant)>,
 }
 
 impl OriginNames {
@@ -30,6 +34,7 @@ impl OriginNames {
             origin: DnsRefresh::new(&link.origin, config.origin, now),
             standby: standby.map(|(name, address)| DnsRefresh::new(name, address, now)),
             trackers: TrackerNames::default(),
+            run: None,
         }
     }
 
@@ -40,9 +45,15 @@ impl OriginNames {
         (&found.name, found.address)
     }
 
-    /// While video comes, the origins are taken to be where they were.
+    /// While video of a familiar run comes, the origins are taken to be where they were.
     pub fn observe(&mut self, event: &Event, now: Instant) {
-        if let Event::Play { .. } = event {
+        let Event::Play { generation, .. } = event else { return };
+        let played = generation.id().epoch.run();
+        let (run, doubt_ends) = self.run.get_or_insert((played, now));
+        if std::mem::replace(run, played) != played {
+            *doubt_ends = now + DOUBT_TIME;
+        }
+        if now >= *doubt_ends {
             self.origin.postpone(now);
             self.standby.iter_mut().for_each(|it| it.postpone(now));
         }
