@@ -255,6 +255,7 @@ impl Server {
             is_active: origin.is_active(),
             partner,
             trackers: origin.trackers(),
+            stands_by: origin.is_partner_broadcasting(),
             stats: origin.stats(),
             audience: origin.audience(),
             renditions: origin.renditions(),

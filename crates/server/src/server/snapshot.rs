@@ -17,6 +17,8 @@ pub struct Snapshot {
     pub partner: Option<PartnerSnapshot>,
     /// Its separate trackers. The figures below include theirs.
     pub trackers: Vec<TrackerStatus>,
+    /// The other origin is broadcasting.
+    pub stands_by: bool,
     /// What it has published, and to how many.
     pub stats: OriginStats,
     /// The whole audience.
