@@ -81,7 +81,8 @@ def start(name, trackers):
         sh(f"{BINARY} tracker-key --data {name}1 --for {tracker} > {tracker}.key")
         link = Path(path(f"{name}1/link")).read_text().strip()
         spawn(tracker, [BINARY, "tracker", link, "--key", f"{tracker}.key", "--listen", tracker, "--no-dashboard"])
-    outputs = "|".join(f"[f=mpegts:onfail=ignore]{json.loads(added.stdout)['publish'][it]}" for it in ("main", "standby"))
+    publish = json.loads(added.stdout)["publish"]
+    outputs = "|".join(f"[f=mpegts:onfail=ignore]{publish[it]}" for it in ("main", "standby"))
     spawn("encoder", ["ffmpeg", *"-v error -re -i clip.ts -map 0 -c copy -f tee -use_fifo 1".split(), outputs])
     site = Path(path(f"{name}1/edge-nginx.conf")).read_text()
     site = re.sub(r"/var/(lib|log)/nginx", path(f"{name}1"), site).replace("$uri';", "$uri $upstream_addr';")
