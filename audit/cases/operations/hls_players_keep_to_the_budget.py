@@ -63,7 +63,7 @@ class Player(threading.Thread):
 
 def start(name, trackers):
     flags = f"--hls --cap 100Mbit --edge http://{EDGE} --edge-budget {BUDGET_MBIT}Mbit"
-    flags += "".join(f" --tracker {it}" for it in trackers)
+    flags += f" --api-token {os.urandom(16).hex()}" + "".join(f" --tracker {it}" for it in trackers)
 
     def serve(nth, more):
         own = f"--listen 11.1.0.{nth}:7350 --input srt://11.1.0.{nth}:9000 --dashboard 127.0.0.1:739{nth}"

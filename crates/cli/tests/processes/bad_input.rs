@@ -94,13 +94,15 @@ fn a_second_origin_on_one_data_folder_is_refused_and_changes_nothing() {
 }
 
 #[test]
-fn hls_is_refused_beside_tickets_wherever_they_are_asked_for() {
+fn hls_never_turns_tickets_off_wherever_they_are_asked_for() {
     let rig = Rig::new();
     fs::write(rig.path("paid.toml"), "[origin]\nrequire-tickets = true").unwrap();
-    for tickets in ["--config paid.toml", "--ticket-issuer shop.pem"] {
+    for (tickets, words) in
+        [("--config paid.toml", "?paid"), ("--ticket-issuer shop.pem", "--require-tickets")]
+    {
         let flags = "--data data --listen 127.0.0.1:0 --cap 1Mbit --hls";
         let mut origin = rig.spawn(&format!("origin {flags} {tickets}"));
         drop(origin.child.stdin.take());
-        origin.fails_with("cannot be used with");
+        origin.wait_to_say(words);
     }
 }

@@ -141,12 +141,18 @@ impl Timeline {
 
     /// The least target with which each recent segment begins at a keyframe.
     pub fn best_target(&self) -> usize {
+        let interval = self.keyframe_interval();
+        (0..TARGETS.len()).find(|&it| interval <= longest(it)).unwrap_or(TARGETS.len() - 1)
+    }
+
+    /// The longest of late.
+    pub fn keyframe_interval(&self) -> Duration {
         let (mut interval, mut most) = (Duration::ZERO, Duration::ZERO);
         for piece in self.recent() {
             interval = piece.duration + if piece.is_continued { interval } else { Duration::ZERO };
             most = most.max(interval);
         }
-        (0..TARGETS.len()).find(|&it| most <= longest(it)).unwrap_or(TARGETS.len() - 1)
+        most
     }
 
     /// The numbers of a next piece of this `duration`.

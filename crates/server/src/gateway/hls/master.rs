@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmcast_media::hls::Description;
 
-use super::index::{Index, TARGETS, Timeline};
+use super::index::{Index, TARGETS, Timeline, longest};
 use super::names::{Content, File, Track};
 
 /// A rendition that is this far behind the others has stopped.
@@ -30,6 +30,9 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
     let playlist =
         |rendition, content| File::Playlist { track: Track { rendition, content }, target };
     let mut text = String::from("#EXTM3U\n#EXT-X-VERSION:3\n");
+    if listed.iter().all(|(_, it)| it.keyframe_interval() <= longest(target)) {
+        text += "#EXT-X-INDEPENDENT-SEGMENTS\n";
+    }
     let groups = write_groups(&mut text, description, |content| playlist(first, content));
     for (rendition, timeline) in listed {
         let own = &timeline.heading.description;
@@ -98,10 +101,7 @@ fn write_groups(
             0 => write!(text, "NAME=\"{name}\",AUTOSELECT=YES,"),
             _ => write!(text, "NAME=\"{name} {}\",", repeats + 1),
         };
-        if language != "und" {
-            let _ = write!(text, "LANGUAGE=\"{language}\",");
-        }
-        let _ = writeln!(text, "{rest}");
+        let _ = writeln!(text, "LANGUAGE=\"{language}\",{rest}");
         groups.push(format!(",{kind}=\"{group}\""));
     };
     // A single sound stays with its picture, which every player can manage.

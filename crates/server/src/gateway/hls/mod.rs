@@ -44,6 +44,9 @@ use self::state::State;
 use super::Response;
 use super::refusal::{NEVER_KEEP, refusal};
 
+/// Playlists that are kept once written.
+const MOST_PLAYLISTS: usize = 64;
+
 /// One stream as HLS. Clones share it.
 #[derive(Clone, Default)]
 pub struct Hls(Arc<Shared>);
@@ -232,6 +235,9 @@ impl Hls {
                 return Ok(None);
             };
             drop(index);
+            if made.len() >= MOST_PLAYLISTS {
+                made.clear();
+            }
             made.insert(file, (version, Playlist::new(text)));
         }
         Ok(Some(made[&file].1.clone()))

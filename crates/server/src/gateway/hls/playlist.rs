@@ -6,12 +6,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use super::index::{Index, Piece, TARGETS};
 use super::names::{File, Secret, Track};
 
-/// Without a window for rewinding, a playlist has this much, and at least four targets.
+/// Without a window for rewinding, a playlist has this much, and at least six targets.
 const LISTED: Duration = Duration::from_secs(24);
 
 pub(super) fn write(index: &Index, secret: &Secret, track: Track, target: usize) -> Option<String> {
     let timeline = &index.timelines[usize::from(track.rendition)];
-    let mut room = index.window.max(LISTED).max(Duration::from_secs(4 * TARGETS[target]));
+    let mut room = index.window.max(LISTED).max(Duration::from_secs(6 * TARGETS[target]));
     let segments = Vec::from_iter(timeline.segments(target).take_while(|it| {
         let had_room = !room.is_zero();
         room = room.saturating_sub(timeline.duration_of(it.clone()));

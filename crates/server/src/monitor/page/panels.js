@@ -126,6 +126,7 @@ export const panels = [
     least: 4,
     aside: (it) =>
       `watching, ${count(it.queued_viewers)} waiting; ` +
+      (it.hls_players ? `${count(it.hls_players)} by HLS; ` : "") +
       `${it.softens_when_full ? "softens" : "queues"} when full`,
     lines: [
       { name: "Watching", colour: "blue", read: (it) => it.viewers },
