@@ -1,6 +1,6 @@
 //! The whole server's reading, made of its streams'.
 
-use swarmcast_server::monitor::{Figure, Reading, StreamReading};
+use swarmcast_server::monitor::{Figure, Reading, StreamReading, Warning};
 
 use super::state::State;
 use super::streams::Streams;
@@ -29,7 +29,13 @@ pub fn reading(streams: &Streams) -> Reading {
         (all + viewers, on_time + viewers * share)
     });
     let live = rows.iter().filter(|it| it.state == State::Live.name()).count();
+    let booked = streams.host.budget.booked();
     let mut figures = vec![
+        rate(
+            "cap_booked_bytes_per_second",
+            "What streams ask of the cap for their viewers",
+            booked,
+        ),
         Figure::new("stream_count", "Streams that have not been removed", rows.len() as f64),
         Figure::new("live_streams", "Those on air", live as f64),
         sum("viewers", "Viewers of all streams"),
@@ -50,7 +56,14 @@ pub fn reading(streams: &Streams) -> Reading {
     let total =
         streams.listed().map(|(_, it)| it.summary()).fold(Summary::default(), Summary::plus);
     figures.extend(total.figures(prices));
-    let warnings = Vec::from_iter(streams.warning());
+    // Much of a booking is not sent in a quiet passage, so the traffic alone would not show this.
+    let has_queue = running().any(|it| it.figure("queued_viewers") > Some(0.0));
+    let cap_booked = (has_queue && booked >= streams.host.budget.cap()).then(|| Warning {
+        code: "cap_booked",
+        text: "The matches have booked all of the cap, and viewers are waiting. Raise --cap."
+            .into(),
+    });
+    let warnings = Vec::from_iter(streams.warning().into_iter().chain(cap_booked));
     Reading {
         state: "serving",
         ready: true,

@@ -66,6 +66,8 @@ struct Usage {
     fetched: f64,
     /// Viewers' requests lately.
     calls: f64,
+    /// What it books of the cap for those who are watching.
+    booked: Rate,
 }
 
 impl SharedBudget {
@@ -89,6 +91,17 @@ impl SharedBudget {
     /// The edge's whole budget.
     pub fn edge_budget(&self) -> Option<Rate> {
         self.0.lock().edge.as_ref().map(|pool| pool.total)
+    }
+
+    /// What all streams ask of the cap for those who are watching, with room for a busy scene.
+    /// Only the rest can let more in.
+    pub fn booked(&self) -> Rate {
+        self.0.lock().streams.values().map(|it| it.booked).sum()
+    }
+
+    /// The whole cap.
+    pub fn cap(&self) -> Rate {
+        self.0.lock().cap.total
     }
 
     pub(super) fn join(&self) -> Member {
@@ -180,6 +193,7 @@ impl Member {
         let leased: Rate = usage.promises.leases.iter().map(|&(_, rate)| rate).sum();
         usage.fetched = (fill + leased).as_bytes_per_sec() as f64;
         usage.calls *= kept;
+        usage.booked = on_cap.needed;
         driver.socket_mut().set_common_share(self.common_share(&state.streams));
     }
 
