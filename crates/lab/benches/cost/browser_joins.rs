@@ -29,7 +29,7 @@ use crate::server::Server;
 use crate::tracker::datagram;
 
 fn rate() -> u32 {
-    std::env::var("JOINS_PER_SEC").ok().and_then(|it| it.parse().ok()).unwrap_or(TARGET)
+    crate::setting("JOINS_PER_SEC", TARGET)
 }
 const TARGET: u32 = 5_000;
 const SECONDS: u32 = 30;
@@ -39,7 +39,7 @@ const STUN_REQUESTS: usize = 20;
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(2);
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
 /// The first byte of a handshake, which is what makes a tab send an offer.
-const HANDSHAKE_INIT: [u8; 1] = [6];
+pub const HANDSHAKE_INIT: [u8; 1] = [6];
 
 /// When a tab was admitted and had its first answer, and how many of its offers were answered.
 #[derive(Default)]

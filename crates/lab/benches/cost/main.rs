@@ -1,15 +1,22 @@
 //! What the shipped programs cost, over loopback. Linux only.
 //!
-//! `cargo bench --bench cost -- [packed] [origin] [tracker] [browsers]`, after `cargo build --release`.
+//! `cargo bench --bench cost -- [packed] [origin] [tracker] [browsers] [relay]`, after `cargo build --release`.
 //! `scripts/footprint.sh` measures a viewer that has a process to itself.
 
 mod browser_joins;
 mod origin;
 mod packed;
+mod relay;
+mod rtp_link;
 mod server;
 mod tracker;
 
 type Fallible<T = ()> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+/// The number in an environment variable.
+fn setting(name: &str, default: u32) -> u32 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
 
 fn main() -> Fallible {
     let chosen: Vec<_> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
@@ -25,6 +32,9 @@ fn main() -> Fallible {
     }
     if is_chosen("browsers") {
         browser_joins::measure()?;
+    }
+    if is_chosen("relay") {
+        relay::measure()?;
     }
     Ok(())
 }

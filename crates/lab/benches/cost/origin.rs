@@ -8,6 +8,7 @@
 use std::io::Write;
 use std::iter::{repeat, repeat_with};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fs, thread};
@@ -16,11 +17,11 @@ use swarmcast_lab::source::{PACKET_LEN, Source};
 use swarmcast_node::{Driver, Udp, clock, fresh_seed};
 use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::wire::{
-    Announcement, Downstream, Pull, ReceiverReport, RequestHeader, Status, TrackerMessage,
-    Upstream, Wants,
+    Announcement, Downstream, PeerResponse, Pull, ReceiverReport, RequestHeader, Status,
+    TrackerMessage, Upstream, Wants,
 };
 use swarmcast_proto::{
-    CONNECTION_OVERHEAD, ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Role, StreamKey,
+    CONNECTION_OVERHEAD, ConnectionId, Instant, Lanes, Net, PeerAddress, Role, StreamKey,
     StreamUrl, TimeDelta, UDP_OVERHEAD,
 };
 
@@ -28,12 +29,13 @@ use crate::Fallible;
 use crate::server::Server;
 
 const STREAM: &str = r#"
-duration_s = 24
+duration_s = 120
 stream = { bitrate_kbps = 2000 }
 origin = { cap_kbps = 1_000_000, region = "here" }
 network = { loss = 0, regions = ["here"], rtt_ms = [[0]] }
 "#;
 const CAP_BYTES: f64 = 1e9 / 8.0;
+const WARM_UP: TimeDelta = TimeDelta::secs(3);
 const SETTLED: TimeDelta = TimeDelta::secs(10);
 const END: TimeDelta = TimeDelta::secs(22);
 /// About as many as such an origin has slots for.
@@ -43,11 +45,11 @@ const REPORT_EVERY: TimeDelta = TimeDelta::millis(100);
 const ANNOUNCE_EVERY: TimeDelta = TimeDelta::secs(1);
 const BIN: TimeDelta = TimeDelta::millis(10);
 
-pub fn measure() -> Fallible {
-    let folder = tempfile::tempdir()?;
-    let data = folder.path().join("data");
+/// An origin that has been on air for [`WARM_UP`], with its data in `folder`.
+pub fn broadcast(folder: &Path) -> Fallible<(Server, StreamKey)> {
+    let data = folder.join("data");
     let arguments = ["origin", "--input", "-", "--data", data.to_str().ok_or("an odd path")?];
-    let mut origin = Server::start(&arguments, &folder.path().join("log"))?;
+    let mut origin = Server::start(&arguments, &folder.join("log"))?;
     let (mut input, began) = (origin.process.stdin.take().expect("it is piped"), clock::now());
     let source = Source::new(&STREAM.parse()?);
     thread::spawn(move || {
@@ -57,9 +59,16 @@ pub fn measure() -> Fallible {
             input.write_all(&[tables, source.frame(frame)].concat())
         })
     });
-    thread::sleep(Duration::from_secs(3));
+    thread::sleep(clock::until(began + WARM_UP));
     let stream = fs::read_to_string(data.join("link"))?.parse::<StreamUrl>()?.stream;
-    let contact = PeerAddress { address: origin.address, key: ask_for_key(origin.address)? };
+    Ok((origin, stream))
+}
+
+pub fn measure() -> Fallible {
+    let folder = tempfile::tempdir()?;
+    let ((origin, stream), began) = (broadcast(folder.path())?, clock::now() - WARM_UP);
+    let key = ask_for_parents(origin.address)?.origin.ok_or("the origin has no slot")?;
+    let contact = PeerAddress { address: origin.address, key };
 
     allow_many_sockets()?;
     let bins: Vec<_> = (0..bin_of(END)).map(|_| AtomicU64::new(0)).collect();
@@ -93,27 +102,24 @@ fn tables() -> Vec<u8> {
     packets.into_iter().flat_map(padded).collect()
 }
 
-fn allow_many_sockets() -> Fallible {
+pub fn allow_many_sockets() -> Fallible {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
-/// The origin's tracker tells it to a viewer for which there is a slot.
-fn ask_for_key(origin: SocketAddr) -> Fallible<PeerKey> {
+pub fn ask_for_parents(origin: SocketAddr) -> Fallible<PeerResponse> {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
     socket.set_read_timeout(Some(Duration::from_secs(5)))?;
     let (mut header, mut reply) =
         (RequestHeader { upload_lanes: Some(100), ..RequestHeader::default() }, [0; 1500]);
     for _ in 0..2 {
         socket
-            .send_to(&crate::tracker::datagram(&TrackerMessage::PeerRequest(header, 1)), origin)?;
+            .send_to(&crate::tracker::datagram(&TrackerMessage::PeerRequest(header, 12)), origin)?;
         let len = socket.recv(&mut reply)?;
         match TrackerMessage::parse(&reply[1..len]) {
             Some(TrackerMessage::Cookie { cookie, .. }) => header.cookie = cookie,
-            Some(TrackerMessage::PeerResponse(answer)) => {
-                return Ok(answer.origin.ok_or("it has no slot")?);
-            }
+            Some(TrackerMessage::PeerResponse(answer)) => return Ok(answer),
             _ => {}
         }
     }

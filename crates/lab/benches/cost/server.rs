@@ -2,13 +2,17 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use swarmcast_proto::TrackerKey;
 use swarmcast_server::key_file;
 
 use crate::Fallible;
+
+pub fn program() -> PathBuf {
+    Path::new(env!("CARGO_BIN_EXE_swarmcast-lab")).with_file_name("swarmcast")
+}
 
 /// Dropping it kills the process.
 pub struct Server {
@@ -19,11 +23,14 @@ pub struct Server {
 impl Server {
     /// Starts it with `arguments`, a cap of 1 Gbit/s and a free port, and logs to `log`.
     pub fn start(arguments: &[&str], log: &Path) -> Fallible<Self> {
+        Self::with_cap(arguments, 1, log)
+    }
+
+    pub fn with_cap(arguments: &[&str], cap_gbit: u32, log: &Path) -> Fallible<Self> {
         let address = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
-        let program = Path::new(env!("CARGO_BIN_EXE_swarmcast-lab")).with_file_name("swarmcast");
-        let process = Command::new(program)
+        let process = Command::new(program())
             .args(arguments)
-            .args(["--cap", "1Gbit", "--listen", &address.to_string()])
+            .args(["--cap", &format!("{cap_gbit}Gbit"), "--listen", &address.to_string()])
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(fs::File::create(log)?)
