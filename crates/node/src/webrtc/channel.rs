@@ -216,15 +216,14 @@ impl Channel {
             return self.send_by_channel(now, datagram, queue);
         };
         let (header, route) = fallback.on_send(now, datagram.len(), self.srtp.is_some());
-        let framed = [&[header], datagram].concat();
         if route != Route::Channel
             && let Some((srtp, path)) = self.srtp.as_mut().zip(self.path)
-            && let Some(packet) = srtp.seal(&framed)
+            && let Some(packet) = srtp.seal(&[header], datagram)
         {
             queue.send(now, path, packet.as_ref());
         }
         if route != Route::Rtp {
-            self.send_by_channel(now, &framed, queue);
+            self.send_by_channel(now, &[&[header], datagram].concat(), queue);
         }
     }
 

@@ -19,7 +19,7 @@ use crate::egress::ProcessorBudget;
 pub(super) struct Channels {
     pub identity: Identity,
     /// By the tab's stand-in address.
-    all: BTreeMap<SocketAddr, Channel>,
+    all: BTreeMap<SocketAddr, Box<Channel>>,
     by_ufrag: HashMap<String, SocketAddr>,
     by_path: HashMap<SocketAddr, SocketAddr>,
     unused: UnusedChannels,
@@ -49,6 +49,10 @@ impl Channels {
         Ok(Self { identity: Identity::new()?, all, by_ufrag, by_path, unused, handshakes })
     }
 
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
     }
@@ -75,7 +79,7 @@ impl Channels {
         let channel = Channel::new(&self.identity)?;
         let ours = channel.ours.clone();
         self.by_ufrag.insert(ours.ufrag.clone(), tab);
-        self.all.insert(tab, channel);
+        self.all.insert(tab, channel.into());
         note_unused(tab, &mut self.unused, signalling);
         Ok(ours)
     }

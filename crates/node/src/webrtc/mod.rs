@@ -28,7 +28,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use swarmcast_proto::connection::{Transmit, unconnected_payload};
+use swarmcast_proto::connection::{Transmit, is_message, unconnected_payload};
 use swarmcast_proto::webrtc::{
     Description, LanPolicy, SignalKind, Signalling, Step, hide_private_candidates, is_signal,
     is_tab, may_go_by_http,
@@ -51,6 +51,10 @@ use crate::{Admission, Egress, Socket, StreamTag, Udp, clock};
 const MAX_DATAGRAM_BYTES: usize = 1_500;
 /// How often channels' timers are looked at.
 const TICK: TimeDelta = TimeDelta::millis(25);
+/// With hundreds of channels that would be more work than their packets, so each adds this to the wait...
+const TICK_PER_CHANNEL: TimeDelta = TimeDelta::micros(100);
+/// ...up to half of a handshake's first timeout.
+const LONGEST_TICK: TimeDelta = TimeDelta::millis(100);
 
 /// The WebSockets by which tabs reach a server, apart from their data channels.
 pub trait TabSockets: Send {
@@ -253,15 +257,17 @@ impl<S: Socket> WebRtc<S> {
     }
 
     /// Sends by whichever way reaches `to`. A tab that has a WebSocket may have lost its channel.
-    fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
+    /// Returns whether that was an open channel.
+    fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) -> bool {
         if !is_tab(to) {
             let with_cookie = self.offer_cookies.on_send(now, to, datagram);
-            return self.send_tagged(now, to, with_cookie.as_deref().unwrap_or(datagram));
+            self.send_tagged(now, to, with_cookie.as_deref().unwrap_or(datagram));
+            return false;
         }
         let is_open = self.signalling.takes_channel(now, to, datagram, None);
         let sockets = self.gateway.as_ref().filter(|_| may_go_by_http(datagram));
         if sockets.is_some_and(|(sockets, _)| sockets.send(to, datagram)) {
-            return;
+            return false;
         }
         if is_open {
             self.channels.send(now, to, datagram, &mut self.queue);
@@ -269,6 +275,7 @@ impl<S: Socket> WebRtc<S> {
             let cause = self.introductions.iter().find(|(tab, _)| *tab == to).map(|it| it.1);
             self.signalling.connect(now, to, datagram, cause);
         }
+        is_open
     }
 
     fn admit_signal(
@@ -397,6 +404,7 @@ impl<S: Socket> Socket for WebRtc<S> {
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
         let (now, mut tracker_bytes) = (clock::now(), 0);
+        let (mut run, mut is_run_by_channel) = (None, false);
         for transmit in datagrams {
             // Neighbours send short messages often, so the long ones need not pay for this.
             if transmit.datagram.len() < 1_000 && !is_tab(transmit.to) {
@@ -406,14 +414,24 @@ impl<S: Socket> Socket for WebRtc<S> {
                 tracker_bytes += transmit.ip_len();
             }
             self.counted += transmit.ip_len() as u64;
-            self.route(now, transmit.to, transmit.datagram);
+            let Transmit { to, datagram, .. } = transmit;
+            // Signalling has nothing new to say of the rest of a run.
+            if is_message(datagram) && run.replace(to) == Some(to) && is_run_by_channel {
+                self.channels.send(now, to, datagram, &mut self.queue);
+            } else {
+                is_run_by_channel = self.route(now, to, datagram) && is_message(datagram);
+            }
+            if self.queue.is_full() {
+                self.queue.flush(now, &mut self.socket);
+            }
         }
         if tracker_bytes > 0 {
             self.queue.egress.note_tracker_reply(now, tracker_bytes);
         }
         self.introductions.clear();
         if now >= self.next_tick {
-            self.next_tick = now + TICK;
+            let wait = TICK_PER_CHANNEL * self.channels.len() as i64;
+            self.next_tick = now + wait.clamp(TICK, LONGEST_TICK);
             self.channels.tick(now, &mut self.signalling, &mut self.queue);
             self.signalling.tick(now);
         }

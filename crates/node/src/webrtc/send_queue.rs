@@ -10,6 +10,9 @@ use swarmcast_proto::wire::TrackerMessage;
 use crate::egress::{Account, Class, UncappedBudget};
 use crate::{Egress, Socket, StreamTag, clock};
 
+/// A burst may be megabytes long, and this much of it stays in the processor's cache.
+const FULL_BYTES: usize = 120 << 10;
+
 pub(super) struct SendQueue {
     pub egress: Egress,
     /// If `egress` has no cap.
@@ -66,6 +69,10 @@ impl SendQueue {
     /// Whether to spend processor time on a packet from `from` that would need such a reply.
     pub fn would_send_control(&self, now: Instant, from: SocketAddr) -> bool {
         self.egress.would_admit(now, Account::new(Class::Channel, from))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() >= FULL_BYTES
     }
 
     pub fn flush(&mut self, now: Instant, socket: &mut impl Socket) {

@@ -45,13 +45,13 @@ impl Srtp {
         })
     }
 
-    /// The next packet of our stream.
-    pub fn seal(&mut self, payload: &[u8]) -> Option<impl AsRef<[u8]> + use<>> {
+    /// The next packet of our stream, whose payload is `prefix` and then `rest`.
+    pub fn seal(&mut self, prefix: &[u8], rest: &[u8]) -> Option<impl AsRef<[u8]> + use<>> {
         self.sent = self.sent.wrapping_add(1);
         let (sequence, timestamp) = (self.sent as u16, self.sent.wrapping_mul(SAMPLES_PER_PACKET));
         let (time, ssrc) = (timestamp.to_be_bytes(), self.ssrc.to_be_bytes());
-        let packet = [&HEADER_START[..], &sequence.to_be_bytes(), &time, &ssrc, payload].concat();
-        self.ours.encrypt_rtp(&packet).ok()
+        let packet = [&HEADER_START[..], &sequence.to_be_bytes(), &time, &ssrc, prefix, rest];
+        self.ours.encrypt_rtp(&packet.concat()).ok()
     }
 
     /// The payload of a genuine packet. RTCP, and any header but the plainest, is dropped unread.
@@ -89,10 +89,10 @@ mod tests {
     fn packets_open_past_the_wrap_of_their_sequence_numbers_and_forgeries_do_not() {
         let (mut server, mut client) = ends();
         for count in 0..70_000_u32 {
-            let packet = server.seal(&count.to_be_bytes()).unwrap();
+            let packet = server.seal(&[], &count.to_be_bytes()).unwrap();
             assert_eq!(client.open(packet.as_ref()).unwrap(), count.to_be_bytes());
         }
-        let genuine = server.seal(b"video").unwrap().as_ref().to_vec();
+        let genuine = server.seal(b"v", b"ideo").unwrap().as_ref().to_vec();
         for at in 0..genuine.len() {
             let mut forged = genuine.clone();
             forged[at] ^= 1;
@@ -107,7 +107,7 @@ mod tests {
         for ssrc in 100..200 {
             assert!(server.open(&[&HEADER_START[..], &[ssrc; 40]].concat()).is_none());
         }
-        assert!(server.open(client.seal(b"video").unwrap().as_ref()).is_some());
+        assert!(server.open(client.seal(b"v", b"ideo").unwrap().as_ref()).is_some());
     }
 
     #[test]
@@ -115,7 +115,7 @@ mod tests {
         let (mut server, mut client) = ends();
         let mut opens = |ssrc| {
             client.ssrc = ssrc;
-            server.open(client.seal(b"video").unwrap().as_ref()).is_some()
+            server.open(client.seal(b"v", b"ideo").unwrap().as_ref()).is_some()
         };
         assert_eq!((0..100).filter(|&ssrc| opens(ssrc)).count(), Description::MAX_RTP_STREAMS);
     }
