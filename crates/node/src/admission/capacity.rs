@@ -20,7 +20,7 @@ const STEEPEST_FALL: f64 = 0.15;
 /// before the limit has fallen far below what the server can take.
 const HALVING_DELAY: TimeDelta = TimeDelta::millis(300);
 /// Connections a second for each thread, when a limit is first needed.
-const FIRST_LIMIT: f64 = 500.0;
+pub(super) const FIRST_LIMIT: f64 = 1_000.0;
 /// So many callers beyond that rate are a rush. Their work is yet to come, so...
 const RUSH: f64 = 2_500.0;
 /// ...even this much delay then brings in the limit.
@@ -36,6 +36,7 @@ const LONGEST_STEP: TimeDelta = TimeDelta::millis(500);
 
 pub(super) struct Capacity {
     threads: f64,
+    first_limit: f64,
     limit: Option<f64>,
     /// The threads are idle for most of the time, so the first limit would be too low for this machine.
     pub has_slack: bool,
@@ -51,11 +52,13 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
-    pub fn new(threads: usize) -> Self {
+    /// See [`FIRST_LIMIT`].
+    pub fn new(threads: usize, first_limit_each: f64) -> Self {
         let [ticked, refused, overloaded] = [Instant::LONG_AGO; 3];
         let (threads, delay) = (threads as f64, TimeDelta::ZERO);
         Self {
             threads,
+            first_limit: first_limit_each * threads,
             limit: None,
             has_slack: false,
             surplus: 0.0,
@@ -101,7 +104,7 @@ impl Capacity {
         let elapsed = (now - std::mem::replace(&mut self.ticked, now)).min(LONGEST_STEP);
         self.delays.rotate_right(1);
         self.delays[0] = std::mem::take(&mut self.delay);
-        let first_limit = FIRST_LIMIT * self.threads;
+        let first_limit = self.first_limit;
         self.surplus = (self.surplus - first_limit * elapsed.as_secs_f64()).clamp(0.0, 2.0 * RUSH);
         let is_rush = self.surplus > RUSH && self.delays[0] > RUSH_DELAY && !self.has_slack;
         if self.limit.is_none() && is_rush {

@@ -32,7 +32,7 @@ use crate::{Admission, Egress, clock};
 /// For the peer to acknowledge the last bytes.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// In a rush, callers are accepted this often, to save a wake-up for each.
-const BATCH_TIME: Duration = Duration::from_millis(2);
+const BATCH_TIME: Duration = Duration::from_millis(5);
 const PROBE_INTERVAL: TimeDelta = TimeDelta::millis(10);
 /// With hardly any connections, nothing needs measuring.
 const IDLE_WAIT: Duration = Duration::from_secs(1);

@@ -20,7 +20,7 @@ pub(super) const CROWD: usize = 256;
 /// In a crowd, a thread wakes no more often than this.
 const ROUND: TimeDelta = TimeDelta::millis(4);
 /// Batching begins when a thread is busy for the first share of its time, and is full at the second.
-const BUSY: (f64, f64) = (0.15, 0.6);
+const BUSY: (f64, f64) = (0.08, 0.3);
 /// A thread that is busy for less than this share could take twice the callers.
 const SLACK_BELOW: f64 = 0.5;
 /// That share is a mean over about this long.
@@ -114,8 +114,8 @@ mod tests {
 
     #[test]
     fn only_a_busy_thread_with_a_crowd_delays_anything() {
-        assert_eq!([need_after(1, CROWD), need_after(9, CROWD - 1)], [0.0; 2]);
-        assert!((0.2..0.8).contains(&need_after(4, CROWD)));
+        assert_eq!([need_after(0, CROWD), need_after(9, CROWD - 1)], [0.0; 2]);
+        assert!((0.2..0.8).contains(&need_after(2, CROWD)));
         assert_eq!(need_after(9, CROWD), 1.0);
     }
 }

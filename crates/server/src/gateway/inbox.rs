@@ -13,10 +13,8 @@ use swarmcast_proto::{Instant, TimeDelta};
 const MAX_QUEUED: usize = 1 << 14;
 /// From each queue in one turn, which is under a millisecond's work.
 const BATCH: usize = 64;
-/// While datagrams keep coming, the driver looks this often, and is not woken for each.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// After a smaller batch, looking again would mostly be a wake-up for nothing.
-const BUSY_BATCH: usize = 16;
+/// While datagrams keep coming from busy threads, the driver looks this often, and is not woken for each.
+const POLL_INTERVAL: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Copy)]
 pub(super) enum Sender {
@@ -36,6 +34,8 @@ pub(super) struct Inbox {
     queues: [VecDeque<Waiting>; 2],
     /// The driver will look again soon by itself.
     is_polled: bool,
+    /// A busy thread has pushed since the last batch.
+    pub is_busy: bool,
 }
 
 impl Inbox {
@@ -62,7 +62,7 @@ impl Inbox {
     pub fn take_batch(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
         let heads = self.queues.iter_mut().flat_map(|it| it.drain(..it.len().min(BATCH)));
         let batch = Vec::from_iter(heads.map(|it| (it.tab, it.datagram)));
-        self.is_polled = batch.len() >= BUSY_BATCH;
+        self.is_polled = std::mem::take(&mut self.is_busy);
         batch
     }
 
@@ -75,14 +75,12 @@ impl Inbox {
         }
     }
 
-    /// How long the oldest has waited.
+    /// How long the oldest has waited. Waiting for the driver's next look shows no shortage.
     pub fn delay(&self, now: Instant) -> TimeDelta {
-        now - self
-            .queues
-            .iter()
-            .filter_map(VecDeque::front)
-            .map(|it| it.since)
-            .fold(now, Instant::min)
+        let fronts = self.queues.iter().filter_map(VecDeque::front);
+        let waited = now - fronts.map(|it| it.since).fold(now, Instant::min);
+        let is_late = waited.as_millis() > 2 * POLL_INTERVAL.as_millis() as i64;
+        if is_late || !self.is_polled { waited } else { TimeDelta::ZERO }
     }
 }
 
@@ -113,6 +111,7 @@ mod tests {
             let wait = inbox.longest_wait();
             let wakes = (0..count).filter(|_| inbox.push(NOW, Sender::Joining, tab(1), vec![]));
             assert_eq!(wakes.count(), usize::from(count > 0 && wait > POLL_INTERVAL));
+            inbox.is_busy = count > 1;
             inbox.take_batch();
         }
         assert_eq!(inbox.longest_wait(), Duration::MAX);

@@ -8,6 +8,8 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::{Mutex, MutexGuard};
 use swarmcast_node::SignalQuota;
 
+use super::batching::Urgency;
+
 /// Datagrams that wait for one tab. More are dropped, as a full socket would.
 const MAX_WAITING: usize = 64;
 /// The table is in so many parts that two threads seldom want the same.
@@ -24,30 +26,41 @@ pub(super) struct Mailbox {
 #[derive(Default)]
 struct Contents {
     datagrams: Vec<Vec<u8>>,
+    urgency: Option<Urgency>,
     reader: Option<Waker>,
     is_replaced: bool,
 }
 
 impl Mailbox {
-    pub fn post(&self, datagram: Vec<u8>) {
+    /// The reader is woken only if that makes its next write more urgent.
+    pub fn post(&self, datagram: Vec<u8>, urgency: Urgency) {
         let mut contents = self.contents.lock();
         if contents.datagrams.len() < MAX_WAITING {
             contents.datagrams.push(datagram);
         }
-        wake(contents);
+        let is_filling = contents.datagrams.len() >= MAX_WAITING / 2;
+        let urgency = Some(if is_filling { Urgency::Immediate } else { urgency });
+        if urgency > contents.urgency {
+            contents.urgency = urgency;
+            wake(contents);
+        }
     }
 
-    /// All that waits, or `None` if a newer socket of the same tab has taken this one's place.
-    pub fn poll_take(&self, context: &Context<'_>) -> Poll<Option<Vec<Vec<u8>>>> {
+    /// That of the most urgent datagram that waits, or `None` if a newer socket of the same tab has
+    /// taken this one's place. Even if it is ready, the caller is woken when that changes.
+    pub fn poll_urgency(&self, context: &Context<'_>) -> Poll<Option<Urgency>> {
         let mut contents = self.contents.lock();
-        if contents.datagrams.is_empty() && !contents.is_replaced {
-            contents
-                .reader
-                .get_or_insert_with(|| context.waker().clone())
-                .clone_from(context.waker());
-            return Poll::Pending;
+        contents.reader.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+        match contents.urgency {
+            None if !contents.is_replaced => Poll::Pending,
+            urgency => Poll::Ready(urgency),
         }
-        Poll::Ready(Some(std::mem::take(&mut contents.datagrams)).filter(|it| !it.is_empty()))
+    }
+
+    pub fn take(&self) -> Vec<Vec<u8>> {
+        let mut contents = self.contents.lock();
+        contents.urgency = None;
+        std::mem::take(&mut contents.datagrams)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Where a tab first reaches a tracker: a WebSocket, with or without TLS, on threads of their own.
 
 mod api;
+mod batching;
 mod callers;
 mod come_back;
 mod fills;
