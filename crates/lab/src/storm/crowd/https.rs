@@ -43,8 +43,10 @@ impl Client {
         let pinned = Pinned(CertificateDer::from_pem_file(certificate)?);
         // It is what browsers agree on with our servers. The library's first choice costs several times more.
         let kx_groups = vec![ring::kx_group::X25519];
+        // It is the first choice of Chromium and of Firefox.
+        let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
         #[allow(deprecated, reason = "servers take no post-quantum key share")]
-        let provider = CryptoProvider { kx_groups, ..ring::default_provider() };
+        let provider = CryptoProvider { kx_groups, cipher_suites, ..ring::default_provider() };
         let mut config = ClientConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .dangerous()
