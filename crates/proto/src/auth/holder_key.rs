@@ -60,6 +60,7 @@ impl HolderKey {
         bytes.extend(tag);
         TrackerMessage::SealedReply(Box::new(SealedReply {
             next_request_after: reply.next_request_after().unwrap_or_default(),
+            is_last: reply.is_last_reply(),
             nonce,
             message: Ciphertext(bytes),
         }))

@@ -13,9 +13,11 @@ params! {
         full_rows: u32 = 1 << 19,
         /// Every tab announces for this long after it is admitted, since newcomers have the room.
         newcomer_time: TimeDelta = TimeDelta::secs(6),
-        /// If more than this many would then hold sockets for it, each is named for a shorter time...
-        offering_tabs: f64 = 4_000.0,
-        /// ...but for at least this long. See journal 1154.
-        least_offer_time: TimeDelta = TimeDelta::millis(800),
+        /// Admitting more tabs than this in a second is a rush. Each then announces only once...
+        rush_per_sec: f64 = 250.0,
+        /// ...and is named for as long as keeps this many on offer...
+        offering_tabs: f64 = 150.0,
+        /// ...but for at least this long. See journals 1154 and 1340.
+        least_offer_time: TimeDelta = TimeDelta::millis(150),
     }
 }

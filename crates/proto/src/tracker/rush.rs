@@ -1,7 +1,7 @@
 //! How long a tracker can afford to hold each new browser's socket. See journal 1154.
 //!
-//! A browser can be named as a parent only while it has one. In a rush that is worth little after
-//! the first second or two, since by then it has been named to as many as it can feed.
+//! A browser can be named as a parent only while it has one. In a rush it is named to as many
+//! newcomers however briefly it is on offer, and the briefer that is, the fewer writes carry their offers.
 
 use crate::TimeDelta;
 use crate::params::DiscoveryParams;
@@ -27,9 +27,13 @@ impl Rush {
         self.per_sec += SMOOTHING * (latest - self.per_sec);
     }
 
+    pub fn is_on(&self, params: &DiscoveryParams) -> bool {
+        self.per_sec > params.rush_per_sec
+    }
+
     /// In a rush a browser's first announcement is its last, and it is named for this long.
     pub fn offer_time(&self, params: &DiscoveryParams) -> Option<TimeDelta> {
-        let affordable = TimeDelta::from_secs_f64(params.offering_tabs / self.per_sec.max(1.0));
-        (affordable < params.newcomer_time).then(|| affordable.max(params.least_offer_time))
+        let time = || TimeDelta::from_secs_f64(params.offering_tabs / self.per_sec);
+        self.is_on(params).then(|| time().max(params.least_offer_time))
     }
 }

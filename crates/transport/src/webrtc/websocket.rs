@@ -5,7 +5,7 @@
 
 use super::is_signal;
 use crate::connection::unconnected_payload;
-use crate::wire::{AdmissionDecision, TrackerMessage};
+use crate::wire::TrackerMessage;
 use crate::{Instant, TimeDelta};
 
 /// A tracker closes a WebSocket on which it has heard nothing for this long.
@@ -119,8 +119,14 @@ impl TrackerSocket {
 
     /// The node has a datagram for the tracker.
     pub fn on_send(&mut self, now: Instant, datagram: &[u8]) -> SocketAction {
+        // After the last reply, a signal is only the repeat of an offer to a parent that has gone, or a
+        // late answer. Neither is worth a handshake.
+        let is_leftover = self.linger == LAST_LINGER && is_signal(datagram);
         match &mut self.state {
-            State::Closed { next_attempt } if now < *next_attempt => SocketAction::Wait,
+            State::Closed { next_attempt } if now < *next_attempt || is_leftover => {
+                SocketAction::Wait
+            }
+            State::Open { .. } if is_leftover => SocketAction::Send,
             State::Opening { attempted }
                 if now < *attempted + PATIENCE + jittered(self.retry - RETRY, *attempted) =>
             {
@@ -153,10 +159,7 @@ impl TrackerSocket {
     pub fn on_message(&mut self, now: Instant, datagram: &[u8]) {
         let State::Open { unanswered_since, needed_until } = &mut self.state else { return };
         let reply = unconnected_payload(datagram).and_then(TrackerMessage::parse);
-        if let Some(TrackerMessage::PeerResponse(answer)) = &reply
-            && answer.decision == AdmissionDecision::LastAnnounceAck
-            && answer.retry_after > TimeDelta::ZERO
-        {
+        if reply.as_ref().is_some_and(TrackerMessage::is_last_reply) {
             self.linger = LAST_LINGER;
             *needed_until = now;
         }
@@ -204,5 +207,31 @@ impl TrackerSocket {
             self.on_closed(now);
         }
         is_idle
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::signal::SIGNAL;
+    use super::*;
+    use crate::connection::unconnected_datagram;
+    use crate::wire::{Ciphertext, SealedReply};
+
+    #[test]
+    fn after_a_sealed_last_reply_no_repeated_offer_keeps_the_socket_or_opens_another() {
+        let at = |ms| Instant::ZERO + TimeDelta::millis(ms);
+        let reply = TrackerMessage::SealedReply(Box::new(SealedReply {
+            next_request_after: TimeDelta::millis(200),
+            is_last: true,
+            nonce: [0; 12],
+            message: Ciphertext(vec![0; 20]),
+        }));
+        let mut socket = TrackerSocket::opening(at(0));
+        socket.on_open(at(0));
+        socket.on_message(at(0), &unconnected_datagram(&reply.write()));
+        assert_eq!(socket.on_send(at(1_100), &[SIGNAL]), SocketAction::Send);
+        assert!(!socket.poll_close(at(1_200)) && socket.poll_close(at(1_201)));
+        assert_eq!(socket.on_send(at(2_300), &[SIGNAL]), SocketAction::Wait);
+        assert_eq!(socket.on_send(at(2_300), &unconnected_datagram(&[2])), SocketAction::Open);
     }
 }

@@ -36,6 +36,8 @@ wire_struct! {
     pub struct SealedReply {
         /// How soon the next request is expected, for whatever keeps a browser's socket open.
         pub next_request_after: TimeDelta as Millis,
+        /// No request is expected after all, and the socket is needed only until then.
+        pub is_last: bool,
         /// The nonce.
         pub nonce: [u8; 12],
         /// The reply.

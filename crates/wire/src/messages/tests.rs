@@ -337,6 +337,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                     (TimeDelta::millis(wait_ms.into()), Ciphertext(message));
                 TrackerMessage::SealedReply(Box::new(SealedReply {
                     next_request_after,
+                    is_last: wait_ms % 2 == 1,
                     nonce,
                     message,
                 }))

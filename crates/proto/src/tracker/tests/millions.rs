@@ -169,7 +169,7 @@ fn apps_that_have_no_room_are_counted_by_a_sample_too() {
 fn only_in_a_rush_is_a_browsers_first_announcement_its_last() {
     let holding = [1, 5].map(|joins_per_ms| {
         let mut params = Params::DEFAULT;
-        params.discovery.offering_tabs = 10_000.0;
+        params.discovery.rush_per_sec = 1_667.0;
         let mut crowd = Crowd::new(true, Box::leak(Box::new(params)));
         crowd.run(12, joins_per_ms, |_| true);
         assert!(crowd.last_short < crowd.arrived / 4, "{}", crowd.last_short);

@@ -114,6 +114,8 @@ pub(in crate::viewer) struct Registration {
     /// It asks again as soon as a socket opens.
     awaits_socket: bool,
     has_stopped_announcing: bool,
+    /// It was invited by the origin as it stopped, and announces again once it is that one's child.
+    resumes_as_child: bool,
     /// Until then the last tracker to name parents is taken to be overloaded.
     overload_ends: Instant,
     pub qoe: QoeStats,
@@ -135,6 +137,7 @@ impl Registration {
             repeats: 0,
             awaits_socket: false,
             has_stopped_announcing: false,
+            resumes_as_child: false,
             overload_ends: now,
             qoe: QoeStats::new(now),
         }
@@ -446,6 +449,7 @@ impl Registration {
             LastAnnounceAck => {
                 entry.stop_announcing();
                 self.has_stopped_announcing |= trackers.is_tracker(from);
+                self.resumes_as_child |= answer.origin.is_some();
                 return None;
             }
             AnnounceAck | Shed => {
@@ -561,6 +565,9 @@ impl Registration {
         net: &mut impl Net,
     ) {
         let current = trackers.current();
+        if header.fed_by_origin && std::mem::take(&mut self.resumes_as_child) {
+            self.entry(trackers, current).next_announce = now;
+        }
         // The passive origin needs children in case it must take over, and the active one's are the best.
         let knows_an_origin = header.fed_by_origin || self.is_child_of_passive;
         for index in 0..trackers.servers.len() {
