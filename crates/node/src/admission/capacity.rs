@@ -20,7 +20,9 @@ const STEEPEST_FALL: f64 = 0.15;
 /// before the limit has fallen far below what the server can take.
 const HALVING_DELAY: TimeDelta = TimeDelta::millis(300);
 /// Connections a second for each thread, when a limit is first needed.
-pub(super) const FIRST_LIMIT: f64 = 1_000.0;
+const FIRST_LIMIT: f64 = 500.0;
+/// A server that has taken more than that, on average over about this long, starts from what it has taken.
+const PROVING_TIME: TimeDelta = TimeDelta::secs(4);
 /// So many callers beyond that rate are a rush. Their work is yet to come, so...
 const RUSH: f64 = 2_500.0;
 /// ...even this much delay then brings in the limit.
@@ -36,12 +38,13 @@ const LONGEST_STEP: TimeDelta = TimeDelta::millis(500);
 
 pub(super) struct Capacity {
     threads: f64,
-    first_limit: f64,
     limit: Option<f64>,
     /// The threads are idle for most of the time, so the first limit would be too low for this machine.
     pub has_slack: bool,
     /// While there is no limit, how many more have come than the first would have let in.
     surplus: f64,
+    /// The mean rate of callers, a second, that it has lately taken with no limit.
+    proven: f64,
     /// The longest since the last tick.
     delay: TimeDelta,
     /// The same for the last few ticks. Only the least counts, since a queue stands and a hiccup passes.
@@ -52,16 +55,15 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
-    /// See [`FIRST_LIMIT`].
-    pub fn new(threads: usize, first_limit_each: f64) -> Self {
+    pub fn new(threads: usize) -> Self {
         let [ticked, refused, overloaded] = [Instant::LONG_AGO; 3];
         let (threads, delay) = (threads as f64, TimeDelta::ZERO);
         Self {
             threads,
-            first_limit: first_limit_each * threads,
             limit: None,
             has_slack: false,
             surplus: 0.0,
+            proven: 0.0,
             delay,
             delays: [delay; 3],
             ticked,
@@ -90,6 +92,7 @@ impl Capacity {
 
     pub fn on_unlimited_caller(&mut self) {
         self.surplus += 1.0;
+        self.proven += PROVING_TIME.as_secs_f64().recip();
     }
 
     pub fn on_refusal(&mut self, now: Instant) {
@@ -104,7 +107,8 @@ impl Capacity {
         let elapsed = (now - std::mem::replace(&mut self.ticked, now)).min(LONGEST_STEP);
         self.delays.rotate_right(1);
         self.delays[0] = std::mem::take(&mut self.delay);
-        let first_limit = self.first_limit;
+        self.proven *= (-elapsed.as_secs_f64() / PROVING_TIME.as_secs_f64()).exp();
+        let first_limit = (FIRST_LIMIT * self.threads).max(self.proven);
         self.surplus = (self.surplus - first_limit * elapsed.as_secs_f64()).clamp(0.0, 2.0 * RUSH);
         let is_rush = self.surplus > RUSH && self.delays[0] > RUSH_DELAY && !self.has_slack;
         if self.limit.is_none() && is_rush {

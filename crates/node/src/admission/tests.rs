@@ -23,8 +23,7 @@ struct Server {
 
 impl Server {
     fn new() -> Self {
-        let admission = Admission::with(Capacity::new(3, 500.0));
-        Self { admission, due_ms: VecDeque::new(), backlog_ms: 0.0 }
+        Self { admission: Admission::new(3), due_ms: VecDeque::new(), backlog_ms: 0.0 }
     }
 
     fn call(&mut self, ms: u32, ip: IpAddr) -> u32 {
@@ -87,6 +86,16 @@ fn a_rush_that_leaves_the_threads_mostly_idle_is_not_limited() {
         server.due_ms.clear();
         server.backlog_ms = 10.0;
         assert_eq!(server.step(ms, 5), 5);
+    }
+}
+
+#[test]
+fn a_busy_server_that_has_kept_up_for_seconds_is_not_cut_back_to_the_first_limit() {
+    let mut server = Server::new();
+    for ms in 0..30_000 {
+        server.backlog_ms = 10.0;
+        let newcomers = 1 + u32::from(ms % 5 > 0);
+        assert_eq!(server.step(ms, newcomers), newcomers, "at {ms}");
     }
 }
 
