@@ -41,7 +41,7 @@ report() {
 }
 
 echo "Starting an origin and $count viewers."
-start_origin "$cap" "${INPUT:-}" --page web/dist --ladder
+start_origin "$cap" "${INPUT:-}" --page web/dist --ladder --rewind 3h
 dashboard=$(origin_says "Dashboard at ")
 page=$(origin_says "Watch in a browser: ")
 # A wait for the broadcast to begin is not a start, and would leave that panel of the dashboard empty.

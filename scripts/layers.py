@@ -37,6 +37,7 @@ LAYERS = {
         "edge_certificate key_file on_demand samples seal validity",
         "monitor",
         "log tls",
+        "rewind",
         "acme certificate_files gateway ingest recorder",
         "server",
     ],

@@ -49,8 +49,11 @@ await build({
 });
 await build({
   ...common,
-  entryPoints: ["src/transmuxer-script.js"],
-  outfile: "dist/swarmcast-ts.js",
+  entryPoints: {
+    "swarmcast-ts": "src/transmuxer-script.js",
+    "swarmcast-rewind": "src/rewind/index.js",
+  },
+  outdir: "dist",
   format: "esm",
   minify: true,
 });

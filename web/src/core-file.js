@@ -7,8 +7,12 @@ export const readCore = (hasSimd) =>
 
 export const readOpening = () => fetch(new URL("swarmcast-opening.wasm", SCRIPT));
 
-let imports = 0;
-
 /** A browser remembers that an import has failed, so each further attempt has another address. */
-export const importTransmuxer = () =>
-  import(new URL(`swarmcast-ts.js${imports++ ? `?${imports}` : ""}`, SCRIPT).href);
+function importer(name) {
+  let imports = 0;
+  return () => import(new URL(`${name}${imports++ ? `?${imports}` : ""}`, SCRIPT).href);
+}
+
+export const importTransmuxer = importer("swarmcast-ts.js");
+
+export const importRewind = importer("swarmcast-rewind.js");

@@ -17,3 +17,5 @@ function unzipped({ default: gzipped }) {
 }
 
 export const importTransmuxer = () => import("mpegts.js");
+
+export const importRewind = () => import("./rewind/index.js");

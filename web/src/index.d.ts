@@ -10,6 +10,15 @@ export type PassingState =
   | "live"
   /** The viewer has paused the element, or has yet to start it. Forwarding goes on. */
   | "paused"
+  /** It is playing from where the viewer paused or sought. `timeline` says how far behind that is. */
+  | "behind"
+  /** The same, after the end of the broadcast. */
+  | "replay"
+  /** It is on its way to another place, or is waiting for more of the earlier video. */
+  | "seeking"
+  /** The servers have no room for earlier video, or do not answer. It goes on asking. */
+  | "rewind-full"
+  | "rewind-unreachable"
   /** The browser will not start even silent video unasked. Call `play()` from a click. */
   | "tap"
   /** The picture has stood still for 2.5 s, or is too old to show. */
@@ -51,6 +60,18 @@ export interface StateChange<S = State> {
   explanation: string;
   /** While it is queued, the expected wait in seconds, if that is known. */
   wait?: number;
+}
+
+/** What can be watched. Times are seconds since 1970, by the origin's clock. */
+export interface Timeline {
+  start: number;
+  /** Where a live viewer is, or the end of a broadcast that is over. */
+  end: number;
+  /** The frame on screen, or the one that is being sought. */
+  position: number;
+  /** False once the viewer has paused or sought, until `goLive()`. */
+  isLive: boolean;
+  isOver: boolean;
 }
 
 /** One rendition of the stream. */
@@ -205,6 +226,8 @@ export interface Config {
   textTrack?: string;
   /** The first value of {@link Swarmcast.diagnostics}. */
   diagnostics?: DiagnosticLevel;
+  /** The broadcast is probably over, so look for its replay at once. That otherwise takes 6 s. */
+  replay?: boolean;
   /** STUN addresses. By default the broadcaster's own servers answer, and nobody else is contacted. */
   stun?: string[];
   /** Your own site's copy of `dist/swarmcast-worker.js`, if its policy forbids `blob:` workers. */
@@ -233,6 +256,14 @@ export class Swarmcast {
   destroy(): void;
   /** Plays with sound if the browser allows, or else without. `autoplay` does this by itself. */
   play(): Promise<void>;
+  /**
+   * Goes to a time on the {@link timeline}, and stays paused if it is. Any earlier time, such as 0, is the
+   * start, and any later one is live. It does nothing while there is no timeline.
+   * @throws TypeError if `time` is not a number.
+   */
+  seek(time: number): void;
+  /** Returns to live video after a pause or a seek, and plays. */
+  goLive(): void;
   /** What has been recorded, and how things stand now. Nothing is sent anywhere. */
   exportDiagnostics(): DiagnosticReport;
 
@@ -242,6 +273,8 @@ export class Swarmcast {
 
   readonly media: HTMLMediaElement | undefined;
   readonly state: State;
+  /** A snapshot, if the origin has `--rewind`. It appears about a second after the first picture. */
+  readonly timeline: Timeline | undefined;
   /** A snapshot, unless it is idle. The byte counts start again if the machine has slept. */
   readonly stats: Stats | undefined;
   /** Highest first. Empty if the stream has only one. */

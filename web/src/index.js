@@ -95,6 +95,20 @@ export class Swarmcast {
     await this.#session?.play();
   }
 
+  seek(time) {
+    if (typeof time !== "number" || Number.isNaN(time))
+      throw new TypeError(`seek needs seconds, as in timeline.position, and not ${time}`);
+    this.#session?.rewinder?.seek(time);
+  }
+
+  goLive() {
+    this.#session?.rewinder?.goLive();
+  }
+
+  get timeline() {
+    return this.#session?.rewinder?.timeline;
+  }
+
   on(event, handler) {
     this.#handlers.set(event, new Set(this.#handlers.get(event)).add(handler));
     return () => this.off(event, handler);
@@ -218,7 +232,9 @@ export class Swarmcast {
       queueMicrotask(() => signal.aborted || tell(value, detail));
     const listener = {
       state: later((state, detail) => {
-        if (state === "ended") awaitNextBroadcast(this.#link, signal, () => this.#rejoin());
+        // A replay is not cut short by the next broadcast.
+        if (state === "ended" && this.#state !== state)
+          awaitNextBroadcast(this.#link, signal, () => this.#state === state && this.#rejoin());
         this.#setState(state, detail);
       }),
       stale: later((isStale) => this.#emitChange("stalechange", { isStale })),
@@ -230,6 +246,10 @@ export class Swarmcast {
         const timer = setTimeout(() => this.#rejoin(), CRASH_PAUSE_MS);
         signal.addEventListener("abort", () => clearTimeout(timer));
       },
+      rejoin: later(() => {
+        this.#restart();
+        this.play();
+      }),
       reset: () => this.#emit("reset", {}),
     };
     const options = { ...this.#config, link: withTicket(this.#link, this.#config.ticket) };

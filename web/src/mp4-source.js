@@ -54,6 +54,10 @@ export class Mp4Source {
     );
   }
 
+  get isCongested() {
+    return this.#lanes.some(({ waiting }) => waiting.length > MAX_WAITING / 2);
+  }
+
   appendInit(init) {
     this.#recoveryPoints.readInit(init.bytes);
     const types = lanesFor(init).map((it) => it.type);

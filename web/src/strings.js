@@ -4,6 +4,7 @@ const ASK = "Ask the broadcaster for a new link.";
 export const WRONG_KEY = "its server now has another broadcast. Ask the broadcaster for a new link";
 export const NOT_OVER = "keep this page open, and it will carry on when the video returns";
 export const DAMAGED_LINK = "part of it is missing or mistyped. Copy the whole link again";
+const WILL_GO_ON = "It will carry on from here by itself.";
 const ticket = (heading) => ["stopped", "No entry", heading, ASK];
 
 const STATES = {
@@ -24,6 +25,11 @@ const STATES = {
   queued: ["busy", "In line", "You’re in line", "The picture will start as soon as there is room."],
   live: ["live", "Live", "", ""],
   paused: ["tap", "Paused", "Paused", "The broadcast goes on, and you’ll rejoin it live."],
+  behind: ["live", "Behind", "", ""],
+  replay: ["live", "Replay", "", ""],
+  seeking: ["busy", "Loading", "Loading…", ""],
+  "rewind-full": ["busy", "Busy", "Too many are rewinding just now", WILL_GO_ON],
+  "rewind-unreachable": ["busy", "Offline", "Can’t reach the earlier video", WILL_GO_ON],
   tap: ["tap", "Live", "The broadcast is on", "Tap to watch."],
   waiting: ["busy", "Waiting", "Waiting for the picture…", "It will carry on by itself."],
   full: [

@@ -16,13 +16,7 @@ export class TextTracks {
   /** By id, those of this broadcast. Each has its `description`, its `track` and its `cues`. */
   #tracks = new Map();
   #wanted;
-  /** One for each field of CEA-608, which has two channels. */
-  #parsers = [1, 3].map((first) => {
-    const outputs = [first, first + 1].map((channel) => ({
-      newCue: (start, end, screen) => this.#addCaption(`CC${channel}`, start, end, screen),
-    }));
-    return new Cta608Parser(first, ...outputs);
-  });
+  #parsers = this.#createParsers();
 
   constructor(video, signal) {
     this.#video = video;
@@ -48,6 +42,22 @@ export class TextTracks {
   set chosen(wanted) {
     this.#wanted = wanted;
     this.#tracks.forEach(({ track }, id) => (track.mode = id === wanted ? "showing" : "hidden"));
+  }
+
+  /** The element is about to get another timeline. */
+  clear() {
+    this.#tracks.forEach((entry) => this.#forget(entry, Infinity));
+    this.#parsers = this.#createParsers();
+  }
+
+  /** One for each field of CEA-608, which has two channels. */
+  #createParsers() {
+    return [1, 3].map((first) => {
+      const outputs = [first, first + 1].map((channel) => ({
+        newCue: (start, end, screen) => this.#addCaption(`CC${channel}`, start, end, screen),
+      }));
+      return new Cta608Parser(first, ...outputs);
+    });
   }
 
   addCaptionPair(time, field, first, second) {

@@ -31,6 +31,11 @@ export class TimedEvents {
     this.#listener.eventLoaded(event);
   }
 
+  /** The element is about to get another timeline. */
+  clear() {
+    [this.#seen, this.#waiting] = [new Map(), []];
+  }
+
   #reach(time) {
     while (this.#waiting[0]?.time <= time) this.#listener.eventReached(this.#waiting.shift());
   }

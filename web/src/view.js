@@ -13,13 +13,13 @@ const IDLE_MS = 3000;
 const [VOLUME_KEY, MUTED_KEY] = ["swarmcast-volume", "swarmcast-muted"];
 
 /** A constructed sheet needs no leave from a Content Security Policy, but Safari 15 has none. */
-function addStyle(root) {
+function addStyle(root, style) {
   if (!root.adoptedStyleSheets) {
     return root.append(Object.assign(document.createElement("style"), { textContent: style }));
   }
   const sheet = new CSSStyleSheet();
   sheet.replaceSync(style);
-  root.adoptedStyleSheets = [sheet];
+  root.adoptedStyleSheets = [...root.adoptedStyleSheets, sheet];
 }
 
 export class View {
@@ -36,7 +36,7 @@ export class View {
 
   constructor(root) {
     root.innerHTML = trusted("HTML", markup);
-    addStyle(root);
+    addStyle(root, style);
     this.#root = root;
     this.video = this.part("video");
     this.video.onloadeddata = () => (this.part("canvas").hidden = true);
@@ -66,6 +66,12 @@ export class View {
 
   part(selector) {
     return this.#root.querySelector(selector);
+  }
+
+  /** Puts more controls before the others. */
+  extendBar(markup, style) {
+    this.part(".bar").insertAdjacentHTML("afterbegin", trusted("HTML", markup));
+    addStyle(this.#root, style);
   }
 
   /** Whether the site's own stream is on screen, in place of the swarm's. */

@@ -53,6 +53,8 @@ enum Command {
     },
     /// Print a scenario's hosts, links and faults as JSON, for the rig (see docs/contributor/rig.md)
     Plan(rig::Setup),
+    /// Write the log of a broadcast that began hours ago, from a stream on standard input
+    Backfill(rig::backfill::Options),
     /// Carry IP packets between the rig's machines, with the scenario's delay and loss
     #[cfg(target_os = "linux")]
     Tunnel(rig::tunnel::Options),
@@ -129,6 +131,10 @@ fn main() -> ExitCode {
         },
         #[cfg(target_os = "linux")]
         Command::Storm(command) => command.execute().into(),
+        Command::Backfill(options) => match rig::backfill::run(&options) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => job::complain(&*error, job::Outcome::Failed).into(),
+        },
         Command::Soak(options) => {
             let failed = soak::run(&options, |failure| println!("{failure}"));
             println!("{failed} of {} seeds failed", options.count);

@@ -17,6 +17,19 @@ extern "C" {
     #[wasm_bindgen(method)]
     pub fn play(this: &Display, delay: f64, max_delay: f64);
 
+    /// The `record` of a verified generation that may be played again, and where it is in its `epoch`.
+    /// Only a keyframe has a `clock_zero`. The origin's oldest video is of the Unix second `from`.
+    #[wasm_bindgen(method)]
+    pub fn keep(
+        this: &Display,
+        record: &[u8],
+        epoch: &str,
+        seq: u32,
+        time: f64,
+        clock_zero: Option<f64>,
+        from: u32,
+    );
+
     /// Appends whole packets of MPEG-TS.
     #[wasm_bindgen(method, js_name = appendTs)]
     pub fn append_ts(this: &Display, bytes: &[u8], keyframe: bool);

@@ -10,4 +10,4 @@ mod screen;
 
 pub use display::Display;
 pub use opener::{Opener, instant};
-pub use screen::Screen;
+pub use screen::{Screen, keep};

@@ -1,6 +1,7 @@
 //! Telling the page what to play and show.
 
 use swarmcast_media::{Assembler, CaptionPair, Container, Segment, TimedEvent};
+use swarmcast_proto::wire::manifest_fields::REWIND_FROM_S;
 use swarmcast_proto::wire::{Denial, VersionMismatch};
 use swarmcast_proto::{
     Event, Generation, GenerationId, Heights, Instant, Manifest, Refusal, State, TimeDelta,
@@ -37,18 +38,10 @@ impl Screen {
                 if !self.is_in_order(id, time) || now > deadline {
                     return;
                 }
-                let skipped = match self.last.replace(generation.manifest().clone()).map(|it| it.id)
-                {
-                    Some(last) if last.epoch != id.epoch => Some(0),
-                    Some(last) if last.seq + 1 < id.seq => Some(id.seq - last.seq - 1),
-                    _ => None,
-                };
-                if let Some(generations) = skipped {
-                    self.assembler.await_keyframe();
-                    host.skip(generations);
+                if generation.manifest().extensions.has(REWIND_FROM_S) {
+                    keep(&generation, host);
                 }
-                self.heights = Heights::of(generation.manifest());
-                self.append(&generation, host);
+                self.present(&generation, host);
                 host.play(delay.as_secs_f64(), max_delay.as_secs_f64());
             }
             Event::State(state @ State::Queued { estimate }) => {
@@ -57,6 +50,22 @@ impl Screen {
             Event::State(state) => host.set_state(name(state), None),
             _ => {}
         }
+    }
+
+    /// Appends `generation`, whatever its age.
+    pub fn present(&mut self, generation: &Generation, host: &Display) {
+        let id = generation.id();
+        let skipped = match self.last.replace(generation.manifest().clone()).map(|it| it.id) {
+            Some(last) if last.epoch != id.epoch => Some(0),
+            Some(last) if last.seq + 1 < id.seq => Some(id.seq - last.seq - 1),
+            _ => None,
+        };
+        if let Some(generations) = skipped {
+            self.assembler.await_keyframe();
+            host.skip(generations);
+        }
+        self.heights = Heights::of(generation.manifest());
+        self.append(generation, host);
     }
 
     /// The rendition that was last played.
@@ -113,6 +122,19 @@ impl Screen {
             }
         }
     }
+}
+
+/// Gives the page a generation to play again later.
+pub fn keep(generation: &Generation, host: &Display) {
+    let (manifest, GenerationId { epoch, seq }) = (generation.manifest(), generation.id());
+    host.keep(
+        &generation.to_record(),
+        &format!("{}-{:016x}/{}", epoch.count, epoch.nonce, epoch.rendition),
+        seq,
+        manifest.time.as_secs_f64(),
+        manifest.clock_zero_s().map(|it| it as f64),
+        manifest.extensions.value(REWIND_FROM_S).unwrap_or(0),
+    );
 }
 
 fn seconds(ticks: i64) -> f64 {

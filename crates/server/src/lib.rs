@@ -18,6 +18,7 @@ pub mod log;
 pub mod monitor;
 mod on_demand;
 mod recorder;
+pub mod rewind;
 #[cfg(test)]
 #[path = "../../node/src/samples.rs"]
 #[allow(dead_code, reason = "the two crates' tests use different parts")]

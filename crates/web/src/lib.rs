@@ -10,6 +10,7 @@ mod head_start;
 mod host;
 mod path_event;
 mod picture;
+mod replayer;
 mod rtp_support;
 mod sdp;
 mod servers;
@@ -17,4 +18,5 @@ mod silence;
 mod tab;
 
 pub use host::Host;
+pub use replayer::Replayer;
 pub use tab::{Stats, Tab};

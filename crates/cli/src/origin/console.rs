@@ -8,6 +8,7 @@ use swarmcast_media::Damage;
 use swarmcast_proto::{Sample, TimeDelta};
 use swarmcast_server::gateway::PublicStatus;
 use swarmcast_server::monitor::{Reading, ScreenTotals};
+use swarmcast_server::rewind::RewindStats;
 use swarmcast_server::{Event, Server, Snapshot};
 
 use super::dashboard::{self, Flow};
@@ -15,7 +16,7 @@ use super::edge::EdgeMeter;
 use super::reload::Reloader;
 use super::summary::{Summary, Tally};
 use super::trackers::{Roster, TrackerWatch};
-use super::{declared_rates, screens, standby};
+use super::{declared_rates, rewind, screens, standby};
 use crate::bill::{Bill, BillFile, Prices};
 use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
@@ -61,8 +62,29 @@ impl Console {
             self.update(server);
             if stop.is_asked() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
-        self.readings.count(&server.snapshot(), TimeDelta::ZERO);
-        self.status.note(summary(&server.snapshot()));
+        let snapshot = server.snapshot();
+        self.readings.count(&snapshot, TimeDelta::ZERO);
+        self.status.note(summary(&snapshot));
+        if snapshot.pipeline.rewind.is_some() && snapshot.is_active && !stop.is_asked() {
+            self.serve_replay(server, stop)?;
+        }
+        Ok(())
+    }
+
+    /// The gateway's own threads do the serving. Certificates, settings and readings go on as before.
+    fn serve_replay(&mut self, server: &mut Server, stop: &Stop) -> Result<()> {
+        let Some(gateway) = self.renewals.gateway() else { return Ok(()) };
+        rewind::begin_replay(&gateway, &self.public_status)?;
+        self.public_status.set(&Reading::default(), false);
+        self.status.note("The same link now plays the replay, until this program is stopped.");
+        while !stop.is_asked() {
+            self.renewals.update(server.socket_mut(), &self.status);
+            self.reloader.update(server, &self.status);
+            if self.reporter.is_due() {
+                self.report(server);
+            }
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
         Ok(())
     }
 
@@ -113,6 +135,7 @@ pub fn tell_events(server: &mut Server, status: &Status) {
 pub struct Readings {
     input: Meter,
     edge: EdgeMeter,
+    rewind: RewindStats,
     screen_totals: ScreenTotals,
     tally: Tally,
     trackers: Roster,
@@ -138,6 +161,7 @@ impl Readings {
         let mut reading = dashboard::reading(snapshot, input);
         screens::read(&self.screen_totals, sample, &mut reading);
         self.edge.read(elapsed, snapshot, &mut reading);
+        rewind::read(snapshot.pipeline.rewind, &mut self.rewind, &mut reading);
         standby::read(snapshot, &mut reading);
         declared_rates::read(&snapshot.pipeline.declared_rates, &mut reading);
         self.trackers.note_changes(&snapshot.trackers);

@@ -57,7 +57,7 @@ fn parse_budget(text: &str) -> Result<Rate, String> {
 
 /// Writes what a cache needs to know, if an edge is named.
 pub fn prepare(
-    args: &Args,
+    super::ServerArgs { edge: args, rewind, .. }: &super::ServerArgs,
     key: &SigningKey,
     (folder, link): (&Path, &StreamUrl),
     (paths, bitrates): (Paths, &[Rate]),
@@ -79,6 +79,7 @@ pub fn prepare(
         serves_hls: args.hls,
         bitrate: bitrates.iter().max().copied(),
         admission,
+        serves_rewind: rewind.is_some(),
         authority: authority.clone(),
     });
     let mut objects = Objects::new(&secret);
@@ -119,6 +120,7 @@ pub struct NginxFile {
     /// That of the best rendition, if it was declared.
     bitrate: Option<Rate>,
     admission: AdmissionSecret,
+    serves_rewind: bool,
     /// The file by which nginx knows the origin.
     authority: PathBuf,
 }
@@ -203,6 +205,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("player_servers", hls_servers(&link.origin, link.standby.as_deref(), 256)),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
+        ("unless_rewind", if file.serves_rewind { "" } else { "#" }.into()),
         ("host", host.into()),
         ("origin", link.origin.clone()),
         ("standby", standby.clone()),

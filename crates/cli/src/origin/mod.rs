@@ -24,13 +24,14 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, bail};
-use swarmcast_node::{Driver, Udp, WebRtc, clock, fresh_seed};
+use swarmcast_node::{Driver, Egress, Udp, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
 use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TicketPolicy, TimeDelta,
 };
 use swarmcast_server::gateway::Objects;
-use swarmcast_server::log::{Archive, DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, Log};
+use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, Log};
+use swarmcast_server::rewind::RewindBudget;
 use swarmcast_server::{Ingest, Pipeline, Recorder, Server, key_file};
 
 use crate::quantity::{parse_rate, parse_retention};
@@ -143,6 +144,17 @@ impl ServerArgs {
         TimeDelta::secs(self.max_delay.into())
     }
 
+    pub fn rewind_setup(&self, server_key: &SigningKey, egress: &Egress) -> Option<rewind::Setup> {
+        Some(rewind::Setup {
+            window: self.rewind?,
+            budget: RewindBudget::new(self.cap, self.edge.edge_budget),
+            egress: egress.clone(),
+            server_key: server_key.clone(),
+            partner: self.standby.other(),
+            is_standby: self.standby.is_standby(),
+        })
+    }
+
     fn retention_bytes(&self) -> u64 {
         self.retain.unwrap_or(DEFAULT_RETENTION_BYTES)
     }
@@ -198,14 +210,16 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let kernel_limit = kernel_limit::KernelLimit::start(listeners, args.cap, cap_file);
 
     let (mut objects, nginx) = edge::prepare(
-        &args.edge,
+        args,
         &key,
         (&args.data, &link),
         (edge::Paths::Unnamed, &args.input.bitrate),
         &status,
     )?;
     objects.status.is_standby = is_standby;
-    objects.archive = args.rewind.map(|window| Archive::open(&args.data, stream, window));
+    if let Some(setup) = args.rewind_setup(&key, socket.egress()) {
+        objects.set_rewind(setup.open(key.clone(), None, &args.data, tickets.clone()));
+    }
     let stop = Stop::for_server()?;
     let reporter = dashboard::start(&args.dashboard, socket.egress(), &status)?;
     describe_log(&log, &status);

@@ -10,6 +10,7 @@ use swarmcast_proto::TimeDelta;
 use swarmcast_proto::edge::{Usage, requests_per_second, span_for};
 use swarmcast_server::Snapshot;
 use swarmcast_server::monitor::Figure;
+use swarmcast_server::rewind::RewindStats;
 
 use crate::bill::Prices;
 
@@ -187,6 +188,7 @@ pub struct Tally {
     counts: [u64; 2],
     /// The most that it has been known to have fetched from the edge.
     fetched: Usage,
+    rewound: RewindTally,
     /// By how much later reports have shown that to be too high.
     overestimate: Usage,
     /// The length of each reading of the last [`PEAK_TIME`], and the totals before it.
@@ -222,6 +224,7 @@ impl Tally {
         }
         self.summary =
             self.summary.plus(Summary { edge_bytes, edge_requests, ..Summary::default() });
+        self.summary = self.summary.plus(self.rewound.step(snapshot.pipeline.rewind));
         if published == 0 {
             return;
         }
@@ -251,5 +254,25 @@ impl Tally {
             sent_bytes: now.sent_bytes - then.sent_bytes,
         };
         self.summary.peak = self.summary.peak.max(latest);
+    }
+}
+
+/// Puts on the bill the old video that has been leased on the edge. Viewers may fetch less.
+#[derive(Default)]
+pub struct RewindTally(Option<RewindStats>);
+
+impl RewindTally {
+    /// What has been added since the last call.
+    pub fn step(&mut self, stats: Option<RewindStats>) -> Summary {
+        let usage = |it: RewindStats| Usage { bytes: it.edge_bytes, requests: it.edge_requests };
+        let both = stats.zip(std::mem::replace(&mut self.0, stats));
+        let added = both.map(|(now, before)| usage(now).less(usage(before))).unwrap_or_default();
+        Summary {
+            edge_bytes: with_headers(added),
+            edge_requests: added.requests,
+            requests_without_swarm: added.requests,
+            played_bytes: added.bytes,
+            ..Summary::default()
+        }
     }
 }

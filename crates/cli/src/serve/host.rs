@@ -9,10 +9,9 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
 use swarmcast_node::{StreamTag, WebRtc};
-use swarmcast_proto::StreamUrl;
 use swarmcast_proto::connection::ORIGIN_CONNECTIONS;
+use swarmcast_proto::{StreamUrl, TicketPolicy};
 use swarmcast_server::gateway::{AdmissionSecret, Gateway, Hls, Objects, Page, Site};
-use swarmcast_server::log::Archive;
 use swarmcast_server::{Change, EncoderDirectory, Encoders, SharedBudget, key_file};
 
 use super::Args;
@@ -21,6 +20,7 @@ use super::keys::ServerSecret;
 use super::settings::Settings;
 use super::store::{Store, create_folder};
 use super::worker::{Changes, Order, Report, Worker};
+use crate::origin::rewind;
 use crate::{link_file, log};
 
 pub struct Host {
@@ -36,6 +36,7 @@ pub struct Host {
     pub objects: Objects,
     pub encoders: EncoderDirectory,
     pub budget: SharedBudget,
+    pub rewind: Option<rewind::Setup>,
 }
 
 /// A handle on a stream's thread.
@@ -91,8 +92,11 @@ impl Host {
             let admission = AdmissionSecret::of(&self.secret.server_key());
             Hls::new(link, &self.secret.stream_key(id), admission, &self.store.folder_of(id))
         });
-        let open = |window| Archive::open(&self.store.folder_of(id), link.stream, window);
-        objects.archive = self.args.server.rewind.map(open);
+        if let Some(setup) = &self.rewind {
+            let tickets = TicketPolicy { required: link.paid, ..TicketPolicy::default() };
+            let (key, folder) = (self.secret.stream_key(id), self.store.folder_of(id));
+            objects.set_rewind(setup.open(key, Some(&id.name), &folder, tickets));
+        }
         site
     }
 

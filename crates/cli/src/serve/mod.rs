@@ -248,7 +248,7 @@ impl Front {
         host::prepare_folder(&server.data, secret.of_server(), &own)?;
         self.api.directory.get_or_init(|| Directory::of(&own.stream));
         let (mut objects, nginx) = edge::prepare(
-            &server.edge,
+            server,
             &key,
             (&server.data, &self.link),
             (edge::Paths::Named, &[]),
@@ -258,6 +258,7 @@ impl Front {
         objects.status = self.public_status.clone();
         self.gateway.sites().update("", |root| root.objects = Some(objects.clone()));
         let host = Host {
+            rewind: server.rewind_setup(&key, self.port.lock().egress()),
             budget: SharedBudget::new(server.cap, server.edge.edge_budget),
             store,
             secret,

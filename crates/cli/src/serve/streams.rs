@@ -11,6 +11,7 @@ use swarmcast_node::clock;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 use swarmcast_server::gateway::Site;
 use swarmcast_server::monitor::{Reading, Warning};
+use swarmcast_server::rewind::Rewind;
 use swarmcast_server::{Change, key_file};
 
 use super::catalogue::{Catalogue, Record, Stage, StreamId};
@@ -21,7 +22,7 @@ use super::worker::{Changes, Order, Report};
 use crate::directory::Entry;
 use crate::origin::dashboard::Flow;
 use crate::origin::reload::Target;
-use crate::origin::summary::Summary;
+use crate::origin::summary::{RewindTally, Summary};
 
 /// A stream that has failed is started again after this long.
 const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
@@ -39,6 +40,7 @@ pub struct Stream {
     fault: Option<(String, Instant)>,
     /// What its site last showed: its state, and whether the other server was heard.
     shown: Option<(State, bool)>,
+    replayed: RewindTally,
 }
 
 impl Stream {
@@ -68,6 +70,10 @@ impl Stream {
             Stage::Open => State::NotBegun,
             _ => State::Over,
         }
+    }
+
+    fn rewind(&self) -> Option<&Rewind> {
+        self.site.objects.as_ref()?.rewind()
     }
 
     fn order(&self, order: Order) {
@@ -131,6 +137,18 @@ impl Stream {
                 Err(error) => self.fail(id, &error),
             }
         }
+        // A replay has no thread to count it, or to be told of changes.
+        let replayed = self.rewind().filter(|_| self.running.is_none()).map(Rewind::stats);
+        let mut report = self.report.lock();
+        report.summary = report.summary.plus(self.replayed.step(replayed));
+        drop(report);
+        if let Some(rewind) = self.rewind().filter(|_| self.shown.is_none()) {
+            rewind.require_tickets(self.record.settings.tickets);
+            changes
+                .iter()
+                .chain(&host.changes_for(&self.record.settings))
+                .for_each(|it| rewind.apply(it));
+        }
         let own = &mut self.record.summaries[host.side()];
         *own = own.latest(self.report.lock().summary);
         outcome.is_some()
@@ -150,14 +168,15 @@ impl Stream {
         }
         if let Some(player) = &host.page {
             let link = host.link_of(id, &self.record.settings).to_string();
+            let playing = player.html()?.replace(&host.link.to_string(), &link);
+            let playing = pages::playing(&playing, self.title(id));
+            let has_replay = self.rewind().is_some() && self.summary().has_begun();
             let html = match state {
+                State::Over if has_replay => crate::origin::rewind::replay_page(&playing),
                 State::Over => pages::over(self.title(id)),
-                _ => pages::playing(
-                    &player.html()?.replace(&host.link.to_string(), &link),
-                    self.title(id),
-                ),
+                _ => playing,
             };
-            self.site.page = Some(player.with_html(&html, state != State::Over)?);
+            self.site.page = Some(player.with_html(&html, state != State::Over || has_replay)?);
         }
         host.gateway.sites().insert(&id.name, self.site.clone());
         Ok(())
@@ -247,7 +266,15 @@ impl Streams {
             let (record, report) = (record.clone(), Arc::new(report.into()));
             self.all.insert(
                 id.clone(),
-                Stream { record, site, running: None, report, fault: None, shown: None },
+                Stream {
+                    record,
+                    site,
+                    running: None,
+                    report,
+                    fault: None,
+                    shown: None,
+                    replayed: Default::default(),
+                },
             );
         }
     }
@@ -386,13 +413,15 @@ impl Target for Streams {
             Change::Bitrates(_) => return Ok(()),
             Change::EdgeBudget(budget) => {
                 self.host.budget.set_edge_budget(budget);
+                self.host.rewind.iter().for_each(|it| it.budget.set_edge_budget(budget));
                 return Ok(());
             }
             Change::Cap(cap) => {
                 self.host.port.lock().set_cap(cap);
                 self.host.budget.set_cap(cap);
+                self.host.rewind.iter().for_each(|it| it.budget.set_cap(cap));
             }
-            _ => {}
+            _ => self.all.values().filter_map(Stream::rewind).for_each(|it| it.apply(&change)),
         }
         self.all.values().for_each(|stream| stream.order(Order::Change(change.clone())));
         self.changes.add(change);

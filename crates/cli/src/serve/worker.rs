@@ -59,6 +59,10 @@ pub struct Report {
 pub struct Changes(Vec<Change>);
 
 impl Changes {
+    pub fn iter(&self) -> impl Iterator<Item = &Change> {
+        self.0.iter()
+    }
+
     pub fn add(&mut self, change: Change) {
         self.0.retain(|it| std::mem::discriminant(it) != std::mem::discriminant(&change));
         self.0.push(change);

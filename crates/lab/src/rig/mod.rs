@@ -3,6 +3,7 @@
 //! The rig itself is in `web/test/machines/`. The lab draws its `plan`, so that the simulator's
 //! forecast is of the same viewers, links and faults, and runs the `tunnel` between its machines.
 
+pub mod backfill;
 mod placement;
 mod plan;
 mod ports;

@@ -10,7 +10,7 @@ use crate::{Instant, SigningKey, TimeDelta};
 
 /// A ticket works from this many networks: enough for one person's home and phone, and too few for
 /// a ticket that has been published.
-pub(super) const NETWORKS_PER_TICKET: usize = 5;
+pub const NETWORKS_PER_TICKET: usize = 5;
 /// How long a silent caller is remembered. It is longer than any interval between a viewer's
 /// requests.
 pub(super) const MEMORY: TimeDelta = TimeDelta::secs(90);
@@ -42,7 +42,7 @@ pub(crate) struct CredentialIssuer {
 }
 
 /// An IPv4 address, or the /64 within which an IPv6 host picks addresses at will.
-pub(super) fn network_of(ip: IpAddr) -> u64 {
+pub fn network_of(ip: IpAddr) -> u64 {
     match ip.to_canonical() {
         IpAddr::V4(ip) => ip.to_bits().into(),
         IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,

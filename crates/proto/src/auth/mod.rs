@@ -24,6 +24,7 @@ mod whereabouts;
 pub(crate) use self::credentials::Credentials;
 pub(crate) use self::holder_key::HolderKey;
 pub(crate) use self::issuer::CredentialIssuer;
+pub use self::issuer::{NETWORKS_PER_TICKET, network_of};
 pub(crate) use self::keepers::KeeperGroup;
 pub(crate) use self::peer_authorizer::PeerAuthorizer;
 pub use self::sealed_proof::prove_ticket;

@@ -16,6 +16,7 @@ mod objects;
 mod page;
 mod refusal;
 mod repeats;
+mod rewind;
 mod routes;
 #[cfg(test)]
 mod signal_tests;

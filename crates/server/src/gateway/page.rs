@@ -6,16 +6,19 @@ use std::{fs, io};
 use hyper::body::Bytes;
 
 /// The bundle, and what each file is.
-const FILES: [(&str, &str); 6] = [
+const FILES: [(&str, &str); 7] = [
     ("index.html", "text/html; charset=utf-8"),
     ("swarmcast.js", "text/javascript"),
     ("swarmcast.wasm", "application/wasm"),
     ("swarmcast-portable.wasm", "application/wasm"),
     ("swarmcast-opening.wasm", "application/wasm"),
     ("swarmcast-ts.js", "text/javascript"),
+    (ON_DEMAND, "text/javascript"),
 ];
 /// Every visit needs the first so many files. A bundle may leave the others out.
 const NEEDED_FILES: usize = 3;
+/// Only a stream that can be rewound needs this, and only once it is playing.
+const ON_DEMAND: &str = "swarmcast-rewind.js";
 /// Where `index.html` has room for the watch link.
 const LINK_SLOT: &str = "link=\"\"";
 
@@ -79,7 +82,7 @@ impl Page {
     /// If `file` is the one that begins a visit, the bytes of all that the visit may download.
     pub(super) fn visit_bytes(&self, file: &File) -> Option<usize> {
         // No browser fetches both cores.
-        let fetched = self.0.iter().filter(|it| it.name != FILES[3].0);
+        let fetched = self.0.iter().filter(|it| it.name != FILES[3].0 && it.name != ON_DEMAND);
         file.begins_visit.then(|| fetched.map(|it| it.gzipped.len()).sum())
     }
 

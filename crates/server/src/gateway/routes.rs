@@ -17,7 +17,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use super::idle_timer::IdleTimer;
 use super::refusal::{is_navigation, no_such_page, refusal};
 use super::sites::{Site, Sites};
-use super::{Callers, Hls, PublicStatus, Response, api, come_back, tracker_list, websocket};
+use super::{
+    Callers, Hls, PublicStatus, Response, api, come_back, rewind, tracker_list, websocket,
+};
 use crate::Egress;
 use crate::tcp::Connection;
 
@@ -82,6 +84,11 @@ impl Routes {
                 }
                 (&Method::GET | &Method::HEAD, path) if path.starts_with(Hls::PREFIX) => {
                     site.hls((request.uri(), request.headers()), connection, &self.callers).await
+                }
+                (&Method::GET | &Method::HEAD, path) if path.starts_with(rewind::PREFIX) => {
+                    // Boxed, so that other requests do not hold room for it.
+                    Box::pin(rewind::get(&site, request.uri(), (connection, caller), is_from_edge))
+                        .await
                 }
                 (&Method::GET | &Method::HEAD, PublicStatus::PATH) => site.status.get(),
                 (&Method::GET | &Method::HEAD, path) => {

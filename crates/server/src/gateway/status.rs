@@ -28,6 +28,7 @@ pub struct PublicStatus {
     is_over: Arc<AtomicBool>,
     title: Arc<Mutex<Option<String>>>,
     is_paid: Arc<AtomicBool>,
+    offers_rewind: Arc<AtomicBool>,
     /// It has been ready at some time, so a lack of input now is an interruption.
     has_begun: Arc<AtomicBool>,
     stands_by: Arc<AtomicBool>,
@@ -83,10 +84,20 @@ impl PublicStatus {
             "hears_partner": hears_partner,
             Self::NO_KERNEL_LIMIT: reading.warnings.iter().any(|it| it.code == Self::NO_KERNEL_LIMIT),
             "hls": self.serves_hls,
+            "rewind": self.offers_rewind.load(Ordering::Relaxed),
             "candidates": *self.candidates.lock(),
             "version": env!("CARGO_PKG_VERSION"),
         });
         *self.body.lock() = status.to_string().into();
+    }
+
+    /// Has the next status say that the stream is over.
+    pub fn note_end(&self) {
+        self.is_over.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn offer_rewind(&self) {
+        self.offers_rewind.store(true, Ordering::Relaxed);
     }
 
     /// Whether a tracker now asks for passes, which the next status will say.

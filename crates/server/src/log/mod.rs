@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use swarmcast_proto::{Epoch, Generation, StreamKey};
 
 pub use archive::{Archive, Group};
+pub(crate) use archive::{Copies, Index};
 use disk::{Disk, Folder};
 use ends::EndsFile;
 use input::{InputTap, Sent, WriterThread};

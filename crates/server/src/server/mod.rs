@@ -6,6 +6,7 @@
 mod clock_file;
 mod partner;
 mod pipeline;
+mod rewind_share;
 mod shared_budget;
 mod snapshot;
 
@@ -24,6 +25,7 @@ use swarmcast_proto::{
 pub use self::clock_file::ClockFile;
 pub use self::partner::PartnerWatch;
 pub use self::pipeline::Pipeline;
+use self::rewind_share::RewindShare;
 pub use self::shared_budget::SharedBudget;
 use self::shared_budget::{Member, Promises};
 pub use self::snapshot::{DeclaredRate, PartnerSnapshot, PipelineSnapshot, Snapshot};
@@ -90,6 +92,7 @@ pub struct Server {
     events: VecDeque<Event>,
     /// If it is one stream of many.
     member: Option<Member>,
+    rewind: Option<RewindShare>,
     last_called: Instant,
 }
 
@@ -103,6 +106,7 @@ impl Server {
     ) -> Self {
         pipeline.start_hls(&mut driver);
         Self {
+            rewind: pipeline.rewind().cloned().map(RewindShare::new),
             driver,
             pipeline,
             partner,
@@ -148,6 +152,7 @@ impl Server {
     ) -> Result<(), ServerError> {
         let outcome = self.serve(control);
         self.driver.shut_down();
+        self.rewind = None;
         outcome
     }
 
@@ -184,6 +189,14 @@ impl Server {
         let now = clock::now();
         if now >= self.next_sharing {
             self.next_sharing = now + SHARING_INTERVAL;
+            if let Some(rewind) = &mut self.rewind {
+                rewind.update(
+                    now,
+                    self.driver.role_mut(),
+                    self.member.as_mut(),
+                    self.awaiting_leases,
+                );
+            }
             let Some(member) = &mut self.member else {
                 let promises = Promises::of(self.driver.role());
                 return Promises::keep([promises].iter(), self.driver.socket_mut().egress());
@@ -211,7 +224,7 @@ impl Server {
     /// Only a cap can fail to take effect, and then nothing has changed.
     pub fn apply(&mut self, change: Change) -> io::Result<()> {
         let origin = self.driver.role_mut();
-        match change {
+        match change.clone() {
             Change::Cap(cap) => {
                 let of_socket = self.driver.socket_mut().beneath().prepare_for(cap)?;
                 self.driver.socket_mut().set_cap(of_socket);
@@ -226,6 +239,7 @@ impl Server {
             Change::TrackerPolicy(policy) => origin.set_tracker_policy(policy),
             Change::Rtp(policy) => origin.set_rtp_policy(policy),
         }
+        self.pipeline.rewind().inspect(|it| it.apply(&change));
         Ok(())
     }
 

@@ -2,12 +2,14 @@
 
 use swarmcast_media::{Damage, Part, picture_height};
 use swarmcast_node::{Driver, WebRtc};
+use swarmcast_proto::wire::manifest_fields::REWIND_FROM_S;
 use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
 
 use super::snapshot::{DeclaredRate, PipelineSnapshot};
 use crate::gateway::{HlsPackager, Objects};
 use crate::ingest::Schedule;
 use crate::log::{DiskWatch, LogError};
+use crate::rewind::Rewind;
 use crate::{Ingest, IngestError, Input, Progress, Recorder, clock};
 
 /// A writer that floods us must not keep the loop from the socket.
@@ -107,7 +109,11 @@ impl Pipeline {
     fn describe_rendition(&mut self, origin: &mut Origin, keyframe: &Part) {
         let index = usize::from(keyframe.rendition);
         self.heights.0[index] = picture_height(&keyframe.bytes).unwrap_or(0);
-        origin.set_manifest_extensions(self.heights.to_extensions());
+        let mut extensions = self.heights.to_extensions();
+        if let Some(archive) = &self.objects.archive {
+            extensions.set(REWIND_FROM_S, &archive.begins_s());
+        }
+        origin.set_manifest_extensions(extensions);
         let of_input = || self.ingest.as_ref()?.declared_rate(keyframe.rendition, &keyframe.bytes);
         let rate = self.bitrates.get(index).copied().or_else(of_input);
         let is_outrun = self.declared_rates[index].is_some_and(|it| it.is_outrun);
@@ -143,6 +149,10 @@ impl Pipeline {
         self.hls.iter_mut().for_each(|hls| hls.refer_to(broadcaster));
     }
 
+    pub(super) fn rewind(&self) -> Option<&Rewind> {
+        self.objects.rewind()
+    }
+
     pub(super) fn notices(&self) -> impl Iterator<Item = String> {
         self.ingest.iter().flat_map(Ingest::notices)
     }
@@ -169,6 +179,7 @@ impl Pipeline {
             input_warnings: self.ingest.iter().flat_map(Ingest::warnings).collect(),
             declared_rates: self.declared_rates,
             is_disk_slow: self.recorder.is_slow(),
+            rewind: self.rewind().map(Rewind::stats),
             disk_fault: self.disk.fault(),
         }
     }

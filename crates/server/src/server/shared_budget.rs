@@ -113,6 +113,7 @@ impl SharedBudget {
             last: None,
             common_rate: 0.0,
             input_rate: Rate::ZERO,
+            left_of_edge: None,
             inherited: (Rate::ZERO, Instant::LONG_AGO),
         }
     }
@@ -127,6 +128,8 @@ pub(super) struct Member {
     /// The rate of those, in bytes a second.
     common_rate: f64,
     pub input_rate: Rate,
+    /// What old video leaves of the edge's budget, for all the streams together.
+    pub left_of_edge: Option<Rate>,
     /// What it kept of the edge's budget while it stood by, and until when it still does.
     inherited: (Rate, Instant),
 }
@@ -185,7 +188,10 @@ impl Member {
         let state = &mut *self.budget.0.lock();
         origin.set_cap_share(state.cap.take(self.number, on_cap));
         if let Some(pool) = &mut state.edge {
+            let whole = pool.total;
+            pool.total = self.left_of_edge.map_or(whole, |left| left.min(whole));
             origin.set_edge_part(pool.take(self.number, PoolDemand { audience, ..on_edge }));
+            pool.total = whole;
         }
         let usage = state.streams.entry(self.number).or_default();
         let fill =

@@ -73,6 +73,8 @@ pub struct PipelineSnapshot {
     pub declared_rates: [Option<DeclaredRate>; MAX_RENDITIONS],
     /// The disk is holding the broadcast up.
     pub is_disk_slow: bool,
+    /// If viewers may rewind.
+    pub rewind: Option<crate::rewind::RewindStats>,
     /// Why the disk is not fit to record on.
     pub disk_fault: Option<String>,
 }

@@ -34,6 +34,10 @@ impl Cursor {
         Self { source, segments: Vec::new(), listed: Instant::LONG_AGO, next: None }
     }
 
+    pub fn segment(&self) -> u64 {
+        self.next.map_or(0, |(segment, _)| segment)
+    }
+
     /// Brings `index` up to date with all that is durable in `folder`.
     pub fn advance(
         &mut self,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use swarmcast_proto::{Epoch, GenerationId, Heights, Manifest, StreamKey, TimeDelta};
+use swarmcast_proto::{Epoch, GenerationId, Heights, Manifest, Rate, StreamKey, TimeDelta};
 
 use crate::log::frame::HEADER_BYTES;
 
@@ -76,7 +76,9 @@ impl Group {
 /// One rendition of one run. It is never empty, and begins with a keyframe.
 struct Track {
     clock_zero: TimeDelta,
-    heights: Heights,
+    /// As of its last keyframe, the height if the stream has a ladder, and the price.
+    height: u16,
+    rate: Rate,
     entries: VecDeque<Entry>,
 }
 
@@ -111,19 +113,22 @@ fn key_of(epoch: Epoch) -> (Epoch, u8) {
 
 impl Index {
     pub(super) fn add(&mut self, manifest: &Manifest, entry: Entry, stream: &StreamKey) {
-        let key = key_of(manifest.id.epoch);
+        let key @ (_, rendition) = key_of(manifest.id.epoch);
+        let height = Heights::of(manifest).0[usize::from(rendition)];
+        let rate = manifest.contract().unwrap_or(manifest.bitrate);
         if let Some(track) = self.tracks.get_mut(&key) {
             let is_new = track.position(entry.seq) == track.entries.len();
             if is_new && (track.expects(manifest) || manifest.is_signed_by(stream)) {
                 track.entries.push_back(entry);
-                track.heights =
-                    if manifest.keyframe { Heights::of(manifest) } else { track.heights };
+                if manifest.keyframe {
+                    (track.height, track.rate) = (height, rate);
+                }
             }
         } else if let Some(zero_s) = manifest.clock_zero_s()
             && manifest.is_signed_by(stream)
         {
-            let (clock_zero, heights) = (TimeDelta::secs(zero_s as i64), Heights::of(manifest));
-            self.tracks.insert(key, Track { clock_zero, heights, entries: [entry].into() });
+            let clock_zero = TimeDelta::secs(zero_s as i64);
+            self.tracks.insert(key, Track { clock_zero, height, rate, entries: [entry].into() });
         }
     }
 
@@ -159,19 +164,19 @@ impl Index {
         self.tracks.keys().map(|&(run, rendition)| Epoch { rendition, ..run })
     }
 
-    fn newest_tracks(&self) -> impl Iterator<Item = &Track> {
+    fn newest_run(&self) -> impl Iterator<Item = (&(Epoch, u8), &Track)> {
         let newest = self.epochs().next_back().unwrap_or_default().run();
-        self.tracks.range((newest, 0)..).map(|(_, track)| track)
+        self.tracks.range((newest, 0)..)
     }
 
     /// From the date of the oldest video to that of the newest run's last.
     pub fn span(&self) -> Option<Range<TimeDelta>> {
         let start = self.tracks.values().map(|it| it.span().start).min()?;
-        Some(start..self.newest_tracks().map(|it| it.span().end).max()?)
+        Some(start..self.newest_run().map(|(_, it)| it.span().end).max()?)
     }
 
     pub fn is_over(&self) -> bool {
-        self.newest_tracks().any(|it| it.entries.back().is_some_and(|it| it.is_last))
+        self.newest_run().any(|(_, it)| it.entries.back().is_some_and(|it| it.is_last))
     }
 
     /// Those of so many generations in a row, if it has them all.
@@ -181,6 +186,45 @@ impl Index {
         let found = Vec::from_iter(found.copied());
         (found.last()?.seq - first.seq == count - 1 && found.len() == count as usize)
             .then_some(found)
+    }
+
+    /// The newest run's renditions, with their rates and heights.
+    pub fn renditions(&self) -> impl Iterator<Item = (u8, Rate, u16)> {
+        self.newest_run().map(|(&(_, rendition), track)| (rendition, track.rate, track.height))
+    }
+
+    pub fn last_of(&self, epoch: Epoch) -> Option<GenerationId> {
+        Some(GenerationId { epoch, seq: self.tracks.get(&key_of(epoch))?.entries.back()?.seq })
+    }
+
+    /// The number and the length of each record of an epoch from `first`, but for those dated before `since`.
+    pub fn lengths_from(
+        &self,
+        first: GenerationId,
+        since: TimeDelta,
+    ) -> impl Iterator<Item = (u32, u32)> {
+        self.tracks.get(&key_of(first.epoch)).into_iter().flat_map(move |track| {
+            let dated = track.entries.partition_point(|it| track.clock_zero + it.time < since);
+            track.entries.range(track.position(first.seq).max(dated)..).map(|it| (it.seq, it.len))
+        })
+    }
+
+    /// The oldest segment of copies that is in use. In an epoch, copies can only follow the log's own records.
+    pub(super) fn oldest_copy(&self) -> Option<u64> {
+        let first_in = |Track { entries, .. }: &Track| {
+            Some(entries.get(entries.partition_point(|it| it.source == Source::Log))?.segment)
+        };
+        self.tracks.values().filter_map(first_in).min()
+    }
+
+    /// The group of `epoch` that `date` is in, or else the next.
+    pub fn group_at(&self, epoch: Epoch, date: TimeDelta) -> Option<Group> {
+        let Track { clock_zero, entries, .. } = self.tracks.get(&key_of(epoch))?;
+        let seq = entries
+            [entries.partition_point(|it| *clock_zero + it.time < date).saturating_sub(1)]
+        .seq;
+        self.groups_from(GenerationId { epoch, seq })
+            .find(|it| it.date >= date || it.date + it.length > date)
     }
 
     pub fn groups(&self, rendition: u8) -> Vec<Group> {

@@ -2,6 +2,7 @@
 //!
 //! It knows the log only by its files, and so shares no lock and no thread with live video.
 
+mod copies;
 mod cursor;
 mod index;
 #[cfg(test)]
@@ -10,7 +11,7 @@ mod tests;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, thread};
@@ -18,6 +19,7 @@ use std::{io, thread};
 use parking_lot::{RwLock, RwLockReadGuard};
 use swarmcast_proto::{Generation, GenerationId, StreamKey, TimeDelta};
 
+pub(crate) use self::copies::Copies;
 use self::cursor::Cursor;
 pub use self::index::Group;
 pub(crate) use self::index::Index;
@@ -40,6 +42,8 @@ struct Shared {
     index: RwLock<Index>,
     is_loaded: AtomicBool,
     begins_s: AtomicU32,
+    /// The index has been through the copies before this segment.
+    copies_read: AtomicU64,
     follower: OnDemand,
 }
 
@@ -47,8 +51,18 @@ impl Archive {
     /// For the data folder `data`, as far as `window` before its newest video. It reads nothing
     /// until it is first asked.
     pub fn open(data: &Path, stream: StreamKey, window: TimeDelta) -> Self {
-        let (data, (index, is_loaded, begins_s, follower)) = (data.into(), Default::default());
-        Self(Arc::new(Shared { data, stream, window, index, is_loaded, begins_s, follower }))
+        let (data, (index, is_loaded, begins_s, copies_read, follower)) =
+            (data.into(), Default::default());
+        Self(Arc::new(Shared {
+            data,
+            stream,
+            window,
+            index,
+            is_loaded,
+            begins_s,
+            copies_read,
+            follower,
+        }))
     }
 
     /// How far back it may reach.
@@ -81,6 +95,11 @@ impl Archive {
     /// So many generations in a row, verified. One that cannot be read is in no group from then on.
     pub fn read(&self, first: GenerationId, count: u32) -> io::Result<Vec<Generation>> {
         self.read_with(first, count, |record| Generation::from_record(record, &self.0.stream))
+    }
+
+    /// Their records, whose checksums are right. Viewers verify the rest.
+    pub(crate) fn read_records(&self, first: GenerationId, count: u32) -> io::Result<Vec<Vec<u8>>> {
+        self.read_with(first, count, |record| Some(record.to_vec()))
     }
 
     fn read_with<T>(
@@ -142,6 +161,7 @@ fn follow(shared: &Weak<Shared>) {
         }
         let begins = shared.index.read().span().map_or(0, |it| it.start.as_millis() / 1_000);
         shared.begins_s.store(begins.try_into().unwrap_or(0), SeqCst);
+        shared.copies_read.store(cursors[1].segment(), SeqCst);
         shared.is_loaded.store(true, SeqCst);
         drop(shared);
         thread::sleep(FOLLOW_INTERVAL);

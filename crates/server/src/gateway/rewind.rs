@@ -1,0 +1,114 @@
+//! `/rewind/`: leases on old video, its objects, and the other origin's copy.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use hyper::{StatusCode, Uri, header};
+use swarmcast_node::{Class, clock};
+use swarmcast_proto::TimeDelta;
+use swarmcast_proto::wire::Denial;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::refusal::NEVER_KEEP;
+use super::{Objects, Response, Site};
+use crate::rewind::{KEY_PERIOD_S, Paced, Refusal, Rewind};
+use crate::tcp::Connection;
+
+pub(super) const PREFIX: &str = "/rewind/";
+/// For the log to be indexed, and then for a thread.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+const JSON: &str = "application/json";
+const BYTES: &str = "application/octet-stream";
+
+/// However many ask, old video takes only so many threads, and has only so many reads before the disk.
+/// Strangers can have a ticket checked, so that is apart from reading.
+static CHECKERS: Semaphore = Semaphore::const_new(1);
+static READERS: Semaphore = Semaphore::const_new(2);
+
+async fn apart<T: Send + 'static>(
+    threads: &'static Semaphore,
+    work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+) -> Result<T, Refusal> {
+    let permit = timeout(LONGEST_WAIT, threads.acquire()).await.map_err(|_| Refusal::Busy)?;
+    spawn_blocking(move || (work(), permit).0).await.unwrap_or(Err(Refusal::Busy))
+}
+
+async fn once(is_ready: impl Fn() -> bool) -> Result<(), Refusal> {
+    let wait = async {
+        while !is_ready() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(LONGEST_WAIT, wait).await.map_err(|_| Refusal::Busy)
+}
+
+pub(super) async fn get(
+    site: &Site,
+    uri: &Uri,
+    (connection, caller): (&Connection, IpAddr),
+    is_from_edge: bool,
+) -> Result<Response, StatusCode> {
+    let rewind = site.objects.as_ref().and_then(Objects::rewind).ok_or(StatusCode::NOT_FOUND)?;
+    if is_from_edge {
+        connection.set_class(Class::Proxied);
+    }
+    let (status, media_type, lifetime, body) = match answer(rewind.clone(), uri, caller).await {
+        Ok((Paced { body, wait }, media_type, lifetime)) => {
+            connection.admission().remember_fetcher(clock::now(), connection.peer.ip());
+            connection.extend_life();
+            sleep(Duration::from_secs_f64(wait.as_secs_f64())).await;
+            (StatusCode::OK, media_type, lifetime, body)
+        }
+        Err(Refusal::Ticket(denial)) => {
+            let why = match denial {
+                Denial::Missing => "missing",
+                Denial::Invalid => "invalid",
+                Denial::Expired => "expired",
+                Denial::Shared => "shared",
+            };
+            let body = serde_json::json!({ "ticket": why }).to_string().into();
+            (StatusCode::FORBIDDEN, JSON, NEVER_KEEP.into(), body)
+        }
+        Err(Refusal::Malformed) => return Err(StatusCode::BAD_REQUEST),
+        Err(Refusal::NotHere) => return Err(StatusCode::NOT_FOUND),
+        Err(Refusal::Busy) => return Err(StatusCode::SERVICE_UNAVAILABLE),
+    };
+    hyper::Response::builder()
+        .status(status)
+        .header(header::CONTENT_TYPE, media_type)
+        .header(header::CACHE_CONTROL, lifetime)
+        .body(body.into())
+        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+/// The body, its media type, and how long a cache may keep it.
+async fn answer(
+    rewind: Rewind,
+    uri: &Uri,
+    caller: IpAddr,
+) -> Result<(Paced, &'static str, String), Refusal> {
+    let (path, query) = (uri.path().to_owned(), uri.query().unwrap_or_default().to_owned());
+    match &path[PREFIX.len()..] {
+        "lease" => {
+            once(|| rewind.is_ready()).await?;
+            let lease = apart(&CHECKERS, move || rewind.lease(&query, caller)).await?;
+            Ok((
+                Paced { body: lease.to_string().into(), wait: TimeDelta::ZERO },
+                JSON,
+                NEVER_KEEP.into(),
+            ))
+        }
+        "copy" => {
+            once(|| rewind.archive().is_loaded()).await?;
+            Ok((apart(&READERS, move || rewind.copy(&query)).await?, BYTES, NEVER_KEEP.into()))
+        }
+        _ if rewind.knows(&path) => {
+            once(|| rewind.archive().is_loaded()).await?;
+            let object = apart(&READERS, move || rewind.object(&path)).await?;
+            Ok((object, BYTES, format!("public, max-age={KEY_PERIOD_S}, immutable")))
+        }
+        _ => Err(Refusal::NotHere),
+    }
+}

@@ -1,0 +1,71 @@
+//! The folder `rewind`, with what the other origin signed. It can be fetched again or done without,
+//! so it gives way to the recording long before that is short of room.
+
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::index::Source;
+use super::{Archive, folder_of};
+use crate::log::disk::{Disk, Folder};
+use crate::log::segments::Segments;
+use crate::log::space::Capacity;
+
+/// The log is trimmed once the disk is down to twice its floor.
+const FREE_FLOORS: u64 = 3;
+
+/// The writing end.
+pub struct Copies {
+    archive: Archive,
+    /// With the lock on the folder, once there has been something to write.
+    open: Option<(Segments<Folder>, File)>,
+}
+
+impl Copies {
+    pub fn of(archive: &Archive) -> Self {
+        Self { archive: archive.clone(), open: None }
+    }
+
+    fn folder(&self) -> Folder {
+        folder_of(&self.archive.0.data, Source::Copies)
+    }
+
+    /// Deletes what is outside the window, and the oldest while the disk is short. Returns whether there is room for more.
+    pub fn make_room(&mut self) -> bool {
+        let has_room = || {
+            let capacity = Capacity::of(&self.archive.0.data).ok().flatten();
+            capacity.is_none_or(|it| it.free > FREE_FLOORS * it.floor())
+        };
+        let unread = self.archive.0.copies_read.load(SeqCst);
+        let oldest_used = self.archive.index().oldest_copy().map_or(unread, |it| it.min(unread));
+        let mut folder = self.folder();
+        let segments = folder.list().unwrap_or_default();
+        for &(number, _) in segments.iter().take_while(|&&(number, _)| number < oldest_used) {
+            let _ = folder.remove(number);
+        }
+        for &(number, _) in segments.iter().take_while(|_| !has_room()) {
+            self.open = None;
+            let _ = folder.remove(number);
+        }
+        has_room()
+    }
+
+    pub fn append(&mut self, records: &[&[u8]]) -> io::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let (mut segments, lock) = self.open.take().map_or_else(|| self.open_folder(), Ok)?;
+        segments.append(records.iter().map(|it| it.to_vec()))?;
+        self.open = Some((segments, lock));
+        Ok(())
+    }
+
+    fn open_folder(&self) -> io::Result<(Segments<Folder>, File)> {
+        // If that fails for any reason but that it is there, so does opening it.
+        let _ = DirBuilder::new().mode(0o700).create(self.folder().path());
+        let lock = File::open(self.folder().path())?;
+        lock.try_lock()?;
+        Ok((Segments::recover(self.folder(), u64::MAX)?.0, lock))
+    }
+}

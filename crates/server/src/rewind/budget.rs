@@ -1,0 +1,320 @@
+//! What old video may take of a server's cap and of its edge's budget: only what live viewers leave
+//! well alone. All of a server's streams share it. See journal 1441.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use swarmcast_proto::{Instant, IpPrefix, Params, Rate, StreamKey, TimeDelta};
+
+use super::plan::MAX_OBJECT_BYTES;
+
+/// A viewer must have fetched a lease's objects within this long of asking for it.
+pub const LEASE_TIME: TimeDelta = TimeDelta::secs(6);
+/// The edge's budget holds over any span of this length.
+const BUDGET_WINDOW: TimeDelta = TimeDelta::secs(10);
+/// While any stream is running, old video is granted only within this share of the edge's budget, of
+/// which live viewers' leases are taken first. It has the same share of the cap's free room.
+const SHARE_ON_AIR: f64 = 0.5;
+/// With none running, the rest is for pages, and for a broadcast that begins.
+const SHARE_OFF_AIR: f64 = 0.75;
+/// A share may be saved up for this long.
+const SAVING_TIME: TimeDelta = TimeDelta::secs(4);
+/// Someone who has just sought leaves this much of the savings to those who are playing.
+const KEPT_FOR_PLAYERS: f64 = 0.125;
+/// A network leaves to others this share of what it has had lately, so a heavy user gets only what they leave.
+const KEPT_FOR_OTHERS: f64 = 0.25;
+/// Replies leave at the pace of their share, but for a burst of this long.
+const BURST_TIME: TimeDelta = TimeDelta::millis(250);
+/// One that would have to wait for longer is refused.
+const LONGEST_WAIT: TimeDelta = TimeDelta::secs(3);
+
+/// How one running stream's live viewers stand.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LiveUse {
+    /// What the cap could still grant them in new leases.
+    pub room_on_cap: Rate,
+    /// What their leases on the edge allow.
+    pub on_edge: Rate,
+}
+
+/// What fetching an object will cost, in its own bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Cost {
+    pub of_cap: u64,
+    pub of_edge: u64,
+}
+
+/// Who asks for a lease.
+#[derive(Clone, Copy)]
+pub(super) struct Applicant {
+    pub prefix: Option<IpPrefix>,
+    pub is_playing: bool,
+}
+
+/// Clones share it.
+#[derive(Clone)]
+pub struct RewindBudget(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    cap: Rate,
+    edge_budget: Option<Rate>,
+    live: HashMap<[u8; 32], LiveUse>,
+    of_cap: Spending,
+    of_edge: Spending,
+    counted: Instant,
+    /// When the replies so far will have left.
+    next_reply: Instant,
+    /// Their rate over about a second, in bytes a second.
+    reply_rate: f64,
+}
+
+fn with_overhead(bytes: u64) -> u64 {
+    /// A response's head, with its share of a TLS handshake.
+    const HEAD_BYTES: u64 = 1_000;
+    if bytes == 0 { 0 } else { (bytes as f64 * Params::DEFAULT.edge.overhead) as u64 + HEAD_BYTES }
+}
+
+impl State {
+    fn cap_share(&self) -> Rate {
+        if self.live.is_empty() {
+            return self.cap.scaled(SHARE_OFF_AIR);
+        }
+        // The origin has already taken our own replies off the room that it reports.
+        let room: Rate = self.live.values().map(|it| it.room_on_cap).sum();
+        (room + Rate::bytes_per_sec(self.reply_rate as u64).min(room)).scaled(SHARE_ON_AIR)
+    }
+
+    fn edge_share(&self) -> Rate {
+        let share = if self.live.is_empty() { SHARE_OFF_AIR } else { SHARE_ON_AIR };
+        let of_live = self.live.values().map(|it| it.on_edge).sum();
+        self.edge_budget.unwrap_or_default().scaled(share).less(of_live)
+    }
+
+    fn advance(&mut self, now: Instant) {
+        let elapsed = (now - self.counted).clamp(TimeDelta::ZERO, BUDGET_WINDOW);
+        self.counted = self.counted.max(now);
+        // Granted any faster, leases would fill the ten seconds, and then nobody would get any.
+        let steady = BUDGET_WINDOW.as_secs_f64() / (BUDGET_WINDOW + LEASE_TIME).as_secs_f64();
+        self.of_cap.advance(now, self.cap_share().bytes_in(elapsed));
+        self.of_edge.advance(now, self.edge_share().scaled(steady).bytes_in(elapsed));
+        self.reply_rate *= (-elapsed.as_secs_f64()).exp();
+    }
+
+    /// What `applicant` may have now.
+    fn room_for(&self, applicant: Applicant) -> Cost {
+        let in_window =
+            self.edge_share().bytes_in(BUDGET_WINDOW).saturating_sub(self.of_edge.bytes);
+        Cost {
+            of_cap: self.of_cap.room_for(applicant, self.cap_share()),
+            of_edge: self.of_edge.room_for(applicant, self.edge_share()).min(in_window),
+        }
+    }
+}
+
+/// What has been granted of the cap, or of the edge.
+#[derive(Default)]
+struct Spending {
+    /// How far the savings are from full, in bytes.
+    debt: u64,
+    /// The leases whose fetches could share ten seconds with a new one's, oldest first, and their sums.
+    leases: VecDeque<(Instant, Option<IpPrefix>, u64)>,
+    bytes: u64,
+    bytes_by_prefix: HashMap<Option<IpPrefix>, u64>,
+}
+
+impl Spending {
+    fn advance(&mut self, now: Instant, saved: u64) {
+        self.debt = self.debt.saturating_sub(saved);
+        while let Some(&(granted, prefix, bytes)) = self.leases.front()
+            && now - granted > BUDGET_WINDOW + LEASE_TIME
+        {
+            self.leases.pop_front();
+            self.bytes -= bytes;
+            let left = self.bytes_by_prefix.remove(&prefix).map_or(0, |it| it - bytes);
+            self.bytes_by_prefix.extend((left > 0).then_some((prefix, left)));
+        }
+    }
+
+    fn room_for(&self, Applicant { prefix, is_playing }: Applicant, share: Rate) -> u64 {
+        let full = share.bytes_in(SAVING_TIME);
+        let held = prefix.and(self.bytes_by_prefix.get(&prefix)).copied().unwrap_or(0);
+        let for_players = if is_playing { 0.0 } else { full as f64 * KEPT_FOR_PLAYERS };
+        full.saturating_sub(self.debt + (for_players + held as f64 * KEPT_FOR_OTHERS) as u64)
+    }
+
+    fn add(&mut self, now: Instant, prefix: Option<IpPrefix>, bytes: u64) {
+        if bytes > 0 {
+            self.debt += bytes;
+            self.bytes += bytes;
+            *self.bytes_by_prefix.entry(prefix).or_default() += bytes;
+            self.leases.push_back((now, prefix, bytes));
+        }
+    }
+}
+
+impl RewindBudget {
+    /// For a server with this `cap`, and no stream running yet.
+    pub fn new(cap: Rate, edge_budget: Option<Rate>) -> Self {
+        Self(Arc::new(Mutex::new(State { cap, edge_budget, ..State::default() })))
+    }
+
+    /// Replaces the cap.
+    pub fn set_cap(&self, cap: Rate) {
+        self.0.lock().cap = cap;
+    }
+
+    /// Replaces the edge's budget, if there is an edge.
+    pub fn set_edge_budget(&self, budget: Rate) {
+        self.0.lock().edge_budget.iter_mut().for_each(|it| *it = budget);
+    }
+
+    pub(super) fn has_edge(&self) -> bool {
+        self.0.lock().edge_budget.is_some()
+    }
+
+    pub(super) fn is_off_air(&self) -> bool {
+        self.0.lock().live.is_empty()
+    }
+
+    /// Says how a running stream stands. Returns what old video leaves of the edge's budget.
+    pub(super) fn note_live(
+        &self,
+        now: Instant,
+        stream: &StreamKey,
+        live: LiveUse,
+    ) -> Option<Rate> {
+        let mut state = self.0.lock();
+        state.advance(now);
+        state.live.insert(stream.0, live);
+        Some(state.edge_budget?.less(Rate::of(state.of_edge.bytes, BUDGET_WINDOW)))
+    }
+
+    pub(super) fn note_stop(&self, stream: &StreamKey) {
+        self.0.lock().live.remove(&stream.0);
+    }
+
+    /// Pays for as many of the first `costs` as there is room for, unless that is under `least`. Returns how many.
+    pub(super) fn grant(
+        &self,
+        now: Instant,
+        applicant: Applicant,
+        costs: &[Cost],
+        least: usize,
+    ) -> usize {
+        let mut state = self.0.lock();
+        state.advance(now);
+        let room = state.room_for(applicant);
+        let totals = costs.iter().scan(Cost { of_cap: 0, of_edge: 0 }, |total, cost| {
+            total.of_cap += with_overhead(cost.of_cap);
+            total.of_edge += with_overhead(cost.of_edge);
+            (total.of_cap <= room.of_cap && total.of_edge <= room.of_edge).then_some(*total)
+        });
+        let Some((total, count)) = totals.zip(1..).last().filter(|&(_, count)| count >= least)
+        else {
+            return 0;
+        };
+        state.of_cap.add(now, applicant.prefix, total.of_cap);
+        state.of_edge.add(now, applicant.prefix, total.of_edge);
+        count
+    }
+
+    /// How many bytes the other origin may copy at once.
+    pub(super) fn copy_bytes(&self) -> u64 {
+        self.0.lock().cap_share().bytes_in(BURST_TIME).clamp(MAX_OBJECT_BYTES, 4 << 20)
+    }
+
+    /// The other origin has copied so many, and viewers get that much less.
+    pub(super) fn note_copy(&self, bytes: u64) {
+        self.0.lock().of_cap.debt += with_overhead(bytes);
+    }
+
+    /// How long a reply of so many `bytes` must wait for its turn, unless that is too long.
+    pub(super) fn pace(&self, now: Instant, bytes: u64) -> Option<TimeDelta> {
+        let mut state = self.0.lock();
+        state.advance(now);
+        let (share, turn) = (state.cap_share(), state.next_reply.max(now - BURST_TIME));
+        if turn - now > LONGEST_WAIT || share.bytes_in(SAVING_TIME) <= bytes {
+            return None;
+        }
+        state.next_reply = turn + share.time_for(with_overhead(bytes));
+        state.reply_rate += bytes as f64;
+        Some((turn - now).max(TimeDelta::ZERO))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUDGET: Rate = Rate::kbps(100_000);
+    const STREAM: StreamKey = StreamKey([1; 32]);
+    const CACHED: [Cost; 10] = [Cost { of_cap: 0, of_edge: MAX_OBJECT_BYTES }; 10];
+
+    fn applicant(network: u8, is_playing: bool) -> Applicant {
+        Applicant { prefix: IpPrefix::of(([11, 0, network, 1], 1).into()), is_playing }
+    }
+
+    fn at(tick: usize) -> Instant {
+        Instant::ZERO + TimeDelta::millis(100) * tick as i64
+    }
+
+    #[test]
+    fn a_crowd_that_rewinds_keeps_within_what_live_viewers_leave_of_half_the_edge() {
+        for (of_live, left) in [(0.0, 0.5), (0.3, 0.2), (0.5, 0.0), (0.9, 0.0)] {
+            let budget = RewindBudget::new(BUDGET, Some(BUDGET));
+            let live = LiveUse { on_edge: BUDGET.scaled(of_live), ..LiveUse::default() };
+            let granted = Vec::from_iter((0..600).map(|tick| {
+                assert!(
+                    budget.note_live(at(tick), &STREAM, live) >= Some(BUDGET.scaled(1.0 - left))
+                );
+                budget.grant(at(tick), applicant(tick as u8, true), &CACHED, 1) as u64
+            }));
+            // At worst, all that is granted in 16 s is fetched in 10.
+            let objects = granted.windows(160).map(|it| it.iter().sum::<u64>()).max().unwrap();
+            let share =
+                Rate::of(objects * with_overhead(MAX_OBJECT_BYTES), BUDGET_WINDOW).ratio(BUDGET);
+            assert!((left * 0.9..=left).contains(&share), "{share} beside {of_live}");
+        }
+    }
+
+    #[test]
+    fn those_who_are_playing_go_before_those_who_seek() {
+        let budget = RewindBudget::new(BUDGET, Some(BUDGET));
+        (0..200).for_each(|nth| _ = budget.grant(at(0), applicant(nth, false), &CACHED, 1));
+        assert_eq!(budget.grant(at(0), applicant(200, false), &CACHED, 1), 0);
+        assert_eq!(budget.grant(at(0), applicant(200, true), &CACHED, 1), 10);
+    }
+
+    #[test]
+    fn one_network_that_asks_without_end_leaves_room_for_another() {
+        for cost in [CACHED[0], Cost { of_cap: MAX_OBJECT_BYTES, of_edge: 0 }] {
+            let budget = RewindBudget::new(BUDGET, Some(BUDGET));
+            for tick in 0..600 {
+                (0..20)
+                    .for_each(|_| _ = budget.grant(at(tick), applicant(1, true), &[cost; 10], 1));
+                if tick % 60 == 0 {
+                    assert_eq!(
+                        budget.grant(at(tick), applicant(2, false), &[cost; 10], 1),
+                        10,
+                        "{tick}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn replies_are_paced_to_the_room_on_the_cap_and_refused_if_there_is_none() {
+        for room_kbps in [0, 20_000] {
+            let (budget, room_on_cap) = (RewindBudget::new(BUDGET, None), Rate::kbps(room_kbps));
+            budget.note_live(at(0), &STREAM, LiveUse { room_on_cap, ..LiveUse::default() });
+            let waits =
+                Vec::from_iter((0..500).map_while(|_| budget.pace(at(10), MAX_OBJECT_BYTES)));
+            let bytes = waits.len() as u64 * MAX_OBJECT_BYTES;
+            let most = room_on_cap.bytes_in(LONGEST_WAIT + BURST_TIME);
+            assert!((most / 3..=most).contains(&bytes) && waits.is_sorted());
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Answers a viewer's request for a few seconds of old video.
+
+use std::net::IpAddr;
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde_json::{Value, json};
+use swarmcast_proto::{IpPrefix, TimeDelta};
+
+use super::budget::{Applicant, Cost, LEASE_TIME};
+use super::name::{OldObject, parse_id};
+use super::plan::{Place, plan};
+use super::{CACHED_TIME, Refusal, Rewind};
+use crate::clock;
+
+struct Request {
+    /// With none, it asks only what there is.
+    place: Option<Place>,
+    rendition: u8,
+    /// It has no edge, or the edge has failed it.
+    is_direct: bool,
+}
+
+impl Request {
+    fn parse(query: &str) -> Option<Self> {
+        let mut request = Self { place: None, rendition: 0, is_direct: false };
+        for (name, value) in query.split('&').filter_map(|it| it.split_once('=')) {
+            match name {
+                "at" => {
+                    let ms = value.parse().ok().filter(|ms| (0..1 << 48).contains(ms))?;
+                    request.place = Some(Place::At(TimeDelta::millis(ms)));
+                }
+                "after" => request.place = Some(Place::After(parse_id(value)?)),
+                "rendition" => request.rendition = value.parse().ok()?,
+                "from" => request.is_direct = value == "origin",
+                _ => {}
+            }
+        }
+        Some(request)
+    }
+}
+
+impl Rewind {
+    /// The lease that `caller` asks for in `query`.
+    pub(crate) fn lease(&self, query: &str, caller: IpAddr) -> Result<Value, Refusal> {
+        let (asked, proof) = query.split_once("&proof=").unwrap_or((query, ""));
+        let request = Request::parse(asked).ok_or(Refusal::Malformed)?;
+        if self.leaves_it_to_partner() {
+            return Err(Refusal::NotHere);
+        }
+        self.check_ticket(asked, proof, caller)?;
+        let is_direct = request.is_direct || !self.0.budget.has_edge();
+        let objects = match request.place {
+            Some(place) => self.grant(place, request.rendition, is_direct, caller)?,
+            None => Vec::new(),
+        };
+        let (index, unix_s) = (self.0.archive.index(), clock::calendar_s());
+        let span = index.span().unwrap_or_default();
+        let level = |(id, rate, height): (u8, swarmcast_proto::Rate, u16)| json!({ "id": id, "bitrate": rate.as_kbps() * 1_000, "height": height });
+        let object = |(object, bytes)| json!([self.0.namer.path(object, unix_s), bytes]);
+        Ok(json!({
+            "start_ms": span.start.as_millis(),
+            "end_ms": span.end.as_millis(),
+            "is_over": index.is_over(),
+            "renditions": Vec::from_iter(index.renditions().map(level)),
+            "from": if is_direct { "origin" } else { "edge" },
+            "lasts_ms": LEASE_TIME.as_millis(),
+            "objects": Vec::from_iter(objects.into_iter().map(object)),
+        }))
+    }
+
+    /// Only one origin grants at a time, or the two could spend the edge's budget twice.
+    fn leaves_it_to_partner(&self) -> bool {
+        let is_behind =
+            !self.0.is_standby && self.0.mirror.as_ref().is_some_and(|it| it.is_behind());
+        !self.0.is_active.load(Relaxed) && (self.0.is_partner_active.load(Relaxed) || is_behind)
+    }
+
+    fn check_ticket(&self, asked: &str, proof: &str, caller: IpAddr) -> Result<(), Refusal> {
+        let policy = self.0.tickets.lock().clone();
+        if !policy.required {
+            return Ok(());
+        }
+        let proof = hex::decode(proof).map_err(|_| Refusal::Malformed)?;
+        (policy.check_proof(&self.0.key, (&proof, asked), clock::calendar_s()))
+            .and_then(|ticket| self.0.ticket_uses.lock().note(clock::now(), ticket, caller))
+            .map_err(Refusal::Ticket)
+    }
+
+    /// The best rendition, up to the one `wanted`, that there is room for. Of the lowest, a part will do.
+    fn grant(
+        &self,
+        place: Place,
+        wanted: u8,
+        is_direct: bool,
+        caller: IpAddr,
+    ) -> Result<Vec<(OldObject, u64)>, Refusal> {
+        let (now, index) = (clock::now(), self.0.archive.index());
+        let prefix = IpPrefix::of((caller, 0).into());
+        let applicant = Applicant { prefix, is_playing: matches!(place, Place::After(_)) };
+        let lowest = index.epochs().map(|it| it.rendition).max().unwrap_or(0);
+        let mut cached = self.0.cached.lock();
+        for rendition in wanted.min(lowest)..=lowest {
+            let mut objects = plan(&index, place, rendition);
+            let cost = |&(object, bytes): &(OldObject, u64)| match is_direct {
+                true => Cost { of_cap: bytes, of_edge: 0 },
+                false => {
+                    let is_cached = cached.get(&object).is_some_and(|&it| now - it < CACHED_TIME);
+                    Cost { of_cap: if is_cached { 0 } else { bytes }, of_edge: bytes }
+                }
+            };
+            let costs = Vec::from_iter(objects.iter().map(cost));
+            let least = if rendition == lowest { 1 } else { costs.len() };
+            objects.truncate(self.0.budget.grant(now, applicant, &costs, least));
+            if objects.is_empty() && !costs.is_empty() {
+                continue;
+            }
+            if !is_direct {
+                if cached.len() + objects.len() > cached.capacity() {
+                    cached.retain(|_, leased| now - *leased < CACHED_TIME);
+                    let kept = cached.len();
+                    cached.reserve(kept);
+                }
+                cached.extend(objects.iter().map(|&(object, _)| (object, now)));
+                self.0.edge_bytes.fetch_add(objects.iter().map(|&(_, bytes)| bytes).sum(), Relaxed);
+                self.0.edge_requests.fetch_add(objects.len() as u64, Relaxed);
+            }
+            return Ok(objects);
+        }
+        self.0.refusals.fetch_add(1, Relaxed);
+        Err(Refusal::Busy)
+    }
+}

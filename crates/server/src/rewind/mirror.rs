@@ -1,0 +1,222 @@
+//! Each origin's log holds only what it signed. So each copies the rest of the window from the other,
+//! and the first half can still be watched when the machine that sent it is gone. See journal 1442.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use swarmcast_node::http_client::probe::{self, Call};
+use swarmcast_proto::{Epoch, GenerationId, Manifest, SigningKey, TimeDelta};
+
+use super::budget::RewindBudget;
+use super::name::{parse_id, spell};
+use super::{Paced, Refusal};
+use crate::log::{Archive, Copies};
+use crate::on_demand::OnDemand;
+use crate::{Egress, Seal, clock};
+
+/// A machine that dies takes at most about this much of the window with it.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After a call that failed, or brought nothing.
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_REPLY_BYTES: usize = 8 << 20;
+/// A request names only the newest so many epochs, to fit in a proxy's 8 kB, and asks for nothing older.
+const MOST_EPOCHS: usize = 80;
+/// What a call costs the caller beside its request, and its acknowledgements as a share of the reply.
+const CALL_BYTES: usize = 1_000;
+const ACKS_PER_BYTE: f64 = 0.03;
+
+#[derive(Clone)]
+pub struct Mirror(Arc<Shared>);
+
+struct Shared {
+    /// Plain HTTP, and then whatever viewers would use. All that crosses is sealed.
+    urls: Vec<String>,
+    seal: Seal,
+    archive: Archive,
+    egress: Egress,
+    has_asked: AtomicBool,
+    is_behind: AtomicBool,
+    thread: OnDemand,
+}
+
+impl Mirror {
+    pub fn new(
+        (server, path): (String, String),
+        key: &SigningKey,
+        archive: Archive,
+        egress: Egress,
+    ) -> Self {
+        let servers = [format!("http://{server}"), probe::origin_url(&server)];
+        let mut urls = Vec::from(servers.map(|server| format!("{server}{path}/rewind/copy")));
+        urls.dedup();
+        let seal = Seal(blake3::derive_key("swarmcast copies", &key.sign(b"copies")));
+        let (has_asked, is_behind, thread) = Default::default();
+        Self(Arc::new(Shared { urls, seal, archive, egress, has_asked, is_behind, thread }))
+    }
+
+    pub fn keep_running(&self) {
+        let shared = Arc::downgrade(&self.0);
+        self.0.thread.want("mirror", move || run(&shared));
+    }
+
+    /// Whether its first call has ended, one way or the other.
+    pub fn has_asked(&self) -> bool {
+        self.0.has_asked.load(Relaxed)
+    }
+
+    /// Whether the other origin answers, and has more than has been copied so far.
+    pub fn is_behind(&self) -> bool {
+        self.0.is_behind.load(Relaxed)
+    }
+
+    /// The reply is a byte that says whether there is more, and then records, each after its length.
+    pub fn answer(&self, query: &str, budget: &RewindBudget) -> Result<Paced, Refusal> {
+        let Shared { seal, archive, .. } = &*self.0;
+        let sealed = hex::decode(query).map_err(|_| Refusal::Malformed)?;
+        let request = seal.open(&sealed, b"request").and_then(|it| Held::parse(&it));
+        let held = request.ok_or(Refusal::Malformed)?;
+        if !archive.is_loaded() {
+            return Err(Refusal::Busy);
+        }
+        let (wanted, bytes, has_more) = held.lacks(archive, budget.copy_bytes());
+        let wait = match bytes {
+            0 => TimeDelta::ZERO,
+            _ => budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)?,
+        };
+        budget.note_copy(bytes);
+        let mut reply = vec![has_more.into()];
+        for record in wanted.into_iter().flat_map(|id| archive.read_records(id, 1)).flatten() {
+            reply.extend((record.len() as u32).to_be_bytes());
+            reply.extend(record);
+        }
+        let body = seal.close(reply, Seal::id_of(&sealed)).map_err(|_| Refusal::Busy)?;
+        Ok(Paced { body, wait })
+    }
+}
+
+/// What an origin has no need of.
+#[derive(Default)]
+struct Held {
+    /// Whatever is dated before this.
+    since: TimeDelta,
+    /// In each epoch, the generations before this one.
+    next: BTreeMap<Epoch, u32>,
+}
+
+impl Held {
+    fn note(&mut self, GenerationId { epoch, seq }: GenerationId) {
+        let next = self.next.entry(epoch).or_default();
+        *next = seq.saturating_add(1).max(*next);
+    }
+
+    fn follow(&mut self, archive: &Archive) {
+        let index = archive.index();
+        index.epochs().filter_map(|epoch| index.last_of(epoch)).for_each(|id| self.note(id));
+        self.since = index.span().map_or(TimeDelta::ZERO, |it| it.end - archive.window());
+        while self.next.len() > MOST_EPOCHS {
+            self.next.pop_first();
+        }
+    }
+
+    fn write(&self) -> Vec<u8> {
+        let ids = self.next.iter().map(|(&epoch, &seq)| spell(GenerationId { epoch, seq }));
+        Vec::from_iter([self.since.as_millis().to_string()].into_iter().chain(ids)).join(" ").into()
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let mut words = str::from_utf8(bytes).ok()?.split(' ');
+        let since = TimeDelta::millis(words.next()?.parse().ok()?);
+        let next = words.map(|word| parse_id(word).map(|id| (id.epoch, id.seq)));
+        Some(Self { since, next: next.collect::<Option<_>>()? })
+    }
+
+    /// About `most_bytes` of what else `archive` has, newest run first; their bytes; and whether there is more.
+    fn lacks(&self, archive: &Archive, most_bytes: u64) -> (Vec<GenerationId>, u64, bool) {
+        let (index, mut ids, mut bytes) = (archive.index(), Vec::new(), 0);
+        let oldest = self.next.keys().next().filter(|_| self.next.len() == MOST_EPOCHS);
+        for epoch in index.epochs().rev().filter(|it| Some(it) >= oldest) {
+            let seq = self.next.get(&epoch).copied().unwrap_or(0);
+            for (seq, len) in index.lengths_from(GenerationId { epoch, seq }, self.since) {
+                if bytes >= most_bytes {
+                    return (ids, bytes, true);
+                }
+                ids.push(GenerationId { epoch, seq });
+                bytes += u64::from(len);
+            }
+        }
+        (ids, bytes, false)
+    }
+}
+
+fn run(shared: &Weak<Shared>) {
+    let (mut held, mut copies) = (Held::default(), None);
+    while let Some(shared) = shared.upgrade() {
+        if !shared.thread.is_wanted() {
+            shared.has_asked.store(false, Relaxed);
+            return shared.thread.note_end();
+        }
+        let mut pause = POLL_INTERVAL / 10;
+        if shared.archive.is_loaded() {
+            let copies = copies.get_or_insert_with(|| Copies::of(&shared.archive));
+            let outcome = shared.copy(&mut held, copies);
+            shared.is_behind.store(outcome.as_ref().is_some_and(|it| it.has_more), Relaxed);
+            shared.has_asked.store(true, Relaxed);
+            pause = match outcome {
+                Some(Outcome { has_copied: true, has_more: true }) => Duration::ZERO,
+                Some(Outcome { has_copied: true, .. }) => POLL_INTERVAL,
+                _ => IDLE_INTERVAL,
+            };
+        }
+        drop(shared);
+        thread::sleep(pause);
+    }
+}
+
+struct Outcome {
+    has_copied: bool,
+    has_more: bool,
+}
+
+impl Shared {
+    fn copy(&self, held: &mut Held, copies: &mut Copies) -> Option<Outcome> {
+        copies.make_room().then_some(())?;
+        held.follow(&self.archive);
+        let reply = self.call(held.write())?;
+        let (&has_more, mut rest) = reply.split_first()?;
+        let records = Vec::from_iter(std::iter::from_fn(|| {
+            let len = u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
+            rest.split_off(..len as usize)
+        }));
+        copies.append(&records).ok()?;
+        records.iter().filter_map(|it| Manifest::of_record(it)).for_each(|it| held.note(it.id));
+        Some(Outcome { has_copied: !records.is_empty(), has_more: has_more != 0 })
+    }
+
+    fn call(&self, request: Vec<u8>) -> Option<Vec<u8>> {
+        let sealed = self.seal.close(request, b"request").ok()?;
+        let charge = |bytes| {
+            self.egress.charge_datagram(clock::now(), (Ipv4Addr::UNSPECIFIED, 0).into(), bytes);
+        };
+        self.urls.iter().find_map(|url| {
+            let url = &format!("{url}?{}", hex::encode(&sealed));
+            charge(url.len() + CALL_BYTES);
+            let (timeout, max_reply_bytes) = (TIMEOUT, MAX_REPLY_BYTES);
+            let call = Call {
+                method: "GET",
+                url,
+                authorization: None,
+                body: Vec::new(),
+                timeout,
+                max_reply_bytes,
+            };
+            let reply = probe::send(call).ok()?.body;
+            charge((reply.len() as f64 * ACKS_PER_BYTE) as usize);
+            self.seal.open(&reply, Seal::id_of(&sealed))
+        })
+    }
+}

@@ -1,0 +1,215 @@
+//! Old video for viewers who rewind: leases on objects that are cut from the log. See `docs/spec/rewind.md`.
+//!
+//! It needs no running origin, since a replay outlasts the broadcast.
+
+mod budget;
+mod lease;
+mod mirror;
+mod name;
+mod plan;
+#[cfg(test)]
+mod tests;
+mod tickets;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::{Mutex, MutexGuard};
+use swarmcast_proto::wire::Denial;
+use swarmcast_proto::{Instant, Rate, SigningKey, TicketPolicy, TimeDelta};
+
+pub(crate) use self::budget::LiveUse;
+pub use self::budget::RewindBudget;
+use self::mirror::Mirror;
+pub(crate) use self::name::KEY_PERIOD_S;
+use self::name::{Namer, OldObject};
+use self::tickets::TicketUses;
+use crate::log::Archive;
+use crate::{Egress, clock};
+
+/// An edge is taken to hold an object for this long after anyone was last sent there for it.
+const CACHED_TIME: TimeDelta = TimeDelta::secs(1_800);
+
+/// How to set up one stream's [`Rewind`].
+pub struct RewindConfig {
+    /// The stream's.
+    pub key: SigningKey,
+    /// The one from which an edge knows how objects' keys begin.
+    pub server_key: SigningKey,
+    /// Who may watch.
+    pub tickets: TicketPolicy,
+    /// Its video.
+    pub archive: Archive,
+    /// The server's.
+    pub budget: RewindBudget,
+    /// The server's.
+    pub egress: Egress,
+    /// The other origin's `HOST:PORT`, and the path to the stream there.
+    pub partner: Option<(String, String)>,
+    /// Viewers ask the other origin first.
+    pub is_standby: bool,
+}
+
+/// Counts since the server started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RewindStats {
+    /// The bytes that viewers have been let fetch from the edge.
+    pub edge_bytes: u64,
+    /// And the objects.
+    pub edge_requests: u64,
+    /// The bytes that the origin has sent, to viewers or to the edge.
+    pub sent_bytes: u64,
+    /// Leases that there was no room for.
+    pub refusals: u64,
+}
+
+/// Why a request gets no old video.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    Malformed,
+    Ticket(Denial),
+    /// The other origin may have it.
+    NotHere,
+    /// There is no room, or the log has yet to be read.
+    Busy,
+}
+
+/// Bytes that may be sent once they have waited for their turn.
+pub(crate) struct Paced {
+    pub body: Vec<u8>,
+    pub wait: TimeDelta,
+}
+
+/// One stream's old video. Clones share it.
+#[derive(Clone)]
+pub struct Rewind(Arc<Shared>);
+
+struct Shared {
+    key: SigningKey,
+    namer: Namer,
+    archive: Archive,
+    budget: RewindBudget,
+    egress: Egress,
+    mirror: Option<Mirror>,
+    is_standby: bool,
+    is_active: AtomicBool,
+    is_partner_active: AtomicBool,
+    tickets: Mutex<TicketPolicy>,
+    ticket_uses: Mutex<TicketUses>,
+    /// When each object was last leased on the edge.
+    cached: Mutex<HashMap<OldObject, Instant>>,
+    edge_bytes: AtomicU64,
+    edge_requests: AtomicU64,
+    sent_bytes: AtomicU64,
+    refusals: AtomicU64,
+}
+
+impl Rewind {
+    /// It reads nothing until it is first asked.
+    pub fn new(config: RewindConfig) -> Self {
+        let RewindConfig { key, server_key, tickets, archive, budget, egress, partner, is_standby } =
+            config;
+        let (is_active, is_partner_active, ticket_uses, cached) = Default::default();
+        let [edge_bytes, edge_requests, sent_bytes, refusals] = Default::default();
+        Self(Arc::new(Shared {
+            namer: Namer::new(&key, &server_key),
+            mirror: partner.map(|it| Mirror::new(it, &key, archive.clone(), egress.clone())),
+            tickets: tickets.into(),
+            key,
+            archive,
+            budget,
+            egress,
+            is_standby,
+            is_active,
+            is_partner_active,
+            ticket_uses,
+            cached,
+            edge_bytes,
+            edge_requests,
+            sent_bytes,
+            refusals,
+        }))
+    }
+
+    /// Its video.
+    pub fn archive(&self) -> Archive {
+        self.0.archive.clone()
+    }
+
+    pub(crate) fn budget(&self) -> &RewindBudget {
+        &self.0.budget
+    }
+
+    pub(crate) fn tickets(&self) -> MutexGuard<'_, TicketPolicy> {
+        self.0.tickets.lock()
+    }
+
+    /// Says whether the stream is paid for.
+    pub fn require_tickets(&self, is_required: bool) {
+        self.tickets().required = is_required;
+    }
+
+    /// How it stands.
+    pub fn stats(&self) -> RewindStats {
+        RewindStats {
+            edge_bytes: self.0.edge_bytes.load(Relaxed),
+            edge_requests: self.0.edge_requests.load(Relaxed),
+            sent_bytes: self.0.sent_bytes.load(Relaxed),
+            refusals: self.0.refusals.load(Relaxed),
+        }
+    }
+
+    /// Says how the stream's running origin stands. Returns what live viewers may have of the edge's budget.
+    pub(crate) fn note_live(
+        &self,
+        live: LiveUse,
+        is_active: bool,
+        is_partner_active: bool,
+    ) -> Option<Rate> {
+        self.0.is_active.store(is_active, Relaxed);
+        self.0.is_partner_active.store(is_partner_active, Relaxed);
+        self.0.mirror.iter().for_each(Mirror::keep_running);
+        self.0.budget.note_live(clock::now(), &self.0.key.stream(), live)
+    }
+
+    /// That origin runs no more.
+    pub(crate) fn note_stop(&self) {
+        self.0.is_active.store(false, Relaxed);
+        self.0.is_partner_active.store(false, Relaxed);
+        self.0.budget.note_stop(&self.0.key.stream());
+        if let Some(cap) = self.0.egress.cap().filter(|_| self.0.budget.is_off_air()) {
+            self.0.egress.set_stranger_budget(cap);
+        }
+    }
+
+    /// Whether it knows what it has, and what the other origin has.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.0.mirror.iter().for_each(Mirror::keep_running);
+        self.0.archive.is_loaded() && self.0.mirror.as_ref().is_none_or(Mirror::has_asked)
+    }
+
+    /// Whether `path` is one that a lease may have named.
+    pub(crate) fn knows(&self, path: &str) -> bool {
+        self.0.namer.object_at(path, clock::calendar_s()).is_some()
+    }
+
+    /// The object at `path`. It waits for the disk.
+    pub(crate) fn object(&self, path: &str) -> Result<Paced, Refusal> {
+        let Shared { namer, archive, budget, .. } = &*self.0;
+        let OldObject { first, count } =
+            namer.object_at(path, clock::calendar_s()).ok_or(Refusal::NotHere)?;
+        let entries = archive.index().entries(first, count).ok_or(Refusal::NotHere)?;
+        let bytes = entries.iter().map(|it| u64::from(it.len)).sum();
+        // The disk too is read no faster than this.
+        let wait = budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)?;
+        let records = archive.read_records(first, count).map_err(|_| Refusal::NotHere)?;
+        self.0.sent_bytes.fetch_add(bytes, Relaxed);
+        Ok(Paced { body: records.concat(), wait })
+    }
+
+    /// Answers the other origin's request for what it lacks. It waits for the disk.
+    pub(crate) fn copy(&self, query: &str) -> Result<Paced, Refusal> {
+        self.0.mirror.as_ref().ok_or(Refusal::NotHere)?.answer(query, &self.0.budget)
+    }
+}

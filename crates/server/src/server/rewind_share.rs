@@ -1,0 +1,67 @@
+//! Tells a stream's old video what its live viewers leave, and keeps them off what it has taken.
+
+use swarmcast_proto::{Instant, Origin, TimeDelta, edge};
+
+use super::Change;
+use super::shared_budget::Member;
+use crate::rewind::{LiveUse, Rewind};
+
+const INTERVAL: TimeDelta = TimeDelta::millis(50);
+
+/// It lasts as long as the origin runs.
+pub(super) struct RewindShare {
+    rewind: Rewind,
+    next_update: Instant,
+}
+
+impl RewindShare {
+    pub fn new(rewind: Rewind) -> Self {
+        Self { rewind, next_update: Instant::LONG_AGO }
+    }
+
+    /// So many live viewers are `waiting` for a lease.
+    pub fn update(
+        &mut self,
+        now: Instant,
+        origin: &mut Origin,
+        member: Option<&mut Member>,
+        waiting: usize,
+    ) {
+        if now < self.next_update {
+            return;
+        }
+        self.next_update = now + INTERVAL;
+        let (leased, demand) =
+            (origin.own_leases().map(|(_, rate)| rate).sum(), origin.demand_on_edge(now, waiting));
+        let live = LiveUse {
+            room_on_cap: origin.edge_stats(edge::Server::Origin).budget.less(leased),
+            on_edge: demand.in_use.max(demand.needed),
+        };
+        let left =
+            self.rewind.note_live(live, origin.is_active(), origin.is_partner_broadcasting());
+        match (member, left) {
+            (Some(member), _) => member.left_of_edge = left,
+            (None, Some(left)) => origin.set_edge_part(left),
+            (None, None) => {}
+        }
+    }
+}
+
+impl Rewind {
+    /// Takes a setting that has changed.
+    pub fn apply(&self, change: &Change) {
+        match change {
+            Change::Cap(cap) => self.budget().set_cap(*cap),
+            Change::EdgeBudget(budget) => self.budget().set_edge_budget(*budget),
+            Change::TicketIssuers(issuers) => self.tickets().issuers.clone_from(issuers),
+            Change::TicketGroups(groups) => self.tickets().groups.clone_from(groups),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for RewindShare {
+    fn drop(&mut self) {
+        self.rewind.note_stop();
+    }
+}

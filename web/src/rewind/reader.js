@@ -1,0 +1,154 @@
+// The broadcast from some date on: from memory where that has it, and otherwise from the log.
+
+import { generationOf, renditionOf } from "./generation.js";
+import { Refused, sleep } from "./log.js";
+
+/**
+ * @typedef {import("./generation.js").Generation} Generation
+ * @typedef {object} Viewer
+ * @property {() => number} bestRendition
+ * @property {() => boolean} expectsLive Whether more is likely to reach the memory soon.
+ * @property {() => boolean} isOver
+ * @property {() => void} onTooSlow A lease ran out before its video had come.
+ */
+
+const LOOK_MS = 50;
+const PAUSE_MS = { least: 1000, most: 8000 };
+/** If no server has what a viewer missed of the live stream, it does without up to so many seconds. */
+const LONGEST_JUMP_S = 10;
+/** After so many leases in a row that were fetched in time, a better rendition is tried, and the edge again. */
+const LEASES_BEFORE_RISE = 8;
+
+export class Reader {
+  /**
+   * The state to show while no lease is to be had.
+   * @type {string | undefined}
+   */
+  trouble;
+  isFromLog = false;
+  #memory;
+  #log;
+  #viewer;
+  #signal;
+  #date;
+  /** @type {Generation | undefined} */
+  #last;
+  /** Where to go on in the log. That is beyond `last` if something had to be left out. */
+  #place;
+  /** How many leases in a row have ended in damage or failure. */
+  #failures = 0;
+  /** At each of those, it changes between the edge and the origin's own port. */
+  #asksOrigin = false;
+  /** The best rendition that the connection has been able to carry. */
+  #rendition = 0;
+  #timelyLeases = 0;
+
+  /**
+   * @param {{memory: import("./memory.js").Memory, log: import("./log.js").Log, viewer: Viewer}} sources
+   * @param {number} date
+   * @param {AbortSignal} signal
+   */
+  constructor({ memory, log, viewer }, date, signal) {
+    this.#memory = memory;
+    this.#log = log;
+    this.#viewer = viewer;
+    this.#signal = signal;
+    this.#date = date;
+    this.#place = `at=${Math.round(1000 * date)}`;
+  }
+
+  /** Begins with a keyframe, and ends with the broadcast. */
+  async *generations() {
+    const isBeyond = this.#date > (this.#memory.newest?.date ?? 0) + 1;
+    let held = isBeyond ? undefined : this.#memory.keyframeFor(this.#date);
+    for (let pause = PAUSE_MS.least; !this.#signal.aborted;) {
+      if (held) yield* this.#fromMemory(held);
+      const [place, failures] = [this.#place, this.#failures];
+      held = yield* this.#fromLog();
+      if (held || this.#place !== place || (this.#failures === 1 && failures === 0)) {
+        pause = PAUSE_MS.least;
+        continue;
+      }
+      const [next, isStuck] = [
+        this.#memory.keyframeAfter(this.#date),
+        this.trouble || this.#failures,
+      ];
+      if (next && (!isStuck || next.date - this.#date < LONGEST_JUMP_S)) held = next;
+      else if (!isStuck && this.#viewer.isOver()) return;
+      else await sleep(pause * (0.5 + Math.random()));
+      pause = Math.min(1.5 * pause, PAUSE_MS.most);
+    }
+  }
+
+  /** @param {Generation} first */
+  async *#fromMemory(first) {
+    [this.isFromLog, this.trouble] = [false, undefined];
+    for (let /** @type {Generation | undefined} */ it = first; it; it = this.#memory.after(it)) {
+      yield this.#note(it);
+      while (this.#memory.newest === it && this.#viewer.expectsLive() && !this.#signal.aborted) {
+        await sleep(LOOK_MS);
+      }
+    }
+  }
+
+  /** One lease's worth. Returns the keyframe in memory that it has come to, if any. */
+  async *#fromLog() {
+    const lease = await this.#lease();
+    if (!lease || lease.objects.length === 0) return;
+    this.isFromLog = true;
+    for (const fetching of this.#log.fetch(lease, this.#signal)) {
+      const { generations, outcome, last } = await fetching;
+      for (const details of generations) {
+        const it = generationOf(details, this.#last);
+        const twin = it.isKeyframe && this.#last && this.#memory.twinOf(it);
+        const isRepeat = it.epoch === this.#last?.epoch && it.seq <= this.#last.seq;
+        if (isRepeat || Number.isNaN(it.date)) continue;
+        if (twin) return twin;
+        yield this.#note(it);
+      }
+      if (outcome === "late") return void this.#slowDown();
+      // What the origin itself gives damaged is left out.
+      const isSettled = outcome === "whole" || (outcome === "damaged" && this.#asksOrigin);
+      if (!isSettled) return void this.#noteFailure();
+      [this.#failures, this.trouble] = [0, undefined];
+      this.#place = `after=${last}`;
+    }
+    if (++this.#timelyLeases % LEASES_BEFORE_RISE > 0) return;
+    [this.#rendition, this.#asksOrigin] = [this.#rendition - 1, false];
+  }
+
+  #noteFailure() {
+    [this.#asksOrigin, this.#timelyLeases] = [!this.#asksOrigin, 0];
+    if (++this.#failures > 2) this.trouble = "rewind-unreachable";
+  }
+
+  async #lease() {
+    const rendition = Math.max(this.#rendition, this.#viewer.bestRendition());
+    const query = `${this.#place}&rendition=${rendition}${this.#asksOrigin ? "&from=origin" : ""}`;
+    try {
+      const lease = await this.#log.lease(query, this.#signal);
+      if (lease.objects.length === 0) this.#failures = 0;
+      if (this.#failures === 0) this.trouble = undefined;
+      return lease;
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+      this.trouble = error.message;
+      this.#asksOrigin = false;
+    }
+  }
+
+  #slowDown() {
+    const playing = this.#last ? renditionOf(this.#last) : 0;
+    const lowest = this.#log.window?.levels.at(-1)?.id ?? 0;
+    this.#rendition = Math.min(lowest, 1 + Math.max(this.#rendition, playing));
+    this.#timelyLeases = 0;
+    if (!this.#signal.aborted && playing >= lowest) this.#viewer.onTooSlow();
+  }
+
+  /** @param {Generation} generation */
+  #note(generation) {
+    this.#place = `after=${generation.epoch}/${generation.seq}`;
+    this.#date = generation.date;
+    return (this.#last = generation);
+  }
+}
