@@ -10,10 +10,12 @@ The page asked that status only whether the match was over, and so said "waiting
 
 `make change-of-match`: Chromium, three paid matches with an edge, a round trip of 40 ms, twelve changes each way, on a busy machine.
 
-| | Median | Range |
+| | Medians of two runs | Range |
 |---|---|---|
-| A new link for the same player, as the 0.77 s of release 0.4 was measured | 758 ms | 595 to 903 |
-| The other match's page | 909 ms | 795 to 1,047 |
+| A new link for the same player, as the 0.77 s of release 0.4 was measured | 758 and 778 ms | 595 to 903 |
+| The other match's page | 909 and 1,023 ms | 795 to 1,250 |
+
+The second is over 0.8 s, so that target fails. Where its extra time goes was not traced.
 
 ## The guide, and a power cut
 
@@ -21,6 +23,15 @@ The guide's six commands were run on a bare Debian 12 with a `.deb` of a dev bui
 Two lines were added to the config, for Pebble as the authority and for the page, which a dev build lacks. Both matches played, from encoders on RTMPS.
 
 Then ten matches were added and ended over HTTPS, and QEMU was killed at the last answer, which loses all that its kernel had not written. All ten were over after the next boot, and the recording that was checked was intact.
+
+## `make saturday`
+
+Each figure is the worst match's, in the dev profile on a busy machine. Every recording was whole.
+
+| Seed | `on_time` | Slowest start | Takeover; on the edge alone | Most of the cap of 30; of the budget of 16 | A hundred idle streams |
+|---|---|---|---|---|---|
+| 569859 | 0.9960 | 4.3 s | 2.4 s; 3.3 s | 17.0; 2.3 | 54 MB, 0.058 of a core |
+| 757878 | 0.9954 | 7.1 s | 2.2 s; 4.6 s | 17.6; 2.6 | 56 MB, 0.050 of a core |
 
 ## Odd input
 
