@@ -8,7 +8,7 @@ use crate::congestion::vote::Voter;
 use crate::diagnostics::Diagnostic;
 use crate::params::CongestionParams;
 use crate::tuning::TICK;
-use crate::wire::{Feedback, ProbeResult};
+use crate::wire::{Feedback, ProbeResult, Timestamp};
 use crate::{ConnectionId, Instant, LinkProfile, Net, Rate, TimeDelta};
 
 /// What an uplink is taken for until it has been measured.
@@ -17,6 +17,9 @@ const UNMEASURED: Rate = Rate::kbps(300);
 const LIMIT_SHARE: f64 = 0.95;
 /// A scene is busy above this multiple of its contract. Keyframes alone do not take it there.
 pub(in crate::viewer) const BUSY_SCENE: f64 = 1.05;
+/// A full uplink does not stop neighbours from being heard. So if none has been for this long, the
+/// network or our own program has stood still. See journal 1320.
+const OUTAGE: TimeDelta = TimeDelta::millis(700);
 
 pub(in crate::viewer) struct Uplink {
     params: &'static CongestionParams,
@@ -30,6 +33,10 @@ pub(in crate::viewer) struct Uplink {
     /// The profile of a link to a viewer of our own kind.
     pub link: LinkProfile,
     next_tick: Instant,
+    /// When any neighbour was last heard.
+    heard: Instant,
+    /// When the last [`OUTAGE`] ended.
+    resumed: Instant,
 }
 
 fn planned(limit: Option<Rate>) -> Rate {
@@ -53,6 +60,8 @@ impl Uplink {
             limit: planned(limit),
             link,
             next_tick: now,
+            heard: Instant::NEVER,
+            resumed: Instant::LONG_AGO,
         }
     }
 
@@ -170,9 +179,21 @@ impl Uplink {
         }
     }
 
+    /// A message has come from a parent or a child.
+    #[inline]
+    pub fn on_heard(&mut self, now: Instant) {
+        if now - std::mem::replace(&mut self.heard, now) > OUTAGE {
+            self.resumed = now;
+            self.estimator.forget_paths();
+        }
+    }
+
     pub fn on_feedback(&mut self, now: Instant, conn: ConnectionId, vote: (Voter, Feedback)) {
         let (voter, feedback) = vote;
-        self.estimator.on_feedback(now, conn, voter, feedback);
+        // Packets that an outage held up look as if they had queued on the uplink.
+        if now - Timestamp::at(now).since(feedback.stamp) >= self.resumed {
+            self.estimator.on_feedback(now, conn, voter, feedback);
+        }
     }
 
     /// Takes in the stream's present `bitrate`, and the `contract` by which its lanes are priced.

@@ -6,6 +6,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::MAX_BLOCKS;
 
+use crate::congestion::vote::Voter;
 use crate::fixtures::*;
 use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
@@ -169,6 +170,7 @@ impl Home {
 
     fn hear(&mut self, conn: ConnectionId, message: &[u8]) {
         let Self { now, upload, known, net, .. } = self;
+        known.on_heard(*now);
         if let Some(up @ Upstream::Report(ReceiverReport { feedback, .. })) =
             Upstream::parse(message)
         {
@@ -519,4 +521,27 @@ fn a_wait_for_a_processor_is_not_taken_for_a_queue_but_a_line_that_slows_is_foll
         let ratio = home.known.estimate().ratio(home.uplink.rate);
         assert!(second < 4 || (0.6..1.3).contains(&ratio), "{ratio} after {second} s");
     }
+}
+
+#[test]
+fn packets_that_an_outage_held_up_do_not_lower_the_estimate() {
+    let mut uplink = Uplink::new(&Params::DEFAULT.congestion, LinkProfile::UDP, None, at(0));
+    let (before, mut net, child) = (uplink.estimate(), Notepad::default(), ConnectionId(0));
+    // A child reports ten packets, sent a tick apart, that each took over two seconds.
+    let mut report_late = |uplink: &mut Uplink, first_ms: i64| {
+        for now in (0..10).map(|tick| at(first_ms) + TICK * tick) {
+            let stamp = crate::wire::Timestamp::at(now - TimeDelta::secs(2));
+            let feedback = Feedback { stamp, queuing_delay: u8::MAX, received: 5, lost: 0 };
+            uplink.on_heard(now);
+            uplink.on_feedback(now, child, (Voter::Child(child), feedback));
+            uplink.tick(now, 0.0, &mut net);
+        }
+    };
+    uplink.on_heard(at(1_000));
+    report_late(&mut uplink, 3_000);
+    assert_eq!(uplink.estimate(), before);
+
+    (40..60).for_each(|tick| uplink.on_heard(at(100 * tick)));
+    report_late(&mut uplink, 6_000);
+    assert!(uplink.estimate() < before.scaled(0.5), "with no silence, that queue is ours");
 }
