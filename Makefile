@@ -177,7 +177,7 @@ link-cost: browser-rig
 	@scripts/setup.sh firefox
 	$(SEALED) node web/bench/link.js
 
-# make first-picture [ROUND_TRIP_MS=100] [LOSS=0] [VISITS=9]: the steps of a first visit.
+# make first-picture [ROUND_TRIP_MS=100] [LOSS=0] [KBPS=2000] [VISITS=9]: the steps of a first visit.
 .PHONY: first-picture
 first-picture: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund

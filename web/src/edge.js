@@ -5,8 +5,21 @@ const REFUSED = [429, new Uint8Array()];
 /** A server that has answered this lately is taken to be up. */
 const UP_MS = 3_000;
 
+export const EDGE_OPTIONS = {
+  // The browser's own cache would keep a corrupt copy, and write the whole stream to disk.
+  cache: "no-store",
+  credentials: "omit",
+  // Or an edge could aim the whole audience at anyone, their own networks included.
+  redirect: "error",
+  referrerPolicy: "no-referrer",
+};
+
 /** When each server last gave an answer that we could read. */
 const answered = new Map();
+
+/** Has one more connection to the server of `url` ready, which no hint to the browser can ask for. */
+export const openConnection = (url, options) =>
+  fetch(url, { ...options, method: "HEAD", cache: "no-store" }).catch(() => {});
 
 /**
  * Resolves to the status and the body. The status is 0 if it failed, or took or brought too much.
@@ -20,14 +33,9 @@ export async function fetchObject(url, range, mostBytes, timeoutMs, signal, onBy
   let server, response;
   try {
     server = new URL(url).origin;
-    // The browser's own cache would keep a corrupt copy, and write the whole stream to disk.
     response = await fetch(url, {
       headers: range ? { Range: range } : {},
-      cache: "no-store",
-      credentials: "omit",
-      // Or an edge could aim the whole audience at anyone, their own networks included.
-      redirect: "error",
-      referrerPolicy: "no-referrer",
+      ...EDGE_OPTIONS,
       signal: aborter.signal,
     });
     answered.set(server, performance.now());

@@ -2,7 +2,7 @@
 // a lease, and fetch the first video.
 // The origin's own page has a copy of this inside it, and so begins before any script has come.
 
-import { fetchObject } from "./edge.js";
+import { EDGE_OPTIONS, fetchObject, openConnection } from "./edge.js";
 import { OpeningFetch } from "./opening-fetch.js";
 import { isHttps } from "./page-address.js";
 import { TrackerSocket } from "./tracker-socket.js";
@@ -15,6 +15,8 @@ export class HeadStart {
   /** What the page shows to every tracker, which makes it the same viewer to each. */
   secret = crypto.getRandomValues(new Uint8Array(16));
   socket;
+  /** Whether that is to a separate tracker, and not to the origin. */
+  isSeparate;
   opening;
   /** When it asked for a lease, if it did. */
   askedAt;
@@ -22,21 +24,26 @@ export class HeadStart {
   trackerList;
   listFetched;
   #aborter = new AbortController();
-  #hint;
 
   /** With no edge, it asks for a lease only if it `mayUseOrigin`. */
   constructor(link, mayUseOrigin) {
     this.link = link;
     const [origin, ...trackers] = /@([\w.:,[\]-]+)/.exec(link)?.[1].split(",") ?? [];
     const authority = trackers[Math.floor(Math.random() * trackers.length)] ?? origin;
+    this.isSeparate = authority !== origin;
     const [, edge] = /[?&]edge=(https?:[^&]+?)\/?(&|$)/.exec(link) ?? [];
-    // A ticket must be exchanged for a pass first, which takes the core.
-    const mayAsk = (edge || mayUseOrigin) && !/[?&](paid|ticket=)/.test(link);
+    const hasTicket = /[?&]ticket=/.test(link);
+    const mayAsk = (edge || mayUseOrigin) && (hasTicket || !/[?&]paid/.test(link));
     const path = /[?&]name=([\w-]+)/.exec(link)?.[1].replace(/^/, "/") ?? "";
-    const servers = { edge, origin: `${isHttps() ? "https" : "http"}://${origin}${path}` };
+    const urlOf = (server) => server && `${isHttps() ? "https" : "http"}://${server}${path}`;
+    const standby = /[?&]standby=([\w.:[\]-]+)/.exec(link)?.[1];
+    const servers = { edge, origin: urlOf(origin), standby: urlOf(standby) };
     const opening = (this.opening = new OpeningFetch(servers, this.#aborter.signal));
     if (mayAsk) this.askedAt = performance.now();
     const page = {
+      // A ticket must be exchanged for a pass first, which the worker does.
+      asksForLease: !hasTicket,
+      open: () => hasTicket && opening.begin(this.socket),
       text: (json) => opening.onText(json, this.socket),
       datagram: (bytes) => opening.onDatagram(bytes),
     };
@@ -45,8 +52,8 @@ export class HeadStart {
     if (!edge) return;
     const list = fetchObject(`${edge}/trackers`, "", ...LIST_LIMITS, this.#aborter.signal);
     this.listFetched = list.then(([, file]) => (this.trackerList = file));
-    const hint = { rel: "preconnect", href: edge, crossOrigin: "anonymous" };
-    this.#hint = document.head.appendChild(Object.assign(document.createElement("link"), hint));
+    // With the list's, that makes one for each of the first objects.
+    for (let nth = 0; nth < 2; nth++) openConnection(`${edge}/trackers`, EDGE_OPTIONS);
   }
 
   /** The one that the page has begun for `link`, or else a new one. */
@@ -60,7 +67,6 @@ export class HeadStart {
 
   close() {
     this.#aborter.abort();
-    this.#hint?.remove();
     this.socket?.close();
   }
 }

@@ -1,20 +1,29 @@
 // The build puts this inside index.html, where it runs before the player's script has come.
 
+import { openConnection } from "./edge.js";
 import { HeadStart } from "./head-start.js";
 import { withTicket } from "./ticket.js";
 
 const player = document.querySelector("swarmcast-player");
 const [link, ticket] = ["link", "ticket"].map((name) => player.getAttribute(name)?.trim());
 const whole = withTicket(link, ticket);
-globalThis.swarmcastHeadStart = new HeadStart(whole, true);
+const { opening } = (globalThis.swarmcastHeadStart = new HeadStart(whole, true));
 
 const add = (name, fields) =>
   document.head.append(Object.assign(document.createElement(name), fields));
 const preload = (href) => add("link", { rel: "preload", href, as: "fetch", crossOrigin: "" });
 
-// The first download gets the page's own connection, and so comes a round trip or two sooner. With an
-// edge a quick start is nearly always granted, and the first picture then needs the script but not the core.
-const startsQuickly = /[?&]edge=/.test(whole) && !/[?&](paid|ticket=)/.test(whole);
-if (!startsQuickly) preload("swarmcast.wasm");
+// The first download gets the page's own connection, and so comes a round trip sooner. It goes to the
+// largest file that the first picture needs. With an edge a quick start is nearly always granted.
+const startsQuickly = /[?&]edge=/.test(whole);
+preload(startsQuickly ? "swarmcast-opening.wasm" : "swarmcast.wasm");
 add("script", { src: "swarmcast.js", fetchPriority: "high" });
-if (startsQuickly) ["swarmcast-opening.wasm", "swarmcast.wasm"].forEach(preload);
+if (startsQuickly) {
+  preload("swarmcast.wasm");
+  // For mpegts.js, should that be needed.
+  openConnection("swarmcast.js");
+}
+opening.onNews = (event) => {
+  if (event === "ts") add("link", { rel: "modulepreload", href: "swarmcast-ts.js" });
+  if (event === "begin" && !startsQuickly) preload("swarmcast-opening.wasm");
+};

@@ -5,8 +5,10 @@ import { fetchObject } from "./edge.js";
 
 /** The origin's time is asked for again after each of these pauses, since a later answer must confirm the first. */
 const TIME_PAUSES_MS = [70, 180, 600];
-/** No answer to those is waited for any longer. */
-const LISTENING_MS = 5000;
+/** A page whose core has not come by then plays no further. */
+export const LONGEST_OPENING_MS = 30_000;
+/** The first byte of a datagram from the tracker itself, and not from a peer by way of it. */
+const TRACKER_MESSAGE = 4;
 
 /**
  * @typedef {{send(text: string): void}} Socket
@@ -28,22 +30,32 @@ async function askTime(socket, nonce) {
 
 export class OpeningFetch {
   #askedAt = performance.now();
-  /**
-   * The status and the body of each object that it has begun to fetch.
-   * @type {ReturnType<typeof fetchObject>[]}
-   */
-  objects = [];
+  #fetches = 0;
   #servers;
   #signal;
-  #terms = { server: "", offset: 0, mostBytes: 0, timeoutMs: 0 };
   #listensUntil = 0;
+  /**
+   * The lease itself is the message after the text, and a fetch can fail sooner than that.
+   * @type {Promise<void> | undefined}
+   */
+  #leaseTold;
+  /** @type {(() => void) | undefined} */
+  #onLeaseTold;
   /** @type {Parameters<Listener>[]} */
   #missed = [];
+  /**
+   * Is told of each event while there is no listener yet.
+   * @type {Listener | undefined}
+   */
+  onNews;
   /** @type {Listener} */
-  #tell = (...event) => void this.#missed.push(event);
+  #tell = (...event) => {
+    this.#missed.push(event);
+    this.onNews?.(...event);
+  };
 
   /**
-   * @param {Record<string, string | undefined>} servers The addresses of the `edge` and the `origin`.
+   * @param {Record<string, string | undefined>} servers The addresses of the `edge`, the `origin` and the `standby`.
    * @param {AbortSignal} signal
    */
   constructor(servers, signal) {
@@ -66,40 +78,45 @@ export class OpeningFetch {
    * @param {Socket} socket
    */
   onText(json, socket) {
-    const { paths, isTs, ...terms } = JSON.parse(json);
+    const { paths, isTs, server, offset, mostBytes, timeoutMs } = JSON.parse(json);
     if (isTs) this.#tell("ts");
-    if (!paths?.length || !this.#servers[terms.server] || this.objects.length > 0) return;
+    if (!paths?.length || this.#listensUntil) return;
+    this.begin(socket);
+    this.#leaseTold = new Promise((resolve) => (this.#onLeaseTold = resolve));
+    for (const [nth, path] of paths.entries()) {
+      this.fetch(server, path, nth === 0 ? offset : 0, mostBytes, timeoutMs);
+    }
+  }
+
+  /**
+   * There is a lease, or else a ticket for the worker to get one with.
+   * @param {Socket} socket
+   */
+  begin(socket) {
     const [nonce, now] = [crypto.getRandomValues(new Uint8Array(16)), performance.now()];
-    [this.#terms, this.#listensUntil] = [terms, now + LISTENING_MS];
+    this.#listensUntil = now + LONGEST_OPENING_MS;
     this.#tell("begin", this.#askedAt, now, Date.now(), nonce);
     askTime(socket, nonce);
-    for (const path of paths) this.fetch(path);
   }
 
   /** @param {Uint8Array} datagram */
   onDatagram(datagram) {
-    if (performance.now() < this.#listensUntil) this.#tell("onDatagram", datagram);
-  }
-
-  /** @param {string} path */
-  fetch(path) {
-    const [nth, { server, offset }] = [this.objects.length, this.#terms];
-    // The slash is ours, so that no path can name another host.
-    const url = `${this.#servers[server]}/${path.slice(1)}`;
-    const object = this.#download(url, nth, nth === 0 ? offset : 0);
-    object.then(([status]) => this.#tell("onFetched", nth, status));
-    this.objects.push(object);
+    const isWanted = datagram[0] === TRACKER_MESSAGE && performance.now() < this.#listensUntil;
+    if (isWanted) this.#tell("onDatagram", datagram);
+    this.#onLeaseTold?.();
   }
 
   /**
-   * Fetches an object from `offset` on, where the keyframe is, and then what comes before that.
-   * @param {string} url
-   * @param {number} nth
+   * Fetches an object from `offset` on.
+   * @param {string} server
+   * @param {string} path
    * @param {number} offset
-   * @returns {Promise<any[]>} The status and the whole body.
+   * @param {number} mostBytes
+   * @param {number} timeoutMs
    */
-  async #download(url, nth, offset) {
-    const { mostBytes, timeoutMs } = this.#terms;
+  async fetch(server, path, offset, mostBytes, timeoutMs) {
+    // The slash is ours, so that no path can name another host.
+    const [nth, url] = [this.#fetches++, `${this.#servers[server]}/${path.slice(1)}`];
     let seen = 0;
     /** @type {(bytes: Uint8Array, status: number) => void} */
     const onBytes = (bytes, status) => {
@@ -107,13 +124,9 @@ export class OpeningFetch {
       this.#tell("onBytes", nth, bytes.subarray(status === 200 ? Math.max(0, offset - seen) : 0));
       seen += bytes.length;
     };
-    /** @type {(range: string, listener?: typeof onBytes) => Promise<any[]>} */
-    const get = (range, listener) =>
-      fetchObject(url, range, mostBytes, timeoutMs, this.#signal, listener);
-    const [status, tail] = await get(offset ? `bytes=${offset}-${mostBytes - 1}` : "", onBytes);
-    if (status !== 206) return [status, tail];
-    const [headStatus, head] = await get(`bytes=0-${offset - 1}`);
-    if (headStatus !== 206) return [headStatus, head];
-    return [200, new Uint8Array(await new Blob([head, tail]).arrayBuffer())];
+    const range = offset ? `bytes=${offset}-${mostBytes - 1}` : "";
+    const [status] = await fetchObject(url, range, mostBytes, timeoutMs, this.#signal, onBytes);
+    await this.#leaseTold;
+    this.#tell("onFetched", nth, status);
   }
 }

@@ -244,10 +244,7 @@ test("a page fetches its first video before the core has come, if a lease allows
       async () => /^swarmcast_generations_total (\d+)/m.exec(await figures())?.[1] >= 24,
     );
     const [page, objects] = [await profile.newPage(), []];
-    page.on(
-      "request",
-      (it) => it.url().includes("/edge/") && objects.push(`${it.url()} ${it.headers().range}`),
-    );
+    page.on("request", (it) => it.url().includes("/edge/") && objects.push(it.url()));
     // With this module it would go on fetching as it played.
     await page.route("**/swarmcast-opening.wasm", (route) => route.abort());
     const core = new Promise((resolve) => page.route("**/swarmcast.wasm", resolve));
@@ -265,7 +262,7 @@ test("a page fetches its first video before the core has come, if a lease allows
     return { early, objects };
   };
   const { early, objects } = await visit("100Mbit");
-  assert(early.length >= 1 && new Set(early.map((it) => it.split(" ")[0])).size <= 2, `${early}`);
+  assert(early.length >= 1 && early.length <= 2, `${early}`);
   assert.equal(objects.filter((it) => it === early[0]).length, 1, "the core uses the page's copy");
   assert.deepEqual((await visit("1Mbit")).early, [], "the budget has no room");
   assert.deepEqual((await visit("100Mbit", "--require-tickets")).early, [], "it has no pass yet");

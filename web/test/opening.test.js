@@ -1,9 +1,9 @@
 // The first seconds, which a page plays before its core has come.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { DIST } from "./rig/broadcast.js";
+import { DIST, start } from "./rig/broadcast.js";
 import { read, until } from "./rig/browser.js";
 import { ageOf } from "./rig/clip.js";
 import { Nginx } from "./rig/nginx.js";
@@ -13,8 +13,17 @@ import { Stage, expectMotion } from "./rig/stage.js";
 /** A core that a busy machine starts any later than this may find that the page's fetches have timed out. */
 const PROMPT_CORE_MS = 3000;
 const MOST_VISITS = 5;
+const PAID = ["--repackage", "--require-tickets"];
 
-async function broadcast(stage, { hasEdge, flags = [] }) {
+async function startTracker(origin, host) {
+  const [key, address] = [`${origin.data}/key-of-tracker`, `${host.ip}:7351`];
+  writeFileSync(key, origin.run("tracker-key", "--for", address), { mode: 0o600 });
+  await start(host, ["tracker", origin.link, "--key", key, "--listen", address]);
+  const list = () => download(host, `http://${origin.host.ip}:7350/trackers`);
+  await eventually(async () => (await list()).includes(address));
+}
+
+async function broadcast(stage, { hasEdge, hasTracker, flags = [] }) {
   const host = await stage.host();
   const edge = ["--edge", `http://${host.ip}:8080`, "--edge-budget", "100Mbit"];
   const origin = await stage.origin(
@@ -26,6 +35,7 @@ async function broadcast(stage, { hasEdge, flags = [] }) {
     ...flags,
   );
   if (hasEdge) await Nginx.start(host, readFileSync(`${origin.data}/edge-nginx.conf`, "utf8"));
+  if (hasTracker) await startTracker(origin, await stage.host());
   const figures = () => download(origin.host, "http://127.0.0.1:7390/metrics");
   // About four seconds of video.
   await eventually(figures, (text) => /^swarmcast_generations_total (\d+)/m.exec(text)?.[1] >= 32);
@@ -49,7 +59,7 @@ async function visitUntil(stage, url, isSo) {
   for (let visits = 1; ; visits++) {
     const made = await visit(profile, url);
     try {
-      await made.page.waitForFunction(isSo, null, { polling: 100, timeout: 10_000 });
+      await made.page.waitForFunction(isSo, null, { polling: 100, timeout: 20_000 });
       return made;
     } catch (error) {
       if (visits === MOST_VISITS) throw error;
@@ -67,13 +77,16 @@ const hasOpening = () =>
 for (const [name, options] of Object.entries({
   "MPEG-TS from an edge": { hasEdge: true },
   "CMAF from the origin's spare cap": { flags: ["--repackage"] },
+  "a paid stream": { flags: PAID },
+  "a paid stream with a tracker and an edge": { hasEdge: true, hasTracker: true, flags: PAID },
 })) {
   test(`${name} plays before the core has come, and the core goes on from there`, async (t) => {
     const stage = new Stage(t);
     const origin = await broadcast(stage, options);
+    const ticket = options.flags === PAID ? /ticket=\S+/.exec(origin.run("ticket"))[0] : "";
     const { page, release } = await visitUntil(
       stage,
-      `http://${origin.host.ip}:7350/`,
+      `http://${origin.host.ip}:7350/#${ticket}`,
       () => window.sightings?.length >= 2,
     );
     const source = () => page.locator("video").evaluate((it) => it.src);
@@ -91,6 +104,17 @@ for (const [name, options] of Object.entries({
     );
   });
 }
+
+test("an opening outlasts its first lease, and a late core goes on from it", async (t) => {
+  const stage = new Stage(t);
+  const origin = await broadcast(stage, { hasEdge: true });
+  // That is eleven seconds of video, and one lease brings eight at most.
+  const hasPlayedOn = () => window.sightings?.at(-1)?.frame > window.sightings?.[0]?.frame + 275;
+  const { page, release } = await visitUntil(stage, `http://${origin.host.ip}:7350/`, hasPlayedOn);
+  await release();
+  await until(page, ({ received, fetched }) => received > fetched);
+  assert.equal((await expectMotion(page)).skipped, 0);
+});
 
 test("an opening that another key has signed is not shown", async (t) => {
   const stage = new Stage(t);

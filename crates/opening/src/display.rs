@@ -8,9 +8,24 @@ extern "C" {
     /// memory that is good only until then.
     pub type Display;
 
-    /// Fetches the opening's next object, from the same server as the first.
+    /// Fetches the opening's next object. See [`PageFetch`](swarmcast_proto::edge::head_start::PageFetch).
     #[wasm_bindgen(method, js_name = fetchNext)]
-    pub fn fetch_next(this: &Display, path: &str);
+    pub fn fetch_next(
+        this: &Display,
+        server: &str,
+        path: &str,
+        offset: u32,
+        most_bytes: usize,
+        timeout_ms: u32,
+    );
+
+    /// Sends a datagram on the socket that the page opened first.
+    #[wasm_bindgen(method, js_name = sendEarly)]
+    pub fn send_early(this: &Display, datagram: &[u8]);
+
+    /// The stream is MPEG-TS, though none of it may have come yet.
+    #[wasm_bindgen(method, js_name = expectTs)]
+    pub fn expect_ts(this: &Display);
 
     /// A verified generation is played, `delay` seconds behind the origin at most. Its video has
     /// just been appended, as far as it is complete. No frame may be shown beyond `max_delay`.

@@ -3,6 +3,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use swarmcast_proto::edge::FETCH_TIMEOUT;
+use swarmcast_proto::edge::head_start::PageFetch;
 use swarmcast_proto::wire::TimeNonce;
 use swarmcast_proto::{Instant, Opening, StreamUrl};
 use wasm_bindgen::prelude::wasm_bindgen;
@@ -24,16 +26,21 @@ pub fn instant(millis: f64) -> Instant {
 
 #[wasm_bindgen]
 impl Opener {
-    /// See [`Opening::new`]. There is none for a bad link.
+    /// See [`Opening::new`] and [`Opening::use_ticket`]. There is none for a bad link.
     pub fn begin(
         link: &str,
         asked: f64,
-        granted: f64,
+        began: f64,
         nonce: &[u8],
+        secret: &[u8],
+        is_separate: bool,
         display: Display,
     ) -> Option<Opener> {
         let (stream, nonce) = (StreamUrl::key_of(link)?, TimeNonce(nonce.try_into().ok()?));
-        let opening = Opening::new(stream, instant(asked), instant(granted), nonce);
+        let mut opening = Opening::new(stream, instant(asked), instant(began), nonce);
+        if let Some(ticket) = StreamUrl::ticket_of(link) {
+            opening.use_ticket(ticket, secret.try_into().ok()?, is_separate);
+        }
         Some(Self { opening: Rc::new(opening.into()), screen: Rc::default(), display })
     }
 
@@ -41,13 +48,16 @@ impl Opener {
     #[wasm_bindgen(js_name = onDatagram)]
     pub fn on_datagram(&self, now: f64, datagram: &[u8]) {
         self.opening.borrow_mut().on_datagram(instant(now), datagram);
+        if self.opening.borrow().expects_ts() {
+            self.display.expect_ts();
+        }
         self.on_timer(now);
     }
 
     /// More has come of the `nth` object.
     #[wasm_bindgen(js_name = onBytes)]
     pub fn on_bytes(&self, now: f64, nth: usize, bytes: &[u8]) {
-        self.opening.borrow_mut().on_bytes(nth, bytes);
+        self.opening.borrow_mut().on_bytes(instant(now), nth, bytes);
         self.on_timer(now);
     }
 
@@ -71,9 +81,11 @@ impl Opener {
         while let Some(event) = opening.poll_event(now) {
             self.screen.borrow_mut().show(now, event, opening.max_delay(), &self.display);
         }
-        if let Some(name) = opening.poll_fetch(now) {
-            self.display.fetch_next(&name.to_string());
+        while let Some(PageFetch { server, name, offset, most_bytes }) = opening.poll_fetch(now) {
+            let timeout_ms = FETCH_TIMEOUT.as_millis() as u32;
+            self.display.fetch_next(server, &name.to_string(), offset, most_bytes, timeout_ms);
         }
+        opening.poll_transmit(now).inspect(|it| self.display.send_early(it));
     }
 
     /// Begins no more fetches, since the core has come.

@@ -42,7 +42,11 @@ const SYSTEMS = {
   },
 };
 
-const frames = loadClip(60 * Math.ceil((LEAD_S + SECONDS + 10) / 60));
+const frames = loadClip(
+  60 * Math.ceil((LEAD_S + SECONDS + 10) / 60),
+  2,
+  Number(process.env.KBPS ?? 2000),
+);
 
 async function run(name, network) {
   const [web, cdn, own] = await Promise.all([1, 2, 3].map(() => network.addHost(SERVER)));

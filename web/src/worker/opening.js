@@ -3,17 +3,20 @@
 
 // @ts-ignore: `make web` writes this file, and the lints may run first.
 import init, { Opener } from "../../core/opening/core.js";
+import { LONGEST_OPENING_MS } from "../opening-fetch.js";
 
 const TICK_MS = 100;
-/** No first lease lasts for longer than so many ticks. */
-const MOST_TICKS = 100;
+const MOST_TICKS = LONGEST_OPENING_MS / TICK_MS;
 /** If the wall clock gains this much on the worker's, the machine has slept. */
 const SLEEP_MS = 500;
 
 export class Opening {
   #port;
   #link;
+  #isSeparate;
   #pageMethods;
+  /** The key for a ticket's pass is made of this. */
+  #secret = crypto.getRandomValues(new Uint8Array(32));
   /**
    * The page's times, on this worker's clock but for `wall`.
    * @type {{asked: number, granted: number, wall: number, nonce: Uint8Array} | undefined}
@@ -40,11 +43,13 @@ export class Opening {
   /**
    * @param {import("../port.js").Port} port
    * @param {string} link
+   * @param {boolean} isSeparate Whether the page's tracker is.
    * @param {string[]} pageMethods Names the methods of the core's `Display` that the page has.
    */
-  constructor(port, link, pageMethods) {
+  constructor(port, link, isSeparate, pageMethods) {
     this.#port = port;
     this.#link = link;
+    this.#isSeparate = isSeparate;
     this.#pageMethods = pageMethods;
   }
 
@@ -90,7 +95,15 @@ export class Opening {
     if (!grant || !Opener) return;
     if (!this.#opener) {
       const { asked, granted, nonce } = grant;
-      this.#opener = Opener.begin(this.#link, asked, granted, nonce, this.#display());
+      this.#opener = Opener.begin(
+        this.#link,
+        asked,
+        granted,
+        nonce,
+        this.#secret,
+        this.#isSeparate,
+        this.#display(),
+      );
       if (!this.#opener) return;
       tab?.adopt(this.#opener);
     }

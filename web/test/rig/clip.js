@@ -69,8 +69,8 @@ export function ladderPath() {
   return path;
 }
 
-export const loadClip = (seconds, keyframeSeconds) =>
-  splitFrames(readFileSync(clipPath(seconds, keyframeSeconds)));
+export const loadClip = (seconds, keyframeSeconds, kbps) =>
+  splitFrames(readFileSync(clipPath(seconds, keyframeSeconds, kbps)));
 
 /** The stream, cut after each frame's last packet so that tables go with the frame they precede. */
 export function splitFrames(bytes) {

@@ -6,8 +6,8 @@
 
 use super::{CredentialVerifier, HolderKey, seal};
 use crate::wire::{
-    Challenge, Credential, CredentialProof, Delegation, RequestHeader, SealedReply, SignedTime,
-    TrackerMessage, pass_fields,
+    Challenge, Credential, CredentialProof, Delegation, Message, RequestHeader, SealedReply,
+    SignedTime, TrackerMessage, pass_fields,
 };
 use crate::{Instant, PeerKey, SigningKey, StreamKey, Ticket, TimeDelta};
 
@@ -277,6 +277,19 @@ impl Credentials {
     /// The same for a separate tracker.
     pub fn show_separate_tracker(&self, cookie: u64) -> Option<Box<CredentialProof>> {
         Some(self.show(self.pass_in_use()?, Challenge::SeparateTracker(cookie)))
+    }
+
+    /// A `request` for the server that gave us `cookie`, with our pass and a MAC if it needs those.
+    pub fn write(&self, request: TrackerMessage, cookie: u64, is_separate: bool) -> Message {
+        let shown = match request {
+            TrackerMessage::SealedRequest(..) => None,
+            _ if is_separate => self.show_separate_tracker(cookie),
+            _ => self.show_tracker(cookie),
+        };
+        let Some(shown) = shown else { return request.write() };
+        let mut payload = TrackerMessage::WithCredential(shown, Box::new(request)).write();
+        self.mac_key(cookie).inspect(|key| key.add_mac(&mut payload));
+        payload
     }
 
     /// A proof of our pass for the parent with this key, if it needs one.

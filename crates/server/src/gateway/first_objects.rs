@@ -1,7 +1,7 @@
 //! Telling a page's first script, which cannot read the wire format, what to download.
 
 use serde_json::json;
-use swarmcast_proto::edge::{FETCH_TIMEOUT, Server, head_start};
+use swarmcast_proto::edge::{FETCH_TIMEOUT, head_start};
 use swarmcast_proto::wire::EdgeDecision;
 
 /// The message that goes before `reply`, if that answers a page's request for a head start.
@@ -10,11 +10,7 @@ pub(super) fn first_objects(reply: &[u8]) -> Option<String> {
     let json = match response.decision {
         EdgeDecision::Granted(grant) => json!({
             "isTs": response.is_ts,
-            "server": match grant.server {
-                Server::Edge => "edge",
-                Server::Origin if grant.newest.epoch.is_standby() => "standby",
-                Server::Origin => "origin",
-            },
+            "server": head_start::server(&grant),
             "paths": Vec::from_iter(head_start::objects(&response).iter().map(ToString::to_string)),
             "offset": response.start_offset,
             "mostBytes": head_start::most_bytes(&grant),

@@ -145,6 +145,12 @@ impl StreamUrl {
         split_key(text).ok().map(|(key, _)| key)
     }
 
+    /// The same for its ticket, if it has one that is well formed.
+    pub fn ticket_of(text: &str) -> Option<Ticket> {
+        let options = text.trim().split(['?', '&']);
+        Ticket::from_link(options.filter_map(|it| it.strip_prefix("ticket=")).next_back()?).ok()
+    }
+
     /// The address of the origin that made `epoch`: the first, or the standby.
     pub fn origin_of(&self, epoch: Epoch) -> &str {
         self.standby.as_ref().filter(|_| epoch.is_standby()).unwrap_or(&self.origin)

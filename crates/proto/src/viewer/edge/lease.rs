@@ -13,7 +13,7 @@ const MOST_RETRIES: u32 = 30;
 const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
 
 pub(in crate::viewer) struct Lease {
-    holder: u32,
+    pub holder: u32,
     /// The latest. It stays when it has run out, as the bucket's terms.
     grant: Option<Grant>,
     began: Instant,

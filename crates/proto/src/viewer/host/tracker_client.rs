@@ -391,18 +391,10 @@ impl TrackerClient {
             self.choice.on_request();
         }
         let Server { address, cookie, .. } = self.servers[index];
-        let needs_pass = !matches!(request, TrackerMessage::SealedRequest(..));
-        let credentials = self.credentials.as_ref().filter(|_| needs_pass);
-        let shown = credentials.and_then(|it| match index < self.first_origin() {
-            true => it.show_separate_tracker(cookie),
-            false => it.show_tracker(cookie),
-        });
-        let request = match shown {
-            Some(shown) => TrackerMessage::WithCredential(shown, Box::new(request)),
-            None => request,
+        let payload = match &self.credentials {
+            Some(credentials) => credentials.write(request, cookie, index < self.first_origin()),
+            None => request.write(),
         };
-        let mut payload = request.write();
-        credentials.and_then(|it| it.mac_key(cookie)).inspect(|key| key.add_mac(&mut payload));
         net.send_unconnected(address, &payload);
     }
 }

@@ -1,6 +1,6 @@
 //! What a page plays before its core has come.
 
-use crate::connection::unconnected_datagram;
+use crate::connection::{unconnected_datagram, unconnected_payload};
 use crate::edge::{Server, head_start};
 use crate::fixtures::*;
 use crate::wire::*;
@@ -25,11 +25,15 @@ fn grant(rate: Rate) -> Grant {
     grant
 }
 
-fn granted(rate: Rate) -> Opening {
+fn parse(datagram: &[u8]) -> TrackerMessage {
+    unconnected_payload(datagram).and_then(TrackerMessage::parse).unwrap()
+}
+
+fn reply(decision: EdgeDecision) -> Vec<u8> {
     let response = EdgeResponse {
         token: 0,
         retry_after: TimeDelta::ZERO,
-        decision: EdgeDecision::Granted(grant(rate)),
+        decision,
         best: None,
         place: None,
         revoked: None,
@@ -38,11 +42,12 @@ fn granted(rate: Rate) -> Opening {
         is_ts: false,
         start_offset: 0,
     };
+    unconnected_datagram(&TrackerMessage::EdgeResponse(response).write())
+}
+
+fn granted(rate: Rate) -> Opening {
     let mut opening = Opening::new(key().stream(), at(NOW), at(NOW), NONCE);
-    opening.on_datagram(
-        at(NOW),
-        &unconnected_datagram(&TrackerMessage::EdgeResponse(response).write()),
-    );
+    opening.on_datagram(at(NOW), &reply(EdgeDecision::Granted(grant(rate))));
     opening
 }
 
@@ -93,12 +98,12 @@ fn played(opening: &mut Opening, ms: i64) -> Vec<u32> {
 #[test]
 fn each_generation_plays_as_soon_as_it_and_all_before_it_have_come() {
     let (mut opening, first) = (timed(BITRATE), object(0));
-    opening.on_bytes(1, &object(1));
-    opening.on_bytes(0, &first[..LEN / 2]);
+    opening.on_bytes(at(NOW), 1, &object(1));
+    opening.on_bytes(at(NOW), 0, &first[..LEN / 2]);
     assert!(played(&mut opening, NOW + 100).is_empty());
-    opening.on_bytes(0, &first[LEN / 2..3 * LEN / 2]);
+    opening.on_bytes(at(NOW), 0, &first[LEN / 2..3 * LEN / 2]);
     assert_eq!(played(&mut opening, NOW + 100), [20]);
-    opening.on_bytes(0, &first[3 * LEN / 2..]);
+    opening.on_bytes(at(NOW), 0, &first[3 * LEN / 2..]);
     assert_eq!(played(&mut opening, NOW + 100), Vec::from_iter(21..28));
 }
 
@@ -111,7 +116,7 @@ fn a_changed_byte_or_another_object_is_not_played() {
     };
     for bytes in (0..200).chain([LEN]).map(changed).chain([object(5)]) {
         let mut opening = timed(BITRATE);
-        opening.on_bytes(0, &bytes);
+        opening.on_bytes(at(NOW), 0, &bytes);
         assert!(played(&mut opening, NOW + 1_500).is_empty());
     }
 }
@@ -119,7 +124,7 @@ fn a_changed_byte_or_another_object_is_not_played() {
 #[test]
 fn nothing_plays_until_the_origin_has_signed_the_pages_nonce_and_confirmed_its_time() {
     let mut opening = granted(BITRATE);
-    opening.on_bytes(0, &object(0));
+    opening.on_bytes(at(NOW), 0, &object(0));
     tell_time(&mut opening, NOW, TimeNonce([8; 16]), &key());
     tell_time(&mut opening, NOW, NONCE, &SigningKey::from_bytes(&[1; 32]));
     opening.on_datagram(at(NOW + 50), &time(NOW, NONCE, &key()));
@@ -133,7 +138,7 @@ fn old_video_is_not_played_whether_the_grant_names_it_or_it_comes_late() {
     for (true_time, now) in [(NOW + 7_000, NOW + 100), (NOW, NOW + 7_000)] {
         let mut opening = granted(BITRATE);
         tell_time(&mut opening, true_time, NONCE, &key());
-        opening.on_bytes(0, &object(0));
+        opening.on_bytes(at(NOW), 0, &object(0));
         assert!(played(&mut opening, now).is_empty());
     }
 }
@@ -146,7 +151,7 @@ fn it_fetches_on_within_its_lease_and_leaves_the_viewer_what_is_left() {
         let (mut begun, mut ended, size) = (2, 0, object(0).len());
         for ms in (100..8_000).step_by(100) {
             for nth in std::mem::replace(&mut ended, begun)..begun {
-                opening.on_bytes(nth, &object(nth));
+                opening.on_bytes(at(NOW), nth, &object(nth));
                 opening.on_fetched(at(NOW + ms), nth, 200);
             }
             // A server holds a request until its object has been made.
@@ -155,8 +160,90 @@ fn it_fetches_on_within_its_lease_and_leaves_the_viewer_what_is_left() {
             assert!((begun * size) as u64 <= allowed(ms.min(5_000)), "{ms}");
         }
         assert!(begun >= least_objects, "{begun}");
-        let (left, owed) = opening.hand_over(at(NOW + 8_000)).unwrap();
-        assert!(u64::from(left.terms.burst) <= allowed(8_000));
-        assert_eq!(owed, size * (left.start as usize - 20) / 4);
+        let reply = opening.hand_over(at(NOW + 8_000), 7).unwrap();
+        let TrackerMessage::EdgeResponse(EdgeResponse {
+            token: 7,
+            decision: EdgeDecision::Granted(left),
+            ..
+        }) = parse(&reply)
+        else {
+            panic!("no grant")
+        };
+        let supply = opening.take_supply(at(NOW + 8_000)).unwrap();
+        assert_eq!(supply.owed + supply.repaid as usize, begun * size);
+        let left = left.terms.burst as usize - supply.owed;
+        assert!((begun * size + left) as u64 <= allowed(8_000));
     }
+}
+
+#[test]
+fn it_renews_its_lease_once_and_fetches_on_only_if_that_is_granted() {
+    for is_granted in [true, false] {
+        let (mut opening, rate) = (timed(Rate::kbps(3_000)), Rate::kbps(3_000));
+        let (mut begun, mut ended, mut requests, mut last_fetch) = (2, 0, 0, 0);
+        for ms in (100..6_900).step_by(100) {
+            let now = at(NOW + ms);
+            for nth in std::mem::replace(&mut ended, begun)..begun {
+                opening.on_bytes(now, nth, &object(nth));
+                opening.on_fetched(now, nth, 200);
+            }
+            played(&mut opening, NOW + ms + 200);
+            if opening.poll_fetch(now).is_some() {
+                (begun, last_fetch) = (begun + 1, ms);
+            }
+            if opening.poll_transmit(now).is_some() {
+                let newest = GenerationId { epoch: EPOCH, seq: 31 + ms as u32 / 100 };
+                let renewal = EdgeDecision::Granted(Grant { newest, start: 60, ..grant(rate) });
+                opening.on_datagram(
+                    now,
+                    &reply(if is_granted { renewal } else { EdgeDecision::Full }),
+                );
+                requests += 1;
+            }
+        }
+        assert_eq!((requests, last_fetch > 5_000), (1, is_granted));
+    }
+}
+
+#[test]
+fn the_viewer_gets_generations_in_order_and_waits_for_the_rest_unless_that_is_stuck() {
+    let (mut opening, first) = (timed(BITRATE), object(0));
+    opening.on_bytes(at(NOW), 1, &object(1));
+    opening.on_fetched(at(NOW), 1, 200);
+    opening.on_bytes(at(NOW), 0, &first[..3 * LEN / 2]);
+    opening.hand_over(at(NOW), 7).unwrap();
+    let supply = |opening: &mut Opening, ms| {
+        let supply = opening.take_supply(at(NOW + ms)).unwrap();
+        let given = Vec::from_iter(supply.generations.iter().map(|it| it.id().seq));
+        (given, Vec::from_iter(supply.coming.into_iter().flat_map(|it| it.seqs)), supply.owed)
+    };
+    assert_eq!(supply(&mut opening, 0), (vec![20], Vec::from_iter(21..28), first.len()));
+    assert_eq!(supply(&mut opening, 700), (vec![], Vec::from_iter(24..28), 0));
+    assert!(!opening.is_spent());
+    opening.on_bytes(at(NOW + 800), 0, &first[3 * LEN / 2..]);
+    opening.on_fetched(at(NOW + 800), 0, 200);
+    assert_eq!(supply(&mut opening, 800), (Vec::from_iter(21..28), vec![], first.len()));
+    assert!(opening.is_spent());
+}
+
+#[test]
+fn with_a_ticket_it_shows_that_to_no_listener_and_takes_no_lease_that_is_not_sealed() {
+    let mut opening = Opening::new(key().stream(), at(NOW), at(NOW), NONCE);
+    opening.use_ticket("secret.ticket.text".parse().unwrap(), &[5; 32], false);
+    let request = opening.poll_transmit(at(NOW)).unwrap();
+    assert!(matches!(parse(&request), TrackerMessage::SealedRequest(..)));
+    assert!(!request.windows(6).any(|it| it == b"secret"));
+    opening.on_datagram(at(NOW), &reply(EdgeDecision::Granted(grant(BITRATE))));
+    assert!(opening.poll_fetch(at(NOW)).is_none() && opening.poll_transmit(at(NOW)).is_none());
+}
+
+#[test]
+fn a_fetch_whose_end_is_never_told_is_paid_for_once_and_not_waited_for() {
+    let (mut opening, later) = (timed(BITRATE), at(NOW + 3_100));
+    opening.hand_over(at(NOW), 7).unwrap();
+    let supply = opening.take_supply(later).unwrap();
+    assert!(supply.coming.is_empty() && opening.is_spent());
+    assert_eq!(supply.owed, 2 * head_start::most_bytes(&grant(BITRATE)));
+    opening.on_fetched(later, 0, 0);
+    assert_eq!(opening.take_supply(later).unwrap().owed, 0);
 }
