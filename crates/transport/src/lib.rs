@@ -7,6 +7,7 @@
 //! Programs use it through `swarmcast-proto`, which re-exports what they need.
 
 pub mod connection;
+pub mod cookies;
 pub mod diagnostics;
 pub mod inbound;
 mod join_state;

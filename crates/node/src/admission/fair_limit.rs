@@ -6,9 +6,10 @@
 
 use std::hash::BuildHasher;
 
+use swarmcast_proto::token_bucket::TokenBucket;
 use swarmcast_proto::{Instant, IpPrefix};
 
-use crate::egress::{CounterHasher, RateMeter, TokenBucket};
+use crate::egress::{CounterHasher, RateMeter};
 
 const DEPTH_S: f64 = 0.1;
 const LEAST_DEPTH: f64 = 128.0;
@@ -75,9 +76,9 @@ impl FairLimit {
             if !self.bucket.has(now, 1, LEFT_BY_NEWCOMERS * newness + LEFT_BY_HEAVIEST * weight) {
                 return false;
             }
-            self.bucket.take(now, 1);
+            self.bucket.charge(now, 1);
         }
-        self.burst.take(now, 1);
+        self.burst.charge(now, 1);
         self.burst.limit_debt();
         counters.into_iter().for_each(|it| self.prefixes[it].add(now, 1));
         true

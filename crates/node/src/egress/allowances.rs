@@ -7,9 +7,9 @@
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 
+use swarmcast_proto::token_bucket::TokenBucket;
 use swarmcast_proto::{Instant, IpPrefix, Rate};
 
-use super::bucket::TokenBucket;
 use super::budget::{Account, Class};
 
 /// An allowance may be saved up for this many seconds, since objects are fetched whole.

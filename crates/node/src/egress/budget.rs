@@ -7,9 +7,9 @@
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
+use swarmcast_proto::token_bucket::TokenBucket;
 use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
 
-use super::bucket::TokenBucket;
 use super::counter_hasher::CounterHasher;
 
 const BURST_S: f64 = 0.04;
@@ -212,7 +212,7 @@ impl Budget {
     }
 
     pub fn spend(&mut self, now: Instant, account: Account, bytes: usize) {
-        self.bucket.take(now, bytes);
+        self.bucket.charge(now, bytes);
         self.classes[account.class as usize].add(now, bytes);
         self.count_against_prefix(now, account, bytes);
     }

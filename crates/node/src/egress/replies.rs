@@ -6,9 +6,8 @@
 
 use std::collections::HashMap;
 
+use swarmcast_proto::token_bucket::TokenBucket;
 use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
-
-use super::bucket::TokenBucket;
 
 /// One browser's page and WebSocket draw a tenth of this.
 const MIN_BURST_BYTES: f64 = 6_000.0;
@@ -74,7 +73,7 @@ impl Group {
         }
         self.recent = self.recent_at(now) + bytes as f64;
         self.drew_at = now;
-        self.bucket.take(now, bytes);
+        self.bucket.charge(now, bytes);
         let excess = self.bucket.debt(now) * burst;
         if excess > 0.0 {
             self.bucket.add(excess);

@@ -3,9 +3,9 @@
 //! A viewer's uplink is far narrower than its downlink, so even answers that are no longer than
 //! the questions can fill it. See journal 238.
 
+use swarmcast_proto::token_bucket::TokenBucket;
 use swarmcast_proto::{Instant, Rate};
 
-use super::bucket::TokenBucket;
 use super::budget::{Account, Budget, RateMeter};
 
 /// It opens about a dozen channels a second, and is half of the thinnest uplink that can help a swarm.

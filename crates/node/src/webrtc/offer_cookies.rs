@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 
-use swarmcast_proto::webrtc::{Cookie, CookieSignal, offer_to_pass_on};
-use swarmcast_proto::wire::Message;
+use swarmcast_proto::cookies::{Cookie, Cookies};
+use swarmcast_proto::webrtc::{CookieSignal, offer_to_pass_on};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::fresh_seed;
@@ -39,14 +39,14 @@ pub(super) enum Verdict {
 }
 
 pub(super) struct OfferCookies {
-    key: [u8; 32],
+    cookies: Cookies,
     /// Oldest first.
     sent: VecDeque<SentOffer>,
 }
 
 impl OfferCookies {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { key: fresh_seed()?, sent: VecDeque::new() })
+        Ok(Self { cookies: Cookies::new(fresh_seed()?, PERIOD), sent: VecDeque::new() })
     }
 
     /// Notes a `signal` that goes `via` a node by UDP. Returns what to send in its place, if it is
@@ -68,17 +68,15 @@ impl OfferCookies {
             Some(CookieSignal::Asked(cookie, session)) => {
                 return self.repeat(now, from, cookie, session);
             }
-            Some(CookieSignal::Shown(cookie, signal)) => (Some(cookie), signal),
-            None => (None, datagram),
+            Some(CookieSignal::Shown(cookie, signal)) => (cookie, signal),
+            None => (Cookie::default(), datagram),
         };
-        let period = now.as_micros().div_euclid(PERIOD.as_micros());
-        let is_proven =
-            || [period, period - 1].iter().any(|&it| shown == Some(self.make(from, it)));
-        match offer_to_pass_on(signal).filter(|_| !is_proven()) {
-            Some(session) => {
-                Verdict::Challenge(CookieSignal::Asked(self.make(from, period), session).write())
+        let check = |session| (session, self.cookies.check(now, from, &[], shown));
+        match offer_to_pass_on(signal).map(check) {
+            Some((session, Err(cookie))) => {
+                Verdict::Challenge(CookieSignal::Asked(cookie, session).write())
             }
-            None => Verdict::Accept(signal.into()),
+            _ => Verdict::Accept(signal.into()),
         }
     }
 
@@ -90,12 +88,5 @@ impl OfferCookies {
         };
         offer.cookie = Some((cookie, now));
         Verdict::Repeat(CookieSignal::Shown(cookie, &offer.signal).write())
-    }
-
-    fn make(&self, address: SocketAddr, period: i64) -> Cookie {
-        let mut input = Message::default();
-        input.field(&address).field(&(period as u64));
-        let hash = blake3::keyed_hash(&self.key, &input);
-        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 }

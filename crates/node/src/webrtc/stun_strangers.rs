@@ -7,8 +7,9 @@ use std::hash::BuildHasher;
 use std::net::IpAddr;
 
 use swarmcast_proto::Instant;
+use swarmcast_proto::token_bucket::TokenBucket;
 
-use crate::egress::{CounterHasher, TokenBucket};
+use crate::egress::CounterHasher;
 
 /// Answers a second from all threads: an address's first, and the rest.
 const PER_SEC: [f64; 2] = [20_000.0, 5_000.0];

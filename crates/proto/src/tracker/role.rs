@@ -75,8 +75,8 @@ impl Tracker {
         }
         let overloaded =
             Diagnostic::ViewerRefused { viewer: from, reason: ViewerRefusal::TrackerOverloaded };
-        let proof = self.cookies.check(now, from, header.cookie);
-        let is_ours = |it: &ProvenAddress| self.cookies.check(now, it.address, it.cookie).is_ok();
+        let proof = self.check_cookie(now, from, header.cookie);
+        let is_ours = |it: &ProvenAddress| self.check_cookie(now, it.address, it.cookie).is_ok();
         let header = RequestHeader { ipv6_address: header.ipv6_address.filter(is_ours), ..header };
         // A pass or a sealed ticket is bound to a cookie, so it needs that whatever its transport proves.
         let needs_cookie = shown.is_some() || matches!(payload, TrackerMessage::SealedRequest(..));
@@ -122,7 +122,7 @@ impl Tracker {
         (shown, bytes): (Option<&CredentialProof>, &[u8]),
         net: &mut impl Net,
     ) -> bool {
-        let (token, proof) = (header.token, self.cookies.check(now, from, header.cookie));
+        let (token, proof) = (header.token, self.check_cookie(now, from, header.cookie));
         let proof =
             if ClientProfile::of(from).is_proven && shown.is_none() { Ok(()) } else { proof };
         let Some(priority) = self.shedder.admit(now, from, proof.is_ok()) else { return false };

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 
 use super::outbox::{Outbox, ip_len};
-use super::token_bucket::ExactTokenBucket;
+use crate::token_bucket::TokenBucket;
 use crate::{Instant, Rate};
 
 /// The most that the limiter lets through in any second, its burst included, in percent of the cap.
@@ -15,7 +15,7 @@ const BURST_PERCENT: u64 = 2;
 const LEAST_BURST_BYTES: u64 = 2_600;
 
 /// Lets no sliding second hold more bytes than a cap allows.
-pub struct EgressLimiter(ExactTokenBucket);
+pub struct EgressLimiter(TokenBucket);
 
 impl EgressLimiter {
     /// The bucket starts empty, because a process that has just crashed may have sent a burst
@@ -24,7 +24,7 @@ impl EgressLimiter {
         let share = |percent| cap.as_bytes_per_sec().saturating_mul(percent) / 100;
         let peak = share(PEAK_PERCENT);
         let burst = share(BURST_PERCENT).max(LEAST_BURST_BYTES).min(peak / 2);
-        Self(ExactTokenBucket::empty(peak - burst, burst, now))
+        Self(TokenBucket::empty((peak - burst) as f64, burst as f64, now))
     }
 
     /// Whether over half of the burst is left, so that traffic of low priority may use some.
@@ -35,7 +35,7 @@ impl EgressLimiter {
     /// Whether `bytes` may be sent now. If so, they are counted.
     #[inline]
     pub fn take(&mut self, now: Instant, bytes: usize) -> bool {
-        self.0.take(now, bytes)
+        self.0.try_take(now, bytes)
     }
 }
 

@@ -19,7 +19,6 @@ mod shared_bucket;
 mod table;
 #[cfg(test)]
 mod tests;
-mod token_bucket;
 
 pub use cipher::{
     Cipher, HEADER_LEN, InitPayload, ResponsePayload, SealedInit, SealedResponse, TAG_LEN,

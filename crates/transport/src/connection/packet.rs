@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use super::cipher::{HEADER_LEN, InitPayload, ResponsePayload, SealedInit, SealedResponse};
 use super::egress::Egress;
+pub(super) use crate::cookies::Cookie;
 use crate::wire::Versions;
 use crate::{CONNECTION_OVERHEAD, ConnectionId, MAX_MESSAGE, PeerKey};
 
@@ -21,8 +22,6 @@ const PATH_RESPONSE: u8 = 12;
 /// Random bytes that an initiator sends to one address. A reply that echoes them proves that its
 /// sender receives at that address.
 pub(super) type Token = [u8; 8];
-/// A keyed hash of an address. Returning it proves that the sender receives at that address.
-pub(super) type Cookie = [u8; 8];
 
 const INIT_LEN: usize = 1 + size_of::<(Token, Cookie, SealedInit)>();
 pub(super) const RETRY_LEN: usize = 1 + size_of::<(Token, Cookie)>();

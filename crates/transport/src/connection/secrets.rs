@@ -2,14 +2,15 @@
 
 use std::net::SocketAddr;
 
-use super::packet::{Cookie, Token, address_bytes};
+use super::packet::Token;
+use crate::cookies::{Cookie, Cookies};
 use crate::{ConnectionId, Instant, TimeDelta};
 
 /// A cookie is good in the period that made it and the next.
 const COOKIE_PERIOD: TimeDelta = TimeDelta::secs(4);
 
 pub(super) struct Secrets {
-    cookie_key: [u8; 32],
+    cookies: Cookies,
     draw_key: [u8; 32],
     draws: u64,
 }
@@ -22,10 +23,23 @@ pub(super) enum Purpose {
     Move(ConnectionId),
 }
 
+impl Purpose {
+    /// The purposes differ in length, so they cannot be confused.
+    fn with_bytes<T>(self, call: impl FnOnce(&[u8]) -> T) -> T {
+        match self {
+            Self::Init(token) => call(&token),
+            Self::Move(conn) => call(&conn.0.to_be_bytes()),
+        }
+    }
+}
+
 impl Secrets {
     pub fn new(seed: &[u8; 32]) -> Self {
         Self {
-            cookie_key: blake3::derive_key("swarmcast link 1 cookies", seed),
+            cookies: Cookies::new(
+                blake3::derive_key("swarmcast link 1 cookies", seed),
+                COOKIE_PERIOD,
+            ),
             draw_key: blake3::derive_key("swarmcast link 1 draws", seed),
             draws: 0,
         }
@@ -38,15 +52,7 @@ impl Secrets {
     }
 
     pub fn cookie(&self, now: Instant, address: SocketAddr, purpose: Purpose) -> Cookie {
-        let period = now.as_micros().div_euclid(COOKIE_PERIOD.as_micros());
-        let mut hasher = blake3::Hasher::new_keyed(&self.cookie_key);
-        hasher.update(&period.to_be_bytes()).update(&address_bytes(address));
-        // The purposes differ in length, so they cannot be confused.
-        match purpose {
-            Purpose::Init(token) => hasher.update(&token),
-            Purpose::Move(conn) => hasher.update(&conn.0.to_be_bytes()),
-        };
-        prefix(hasher.finalize())
+        purpose.with_bytes(|purpose| self.cookies.make(now, address, purpose))
     }
 
     /// Whether `cookie` is one that we made lately for this address and purpose.
@@ -57,7 +63,7 @@ impl Secrets {
         purpose: Purpose,
         cookie: Cookie,
     ) -> bool {
-        [now, now - COOKIE_PERIOD].iter().any(|&at| self.cookie(at, address, purpose) == cookie)
+        purpose.with_bytes(|purpose| self.cookies.check(now, address, purpose, cookie).is_ok())
     }
 }
 

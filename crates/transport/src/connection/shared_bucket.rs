@@ -3,25 +3,28 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use super::token_bucket::ExactTokenBucket;
 use crate::Instant;
 use crate::prefix::IpPrefix;
+use crate::token_bucket::TokenBucket;
 
 /// How many of the latest takers are remembered.
 const HISTORY: usize = 128;
 /// A prefix that is all of those leaves this share of the bucket to others.
-const MOST_LEFT: f32 = 0.25;
+const MOST_LEFT: f64 = 0.25;
 
 /// The more a prefix has taken lately, the more it must leave. So the lightest always goes first.
 pub(super) struct SharedBucket {
-    bucket: ExactTokenBucket,
+    bucket: TokenBucket,
     /// Those who have taken from it while it was under half full, oldest first.
     takers: VecDeque<IpPrefix>,
 }
 
 impl SharedBucket {
     pub fn full(per_sec: u64) -> Self {
-        Self { bucket: ExactTokenBucket::full(per_sec), takers: VecDeque::new() }
+        Self {
+            bucket: TokenBucket::empty(per_sec as f64, per_sec as f64, Instant::LONG_AGO),
+            takers: VecDeque::new(),
+        }
     }
 
     pub fn is_over_half_full(&mut self, now: Instant) -> bool {
@@ -31,11 +34,11 @@ impl SharedBucket {
     /// Takes all of `tokens` on behalf of `from`, or none.
     pub fn take(&mut self, now: Instant, from: SocketAddr, tokens: usize) -> bool {
         let Some(prefix) = IpPrefix::of(from).filter(|_| !self.is_over_half_full(now)) else {
-            return self.bucket.take(now, tokens);
+            return self.bucket.try_take(now, tokens);
         };
         let had = self.takers.iter().filter(|&&it| it == prefix).count();
         let is_taken =
-            self.bucket.take_leaving(now, tokens, MOST_LEFT * had as f32 / HISTORY as f32);
+            self.bucket.take_leaving(now, tokens, MOST_LEFT * had as f64 / HISTORY as f64);
         if is_taken {
             if self.takers.len() == HISTORY {
                 self.takers.pop_front();

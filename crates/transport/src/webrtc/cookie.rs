@@ -1,13 +1,11 @@
 //! The signals by which a native node proves its address to one that is to pass its offer on.
 
 use super::signal::{Leg, SIGNAL, Signal};
+use crate::cookies::Cookie;
 
 /// The second bytes, which follow those of ordinary signals.
 const ASKED: u8 = 6;
 const SHOWN: u8 = 7;
-
-/// Bytes that only someone who receives at an address can know.
-pub type Cookie = [u8; 8];
 
 /// These go only by UDP, and are never passed on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -74,7 +74,7 @@ impl Harness {
     fn serve(&mut self, callers: &[SocketAddr], pause: TimeDelta) -> Vec<PeerResponse> {
         for (&from, token) in callers.iter().zip(0..) {
             self.wait(pause);
-            let cookie = self.tracker.cookies.check(self.now, from, 0).unwrap_err();
+            let cookie = self.tracker.check_cookie(self.now, from, 0).unwrap_err();
             // A browser is answered at its first request.
             let cookie = if is_tab(from) { 0 } else { cookie };
             let header = RequestHeader {
