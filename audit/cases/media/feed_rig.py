@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import statistics
 import subprocess as sp
 import threading
 import time
@@ -62,6 +63,16 @@ class Tab:
             time.sleep(0.25)
         self.browser.terminate()
         return self.frames()
+
+
+def sound_drift_ms(name, frames):
+    """How far the sound's lead has moved over a tab's frames, unless they are too few to tell."""
+    # The pitch tells the sound's time, and the bars tell the picture's.
+    leads = sorted((n / 25, (hz / 1000 - 1 - n / 25 + 2) % 4 - 2) for n, hz, *_ in frames if hz)
+    groups = itertools.groupby(leads, lambda it: it[0] // 5)
+    by_5_s = [round(1000 * statistics.median(it[1] for it in group)) for _, group in groups]
+    print(f"{name}: the sound is ahead by {by_5_s} ms, every 5 s")
+    return abs(by_5_s[-1] - by_5_s[0]) if len(by_5_s) >= 8 else None
 
 
 def probe(file, entries, stream="v:0"):

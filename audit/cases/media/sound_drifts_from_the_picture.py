@@ -5,13 +5,11 @@ of sound every 3 s has the same effect. The control does neither. Further argume
     python3 sound_drifts_from_the_picture.py target/release/swarmcast
 """
 
-import itertools
-import statistics
 import sys
 import time
 
 from browser_rig import HOST, add_interface
-from feed_rig import SWEEP, Tab, background, numbered
+from feed_rig import SWEEP, Tab, background, numbered, sound_drift_ms
 from media_rig import X264, Show, ffmpeg, flv_tags, publish_rtmp, seal, together, verdict
 
 seal()
@@ -30,13 +28,9 @@ def trial(name, speed):
         encoder = background(publish_rtmp, show, sorted(tags, key=lambda it: it[0]))
         tab = Tab(show)
         time.sleep(max(0, show.began + 62 - time.time()))
-        # The pitch tells the sound's time, and the bars tell the picture's.
-        leads = sorted((n / 25, (hz / 1000 - 1 - n / 25 + 2) % 4 - 2) for n, hz, *_ in tab.close() if hz)
+        frames = tab.close()
         encoder.join()
-        groups = itertools.groupby(leads, lambda it: it[0] // 5)
-        by_5_s = [round(1000 * statistics.median(it[1] for it in group)) for _, group in groups]
-        print(f"{name}: the sound is ahead by {by_5_s} ms, every 5 s")
-        return abs(by_5_s[-1] - by_5_s[0]) if len(by_5_s) >= 8 else None
+        return sound_drift_ms(name, frames)
 
     return run
 

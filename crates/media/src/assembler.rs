@@ -10,6 +10,7 @@ use swarmcast_proto::{Generation, GenerationId};
 use crate::captions::CaptionQueue;
 use crate::frame::{TICKS_PER_S, millis};
 use crate::mp4::{Chunk, Codec, Framer, Init, Kind, Unit};
+use crate::sound_pace::{SoundPace, SoundRun};
 use crate::{CaptionPair, Container, MediaTime, TimedEvent, aac};
 
 /// Renditions that reorder frames differently have decoding times this far apart, and no jump.
@@ -88,6 +89,7 @@ pub struct Assembler {
     is_seamless: bool,
     captions: CaptionQueue,
     has_captions: bool,
+    pace: SoundPace,
 }
 
 /// A chunk, and what a player needs with it.
@@ -151,13 +153,19 @@ impl Assembler {
                 key_ids: init.unannounced_key_ids(),
                 languages: init.audio.iter().map(|it| it.language.code()).collect(),
             }));
-            let leading = chunk.samples.iter().filter(|it| it.kind == init.leading_kind());
+            let leading_kind = init.leading_kind();
+            let sound_id = init.track(Kind::Audio).map_or(0, |it| it.id);
+            if let Some(run) = sound_run(&chunk, init, offset) {
+                self.pace.follow(&run);
+            }
+            let offset = offset + self.pace.shift;
+            let leading = chunk.samples.iter().filter(|it| it.kind == leading_kind);
             let times = leading.map(|it| it.pts + offset);
             let [first_frame_s, last_frame_s] =
                 [times.clone().min(), times.max()].map(|it| it.map(seconds));
             let usual_from = chunk.span(Kind::Audio).map_or(i64::MIN, |it| it.start);
             let mut later_sound = Vec::new();
-            for (ticks, bytes) in chunk.boxed_sound(init.track(Kind::Audio).map_or(0, |it| it.id)) {
+            for (ticks, bytes) in chunk.boxed_sound(sound_id) {
                 let list = if ticks < usual_from { &mut segments } else { &mut later_sound };
                 list.push(Segment::Chunk {
                     bytes,
@@ -300,6 +308,14 @@ impl Assembler {
         self.is_unplaced = false;
         true
     }
+}
+
+/// Only AAC's frames are known to be of one length.
+fn sound_run(chunk: &Chunk, init: &Init, offset: i64) -> Option<SoundRun> {
+    let Codec::Aac(config) = &init.track(Kind::Audio)?.codec else { return None };
+    let span = chunk.span(Kind::Audio).map(|it| it.start + offset..it.end + offset)?;
+    let frames = chunk.samples.iter().filter(|it| it.kind == Kind::Audio).count();
+    Some(SoundRun { span, frames, sample_rate: config.sample_rate() })
 }
 
 fn seconds(ticks: i64) -> f64 {

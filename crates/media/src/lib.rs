@@ -38,6 +38,7 @@ mod remuxer;
 mod saved_reader;
 mod shape;
 mod sound_clock;
+mod sound_pace;
 mod splitter;
 #[cfg(test)]
 mod tests;
