@@ -107,8 +107,8 @@ impl State {
         let in_window =
             self.edge_share().bytes_in(BUDGET_WINDOW).saturating_sub(self.of_edge.bytes);
         Cost {
-            of_cap: self.of_cap.room_for(applicant, self.cap_share()),
-            of_edge: self.of_edge.room_for(applicant, self.edge_share()).min(in_window),
+            of_cap: self.of_cap.room_for(applicant, self.cap_share(), u64::MAX),
+            of_edge: self.of_edge.room_for(applicant, self.edge_share(), in_window),
         }
     }
 }
@@ -137,11 +137,12 @@ impl Spending {
         }
     }
 
-    fn room_for(&self, Applicant { prefix, is_playing }: Applicant, share: Rate) -> u64 {
+    fn room_for(&self, Applicant { prefix, is_playing }: Applicant, share: Rate, most: u64) -> u64 {
         let full = share.bytes_in(SAVING_TIME);
         let held = prefix.and(self.bytes_by_prefix.get(&prefix)).copied().unwrap_or(0);
         let for_players = if is_playing { 0.0 } else { full as f64 * KEPT_FOR_PLAYERS };
-        full.saturating_sub(self.debt + (for_players + held as f64 * KEPT_FOR_OTHERS) as u64)
+        let kept = for_players + held as f64 * KEPT_FOR_OTHERS;
+        full.saturating_sub(self.debt).min(most).saturating_sub(kept as u64)
     }
 
     fn add(&mut self, now: Instant, prefix: Option<IpPrefix>, bytes: u64) {
