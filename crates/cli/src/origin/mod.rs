@@ -246,7 +246,11 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
 }
 
 pub fn open_log(args: &ServerArgs, folder: DataFolder, key: &SigningKey) -> Result<Log> {
-    Ok(Log::open(folder, &key.stream(), args.retention_bytes())?)
+    let mut log = Log::open(folder, &key.stream(), args.retention_bytes())?;
+    if let Some(window) = args.rewind {
+        log.spare_window(std::time::Duration::from_secs_f64(window.as_secs_f64()));
+    }
+    Ok(log)
 }
 
 /// Says what was found wrong with a `log` as it was opened.

@@ -22,6 +22,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use swarmcast_proto::{Epoch, Generation, StreamKey};
@@ -105,6 +106,7 @@ pub struct Log {
     folder: DataFolder,
     stream: StreamKey,
     retention_bytes: u64,
+    rewind_window: Option<Duration>,
     saved_input: Option<WriterThread>,
     last_epoch: Option<Epoch>,
     damaged_bytes: u64,
@@ -135,6 +137,7 @@ impl Log {
             folder,
             stream: *stream,
             retention_bytes,
+            rewind_window: None,
             saved_input: None,
             last_epoch,
             damaged_bytes,
@@ -142,12 +145,19 @@ impl Log {
         })
     }
 
+    /// Has retention delete the oldest input rather than this much of the log, which viewers may rewind.
+    /// Call it before [`Self::save_input`].
+    pub fn spare_window(&mut self, window: Duration) {
+        self.rewind_window = Some(window);
+    }
+
     /// Begins to save, beside the log, whatever passes the tap, and to look after the disk's room.
     /// From here on the retention is that of the two together.
     pub fn save_input(&mut self) -> InputTap {
         let data = self.folder.path.clone();
         let limit = Some(self.retention_bytes).filter(|&it| it != DEFAULT_RETENTION_BYTES);
-        let space = Space::new(&data, self.stream, limit, self.segments.open_number());
+        let mut space = Space::new(&data, self.stream, limit, self.segments.open_number());
+        space.rewind_window = self.rewind_window;
         self.segments.set_segment_bytes(space.segment_bytes());
         let space = Arc::new(Mutex::new(space));
         let (writer, tap) = WriterThread::start(data, space.clone(), self.segments.open_number());

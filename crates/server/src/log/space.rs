@@ -7,6 +7,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use swarmcast_proto::StreamKey;
@@ -67,6 +68,8 @@ pub struct Space {
     input: Folder,
     soundness: Soundness,
     retention_bytes: Option<u64>,
+    /// Viewers may play this much of the log again, so retention spares it.
+    pub rewind_window: Option<Duration>,
     segment_bytes: u64,
     /// Where this run of the log begins.
     first_own_segment: u64,
@@ -102,6 +105,7 @@ impl Space {
             input: input::segments_of(data),
             soundness: Soundness::default(),
             retention_bytes,
+            rewind_window: None,
             segment_bytes: share.min(LARGEST_SEGMENT_BYTES),
             short_from: names.find_map(|it| it.to_str()?.strip_suffix(".short")?.parse().ok()),
             first_own_segment,
@@ -160,7 +164,7 @@ impl Space {
         let held = || bytes_in(&log) + bytes_in(&self.input.list().unwrap_or_default());
         Some(match self.retention_bytes.filter(|&limit| limit <= spare + held()) {
             Some(limit) if self.input.list().is_ok_and(|it| !it.is_empty()) => {
-                Room::Retained(limit - log_share(limit) - 2 * self.segment_bytes)
+                Room::Retained(limit - self.log_share(limit, &log) - 2 * self.segment_bytes)
             }
             Some(limit) => Room::Retained(limit - 2 * self.segment_bytes),
             None => {
@@ -171,19 +175,29 @@ impl Space {
         })
     }
 
+    /// The log keeps this much of `--retain` though input covers it, so that recent renditions export.
+    fn log_share(&self, limit: u64, log: &[Segment]) -> u64 {
+        let newest = log.last().and_then(|it| self.log.written_at(it.0));
+        let since = newest.zip(self.rewind_window).and_then(|(it, window)| it.checked_sub(window));
+        let in_window =
+            log.iter().rev().take_while(|it| since.is_some() && self.log.written_at(it.0) >= since);
+        (limit / 16 * 7).min(in_window.map(|it| it.1).sum::<u64>().max(128_000_000))
+    }
+
     /// Covered log goes first, down to its share, and then whatever is oldest.
     fn keep_within(&mut self, limit: u64) -> io::Result<()> {
         let (log, input) = (self.log.list()?, self.input.list().unwrap_or_default());
         let needed = bytes_in(&log) + bytes_in(&input) + 2 * self.segment_bytes;
         let mut excess = needed.saturating_sub(limit);
-        let over_share = bytes_in(&log).saturating_sub(log_share(limit));
+        let log_share = self.log_share(limit, &log);
+        let over_share = bytes_in(&log).saturating_sub(log_share);
         excess = excess.saturating_sub(self.trim_covered(excess.min(over_share))?);
         let log = self.log.list()?;
         let mut log_bytes = bytes_in(&log);
         let (mut log, mut input) = (all_but_newest(&log), all_but_newest(&input));
         while excess > 0 {
             let is_logs_turn = log.first().is_some_and(|&(oldest, _)| {
-                let is_spared = log_bytes <= log_share(limit) && oldest >= self.first_own_segment;
+                let is_spared = log_bytes <= log_share && oldest >= self.first_own_segment;
                 let is_older =
                     |it: &Segment| self.log.written_at(oldest) <= self.input.written_at(it.0);
                 input.first().is_none_or(|it| !is_spared && is_older(it))
@@ -312,15 +326,34 @@ impl Space {
     }
 }
 
-/// The log keeps this much of `--retain` though input covers it, so that recent renditions export.
-fn log_share(limit: u64) -> u64 {
-    (limit / 16 * 7).min(128_000_000)
-}
-
 fn all_but_newest(segments: &[Segment]) -> &[Segment] {
     &segments[..segments.len().saturating_sub(SHORT_LOG_SEGMENTS)]
 }
 
 fn bytes_in<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> u64 {
     segments.into_iter().map(|&(_, len)| len).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn retention_leaves_the_log_room_for_the_window_that_can_be_rewound() {
+        let data = tempfile::tempdir().unwrap();
+        fs::create_dir(segments_in(data.path())).unwrap();
+        let mut space = Space::new(data.path(), StreamKey([0; 32]), None, 0);
+        // A gigabyte for each of ten hours.
+        let log = Vec::from_iter((0..10).map(|hour| {
+            let written = SystemTime::UNIX_EPOCH + Duration::from_secs(3_600 * (100 + hour));
+            File::create(space.log.path_of(hour)).unwrap().set_modified(written).unwrap();
+            (hour, 1_000_000_000)
+        }));
+        assert_eq!(space.log_share(16_000_000_000, &log), 128_000_000);
+        space.rewind_window = Some(Duration::from_secs(9_000));
+        assert_eq!(space.log_share(16_000_000_000, &log), 3_000_000_000);
+        assert_eq!(space.log_share(1_600_000_000, &log), 700_000_000);
+    }
 }
