@@ -7,13 +7,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::index::Source;
-use super::{Archive, folder_of};
+use super::{Archive, folder_of, has_spare_room};
 use crate::log::disk::{Disk, Folder};
 use crate::log::segments::Segments;
-use crate::log::space::Capacity;
-
-/// The log is trimmed once the disk is down to twice its floor.
-const FREE_FLOORS: u64 = 3;
 
 /// The writing end.
 pub struct Copies {
@@ -33,10 +29,7 @@ impl Copies {
 
     /// Deletes what is outside the window, and the oldest while the disk is short. Returns whether there is room for more.
     pub fn make_room(&mut self) -> bool {
-        let has_room = || {
-            let capacity = Capacity::of(&self.archive.0.data).ok().flatten();
-            capacity.is_none_or(|it| it.free > FREE_FLOORS * it.floor())
-        };
+        let has_room = || has_spare_room(&self.archive.0.data);
         let unread = self.archive.0.copies_read.load(SeqCst);
         let oldest_used = self.archive.index().oldest_copy().map_or(unread, |it| it.min(unread));
         let mut folder = self.folder();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use swarmcast_proto::{Instant, Manifest, StreamKey, TimeDelta};
 
+use super::contents::{Contents, Head};
 use super::index::{Entry, Index, Source};
 use crate::clock;
 use crate::log::disk::{Disk, Folder};
@@ -27,11 +28,19 @@ pub struct Cursor {
     listed: Instant,
     /// The segment and the offset of the next record.
     next: Option<(u64, u64)>,
+    /// The records of that segment so far.
+    heads: Vec<Head>,
 }
 
 impl Cursor {
     pub fn new(source: Source) -> Self {
-        Self { source, segments: Vec::new(), listed: Instant::LONG_AGO, next: None }
+        Self {
+            source,
+            segments: Vec::new(),
+            listed: Instant::LONG_AGO,
+            next: None,
+            heads: Vec::new(),
+        }
     }
 
     pub fn segment(&self) -> u64 {
@@ -56,14 +65,39 @@ impl Cursor {
                 false => u64::MAX,
             };
             let found = match File::open(folder.path_of(segment)) {
-                Ok(file) => self.scan(&file, segment, &mut offset, durable),
+                Ok(file) => {
+                    let contents = Contents::beside(folder);
+                    if offset == 0 {
+                        self.heads.clear();
+                    }
+                    match (offset == 0 && segment != newest)
+                        .then(|| contents.read(segment, &file))
+                        .flatten()
+                    {
+                        Some(heads) => heads,
+                        None => {
+                            let heads = scan(&file, &mut offset, durable);
+                            self.heads.extend_from_slice(&heads);
+                            // After a failed read, the table would hide the rest for good.
+                            let is_whole = file.metadata().is_ok_and(|it| it.len() == offset);
+                            if segment != newest && is_whole {
+                                contents.write(segment, &file, &self.heads);
+                            }
+                            heads
+                        }
+                    }
+                }
                 Err(error) if is_passing(&error) => return,
                 Err(_) => Vec::new(),
             };
             self.next = Some((segment, offset));
             if !found.is_empty() {
                 let mut index = index.write();
-                found.iter().for_each(|(manifest, entry)| index.add(manifest, *entry, stream));
+                for Head { offset, len, manifest } in found {
+                    let Some(manifest) = Manifest::of_record(&manifest) else { continue };
+                    let entry = Entry::new(&manifest, (self.source, segment, offset), len);
+                    index.add(&manifest, entry, stream);
+                }
                 index.keep_within(window);
             }
         }
@@ -78,7 +112,8 @@ impl Cursor {
             Err(error) if is_passing(&error) => return,
             listed => Vec::from_iter(listed.into_iter().flatten().map(|(number, _)| number)),
         };
-        if !listed.starts_with(&self.segments) {
+        if self.listed == Instant::LONG_AGO || !listed.starts_with(&self.segments) {
+            Contents::beside(folder).keep_only(&listed);
             let is_there = |it: &Entry| listed.binary_search(&it.segment).is_ok();
             index.write().retain(|entry| entry.source != self.source || is_there(entry));
             // In a folder that has been emptied, numbers begin again.
@@ -93,40 +128,35 @@ impl Cursor {
         let since = self.segments.last().and_then(|&it| folder.written_at(it)?.checked_sub(window));
         self.segments.iter().copied().find(|&it| folder.written_at(it) >= since).unwrap_or(0)
     }
+}
 
-    /// The records from `offset` that end by `durable`. Their manifests have not been verified.
-    fn scan(
-        &self,
-        file: &File,
-        segment: u64,
-        offset: &mut u64,
-        durable: u64,
-    ) -> Vec<(Manifest, Entry)> {
-        let end = file.metadata().map_or(0, |it| it.len()).min(durable).min(u32::MAX.into());
-        let (mut found, mut buffer) = (Vec::new(), [0; HEAD_BYTES]);
-        while let left @ HEADER_BYTES.. = end.saturating_sub(*offset) as usize {
-            let head = &mut buffer[..left.min(HEAD_BYTES)];
-            if file.read_exact_at(head, *offset).is_err() {
-                break;
-            }
-            let Some(len) = record_len(head) else {
-                let mut rest = vec![0; left];
-                let _ = file.read_exact_at(&mut rest, *offset);
-                *offset += pieces(&rest).next().map_or(left, |damage| damage.span()) as u64;
-                continue;
-            };
-            if HEADER_BYTES + len > left {
-                break;
-            }
-            if let Some(manifest) = Manifest::of_record(&head[HEADER_BYTES..]) {
-                let entry =
-                    Entry::new(&manifest, (self.source, segment, *offset as u32), len as u32);
-                found.push((manifest, entry));
-            }
-            *offset += (HEADER_BYTES + len) as u64;
+/// The records from `offset` that end by `durable`.
+fn scan(file: &File, offset: &mut u64, durable: u64) -> Vec<Head> {
+    let end = file.metadata().map_or(0, |it| it.len()).min(durable).min(u32::MAX.into());
+    let (mut found, mut buffer) = (Vec::new(), [0; HEAD_BYTES]);
+    while let left @ HEADER_BYTES.. = end.saturating_sub(*offset) as usize {
+        let head = &mut buffer[..left.min(HEAD_BYTES)];
+        if file.read_exact_at(head, *offset).is_err() {
+            break;
         }
-        found
+        let Some(len) = record_len(head) else {
+            let mut rest = vec![0; left];
+            let _ = file.read_exact_at(&mut rest, *offset);
+            *offset += pieces(&rest).next().map_or(left, |damage| damage.span()) as u64;
+            continue;
+        };
+        if HEADER_BYTES + len > left {
+            break;
+        }
+        let start = &head[HEADER_BYTES..];
+        if let Some(manifest) =
+            Manifest::of_record(start).and_then(|it| start.get(..it.encoded_len()))
+        {
+            found.push(Head { offset: *offset as u32, len: len as u32, manifest: manifest.into() });
+        }
+        *offset += (HEADER_BYTES + len) as u64;
     }
+    found
 }
 
 /// The process is short of descriptors or memory, which says nothing of the files.

@@ -2,6 +2,7 @@
 //!
 //! It knows the log only by its files, and so shares no lock and no thread with live video.
 
+mod contents;
 mod copies;
 mod cursor;
 mod index;
@@ -27,6 +28,7 @@ use self::index::{Entry, Source};
 use super::disk::Folder;
 use super::frame::{Piece, pieces};
 use super::segments_in;
+use super::space::Capacity;
 use crate::on_demand::OnDemand;
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -145,6 +147,11 @@ fn folder_of(data: &Path, source: Source) -> Folder {
         Source::Log => segments_in(data),
         Source::Copies => data.join("rewind"),
     })
+}
+
+/// Whether the disk has room for what can be done without. The log is trimmed at twice the floor.
+fn has_spare_room(data: &Path) -> bool {
+    Capacity::of(data).ok().flatten().is_none_or(|it| it.free > 3 * it.floor())
 }
 
 fn follow(shared: &Weak<Shared>) {

@@ -81,3 +81,55 @@ fn damage_anywhere_in_a_record_costs_only_the_rest_of_its_group() {
         await_groups(&archive, &[(0, 1), (3, 2)]);
     }
 }
+
+#[test]
+fn a_folder_that_release_0_4_wrote_can_be_played_again() {
+    let data = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/folder-0.4/data");
+    let link = fs::read_to_string(data.join("link")).unwrap();
+    let stream = link.trim().parse::<swarmcast_proto::StreamUrl>().unwrap().stream;
+    let archive = Archive::open(&data, stream, HOUR);
+    while !archive.is_loaded() {
+        thread::yield_now();
+    }
+    let groups = [archive.groups(0), archive.groups(1)].concat();
+    let read = groups.iter().flat_map(|it| archive.read(it.first, it.count).unwrap());
+    let mut logged = Vec::new();
+    let note = |finding| {
+        if let crate::log::Finding::Intact(generation) = finding {
+            logged.push(generation);
+        }
+        Ok::<_, crate::log::LogError>(())
+    };
+    crate::log::replay(&data, &stream, note).unwrap();
+    logged.sort_by_key(|it| it.id().epoch.rendition);
+    assert!(groups.len() >= 3 && read.eq(logged) && archive.is_over());
+}
+
+#[test]
+fn a_table_of_contents_is_used_only_while_it_is_whole_and_its_segments() {
+    let (data, made) =
+        (tempfile::tempdir().unwrap(), generations(&format!("K{}", ".".repeat(59)).repeat(5)));
+    made.chunks(120).for_each(|part| record(data.path(), part));
+    let tables = Folder::with_extension(&data.path().join("log.contents"), "toc");
+    let reopen = || {
+        let archive = Archive::open(data.path(), key().stream(), HOUR);
+        await_groups(&archive, &[(0, 60), (60, 60), (120, 60), (180, 60)]);
+        archive
+    };
+    reopen();
+    let [first, second] = [0, 1].map(|it| fs::read(tables.path_of(it)).unwrap());
+    for table in [&first, &second, &first[..first.len() / 2]] {
+        fs::write(tables.path_of(0), table).unwrap();
+        assert_eq!(reopen().read(made[0].id(), 240).unwrap(), made[..240]);
+        assert_eq!(fs::read(tables.path_of(0)).unwrap(), first);
+    }
+    // With its table, a segment's records are not read until somebody wants them.
+    let mut log = folder_of(data.path(), Source::Log);
+    let segment = File::options().write(true).open(log.path_of(0)).unwrap();
+    segment.write_all_at(&[0; 100_000], 100).unwrap();
+    let archive = reopen();
+    assert!(archive.read(made[1].id(), 1).is_err());
+    trim::remove(&mut log, 0).unwrap();
+    await_groups(&archive, &[(120, 60), (180, 60)]);
+    assert!(!tables.path_of(0).exists());
+}
