@@ -258,7 +258,7 @@ export class Swarmcast {
   play(): Promise<void>;
   /**
    * Goes to a time on the {@link timeline}, and stays paused if it is. Any earlier time, such as 0, is the
-   * start, and any later one is live. It does nothing while there is no timeline.
+   * start, and any later one is live. If there is no timeline yet, it waits for one.
    * @throws TypeError if `time` is not a number.
    */
   seek(time: number): void;

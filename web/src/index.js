@@ -98,11 +98,11 @@ export class Swarmcast {
   seek(time) {
     if (typeof time !== "number" || Number.isNaN(time))
       throw new TypeError(`seek needs seconds, as in timeline.position, and not ${time}`);
-    this.#session?.rewinder?.seek(time);
+    this.#session?.seek(time);
   }
 
   goLive() {
-    this.#session?.rewinder?.goLive();
+    if (!this.timeline?.isOver) this.seek(Infinity);
   }
 
   get timeline() {
@@ -266,8 +266,9 @@ export class Swarmcast {
 
   /** Whoever was watching when the broadcast ended need not press play again. */
   #rejoin() {
-    const wasPlaying = !this.#media.paused;
+    const [wasPlaying, { timeline }] = [!this.#media.paused, this];
     this.#restart();
+    if (timeline && !timeline.isLive && !timeline.isOver) this.seek(timeline.position);
     if (wasPlaying) this.play();
   }
 

@@ -35,6 +35,8 @@ export class RewindGate {
   #early = [];
   #isWanted = false;
   #hasAsked = false;
+  /** @type {number | undefined} */
+  #sought;
   /** @type {import("./rewind/rewinder.js").Told} */
   #live = ["connecting"];
 
@@ -62,9 +64,16 @@ export class RewindGate {
    */
   showState(live = this.#live) {
     this.#live = live;
+    if (this.#sought !== undefined) this.seek(this.#sought);
     if (OFF_AIR.test(live[0])) this.lookForReplay();
     const [state, detail] = this.rewinder?.stateBeside(live) ?? live;
     this.#session.showState(state, detail);
+  }
+
+  /** @param {number} time It is kept until there is a timeline. */
+  seek(time) {
+    this.#sought = this.rewinder?.timeline ? undefined : time;
+    this.rewinder?.seek(time);
   }
 
   async lookForReplay() {
@@ -88,13 +97,14 @@ export class RewindGate {
     if (this.rewinder) return this.rewinder.takeLive(call);
     if (call[0] === "keep" && !this.#isWanted) {
       this.#isWanted = true;
-      setTimeout(() => this.#load(), LOAD_DELAY_MS);
+      setTimeout(() => this.#load(), this.#sought === undefined ? LOAD_DELAY_MS : 0);
     }
     this.#early.push(call);
     // The core gives an initialisation segment only when it changes.
     if (!this.#isWanted || this.#early.length > MOST_EARLY_CALLS)
       this.#early = this.#early.filter(([name]) => name === "appendInit").slice(-1);
-    return false;
+    // Whoever has asked to begin earlier is not shown the score first.
+    return this.#isWanted && Number.isFinite(this.#sought) && !/^(appendInit|set)/.test(call[0]);
   }
 
   async #load() {
@@ -103,6 +113,7 @@ export class RewindGate {
         const [{ Rewinder }, core] = await Promise.all([loadRewind(), compileCore()]);
         this.rewinder = await Rewinder.start(core, this.#session, () => this.showState());
       } catch {
+        this.#sought = undefined;
         await new Promise((resolve) => setTimeout(resolve, RETRY_MS * (0.5 + Math.random())));
       }
     }

@@ -136,7 +136,7 @@ export class Playback {
     const get =
       (_, name) =>
       (...details) =>
-        calls.push([name, name === "skip" ? [0] : details.map(own)]);
+        calls.push([name, details.map(own)]);
     const recorder = new Proxy({}, { get });
     for (let count = 0; count < most && this.#queue[0]?.date <= until; count++) {
       const next = this.#queue[0];

@@ -75,7 +75,11 @@ export class Reader {
       ];
       if (next && (!isStuck || next.date - this.#date < LONGEST_JUMP_S)) held = next;
       else if (!isStuck && this.#viewer.isOver()) return;
-      else await sleep(pause * (0.5 + Math.random()));
+      else {
+        // With no trouble, it has come to the end of a broadcast that is interrupted.
+        if (!isStuck) this.trouble = "waiting";
+        await sleep(pause * (0.5 + Math.random()));
+      }
       pause = Math.min(1.5 * pause, PAUSE_MS.most);
     }
   }

@@ -294,7 +294,7 @@ export class Rewinder {
     const viewer = {
       bestRendition: () => this.#bestRendition,
       expectsLive: () => !this.#isOver && performance.now() - this.#keptAt < LIVE_PATIENCE_MS,
-      isOver: () => (this.#isOver ||= this.#hasLeftSwarm && !!this.#log.window?.isOver),
+      isOver: () => this.#isOver,
       onTooSlow: () => this.#leaveSwarm(),
     };
     const reader = new Reader({ memory: this.#memory, log: this.#log, viewer }, date, signal);
@@ -333,6 +333,7 @@ export class Rewinder {
     const [now, playback, before] = [performance.now(), this.#playback, this.#playback?.date];
     if (this.#pause && now - this.#pause.since > SHORT_PAUSE_MS) this.#leaveLive();
     if (this.#returningSince) this.#return(now - this.#returningSince);
+    this.#isOver ||= this.#hasLeftSwarm && Boolean(this.#log.window?.isOver);
     const wasStarting = !playback?.hasStarted;
     playback?.step();
     if (wasStarting || playback?.date !== before) this.#movedAt = now;
