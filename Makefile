@@ -188,6 +188,11 @@ first-picture: browser-rig
 change-of-match: browser-rig
 	$(SEALED) node web/test/change-of-match.js
 
+# make rewind-times [ROUND_TRIP_MS=40] [ROUNDS=9] [PAST_S=7200] [CARRY_TS=1]: seeks, and the return to live.
+.PHONY: rewind-times
+rewind-times: browser-rig
+	$(SEALED) node web/test/rewind-times.js
+
 # make compare [ROUNDS=3] [DURATION=75] [VIEWERS=16]: the same crowd, against p2p-media-loader.
 compare: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund

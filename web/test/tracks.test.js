@@ -136,6 +136,32 @@ test("tracks", { concurrency: true }, (t) =>
       await expectEveryTrack(await visit(stage, origin));
     }),
 
+    t.test(
+      "they come again with video that is rewound, and go on when it is live again",
+      async (t) => {
+        const stage = new Stage(t);
+        const origin = await Origin.start(await stage.host(), clip, [
+          "--repackage",
+          "--rewind",
+          "1h",
+        ]);
+        const page = await visit(stage, origin);
+        await page.getByLabel("Language").selectOption({ label: "Français" });
+        await page.waitForFunction(() => pictures.at(-1)?.frame > pictures[0]?.frame + 250);
+        for (const [name, state] of [
+          ["Back 10 seconds", "behind"],
+          ["Go live", "live"],
+        ]) {
+          await page.getByRole("button", { name }).click();
+          await page.locator(`[data-state=${state}]`).waitFor();
+          await page.evaluate(() => [pictures, texts, cues, loaded].forEach((it) => it.splice(0)));
+          await expectTone(page, TONES_HZ.fra);
+          await expectTexts(page, "Captions", "CAPTION");
+          await expectCues(page);
+        }
+      },
+    ),
+
     t.test("so has a ladder, with subtitles from a file and a pipe", async (t) => {
       const stage = new Stage(t);
       const [file, pipe] = ["de.vtt", "es"].map((it) => `${scratchFolder(stage.network)}/${it}`);
