@@ -41,6 +41,7 @@ fn reply(decision: EdgeDecision) -> Vec<u8> {
         is_starved: false,
         is_ts: false,
         start_offset: 0,
+        successor_key: 0,
     };
     unconnected_datagram(&TrackerMessage::EdgeResponse(response).write())
 }
