@@ -18,8 +18,9 @@ We took reading only the heads to be quick. It is, while they are cached. From s
 | | Files cached | Not cached |
 |---|---|---|
 | One read for each record | 0.24, 0.19, 0.22 s | 5.0, 5.0, 4.5 s, and 275 MB read |
+| A table of contents for each full segment | 0.10, 0.10, 0.11 s | 0.14, 0.14, 0.16 s, and 20 MB read |
 
-Yesterday's match is the uncached case, and a ladder has several times the records. So each full segment now gets a table, beside the log and never in it.
+Yesterday's match is the uncached case, and a ladder has several times the records. So each full segment now gets a table, beside the log and never in it. They take 0.5% as much disk.
 
 ## Retention
 

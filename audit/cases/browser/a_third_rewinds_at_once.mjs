@@ -13,7 +13,9 @@ const { clipPath, splitFrames } = await import(`${WEB}/test/rig/clip.js`);
 const { download, eventually } = await import(`${WEB}/test/rig/polling.js`);
 const { paidBroadcast, playOn, visit } = await import(`${WEB}/test/rig/rewind.js`);
 
-const [CAP, BUDGET] = [Number(process.env.CAP ?? 20e6), Number(process.env.BUDGET ?? 30e6)];
+const [CAP, BUDGET] = [Number(process.env.CAP ?? 14e6), Number(process.env.BUDGET ?? 30e6)];
+/** So thin that the swarm needs the origin's help. */
+const HOME = { kbps: 1400 };
 const [SEEKERS, APPS, OFFICES] = [5, 8, 2];
 const [ROUNDS, ROUND_MS] = [4, 10_000];
 
@@ -38,9 +40,9 @@ async function watch(link, nth) {
 
 const apps = [];
 for (let nth = 0; nth < APPS + OFFICES; nth++) {
-  apps.push(await watch(nth < APPS ? { kbps: 3000 } : { blocks_udp: true }, nth));
+  apps.push(await watch(nth < APPS ? HOME : { blocks_udp: true }, nth));
 }
-const pages = await Promise.all(Array.from({ length: SEEKERS }, () => visit(stage, address(), { kbps: 3000 })));
+const pages = await Promise.all(Array.from({ length: SEEKERS }, () => visit(stage, address(), HOME)));
 await Promise.all(pages.map((page) => playOn(page, "live", 50)));
 await eventually(() => apps.every((count) => count().played > 20));
 

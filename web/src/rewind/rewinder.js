@@ -187,6 +187,7 @@ export class Rewinder {
     }
     if (signal.aborted || this.#memory.newest) return;
     this.#isOver ||= isOver;
+    if (isOver) this.#leaveSwarm();
     if (isOver && !this.#denial) this.seek(0);
     this.#onChange();
   }

@@ -32,7 +32,7 @@ const LONGEST_WAIT: TimeDelta = TimeDelta::secs(3);
 /// How one running stream's live viewers stand.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LiveUse {
-    /// What the cap could still grant them in new leases.
+    /// What they can spare of the cap.
     pub room_on_cap: Rate,
     /// What their leases on the edge allow.
     pub on_edge: Rate,

@@ -7,6 +7,10 @@ use super::shared_budget::Member;
 use crate::rewind::{LiveUse, Rewind};
 
 const INTERVAL: TimeDelta = TimeDelta::millis(50);
+/// A swarm may be lent the whole cap to grow on, and then no edge could ever fetch old video. So this
+/// share of what strangers may take counts as room too. None of that is what those watching rely on.
+const OF_STRANGERS: f64 = 0.4;
+const OF_STRANGERS_BESIDE_A_QUEUE: f64 = 0.1;
 
 /// It lasts as long as the origin runs.
 pub(super) struct RewindShare {
@@ -33,8 +37,11 @@ impl RewindShare {
         self.next_update = now + INTERVAL;
         let (leased, demand) =
             (origin.own_leases().map(|(_, rate)| rate).sum(), origin.demand_on_edge(now, waiting));
+        let is_anyone_waiting = waiting > 0 || origin.audience().queued >= 1.0;
+        let share = if is_anyone_waiting { OF_STRANGERS_BESIDE_A_QUEUE } else { OF_STRANGERS };
+        let for_leases = origin.edge_stats(edge::Server::Origin).budget.less(leased);
         let live = LiveUse {
-            room_on_cap: origin.edge_stats(edge::Server::Origin).budget.less(leased),
+            room_on_cap: for_leases.max(origin.stranger_budget().scaled(share)),
             on_edge: demand.in_use.max(demand.needed),
         };
         let left =
