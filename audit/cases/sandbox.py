@@ -51,6 +51,10 @@ def wait_for(condition, seconds):
     return condition()
 
 
+# Programs run in sessions of their own, which a timeout's signal does not reach.
+signal.signal(signal.SIGTERM, lambda *_: finish(2))
+
+
 class Sandbox:
     """A folder, and the programs that run in it. One that is `in_memory` is safe from a busy disk."""
 
