@@ -51,11 +51,16 @@ test("a fan with a season ticket goes from match to match, and is told how each 
   assert(downloads.includes("/swarmcast.js") && !downloads.includes("/cup/swarmcast.js"));
 
   encoders[1].kill("SIGKILL");
+  const killed = Date.now();
   await page.getByText("The broadcast is interrupted", { exact: true }).waitFor();
-  // Its frames are numbered from the start again.
-  await page.evaluate("sightings.length = 0");
+  const last = (await read(page)).sightings.at(-1).frame;
   const returned = publish(cup);
-  await until(page, ({ state }) => state === "live");
+  // Its frames are numbered from the start again. They push out those that the decoder still holds.
+  const isNew = ({ at, frame }, nth, all) => at > killed && frame < all[nth - 1].frame;
+  const { sightings } = await until(page, (it) => it.state === "live" && it.sightings.some(isNew));
+  const old = sightings.slice(0, sightings.findIndex(isNew));
+  assert(old.at(-1).frame >= last && old.at(-1).at < killed + 8000);
+  await page.evaluate(`sightings.splice(0, ${old.length})`);
   await expectMotion(page);
   returned.kill("SIGKILL");
   await expectState(page, "interrupted", "The broadcast is interrupted");
