@@ -116,7 +116,8 @@ async function visit(browser, url) {
   await page.waitForFunction("shownAt.length > 0", null, patience).catch(() => {});
   await sleep(MOTION_MS);
   const { join, trace, ...times } = await page.evaluate(() => {
-    const { join, delay } = document.querySelector("swarmcast-player")?.stats ?? {};
+    const { join, delay } =
+      (document.querySelector("swarmcast-player") ?? window.player)?.stats ?? {};
     const gaps = [...shownAt.slice(1), performance.now()].map((at, nth) => at - shownAt[nth]);
     const page = performance.getEntriesByType("navigation")[0].responseEnd;
     const afterwards = { "longest still": Math.max(...gaps), behind: 1000 * delay };

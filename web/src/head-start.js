@@ -20,6 +20,8 @@ export class HeadStart {
   opening;
   /** When it asked for a lease, if it did. */
   askedAt;
+  /** With an edge, a quick start is nearly always granted. */
+  expectsLease;
   /** The origin's list of trackers, once the edge has sent it, and a promise of that. The core verifies it. */
   trackerList;
   listFetched;
@@ -34,6 +36,7 @@ export class HeadStart {
     const [, edge] = /[?&]edge=(https?:[^&]+?)\/?(&|$)/.exec(link) ?? [];
     const hasTicket = /[?&]ticket=/.test(link);
     const mayAsk = (edge || mayUseOrigin) && (hasTicket || !/[?&]paid/.test(link));
+    this.expectsLease = Boolean(edge && mayAsk);
     const path = /[?&]name=([\w-]+)/.exec(link)?.[1].replace(/^/, "/") ?? "";
     const urlOf = (server) => server && `${isHttps() ? "https" : "http"}://${server}${path}`;
     const standby = /[?&]standby=([\w.:[\]-]+)/.exec(link)?.[1];

@@ -7,23 +7,22 @@ import { withTicket } from "./ticket.js";
 const player = document.querySelector("swarmcast-player");
 const [link, ticket] = ["link", "ticket"].map((name) => player.getAttribute(name)?.trim());
 const whole = withTicket(link, ticket);
-const { opening } = (globalThis.swarmcastHeadStart = new HeadStart(whole, true));
+const { opening, expectsLease } = (globalThis.swarmcastHeadStart = new HeadStart(whole, true));
 
 const add = (name, fields) =>
   document.head.append(Object.assign(document.createElement(name), fields));
 const preload = (href) => add("link", { rel: "preload", href, as: "fetch", crossOrigin: "" });
 
 // The first download gets the page's own connection, and so comes a round trip sooner. It goes to the
-// largest file that the first picture needs. With an edge a quick start is nearly always granted.
-const startsQuickly = /[?&]edge=/.test(whole);
-preload(startsQuickly ? "swarmcast-opening.wasm" : "swarmcast.wasm");
+// largest file that the first picture needs.
+preload(expectsLease ? "swarmcast-opening.wasm" : "swarmcast.wasm");
 add("script", { src: "swarmcast.js", fetchPriority: "high" });
-if (startsQuickly) {
+if (expectsLease) {
   preload("swarmcast.wasm");
   // For mpegts.js, should that be needed.
   openConnection("swarmcast.js");
 }
 opening.onNews = (event) => {
   if (event === "ts") add("link", { rel: "modulepreload", href: "swarmcast-ts.js" });
-  if (event === "begin" && !startsQuickly) preload("swarmcast-opening.wasm");
+  if (event === "begin" && !expectsLease) preload("swarmcast-opening.wasm");
 };

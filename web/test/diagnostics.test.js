@@ -37,7 +37,7 @@ test("a viewer saves the story of its join, and another starts recording on air"
   // A quick start would put the picture before the join.
   await profile.route("**/edge/**", (route) => route.abort());
   const page = await open(profile, `${site}?diagnostics#${origin.link}`);
-  await until(page, ({ state }) => state === "live");
+  await until(page, ({ state, join }) => state === "live" && join?.length === 5);
   const [download] = await Promise.all([
     page.waitForEvent("download"),
     page.getByLabel("Save diagnostics").click(),
@@ -47,6 +47,7 @@ test("a viewer saves the story of its join, and another starts recording on air"
   const story = entries.map(({ event, detail }) => `${event} ${detail}`).join("\n");
   assert.match(story, /join_state_changed .*Admitted[^]*join_state_changed .*Playing/);
   assert.match(story, /parent_connecting .*is_origin: true[^]*player_state_changed live/);
+  assert.match(story, /player_state_changed connecting[^]*player_state_changed live/);
   assert(entries.every((entry) => began <= entry.time && entry.time <= time));
   assert(stats.played > 0);
   assert(!text.includes(/\/\/(\w+)@/.exec(origin.link)[1]), "the link is left out");

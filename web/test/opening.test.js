@@ -54,12 +54,12 @@ async function visit(profile, url) {
 }
 
 /** The same once `isSo` in the page. A busy machine can outlast a lease, and the page then waits for its core. */
-async function visitUntil(stage, url, isSo) {
+async function visitUntil(stage, url, isSo, timeout = 10_000) {
   const profile = await stage.profile();
   for (let visits = 1; ; visits++) {
     const made = await visit(profile, url);
     try {
-      await made.page.waitForFunction(isSo, null, { polling: 100, timeout: 20_000 });
+      await made.page.waitForFunction(isSo, null, { polling: 100, timeout });
       return made;
     } catch (error) {
       if (visits === MOST_VISITS) throw error;
@@ -110,7 +110,12 @@ test("an opening outlasts its first lease, and a late core goes on from it", asy
   const origin = await broadcast(stage, { hasEdge: true });
   // That is eleven seconds of video, and one lease brings eight at most.
   const hasPlayedOn = () => window.sightings?.at(-1)?.frame > window.sightings?.[0]?.frame + 275;
-  const { page, release } = await visitUntil(stage, `http://${origin.host.ip}:7350/`, hasPlayedOn);
+  const { page, release } = await visitUntil(
+    stage,
+    `http://${origin.host.ip}:7350/`,
+    hasPlayedOn,
+    20_000,
+  );
   await release();
   await until(page, ({ received, fetched }) => received > fetched);
   assert.equal((await expectMotion(page)).skipped, 0);
