@@ -103,6 +103,12 @@ impl Args {
     ) -> Result<Renewals> {
         let bound = socket.beneath().local_addr()?;
         let (files, page) = (self.load_certificate(&tls)?, self.load_page(link)?);
+        let page = match page {
+            Some(page) if objects.as_ref().is_some_and(|it| it.status.serves_hls) => {
+                Some(page.using_hls()?)
+            }
+            page => page,
+        };
         let listener = match TcpListener::bind(bound) {
             Ok(listener) => listener,
             Err(error)

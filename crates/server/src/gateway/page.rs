@@ -66,6 +66,17 @@ impl Page {
         FILES.into_iter().filter(is_there).map(load).collect::<io::Result<_>>().map(Self)
     }
 
+    /// The same bundle, set to use the origin's HLS as its fallback and for casting.
+    pub fn using_hls(mut self) -> io::Result<Self> {
+        let html = self.html()?.replacen(
+            "></swarmcast-player>",
+            " fallback=\"auto\" cast></swarmcast-player>",
+            1,
+        );
+        self.0[0] = File::new(FILES[0].0, FILES[0].1, html.as_bytes())?;
+        Ok(self)
+    }
+
     /// The text of `index.html`.
     pub fn html(&self) -> io::Result<String> {
         io::read_to_string(flate2::read::GzDecoder::new(&self.0[0].gzipped[..]))
