@@ -91,15 +91,16 @@ const SCRIPTS = {
   Shaka: `<script src="/shaka.js"></script><script>window.engine = new shaka.Player();
     engine.addEventListener("error", (it) => console.log(it.detail.code));
     engine.attach(video).then(() => engine.load(url)).catch((it) => console.log(it.code));</script>`,
-  Chromium: `<script>video.src = url;</script>`,
+  Chromium: `<script>video.src = url; video.autoplay = !location.search;
+    if (location.search) video.oncanplay = () => setTimeout(() => video.play(), location.search.slice(1));</script>`,
 };
 const HEAD = `<video id="video" muted autoplay crossorigin></video><script>const url = location.hash.slice(1);</script>`;
 const pages = Object.entries(SCRIPTS).map(([name, script]) => [`/${name}.html`, HEAD + script]);
 const SITE = site({ ...Object.fromEntries(pages), "/shaka.js": { path: "target/tools/shaka-player.js" } });
 const browser = await chromium();
 
-async function inBrowser(name, url) {
-  const page = await browser.open(`${SITE}/${name}.html#${url}`);
+async function inBrowser(name, url, query = "") {
+  const page = await browser.open(`${SITE}/${name}.html${query}#${url}`);
   const player = { page, sightings: [], said: "", stop: () => page.close() };
   page.on("console", (it) => (player.said += `${it.text()}\n`));
   (async () => {
@@ -114,7 +115,7 @@ async function inBrowser(name, url) {
 }
 
 export const PLAYERS = {
-  ...Object.fromEntries(Object.keys(SCRIPTS).map((name) => [name, (url) => inBrowser(name, url)])),
+  ...Object.fromEntries(Object.keys(SCRIPTS).map((name) => [name, (...how) => inBrowser(name, ...how)])),
   ffmpeg: (url) => program(`ffmpeg -v warning -i ${url} -map 0:v:0 -fps_mode passthrough -f rawvideo -`),
   GStreamer: (url) => program(`gst-launch-1.0 -q playbin3 uri=${url} audio-sink=fakeaudiosink video-sink=fdsink`),
   VLC(url) {

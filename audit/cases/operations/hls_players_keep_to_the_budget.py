@@ -73,7 +73,8 @@ def start(name, trackers):
         return process
 
     first = serve(1, "--standby 11.1.0.2:7350")
-    serve(2, f"--standby-for 11.1.0.1:7350 --key {name}1/key")
+    serve(2, "--standby-for 11.1.0.1:7350")
+    time.sleep(5)
     added = run("stream", "add", "derby", "--tickets", "--bitrate", "600kbit", "--data", f"{name}1", "--json")
     if added.returncode:
         failed(added.stderr)

@@ -31,10 +31,12 @@ impl Site {
             return admission.get(uri, caller).await.ok_or(StatusCode::NOT_FOUND);
         };
         let encodings = headers.get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
+        let accepts = |word| encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == word));
         let request = Request {
             uri,
             caller,
-            takes_gzip: encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == "gzip")),
+            takes_gzip: accepts("gzip"),
+            is_chromiums: accepts("identity;q=1"),
             is_in_edge_folder: is_edge && uri.path().split('/').any(|it| objects.is_edge_key(it)),
         };
         let (response, class) = hls.get(&request).await;

@@ -123,6 +123,15 @@ impl LowLatency {
             .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
     }
 
+    /// Waits a while for the segment that is growing.
+    pub async fn wait_for_segment(&self) {
+        if let Ok(number) =
+            self.read(|run| (!run.is_superseded).then(|| run.segments.next_number()))
+        {
+            let _ = self.wait_for((number, usize::MAX)).await;
+        }
+    }
+
     async fn file(&self, path: &str) -> Result<Bytes, StatusCode> {
         match self.read(|run| parse_file(path, &run.folder))? {
             (number, None) => self.read(|run| run.segments.segment(number)).map(Bytes::from_owner),

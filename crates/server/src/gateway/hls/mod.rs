@@ -7,6 +7,7 @@
 
 mod admission;
 mod cutter;
+mod first_looks;
 mod follower;
 mod index;
 mod low_latency;
@@ -33,6 +34,7 @@ use tokio::time::timeout;
 
 pub(super) use self::admission::Caller;
 pub use self::admission::{AdmissionSecret, HlsAdmission};
+use self::first_looks::{FirstLooks, WITHHELD_SEGMENTS};
 use self::follower::Follower;
 use self::index::{Cursor, Index};
 use self::low_latency::LowLatency;
@@ -43,6 +45,7 @@ use self::segments::Recipe;
 use self::state::State;
 use super::Response;
 use super::refusal::{NEVER_KEEP, refusal};
+use crate::clock;
 
 /// Playlists that are kept once written.
 const MOST_PLAYLISTS: usize = 64;
@@ -59,7 +62,9 @@ struct Shared {
     path: String,
     index_path: PathBuf,
     is_loaded: OnceLock<()>,
-    playlists: Mutex<BTreeMap<File, (Version, Playlist)>>,
+    first_looks: Mutex<FirstLooks>,
+    /// By their names, and by how many segments they withhold.
+    playlists: Mutex<BTreeMap<(File, usize), (Version, Playlist)>>,
     admission: HlsAdmission,
     /// A paid stream has none.
     low_latency: Option<LowLatency>,
@@ -75,6 +80,8 @@ pub(super) struct Request<'a> {
     pub uri: &'a Uri,
     pub caller: Caller,
     pub takes_gzip: bool,
+    /// It comes from Chromium's own player.
+    pub is_chromiums: bool,
     /// Its folder is named by the edge's key. Our nginx asks so, once it has been told that a player may.
     pub is_in_edge_folder: bool,
 }
@@ -161,7 +168,16 @@ impl Hls {
             };
         }
         match &shared.low_latency {
-            Some(it) => Ok(it.get(uri, caller.is_edge).await.unwrap_or_else(refusal)),
+            Some(it) => {
+                // Its players have no folders of their own, so this may be another's first.
+                if uri.path() == Self::PLAYLIST
+                    && request.is_chromiums
+                    && !self.is_first_look(request)
+                {
+                    it.wait_for_segment().await;
+                }
+                Ok(it.get(uri, caller.is_edge).await.unwrap_or_else(refusal))
+            }
             None if uri.path() == Self::PLAYLIST => {
                 let why = "this broadcast needs a ticket, and is at master.m3u8?ticket=TICKET";
                 Err(Refusal::new(StatusCode::FORBIDDEN, "ticket-missing", why))
@@ -195,10 +211,16 @@ impl Hls {
         if !is_shared {
             self.0.admission.admit(folder, file, request.caller).await?;
         }
+        let is_first = if is_shared {
+            request.uri.query() == Some("first")
+        } else {
+            self.is_first_look(request)
+        };
+        let withheld = if is_first { WITHHELD_SEGMENTS } else { 0 };
         let mut index = self.0.state.index.subscribe();
         let made = async {
             loop {
-                match self.playlist(file)? {
+                match self.playlist(file, withheld)? {
                     Some(playlist) => return Ok::<_, Refusal>(playlist),
                     None => index.changed().await.map_err(|_| Refusal::NOT_FOUND)?,
                 }
@@ -209,7 +231,11 @@ impl Hls {
         Ok(playlist.into_response(request.takes_gzip || is_shared, is_shared))
     }
 
-    fn playlist(&self, file: File) -> Result<Option<Playlist>, Refusal> {
+    fn is_first_look(&self, &Request { uri, caller, is_chromiums, .. }: &Request<'_>) -> bool {
+        is_chromiums && self.0.first_looks.lock().note(clock::now(), caller.address, uri.path())
+    }
+
+    fn playlist(&self, file: File, withheld: usize) -> Result<Option<Playlist>, Refusal> {
         let (mut made, index) = (self.0.playlists.lock(), self.0.state.index.borrow());
         if index.timelines[0].heading.is_unsupported {
             let why =
@@ -230,17 +256,19 @@ impl Hls {
         let rendition = usize::from(track.rendition);
         let timeline = &index.timelines[rendition];
         let version = (index.cursor()[rendition], timeline.pieces.len(), timeline.heading.is_ended);
-        if made.get(&file).is_none_or(|(its, _)| *its != version) {
-            let Some(text) = playlist::write(&index, &self.0.state.secret, track, target) else {
+        if made.get(&(file, withheld)).is_none_or(|(its, _)| *its != version) {
+            let Some(text) =
+                playlist::write(&index, &self.0.state.secret, track, (target, withheld))
+            else {
                 return Ok(None);
             };
             drop(index);
             if made.len() >= MOST_PLAYLISTS {
                 made.clear();
             }
-            made.insert(file, (version, Playlist::new(text)));
+            made.insert((file, withheld), (version, Playlist::new(text)));
         }
-        Ok(Some(made[&file].1.clone()))
+        Ok(Some(made[&(file, withheld)].1.clone()))
     }
 
     async fn segment(

@@ -9,10 +9,18 @@ use super::names::{File, Secret, Track};
 /// Without a window for rewinding, a playlist has this much, and at least six targets.
 const LISTED: Duration = Duration::from_secs(24);
 
-pub(super) fn write(index: &Index, secret: &Secret, track: Track, target: usize) -> Option<String> {
+/// While the stream goes on, it leaves out up to `withheld` of the newest segments.
+pub(super) fn write(
+    index: &Index,
+    secret: &Secret,
+    track: Track,
+    (target, withheld): (usize, usize),
+) -> Option<String> {
     let timeline = &index.timelines[usize::from(track.rendition)];
     let mut room = index.window.max(LISTED).max(Duration::from_secs(6 * TARGETS[target]));
-    let segments = Vec::from_iter(timeline.segments(target).take_while(|it| {
+    let spare = timeline.segments(target).skip(1).take(withheld).count();
+    let withheld = if timeline.heading.is_ended { 0 } else { spare };
+    let segments = Vec::from_iter(timeline.segments(target).skip(withheld).take_while(|it| {
         let had_room = !room.is_zero();
         room = room.saturating_sub(timeline.duration_of(it.clone()));
         had_room
