@@ -222,8 +222,9 @@ impl Worker {
         server.note_input_rate(Rate::bytes_per_sec(
             reading.figure("input_bytes_per_second").unwrap_or(0.0) as u64,
         ));
-        let is_in_use =
-            has_encoder || snapshot.trackers.iter().any(|it| it.is_alive && it.viewers > 0);
+        let is_in_use = has_encoder
+            || snapshot.hls_players > 0
+            || snapshot.trackers.iter().any(|it| it.is_alive && it.viewers > 0);
         let partner = snapshot.partner.as_ref();
         self.objects.status.set(&reading, partner.is_some_and(|it| it.is_heard));
         cause.wanted_here = cause.wanted_here.max(Some(if is_in_use {

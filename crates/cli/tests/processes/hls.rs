@@ -1,6 +1,7 @@
 //! A paid stream's HLS, through a real nginx. The long runs are in `audit/cases`.
 
 use std::fs;
+use std::io::Write;
 use std::net::TcpListener;
 
 use serde_json::Value;
@@ -115,4 +116,28 @@ fn a_full_budget_refuses_a_newcomer_and_keeps_those_who_are_playing() {
     wait_until("the others play on", || {
         playlists.iter().all(|it| probe::get(it).unwrap().body.starts_with(b"#EXTM3U"))
     });
+}
+
+#[test]
+fn after_the_end_a_ticket_plays_every_picture_again_from_the_log() {
+    let rig = Rig::new();
+    let mut origin =
+        rig.origin("--listen 127.0.0.1:0 --cap 100Mbit --hls --require-tickets --rewind 1h");
+    let sent = clip(6);
+    origin.child.stdin.take().unwrap().write_all(&sent).unwrap();
+    wait_until("it is over", || {
+        let status = probe::get(&format!("http://{}/status", address(&rig)));
+        status.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains(r#""over""#))
+    });
+    let master = format!("http://{}/hls/master.m3u8", address(&rig));
+    assert_eq!(probe::get(&master).unwrap().status, 403);
+    let link = String::from_utf8(rig.output_of("ticket --data data")).unwrap();
+    let pictures =
+        |input: &str| ffmpeg(&format!("-i {input} -map 0:v -f md5 -")).output().unwrap().stdout;
+    fs::write(rig.path("sent.ts"), sent).unwrap();
+    let replayed = pictures(&format!("{master}?{}", link.trim().rsplit('&').next().unwrap()));
+    assert!(
+        replayed.starts_with(b"MD5")
+            && replayed == pictures(&rig.path("sent.ts").display().to_string())
+    );
 }

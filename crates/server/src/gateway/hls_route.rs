@@ -35,6 +35,7 @@ impl Site {
         let request = Request {
             uri,
             caller,
+            is_over: self.status.is_over(),
             takes_gzip: accepts("gzip"),
             is_chromiums: accepts("identity;q=1"),
             is_in_edge_folder: is_edge && uri.path().split('/').any(|it| objects.is_edge_key(it)),

@@ -24,10 +24,10 @@ const BYTES: &str = "application/octet-stream";
 
 /// However many ask, old video takes only so many threads, and has only so many reads before the disk.
 /// Strangers can have a ticket checked, so that is apart from reading.
-static CHECKERS: Semaphore = Semaphore::const_new(1);
-static READERS: Semaphore = Semaphore::const_new(2);
+pub(super) static CHECKERS: Semaphore = Semaphore::const_new(1);
+pub(super) static READERS: Semaphore = Semaphore::const_new(2);
 
-async fn apart<T: Send + 'static>(
+pub(super) async fn apart<T: Send + 'static>(
     threads: &'static Semaphore,
     work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
 ) -> Result<T, Refusal> {
@@ -35,7 +35,7 @@ async fn apart<T: Send + 'static>(
     spawn_blocking(move || (work(), permit).0).await.unwrap_or(Err(Refusal::Busy))
 }
 
-async fn once(is_ready: impl Fn() -> bool) -> Result<(), Refusal> {
+pub(super) async fn once(is_ready: impl Fn() -> bool) -> Result<(), Refusal> {
     let wait = async {
         while !is_ready() {
             sleep(Duration::from_millis(10)).await;

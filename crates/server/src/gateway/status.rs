@@ -111,6 +111,10 @@ impl PublicStatus {
         self.stands_by.store(stands_by, Ordering::Relaxed);
     }
 
+    pub(super) fn is_over(&self) -> bool {
+        self.is_over.load(Ordering::Relaxed)
+    }
+
     pub(super) fn get_trackers(&self) -> Result<Response, StatusCode> {
         self.trackers.get(self.stands_by.load(Ordering::Relaxed))
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use swarmcast_proto::{Instant, IpPrefix, Params, Rate, StreamKey, TimeDelta};
 
+use super::holds::{Holder, Holds};
 use super::plan::MAX_OBJECT_BYTES;
 
 /// A viewer must have fetched a lease's objects within this long of asking for it.
@@ -63,6 +64,7 @@ struct State {
     live: HashMap<[u8; 32], LiveUse>,
     of_cap: Spending,
     of_edge: Spending,
+    holds: Holds,
     counted: Instant,
     /// When the replies so far will have left.
     next_reply: Instant,
@@ -89,12 +91,13 @@ impl State {
     fn edge_share(&self) -> Rate {
         let share = if self.live.is_empty() { SHARE_OFF_AIR } else { SHARE_ON_AIR };
         let of_live = self.live.values().map(|it| it.on_edge).sum();
-        self.edge_budget.unwrap_or_default().scaled(share).less(of_live)
+        self.edge_budget.unwrap_or_default().scaled(share).less(of_live).less(self.holds.of_edge())
     }
 
     fn advance(&mut self, now: Instant) {
         let elapsed = (now - self.counted).clamp(TimeDelta::ZERO, BUDGET_WINDOW);
         self.counted = self.counted.max(now);
+        self.holds.expire(now);
         // Granted any faster, leases would fill the ten seconds, and then nobody would get any.
         let steady = BUDGET_WINDOW.as_secs_f64() / (BUDGET_WINDOW + LEASE_TIME).as_secs_f64();
         self.of_cap.advance(now, self.cap_share().bytes_in(elapsed));
@@ -189,7 +192,12 @@ impl RewindBudget {
         let mut state = self.0.lock();
         state.advance(now);
         state.live.insert(stream.0, live);
-        Some(state.edge_budget?.less(Rate::of(state.of_edge.bytes, BUDGET_WINDOW)))
+        Some(
+            state
+                .edge_budget?
+                .less(state.holds.of_edge())
+                .less(Rate::of(state.of_edge.bytes, BUDGET_WINDOW)),
+        )
     }
 
     pub(super) fn note_stop(&self, stream: &StreamKey) {
@@ -219,6 +227,24 @@ impl RewindBudget {
         state.of_cap.add(now, applicant.prefix, total.of_cap);
         state.of_edge.add(now, applicant.prefix, total.of_edge);
         count
+    }
+
+    /// Sets a `rate` aside for an HLS player for some `time`, if there is room. Returns how much of it is new.
+    pub(super) fn hold(
+        &self,
+        now: Instant,
+        holder: Holder,
+        rate: Rate,
+        time: TimeDelta,
+    ) -> Option<Rate> {
+        let mut state = self.0.lock();
+        state.advance(now);
+        let room = if holder.is_direct {
+            state.cap_share().less(state.holds.of_cap())
+        } else {
+            state.edge_share()
+        };
+        state.holds.raise(holder, (rate, now + time), room)
     }
 
     /// How many bytes the other origin may copy at once.

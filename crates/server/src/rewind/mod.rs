@@ -3,10 +3,12 @@
 //! It needs no running origin, since a replay outlasts the broadcast.
 
 mod budget;
+mod holds;
 mod lease;
 mod mirror;
 mod name;
 mod plan;
+mod players;
 #[cfg(test)]
 mod tests;
 mod tickets;
@@ -92,6 +94,7 @@ struct Shared {
     budget: RewindBudget,
     egress: Egress,
     mirror: Option<Mirror>,
+    partner: Option<String>,
     is_standby: bool,
     is_active: AtomicBool,
     is_partner_active: AtomicBool,
@@ -114,6 +117,7 @@ impl Rewind {
         let [edge_bytes, edge_requests, sent_bytes, refusals] = Default::default();
         Self(Arc::new(Shared {
             namer: Namer::new(&key, &server_key),
+            partner: partner.as_ref().map(|(server, path)| format!("{server}{path}")),
             mirror: partner.map(|it| Mirror::new(it, &key, archive.clone(), egress.clone())),
             tickets: tickets.into(),
             key,
@@ -148,6 +152,11 @@ impl Rewind {
     /// Says whether the stream is paid for.
     pub fn require_tickets(&self, is_required: bool) {
         self.tickets().required = is_required;
+    }
+
+    /// The other origin's `HOST:PORT` and path, and what calls to it are charged to.
+    pub(crate) fn partner(&self) -> Option<(String, Egress)> {
+        Some((self.0.partner.clone()?, self.0.egress.clone()))
     }
 
     /// How it stands.

@@ -153,6 +153,7 @@ impl Server {
         let outcome = self.serve(control);
         self.driver.shut_down();
         self.rewind = None;
+        self.pipeline.stop_hls();
         outcome
     }
 

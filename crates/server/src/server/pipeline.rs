@@ -144,6 +144,11 @@ impl Pipeline {
         self.hls = self.objects.hls.clone().map(|hls| HlsPackager::start(hls, driver));
     }
 
+    /// Leaves HLS players to the replay, if there is one.
+    pub(super) fn stop_hls(&mut self) {
+        self.hls = None;
+    }
+
     /// Sends HLS players to the other origin, while it is the `broadcaster`.
     pub(super) fn refer_hls_to(&mut self, broadcaster: Option<&str>) {
         self.hls.iter_mut().for_each(|hls| hls.refer_to(broadcaster));

@@ -17,6 +17,8 @@ const FIRST_SILENCE: TimeDelta = TimeDelta::secs(8);
 const SWEEP: TimeDelta = TimeDelta::secs(1);
 /// A player asks for a playlist and a segment about every two seconds.
 const REQUESTS_PER_S: f64 = 1.0;
+/// What MPEG-TS adds: a share for its headers, and a rate for tables and the stuffing after each frame.
+const TS_OVERHEAD: (f64, Rate) = (1.02, Rate::kbps(90));
 const MAX_PLAYERS: usize = 1 << 20;
 
 /// An HLS player wants a playlist.
@@ -193,7 +195,8 @@ impl Players {
         let ladder = edge.live_renditions(now);
         self.all.retain(|_, player| {
             let rate = ladder.iter().find(|it| it.id == player.played).map(|it| it.recent_rate);
-            player.count(now, rate.unwrap_or_default());
+            player
+                .count(now, rate.map_or(Rate::ZERO, |it| it.scaled(TS_OVERHEAD.0) + TS_OVERHEAD.1));
             let silence = if player.has_played { SILENCE } else { FIRST_SILENCE };
             let stays =
                 now - player.seen < silence && (now < player.term.0 || player.renew(now, edge));

@@ -13,9 +13,11 @@ use swarmcast_proto::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, Si
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::super::rewind::{CHECKERS, apart, once};
 use super::super::{EdgeCertificate, Response};
 use super::names::{File, is_same};
 use super::reply::{self, Refusal};
+use crate::rewind::Rewind;
 
 /// Requests that may wait for the role.
 const MOST_WAITING: usize = 1_024;
@@ -68,6 +70,8 @@ struct State {
     secret: Option<AdmissionSecret>,
     /// The role's, while it runs.
     waker: Option<Waker>,
+    /// It decides while no role runs.
+    replay: Option<Rewind>,
     waiting: Vec<(PlayerRequest, oneshot::Sender<Answer>)>,
 }
 
@@ -80,6 +84,17 @@ impl HlsAdmission {
     pub fn open(&self, secret: AdmissionSecret, waker: Waker) {
         let state = &mut *self.0.lock();
         (state.secret, state.waker) = (Some(secret), Some(waker));
+    }
+
+    pub(super) fn offer_replay(&self, secret: AdmissionSecret, replay: Rewind) {
+        let state = &mut *self.0.lock();
+        (state.secret, state.replay) = (Some(secret), Some(replay));
+    }
+
+    /// What decides now, if that is no role.
+    pub(super) fn replay(&self) -> Option<Rewind> {
+        let state = self.0.lock();
+        state.replay.clone().filter(|_| state.waker.is_none())
     }
 
     pub(super) fn close(&self) {
@@ -115,6 +130,8 @@ impl HlsAdmission {
             uri.path().strip_prefix("/hls/")?.strip_suffix(QUESTION)?.split_once('/')?;
         Some(match self.admit(folder, file.parse().ok()?, caller).await {
             Ok(grant) => reply::allowed(grant.lasts),
+            // The cache then asks another server, or keeps to its last answer.
+            Err(refusal) if refusal.is_undecided() => Refusal::NOT_FOUND.into_response(),
             Err(refusal) => refusal.into_verdict(),
         })
     }
@@ -166,6 +183,11 @@ impl HlsAdmission {
             ticket.map_err(|why| Refusal::new(StatusCode::FORBIDDEN, "ticket-invalid", why))?;
         let server = if is_edge { Server::Edge } else { Server::Origin };
         let request = PlayerRequest { address, session, stage, server, rendition, ticket };
+        if let Some(replay) = self.replay() {
+            once(|| replay.archive().is_loaded()).await.map_err(|_| PlayerRefusal::Busy)?;
+            let answer = apart(&CHECKERS, move || Ok(replay.admit_player(&request))).await;
+            return Ok(answer.unwrap_or(Err(PlayerRefusal::Busy))?);
+        }
         let (reply, answer) = oneshot::channel();
         {
             let State { waker, waiting, .. } = &mut *self.0.lock();

@@ -82,6 +82,19 @@ impl Follower {
     }
 }
 
+/// Takes the other origin's index if that goes further, as when it broadcast the end alone. It blocks.
+pub(super) fn catch_up(site: String, state: Arc<State>, egress: Egress) {
+    let mut caller = Caller { site, schemes: ["http", "https"], state, egress };
+    while let Some(news) = caller.ask_for_news()
+        && news.date > caller.state.index.borrow().end()
+    {
+        caller
+            .state
+            .index
+            .send_modify(|index| news.records.into_iter().for_each(|it| index.apply(it)));
+    }
+}
+
 #[derive(Clone)]
 struct Caller {
     site: String,
@@ -98,13 +111,7 @@ impl Caller {
         owner: &Weak<Mutex<Contact>>,
         wanted: &SyncSender<Piece>,
     ) -> Option<()> {
-        let word = |it: Option<(u64, u64)>| {
-            it.map_or(String::new(), |(number, nonce)| format!("{number}_{nonce}"))
-        };
-        let cursor = self.state.index.borrow().cursor();
-        let news = self.call(&format!("index-{}", cursor.map(word).join("-")));
-        let (news, contact) =
-            (news.and_then(|it| serde_json::from_slice(&it).ok()), owner.upgrade()?);
+        let (news, contact) = (self.ask_for_news(), owner.upgrade()?);
         contact.lock().is_failing = news.is_none();
         let Some(News { records, is_watched, date }) = news else {
             drop(contact);
@@ -125,6 +132,14 @@ impl Caller {
             }
         });
         Some(())
+    }
+
+    fn ask_for_news(&mut self) -> Option<News> {
+        let word = |it: Option<(u64, u64)>| {
+            it.map_or(String::new(), |(number, nonce)| format!("{number}_{nonce}"))
+        };
+        let cursor = self.state.index.borrow().cursor();
+        serde_json::from_slice(&self.call(&format!("index-{}", cursor.map(word).join("-")))?).ok()
     }
 
     fn copy_video(&mut self, piece: &Piece) {

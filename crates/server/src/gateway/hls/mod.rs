@@ -25,6 +25,8 @@ mod tests;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
 
 use hyper::{StatusCode, Uri};
 use parking_lot::Mutex;
@@ -46,9 +48,13 @@ use self::state::State;
 use super::Response;
 use super::refusal::{NEVER_KEEP, refusal};
 use crate::clock;
+use crate::rewind::{self, Rewind};
 
 /// Playlists that are kept once written.
 const MOST_PLAYLISTS: usize = 64;
+
+/// For a segment that players can go back to.
+const OLD_SEGMENT_LIFETIME: &str = "public, max-age=0, s-maxage=21600";
 
 /// One stream as HLS. Clones share it.
 #[derive(Clone, Default)]
@@ -62,6 +68,7 @@ struct Shared {
     path: String,
     index_path: PathBuf,
     is_loaded: OnceLock<()>,
+    is_finished: OnceLock<()>,
     first_looks: Mutex<FirstLooks>,
     /// By their names, and by how many segments they withhold.
     playlists: Mutex<BTreeMap<(File, usize), (Version, Playlist)>>,
@@ -79,6 +86,8 @@ type Version = (<Cursor as IntoIterator>::Item, usize, bool);
 pub(super) struct Request<'a> {
     pub uri: &'a Uri,
     pub caller: Caller,
+    /// The stream will not be broadcast again.
+    pub is_over: bool,
     pub takes_gzip: bool,
     /// It comes from Chromium's own player.
     pub is_chromiums: bool,
@@ -118,10 +127,42 @@ impl Hls {
         &self.0.admission
     }
 
+    /// Gives players the window of `rewind`, and the replay. Call it before any origin runs.
+    pub(super) fn set_rewind(&self, rewind: Rewind) {
+        self.0.admission.offer_replay(self.0.admission_secret, rewind.clone());
+        let _ = self.0.state.rewind.set(rewind);
+    }
+
+    /// Ends the playlists, once they have all that either origin listed.
+    fn finish(&self, replay: &Rewind) {
+        let state = &self.0.state;
+        let has_end = state.index.borrow().timelines[0].heading.is_ended;
+        if let Some((site, egress)) = replay.partner().filter(|_| !has_end) {
+            follower::catch_up(site, state.clone(), egress);
+        }
+        state.index.send_modify(|index| {
+            index.timelines.iter_mut().for_each(|it| it.heading.is_ended = true)
+        });
+    }
+
+    async fn prepare_replay(&self, replay: Rewind, is_over: bool) {
+        // That also has the other origin's video copied.
+        replay.is_ready();
+        let (to_load, to_finish) = (self.clone(), self.clone());
+        if self.0.is_loaded.get().is_none() {
+            let _ = tokio::task::spawn_blocking(move || to_load.load()).await;
+        }
+        if is_over && self.0.is_finished.set(()).is_ok() {
+            thread::spawn(move || to_finish.finish(&replay));
+        }
+    }
+
     /// Reads the index from its file, unless that has been done.
     fn load(&self) {
         self.0.is_loaded.get_or_init(|| {
-            let mut index = Index::default();
+            let window =
+                self.0.state.rewind.get().map_or(0.0, |it| it.archive().window().as_secs_f64());
+            let mut index = Index { window: Duration::from_secs_f64(window), ..Index::default() };
             saver::load(&self.0.index_path).for_each(|it| index.apply(it));
             self.0.state.index.send_replace(index);
         });
@@ -129,14 +170,17 @@ impl Hls {
 
     /// The response, and its class if it has a right to more than a stranger's.
     pub(super) async fn get(&self, request: &Request<'_>) -> (Response, Option<Class>) {
+        if let Some(replay) = self.0.admission.replay() {
+            self.prepare_replay(replay, request.is_over).await;
+        }
         let path = request.uri.path().strip_prefix(Self::PREFIX).unwrap_or_default();
         let (folder, name) = path.split_once('/').unwrap_or(("", path));
         let promised = Some(if request.caller.is_edge { Class::Edge } else { Class::Leased });
         let answer = match name.parse() {
             Ok(File::Segment { track, first, count }) => self
-                .segment(folder, (track, first, count), request.caller)
+                .segment(folder, (track, first, count), request)
                 .await
-                .map(|it| (it, promised)),
+                .map(|(it, is_live)| (it, promised.filter(|_| is_live))),
             Ok(file) => self.playlist_in(folder, file, request).await.map(|it| {
                 // A cache that asks for each player's own must not use up what segments need.
                 let is_promised = request.is_in_edge_folder || !request.caller.is_edge;
@@ -257,9 +301,12 @@ impl Hls {
         let timeline = &index.timelines[rendition];
         let version = (index.cursor()[rendition], timeline.pieces.len(), timeline.heading.is_ended);
         if made.get(&(file, withheld)).is_none_or(|(its, _)| *its != version) {
-            let Some(text) =
-                playlist::write(&index, &self.0.state.secret, track, (target, withheld))
-            else {
+            let Some(text) = playlist::write(
+                &index,
+                (&self.0.state.secret, |it| self.0.state.holds(it)),
+                track,
+                (target, withheld),
+            ) else {
                 return Ok(None);
             };
             drop(index);
@@ -271,18 +318,33 @@ impl Hls {
         Ok(Some(made[&(file, withheld)].1.clone()))
     }
 
+    /// The response, and whether it is live video.
     async fn segment(
         &self,
         folder: &str,
         name: (Track, u64, u8),
-        caller: Caller,
-    ) -> Result<Response, Refusal> {
-        let (recipe, track) = (self.recipe(folder, name).ok_or(Refusal::NOT_FOUND)?, name.0);
-        let body = self.0.state.segments.get(recipe).await.ok_or(Refusal::NOT_FOUND)?;
-        self.0.state.demand.lock()[usize::from(track.rendition)]
-            .note(caller.is_edge && track.has_picture());
-        let is_text = matches!(track.content, Content::Subtitles(_));
-        Ok(reply::file(if is_text { "text/vtt" } else { "video/mp2t" }, SEGMENT_LIFETIME, body))
+        &Request { uri, caller, .. }: &Request<'_>,
+    ) -> Result<(Response, bool), Refusal> {
+        let (state, track) = (&self.0.state, name.0);
+        let (recipe, rewind) =
+            (self.recipe(folder, name).ok_or(Refusal::NOT_FOUND)?, state.rewind.get());
+        // Our nginx then asks on other connections, where waiting for the log holds up no live segment.
+        if uri.query() == Some("live") && rewind.is_some() && !state.segments.is_live(&recipe) {
+            return Ok((refusal(StatusCode::GONE), false));
+        }
+        let (body, is_live) =
+            state.segments.get(recipe, rewind).await.map_err(|why| match why {
+                rewind::Refusal::Busy => PlayerRefusal::Busy.into(),
+                _ => Refusal::NOT_FOUND,
+            })?;
+        if is_live {
+            state.demand.lock()[usize::from(track.rendition)]
+                .note(caller.is_edge && track.has_picture());
+        }
+        let media_type =
+            if matches!(track.content, Content::Subtitles(_)) { "text/vtt" } else { "video/mp2t" };
+        let lifetime = if rewind.is_some() { OLD_SEGMENT_LIFETIME } else { SEGMENT_LIFETIME };
+        Ok((reply::file(media_type, lifetime, body), is_live))
     }
 
     fn recipe(&self, folder: &str, (track, first, count): (Track, u64, u8)) -> Option<Recipe> {

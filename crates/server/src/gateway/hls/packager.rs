@@ -120,7 +120,9 @@ impl HlsPackager {
 
 impl Drop for HlsPackager {
     fn drop(&mut self) {
-        self.refer_to(None);
+        *self.hls.0.broadcaster.lock() = None;
+        self.hls.0.low_latency.iter().for_each(|it| it.refer_to(None));
+        let _ = self.saver.try_send(());
         self.hls.0.admission.close();
         self.hls.0.state.segments.clear();
     }

@@ -8,11 +8,13 @@ use super::names::{File, Secret, Track};
 
 /// Without a window for rewinding, a playlist has this much, and at least six targets.
 const LISTED: Duration = Duration::from_secs(24);
+/// So many segments are listed even if their video has gone.
+const FEWEST: usize = 3;
 
 /// While the stream goes on, it leaves out up to `withheld` of the newest segments.
 pub(super) fn write(
     index: &Index,
-    secret: &Secret,
+    (secret, holds): (&Secret, impl Fn(&Piece) -> bool),
     track: Track,
     (target, withheld): (usize, usize),
 ) -> Option<String> {
@@ -20,11 +22,15 @@ pub(super) fn write(
     let mut room = index.window.max(LISTED).max(Duration::from_secs(6 * TARGETS[target]));
     let spare = timeline.segments(target).skip(1).take(withheld).count();
     let withheld = if timeline.heading.is_ended { 0 } else { spare };
-    let segments = Vec::from_iter(timeline.segments(target).skip(withheld).take_while(|it| {
+    let mut segments = Vec::from_iter(timeline.segments(target).skip(withheld).take_while(|it| {
         let had_room = !room.is_zero();
         room = room.saturating_sub(timeline.duration_of(it.clone()));
         had_room
     }));
+    // Some players fetch the first segment, wherever they are to begin.
+    while segments.len() > FEWEST
+        && segments.pop_if(|it| !holds(&timeline.pieces[it.start])).is_some()
+    {}
     let first = &timeline.pieces[segments.last()?.start];
     let mut text = format!(
         "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n\

@@ -23,6 +23,7 @@ pub(super) const SEGMENT_LIFETIME: &str = "public, max-age=0, s-maxage=60";
 pub(super) const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
 
 /// Why a request gets nothing: a word for programs, and a sentence for people.
+#[derive(PartialEq)]
 pub(super) struct Refusal {
     status: StatusCode,
     text: String,
@@ -33,6 +34,11 @@ impl Refusal {
 
     pub fn new(status: StatusCode, code: &str, why: impl std::fmt::Display) -> Self {
         Self { status, text: format!("{code}: {why}") }
+    }
+
+    /// Whether it says nothing of the player.
+    pub fn is_undecided(&self) -> bool {
+        [PlayerRefusal::OffAir, PlayerRefusal::Busy].map(Self::from).contains(self)
     }
 
     pub fn into_response(self) -> Response {

@@ -1,8 +1,9 @@
-//! Makes each segment when it is first asked for, from the generations in memory.
+//! Makes each segment when it is first asked for, from the generations in memory or in the log.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::body::Bytes;
 use parking_lot::Mutex;
@@ -10,9 +11,11 @@ use swarmcast_media::hls::{Selection, Source};
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
 use tokio::sync::OnceCell;
 
+use super::super::rewind::{READERS, apart, once};
 use super::index::KEPT;
 use super::names::Content;
 use crate::clock;
+use crate::rewind::{Refusal, Rewind};
 
 /// For a stream whose keyframes have stopped coming: about 150 MB.
 const MOST_GENERATIONS: usize = 4_096;
@@ -31,6 +34,20 @@ pub(super) struct Recipe {
 }
 
 impl Recipe {
+    /// It waits its turn among all old video, so that live viewers lose nothing by it.
+    async fn make_from_log(self, rewind: &Rewind) -> Result<Bytes, Refusal> {
+        let (first, count) =
+            (GenerationId { epoch: self.epoch, seq: self.keyframe }, self.seqs.end - self.keyframe);
+        let archive = rewind.archive();
+        once(|| archive.is_loaded()).await?;
+        tokio::time::sleep(Duration::from_secs_f64(
+            rewind.pace_segment(first, count)?.as_secs_f64(),
+        ))
+        .await;
+        let make = move || archive.read(first, count).ok().and_then(|it| self.make(&it));
+        apart(&READERS, move || make().ok_or(Refusal::NotHere)).await
+    }
+
     fn make(&self, generations: &[Generation]) -> Option<Bytes> {
         let (lead_in, body) =
             generations.split_at_checked((self.seqs.start - self.keyframe) as usize)?;
@@ -84,14 +101,26 @@ impl Segments {
         seqs.map(|seq| held.next().filter(|it| it.id() == GenerationId { epoch, seq })).collect()
     }
 
-    pub async fn get(&self, recipe: Recipe) -> Option<Bytes> {
+    pub fn is_live(&self, recipe: &Recipe) -> bool {
+        self.in_memory(recipe.epoch, recipe.keyframe..recipe.seqs.end).is_some()
+    }
+
+    /// The segment, and whether it is live.
+    pub async fn get(
+        &self,
+        recipe: Recipe,
+        rewind: Option<&Rewind>,
+    ) -> Result<(Bytes, bool), Refusal> {
+        let Some(generations) = self.in_memory(recipe.epoch, recipe.keyframe..recipe.seqs.end)
+        else {
+            return Ok((recipe.make_from_log(rewind.ok_or(Refusal::NotHere)?).await?, false));
+        };
         let cell = self.cell_for(&recipe);
         let make = async || {
-            let generations = self.in_memory(recipe.epoch, recipe.keyframe..recipe.seqs.end);
-            let made = tokio::task::spawn_blocking(move || recipe.make(&generations?));
-            made.await.ok().flatten().ok_or(())
+            let made = tokio::task::spawn_blocking(move || recipe.make(&generations));
+            made.await.ok().flatten().ok_or(Refusal::NotHere)
         };
-        cell.get_or_try_init(make).await.ok().cloned()
+        Ok((cell.get_or_try_init(make).await?.clone(), true))
     }
 
     fn cell_for(&self, recipe: &Recipe) -> Arc<OnceCell<Bytes>> {

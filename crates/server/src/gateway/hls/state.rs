@@ -1,13 +1,16 @@
 //! What one stream's HLS is made from, which the origin's loop and the gateway's threads share.
 
+use std::sync::OnceLock;
+
 use parking_lot::Mutex;
-use swarmcast_proto::{Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
+use swarmcast_proto::{GenerationId, Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
 use tokio::sync::watch;
 
-use super::index::Index;
+use super::index::{Index, Piece};
 use super::names::Secret;
 use super::segments::Segments;
 use crate::clock;
+use crate::rewind::Rewind;
 
 /// A rendition is taken to be wanted for this long after a segment of it was fetched.
 const DEMAND_MEMORY: TimeDelta = TimeDelta::secs(15);
@@ -19,6 +22,19 @@ pub(super) struct State {
     pub index: watch::Sender<Index>,
     pub segments: Segments,
     pub demand: Mutex<[Demand; MAX_RENDITIONS]>,
+    pub rewind: OnceLock<Rewind>,
+}
+
+impl State {
+    /// Whether a piece's video is here, as far as is known.
+    pub fn holds(&self, piece: &Piece) -> bool {
+        let (epoch, seqs) = (piece.epoch(), piece.keyframe..piece.seqs.end);
+        let is_in_log = self.rewind.get().map(Rewind::archive).is_some_and(|it| {
+            !it.is_loaded()
+                || it.index().entries(GenerationId { epoch, seq: seqs.start }, 1).is_some()
+        });
+        is_in_log || self.segments.in_memory(epoch, seqs).is_some()
+    }
 }
 
 /// When a rendition's segments were last fetched.

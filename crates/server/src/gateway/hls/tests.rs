@@ -39,7 +39,7 @@ impl Run {
 
 fn media(index: &Index, rendition: u8, target: usize) -> String {
     let track = Track { rendition, content: Content::Muxed };
-    playlist::write(index, &Secret::default(), track, (target, 0)).unwrap_or_default()
+    playlist::write(index, (&Secret::default(), |_| true), track, (target, 0)).unwrap_or_default()
 }
 
 /// By its number, each segment's count of breaks, its duration and its address.
