@@ -131,7 +131,9 @@ impl HlsAdmission {
         Some(match self.admit(folder, file.parse().ok()?, caller).await {
             Ok(grant) => reply::allowed(grant.lasts),
             // The cache then asks another server, or keeps to its last answer.
-            Err(refusal) if refusal.is_undecided() => Refusal::NOT_FOUND.into_response(),
+            Err(refusal) if refusal == PlayerRefusal::OffAir.into() => {
+                Refusal::NOT_FOUND.into_response()
+            }
             Err(refusal) => refusal.into_verdict(),
         })
     }

@@ -36,21 +36,17 @@ impl Refusal {
         Self { status, text: format!("{code}: {why}") }
     }
 
-    /// Whether it says nothing of the player.
-    pub fn is_undecided(&self) -> bool {
-        [PlayerRefusal::OffAir, PlayerRefusal::Busy].map(Self::from).contains(self)
-    }
-
     pub fn into_response(self) -> Response {
         let headers = [(header::CACHE_CONTROL, NEVER_KEEP), (header::CONTENT_TYPE, "text/plain")];
         respond(self.status, &headers, (self.text + "\n").into())
     }
 
     /// The same for nginx's `auth_request`, which knows only one status for no, and drops the body.
+    /// It is kept for a moment, so that it takes the place of the last yes.
     pub fn into_verdict(self) -> Response {
         let refusal = format!("{} {}", self.status.as_u16(), self.text);
         let headers = [
-            (header::CACHE_CONTROL, NEVER_KEEP),
+            (header::CACHE_CONTROL, "max-age=1"),
             (HeaderName::from_static("swarmcast-refusal"), &refusal),
         ];
         respond(StatusCode::FORBIDDEN, &headers, Bytes::new())
@@ -118,10 +114,10 @@ pub(super) fn redirect(to: &str) -> Response {
     respond(StatusCode::FOUND, &headers, Bytes::new())
 }
 
-/// A cache may repeat it for as long as it `lasts`.
+/// A cache may repeat it for as long as it `lasts`, and a little longer while an origin restarts.
 pub(super) fn allowed(lasts: TimeDelta) -> Response {
     let lifetime = match lasts.as_millis() / 1_000 {
-        seconds @ 1.. => format!("max-age={seconds}"),
+        seconds @ 1.. => format!("max-age={seconds}, stale-if-error=30"),
         _ => NEVER_KEEP.into(),
     };
     respond(StatusCode::OK, &[(header::CACHE_CONTROL, &lifetime)], Bytes::new())
