@@ -126,8 +126,10 @@ impl Timeline {
     /// The whole segments for a `target`, newest first.
     pub fn segments(&self, target: usize) -> impl Iterator<Item = Range<usize>> {
         let before = move |end: usize| Some(self.segment_at(end.checked_sub(1)?, target));
+        // The oldest may have lost its first pieces.
+        let is_first_whole = self.pieces.front().is_some_and(|it| it.seqs.start == it.keyframe);
         std::iter::successors(before(self.pieces.len()), move |it| before(it.start))
-            .filter(move |it| self.is_whole(it.clone(), target))
+            .filter(move |it| (it.start > 0 || is_first_whole) && self.is_whole(it.clone(), target))
     }
 
     /// The pieces of the last [`KEPT`], newest first.
