@@ -81,7 +81,7 @@ def start(name, trackers):
     for tracker in trackers:
         sh(f"{BINARY} tracker-key --data {name}1 --for {tracker} > {tracker}.key")
         link = Path(path(f"{name}1/link")).read_text().strip()
-        spawn(tracker, [BINARY, "tracker", link, "--key", f"{tracker}.key", "--listen", tracker, "--no-dashboard"])
+        spawn(tracker, [BINARY, "tracker", link, "--key", f"{tracker}.key", "--listen", tracker, "--cap", "100Mbit"])
     publish = json.loads(added.stdout)["publish"]
     outputs = "|".join(f"[f=mpegts:onfail=ignore]{publish[it]}" for it in ("main", "standby"))
     spawn("encoder", ["ffmpeg", *"-v error -re -i clip.ts -map 0 -c copy -f tee -use_fifo 1".split(), outputs])
@@ -119,8 +119,10 @@ def trial(name, trackers):
     reasons = {it.refusal[:27] for it in crowd if it.refusal}
     sharing = sum(not it.refusal for it in friends)
     log = [it.split() for it in Path(path(f"{name}1/swarmcast.log")).read_text().splitlines()]
-    at_origin = [it[4] for it in log if it[5].startswith("11.1.0.") and float(it[0]) > time.time() - 40]
+    at_origin = [it[4] for it in log if "11.1.0." in "".join(it[5:]) and float(it[0]) > time.time() - 40]
     questions = sum("ask" in it for it in at_origin)
+    if not all(any(it[1] == "200" and it[5:] == [tracker] for it in log) for tracker in trackers):
+        failed(f"a tracker let nobody in: {[said(it)[-500:] for it in trackers]} {said('nginx')[:500]}")
     stop(first)
     time.sleep(6)
     late = [Player(f"11.20.{nth}.1", tickets[-1 - nth]) for nth in range(10)]

@@ -119,8 +119,13 @@ impl HlsAdmission {
         self.0.lock().secret.ok_or(PlayerRefusal::OffAir.into())
     }
 
-    /// Answers what needs no video, or returns `None`.
-    pub(in crate::gateway) async fn get(&self, uri: &Uri, caller: Caller) -> Option<Response> {
+    /// Answers what needs no video, or returns `None`. A cache may repeat a yes for `grace_s` more if we die.
+    pub(in crate::gateway) async fn get(
+        &self,
+        uri: &Uri,
+        caller: Caller,
+        grace_s: u32,
+    ) -> Option<Response> {
         if uri.path() == swarmcast_proto::edge::HLS_MASTER {
             return Some(
                 self.join(uri.query(), caller).await.unwrap_or_else(Refusal::into_response),
@@ -129,7 +134,7 @@ impl HlsAdmission {
         let (folder, file) =
             uri.path().strip_prefix("/hls/")?.strip_suffix(QUESTION)?.split_once('/')?;
         Some(match self.admit(folder, file.parse().ok()?, caller).await {
-            Ok(grant) => reply::allowed(grant.lasts),
+            Ok(grant) => reply::allowed(grant.lasts, grace_s),
             // The cache then asks another server, or keeps to its last answer.
             Err(refusal) if refusal == PlayerRefusal::OffAir.into() => {
                 Refusal::NOT_FOUND.into_response()

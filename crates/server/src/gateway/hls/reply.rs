@@ -114,10 +114,10 @@ pub(super) fn redirect(to: &str) -> Response {
     respond(StatusCode::FOUND, &headers, Bytes::new())
 }
 
-/// A cache may repeat it for as long as it `lasts`, and a little longer while an origin restarts.
-pub(super) fn allowed(lasts: TimeDelta) -> Response {
+/// A cache may repeat it for as long as it `lasts`, and `grace_s` longer while we do not answer.
+pub(super) fn allowed(lasts: TimeDelta, grace_s: u32) -> Response {
     let lifetime = match lasts.as_millis() / 1_000 {
-        seconds @ 1.. => format!("max-age={seconds}, stale-if-error=30"),
+        seconds @ 1.. => format!("max-age={seconds}, stale-if-error={grace_s}"),
         _ => NEVER_KEEP.into(),
     };
     respond(StatusCode::OK, &[(header::CACHE_CONTROL, &lifetime)], Bytes::new())
