@@ -121,8 +121,8 @@ def trial(name, trackers):
     log = [it.split() for it in Path(path(f"{name}1/swarmcast.log")).read_text().splitlines()]
     at_origin = [it[4] for it in log if "11.1.0." in "".join(it[5:]) and float(it[0]) > time.time() - 40]
     questions = sum("ask" in it for it in at_origin)
-    if not all(any(it[1] == "200" and it[5:] == [tracker] for it in log) for tracker in trackers):
-        failed(f"a tracker let nobody in: {[said(it)[-500:] for it in trackers]} {said('nginx')[:500]}")
+    if trackers and not any(it[1] == "200" and it[-1] in trackers for it in log):
+        failed(f"the trackers let nobody in: {[said(it)[-500:] for it in trackers]} {said('nginx')[:500]}")
     stop(first)
     time.sleep(6)
     late = [Player(f"11.20.{nth}.1", tickets[-1 - nth]) for nth in range(10)]
@@ -143,6 +143,7 @@ def trial(name, trackers):
         f"a ticket for 20 s played {brief.last() - began:.0f} s": 10 < brief.last() - began < 24,
         f"its holder was told {brief.refusal}": "ticket-expired" in str(brief.refusal),
         f"{sharing} addresses played on one ticket": sharing == 5,
+        "one was refused while there was room": not any(it.refusal for it in crowd[:10]),
         "they were miscounted": counted == len(playing),
         "the bill is far out": 0.6 < billed / taken < 1.3,
         "the budget was passed": max(windows) <= BUDGET_MBIT,

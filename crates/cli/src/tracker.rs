@@ -12,8 +12,8 @@ use swarmcast_node::{Driver, StreamTag, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::wire::ServerName;
 use swarmcast_proto::{
-    Instant, Params, Rate, SeparateTracker, StreamUrl, TRACKER_CONNECTIONS, TrackerConfig,
-    TrackerKey, TrackerRefusal,
+    Instant, Params, PlayerRefusal, Rate, SeparateTracker, StreamUrl, TRACKER_CONNECTIONS,
+    TrackerConfig, TrackerKey, TrackerRefusal,
 };
 use swarmcast_server::gateway::{AdmissionSecret, Gateway, HlsAdmission, PublicStatus, Site};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
@@ -178,6 +178,7 @@ struct Tracking {
     public_status: PublicStatus,
     is_paid: bool,
     hls: Option<HlsAdmission>,
+    name: String,
 }
 
 impl Tracking {
@@ -206,8 +207,9 @@ impl Tracking {
             cap: Some(cap),
             max_connections: TRACKER_CONNECTIONS,
         };
-        let driver = Driver::new(SeparateTracker::new(config, name, key, started), node, socket);
-        Ok(Self { driver, origins, public_status, is_paid: link.paid, hls: None })
+        let driver =
+            Driver::new(SeparateTracker::new(config, name.clone(), key, started), node, socket);
+        Ok(Self { driver, origins, public_status, is_paid: link.paid, hls: None, name })
     }
 
     fn turn(&mut self, status: &Status) -> Result<()> {
@@ -232,7 +234,16 @@ impl Tracking {
     fn admit_players(&mut self, gateway: Option<&Gateway>, link: &StreamUrl) -> Result<()> {
         let tracker = self.driver.role_mut();
         if let Some(admission) = &self.hls {
-            admission.answer(|request| tracker.admit_player(clock::now(), request));
+            admission.answer(|request| {
+                let answer = tracker.admit_player(clock::now(), request);
+                let mut listed = tracker.tracker_list().into_iter().flat_map(|it| &it.trackers);
+                let is_open = listed.any(|it| it.weight > 0 && it.name.as_str() == self.name);
+                match answer {
+                    // A spare has no share of the budget, so the edge must ask another.
+                    Err(PlayerRefusal::Full(_)) if !is_open => Err(PlayerRefusal::OffAir),
+                    answer => answer,
+                }
+            });
         } else if let Some((secret, gateway)) =
             tracker.hls_secret().map(AdmissionSecret).zip(gateway)
         {

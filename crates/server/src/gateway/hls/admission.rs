@@ -22,6 +22,8 @@ use crate::rewind::Rewind;
 /// Requests that may wait for the role.
 const MOST_WAITING: usize = 1_024;
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Time for an origin to restart, in which its cache goes on letting players in.
+const RESTART_S: u32 = 30;
 /// Follows a playlist's name when a cache asks only whether a player may have it.
 const QUESTION: &str = ".allowed";
 /// The header in which a cache shows a tracker its [`AdmissionSecret::password`].
@@ -119,26 +121,28 @@ impl HlsAdmission {
         self.0.lock().secret.ok_or(PlayerRefusal::OffAir.into())
     }
 
-    /// Answers what needs no video, or returns `None`. A cache may repeat a yes for `grace_s` more if we die.
+    /// Answers what needs no video, or returns `None`.
     pub(in crate::gateway) async fn get(
         &self,
         uri: &Uri,
         caller: Caller,
-        grace_s: u32,
+        is_tracker: bool,
     ) -> Option<Response> {
+        let off_air = Refusal::from(PlayerRefusal::OffAir);
         if uri.path() == swarmcast_proto::edge::HLS_MASTER {
-            return Some(
-                self.join(uri.query(), caller).await.unwrap_or_else(Refusal::into_response),
-            );
+            return match self.join(uri.query(), caller).await {
+                Err(refusal) if is_tracker && refusal == off_air => None,
+                answer => Some(answer.unwrap_or_else(Refusal::into_response)),
+            };
         }
+        // If a tracker dies, the cache can ask an origin.
+        let grace_s = if is_tracker { 0 } else { RESTART_S };
         let (folder, file) =
             uri.path().strip_prefix("/hls/")?.strip_suffix(QUESTION)?.split_once('/')?;
         Some(match self.admit(folder, file.parse().ok()?, caller).await {
             Ok(grant) => reply::allowed(grant.lasts, grace_s),
             // The cache then asks another server, or keeps to its last answer.
-            Err(refusal) if refusal == PlayerRefusal::OffAir.into() => {
-                Refusal::NOT_FOUND.into_response()
-            }
+            Err(refusal) if refusal == off_air => Refusal::NOT_FOUND.into_response(),
             Err(refusal) => refusal.into_verdict(),
         })
     }

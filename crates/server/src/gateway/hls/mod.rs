@@ -56,9 +56,6 @@ const MOST_PLAYLISTS: usize = 64;
 /// For a segment that players can go back to.
 const OLD_SEGMENT_LIFETIME: &str = "public, max-age=0, s-maxage=21600";
 
-/// Time for an origin to restart, in which its cache goes on letting players in.
-const RESTART_S: u32 = 30;
-
 /// One stream as HLS. Clones share it.
 #[derive(Clone, Default)]
 pub struct Hls(Arc<Shared>);
@@ -211,9 +208,7 @@ impl Hls {
         if uri.path() == Self::MASTER || folder.starts_with('p') {
             return match self.refer(request) {
                 Some(referral) => referral,
-                None => {
-                    shared.admission.get(uri, caller, RESTART_S).await.ok_or(Refusal::NOT_FOUND)
-                }
+                None => shared.admission.get(uri, caller, false).await.ok_or(Refusal::NOT_FOUND),
             };
         }
         match &shared.low_latency {
