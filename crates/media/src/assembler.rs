@@ -9,7 +9,7 @@ use swarmcast_proto::{Generation, GenerationId};
 
 use crate::captions::CaptionQueue;
 use crate::frame::{TICKS_PER_S, millis};
-use crate::mp4::{Chunk, Codec, Framer, Init, Kind, Unit};
+use crate::mp4::{Chunk, Codec, Framer, Init, Kind, OWN_BRANDS, Unit, boxes};
 use crate::sound_pace::{SoundPace, SoundRun};
 use crate::{CaptionPair, Container, MediaTime, TimedEvent, aac};
 
@@ -310,8 +310,11 @@ impl Assembler {
     }
 }
 
-/// Only AAC's frames are known to be of one length.
+/// Only AAC's frames are known to be of one length. Sound that the origin has packaged is in step already.
 fn sound_run(chunk: &Chunk, init: &Init, offset: i64) -> Option<SoundRun> {
+    if boxes::find(&init.bytes, &[b"ftyp"]) == Some(OWN_BRANDS) {
+        return None;
+    }
     let Codec::Aac(config) = &init.track(Kind::Audio)?.codec else { return None };
     let span = chunk.span(Kind::Audio).map(|it| it.start + offset..it.end + offset)?;
     let frames = chunk.samples.iter().filter(|it| it.kind == Kind::Audio).count();

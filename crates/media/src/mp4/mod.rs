@@ -18,7 +18,7 @@ pub use heard::{HeardTracks, Mp4Headers};
 pub use init::{Codec, Init, Kind, Track};
 pub use shift::{shifted, shifted_by_track};
 pub use sound_files::SoundFiles;
-pub use write::{AudioTrack, TrackRun, audio_id, write_chunk, write_init};
+pub use write::{AudioTrack, OWN_BRANDS, TrackRun, audio_id, write_chunk, write_init};
 
 use crate::frame::TICKS_PER_S;
 
