@@ -186,7 +186,7 @@ impl Args {
             let address = fs::read_to_string(self.data.join(ADDRESS_FILE));
             address
                 .and_then(|it| probe::get(&format!("{}/api/streams", it.trim())))
-                .is_ok_and(|it| it.status != 404)
+                .is_ok_and(|it| it.status != 503)
         };
         let began = Instant::now();
         while self.server.is_none()

@@ -70,7 +70,7 @@ pub(super) fn is_for(uri: &Uri) -> bool {
 }
 
 pub(super) async fn answer(
-    api: &Arc<dyn Api>,
+    api: &Slot,
     request: hyper::Request<Incoming>,
     connection: &Connection,
     is_private: bool,
@@ -86,6 +86,9 @@ pub(super) async fn answer(
         peer: connection.peer.ip().to_canonical(),
     };
     let answer = async {
+        // A 404 would say that a match does not exist.
+        let absent = "this server is still starting, or is not `swarmcast serve`";
+        let api = api.get().ok_or_else(|| ApiResponse::error(503, absent))?;
         let limit = api.admit(&request)?;
         connection.admission().remember(connection.peer.ip());
         let body = match timeout(BODY_TIMEOUT, Limited::new(body, limit).collect()).await {

@@ -48,9 +48,9 @@ impl Routes {
         let respond = |mut request: hyper::Request<Incoming>| async move {
             let caller = self.callers.of_request(connection.peer.ip(), request.headers());
             connection.set_caller(caller);
-            if let Some(api) = self.api.get().filter(|_| api::is_for(request.uri())) {
+            if api::is_for(request.uri()) {
                 let is_private = is_encrypted || self.callers.is_trusted(connection.peer.ip());
-                return Ok(api::answer(api, request, connection, is_private).await);
+                return Ok(api::answer(&self.api, request, connection, is_private).await);
             }
             let site = self.sites.route(request.uri_mut());
             let is_from_edge = site
