@@ -15,6 +15,8 @@ use crate::{Instant, TimeDelta};
 
 /// No viewer's claim counts for more lanes than this.
 pub(super) const MAX_CLAIM: u16 = 10 * LANES as u16;
+/// An untried claim is bold beyond this many lanes, or a [prefix's share](AdmissionParams::prefix_share) of the demand.
+const MODEST_CLAIM: f64 = 2.0 * LANES as f64;
 /// Bounds the memory that one prefix can take. Its further viewers watch without being counted.
 const MAX_PREFIX_VIEWERS: u32 = 2_048;
 /// Among fewer prefixes than this, nobody can be called an outlier.
@@ -88,6 +90,10 @@ pub(super) struct Balance {
     pub squares: i64,
     /// The percentage of each prefix's viewers that is untried.
     pub untried: i64,
+    /// The part of `capacity` that is both untried and beyond a [`MODEST_CLAIM`]...
+    pub bold: i64,
+    /// ...and what it adds to `squares`.
+    pub bold_squares: i64,
 }
 
 impl Balance {
@@ -99,6 +105,8 @@ impl Balance {
         self.capacity += sign * other.capacity;
         self.squares += sign * other.squares;
         self.untried += sign * other.untried;
+        self.bold += sign * other.bold;
+        self.bold_squares += sign * other.bold_squares;
     }
 }
 
@@ -225,6 +233,9 @@ impl PrefixTotals {
         let most = self.outlier_fence.min(self.deliverable as i64);
         let (believed, capacity) =
             (net.clamp(-i64::from(LANES), most), i64::from(claims.capacity).min(most));
+        let squares = i64::from(claims.squares) * capacity / i64::from(claims.capacity.max(1));
+        let bold =
+            if claims.untried > 0 { (capacity - self.modest(claims.viewers)).max(0) } else { 0 };
         Balance {
             believed,
             doubted_surplus: (net - believed).max(0),
@@ -232,7 +243,11 @@ impl PrefixTotals {
             crowds: (net < believed || claims.viewers >= MAX_PREFIX_VIEWERS).into(),
             capacity,
             untried: (100 * claims.untried / claims.viewers.max(1)).into(),
-            squares: i64::from(claims.squares) * capacity / i64::from(claims.capacity.max(1)),
+            squares,
+            bold,
+            bold_squares: (squares as f64
+                * (1.0 - (1.0 - bold as f64 / capacity.max(1) as f64).powi(2)))
+                as i64,
         }
     }
 
@@ -252,6 +267,12 @@ impl PrefixTotals {
         }
         let share = BLOCK_DEMAND.0.max(BLOCK_DEMAND.1 * f64::from(uploaders)) * f64::from(LANES);
         deficits.values().map(|&it| (it as f64 * step as f64 - share).max(0.0)).sum()
+    }
+
+    /// The most lanes that so many `viewers` can claim without being bold.
+    fn modest(&self, viewers: u32) -> i64 {
+        let demand = f64::from(self.count) * f64::from(LANES);
+        (MODEST_CLAIM.max(self.params.prefix_share * demand) * f64::from(viewers)) as i64
     }
 
     /// Brings the summary and the outlier fence up to date, if it is time to.
