@@ -57,13 +57,14 @@ fn a_viewer_on_the_edge_plays_the_standbys_video_without_calling_anyone() {
 
 #[test]
 fn it_plays_on_through_a_restart_too_unless_the_terms_have_changed() {
-    for max_delay in [None, Some(TimeDelta::secs(5))] {
+    // In the longer outage its fetches time out, and it goes over to probes.
+    for (outage_s, max_delay) in [(2, None), (7, None), (2, Some(TimeDelta::secs(5)))] {
         let mut swarm = Swarm::playing(1);
         let viewer = join_the_edge(&mut swarm, &[ORIGIN]);
         silence(&mut swarm, viewer);
         let (last, clock) = (swarm.newest().id().epoch, swarm.origin().0.role.run_clock());
         swarm.hosts.remove(&ORIGIN);
-        swarm.run(TimeDelta::secs(2));
+        swarm.run(TimeDelta::secs(outage_s));
         swarm.max_delay = max_delay;
         swarm.start_origin(
             ORIGIN,
