@@ -26,6 +26,8 @@ A pause changes nothing until play is pressed, so it costs no server anything, a
 | Back to live | 146 | 236 | 18 |
 | After a pause | 176 | 211 | 9 |
 
+Each seek decodes from a keyframe, so rarer ones cost more. At 6 Mbit/s with B-frames and a keyframe every 5 s, beside two other browser tests, seeks in memory took 485 to 917 ms, one in the log 1,847, and returns 287 to 755.
+
 ## Who stays in the swarm
 
 A viewer who watches from the log would download the stream twice. One that forwards is worth that to the swarm, and one that forwards nothing for 30 s is not, so that one leaves. So does one whose leases run out at the lowest rendition.

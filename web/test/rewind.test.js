@@ -6,7 +6,7 @@ import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { read } from "./rig/browser.js";
 import { FRAMES_PER_S, ageOf, clipPath } from "./rig/clip.js";
-import { eventually } from "./rig/polling.js";
+import { download, eventually } from "./rig/polling.js";
 import { act, expectFrom, paidBroadcast, playOn, timelineOf, visit } from "./rig/rewind.js";
 import { Stage, expectState } from "./rig/stage.js";
 
@@ -101,19 +101,18 @@ describe("rewinding", { concurrency: true }, () => {
     // The edge answers with a flipped bit, or with other video that the origin has signed.
     const segment = `${origin.data}/log/${readdirSync(`${origin.data}/log`).sort()[0]}`;
     const log = readFileSync(segment);
-    const signed = log.subarray(20, 20 + log.readUInt32LE(4));
-    const bodies = new Map();
-    page.on("response", async (it) => bodies.set(it.url(), await it.body().catch(() => {})));
+    await act(page, (it) => it.seek(it.timeline.start + 81), "behind");
+    const fetchTrue = (address) => download(nginx.host, address);
+    const signed = await fetchTrue(page.rewindRequests.findLast((it) => it.endsWith(".bin")));
     const seekIn = () => act(page, (it) => it.seek(it.timeline.start + 41), "behind");
-    expectFrom(await seekIn(), 41 * FRAMES_PER_S);
-    const flip = (bytes = signed) =>
-      bytes.map((it, at) => (at === bytes.length >> 1 ? it ^ 1 : it));
+    const flip = (bytes) => bytes.map((it, at) => (at === bytes.length >> 1 ? it ^ 1 : it));
     for (const forge of [flip, () => signed]) {
       let forged = 0;
       const headers = { "Access-Control-Allow-Origin": "*" };
-      await page.route(`http://${nginx.host.ip}:8080/rewind/**`, (route) => {
+      await page.route(`http://${nginx.host.ip}:8080/rewind/**`, async (route) => {
         forged += 1;
-        return route.fulfill({ headers, body: forge(bodies.get(route.request().url())) });
+        const body = forge(await fetchTrue(route.request().url()));
+        await route.fulfill({ headers, body });
       });
       const { length } = await page.evaluate(() => window.shown);
       const { after } = await seekIn();
@@ -121,7 +120,7 @@ describe("rewinding", { concurrency: true }, () => {
       const all = await page.evaluate((nth) => window.shown.slice(nth), length);
       expectFrom({ after: all.filter((it) => it.at >= after[0].at) }, 41 * FRAMES_PER_S);
       assert(forged > 0);
-      await page.unrouteAll();
+      await page.unrouteAll({ behavior: "wait" });
     }
 
     // The disk loses a byte after about 20 s. Only the rest of that group is left out.
