@@ -22,7 +22,7 @@ const HALVING_DELAY: TimeDelta = TimeDelta::millis(300);
 /// Connections a second for each thread, when a limit is first needed.
 const FIRST_LIMIT: f64 = 500.0;
 /// A server that has taken more than that, on average over about this long, starts from what it has taken.
-const PROVING_TIME: TimeDelta = TimeDelta::secs(4);
+const PROVING_TIME: TimeDelta = TimeDelta::millis(2_500);
 /// So many callers beyond that rate are a rush. Their work is yet to come, so...
 const RUSH: f64 = 2_500.0;
 /// ...even this much delay then brings in the limit.

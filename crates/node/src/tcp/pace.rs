@@ -103,10 +103,10 @@ impl Pace {
 mod tests {
     use super::*;
 
-    fn need_after(busy_ms_in_ten: i64, connections: usize) -> f64 {
+    fn need_after(busy_percent: i64, connections: usize) -> f64 {
         let pace = Pace::default();
         for tick in 1..1_000 {
-            pace.times.lock().idle = TimeDelta::millis(10 - busy_ms_in_ten);
+            pace.times.lock().idle = TimeDelta::micros(100 * (100 - busy_percent));
             pace.on_tick(Instant::ZERO + TimeDelta::millis(10 * tick), connections);
         }
         pace.need_for_batching()
@@ -114,8 +114,8 @@ mod tests {
 
     #[test]
     fn only_a_busy_thread_with_a_crowd_delays_anything() {
-        assert_eq!([need_after(0, CROWD), need_after(9, CROWD - 1)], [0.0; 2]);
-        assert!((0.2..0.8).contains(&need_after(2, CROWD)));
-        assert_eq!(need_after(9, CROWD), 1.0);
+        assert_eq!([need_after(5, CROWD), need_after(90, CROWD - 1)], [0.0; 2]);
+        assert!((0.2..0.8).contains(&need_after(20, CROWD)));
+        assert_eq!(need_after(90, CROWD), 1.0);
     }
 }
