@@ -7,9 +7,9 @@ pub const HANDSHAKE: u64 = 400_000;
 /// One that is reset before TLS.
 pub const REFUSAL: u64 = 23_000;
 /// A WebSocket message or a request for an object, in or out, with its system calls.
-pub const MESSAGE: u64 = 26_000;
+pub const MESSAGE: u64 = 9_000;
 /// The part of that which only the role's one thread can do.
-pub const MESSAGE_IN_ROLE: u64 = 6_400;
+pub const MESSAGE_IN_ROLE: u64 = 1_400;
 /// A STUN request and its reply.
 pub const STUN_PACKET: u64 = 9_000;
 /// A browser sends this many for each one that is simulated, since it repeats them unasked.
