@@ -43,7 +43,8 @@ static REPORTS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 
 pub fn measure() -> Fallible {
     let threads = setting("RELAY_THREADS", 1);
-    let children = setting("RELAY_CHILDREN", 3_600 * threads);
+    // With many more, a thread is busy for over three quarters of its time, and cuts its upload.
+    let children = setting("RELAY_CHILDREN", 2_700 * threads);
     let gap = Duration::from_secs(1) / (CALLS_PER_THREAD_SEC * threads);
     let folder = tempfile::tempdir()?;
     let (origin, stream) = origin::broadcast(folder.path())?;
