@@ -12,15 +12,22 @@ Segments are easy: their folder is a secret that only a playlist gives.
 The frontend holds an ordinary lease for each player, so the budget, a network's third, the dashboard and the bill needed no rules of their own. A player cannot keep the proof of a place.
 Its address has a tag that shows that it was let in, and a new run takes that for a place.
 
-A separate tracker has the same frontend, so nginx asks the trackers, by a hash of the player's address. They get one secret from the origin, for that tag, a certificate and nginx's password. It opens no video.
-Joining is a redirect to the player's own folder, so a tracker need not know what a master playlist says.
-
 One run of `hls_players_keep_to_the_budget.py`: 68 players came to a paid match of 0.6 Mbit/s, with a budget of 30 Mbit/s.
 
-| | The origins alone | Two trackers |
-|---|---|---|
-| Let in; counted; lost at a takeover | 22; 22; 0 | 22; 22; 0 |
-| Drawn as a rule, and at most in ten seconds | 15.1 and 20.7 Mbit/s | 15.4 and 20.6 |
-| Requests at the origin each second; those about players | 2.8; 1.8 | 0.9; 0 |
+22 were let in, 22 were counted, and none was lost at a takeover. They drew 15.1 Mbit/s as a rule, and 20.7 at most. The origin had 2.8 requests a second, of which 1.8 were about players.
+The bill had 78% of the bytes. With an allowance for MPEG-TS it had 92% and 93%, in two more runs. It lags by up to half a lease.
 
 So players use about half of the budget that they book. A lease is for the best rendition that a player was offered, since refusing a step up later would end some players.
+
+## Trackers are not asked yet
+
+A separate tracker has the same frontend, so nginx can ask the trackers, by a hash of the player's address. They get one secret from the origin, for the tag, a certificate and nginx's password. It opens no video.
+Joining is a redirect to the player's own folder, so a tracker need not know what a master playlist says. `SWARMCAST_HLS_AT_TRACKERS=1`, at the origin, writes nginx's file so.
+
+Our first trial passed falsely: its trackers had not started, and it miscounted what reached the origin. In three true runs, with two trackers of `swarmcast serve`:
+
+- the origin had no questions about those who were playing;
+- one tracker, or both, let no newcomer in. We first took it for a spare, but passing players on from spares did not help. It behaved as if it knew of no live video, which we did not trace;
+- such a tracker let admitted players go on with no lease, so the bill had 41% and 0% of the bytes, and 6 and 10 players were lost at the takeover.
+
+So it is off.

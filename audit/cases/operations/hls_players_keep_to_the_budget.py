@@ -2,8 +2,8 @@
 """More HLS players come to a paid match of `swarmcast serve` than its edge's budget has room for.
 
 Those who are let in must play on through a takeover, within the budget, and be counted and billed. The rest must be
-told why. A ticket that expires must stop working, and one must work at only five addresses. With two trackers,
-no question about a player may reach an origin. The control is the same with the origins alone.
+told why. A ticket that expires must stop working, and one must work at only five addresses. It is run again
+with two trackers. With SWARMCAST_HLS_AT_TRACKERS=1, no question about a player may then reach an origin.
 
     python3 hls_players_keep_to_the_budget.py target/release/swarmcast
 """
@@ -95,6 +95,7 @@ def start(name, trackers):
 
 def trial(name, trackers):
     first = start(name, trackers)
+    asks_trackers = bool(trackers) and "SWARMCAST_HLS_AT_TRACKERS" in os.environ
 
     def ticket(valid="1h"):
         made = run("stream", "ticket", "derby", "--valid", valid, "--data", f"{name}1", "--json")
@@ -121,7 +122,7 @@ def trial(name, trackers):
     log = [it.split() for it in Path(path(f"{name}1/swarmcast.log")).read_text().splitlines()]
     at_origin = [it[4] for it in log if "11.1.0." in "".join(it[5:]) and float(it[0]) > time.time() - 40]
     questions = sum("ask" in it for it in at_origin)
-    if trackers and not any(it[1] == "200" and it[-1] in trackers for it in log):
+    if asks_trackers and not any(it[1] == "200" and it[-1] in trackers for it in log):
         failed(f"the trackers let nobody in: {[said(it)[-500:] for it in trackers]} {said('nginx')[:500]}")
     stop(first)
     time.sleep(6)
@@ -148,7 +149,7 @@ def trial(name, trackers):
         "the bill is far out": 0.6 < billed / taken < 1.3,
         "the budget was passed": max(windows) <= BUDGET_MBIT,
         f"{len(lost)} were lost at the takeover: {set(lost)}": not lost,
-        f"the origin had {questions} questions": bool(questions) != bool(trackers),
+        f"the origin had {questions} questions": bool(questions) != asks_trackers,
     }
     return [f"{name}: {fault}" for fault, holds in checks.items() if not holds]
 

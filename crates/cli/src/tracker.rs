@@ -235,13 +235,13 @@ impl Tracking {
         let tracker = self.driver.role_mut();
         if let Some(admission) = &self.hls {
             admission.answer(|request| {
-                let answer = tracker.admit_player(clock::now(), request);
                 let mut listed = tracker.tracker_list().into_iter().flat_map(|it| &it.trackers);
                 let is_open = listed.any(|it| it.weight > 0 && it.name.as_str() == self.name);
-                match answer {
-                    // A spare has no share of the budget, so the edge must ask another.
-                    Err(PlayerRefusal::Full(_)) if !is_open => Err(PlayerRefusal::OffAir),
-                    answer => answer,
+                // A spare has no share of the budget, so the edge must ask another.
+                if is_open {
+                    tracker.admit_player(clock::now(), request)
+                } else {
+                    Err(PlayerRefusal::OffAir)
                 }
             });
         } else if let Some((secret, gateway)) =

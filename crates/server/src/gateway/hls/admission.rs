@@ -24,6 +24,8 @@ const MOST_WAITING: usize = 1_024;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Time for an origin to restart, in which its cache goes on letting players in.
 const RESTART_S: u32 = 30;
+/// A tracker that has refused someone is given more of the budget within this long, if there is any.
+const SHARING_TIME: Duration = Duration::from_millis(500);
 /// Follows a playlist's name when a cache asks only whether a player may have it.
 const QUESTION: &str = ".allowed";
 /// The header in which a cache shows a tracker its [`AdmissionSecret::password`].
@@ -130,7 +132,14 @@ impl HlsAdmission {
     ) -> Option<Response> {
         let off_air = Refusal::from(PlayerRefusal::OffAir);
         if uri.path() == swarmcast_proto::edge::HLS_MASTER {
-            return match self.join(uri.query(), caller).await {
+            let mut answer = self.join(uri.query(), caller).await;
+            if is_tracker
+                && answer.as_ref().err() == Some(&PlayerRefusal::Full(Server::Edge).into())
+            {
+                tokio::time::sleep(SHARING_TIME).await;
+                answer = self.join(uri.query(), caller).await;
+            }
+            return match answer {
                 Err(refusal) if is_tracker && refusal == off_air => None,
                 answer => Some(answer.unwrap_or_else(Refusal::into_response)),
             };
