@@ -12,7 +12,7 @@ A stolen tracker could report more places than the edge has, and every tracker w
 | Believe no more than it was given | An honest tracker may have had its share from the other origin, and the excess would be granted twice |
 | **Believe what it was given, and whatever no living tracker has** | |
 
-A tracker that claims more is ordered to cut its own places. If it is honest, the budget was exceeded already, and somebody had to go.
+A tracker that claims more is ordered to cut its own places, and the excess is kept from newcomers. If it is honest, the budget was exceeded already, and somebody had to go.
 
 An origin that stands by, or began under 3 s ago, does not know what was given, and believes all. That is left as known issue 1285. A thief can also still hold all that is free, as any tracker with a queue can.
 

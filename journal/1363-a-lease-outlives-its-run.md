@@ -1,6 +1,6 @@
 # 1363. A lease outlives its run
 
-**The problem.** A viewer on HTTP alone [needs no time](1110-tying-the-standbys-clock.md) at a takeover, but it did need the new epoch and its keys. Each asked a tracker, from 0.75 s into the silence, and a browser's request is a TLS handshake. For 400,000 that is over a minute of a large match's trackers, with their pictures standing still.
+**The problem.** A viewer on HTTP alone [needs no time](1110-tying-the-standbys-clock.md) at a takeover, but it did need the new epoch and its keys. Each asked a tracker, from 0.75 s into the silence, and a browser's request is a TLS handshake. A large match has 400,000 of them, with their pictures standing still.
 
 | Option (only the last was built) | Why not |
 |---|---|

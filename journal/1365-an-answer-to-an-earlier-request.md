@@ -6,4 +6,4 @@
 
 **The cause.** When its first calls fail, a browser asks for more parents, and a moment later finds that its NAT is worse than it said, and asks again. The answer to the first request then passed for an admission on the second's terms. So the viewer took the true verdict, which followed, for a stale one.
 
-**The fix.** An admission now counts only for the best NAT in any request that it may be the answer to.
+**The fix.** An admission now counts only for the best NAT in any request that it may be the answer to. All twelve are then told, on all 20 seeds.
