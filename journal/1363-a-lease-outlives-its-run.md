@@ -17,3 +17,6 @@ It waits likewise, for 24 s at most, before it tells a tracker that fetches brin
 
 **The costs.** In a crowd, a viewer learns up to 24 s later that the edge has failed, or that the new run has other terms or follows a reboot. A ticket that ran out in the four minutes before a takeover can buy the new run's first 256 objects.
 Leases on the origin's own port are not carried over, since that origin must know whom to serve.
+
+**On real programs.** An app that could reach only the edge's address played on through a kill and restart of the origin, in two runs, with gaps of 0.3 and 1.0 s. The first tries failed: after its fetches were refused it sent only probes, and did not heed their 410.
+In `standby.test.js`, one run, a Chromium with no UDP stood still for 0.9 s, and the two in the swarm for 1.3 and 1.5. Why a Chromium in the swarm [stands still for longer than it did](1280-servers-killed-in-a-storm.md) has not been traced.
