@@ -31,7 +31,9 @@ Release builds, by turns, on an idle virtual machine of 32 cores. The first two 
 | 4, 3,200 | 1,579, 1,717, 1,623 | 2,759, 2,780, 2,800 |
 | 8, 4,444 for 30 s, at 5% loss and 100 ms | 1,858 [in an earlier run](1170-a-thread-for-each-core.md) | 3,884, 3,894, 3,920 |
 
-A little of that is the script's: it now chooses AES-128 as browsers do, which spares the server SHA-384, about 1% of a join. It also asks the time four more times after a quick start, as the page does.
+One later run of 3,500 a second on eight cores, which the host held up, also ran out of descriptors, and let in 87%.
+
+A little of the gain is the script's: it now chooses AES-128 as browsers do, which spares the server SHA-384, about 1% of a join. It also asks the time four more times after a quick start, as the page does.
 
 `costly_handshakes` took 0.43, 0.43, 0.40 and 0.45 cores at loads of 70 to 100, and 0.50 with [1342](1342-bundles-and-displacement.md)'s changes. Its limit is 0.5, and it took 0.52 to 0.63.
 
