@@ -31,3 +31,6 @@ Our first trial passed falsely: its trackers had not started, and it miscounted 
 - such a tracker let admitted players go on with no lease, so the bill had 41% and 0% of the bytes, and 6 and 10 players were lost at the takeover.
 
 So it is off.
+
+Beside trackers, the origin's own share of the budget is small until it has refused someone. In one run that turned away the first players, and lost 9 at the takeover.
+The gateway now asks again after 0.5 s, and up to four times for one who is playing. In one run of that, nobody was lost.

@@ -24,7 +24,7 @@ const MOST_WAITING: usize = 1_024;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Time for an origin to restart, in which its cache goes on letting players in.
 const RESTART_S: u32 = 30;
-/// A tracker that has refused someone is given more of the budget within this long, if there is any.
+/// With separate trackers, a server that has refused someone is given more of the budget within this long, if there is any.
 const SHARING_TIME: Duration = Duration::from_millis(500);
 /// Follows a playlist's name when a cache asks only whether a player may have it.
 const QUESTION: &str = ".allowed";
@@ -132,14 +132,7 @@ impl HlsAdmission {
     ) -> Option<Response> {
         let off_air = Refusal::from(PlayerRefusal::OffAir);
         if uri.path() == swarmcast_proto::edge::HLS_MASTER {
-            let mut answer = self.join(uri.query(), caller).await;
-            if is_tracker
-                && answer.as_ref().err() == Some(&PlayerRefusal::Full(Server::Edge).into())
-            {
-                tokio::time::sleep(SHARING_TIME).await;
-                answer = self.join(uri.query(), caller).await;
-            }
-            return match answer {
+            return match self.join(uri.query(), caller).await {
                 Err(refusal) if is_tracker && refusal == off_air => None,
                 answer => Some(answer.unwrap_or_else(Refusal::into_response)),
             };
@@ -208,20 +201,31 @@ impl HlsAdmission {
             let answer = apart(&CHECKERS, move || Ok(replay.admit_player(&request))).await;
             return Ok(answer.unwrap_or(Err(PlayerRefusal::Busy))?);
         }
+        // Some players give up at the first refusal, so one that is playing waits longer.
+        for _ in 0..if stage == PlayerStage::Joining { 1 } else { 4 } {
+            match self.ask_role(request.clone()).await {
+                Err(PlayerRefusal::Full(Server::Edge)) => tokio::time::sleep(SHARING_TIME).await,
+                answer => return Ok(answer?),
+            }
+        }
+        Ok(self.ask_role(request).await?)
+    }
+
+    async fn ask_role(&self, request: PlayerRequest) -> Answer {
         let (reply, answer) = oneshot::channel();
         {
             let State { waker, waiting, .. } = &mut *self.0.lock();
             let waker = waker.as_ref().ok_or(PlayerRefusal::OffAir)?;
             if waiting.len() >= MOST_WAITING {
-                return Err(PlayerRefusal::Busy.into());
+                return Err(PlayerRefusal::Busy);
             }
             waiting.push((request, reply));
             waker.wake_by_ref();
         }
-        Ok(timeout(PATIENCE, answer)
+        timeout(PATIENCE, answer)
             .await
             .ok()
             .and_then(Result::ok)
-            .unwrap_or(Err(PlayerRefusal::Busy))?)
+            .unwrap_or(Err(PlayerRefusal::Busy))
     }
 }
