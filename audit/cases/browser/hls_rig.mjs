@@ -1,7 +1,8 @@
 // A broadcast with --hls behind a cache, and six stock players that each say which frames they show.
 
 import { execFileSync, spawn } from "node:child_process";
-import { createReadStream, existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { existsSync, openSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { Socket } from "node:net";
 import { Nginx } from "../../../web/test/rig/nginx.js";
 import { IP, Origin, SCRATCH, SWARMCAST, chromium, clip, play, site, sleep } from "./rig.mjs";
 import { framesOf } from "./rig.mjs";
@@ -80,7 +81,7 @@ function program(command, fifo) {
   const child = spawn(name, args, { stdio: ["ignore", "pipe", "pipe"], env: { PATH: process.env.PATH, HOME: SCRATCH }, ...user });
   const player = { sightings: [], said: "", stop: () => child.kill("SIGKILL") };
   child.stderr.on("data", (text) => (player.said += text));
-  readPictures(fifo ? createReadStream(fifo, { flags: "r+" }) : child.stdout, WIDTH * HEIGHT * 1.5, player.sightings, Boolean(fifo));
+  readPictures(fifo ? new Socket({ fd: openSync(fifo, "r+"), writable: false }) : child.stdout, WIDTH * HEIGHT * 1.5, player.sightings, Boolean(fifo));
   return player;
 }
 
