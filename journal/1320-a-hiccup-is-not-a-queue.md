@@ -13,6 +13,7 @@ Every child had reported packets that were up to 2 s late, and every parent took
 |---|---|---|
 | Before | 4 | 0.9946 |
 | After | 0 | 0.9996 |
+| With later changes too, such as [1321](1321-doubt-only-bold-claims.md) and [1322](1322-no-wait-while-viewers-lag.md) | 1, at 0.989 | 0.9994 |
 
 A first version went by the silence of children alone. It did as well on twelve seeds, but one browser's reports can be further apart than that, and its parent would then never hear of a real queue.
 

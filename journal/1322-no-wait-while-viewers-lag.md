@@ -30,7 +30,7 @@ These are what earlier viewers played, as means of three to five draws, which di
 - Yielding to a scene at 3.7 s behind, for 3.2, gained everyone half a point to two points in two scenarios, and cost earlier viewers a quarter of a point on two seeds. They come first.
 - Forgetting a silent viewer 1.5 s sooner gained nothing.
 
-**Left.** Seeds 14000045 and 12000178 are not mended. Where much upload goes in a busy scene, the crowd has already used the origin's queue, which alone would have carried the others through.
+**Left.** In the final form, seed 14000060 gives 0.991 over five draws, and 0.975 on one. [The soak shows no gain](1324-what-is-left-of-joins-and-skips.md). Seeds 14000045 and 12000178 are not mended. Where much upload goes in a busy scene, the crowd has already used the origin's queue, which alone would have carried the others through.
 
 **Tests.** The cutoff's unit tests no longer say by hand that the queue is full. They send each scene through the origin's `Smoother`, at the rate that the tracker gives it.
 They again cover a doubled rate, a deep scene and a run of short scenes.
