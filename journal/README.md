@@ -649,6 +649,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1171. One cap for many threads](1171-one-cap-for-many-threads.md)
 - [1172. Ending STUN keepalives](1172-ending-stun-keepalives.md)
 - [1173. Defences without filters](1173-defences-without-filters.md)
+- [1174. Tickets are opened early](1174-tickets-are-opened-early.md)
 - [1210. The origin smooths a busy scene](1210-the-origin-smooths-a-busy-scene.md)
 - [1211. Two triggers for the cutoff](1211-two-triggers-for-the-cutoff.md)
 - [1213. Servers that cost something](1213-servers-that-cost-something.md)
@@ -667,5 +668,45 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1280. Servers killed in a storm](1280-servers-killed-in-a-storm.md)
 - [1285. Words that outlast their speaker](1285-words-that-outlast-their-speaker.md)
 - [1290. The check on seed 16](1290-the-check-on-seed-16.md)
+- [1300. Two requests a second, longer leases, and no budget](1300-two-requests-a-second.md)
+- [1301. The bill](1301-the-bill.md)
+- [1302. Why a browser's uplink was never rated above 18.5 Mbit/s](1302-a-browsers-uplink.md)
+- [1320. A hiccup is not a queue](1320-a-hiccup-is-not-a-queue.md)
+- [1321. A small, new swarm doubts only bold claims](1321-doubt-only-bold-claims.md)
+- [1322. The cutoff does not wait while viewers lag](1322-no-wait-while-viewers-lag.md)
+- [1323. Two waits that we traced and did not remove](1323-two-waits-that-stay.md)
+- [1324. What is left of slow joins and skips](1324-what-is-left-of-joins-and-skips.md)
+- [1340. What kept sockets open, and what a join still costs](1340-what-kept-sockets-open.md)
+- [1341. A relay, measured](1341-a-relay-measured.md)
+- [1342. Bundles, and displacing finished sockets](1342-bundles-and-displacement.md)
+- [1343. The simulator's prices, again](1343-the-simulators-prices.md)
+- [1360. TCP follows UDP](1360-tcp-follows-udp.md)
+- [1361. What a tracker may claim](1361-what-a-tracker-may-claim.md)
+- [1362. A restart keeps the clock](1362-a-restart-keeps-the-clock.md)
+- [1363. A lease outlives its run](1363-a-lease-outlives-its-run.md)
+- [1364. A storm on many machines](1364-a-storm-on-many-machines.md)
+- [1365. An answer to an earlier request](1365-an-answer-to-an-earlier-request.md)
+- [1366. Two sizes of prefix](1366-two-sizes-of-prefix.md)
+- [1367. Headcounts](1367-headcounts.md)
+- [1368. Leases that a restart forgets](1368-leases-that-a-restart-forgets.md)
+- [1369. Four trackers on one machine, again](1369-four-trackers-again.md)
+- [1380. The waterfall of a first visit at 5% loss](1380-the-waterfall.md)
+- [1381. An opening that speaks to its tracker, and feeds the viewer](1381-an-opening-that-speaks.md)
+- [1383. A page that does not watch every frame](1383-watching-fewer-frames.md)
+- [1400. A lone server assumes nothing](1400-a-lone-server-assumes-nothing.md)
+- [1401. A cap that is booked but not sent](1401-a-cap-that-is-booked-but-not-sent.md)
+- [1402. Many matches, as a user meets them](1402-many-matches-as-a-user-meets-them.md)
+- [1420. HLS segments are made on demand, from an index](1420-segments-from-an-index.md)
+- [1421. One HLS playlist through a takeover](1421-one-playlist-through-a-takeover.md)
+- [1422. Tickets and leases for players that know neither](1422-tickets-and-leases-for-hls.md)
+- [1423. Why Chromium's own player failed to start](1423-chromiums-second-look.md)
+- [1424. The window and the replay, by HLS](1424-the-window-and-the-replay-by-hls.md)
+- [1440. An index beside the log](1440-an-index-beside-the-log.md)
+- [1441. Leases on old video](1441-leases-on-old-video.md)
+- [1442. Each origin copies the window from the other](1442-each-origin-copies-the-window.md)
+- [1443. One player for live and old video](1443-one-player-for-live-and-old-video.md)
+- [1460. A ceiling on renditions](1460-a-ceiling-on-renditions.md)
+- [1461. Carried sound that drifts](1461-carried-sound-that-drifts.md)
+- [1462. One sandbox, one delay line, one bucket and one cookie](1462-one-of-each.md)
 
 <!-- End of the list. -->
