@@ -2,7 +2,7 @@
 
 use swarmcast_lab::report::Report;
 
-use crate::seeds::{simulate_seed, within};
+use crate::seeds::{assert_at_most_two_miss, simulate_seed, within};
 
 fn simulate(seed: u64, stream: &str, viewers: &str, more: &str) -> Report {
     let scenario = format!(
@@ -14,6 +14,33 @@ fn simulate(seed: u64, stream: &str, viewers: &str, more: &str) -> Report {
 }
 
 const AMPLE_EDGE: &str = "edge.budget_kbps = 400_000";
+
+#[test]
+fn viewers_who_upload_half_a_stream_all_get_the_best_rendition_and_go_on_uploading() {
+    let stream = "bitrate_kbps = 2000, renditions_kbps = [2000, 500]";
+    let phones = "{ name = 'phones', count = 60, join_s = [0, 10], upload_kbps = [1200, 1600] }";
+    assert_at_most_two_miss(6, |seed| {
+        let report = simulate(seed, stream, phones, AMPLE_EDGE);
+        within(&report, "quality", 0.95..=1.0)?;
+        within(&report, "served", 0.995..=1.0)?;
+        within(&report, "viewers.shed", 0.0..=0.0)?;
+        within(&report, "offload", 0.3..=1.0)
+    });
+}
+
+#[test]
+fn when_the_strongest_viewers_crash_the_edge_covers_for_them_and_nobody_is_shed() {
+    let viewers = "{ name = 'strong', count = 10, join_s = [0, 3], upload_kbps = [10_000, 12_000] }, \
+        { name = 'weak', count = 40, join_s = [4, 10], upload_kbps = [600, 1000] }";
+    let more = format!(
+        "{AMPLE_EDGE}\nfaults = [{{ kind = 'crash', group = 'strong', share = 0.7, during_s = [18, 18] }}]"
+    );
+    assert_at_most_two_miss(6, |seed| {
+        let report = simulate(seed, "bitrate_kbps = 2000", viewers, &more);
+        within(&report, "groups.weak.served", 0.995..=1.0)?;
+        within(&report, "viewers.shed", 0.0..=0.0)
+    });
+}
 
 #[test]
 fn a_viewer_on_http_makes_at_most_two_requests_a_second_at_any_bitrate() {

@@ -286,6 +286,9 @@ fn name(tracker: &mut WebRtc<FakeSocket>, tab: SocketAddr) {
         is_crowd: false,
         headcount: None,
         is_passive: false,
+        stay_on_edge: false,
+        edge_room: 0,
+        edge_is_reserve: false,
     });
     let datagram = unconnected_datagram(&response.write());
     tracker.send(std::iter::once(Transmit::new(host(NODE), &datagram)));

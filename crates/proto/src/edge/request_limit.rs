@@ -9,9 +9,9 @@ use crate::{Rate, TimeDelta};
 
 /// Each keyframe ends a generation early. They are taken to come this far apart.
 const KEYFRAME_INTERVAL: TimeDelta = TimeDelta::secs(1);
-/// The prices of all places come to at most 62% of a budget. To charge this share of the budget for
+/// The prices of all places come to at most 71% of a budget. To charge this share of the budget for
 /// all of the requests leaves a twentieth of those over.
-const BUDGET_SHARE: f64 = 0.655;
+const BUDGET_SHARE: f64 = 0.75;
 /// This share of a stream's own rate is added, so that a lower rendition is always the cheaper.
 const TIE_BREAK: f64 = 0.001;
 

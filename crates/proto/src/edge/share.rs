@@ -11,6 +11,8 @@ pub(crate) struct EdgeShare {
     /// For those who hold places. It is more by the places of trackers that have been lost: their
     /// holders draw the same wherever they renew.
     pub for_places: Rate,
+    /// What no tracker has leased.
+    pub free_in_all: Rate,
     /// All trackers' places exceed the budget, so this one's must be cut to this much.
     pub cut_to: Option<Rate>,
 }
@@ -24,6 +26,10 @@ pub(crate) struct LeaseUse {
     pub places: Rate,
     /// The same for all that it has ever issued to newcomers.
     pub issued: Rate,
+    /// The same for all whose leases have run out, so that their holders may have gone elsewhere.
+    pub lapsed: Rate,
+    /// What a new place on the best rendition would take.
+    pub new_place: Rate,
     /// Its leases on the origin's own port.
     pub on_own_port: Rate,
     /// What the edge takes to fill its cache for them.

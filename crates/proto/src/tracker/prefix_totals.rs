@@ -33,6 +33,8 @@ const BLOCK_DEMAND: (f64, f64) = (2.0, 0.02);
 #[derive(Clone, Copy, Default)]
 pub(super) struct Claims {
     pub viewers: u32,
+    /// Those of them who take the stream from the edge, and nothing from the swarm.
+    pub on_edge: u32,
     pub capacity: u32,
     /// The sum of the squares of the uplinks, which says how much they may vary together.
     pub squares: u32,
@@ -46,11 +48,17 @@ pub(super) struct Claims {
 }
 
 impl Claims {
+    /// The lanes that they take.
+    pub fn demand(&self) -> u32 {
+        (self.viewers - self.on_edge) * u32::from(LANES)
+    }
+
     /// These, and `other` so many `times`, which may be negative.
     fn plus(self, other: Self, times: i32) -> Self {
         let operation = |sum: u32, part: u32| sum.wrapping_add(part.wrapping_mul(times as u32));
         Self {
             viewers: operation(self.viewers, other.viewers),
+            on_edge: operation(self.on_edge, other.on_edge),
             capacity: operation(self.capacity, other.capacity),
             squares: operation(self.squares, other.squares),
             room: operation(self.room, other.room),
@@ -229,7 +237,7 @@ impl PrefixTotals {
     /// A prefix's upload pays for its own viewers in full, since a lie there changes nothing for others.
     fn weigh(&self, claims: Claims) -> Balance {
         let usable = (f64::from(claims.capacity) * self.params.usable_share).round() as i64;
-        let net = usable - i64::from(claims.viewers) * i64::from(LANES);
+        let net = usable - i64::from(claims.demand());
         let most = self.outlier_fence.min(self.deliverable as i64);
         let (believed, capacity) =
             (net.clamp(-i64::from(LANES), most), i64::from(claims.capacity).min(most));

@@ -57,6 +57,9 @@ impl Request {
             is_crowd: false,
             headcount: None,
             is_passive: false,
+            stay_on_edge: false,
+            edge_room: 0,
+            edge_is_reserve: false,
         }
     }
 }

@@ -222,6 +222,13 @@ impl Tracker {
                             swarms: self.swarm_loads_for(header.rendition),
                             is_crowd: self.has_crowd(),
                             is_passive: self.is_passive || self.follows_standby,
+                            edge_is_reserve: self
+                                .handlers
+                                .get(usize::from(header.rendition))
+                                .is_some_and(|it| {
+                                    it.admission.is_edge_reserve(it.table.prefix_totals())
+                                }),
+                            edge_room: self.edge_room.as_kbps().try_into().unwrap_or(u32::MAX),
                             ..it
                         })
                     })
@@ -276,6 +283,9 @@ impl Tracker {
                 is_crowd: false,
                 headcount: None,
                 is_passive: false,
+                stay_on_edge: false,
+                edge_room: 0,
+                edge_is_reserve: false,
             });
         }
         if let Some(answer) = self.defer_to_active(request, payload) {

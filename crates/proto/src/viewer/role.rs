@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 
 use super::{Host, Subscription, Viewer};
+use crate::edge::HttpSources;
 use crate::wire::{
     AdmissionDecision, Denial, DownstreamBody, PeerResponse, TrackerMessage, Versions,
 };
-use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta, inbound};
+use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Rate, Role, TimeDelta, inbound};
 
 impl Viewer {
     /// A new child is the current subscription's until it names another rendition.
@@ -62,6 +63,8 @@ impl Viewer {
             return false;
         }
         let is_currents = is_ours(&self.current);
+        let can_fetch = self.config.http == HttpSources::Edge && !self.current.is_edge_down();
+        self.policy.edge_room = Rate::kbps(if can_fetch { response.edge_room.into() } else { 0 });
         self.policy.on_loads(now, &response.swarms);
         self.end_stopped_helpers(now, net);
         let is_newcomer = is_currents
@@ -72,7 +75,10 @@ impl Viewer {
         let upload = &self.current.flow().upload;
         let is_full =
             matches!(response.decision, AdmissionDecision::Queued(_) | AdmissionDecision::Full);
-        let refused_with = (is_full && upload.upload_lanes().is_some()).then(|| upload.offered());
+        let fits_edge =
+            self.policy.ladder.get(self.current.rendition()).is_some_and(|it| it.at_edge >= 1.0);
+        let refused_with =
+            (is_full && !fits_edge && upload.upload_lanes().is_some()).then(|| upload.offered());
         let elsewhere =
             self.policy.redirect(self.current.rendition(), refused_with).filter(|_| is_newcomer);
         elsewhere.inspect(|&rendition| self.replace(now, rendition, net)).is_some()

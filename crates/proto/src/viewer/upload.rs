@@ -24,6 +24,8 @@ pub(super) struct Upload {
     bitrate: Rate,
     /// Its lanes cost this many times their price at `bitrate` just now.
     markup: f64,
+    /// It books this many times the lanes that it would if it had to ride out busy scenes by itself.
+    pub overbooking: f64,
     /// The uplink has been measured.
     is_known: bool,
     /// What watching takes of the uplink.
@@ -36,7 +38,16 @@ impl Upload {
     /// For a stream of about this `bitrate`. It takes no bookings before the first [`Self::fit`].
     pub fn new(sender: Sender, bitrate: Rate, parents: &Parents) -> Self {
         let (upstream, most_lanes) = (*parents.upstream(), parents.policy().most_lanes);
-        Self { sender, share: 1.0, bitrate, markup: 1.0, is_known: false, upstream, most_lanes }
+        Self {
+            sender,
+            share: 1.0,
+            bitrate,
+            markup: 1.0,
+            overbooking: 1.0,
+            is_known: false,
+            upstream,
+            most_lanes,
+        }
     }
 
     /// Takes in the stream's `recent` rate. Much of a swarm waits for a relay's pushes, so a relay books
@@ -107,7 +118,7 @@ impl Upload {
         self.sender.set_uplink(
             capacity.scaled(self.share).less(control),
             uplink.pace(),
-            self.bitrate.scaled(self.markup),
+            self.bitrate.scaled(self.markup / self.overbooking),
         );
     }
 }

@@ -39,7 +39,9 @@ wire_struct! {
         /// The share of the parent's uplink that is booked, in percent, less what a crowded prefix would give up for this child.
         pub load: u8,
         /// How many packets this child could pull now.
-        pub pull_credit: u8,
+        pub pull_credit: u8 as Bits<7>,
+        /// The parent takes the stream from the edge, so it pushes each generation about a second late.
+        pub on_edge: bool,
         /// How far behind the origin the parent verifies generations, in units of 32 ms.
         pub lag: u8,
         /// How long the parent has been in the swarm, in milliseconds. It is said now and then, and only

@@ -49,6 +49,12 @@ wire_struct! {
         pub is_passive: bool = 6,
         /// The audience is so large that only an origin's children are to announce to the passive origin.
         pub is_crowd: bool = 30,
+        /// The viewer is a member only for its upload, since the swarm has no lanes for it.
+        pub stay_on_edge: bool = 50,
+        /// For how much more of any rendition the edge has room, in kbit/s of the stream.
+        pub edge_room: u32 = 51,
+        /// The edge could carry a busy scene for this swarm, so uplinks need keep nothing back for one.
+        pub edge_is_reserve: bool = 52,
         /// For a browser by whose announcements others are counted: how many those are.
         pub headcount: Option<Headcount> = 61,
     }

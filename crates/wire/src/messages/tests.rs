@@ -67,7 +67,7 @@ prop_compose! {
         (stamp, newest, recent) in any::<(u16, u16, u32)>(),
     ) -> Status {
         let (stamp, have) = (Timestamp(stamp), Have { newest: TruncatedSeq(newest), recent, run });
-        Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat, seniority: None, depth: None }
+        Status { epoch, stamp, counter, have, granted, limit, load, pull_credit: pull_credit / 2, on_edge: pull_credit % 2 == 1, lag, verify_first, nat, seniority: None, depth: None }
     }
 }
 
@@ -117,7 +117,7 @@ prop_compose! {
         let ipv6_address = ipv6.map(|address| ProvenAddress { address, cookie: !cookie });
         let (viewing, path) = (Viewing::ALL[usize::from(delay) % 11], DeliveryPath::ALL[usize::from(delay) % 4]);
         let screen = admitted.then_some(ScreenReport { viewing, path, nat: reach.nat, rendition: delay % 8, is_browser: lagging, session: age_s, first_picture: upload_lanes, frozen: missed, picture_age: distance });
-        RequestHeader { list: ListVersion { serial: age_s.into(), ..Default::default() }, is_one_of_few: provisional, screen, no_peers: lagging && !admitted, versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
+        RequestHeader { list: ListVersion { serial: age_s.into(), ..Default::default() }, is_one_of_few: provisional, screen, on_edge: delay % 2 == 1, wants_lanes: delay % 4 == 1, no_peers: lagging && !admitted, versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
     }
 }
 
@@ -131,7 +131,7 @@ prop_compose! {
         let (retry_after, origin) = (TimeDelta::millis(again_ms.into()), origin.map(PeerKey));
         let swarm = |rendition| SwarmLoad { rendition, bitrate: Rate::kbps(token % 9_000), demand: token as u32 >> 3, supply: (token >> 32) as u32 };
         let swarms = (0..token as u8 % 4).map(swarm).collect();
-        PeerResponse {is_crowd: kind == 1, headcount: (kind == 2).then_some(Headcount { viewers: token as u32, per_prefix: 3, upload_lanes: 90, issuer: 7, date: token >> 24, tag: token }), is_passive: false, token, decision, retry_after, origin, relays: (token % 16) as u8, overloaded: token & 16 > 0, parents, swarms }
+        PeerResponse {is_crowd: kind == 1, stay_on_edge: token & 32 > 0, edge_is_reserve: token & 64 > 0, edge_room: (token >> 8) as u32, headcount: (kind == 2).then_some(Headcount { viewers: token as u32, per_prefix: 3, upload_lanes: 90, issuer: 7, date: token >> 24, tag: token }), is_passive: false, token, decision, retry_after, origin, relays: (token % 16) as u8, overloaded: token & 16 > 0, parents, swarms }
     }
 }
 

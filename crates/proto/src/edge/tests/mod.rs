@@ -124,6 +124,7 @@ fn application(viewer: u16, purpose: Purpose) -> Application {
         rendition: 0,
         kept: if purpose == Purpose::NoPath { BITRATE } else { Rate::ZERO },
         is_recalled: false,
+        has_lower: None,
         renewal_slack: 1.0,
         least: if purpose == Purpose::NoPath { BITRATE.scaled(0.75) } else { Rate::ZERO },
         token: 0,

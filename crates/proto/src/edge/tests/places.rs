@@ -11,7 +11,9 @@ use crate::wire::{EdgeDecision, EdgeRequest, Place};
 use crate::{Epoch, Instant, Rate, TimeDelta};
 
 /// Room for nine viewers.
-const BUDGET: Rate = Rate::kbps(30_000);
+const BUDGET: Rate = Rate::kbps(26_000);
+/// Under this one, nginx allows 1,160 requests a minute.
+const LIMITED_BUDGET: Rate = Rate::kbps(30_000);
 const INSIDE: Range<u16> = 0..9;
 const QUEUE: Range<u16> = 100..130;
 const OFFICE: Range<u16> = 300..320;
@@ -363,7 +365,7 @@ fn share_of(rig: &Rig, budget: Rate) -> f64 {
 
 #[test]
 fn an_office_behind_one_address_keeps_a_third_of_the_edge_and_others_get_the_rest() {
-    for budget in [0.8, 1.0, 3.0].map(|it| BUDGET.scaled(it)) {
+    for budget in [24_000, 30_000, 90_000].map(Rate::kbps) {
         let mut rig = Rig::empty(Some(budget), Rate::ZERO);
         let inside = rig.run(60, [OFFICE]);
         assert!((0.2..=1.0 / 3.0).contains(&share_of(&rig, budget)), "{inside:?}");
@@ -377,7 +379,7 @@ fn an_office_behind_one_address_keeps_a_third_of_the_edge_and_others_get_the_res
 /// See journal 841.
 #[test]
 fn an_office_keeps_the_last_of_its_third_for_the_lowest_rendition() {
-    let mut rig = Rig::with_ladder(BUDGET.scaled(3.0), 0.25);
+    let mut rig = Rig::with_ladder(Rate::kbps(90_000), 0.25);
     let mut granted = [0, 0];
     for viewer in OFFICE {
         let request = rig.request(viewer, Some(Purpose::NoPath));
@@ -431,10 +433,10 @@ fn leases_that_a_busy_scene_has_raised_keep_out_nobody_for_whom_there_is_a_place
 
 #[test]
 fn an_edge_that_limits_requests_gets_no_more_viewers_than_those_can_feed() {
-    // This is what nginx allows under `BUDGET`. A viewer makes about 60 at 500 kbit/s, and 115 from 1 Mbit/s.
+    // This is what nginx allows under `LIMITED_BUDGET`. A viewer makes about 60 at 500 kbit/s, and 115 from 1 Mbit/s.
     let limit = 1_160;
     for (kbps, requests_each) in [(500, 60), (1_000, 115), (2_000, 115)] {
-        let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+        let mut rig = Rig::empty(Some(LIMITED_BUDGET), Rate::ZERO);
         (rig.rates, rig.server.request_limit) = (vec![Rate::kbps(kbps)], Some(limit));
         let requests = requests_each * rig.run(10, [QUEUE]).len() as u32;
         assert!((limit * 3 / 4..limit).contains(&requests), "{requests} at {kbps} kbit/s");
@@ -460,7 +462,7 @@ fn the_origin_lends_the_room_of_the_edges_copy_only_if_it_can_carry_all_who_are_
 /// What neighbours have drawn counts for a while after they have left, which takes the office over its third.
 #[test]
 fn an_office_that_is_watching_keeps_its_quality_while_neighbours_come_and_go() {
-    let mut rig = Rig::with_ladder(BUDGET.scaled(3.0), 0.25);
+    let mut rig = Rig::with_ladder(Rate::kbps(90_000), 0.25);
     let (first, neighbours) = (OFFICE.start..OFFICE.start + 4, OFFICE.start + 4..OFFICE.end);
     rig.run(30, [0..3, first.clone()]);
     for second in 0..30 {
@@ -497,7 +499,7 @@ fn a_viewer_whom_the_edge_has_failed_is_told_to_step_down_only_if_the_origin_cou
 #[test]
 fn an_edge_that_tells_of_its_limit_after_a_crowd_has_come_keeps_the_first_whom_it_can_feed() {
     for early in [5, 9, 18] {
-        let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+        let mut rig = Rig::empty(Some(LIMITED_BUDGET), Rate::ZERO);
         rig.rates = vec![Rate::kbps(1_000)];
         let first = 0..early;
         assert!(rig.run(1, [first.clone()]).len() >= usize::from(early.min(16)));
@@ -513,22 +515,21 @@ fn an_edge_that_tells_of_its_limit_after_a_crowd_has_come_keeps_the_first_whom_i
 
 #[test]
 fn a_budget_that_is_raised_without_the_edges_limit_lets_in_no_more_than_that_can_feed() {
-    // This is what nginx allows under `BUDGET`. A viewer makes about 300 at 6 Mbit/s.
-    let mut rig = Rig::empty(Some(BUDGET.scaled(3.0)), Rate::ZERO);
+    // This is what nginx allows under `LIMITED_BUDGET`. A viewer makes about 300 at 6 Mbit/s.
+    let mut rig = Rig::empty(Some(LIMITED_BUDGET.scaled(3.0)), Rate::ZERO);
     (rig.rates, rig.server.request_limit) = (vec![Rate::kbps(6_000)], Some(1_160));
     assert_eq!(rig.run(10, [QUEUE]).len(), 3);
 }
 
 /// A viewer makes about 60 requests a minute at the first rate, and 115 at the second.
 #[test]
-#[should_panic = "known issue"]
 fn when_a_slow_stream_outgrows_the_edges_limit_on_requests_the_newest_go() {
-    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    let mut rig = Rig::empty(Some(LIMITED_BUDGET), Rate::ZERO);
     (rig.rates, rig.server.request_limit) = (vec![Rate::kbps(500)], Some(1_160));
     assert!(rig.run(10, [QUEUE]).len() > 10);
     rig.rates[0] = Rate::kbps(1_000);
     let served = rig.run(60, [QUEUE]).len();
-    assert!(served <= 10, "known issue: {served} have places");
+    assert!(served <= 10, "{served} have places");
 }
 
 /// A viewer may have a second lease in order to step down, and need not give the first one back.

@@ -72,7 +72,7 @@ impl EdgePool {
             self.rival_at = now;
         }
         if parted.is_none() {
-            all.iter_mut().for_each(|it| it.issued_before = it.report.leases.issued);
+            all.iter_mut().for_each(|it| it.leases_before = it.report.leases);
             self.places_before =
                 all.iter().filter(|it| it.is_alive).map(|it| it.report.leases.places).sum();
             self.settles = all.iter().map(|it| it.leases_end).max();
@@ -80,7 +80,11 @@ impl EdgePool {
         if self.settles.is_some() {
             let is_last = self.settles.take_if(|it| now >= *it).is_some();
             let from_before = |it: &Remote| {
-                it.report.leases.places.less(it.report.leases.issued.less(it.issued_before))
+                let (now, before) = (it.report.leases, it.leases_before);
+                // The first misses those whom a swarm has taken over since, and the second those who
+                // have come from a lost tracker. Neither counts any that went to the other side.
+                let not_new = now.places.less(now.issued.less(before.issued));
+                not_new.max(before.places.less(now.lapsed.less(before.lapsed)))
             };
             let counted = all.iter().filter(|it| it.is_alive || !is_last);
             self.places = counted.map(from_before).sum::<Rate>().min(self.places_before);

@@ -9,9 +9,11 @@ use super::lane_shares::fractions;
 use crate::Rate;
 use crate::edge::{EdgeShare, LeaseUse};
 
-/// A tracker that is refusing nobody has at most this many times what it uses, or else half of its
-/// part of the budget. The rest is then there for others if it is lost.
-const MOST_HEADROOM: f64 = 4.0;
+/// A tracker has at most this many times what it uses, and this share of the budget by its weight,
+/// or else half by its weight. The rest is then there for others if it is lost. See journal 1305.
+const HEADROOM: (f64, f64) = (1.3, 0.15);
+/// One that is refusing has as much again as it uses, and room for this many places.
+const FEW_PLACES: f64 = 4.0;
 /// What is free may be one lease's worth, so those that refuse take turns to have nearly all of it.
 const TURN_WEIGHT: f64 = 20.0;
 /// A tracker that has not answered so many orders is not hearing them.
@@ -68,6 +70,18 @@ pub(super) fn claims(all: &[Grantor], turn: usize) -> Vec<f64> {
     }))
 }
 
+/// The same for the edge's `pool`. While more than a few places are free, a turn would only make others refuse too.
+pub(super) fn claims_on_edge(pool: Rate, all: &[Grantor], turn: usize) -> Vec<f64> {
+    let used = |it: &Grantor| if it.is_lost { it.liability } else { it.leases.taken };
+    let free = pool.less(all.iter().map(used).sum());
+    let few_places = all.first().map_or(Rate::ZERO, |it| it.leases.new_place.scaled(FEW_PLACES));
+    let weight = |it: &Grantor| match it.is_lost {
+        true => 0.0,
+        false => it.weight + used(it).ratio(pool) + few_places.ratio(free),
+    };
+    if free <= few_places { claims(all, turn) } else { fractions(all.iter().map(weight)) }
+}
+
 /// Divides `pool`, which is this origin's part of the budget. Places are cut if they exceed `for_places`.
 pub(super) fn divide(
     pool: Rate,
@@ -86,14 +100,18 @@ pub(super) fn divide(
         if it.is_lost {
             return EdgeShare::default();
         }
-        let LeaseUse { taken, is_refusing, .. } = it.leases;
-        let ample = taken.scaled(MOST_HEADROOM).max(pool.scaled(claim / 2.0));
-        let target = (taken + free.scaled(claim)).min(if is_refusing { pool } else { ample });
+        let LeaseUse { taken, is_refusing, new_place, .. } = it.leases;
+        let ample = taken.scaled(HEADROOM.0) + pool.scaled(it.weight * HEADROOM.1);
+        let ample = ample.max(pool.scaled(it.weight / 2.0));
+        let ample =
+            ample + if is_refusing { taken + new_place.scaled(FEW_PLACES) } else { new_place };
+        let target = taken + free.scaled(claim);
         let others = liable.less(it.liability);
-        let for_anyone = target.min(pool.less(others));
+        let for_anyone = target.min(ample).min(pool.less(others));
         liable = others + it.liability.max(for_anyone);
         EdgeShare {
             for_anyone,
+            free_in_all: free,
             for_places: (target + moving).min((pool + moving).less(others)),
             cut_to: (places > for_places)
                 .then(|| for_places.scaled(it.leases.places.ratio(places))),

@@ -10,7 +10,7 @@ use super::message::{
     Outgoing, Report, SHARE_LIFE, SILENCE, TERMS_PART, Terms, ToOrigin, ToTracker,
 };
 use super::remote_sample::RemoteSample;
-use crate::edge::{FETCH_TIMEOUT, Server, Usage};
+use crate::edge::{FETCH_TIMEOUT, LeaseUse, Server, Usage};
 use crate::origin::exchange::{FrontendFigures, SwarmReport};
 use crate::wire::Delegation;
 use crate::{ConnectionId, Instant, MAX_RENDITIONS, Rate, SwarmStats, TimeDelta};
@@ -75,8 +75,8 @@ pub(super) struct Remote {
     pub most_believed: Option<Rate>,
     /// What it says that it is using beyond that.
     pub doubted: Rate,
-    /// The places that it had issued when the other origin was last heard.
-    pub issued_before: Rate,
+    /// What it had granted when the other origin was last heard.
+    pub leases_before: LeaseUse,
     /// See [`Orders::lowered_room`](super::message::Orders::lowered_room).
     pub lowered_room: Option<(u32, Rate)>,
     /// The serial number of its latest orders, and when they were sent.
@@ -117,7 +117,7 @@ impl Remote {
             most_believed: None,
             doubted: Rate::ZERO,
             lowered_room: None,
-            issued_before: Rate::ZERO,
+            leases_before: LeaseUse::default(),
             orders: (0, Instant::LONG_AGO),
             next_published: 0,
             rewound: Instant::LONG_AGO,

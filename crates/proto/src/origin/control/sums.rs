@@ -61,6 +61,8 @@ impl<'a> Sums<'a> {
             taken: sum.taken + it.taken,
             places: sum.places + it.places,
             issued: Rate::ZERO,
+            new_place: sum.new_place.max(it.new_place),
+            lapsed: Rate::ZERO,
             longest: sum.longest.max(it.longest),
             on_own_port: sum.on_own_port + it.on_own_port,
             fill,

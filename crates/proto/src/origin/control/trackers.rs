@@ -376,7 +376,8 @@ impl Trackers {
             true => (pool + own.places + self.sums().leases().places).scaled(0.5).min(pool),
             false => pool,
         };
-        let claims = lease_shares::claims(&all, (now.as_micros() / TURN.as_micros()) as usize);
+        let turn = (now.as_micros() / TURN.as_micros()) as usize;
+        let claims = lease_shares::claims_on_edge(pool, &all, turn);
         let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
         // What is doubted may be true, so it is kept from newcomers. Only its claimant loses places by it.
         let doubted = self.all.iter().map(|it| it.doubted).sum::<Rate>() + self.unheard.rate(now);
@@ -393,6 +394,7 @@ impl Trackers {
             }
         }
 
+        let claims = lease_shares::claims(&all, turn);
         let is_port_unused = all.iter().all(|it| it.leases.on_own_port == Rate::ZERO);
         let most = claims.iter().copied().fold(0.0, f64::max);
         let first = claims.iter().position(|&it| it == most);

@@ -449,6 +449,7 @@ impl Frontend {
         self.edge.lend(now, share.urgent_leases);
         self.edge.tick(now, share.leases, share.raises);
         self.players.tick(now, &mut self.edge);
+        self.tracker.edge_room = self.edge.room(now);
         while let Some((to, notice)) = self.edge.poll_notice() {
             if notice.token != players::TOKEN {
                 self.tracker.send_unconnected(to, &TrackerMessage::EdgeResponse(notice), net);

@@ -58,6 +58,7 @@ impl Swarm {
             swarm.totals.add(
                 prefix(host),
                 Claims {
+                    on_edge: 0,
                     viewers: 10,
                     capacity,
                     squares: capacity * capacity / 10,
@@ -116,12 +117,21 @@ impl Swarm {
     }
 }
 
-const STARVING: Claims =
-    Claims { viewers: 1, capacity: 0, squares: 0, room: 0, lagging: 1, starved: 1, untried: 0 };
+const STARVING: Claims = Claims {
+    viewers: 1,
+    on_edge: 0,
+    capacity: 0,
+    squares: 0,
+    room: 0,
+    lagging: 1,
+    starved: 1,
+    untried: 0,
+};
 const BOASTING: Claims = {
     let lanes = MAX_CLAIM as u32;
     Claims {
         viewers: 1,
+        on_edge: 0,
         capacity: lanes,
         squares: lanes * lanes,
         room: lanes,
@@ -162,7 +172,7 @@ fn the_smallest_origin_admits_one_viewer() {
     let mut swarm = Swarm::empty();
     swarm.wait(TICK);
     assert!(swarm.admits(header(0, 0)));
-    swarm.totals.add(prefix(0), Claims { viewers: 1, ..Claims::default() });
+    swarm.totals.add(prefix(0), Claims { viewers: 1, on_edge: 0, ..Claims::default() });
     assert!(!swarm.admits(header(0, 0)));
 }
 
@@ -205,7 +215,7 @@ fn a_crowd_in_one_prefix_gets_the_room_that_there_is_and_no_more() {
     while swarm.admission.has_room(prefix(CROWD), &header(0, 0), &swarm.totals) && admitted < 9_999
     {
         swarm.admission.on_admitted(prefix(CROWD), &header(0, 0));
-        swarm.totals.add(prefix(CROWD), Claims { viewers: 1, ..Claims::default() });
+        swarm.totals.add(prefix(CROWD), Claims { viewers: 1, on_edge: 0, ..Claims::default() });
         admitted += 1;
     }
     let fitting = |share: f64| 10.0 * f64::from(VIEWERS) * (share / 0.85 - 1.0);
@@ -219,7 +229,7 @@ fn two_weak_neighbours_are_no_crowd_and_keep_no_third_out_of_a_storm() {
     // So many have just come that no room shows on the median uplink.
     (10_000..20_000).for_each(|host| swarm.admission.on_admitted(prefix(host), &header(0, 0)));
     for _ in 0..2 {
-        swarm.totals.add(prefix(NEWCOMER), Claims { viewers: 1, ..Claims::default() });
+        swarm.totals.add(prefix(NEWCOMER), Claims { viewers: 1, on_edge: 0, ..Claims::default() });
     }
     assert!(swarm.admits(header(0, 0)));
 }
@@ -427,12 +437,16 @@ fn among_liars() -> Swarm {
     let mut swarm = Swarm::empty();
     let capacity = (f64::from(LANES) / 0.8) as u32;
     for host in 0..VIEWERS {
-        swarm.totals.add(prefix(host), Claims { viewers: 1, capacity, ..Claims::default() });
+        swarm
+            .totals
+            .add(prefix(host), Claims { viewers: 1, on_edge: 0, capacity, ..Claims::default() });
     }
     swarm.wait(TimeDelta::secs(5));
     assert!(swarm.shortage.cutoff(swarm.now).is_none());
     for host in VIEWERS..VIEWERS * 4 / 3 {
-        swarm.totals.add(prefix(host), Claims { viewers: 1, lagging: 1, ..Claims::default() });
+        swarm
+            .totals
+            .add(prefix(host), Claims { viewers: 1, on_edge: 0, lagging: 1, ..Claims::default() });
     }
     swarm.wait(TimeDelta::secs(5));
     swarm

@@ -13,6 +13,9 @@ const FAILOVER: u32 = 2;
 /// One slow fetch may have waited for its object or for a lost packet, but not this many in a row.
 const SLOW_FETCHES: u32 = 3;
 
+/// A start is judged by this many.
+const FIRST_FETCHES: u32 = 4;
+
 pub(super) struct Health {
     failures: u32,
     retry_at: Instant,
@@ -20,11 +23,22 @@ pub(super) struct Health {
     fetch_time: TimeDelta,
     /// How many in a row have been slower than the stream, and the best rate among them.
     slow: (u32, Rate),
+    /// About the highest rate of recent fetches.
+    pub best_rate: Rate,
+    /// How many fetches have not had to wait for their objects, their bytes, and their part of the time.
+    first: (u32, u64, TimeDelta),
 }
 
 impl Health {
     pub fn new(now: Instant) -> Self {
-        Self { failures: 0, retry_at: now, fetch_time: PIPELINE / 4, slow: (0, Rate::ZERO) }
+        Self {
+            failures: 0,
+            retry_at: now,
+            fetch_time: PIPELINE / 4,
+            slow: (0, Rate::ZERO),
+            best_rate: Rate::ZERO,
+            first: (0, 0, TimeDelta::ZERO),
+        }
     }
 
     /// How many fetches may be under way, if all being well it is `most`.
@@ -35,6 +49,25 @@ impl Health {
     /// How long to allow for a fetch.
     pub fn fetch_time(&self) -> TimeDelta {
         self.fetch_time * 2
+    }
+
+    /// A fetch has brought these `bytes` in its part of the `time`. If they were `fresh`, it may have waited for them.
+    pub fn on_transfer(&mut self, bytes: u64, time: TimeDelta, rtt: TimeDelta, fresh: bool) {
+        // A small object spends much of its time on the round trip, which is only known to the tracker.
+        let flowing = time - rtt.min(time / 4);
+        self.best_rate =
+            Rate::of(bytes, flowing).max(self.best_rate.scaled(if fresh { 1.0 } else { 0.9 }));
+        if !fresh {
+            self.first =
+                (self.first.0.saturating_add(1), self.first.1 + bytes, self.first.2 + time);
+        }
+    }
+
+    /// The rate of the first few fetches, while there have been no more, unless they were too short to tell.
+    /// TCP spends about the `setup` time on its handshake and its slow start.
+    pub fn first_rate(&self, setup: TimeDelta) -> Option<Rate> {
+        let (count, bytes, time) = (self.first.0, self.first.1, self.first.2 - setup);
+        (count <= FIRST_FETCHES && time >= PIPELINE / 2).then(|| Rate::of(bytes, time))
     }
 
     /// Whether fetches take most of the [`PIPELINE`], so that it has no room to catch up.

@@ -44,6 +44,8 @@ pub(in crate::viewer) struct Lease {
     pub lacks_whole: bool,
     /// Requests in a row for which the budget had no room.
     pub refusals: u32,
+    /// The last of them was for a quick start, which says nothing of more pressing needs.
+    pub was_start_refused: bool,
     /// The best rendition that the origin has said it has room for, if it has named one.
     pub best: Option<u8>,
     /// The value of `drawn` when the lease was last granted.
@@ -83,6 +85,7 @@ impl Lease {
             is_refused: false,
             lacks_whole: false,
             refusals: 0,
+            was_start_refused: false,
             best: None,
             drawn_before: 0,
             waited: TimeDelta::ZERO,
@@ -205,6 +208,9 @@ impl Lease {
         server: Server,
         is_behind: bool,
     ) -> Option<EdgeRequest> {
+        if purpose == Purpose::NoPath && std::mem::take(&mut self.was_start_refused) {
+            (self.next_request, self.refusals) = (now, 0);
+        }
         if now < self.next_request {
             return None;
         }
@@ -308,6 +314,8 @@ impl Lease {
         self.is_refused = response.decision == EdgeDecision::Full && purpose == Purpose::NoPath;
         self.lacks_whole = response.decision == EdgeDecision::Full && whole_stream;
         self.best = response.best;
+        self.was_start_refused =
+            response.decision == EdgeDecision::Full && purpose == Purpose::Start;
         self.refusals = if response.decision == EdgeDecision::Full { self.refusals + 1 } else { 0 };
         let EdgeDecision::Granted(grant) = response.decision else {
             self.next_request = now

@@ -64,6 +64,8 @@ pub(super) struct Parents {
     is_winding_down: bool,
     /// We are beyond the swarm's capacity for now, so we keep our parents but take nothing from them.
     pub is_yielding: bool,
+    /// The edge brings us the whole stream. We keep a few parents, to find more by, and take nothing from them.
+    pub is_on_edge: bool,
     /// Recent packets sent to us, those of them that were lost, and the runs in which they were.
     sent: f32,
     lost: f32,
@@ -91,6 +93,7 @@ impl Parents {
             can_wait: false,
             is_winding_down: false,
             is_yielding: false,
+            is_on_edge: false,
             sent: 100.0,
             lost: 100.0 * ASSUMED_LOSS,
             loss_events: 100.0 * ASSUMED_LOSS,
@@ -394,7 +397,7 @@ impl Parents {
 
     /// The lanes to book: a generation's worth, after loss.
     pub fn demand(&self) -> Lanes {
-        if self.is_idle() {
+        if self.is_idle() || self.is_on_edge {
             return Lanes::NONE;
         }
         Lanes::ALL.lowest(self.budget.map_or(self.demand, |(_, lanes)| lanes.min(self.demand)))

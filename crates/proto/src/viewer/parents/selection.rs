@@ -109,8 +109,9 @@ pub(crate) fn defaulter(parents: &Parents, now: Instant) -> Option<ParentId> {
             && now - it.since() > patience
             && most_deliver()
     };
-    let has_defaulted =
-        |it: &Parent| it.is_live(now) && (now - it.promised() > patience || has_pretended(it));
+    let has_defaulted = |it: &Parent| {
+        it.is_live(now) && (now - it.promised() > patience + it.lateness() || has_pretended(it))
+    };
     let is_fed = || parents.iter().any(|(_, it)| it.has_verified_data());
     parents.select(has_defaulted).iter().next().filter(|_| is_fed())
 }
@@ -129,7 +130,8 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
     let is_spare = |it: &Parent| {
         let is_needed = count <= params.fewest
             || (count <= most_for_reserve(parents) && surplus < capacity(parents, it, now).into());
-        it.lanes() == Lanes::NONE && (!is_needed || it.status().is_some_and(|it| it.limit == 0))
+        it.lanes() == Lanes::NONE
+            && (!is_needed || (!parents.is_on_edge && it.status().is_some_and(|it| it.limit == 0)))
     };
     let has_had_trial = |it: &Parent| {
         let trial = params.trial.max(it.link().least_life);

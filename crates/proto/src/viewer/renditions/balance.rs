@@ -42,15 +42,18 @@ impl Balancer<'_> {
             .live()
             .filter(move |it| self.own.bitrate < it.bitrate && it.bitrate <= ceiling);
         higher.map(move |to| {
-            let joins = fits(to.room(limit), -to.surplus(self.uplink));
-            (Move::Switch(to.id), self.chance(joins.min(fits(self.own.room(limit), taken))))
+            let joins = fits(to.room_with_edge(limit), -to.surplus(self.uplink));
+            (
+                Move::Switch(to.id),
+                self.chance(joins.min(fits(self.own.room_with_edge(limit), taken))),
+            )
         })
     }
 
     /// Down from a swarm that is overloaded, if that relieves it.
     pub fn step_down(&self) -> Option<(Move, f64)> {
         let limit = self.params.overload;
-        let (excess, relief) = (-self.own.room(limit), -self.own.surplus(self.uplink));
+        let (excess, relief) = (-self.own.room_with_edge(limit), -self.own.surplus(self.uplink));
         let to = self.ladder.best(
             self.own.bitrate.scaled(0.99),
             self.uplink,
@@ -63,7 +66,7 @@ impl Balancer<'_> {
     /// Down to the lowest rendition, if our uplink would let in some of those who queue for it.
     pub fn make_room(&self) -> Option<(Move, f64)> {
         let to = self.ladder.live().next_back().filter(|it| it.id != self.own.id)?;
-        let (queue, relief) = (-to.room(1.0), to.surplus(self.uplink));
+        let (queue, relief) = (-to.room_with_edge(1.0), to.surplus(self.uplink));
         // Our own swarm loses a supplier with each, and needs time to send its weakest down too.
         let chance = self.chance(queue / relief).min(self.params.gain / 2.0);
         (queue >= 1.0 && relief > 0.0).then_some((Move::Switch(to.id), chance))

@@ -42,7 +42,7 @@ mod tests {
             SwarmLoad { rendition, bitrate: Rate::kbps(kbps), ..Default::default() }
         });
         let mut ladder = Ladder::default();
-        ladder.update(&swarms, 1.0);
+        ladder.update(&swarms, 1.0, Rate::ZERO);
         let heights = Heights(std::array::from_fn(|id| heights.get(id).copied().unwrap_or(0)));
         Ceiling { bitrate: kbps.map(Rate::kbps), screen }.rung(&ladder, &heights).map(|it| it.id)
     }

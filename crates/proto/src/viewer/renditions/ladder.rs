@@ -11,6 +11,8 @@ pub(crate) struct Rung {
     pub bitrate: Rate,
     pub demand: f64,
     pub supply: f64,
+    /// How many more the edge could feed.
+    pub at_edge: f64,
     /// The share of an uplink that admission counts on.
     pub usable_share: f64,
 }
@@ -29,6 +31,11 @@ impl Rung {
         self.supply * limit - self.demand
     }
 
+    /// The same with those whom the edge could feed.
+    pub fn room_with_edge(&self, limit: f64) -> f64 {
+        self.room(limit) + self.at_edge
+    }
+
     /// What one stream of it costs a parent.
     pub fn price(&self) -> Rate {
         Lanes::price(self.bitrate).scaled(LANES.into())
@@ -45,11 +52,19 @@ impl Rung {
 pub(crate) struct Ladder(Vec<Rung>);
 
 impl Ladder {
-    pub fn update(&mut self, swarms: &[SwarmLoad], usable_share: f64) {
+    pub fn update(&mut self, swarms: &[SwarmLoad], usable_share: f64, edge_room: Rate) {
         let rung = |swarm: &SwarmLoad| {
             let [demand, supply] =
                 [swarm.demand, swarm.supply].map(|it| f64::from(it) / f64::from(LANES));
-            Rung { id: swarm.rendition, bitrate: swarm.bitrate, demand, supply, usable_share }
+            let at_edge = edge_room.ratio(swarm.bitrate.max(Rate::kbps(1)));
+            Rung {
+                id: swarm.rendition,
+                at_edge,
+                bitrate: swarm.bitrate,
+                demand,
+                supply,
+                usable_share,
+            }
         };
         let rungs = Vec::from_iter(swarms.iter().map(rung));
         self.0 = crate::sorting::sorted_by(&rungs, |a, b| {
@@ -74,7 +89,8 @@ impl Ladder {
     /// let it in and is at most `ceiling`, or else the lowest, which is the only one with a queue.
     pub fn best(&self, ceiling: Rate, uplink: Rate, limit: f64) -> Option<&Rung> {
         let fits = |it: &&Rung| {
-            it.bitrate <= ceiling && it.room(limit).max(0.0) + it.surplus(uplink) >= 0.0
+            it.bitrate <= ceiling
+                && it.room(limit).max(0.0) + it.at_edge + it.surplus(uplink) >= 0.0
         };
         self.live().find(fits).or(self.live().next_back())
     }

@@ -20,6 +20,10 @@ impl Subscription {
             self.yielded = TimeDelta::ZERO.max(self.yielded - TICK);
             return;
         };
+        if self.turn_to_edge(now) {
+            self.yielded = TimeDelta::ZERO;
+            return;
+        }
         if self.yielded >= cutoff.grace || !self.flow.playout.has_played() {
             self.yielded = TimeDelta::ZERO;
             let until = now + self.mesh.parents.params.underfed_pause;
