@@ -671,6 +671,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1300. Two requests a second, longer leases, and no budget](1300-two-requests-a-second.md)
 - [1301. The bill](1301-the-bill.md)
 - [1302. Why a browser's uplink was never rated above 18.5 Mbit/s](1302-a-browsers-uplink.md)
+- [1303. The edge sends the rest](1303-the-edge-sends-the-rest.md)
+- [1304. A budget that binds](1304-a-budget-that-binds.md)
+- [1305. The budget after a lost server](1305-the-budget-after-a-lost-server.md)
 - [1320. A hiccup is not a queue](1320-a-hiccup-is-not-a-queue.md)
 - [1321. A small, new swarm doubts only bold claims](1321-doubt-only-bold-claims.md)
 - [1322. The cutoff does not wait while viewers lag](1322-no-wait-while-viewers-lag.md)
