@@ -711,5 +711,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1460. A ceiling on renditions](1460-a-ceiling-on-renditions.md)
 - [1461. Carried sound that drifts](1461-carried-sound-that-drifts.md)
 - [1462. One sandbox, one delay line, one bucket and one cookie](1462-one-of-each.md)
+- [1463. The office is marked again](1463-the-office-is-marked-again.md)
 
 <!-- End of the list. -->
