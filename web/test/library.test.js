@@ -103,6 +103,8 @@ test("destroy frees everything, and the element can be used again", async (t) =>
     await page.requestGC();
     assert(await page.evaluate(() => gone.deref() === undefined), "nothing refers to it");
     assert.equal(await page.locator("video").evaluate((it) => it.readyState), 0);
+    // A new player is a new viewer, and may start at a keyframe that the old one had just shown.
+    await page.evaluate(() => void (sightings.length = 0));
     await page.evaluate(() => start());
   }
 });
