@@ -91,7 +91,7 @@ fn a_blackhole_grants_every_lane_and_claims_every_generation_but_sends_none() {
     assert_eq!(sent(&mut hole, 0, &recoded_packet()), None);
     let boast = sent(&mut hole, 0, &status_with(Have::default())).unwrap();
     let status = Downstream::parse(&boast).unwrap().status;
-    assert_eq!((status.granted, status.pull_credit), (11, u8::MAX));
+    assert_eq!((status.granted, status.pull_credit), (11, 127), "all that its seven bits hold");
     assert!((0..=90).all(|seq| status.have.contains(seq)));
 }
 
