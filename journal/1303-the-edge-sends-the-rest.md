@@ -33,6 +33,24 @@ Simulated at a seventh of the size and half the rates, seed 1:
 
 So 1.04 stays. At a quarter of the size it gave 0.381, against 0.356 with none.
 
+## At full size
+
+Simulated once, on seed 1, with [1304](1304-a-budget-that-binds.md) and [1305](1305-the-budget-after-a-lost-server.md). No other seed or audience was run at this size.
+
+| | Figure | 0.4 | Now | Wanted |
+|---|---|---|---|---|
+| `league` | `quality` | 0.797 | 0.925 | 0.93 |
+| | The same on Wi-Fi phones | 0.44 | 0.906 | 0.9 |
+| | Shed | 34 | 0 | 0 |
+| | `offload` | 0.476 | 0.472 | 0.50 |
+| | `join_s.p99` | 4.4 | 5.4 | 3 |
+| `league-tight` | `quality` | 0.526 | 0.609 | 0.70 |
+| | `edge_peak` | 0.40 | 0.70 | |
+| | `join_s.p99` | 5.0 | 7.2 | 4 |
+| `league-faults` | `served` | 0.945 | 0.984 | 0.995 |
+| | `quality` | 0.747 | 0.716 | 0.9 |
+| | Shed | 76 | 1 | 0 |
+
 ## What failed
 
 A viewer that the tracker turned away at first asked the edge at once, and took the rendition that it had room for. Beside a tight edge that sent

@@ -28,6 +28,13 @@ It needs about 5,600 Mbit/s of video. In the last minute of a full-size run, lan
 Uplinks as full as in `league` would add 440. A hard bound cannot add more than 350: the burst, HTTP's overhead and the price's headroom hold 1.38 for each 1 of the mean rate.
 Both at once would leave no reserve anywhere, and that run has a scene of 20 s at 1.2 times the mean.
 
+## What it costs
+
+In `league-tight`, `stalled` is 0.00205, just over its limit of 0.002. At a seventh of the size it rose from 0.0006 to 0.003.
+
+An office that comes all at once still waits. In three draws each, `served` in `office-63` rose from 0.943-0.956 to 0.962-0.970,
+and in `office-67` fell from 0.986-0.994 to 0.974-0.994. There, one more viewer keeps the best rendition while the rest wait. Why it is not recalled has not been traced.
+
 ## A slow stream that outgrows the limit on requests
 
 A lease is now also outgrown when its requests are, as [726](726-a-limit-that-came-late.md) proposed. The newest places then go.
