@@ -72,3 +72,6 @@ With an edge, 100 ms and no loss, on a busy machine. Medians of seven, in ms.
 
 The library was the worse. It asked for the verifier only once it had a lease, so that came 0.3 s after the core and was never used. It now asks for that first if the link has an edge: 1,137 and 1,106 ms at 0.5 Mbit/s.
 In the first of those runs the median visit then stood still for 0.4 s, and in the second for 0.07. The picture now starts before the next object exists, and can meet nginx's lock.
+
+The hls.js loader was timed by `make compare-hls`, cut to four browsers for 20 s, at 5% loss and with one run each. Its median first picture took 1.44 s at 0.5 Mbit/s and 1.57 at 12, against 1.11 and 1.81 for hls.js alone.
+At 12 Mbit/s the origin's cap was still 4, so peers supplied nothing.
