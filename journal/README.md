@@ -695,6 +695,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1369. Four trackers on one machine, again](1369-four-trackers-again.md)
 - [1380. The waterfall of a first visit at 5% loss](1380-the-waterfall.md)
 - [1381. An opening that speaks to its tracker, and feeds the viewer](1381-an-opening-that-speaks.md)
+- [1382. Why a browser is further behind with an edge](1382-delay-with-an-edge.md)
 - [1383. A page that does not watch every frame](1383-watching-fewer-frames.md)
 - [1400. A lone server assumes nothing](1400-a-lone-server-assumes-nothing.md)
 - [1401. A cap that is booked but not sent](1401-a-cap-that-is-booked-but-not-sent.md)
@@ -712,5 +713,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1461. Carried sound that drifts](1461-carried-sound-that-drifts.md)
 - [1462. One sandbox, one delay line, one bucket and one cookie](1462-one-of-each.md)
 - [1463. The office is marked again](1463-the-office-is-marked-again.md)
+- [1464. Thin tabs over ten seeds](1464-thin-tabs-over-ten-seeds.md)
 
 <!-- End of the list. -->
