@@ -20,7 +20,7 @@ const STEEPEST_FALL: f64 = 0.15;
 /// before the limit has fallen far below what the server can take.
 const HALVING_DELAY: TimeDelta = TimeDelta::millis(300);
 /// Connections a second for each thread, when a limit is first needed.
-const FIRST_LIMIT: f64 = 500.0;
+pub(super) const FIRST_LIMIT: f64 = 700.0;
 /// A server that has taken more than that, on average over about this long, starts from what it has taken.
 const PROVING_TIME: TimeDelta = TimeDelta::secs(4);
 /// So many callers beyond that rate are a rush. Their work is yet to come, so...
@@ -38,8 +38,9 @@ const LONGEST_STEP: TimeDelta = TimeDelta::millis(500);
 
 pub(super) struct Capacity {
     threads: f64,
+    first_limit: f64,
     limit: Option<f64>,
-    /// The threads are idle for most of the time, so the first limit would be too low for this machine.
+    /// The threads are idle for much of the time, so the first limit would be too low for this machine.
     pub has_slack: bool,
     /// While there is no limit, how many more have come than the first would have let in.
     surplus: f64,
@@ -55,11 +56,13 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
-    pub fn new(threads: usize) -> Self {
+    /// See [`FIRST_LIMIT`].
+    pub fn new(threads: usize, first_limit_each: f64) -> Self {
         let [ticked, refused, overloaded] = [Instant::LONG_AGO; 3];
         let (threads, delay) = (threads as f64, TimeDelta::ZERO);
         Self {
             threads,
+            first_limit: first_limit_each * threads,
             limit: None,
             has_slack: false,
             surplus: 0.0,
@@ -108,7 +111,7 @@ impl Capacity {
         self.delays.rotate_right(1);
         self.delays[0] = std::mem::take(&mut self.delay);
         self.proven *= (-elapsed.as_secs_f64() / PROVING_TIME.as_secs_f64()).exp();
-        let first_limit = (FIRST_LIMIT * self.threads).max(self.proven);
+        let first_limit = self.first_limit.max(self.proven);
         self.surplus = (self.surplus - first_limit * elapsed.as_secs_f64()).clamp(0.0, 2.0 * RUSH);
         let is_rush = self.surplus > RUSH && self.delays[0] > RUSH_DELAY && !self.has_slack;
         if self.limit.is_none() && is_rush {

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 
-use self::capacity::{Capacity, RUSH_DELAY};
+use self::capacity::{Capacity, FIRST_LIMIT, RUSH_DELAY};
 use self::fair_limit::{Caller, FairLimit, Quota};
 pub(crate) use self::fetchers::AddressBits;
 use self::fetchers::Fetchers;
@@ -56,8 +56,11 @@ struct State {
 impl Admission {
     /// For a listener that has so many `threads`.
     pub(crate) fn new(threads: usize) -> Self {
+        Self::with(Capacity::new(threads, FIRST_LIMIT))
+    }
+
+    fn with(capacity: Capacity) -> Self {
         let (edge, fetchers, connections, visits) = Default::default();
-        let capacity = Capacity::new(threads);
         let state = Arc::new(Mutex::new(State {
             edge,
             fetchers,
@@ -152,7 +155,7 @@ impl Admission {
         }
     }
 
-    /// Says whether the threads are idle for most of the time.
+    /// Says whether the threads are idle for much of the time.
     pub(crate) fn set_slack(&self, has_slack: bool) {
         self.state.lock().capacity.has_slack = has_slack;
     }

@@ -23,7 +23,8 @@ struct Server {
 
 impl Server {
     fn new() -> Self {
-        Self { admission: Admission::new(3), due_ms: VecDeque::new(), backlog_ms: 0.0 }
+        let admission = Admission::with(Capacity::new(3, 500.0));
+        Self { admission, due_ms: VecDeque::new(), backlog_ms: 0.0 }
     }
 
     fn call(&mut self, ms: u32, ip: IpAddr) -> u32 {

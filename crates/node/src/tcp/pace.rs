@@ -21,8 +21,8 @@ pub(super) const CROWD: usize = 256;
 const ROUND: TimeDelta = TimeDelta::millis(4);
 /// Batching begins when a thread is busy for the first share of its time, and is full at the second.
 const BUSY: (f64, f64) = (0.08, 0.3);
-/// A thread that is busy for less than this share could take twice the callers.
-const SLACK_BELOW: f64 = 0.5;
+/// A thread that is busy for less than this share could take many more callers.
+const SLACK_BELOW: f64 = 0.7;
 /// That share is a mean over about this long.
 const SMOOTHING: TimeDelta = TimeDelta::millis(500);
 

@@ -1,5 +1,6 @@
 //! The connections and the unacknowledged bytes that a listener shares out among its callers.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::thread;
@@ -75,6 +76,8 @@ impl Closer {
 #[derive(Default)]
 pub(super) struct Held {
     pub connections: ConnectionTable<Closer>,
+    /// Those that are about to close, by when they cease to be needed and by serial number.
+    pub finishing: BTreeMap<(Instant, u64), Closer>,
     /// The IP bytes of one bare segment on each connection.
     pub one_reply_each: usize,
     /// Since the last tick: who connected while over their share, and how many we accepted and reset.
@@ -136,20 +139,22 @@ impl Shared {
         }
     }
 
-    /// Whether to serve a new connection from `caller`. That may cost a heavier prefix one.
+    /// Whether to serve a new connection from `caller`. That may cost a heavier prefix one, or else
+    /// cut short one that is no longer needed.
     pub fn admits(&self, now: Instant, caller: IpAddr) -> bool {
         let (prefix, free) = (IpPrefix::of((caller, 0).into()), self.permits.available_permits());
         let is_newcomer = || prefix.is_some() && !self.admission.knows(caller);
         let is_full = free == 0 || (free <= self.max_connections / KEPT_FOR_KNOWN && is_newcomer());
-        let table = &mut self.held.lock().connections;
-        let has_room =
-            !table.is_at_bound(prefix) && (!is_full || table.displaced_for(prefix).is_some());
+        let Held { connections: table, finishing, .. } = &mut *self.held.lock();
+        let finished = finishing.first_entry().filter(|it| it.key().0 <= now);
+        let has_room = !table.is_at_bound(prefix)
+            && (!is_full || finished.is_some() || table.displaced_for(prefix).is_some());
         if is_full && !has_room {
             self.admission.note_full(now);
         }
         let is_admitted = has_room && self.admission.admits_connection(now, caller);
         if is_admitted && is_full {
-            table.displace_for(prefix).inspect(|displaced| displaced.reset());
+            table.displace_for(prefix).or_else(|| Some(finished?.remove())).inspect(Closer::reset);
         }
         is_admitted
     }
@@ -157,5 +162,20 @@ impl Shared {
     /// For a caller that has been admitted. It waits if a displaced connection has yet to close.
     pub async fn permit(&self) -> OwnedSemaphorePermit {
         self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_port_takes_a_caller_only_in_place_of_a_connection_that_is_no_longer_needed() {
+        let shared = Shared::new(Egress::new(None), 1);
+        let _permit = shared.permits.try_acquire().unwrap();
+        let at = |secs| Instant::ZERO + TimeDelta::secs(secs);
+        shared.held.lock().finishing.insert((at(2), 0), Closer::default());
+        let admits = |secs| shared.admits(at(secs), [64, 0, 0, 1].into());
+        assert_eq!([1, 2, 3].map(admits), [false, true, false]);
     }
 }

@@ -71,6 +71,7 @@ struct Counts {
     /// The caller's, which behind a proxy is not the peer's.
     prefix: Option<IpPrefix>,
     is_in_table: bool,
+    needed_until: Instant,
     /// The kernel takes more than it can send at once.
     takes_backlog: bool,
     last_write: Instant,
@@ -107,6 +108,7 @@ impl Connection {
             class: Class::Signalling,
             prefix: IpPrefix::of(peer),
             is_in_table: false,
+            needed_until: Instant::NEVER,
             takes_backlog: false,
             last_write: Instant::LONG_AGO,
             mss: mss.clamp(1, SEGMENT_BYTES),
@@ -221,6 +223,14 @@ impl Connection {
     /// Lifts the limit on its age, for a handler that has timeouts of its own.
     pub fn extend_life(&self) {
         self.is_long_lived.store(true, Ordering::Relaxed);
+    }
+
+    /// After `time` it is reset rather than a caller refused, should the sockets run out.
+    pub fn set_needed_until(&self, time: Instant) {
+        let before = std::mem::replace(&mut self.counts.lock().needed_until, time);
+        let finishing = &mut self.shared().held.lock().finishing;
+        finishing.remove(&(before, self.serial));
+        finishing.insert((time, self.serial), self.closer.clone());
     }
 
     /// Completes when it has been open for too long.
@@ -458,6 +468,7 @@ impl Drop for Connection {
         }
         let mut held = self.shared().held.lock();
         held.connections.remove(prefix, self.serial);
+        held.finishing.remove(&(counts.needed_until, self.serial));
         held.one_reply_each -= if is_in_table { self.bare_segment_bytes() } else { 0 };
         held.resets += usize::from(will_reset);
     }
