@@ -86,6 +86,12 @@ class Traffic {
     return [...all].filter((kind) => !OCCASIONAL.includes(kind)).sort();
   }
 
+  /** Whether its signals all came in bundles, and whether any bundle had several. */
+  get bundling() {
+    const signals = this.#lines.filter((it) => it.message?.length > 16 && it.message[0] === SIGNAL);
+    return [signals.every((it) => it.isBundled), signals.some((it) => it.isLast === false)];
+  }
+
   messages(kind) {
     return this.#lines.map((it) => it.message).filter((it) => it && kindOf(it) === kind);
   }
@@ -152,6 +158,7 @@ test("a scripted browser asks of the origin what Chromium does", async (t) => {
   assert.deepEqual([...script.requests, VIDEO].sort(), real.requests);
   assert.deepEqual(script.texts, real.texts);
   assert.deepEqual(script.kinds, real.kinds);
+  for (const each of [script, real]) assert.deepEqual(each.bundling, [true, true]);
   const expectAlike = async (what, slack, of) => {
     const [scripted, chromium] = [await of(script), await of(real)];
     const both = `${what}: ${scripted} scripted, ${chromium} in Chromium`;

@@ -1,6 +1,7 @@
 // node tls-tap.js PEM PORT SERVER_IP SERVER_PORT
 // Takes a client's TLS, passes it on in the clear from the client's own address, and prints a line
 // of JSON for each HTTP request and each WebSocket message that the client sends.
+// It asks for signals in bundles, as a busy server would, and prints each of those apart.
 
 import { readFileSync } from "node:fs";
 import { connect } from "node:net";
@@ -17,6 +18,15 @@ function takeRequest(bytes) {
   return end + 4;
 }
 
+function printBinary(message) {
+  if (message[0] !== 15 || message[1] !== 8) return console.log(JSON.stringify({ message }));
+  for (const rest = message.slice(2); rest.length > 0;) {
+    const [high, low] = rest.splice(0, 2);
+    const signal = rest.splice(0, 256 * high + low);
+    console.log(JSON.stringify({ message: signal, isBundled: true, isLast: rest.length === 0 }));
+  }
+}
+
 function takeFrame(bytes) {
   if (bytes.length < 6) return 0;
   const [length, maskAt] =
@@ -26,7 +36,7 @@ function takeFrame(bytes) {
   const message = [...bytes.subarray(maskAt + 4, end)].map(
     (it, nth) => it ^ bytes[maskAt + (nth % 4)],
   );
-  if ((bytes[0] & 15) === BINARY) console.log(JSON.stringify({ message }));
+  if ((bytes[0] & 15) === BINARY) printBinary(message);
   if ((bytes[0] & 15) === TEXT) console.log(JSON.stringify({ text: `${Buffer.from(message)}` }));
   return end;
 }
@@ -34,6 +44,10 @@ function takeFrame(bytes) {
 function tap(client) {
   const server = connect({ host, port: Number(serverPort), localAddress: client.remoteAddress });
   client.pipe(server.setNoDelay()).pipe(client.setNoDelay());
+  server.once("data", (head) => {
+    if (`${head}`.startsWith("HTTP/1.1 101"))
+      client.write(Buffer.from("\x81\x0abundle 100", "latin1"));
+  });
   client.on("error", () => server.destroy());
   server.on("error", () => client.destroy());
   let [bytes, take] = [Buffer.alloc(0), takeRequest];

@@ -33,16 +33,28 @@ impl Urgency {
 }
 
 /// One socket's. Each `need` is its thread's need for batching, from 0 to 1.
-#[derive(Default)]
 pub(super) struct Batching {
+    may_ask_for_bundles: bool,
+    has_bundles: bool,
     next_read: Option<Instant>,
     next_write: Option<Instant>,
 }
 
 impl Batching {
+    pub fn new(is_page: bool) -> Self {
+        Self { may_ask_for_bundles: is_page, has_bundles: false, next_read: None, next_write: None }
+    }
+
+    /// The message that has the page gather its own signals, if that is to go with this write.
+    pub fn ask_for_bundles(&mut self, need: f64) -> Option<String> {
+        let request = self.may_ask_for_bundles.then(|| super::bundle::request(need))??;
+        (self.may_ask_for_bundles, self.has_bundles) = (false, true);
+        Some(request)
+    }
+
     /// A signal has gone one way or the other, so the browser is about to send more.
     pub fn on_signal(&mut self, now: Instant, need: f64) {
-        self.next_read = Some(now + READ_PAUSE.mul_f64(need));
+        self.next_read = (!self.has_bundles).then(|| now + READ_PAUSE.mul_f64(need));
     }
 
     pub fn may_read(&mut self, now: Instant) -> bool {
@@ -70,7 +82,7 @@ mod tests {
 
     /// The milliseconds at which writes follow from datagrams that come at these.
     fn writes(need: f64, arrivals: &[(u64, Urgency)]) -> Vec<u64> {
-        let (mut batching, began, mut waiting) = (Batching::default(), Instant::now(), None);
+        let (mut batching, began, mut waiting) = (Batching::new(true), Instant::now(), None);
         let is_written = |ms: &u64| {
             waiting = waiting.max(arrivals.iter().find(|it| it.0 == *ms).map(|it| it.1));
             let now = began + Duration::from_millis(*ms);

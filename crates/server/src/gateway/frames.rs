@@ -8,7 +8,7 @@ use std::io::Cursor;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
-const MAX_MESSAGE_BYTES: usize = 1_500;
+pub(super) const MAX_MESSAGE_BYTES: usize = 1_500;
 const MAX_CONTROL_BYTES: usize = 125;
 
 pub(super) const BINARY: OpCode = OpCode::Data(Data::Binary);

@@ -2,6 +2,7 @@
 
 mod api;
 mod batching;
+pub mod bundle;
 mod callers;
 mod come_back;
 mod fills;

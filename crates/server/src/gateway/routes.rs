@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use super::idle_timer::IdleTimer;
 use super::refusal::{is_navigation, no_such_page, refusal};
 use super::sites::{Site, Sites};
+use super::websocket::Opening;
 use super::{
     Callers, Hls, PublicStatus, Response, api, come_back, rewind, tracker_list, websocket,
 };
@@ -72,10 +73,11 @@ impl Routes {
                 }
                 (&Method::GET, _) if is_signalling => websocket::accept(&request).inspect(|_| {
                     let early = request.uri().query().and_then(head_start::secret_in);
+                    let is_page = request.headers().contains_key(header::ORIGIN);
                     *upgrade.lock() = Some((
                         hyper::upgrade::on(&mut request),
                         caller,
-                        early,
+                        Opening { early, is_page },
                         site.sockets.clone(),
                     ))
                 }),
@@ -121,12 +123,12 @@ impl Routes {
             .with_upgrades();
         // Boxed, so that a WebSocket does not go on holding room for it.
         Box::pin(requests).await.map_err(io::Error::other)?;
-        let Some((upgrade, caller, early, Some(sockets))) = upgrade.lock().take() else {
+        let Some((upgrade, caller, opening, Some(sockets))) = upgrade.lock().take() else {
             return Ok(());
         };
         let stream = TokioIo::new(upgrade.await.map_err(io::Error::other)?);
         connection.extend_life();
-        sockets.serve(stream, connection, caller, early).await;
+        sockets.serve(stream, connection, caller, opening).await;
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use swarmcast_proto::{Instant, Rate};
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::{Message, WebSocket, client};
 
-use super::{Callers, Gateway, GatewayConfig};
+use super::{Callers, Gateway, GatewayConfig, bundle};
 
 const PUBLIC: &str = "64.9.9.9:5000";
 const PRIVATE: &str = "192.168.1.7:5000";
@@ -90,6 +90,24 @@ fn signals_pass_between_all_threads_and_private_addresses_only_within_a_home() {
         browsers[to]
             .expect_call(caller, if from / 2 == to / 2 { &[PUBLIC, PRIVATE] } else { &[PUBLIC] });
     }
+}
+
+#[test]
+fn each_signal_of_a_bundle_is_passed_on_and_one_that_is_cut_short_ends_the_socket() {
+    let (_node, gateway) = gateway();
+    let [mut child, mut first, mut second] =
+        [1, 2, 3].map(|it| Browser::open(gateway, it, &format!("64.0.{it}.1")));
+    let mut offers = Vec::new();
+    for parent in [&first, &second] {
+        assert!(bundle::add(&mut offers, &offer(parent.address, &[PUBLIC, PRIVATE])));
+    }
+    child.socket.send(offers.clone().into()).unwrap();
+    first.expect_call(child.address, &[PUBLIC]);
+    second.expect_call(child.address, &[PUBLIC]);
+    offers.pop();
+    child.socket.send(offers.into()).unwrap();
+    child.socket.send(Message::Ping(vec![1].into())).unwrap();
+    assert!(child.socket.read().is_err());
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! One WebSocket to a server, on a task of its own.
 
+use std::mem::take;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -7,8 +8,10 @@ use anyhow::Result;
 use futures_util::future::{Either, select};
 use futures_util::{SinkExt, StreamExt};
 use hyper::{Method, header};
+use swarmcast_proto::webrtc::is_signal;
+use swarmcast_server::gateway::bundle;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
@@ -86,18 +89,44 @@ async fn run(
         Either::Right(_) => return Ok(()),
     };
     tell(SocketEvent::Open);
+    let (mut wait, mut signals, mut due) = (None, Vec::new(), None);
     loop {
-        match select(pin!(outgoing.recv()), socket.next()).await {
+        let event = async {
+            match select(pin!(outgoing.recv()), socket.next()).await {
+                Either::Left((ours, _)) => Either::Left(ours),
+                Either::Right((theirs, _)) => Either::Right(theirs),
+            }
+        };
+        let event = match due {
+            Some(due) => timeout_at(due, event).await.ok(),
+            None => Some(event.await),
+        };
+        match (event, wait) {
+            (None, _) => {
+                due = None;
+                socket.send(take(&mut signals).into()).await?;
+            }
+            (Some(Either::Left(Some(Message::Binary(it)))), Some(wait)) if is_signal(&it) => {
+                if !bundle::add(&mut signals, &it) {
+                    socket.send(take(&mut signals).into()).await?;
+                    (due, _) = (None, bundle::add(&mut signals, &it));
+                }
+                due.get_or_insert(Instant::now() + wait);
+            }
             // A browser writes each message by itself.
-            Either::Left((Some(message), _)) => socket.send(message).await?,
-            Either::Left((None, _)) => break,
-            Either::Right((Some(message), _)) => match message? {
+            (Some(Either::Left(Some(message))), _) => socket.send(message).await?,
+            (Some(Either::Left(None)), _) => break,
+            (Some(Either::Right(Some(message))), _) => match message? {
                 Message::Binary(datagram) => tell(SocketEvent::Datagram(datagram.to_vec())),
                 Message::Text(text) if quick_start::is_grant(&text) => on_grant(),
+                Message::Text(text) => wait = bundle::wait_asked_for(&text).or(wait),
                 _ => {}
             },
-            Either::Right((None, _)) => return Ok(()),
+            (Some(Either::Right(None)), _) => return Ok(()),
         }
+    }
+    if !signals.is_empty() {
+        socket.send(signals.into()).await?;
     }
     socket.send(Message::Close(None)).await?;
     timeout(CLOSING_TIME, async { while let Some(Ok(_)) = socket.next().await {} }).await?;
