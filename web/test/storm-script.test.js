@@ -24,8 +24,8 @@ const TRACKER_MESSAGES = { 0: "time request", 2: "peer request", 3: "announcemen
 const SIGNALS = { 0: "offer to the origin", 2: "offer", 3: "answer" };
 /** Whether these are sent depends on chance or on speed. The script never calls the origin for video. */
 const OCCASIONAL = ["lease", "answer", "offer to the origin"];
-/** The script fetches no video, so it needs nothing to verify that with. */
-const OF_A_LEASE = /^GET \/(edge\/|swarmcast-opening\.wasm)/;
+/** The one request that the script leaves out. */
+const VIDEO = "GET /edge/OBJECT";
 
 function kindOf(message) {
   if (message.length === 16) return "secret";
@@ -73,7 +73,12 @@ class Traffic {
 
   get requests() {
     const all = this.#lines.flatMap((it) => it.request?.replace(/=[\d,]+$/, "=SECRET") ?? []);
-    return [...new Set(all)].filter((it) => !OF_A_LEASE.test(it)).sort();
+    return [...new Set(all.map((it) => (it.startsWith("GET /edge/") ? VIDEO : it)))].sort();
+  }
+
+  /** Every text message, in order. */
+  get texts() {
+    return this.#lines.flatMap((it) => it.text?.replace(/\d+(,\d+){15}$/, "NONCE") ?? []);
   }
 
   get kinds() {
@@ -144,7 +149,8 @@ test("a scripted browser asks of the origin what Chromium does", async (t) => {
   await open(profile, `https://${host.ip}:7350/`);
   await Promise.all([real.follow(), script.follow()]);
 
-  assert.deepEqual(script.requests, real.requests);
+  assert.deepEqual([...script.requests, VIDEO].sort(), real.requests);
+  assert.deepEqual(script.texts, real.texts);
   assert.deepEqual(script.kinds, real.kinds);
   const expectAlike = async (what, slack, of) => {
     const [scripted, chromium] = [await of(script), await of(real)];

@@ -35,13 +35,15 @@ function expectSound({ status, output }, file, browsers) {
 test("a storm of first visits on a lossy path sees the origin killed", async (t) => {
   const { processes, folder } = begin(t);
   const options = words(`--rate 10 --duration 12 --cores 1 --page --kill origin --kill-at 12
-    --loss 0.01 --round-trip-ms 100 --swarm-watchers 4 --http-watchers 1 --chromiums 1`);
+    --tail 16 --loss 0.01 --round-trip-ms 100 --swarm-watchers 4 --http-watchers 1 --chromiums 1`);
   const file = `${folder}/report.json`;
   const run = await storm(processes, "run", options, "--player", DIST, "--report", file);
   t.diagnostic(run.output);
   const report = expectSound(run, file, 120);
   assert(report.takeovers >= 1, run.output);
   assert(report.browsers.followed_takeover > 60, run.output);
+  // Whoever never got the standby's time would have stood still from 8 s after the kill to the end.
+  assert(report.watchers.longest_still_s < 8, run.output);
   // The page and the join take more than eight round trips.
   assert(report.join_s.p50 > 0.8, run.output);
   for (const kind of ["swarm", "http", "chromium"]) assert(report.watchers[kind].played > 0, kind);

@@ -7,7 +7,7 @@ import { connect } from "node:net";
 import { createServer } from "node:tls";
 
 const [pem, port, host, serverPort] = process.argv.slice(2);
-const BINARY = 2;
+const [TEXT, BINARY] = [1, 2];
 
 /** Each of these prints the first whole item in `bytes`, if there is one, and returns its length. */
 function takeRequest(bytes) {
@@ -27,6 +27,7 @@ function takeFrame(bytes) {
     (it, nth) => it ^ bytes[maskAt + (nth % 4)],
   );
   if ((bytes[0] & 15) === BINARY) console.log(JSON.stringify({ message }));
+  if ((bytes[0] & 15) === TEXT) console.log(JSON.stringify({ text: `${Buffer.from(message)}` }));
   return end;
 }
 

@@ -12,6 +12,7 @@ mod browser;
 mod https;
 mod page;
 mod peers;
+mod quick_start;
 mod range;
 mod refusals;
 mod scout;

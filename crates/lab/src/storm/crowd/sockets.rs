@@ -77,8 +77,9 @@ impl Sockets {
         let (news, browser, serial) = (services.news.clone(), self.browser, slot.serial);
         let tell = move |event| _ = news.send((browser, News::Socket { server, serial, event }));
         let is_in_doubt = slot.refusals.is_in_doubt(now);
+        let page = services.stage.plan.load.page.then(|| services.route(self.ip, 0));
         slot.socket =
-            Some(WebSocket::open(services.route(self.ip, server), query, is_in_doubt, tell));
+            Some(WebSocket::open(services.route(self.ip, server), page, query, is_in_doubt, tell));
         slot.is_connecting = !is_in_doubt;
         services.record.count(Count::SocketsTried, 1);
     }

@@ -15,6 +15,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 use super::https::{Http, Route, TlsStream};
+use super::quick_start;
 use super::refusals::STATUS_TIMEOUT;
 
 const READ_BUFFER_BYTES: usize = 1_500;
@@ -31,19 +32,28 @@ pub enum SocketEvent {
 }
 
 /// Dropping it closes the socket.
-pub struct WebSocket(UnboundedSender<Vec<u8>>);
+pub struct WebSocket(UnboundedSender<Message>);
 
 impl WebSocket {
-    /// If the server `is_in_doubt`, it must first answer an ordinary request.
+    /// If the server `is_in_doubt`, it must first answer an ordinary request. `page` leads to
+    /// where the page came from, if that is one of the storm's servers.
     pub fn open(
         route: Route,
+        page: Option<Route>,
         query: String,
         is_in_doubt: bool,
         tell: impl Fn(SocketEvent) + Send + Sync + 'static,
     ) -> Self {
         let (sender, outgoing) = mpsc::unbounded_channel();
+        let ours = sender.downgrade();
         tokio::spawn(async move {
-            let _ = run(&route, &query, is_in_doubt, outgoing, &tell).await;
+            let on_grant = || {
+                tokio::spawn(quick_start::ask_time(route.clone(), ours.clone()));
+                if let Some(page) = &page {
+                    tokio::spawn(quick_start::fetch_module(page.clone()));
+                }
+            };
+            let _ = run(&route, &query, is_in_doubt, outgoing, on_grant, &tell).await;
             tell(SocketEvent::Closed);
         });
         Self(sender)
@@ -51,7 +61,7 @@ impl WebSocket {
 
     /// Call it only once the socket is open.
     pub fn send(&self, message: Vec<u8>) {
-        let _ = self.0.send(message);
+        let _ = self.0.send(message.into());
     }
 }
 
@@ -59,7 +69,8 @@ async fn run(
     route: &Route,
     query: &str,
     is_in_doubt: bool,
-    mut outgoing: UnboundedReceiver<Vec<u8>>,
+    mut outgoing: UnboundedReceiver<Message>,
+    on_grant: impl Fn(),
     tell: &impl Fn(SocketEvent),
 ) -> Result<()> {
     // Boxed, so that an open socket does not go on holding room for its handshake.
@@ -78,13 +89,13 @@ async fn run(
     loop {
         match select(pin!(outgoing.recv()), socket.next()).await {
             // A browser writes each message by itself.
-            Either::Left((Some(message), _)) => socket.send(message.into()).await?,
+            Either::Left((Some(message), _)) => socket.send(message).await?,
             Either::Left((None, _)) => break,
-            Either::Right((Some(message), _)) => {
-                if let Message::Binary(datagram) = message? {
-                    tell(SocketEvent::Datagram(datagram.to_vec()));
-                }
-            }
+            Either::Right((Some(message), _)) => match message? {
+                Message::Binary(datagram) => tell(SocketEvent::Datagram(datagram.to_vec())),
+                Message::Text(text) if quick_start::is_grant(&text) => on_grant(),
+                _ => {}
+            },
             Either::Right((None, _)) => return Ok(()),
         }
     }
