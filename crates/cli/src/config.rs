@@ -186,9 +186,6 @@ mod tests {
     #[test]
     fn a_flag_never_drops_another_setting() {
         for (line, flag) in [
-            ("require-tickets = true", "--hls"),
-            ("ticket-issuer = ['shop.pem']", "--hls"),
-            ("hls = true", "--require-tickets"),
             ("domain = 'a.example'", "--advertise b.example"),
             ("domain = 'a.example'", "--tls-cert crt"),
             ("tls-cert = 'crt'", "--domain a.example"),
@@ -200,7 +197,8 @@ mod tests {
                 "{line}"
             );
         }
-        assert!(expanded("[origin]\nrequire-tickets = false", "origin --hls").is_ok());
+        let paid = expanded("[origin]\nrequire-tickets = true", "origin --hls");
+        assert!(paid.is_ok_and(|it| format!("{it:?}").contains("--require-tickets")));
     }
 
     #[test]

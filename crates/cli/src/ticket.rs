@@ -45,11 +45,10 @@ pub struct Args {
 #[derive(clap::Args)]
 pub struct PolicyArgs {
     /// Give data and addresses only to viewers with a ticket; see `swarmcast ticket`
-    #[arg(long, conflicts_with = "hls")]
+    #[arg(long)]
     pub require_tickets: bool,
     /// Also accept tickets signed by the Ed25519 public key in this PEM file; repeat it for more
     #[arg(long = "ticket-issuer", value_name = "FILE", requires = "require_tickets")]
-    #[arg(conflicts_with = "hls")]
     ticket_issuers: Vec<PathBuf>,
 }
 

@@ -15,7 +15,7 @@ use swarmcast_proto::{
     Instant, Params, Rate, SeparateTracker, StreamUrl, TRACKER_CONNECTIONS, TrackerConfig,
     TrackerKey, TrackerRefusal,
 };
-use swarmcast_server::gateway::{Gateway, PublicStatus, Site};
+use swarmcast_server::gateway::{AdmissionSecret, Gateway, HlsAdmission, PublicStatus, Site};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use crate::browsers::Renewals;
@@ -87,9 +87,10 @@ pub fn run(args: &Args) -> Result<()> {
     }
     let public_status = renewals.public_status().cloned().unwrap_or_default();
     let mut tracker = Tracking::new((&args.link, args.cap), (name, key), socket, public_status)?;
-    let mut sent = Meter::default();
+    let (mut sent, gateway) = (Meter::default(), renewals.gateway());
     while !stop.is_asked() {
         tracker.turn(&status)?;
+        tracker.admit_players(gateway.as_deref(), &args.link)?;
         renewals.update(tracker.driver.socket_mut(), &status);
         tracker.report((&mut reporter, &mut status), args.cap, |reading| renewals.read(reading));
         status.update(|elapsed| {
@@ -138,6 +139,7 @@ fn track_all(
         let (mut reporter, mut status) = (Reporter::new(None), Status::without_line());
         while !task.is_stopped() {
             tracker.turn(&status)?;
+            tracker.admit_players(gateway.as_deref(), link)?;
             if let Some(reading) = tracker.report((&mut reporter, &mut status), args.cap, |_| {}) {
                 let (own, all) = *task.audience.lock();
                 tracker.driver.socket_mut().set_common_share(own / all);
@@ -175,6 +177,7 @@ struct Tracking {
     origins: Receiver<(bool, Vec<SocketAddr>)>,
     public_status: PublicStatus,
     is_paid: bool,
+    hls: Option<HlsAdmission>,
 }
 
 impl Tracking {
@@ -204,11 +207,11 @@ impl Tracking {
             max_connections: TRACKER_CONNECTIONS,
         };
         let driver = Driver::new(SeparateTracker::new(config, name, key, started), node, socket);
-        Ok(Self { driver, origins, public_status, is_paid: link.paid })
+        Ok(Self { driver, origins, public_status, is_paid: link.paid, hls: None })
     }
 
     fn turn(&mut self, status: &Status) -> Result<()> {
-        let Self { driver, origins, public_status, is_paid } = self;
+        let Self { driver, origins, public_status, is_paid, .. } = self;
         driver.turn(Instant::NEVER, |_, _| {})?;
         origins
             .try_iter()
@@ -220,6 +223,24 @@ impl Tracking {
                 true => "The origin now asks for tickets, so this tracker does too.",
                 false => "The origin no longer asks for tickets, so nor does this tracker.",
             });
+        }
+        Ok(())
+    }
+
+    /// Answers the edge's questions about HLS players, once an origin has said that there may be any.
+    fn admit_players(&mut self, gateway: Option<&Gateway>, link: &StreamUrl) -> Result<()> {
+        let tracker = self.driver.role_mut();
+        if let Some(admission) = &self.hls {
+            admission.answer(|request| tracker.admit_player(clock::now(), request));
+        } else if let Some((secret, gateway)) =
+            tracker.hls_secret().map(AdmissionSecret).zip(gateway)
+        {
+            self.hls
+                .insert(HlsAdmission::default())
+                .open(secret, self.driver.socket_mut().beneath().waker());
+            gateway.show_to_edge(&secret.certificate()?)?;
+            let name = link.name.as_deref().unwrap_or_default();
+            gateway.sites().update(name, |site| site.hls_admission.clone_from(&self.hls));
         }
         Ok(())
     }

@@ -26,6 +26,7 @@ mod h264;
 mod h265;
 mod header_keeper;
 mod health;
+pub mod hls;
 mod input;
 mod input_exporter;
 mod jumps;

@@ -5,6 +5,7 @@ mod finding;
 mod https_only;
 mod old_link;
 mod pace;
+mod players;
 mod servers;
 mod udp;
 mod viewing;
@@ -69,7 +70,7 @@ fn examine(link: &StreamUrl) -> Vec<Finding> {
             .collect();
         parts.push(scope.spawn(|| servers::check_added_trackers(link)));
         parts.push(scope.spawn(|| web::check_edge(link)));
-        parts.push(scope.spawn(|| web::check_hls(link).into_iter().collect()));
+        parts.push(scope.spawn(|| web::check_hls(link)));
         parts.push(scope.spawn(|| viewing().clone()));
         let do_others_watch = || viewing().iter().all(|it| it.outcome != Outcome::Failed);
         parts.push(scope.spawn(move || vec![https_only::check(link, do_others_watch)]));

@@ -47,20 +47,27 @@ pub fn check_certificate(check: Check, url: &str) -> Finding {
     }
 }
 
-/// Asks the edge for the playlist, if there is meant to be one there.
-pub fn check_hls(link: &StreamUrl) -> Option<Finding> {
-    let edge = link.edge.as_ref().filter(|_| servers::serves_hls(link))?;
+/// Asks the edge for the playlists, if there are meant to be any there.
+pub fn check_hls(link: &StreamUrl) -> Vec<Finding> {
+    let Some(edge) = link.edge.as_ref().filter(|_| servers::serves_hls(link)) else {
+        return Vec::new();
+    };
+    let low_latency = (!link.paid).then(|| check_low_latency(edge));
+    low_latency.into_iter().chain([super::players::check(link, edge)]).collect()
+}
+
+fn check_low_latency(edge: &str) -> Finding {
     let (check, url) = (Check("edge", "hls"), format!("{edge}{HLS_PLAYLIST}"));
     let problem = match probe::get(&url) {
         Ok(reply) if reply.body.starts_with(b"#EXTM3U") => {
-            return Some(judge_playlist(check, &url, &reply));
+            return judge_playlist(check, &url, &reply);
         }
         Ok(reply) => format!("{url} answers {}", reply.status),
         Err(error) => format!("no answer from {url}: {error}"),
     };
     let remedy =
         "Start the encoder, give every origin --hls, and install the newest edge-nginx.conf.";
-    Some(check.fail(problem, remedy))
+    check.fail(problem, remedy)
 }
 
 /// Whether the edge keeps the playlist at `url`, and lets players wait for its next part.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use swarmcast_proto::edge::{EdgeStats, Purpose, UNLIMITED, object_key_prefix};
 use swarmcast_proto::{Rate, SigningKey, StreamUrl, TimeDelta};
 use swarmcast_server::Snapshot;
-use swarmcast_server::gateway::{EdgeCertificate, Hls, Objects, PublicStatus};
+use swarmcast_server::gateway::{AdmissionSecret, EdgeCertificate, Hls, Objects, PublicStatus};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use super::nginx_limits::Limits;
@@ -18,6 +18,8 @@ use crate::status::{Meter, Status};
 
 const KEY_FILE: &str = "edge-key";
 const AUTHORITY_FILE: &str = "edge-trust.pem";
+/// By this nginx knows the trackers that it asks about HLS players.
+const TRACKERS_AUTHORITY_FILE: &str = "edge-trust-trackers.pem";
 /// A reverse proxy in front of the origin shows this to the edge.
 const CERTIFICATE_FILE: &str = "edge-certificate.pem";
 const NGINX_FILE: &str = "edge-nginx.conf";
@@ -34,7 +36,7 @@ pub struct Args {
     /// The most that viewers will draw from the edge in any ten seconds, in kbit, Mbit or Gbit, or "unlimited"
     #[arg(long, value_name = "RATE", requires = "edge", value_parser = parse_budget)]
     pub edge_budget: Option<Rate>,
-    /// Also serve low-latency HLS, to anyone. Its players verify nothing, and are outside --edge-budget
+    /// Also serve HLS, for televisions. Its players verify nothing and forward nothing
     #[arg(long)]
     pub hls: bool,
 }
@@ -66,6 +68,7 @@ pub fn prepare(
     let secret = hex::encode(&derive("swarmcast edge key 2")[..16]);
     let certificate = EdgeCertificate::derive(&derive("swarmcast edge certificate"))?;
     let authority = std::path::absolute(folder.join(AUTHORITY_FILE))?;
+    let admission = AdmissionSecret::of(key);
     let nginx = args.edge.clone().map(|url| NginxFile {
         path: folder.join(NGINX_FILE),
         url,
@@ -75,6 +78,7 @@ pub fn prepare(
         key_prefix: object_key_prefix(key),
         serves_hls: args.hls,
         bitrate: bitrates.iter().max().copied(),
+        admission,
         authority: authority.clone(),
     });
     let mut objects = Objects::new(&secret);
@@ -82,15 +86,22 @@ pub fn prepare(
         write_secret(&folder.join(KEY_FILE), &format!("{secret}\n"))?;
         write_secret(&authority, &certificate.authority)?;
         write_secret(&folder.join(CERTIFICATE_FILE), &certificate.pair)?;
+        if nginx.asks_trackers() {
+            write_secret(
+                &folder.join(TRACKERS_AUTHORITY_FILE),
+                &admission.certificate()?.authority,
+            )?;
+        }
         objects.edge_certificate = Some(certificate);
         status.note(nginx.write(budget)?);
     }
     objects.status = PublicStatus::of(link);
     objects.status.serves_hls = args.hls;
     if args.hls && paths == Paths::Unnamed {
-        objects.hls = Some(Hls::default());
+        objects.hls = Some(Hls::new(link, key, admission, folder));
         let server = args.edge.clone().unwrap_or(format!("http://{}", link.origin));
-        status.note(format!("Watch on a screen that can run no peer: {server}{}", Hls::PLAYLIST));
+        let (path, query) = (Hls::MASTER, if link.paid { "?ticket=TICKET" } else { "" });
+        status.note(format!("Watch on a screen that can run no peer: {server}{path}{query}"));
     }
     Ok((objects, nginx))
 }
@@ -107,22 +118,32 @@ pub struct NginxFile {
     serves_hls: bool,
     /// That of the best rendition, if it was declared.
     bitrate: Option<Rate>,
+    admission: AdmissionSecret,
     /// The file by which nginx knows the origin.
     authority: PathBuf,
 }
 
 impl NginxFile {
+    fn asks_trackers(&self) -> bool {
+        self.serves_hls && !self.link.trackers.is_empty()
+    }
+
     /// Returns what to tell the operator.
     fn write(&self, budget: Rate) -> Result<String> {
         let Self { path, url, .. } = self;
         write_secret(path, &nginx_config(self, budget))?;
+        let more = if self.asks_trackers() {
+            format!(" and {TRACKERS_AUTHORITY_FILE}")
+        } else {
+            String::new()
+        };
         let path = path.display();
         let budget = match budget {
             UNLIMITED => "whatever they need".into(),
             _ => format!("at most {}", megabits(budget)),
         };
         Ok(format!(
-            "Viewers will draw {budget} from {url}. For nginx there, use {path} with {AUTHORITY_FILE}"
+            "Viewers will draw {budget} from {url}. For nginx there, use {path} with {AUTHORITY_FILE}{more}"
         ))
     }
 
@@ -144,8 +165,8 @@ fn write_secret(path: &Path, text: &str) -> Result<()> {
 }
 
 /// The lines that name the origins to nginx, in the order in which it is to ask them for HLS.
-fn hls_servers(origin: &str, standby: Option<&str>) -> String {
-    let server = |name, how| format!("server {name} max_conns=32 {how};");
+fn hls_servers(origin: &str, standby: Option<&str>, connections: u32) -> String {
+    let server = |name, how| format!("server {name} max_conns={connections} {how};");
     let Some(standby) = standby else { return server(origin, "max_fails=0") };
     // nginx has only two ranks, and takes turns within each. A great weight makes a third.
     let second = server(standby, "max_fails=0 backup weight=1000000000");
@@ -164,10 +185,22 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
     let if_https =
         |text: &str, otherwise: &str| if scheme == "https" { text } else { otherwise }.into();
     let standby = link.standby.as_ref().unwrap_or(&link.origin);
+    let quoted =
+        |path: &Path| path.display().to_string().replace('\\', "\\\\").replace('"', "\\\"");
+    let (trackers, trusted_trackers) = match file.asks_trackers() {
+        true => (&link.trackers[..], trusted.with_file_name(TRACKERS_AUTHORITY_FILE)),
+        false => (std::slice::from_ref(&link.origin), trusted.clone()),
+    };
+    let trackers = trackers.iter().map(|name| format!("server {name} max_conns=256;"));
     let values = [
-        ("trusted", trusted.display().to_string().replace('\\', "\\\\").replace('"', "\\\"")),
+        ("trusted", quoted(trusted)),
+        ("trusted_trackers", quoted(&trusted_trackers)),
+        ("trackers", Vec::from_iter(trackers).join("\n    ")),
+        ("asks_trackers", file.asks_trackers().to_string()),
+        ("hls_key", file.admission.password()),
         ("origin_name", EdgeCertificate::NAME.into()),
-        ("hls_servers", hls_servers(&link.origin, link.standby.as_deref())),
+        ("hls_servers", hls_servers(&link.origin, link.standby.as_deref(), 32)),
+        ("player_servers", hls_servers(&link.origin, link.standby.as_deref(), 256)),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("host", host.into()),
@@ -218,6 +251,7 @@ impl EdgeMeter {
                 "What viewers play that the origin and edge did not send",
                 offload,
             ),
+            count("hls_players", "HLS players that hold a lease", snapshot.hls_players as u64),
             count(
                 "http_viewers",
                 "Viewers fetching from the origin's own port",
@@ -271,7 +305,7 @@ impl EdgeMeter {
 mod tests {
     #[test]
     fn the_edge_asks_the_first_origin_for_hls_first() {
-        let servers = super::hls_servers("first:1", Some("second:1"));
+        let servers = super::hls_servers("first:1", Some("second:1"), 32);
         let asked_in_turn = Vec::from_iter(servers.lines().filter(|it| !it.contains("backup")));
         assert!(matches!(asked_in_turn[..], [only] if only.contains("first:1")), "{servers}");
     }

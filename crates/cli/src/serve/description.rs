@@ -29,7 +29,7 @@ pub fn of(
     let count = |name| reading.as_ref().and_then(|it| it.figure(name)).unwrap_or(0.0) as u64;
     let audience = |key: SigningKey| hex::encode(key.stream().0);
     let publish = Vec::from_iter(inlets.iter().map(|inlet| publish(id, host, inlet, pair)));
-    let hls = link.edge.clone().unwrap_or(address_of(&link, host)) + Hls::PLAYLIST;
+    let hls = link.edge.clone().unwrap_or(address_of(&link, host)) + Hls::MASTER;
     let warnings = reading.iter().flat_map(|it| &it.warnings).map(|it| &it.text[..]);
     json!({
         "name": stream.record.name(id),
@@ -39,7 +39,7 @@ pub fn of(
         "settings": settings,
         "page": address_of(&link, host) + "/",
         "link": link.to_string(),
-        "hls": (host.args.server.edge.hls && !link.paid).then_some(hls),
+        "hls": host.args.server.edge.hls.then_some(hls),
         "publish": publish.first(),
         "inputs": publish,
         "audiences": {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use swarmcast_node::{StreamTag, WebRtc};
 use swarmcast_proto::StreamUrl;
 use swarmcast_proto::connection::ORIGIN_CONNECTIONS;
-use swarmcast_server::gateway::{Gateway, Hls, Objects, Page, Site};
+use swarmcast_server::gateway::{AdmissionSecret, Gateway, Hls, Objects, Page, Site};
 use swarmcast_server::log::Archive;
 use swarmcast_server::{Change, EncoderDirectory, Encoders, SharedBudget, key_file};
 
@@ -85,9 +85,12 @@ impl Host {
         let link = &self.link_of(id, settings);
         let mut site = Site::default();
         site.status = self.objects.status.sibling(link);
-        site.status.serves_hls = self.args.server.edge.hls && !link.paid;
+        site.status.serves_hls = self.args.server.edge.hls;
         let objects = site.objects.insert(self.objects.sibling(site.status.clone()));
-        objects.hls = site.status.serves_hls.then(Hls::default);
+        objects.hls = site.status.serves_hls.then(|| {
+            let admission = AdmissionSecret::of(&self.secret.server_key());
+            Hls::new(link, &self.secret.stream_key(id), admission, &self.store.folder_of(id))
+        });
         let open = |window| Archive::open(&self.store.folder_of(id), link.stream, window);
         objects.archive = self.args.server.rewind.map(open);
         site

@@ -40,7 +40,7 @@ fn wiretap(server: String) -> (SocketAddr, Receiver<Vec<u8>>) {
 }
 
 /// Runs `site` in the folder of `rig`, until it listens on the socket that is named `socket` there.
-fn nginx(rig: &Rig, site: &str, socket: &str) -> Process {
+pub fn nginx(rig: &Rig, site: &str, socket: &str) -> Process {
     let kinds = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let paths = kinds.map(|kind| format!("{kind}_temp_path {kind};")).concat();
     let config = format!(

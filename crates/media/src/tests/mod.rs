@@ -3,6 +3,7 @@
 
 mod decoder;
 mod health;
+mod hls_segments;
 mod keyframes;
 mod muxers;
 mod players;

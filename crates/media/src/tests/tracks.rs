@@ -12,7 +12,7 @@ const CUE: &[u8] = b"\xfc\x30\x25\0\0\0\x01\x5f\x90\0\xff\xf0\x14\x05\0\0\0\x07\
 
 /// Four seconds from 8 s on, with two languages whose frames hold their numbers, and pictures that
 /// come in pairs in reverse. Each picture has a pair of caption bytes, which hold its place.
-fn two_languages() -> Vec<Part> {
+pub(super) fn two_languages() -> Vec<Part> {
     let mut packager = Packager::default();
     let mut push = |item| packager.push(item).unwrap();
     push(Elementary::VideoConfig(0, h264::Config::parse(AVC_RECORD).unwrap()));

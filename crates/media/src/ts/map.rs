@@ -40,7 +40,7 @@ impl ProgramMap {
     }
 
     /// The same, with each one's language.
-    pub(super) fn described_streams(&self) -> impl Iterator<Item = (u8, u16, Language)> {
+    pub fn described_streams(&self) -> impl Iterator<Item = (u8, u16, Language)> {
         let language = |descriptors| language_in(descriptors).unwrap_or_default();
         self.entries().map(move |(stream_type, pid, it)| (stream_type, pid, language(it)))
     }
@@ -73,6 +73,27 @@ impl ProgramMap {
     /// Whether it lists video of a kind that we know.
     pub fn lists_video(&self) -> bool {
         self.leading_track().is_some_and(|it| !matches!(it.codec, Codec::Audio | Codec::Unknown))
+    }
+
+    /// The PID that carries the program's clock.
+    pub(super) fn clock_pid(&self) -> u16 {
+        pid_at(&self.section[HEADER_BYTES..])
+    }
+
+    /// Its section, less the checksum, for program 1 with only the streams on these `pids`.
+    pub(super) fn with_only(&self, pids: &[u16], clock_pid: u16) -> Vec<u8> {
+        let list_at = self.section.len() - CRC_BYTES - self.list().map_or(0, <[_]>::len);
+        let mut section = self.section[..list_at].to_vec();
+        for (stream_type, pid, descriptors) in self.entries().filter(|it| pids.contains(&it.1)) {
+            section.push(stream_type);
+            section.extend((0xe000 | pid).to_be_bytes());
+            section.extend((0xf000 | descriptors.len() as u16).to_be_bytes());
+            section.extend(descriptors);
+        }
+        let len = (section.len() + CRC_BYTES - 3) as u16;
+        section[1..5].copy_from_slice([(0xb000 | len).to_be_bytes(), [0, 1]].as_flattened());
+        section[HEADER_BYTES..][..2].copy_from_slice(&(0xe000 | clock_pid).to_be_bytes());
+        section
     }
 
     /// What follows the clock's PID and the program's own descriptors.

@@ -22,6 +22,7 @@ mod retimer;
 #[doc(hidden)]
 pub mod samples;
 mod scte35;
+mod select;
 mod stale;
 #[cfg(test)]
 mod tests;
@@ -45,6 +46,7 @@ use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
 pub(crate) use retimer::Retimer;
 pub(crate) use scte35::CueReader;
+pub(crate) use select::{in_whole_cycles, select};
 pub use stale::StalePictures;
 pub(crate) use timestamped::TimestampedReader;
 

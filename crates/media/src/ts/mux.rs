@@ -9,7 +9,7 @@ use crate::frame::{Language, MAX_AUDIO_TRACKS, millis};
 use crate::mp4::{Chunk, Codec, Init, Kind, Sample, Track};
 use crate::{TimedEvent, h264};
 
-const PAYLOAD_BYTES: usize = PACKET_BYTES - 4;
+pub(super) const PAYLOAD_BYTES: usize = PACKET_BYTES - 4;
 /// The header of a PES packet with no length and no timestamp.
 pub(super) const BARE_HEADER: [u8; 9] = [0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0];
 /// Sound may come this long after the picture that it goes with, and must not be late by the clock.
@@ -276,32 +276,41 @@ impl Muxer {
         unit: &[u8],
         out: &mut Vec<u8>,
     ) {
-        let ([pid_high, pid_low], mut rest) = (stream.pid(), unit);
+        let ((index, pid), mut rest) = (stream.index_and_pid(), unit);
         while !rest.is_empty() {
             let needed = adaptation.len() + usize::from(!adaptation.is_empty());
             let (payload, later) = rest.split_at(rest.len().min(PAYLOAD_BYTES - needed));
-            let field_len = (PAYLOAD_BYTES - payload.len()).checked_sub(1);
-
-            let counter = &mut self.continuity_counters[stream.index_and_pid().0];
-            let control = HAS_PAYLOAD | field_len.map_or(0, |_| HAS_ADAPTATION) | *counter;
+            let counter = &mut self.continuity_counters[index];
+            write_packet(
+                out,
+                (pid, rest.len() == unit.len(), (*counter).into()),
+                &adaptation,
+                payload,
+            );
             *counter = (*counter + 1) % 16;
-            out.extend([
-                SYNC,
-                u8::from(rest.len() == unit.len()) << 6 | pid_high,
-                pid_low,
-                control,
-            ]);
-            if let Some(len) = field_len {
-                // The first byte is flags, even in a field that is only stuffing.
-                adaptation.resize(adaptation.len().max(1), 0);
-                adaptation.resize(len, 0xff);
-                out.push(len as u8);
-                out.append(&mut adaptation);
-            }
-            out.extend(payload);
+            adaptation.clear();
             rest = later;
         }
     }
+}
+
+/// The `adaptation` field is stuffed to fill the packet.
+pub(super) fn write_packet(
+    out: &mut Vec<u8>,
+    (pid, starts_unit, counter): (u16, bool, usize),
+    adaptation: &[u8],
+    payload: &[u8],
+) {
+    let ([high, low], room) = (pid.to_be_bytes(), PAYLOAD_BYTES - payload.len());
+    let control =
+        (u8::from(room > 0) * HAS_ADAPTATION) | (u8::from(!payload.is_empty()) * HAS_PAYLOAD);
+    out.extend([SYNC, u8::from(starts_unit) << 6 | high, low, control | (counter % 16) as u8]);
+    let payload_at = out.len() + room;
+    out.push(room.saturating_sub(1) as u8);
+    // The first byte is flags, even in a field that is only stuffing.
+    out.extend(if adaptation.is_empty() { &[0] } else { adaptation });
+    out.resize(payload_at, 0xff);
+    out.extend(payload);
 }
 
 fn described(stream: Stream, descriptors: &[u8]) -> Vec<u8> {
@@ -341,8 +350,12 @@ fn pes(stream_id: u8, pts: i64, dts: i64, payload: &[u8]) -> Vec<u8> {
 /// A table of one section, for program 1, that fills a packet.
 pub(super) fn section(table_id: u8, version: u8, body: &[u8]) -> Vec<u8> {
     let header = [table_id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1 | version << 1, 0, 0];
-    let section = [&header, body].concat();
-    section_payload(&[&section[..], &crc32(&section).to_be_bytes()].concat())
+    with_checksum(&[&header, body].concat())
+}
+
+/// A section that lacks only its checksum, filling whole packets.
+pub(super) fn with_checksum(section: &[u8]) -> Vec<u8> {
+    section_payload(&[section, &crc32(section).to_be_bytes()].concat())
 }
 
 /// A section that fills whole packets.

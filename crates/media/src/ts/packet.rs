@@ -145,7 +145,7 @@ impl<'a> Packet<'a> {
         field.len() > used
     }
 
-    fn adaptation(self) -> &'a [u8] {
+    pub(super) fn adaptation(self) -> &'a [u8] {
         let len = if self.0[3] & HAS_ADAPTATION == 0 { 0 } else { usize::from(self.0[4]) };
         self.0.get(5..5 + len).unwrap_or_default()
     }

@@ -28,7 +28,7 @@ pub(crate) use self::keepers::KeeperGroup;
 pub(crate) use self::peer_authorizer::PeerAuthorizer;
 pub use self::sealed_proof::prove_ticket;
 pub(crate) use self::ticket_checker::TicketChecker;
-pub(crate) use self::tracker_authorizer::TrackerAuthorizer;
+pub(crate) use self::tracker_authorizer::{CheckedTicket, TrackerAuthorizer};
 use crate::wire::{Challenge, Credential, CredentialProof, Denial, pass_fields};
 use crate::{Instant, IssuerKey, PeerKey, StreamKey};
 

@@ -15,7 +15,7 @@ use super::{CredentialIssuer, CredentialVerifier, HolderKey, TicketChecker};
 use crate::wire::{
     Challenge, Credential, CredentialProof, Denial, Message, SealedRequest, pass_fields,
 };
-use crate::{Instant, Net, Preparer, TimeDelta};
+use crate::{Instant, Net, Preparer, Ticket, TimeDelta};
 
 /// The most callers remembered. Once the table is full, a new pass is checked each time that it is
 /// shown.
@@ -59,6 +59,15 @@ impl Authorized {
 
 fn id_of(pass: &Credential) -> [u8; 32] {
     *pass.signature.first_chunk().expect("a signature has 64 bytes")
+}
+
+/// An HLS player's ticket, which has been found good.
+#[derive(Clone, Copy)]
+pub(crate) struct CheckedTicket {
+    hash: blake3::Hash,
+    expires_s: u64,
+    /// How long it had left when it was last shown.
+    pub left: TimeDelta,
 }
 
 pub(crate) struct TrackerAuthorizer {
@@ -253,6 +262,40 @@ impl TrackerAuthorizer {
         self.checks.note_good(from, &opened.id);
         self.remember(from, Authorized::new(now, from, &pass, Some(opened.key)));
         Some(Ok(pass))
+    }
+
+    /// Checks the ticket of an HLS player, unless it is the one that is `known`, and counts its address.
+    /// There is none to return on a free stream. `None` means that it cannot be checked now.
+    pub fn admit_player(
+        &mut self,
+        now: Instant,
+        from: IpAddr,
+        shown: Option<&Ticket>,
+        known: Option<CheckedTicket>,
+    ) -> Option<Result<Option<CheckedTicket>, Denial>> {
+        let Some(shown) = shown.filter(|_| self.paid) else {
+            return Some(if self.paid { Err(Denial::Missing) } else { Ok(None) });
+        };
+        self.keepers.end_request();
+        let (hash, unix_s) = (blake3::hash(shown.as_str().as_bytes()), self.verifier.unix_s(now));
+        let ticket = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let expiry = match known.filter(|it| it.hash == hash) {
+            Some(known) => Some(known.expires_s).filter(|&it| it > unix_s).ok_or(Denial::Expired),
+            None => {
+                self.checks.take(now, (from, 0).into())?;
+                let claims =
+                    self.issuer.as_ref()?.checker.check(shown, &self.verifier.stream, unix_s);
+                claims
+                    .map(|it| it.expires_s)
+                    .inspect(|_| self.checks.note_good((from, 0).into(), &ticket))
+            }
+        };
+        Some(expiry.and_then(|expires_s| {
+            let (network, act) = (network_of(from), Act::Show { pass: ticket, is_home: true });
+            self.count_everywhere(now, Sighting { ticket, network, holder: ticket, act }, None)?;
+            let left = TimeDelta::secs((expires_s - unix_s).min(u32::MAX.into()) as i64);
+            Ok(Some(CheckedTicket { hash, expires_s, left }))
+        }))
     }
 
     /// Counts a use of a ticket here, and then has its keepers count it.

@@ -32,6 +32,7 @@ pub(crate) use self::places::GRANTORS;
 pub(crate) use self::published::{Price, Published};
 pub use self::request_limit::requests_per_second;
 pub(crate) use self::server::EdgeServer;
+pub(crate) use self::server::for_players::LiveRendition;
 pub(crate) use self::share::{EdgeShare, LeaseUse};
 pub use self::store::{Lookup, ObjectStore, object_key_prefix};
 pub(crate) use self::store::{ObjectMaker, withhold_next_key};
@@ -49,6 +50,8 @@ pub const FETCH_TIMEOUT: TimeDelta = TimeDelta::secs(3);
 pub const HOLD_TIME: TimeDelta = TimeDelta::millis(1_500);
 /// The path at which an origin or an edge serves the playlist for plain HLS players.
 pub const HLS_PLAYLIST: &str = "/hls/stream.m3u8";
+/// The path at which they are given every rendition, and a share of the budget.
+pub const HLS_MASTER: &str = "/hls/master.m3u8";
 
 /// Whether `budget` is [`UNLIMITED`], or one of many streams' parts of that.
 pub fn is_unlimited(budget: Rate) -> bool {

@@ -94,7 +94,11 @@ impl Places {
 
     /// `place`, as issued by the present run.
     pub fn issue(&self, place: Place) -> Place {
-        let place = Place { run: self.run.map_or(0, |(run, _)| self.mark(run)), ..place };
+        self.vouch_for(Place { run: self.run.map_or(0, |(run, _)| self.mark(run)), ..place })
+    }
+
+    /// `place`, as issued by the run that it names.
+    pub fn vouch_for(&self, place: Place) -> Place {
         Place { tag: self.tag(place).unwrap_or(0), ..place }
     }
 

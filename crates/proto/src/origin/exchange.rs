@@ -156,6 +156,8 @@ pub(super) struct FrontendSettings {
     pub softens: bool,
     pub edge_budget: Option<Rate>,
     pub edge_request_limit: Option<u32>,
+    /// See [`Origin::set_hls_secret`](crate::Origin::set_hls_secret).
+    pub hls_secret: Option<[u8; 32]>,
 }
 
 /// From a separate tracker to both origins, in each tick, for each rendition.
@@ -175,4 +177,5 @@ pub(super) struct FrontendFigures {
     /// On the edge, and on the origin's own port.
     pub leases: [EdgeStats; 2],
     pub awaiting_leases: u32,
+    pub hls_players: u32,
 }

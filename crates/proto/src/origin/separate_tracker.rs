@@ -10,7 +10,7 @@ use super::control::{
     TrackerRefusal,
 };
 use super::exchange::{FrontendShare, SeedOffer, StreamStatus, SwarmReport};
-use super::frontend::Frontend;
+use super::frontend::{Frontend, PlayerGrant, PlayerRefusal, PlayerRequest};
 use crate::auth::TicketChecker;
 use crate::edge::PlaceKeys;
 use crate::tracker::{ChildNews, OriginOffer};
@@ -123,6 +123,23 @@ impl SeparateTracker {
     /// Whether it asks for passes.
     pub fn is_paid(&self) -> bool {
         self.frontend.is_paid()
+    }
+
+    /// See [`Origin::admit_player`](crate::Origin::admit_player).
+    pub fn admit_player(
+        &mut self,
+        now: Instant,
+        request: &PlayerRequest,
+    ) -> Result<PlayerGrant, PlayerRefusal> {
+        match self.followed {
+            Some(_) => self.frontend.admit_player(now, request),
+            None => Err(PlayerRefusal::Busy),
+        }
+    }
+
+    /// See [`Origin::set_hls_secret`](crate::Origin::set_hls_secret).
+    pub fn hls_secret(&self) -> Option<[u8; 32]> {
+        self.frontend.hls_secret
     }
 
     /// Whether it has an origin's terms, and takes newcomers.

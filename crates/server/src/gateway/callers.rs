@@ -42,11 +42,17 @@ impl Callers {
         }
         // Each proxy appends the address that called it. Whatever comes before the last one that
         // is not a trusted proxy's is only the caller's own word.
-        let lines = headers.get_all(FORWARDED_FOR).into_iter();
-        let hops = lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b','));
-        let mut hops = hops.rev().map(|hop| str::from_utf8(hop).ok()?.trim().parse().ok());
-        let caller = hops.find(|hop| hop.is_none_or(|ip| !self.is_trusted(ip))).flatten();
+        let caller =
+            hops(headers).rev().find(|hop| hop.is_none_or(|ip| !self.is_trusted(ip))).flatten();
         caller.map_or(UNKNOWN, |ip| self.ration(ip, false))
+    }
+
+    /// Whom the edge is asking for. Our own nginx `says_only` that, and a CDN adds it to the caller's own word.
+    pub(super) fn behind_edge(&self, peer: IpAddr, headers: &HeaderMap, says_only: bool) -> IpAddr {
+        let mut hops = hops(headers);
+        let caller =
+            if says_only { hops.next() } else { hops.nth_back(self.is_trusted(peer).into()) };
+        caller.flatten().unwrap_or(peer)
     }
 
     pub(super) fn is_trusted(&self, ip: IpAddr) -> bool {
@@ -62,6 +68,13 @@ impl Callers {
             ip
         }
     }
+}
+
+/// The addresses that a request says it has come by, in order.
+fn hops(headers: &HeaderMap) -> impl DoubleEndedIterator<Item = Option<IpAddr>> {
+    let lines = headers.get_all(FORWARDED_FOR).into_iter();
+    let hops = lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b','));
+    hops.map(|hop| str::from_utf8(hop).ok()?.trim().parse().ok())
 }
 
 #[cfg(test)]

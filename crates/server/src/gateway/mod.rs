@@ -7,6 +7,7 @@ mod fills;
 mod first_objects;
 mod frames;
 mod hls;
+mod hls_route;
 mod idle_timer;
 mod inbox;
 mod mailboxes;
@@ -33,7 +34,8 @@ use tokio::time::timeout;
 
 pub use self::api::{Api, ApiRequest, ApiResponse};
 pub use self::callers::Callers;
-pub use self::hls::Hls;
+pub(crate) use self::hls::HlsPackager;
+pub use self::hls::{AdmissionSecret, Hls, HlsAdmission};
 pub use self::objects::Objects;
 pub use self::page::Page;
 use self::routes::Routes;
@@ -83,7 +85,8 @@ impl Gateway {
         let GatewayConfig { listener, status, tls, page, objects, callers } = config;
         let for_edge = objects.as_ref().and_then(|it| it.edge_certificate.clone());
         let egress = socket.egress().clone();
-        let (mut site, sites) = (Site { status, page, objects, sockets: None }, Sites::default());
+        let (mut site, sites) =
+            (Site { status, page, objects, ..Site::default() }, Sites::default());
         site.accept_tabs(socket);
         sites.insert("", site);
         let routes = Routes { egress: egress.clone(), callers, sites, api: api::Slot::new() };

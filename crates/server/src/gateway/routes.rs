@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use hyper::body::Incoming;
-use hyper::{HeaderMap, Method, StatusCode, Uri, header};
+use hyper::{HeaderMap, Method, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use swarmcast_node::{Class, clock};
@@ -51,8 +51,11 @@ impl Routes {
                 return Ok(api::answer(api, request, connection, is_private).await);
             }
             let site = self.sites.route(request.uri_mut());
-            let is_from_edge =
-                site.objects.as_ref().is_some_and(|it| it.is_from_edge(request.headers()));
+            let is_from_edge = site
+                .objects
+                .as_ref()
+                .is_some_and(|it| it.is_from_edge(request.headers()))
+                || site.hls_admission.as_ref().is_some_and(|it| it.has_password(request.headers()));
             idle_timer.set_edge(is_from_edge);
             if is_from_edge {
                 connection.extend_life();
@@ -78,7 +81,7 @@ impl Routes {
                     site.object(path, request.headers(), connection).await
                 }
                 (&Method::GET | &Method::HEAD, path) if path.starts_with(Hls::PREFIX) => {
-                    site.hls(request.uri(), request.headers(), connection).await
+                    site.hls((request.uri(), request.headers()), connection, &self.callers).await
                 }
                 (&Method::GET | &Method::HEAD, PublicStatus::PATH) => site.status.get(),
                 (&Method::GET | &Method::HEAD, path) => {
@@ -180,19 +183,5 @@ impl Site {
         connection.admission().remember_fetcher(clock::now(), connection.peer.ip());
         connection.extend_life();
         Ok(response)
-    }
-
-    async fn hls(
-        &self,
-        uri: &Uri,
-        headers: &HeaderMap,
-        connection: &Connection,
-    ) -> Result<Response, StatusCode> {
-        let objects = self.objects.as_ref().ok_or(StatusCode::NOT_FOUND)?;
-        let is_from_edge = objects.is_from_edge(headers);
-        if is_from_edge {
-            connection.set_class(Class::Proxied);
-        }
-        objects.hls.as_ref().ok_or(StatusCode::NOT_FOUND)?.get(uri, is_from_edge).await
     }
 }

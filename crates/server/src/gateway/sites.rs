@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use swarmcast_node::WebRtc;
 
 use super::websocket::WebSockets;
-use super::{Objects, Page, PublicStatus};
+use super::{HlsAdmission, Objects, Page, PublicStatus};
 
 /// One stream's paths.
 #[derive(Clone, Default)]
@@ -19,6 +19,8 @@ pub struct Site {
     pub page: Option<Page>,
     /// With this, it serves the stream as objects too.
     pub objects: Option<Objects>,
+    /// With this and no objects, as at a tracker, it admits the edge's HLS players.
+    pub hls_admission: Option<HlsAdmission>,
     pub(super) sockets: Option<WebSockets>,
 }
 

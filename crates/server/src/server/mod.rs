@@ -93,10 +93,11 @@ pub struct Server {
 impl Server {
     /// It does nothing until it is [run](Self::run).
     pub fn new(
-        driver: Driver<Origin, WebRtc>,
-        pipeline: Pipeline,
+        mut driver: Driver<Origin, WebRtc>,
+        mut pipeline: Pipeline,
         partner: Option<PartnerWatch>,
     ) -> Self {
+        pipeline.start_hls(&mut driver);
         Self {
             driver,
             pipeline,
@@ -255,6 +256,7 @@ impl Server {
             audience: origin.audience(),
             renditions: origin.renditions(),
             awaiting_leases: self.awaiting_leases,
+            hls_players: origin.hls_players(),
             edge_leases: origin.edge_stats(edge::Server::Edge),
             own_leases: origin.edge_stats(edge::Server::Origin),
             max_delay: origin.max_delay(),

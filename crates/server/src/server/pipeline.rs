@@ -1,10 +1,11 @@
 //! One stream's way through a server: from its input to the origin, to the log, and to the gateway.
 
 use swarmcast_media::{Damage, Part, picture_height};
+use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
 
 use super::snapshot::{DeclaredRate, PipelineSnapshot};
-use crate::gateway::Objects;
+use crate::gateway::{HlsPackager, Objects};
 use crate::ingest::Schedule;
 use crate::log::{DiskWatch, LogError};
 use crate::{Ingest, IngestError, Input, Progress, Recorder, clock};
@@ -21,6 +22,7 @@ pub struct Pipeline {
     recorder: Recorder,
     disk: DiskWatch,
     objects: Objects,
+    hls: Option<HlsPackager>,
     damage: Damage,
     heights: Heights,
     /// The operator's word on the first renditions.
@@ -44,6 +46,7 @@ impl Pipeline {
             recorder,
             disk,
             objects,
+            hls: None,
             damage: Damage::default(),
             heights: Heights::default(),
             bitrates,
@@ -115,7 +118,7 @@ impl Pipeline {
     /// Hands what `origin` has signed to the log, and tells it what is durable.
     pub(super) fn record(&mut self, origin: &mut Origin) -> Result<(), LogError> {
         self.recorder.exchange(origin, |progress| {
-            if let (Progress::Durable(generation), Some(hls)) = (progress, &self.objects.hls) {
+            if let (Progress::Durable(generation), Some(hls)) = (progress, &mut self.hls) {
                 hls.push(generation);
             }
         })
@@ -126,11 +129,17 @@ impl Pipeline {
         self.objects.follow(origin.objects());
         origin.set_edge_request_limit(self.objects.request_limit());
         origin.set_widest_span(self.objects.widest_span());
+        self.hls.iter().for_each(|hls| hls.admit_players(origin));
+    }
+
+    /// Begins to serve HLS, if that was asked for.
+    pub(super) fn start_hls(&mut self, driver: &mut Driver<Origin, WebRtc>) {
+        self.hls = self.objects.hls.clone().map(|hls| HlsPackager::start(hls, driver));
     }
 
     /// Sends HLS players to the other origin, while it is the `broadcaster`.
-    pub(super) fn refer_hls_to(&self, broadcaster: Option<&str>) {
-        self.objects.hls.iter().for_each(|hls| hls.refer_to(broadcaster));
+    pub(super) fn refer_hls_to(&mut self, broadcaster: Option<&str>) {
+        self.hls.iter_mut().for_each(|hls| hls.refer_to(broadcaster));
     }
 
     pub(super) fn notices(&self) -> impl Iterator<Item = String> {
@@ -140,6 +149,7 @@ impl Pipeline {
     /// See [`Server::survey`](crate::Server::survey).
     pub(super) fn survey(&mut self, origin: &mut Origin) {
         self.disk.set_idle(!origin.is_active());
+        self.hls.iter().for_each(|hls| hls.survey(origin));
         for (rendition, declared) in (0..).zip(&mut self.declared_rates) {
             if let Some(declared) = declared {
                 declared.is_outrun = origin.outruns_declared_rate(rendition);

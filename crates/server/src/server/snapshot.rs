@@ -30,6 +30,8 @@ pub struct Snapshot {
     pub renditions: Vec<(Rendition, SwarmStats)>,
     /// Viewers who had been refused a lease at the last survey, and had nothing to play.
     pub awaiting_leases: usize,
+    /// HLS players that hold leases.
+    pub hls_players: usize,
     /// The leases on the edge.
     pub edge_leases: EdgeStats,
     /// The leases on its own port.

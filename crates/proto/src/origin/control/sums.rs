@@ -87,6 +87,10 @@ impl<'a> Sums<'a> {
         self.alive().map(|it| it.figures.awaiting_leases as usize).sum()
     }
 
+    pub fn hls_players(self) -> usize {
+        self.alive().map(|it| it.figures.hls_players as usize).sum()
+    }
+
     /// The leases on `server`, with those of the origin's `own` frontend.
     pub fn edge_stats(self, server: Server, own: EdgeStats) -> EdgeStats {
         let theirs = self.alive().map(|it| it.figures.leases[server as usize]);

@@ -3,11 +3,14 @@
 //! It holds no video, and knows the stream only by the values that it is given.
 
 mod lease_queue;
+mod players;
 mod time_requests;
 
 use std::net::{IpAddr, SocketAddr};
 
 use self::lease_queue::LeaseQueue;
+use self::players::Players;
+pub use self::players::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage};
 use self::time_requests::TimeRequests;
 use super::config::{OriginConfig, WhenFull};
 use super::exchange::{
@@ -35,6 +38,11 @@ pub(super) struct Frontend {
     time_requests: TimeRequests,
     edge: EdgeServer,
     lease_queue: LeaseQueue,
+    players: Players,
+    /// What the edge takes to fill its cache with HLS.
+    pub hls_fill: Rate,
+    /// It is only carried, to separate trackers' gateways.
+    pub hls_secret: Option<[u8; 32]>,
     /// The latest [`FrontendShare::joins`].
     joins: Rate,
     /// Who was last granted a lease on the origin's own port.
@@ -83,6 +91,9 @@ impl Frontend {
             time_requests: TimeRequests::new(),
             edge,
             lease_queue: LeaseQueue::default(),
+            players: Players::default(),
+            hls_fill: Rate::ZERO,
+            hls_secret: None,
             joins: Rate::ZERO,
             own_grant: None,
         }
@@ -95,6 +106,7 @@ impl Frontend {
             softens: self.edge.softens(),
             edge_budget: self.edge.budget,
             edge_request_limit: self.edge.request_limit,
+            hls_secret: self.hls_secret,
         }
     }
 
@@ -105,6 +117,7 @@ impl Frontend {
     pub fn follow_settings(&mut self, settings: FrontendSettings) {
         (self.edge.max_delay, self.has_partner) = (settings.max_delay, settings.has_partner);
         self.edge.set_softens(settings.softens);
+        self.hls_secret = settings.hls_secret;
         self.set_edge_budget(settings.edge_budget);
         self.set_edge_request_limit(settings.edge_request_limit);
     }
@@ -168,6 +181,7 @@ impl Frontend {
         FrontendFigures {
             leases: [Server::Edge, Server::Origin].map(|it| self.edge_stats(it)),
             awaiting_leases: self.awaiting_leases(now) as u32,
+            hls_players: self.hls_players() as u32,
         }
     }
 
@@ -295,6 +309,19 @@ impl Frontend {
         self.tracker.send_unconnected(from, &reply, net);
     }
 
+    /// See [`Origin::admit_player`](crate::Origin::admit_player).
+    pub fn admit_player(
+        &mut self,
+        now: Instant,
+        request: &PlayerRequest,
+    ) -> Result<PlayerGrant, PlayerRefusal> {
+        self.players.admit(now, request, &mut self.tracker.authorizer, &mut self.edge)
+    }
+
+    pub fn hls_players(&self) -> usize {
+        self.players.count()
+    }
+
     /// See [`Tracker::may_check`].
     pub fn may_check(&mut self, now: Instant, from: SocketAddr, cookie: u64) -> bool {
         self.tracker.may_check(now, from, cookie)
@@ -410,7 +437,7 @@ impl Frontend {
         let surge: Rate = swarms.iter().map(|it| it.surge).sum();
         let others_fill = others.fill + surge.min(others.fill);
         let fill = self.edge.fill_rate_with(now, |id| swarms[id].surge).max(others_fill);
-        let promised = self.edge.own_leased() + others.on_own_port + fill;
+        let promised = self.edge.own_leased() + others.on_own_port + fill + self.hls_fill;
         FrontendDemand { promised, joins: self.tracker.egress().less(promised) }
     }
 
@@ -420,8 +447,11 @@ impl Frontend {
         self.tracker.set_share(share.joins, share.promised, self.edge.grants_starts());
         self.edge.lend(now, share.urgent_leases);
         self.edge.tick(now, share.leases, share.raises);
+        self.players.tick(now, &mut self.edge);
         while let Some((to, notice)) = self.edge.poll_notice() {
-            self.tracker.send_unconnected(to, &TrackerMessage::EdgeResponse(notice), net);
+            if notice.token != players::TOKEN {
+                self.tracker.send_unconnected(to, &TrackerMessage::EdgeResponse(notice), net);
+            }
         }
     }
 

@@ -1,27 +1,24 @@
-//! Low-latency HLS from the origin, for screens that can run no peer. See journals 103 and 176.
+//! The best rendition of a free stream as low-latency HLS. See journals 103 and 176.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use hyper::body::Bytes;
 use hyper::{StatusCode, Uri, header};
+use swarmcast_proto::edge::HLS_PLAYLIST;
 use swarmcast_proto::{Epoch, Generation};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Response;
+use super::super::Response;
+use super::reply::{HOLD, PLAYLIST_TYPE, SEGMENT_LIFETIME};
 use swarmcast_node::hls::{PartNumber, Segmenter};
 
-/// How long a request waits for what is about to be made. An edge gives up on us after 4 s.
-const HOLD: Duration = Duration::from_secs(3);
 /// Segments are numbered from the time at which the run began, times this. So numbers keep rising
 /// across a restart or a takeover, as players expect.
 const SEGMENTS_PER_SECOND: u64 = 3;
 /// Breaks are numbered likewise, but by the seconds since this, the start of 2020. Android's player
 /// reads their number as a signed 32-bit integer, which lasts until 2088.
 const BREAKS_SINCE_UNIX_S: u64 = 1_577_836_800;
-/// An edge keeps segments, but a browser must not: Chromium's own player fails if it has loaded them
-/// all before it begins to play, as it does from its cache. See journal 1050.
-const SEGMENT_LIFETIME: &str = "public, max-age=0, s-maxage=60";
 
 struct Run {
     epoch: Epoch,
@@ -55,15 +52,10 @@ struct State {
     broadcaster: Option<String>,
 }
 
-/// The best rendition as HLS. Clones share it.
-#[derive(Clone, Default)]
-pub struct Hls(watch::Sender<State>);
+#[derive(Default)]
+pub(super) struct LowLatency(watch::Sender<State>);
 
-impl Hls {
-    /// The playlist's path.
-    pub const PLAYLIST: &str = swarmcast_proto::edge::HLS_PLAYLIST;
-    pub(super) const PREFIX: &str = "/hls/";
-
+impl LowLatency {
     /// Takes every generation, once it is durable.
     pub fn push(&self, generation: &Generation) {
         let epoch = generation.id().epoch;
@@ -99,7 +91,7 @@ impl Hls {
     /// While the other origin broadcasts, a player is sent there. An edge knows both origins, and
     /// its players may not reach either, so it is told only that the playlist is not here.
     pub(super) async fn get(&self, uri: &Uri, is_from_edge: bool) -> Result<Response, StatusCode> {
-        let (media_type, lifetime, body) = if uri.path() == Self::PLAYLIST {
+        let (media_type, lifetime, body) = if uri.path() == HLS_PLAYLIST {
             if let Some(broadcaster) = &self.0.borrow().broadcaster {
                 return if is_from_edge {
                     Err(StatusCode::NOT_FOUND)
@@ -120,7 +112,7 @@ impl Hls {
             };
             let playlist = self.wait(playlist).await?;
             let lifetime = if awaited.is_some() { "max-age=6" } else { "max-age=1" };
-            ("application/vnd.apple.mpegurl", lifetime, playlist.into())
+            (PLAYLIST_TYPE, lifetime, playlist.into())
         } else {
             ("video/mp2t", SEGMENT_LIFETIME, self.file(uri.path()).await?)
         };
@@ -169,7 +161,7 @@ impl Hls {
 fn redirect(broadcaster: &str) -> Result<Response, StatusCode> {
     hyper::Response::builder()
         .status(StatusCode::TEMPORARY_REDIRECT)
-        .header(header::LOCATION, format!("//{broadcaster}{}", Hls::PLAYLIST))
+        .header(header::LOCATION, format!("//{broadcaster}{HLS_PLAYLIST}"))
         .header(header::CACHE_CONTROL, "no-store")
         .body(Bytes::new().into())
         .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
@@ -184,7 +176,7 @@ fn awaited_part(query: &str) -> Option<PartNumber> {
 
 /// The number of a segment, and perhaps of one of its parts.
 fn parse_file(path: &str, folder: &str) -> Option<(u64, Option<usize>)> {
-    let name = path.strip_prefix(Hls::PREFIX)?.strip_prefix(folder)?.strip_prefix('/')?;
+    let name = path.strip_prefix("/hls/")?.strip_prefix(folder)?.strip_prefix('/')?;
     let mut numbers = name.strip_suffix(".ts")?.splitn(2, '.');
     Some((numbers.next()?.parse().ok()?, numbers.next().map(str::parse).transpose().ok()?))
 }

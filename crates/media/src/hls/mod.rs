@@ -1,0 +1,14 @@
+//! HLS segments from generations. See journal 1420.
+//!
+//! A [`Probe`] follows a rendition and says how long each generation lasts. A segment is then a pure
+//! function of some generations, so it can be made again from the log, by either origin.
+
+mod probe;
+mod segment;
+mod subtitles;
+
+pub use self::probe::{Description, Probe, Sound, Step};
+pub use self::segment::{Selection, Source};
+
+/// Added to the timestamps of CMAF, which may begin at zero, so that the clock and the sound can lead.
+const LEAD_TICKS: i64 = crate::frame::millis(10_000);

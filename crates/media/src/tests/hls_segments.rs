@@ -1,0 +1,103 @@
+//! Segments that are each made alone must join into one stream.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::tracks::two_languages;
+use super::*;
+use crate::hls::{Probe, Selection, Source};
+
+/// A source for every `count` parts, so that some begin between keyframes.
+fn sources(parts: &[Part], count: usize) -> Vec<Source> {
+    let source = |start: usize| {
+        let keyframe = parts[..=start].iter().rposition(|it| it.keyframe).unwrap();
+        let body = concat(&parts[start..parts.len().min(start + count)]);
+        Source { lead_in: concat(&parts[keyframe..start]), body }
+    };
+    (0..parts.len()).step_by(count).map(source).collect()
+}
+
+/// Each stream's payloads. Their counters must not skip.
+fn streams(sources: &[Source], selection: Selection) -> BTreeMap<u16, Vec<u8>> {
+    let (mut streams, mut counters) = (BTreeMap::<_, Vec<u8>>::new(), BTreeMap::new());
+    for segment in sources.iter().map(|it| it.transport_stream(selection).unwrap()) {
+        assert!(ts::program_map(&segment[..2 * ts::PACKET_BYTES]).is_some());
+        for packet in segment.as_chunks().0.iter().map(ts::Packet) {
+            let (counter, step) = (packet.0[3] % 16, u8::from(!packet.payload().is_empty()));
+            let last = counters.insert(packet.pid(), counter);
+            assert!(last.is_none_or(|it| (it + step) % 16 == counter), "{packet:?}");
+            streams.entry(packet.pid()).or_default().extend(packet.payload());
+        }
+    }
+    streams
+}
+
+#[test]
+fn segments_join_with_every_frame_and_no_gap_in_their_counters() {
+    let parts = ENCODER.parts();
+    let endless = concat(&read(TsHandling::Package, as_ts(&parts)).unwrap());
+    assert_eq!(samples(&endless, Kind::Video).len(), 100);
+    for count in [1, 3, 7] {
+        let sources = sources(&parts, count);
+        streams(&sources, Selection::All);
+        let segments = sources.iter().map(|it| it.transport_stream(Selection::All).unwrap());
+        let again = concat(&read(TsHandling::Package, segments.collect()).unwrap());
+        for kind in [Kind::Video, Kind::Audio] {
+            let frames = |mp4: &[u8]| Vec::from_iter(samples(mp4, kind).into_iter().map(|it| it.2));
+            assert!(frames(&again) == frames(&endless), "{kind:?} in segments of {count}");
+        }
+    }
+}
+
+#[test]
+fn the_picture_and_each_language_can_be_had_alone() {
+    let sources = sources(&two_languages(), 5);
+    let all = streams(&sources, Selection::All);
+    for (selection, pid) in
+        [(Selection::Picture, 0x100), (Selection::Sound(0), 0x101), (Selection::Sound(1), 0x102)]
+    {
+        let alone = streams(&sources, selection);
+        assert_eq!(Vec::from_iter(alone.keys().copied()), [0, pid, 0x1000]);
+        assert!(alone[&pid] == all[&pid]);
+        let map = ts::program_map(&sources[1].transport_stream(selection).unwrap()).unwrap();
+        assert_eq!(Vec::from_iter(map.streams().map(|it| it.1)), [pid]);
+    }
+}
+
+#[test]
+fn a_probe_finds_the_length_the_tracks_and_each_jump() {
+    let (mut probe, mut parts) = (Probe::default(), two_languages());
+    // The first picture's caption becomes a control code for CC2.
+    let pair = parts[0].bytes.windows(3).position(|it| it == [0x41, 0xff, 0xfc]).unwrap() + 3;
+    parts[0].bytes[pair] = 0x1c;
+    let steps =
+        Vec::from_iter(parts.iter().chain(&parts).map(|it| probe.push(&it.bytes, it.keyframe)));
+    assert_eq!(steps.iter().map(|it| it.duration).sum::<Duration>(), Duration::from_secs(8));
+    assert_eq!(Vec::from_iter((0..steps.len()).filter(|&it| steps[it].is_break)), [0, parts.len()]);
+    let tracks = probe.description().unwrap();
+    assert_eq!((tracks.codec.as_deref(), tracks.size), (Some("avc1.42000a"), Some((128, 96))));
+    assert_eq!(Vec::from_iter(tracks.sounds.iter().map(|it| &*it.language)), ["eng", "fra"]);
+    assert_eq!(tracks.captions, [false, true, false, false]);
+}
+
+#[test]
+fn a_subtitle_is_in_each_segment_that_it_spans_and_never_shown_twice() {
+    let mut parts = ENCODER.parts();
+    let cue = TimedEvent {
+        scheme: TimedEvent::WEBVTT.into(),
+        value: "fr".into(),
+        id: 1,
+        time: MediaTime::from_ticks(45_000),
+        duration: Some(90_000),
+        data: "But !".into(),
+    };
+    parts.iter_mut().filter(|it| it.keyframe).take(2).for_each(|it| it.add_event(&cue));
+    let groups = parts.chunk_by(|_, next| !next.keyframe);
+    let sources = Vec::from_iter(groups.map(|it| Source { lead_in: Vec::new(), body: concat(it) }));
+    let cues = |nth: usize, language| {
+        sources[nth].subtitles(language).split_once("\n\n").unwrap().1.trim().to_owned()
+    };
+    assert_eq!(cues(0, "fr"), "00:00:10.500 --> 00:00:11.000\nBut !");
+    assert_eq!(cues(1, "fr"), "00:00:11.000 --> 00:00:11.500\nBut !");
+    assert_eq!([cues(2, "fr"), cues(0, "de")], ["", ""]);
+}

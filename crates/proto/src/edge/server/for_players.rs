@@ -1,0 +1,49 @@
+//! What is needed to hold leases for HLS players, which see no manifests and cannot keep a place.
+
+use super::EdgeServer;
+use crate::wire::{Place, Server};
+use crate::{Instant, Rate};
+
+#[derive(Clone, Copy)]
+pub(crate) struct LiveRendition {
+    pub id: u8,
+    /// The rate by which a lease on it is counted.
+    pub price: Rate,
+    pub recent_rate: Rate,
+}
+
+impl EdgeServer {
+    pub fn live_renditions(&self, now: Instant) -> Vec<LiveRendition> {
+        let live = (0..).zip(&self.feeds).filter(|(_, feed)| feed.is_live(now));
+        Vec::from_iter(live.filter_map(|(id, feed)| {
+            let recent_rate = feed.manifests.back()?.bitrate;
+            Some(LiveRendition { id, price: feed.price.rate, recent_rate })
+        }))
+    }
+
+    /// The place that a player would show, if it was let in before a restart or a takeover. There is one
+    /// only while the last run's places are kept.
+    pub fn place_from_last_run(
+        &mut self,
+        now: Instant,
+        server: Server,
+        rendition: u8,
+    ) -> Option<Place> {
+        self.date_objects(now);
+        let feed = self.feeds.get(usize::from(rendition)).filter(|_| self.is_run_new(now))?;
+        let rate = self.price(server, feed).scaled(self.params.stream_gain);
+        // Its last renewal may have been a whole lease before this run began.
+        let date = self.places.date(self.places.run_began() - self.params.max_lease);
+        let (seniority, all_places) = (self.places.next_seniority(), Rate::ZERO);
+        Some(self.places.vouch_for(Place {
+            seniority,
+            run: 0,
+            server,
+            rendition,
+            rate,
+            all_places,
+            date,
+            tag: 0,
+        }))
+    }
+}

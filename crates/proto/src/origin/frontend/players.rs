@@ -1,0 +1,287 @@
+//! Holds leases for HLS players, which cannot ask for their own. See journal 1422.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+
+use crate::auth::{CheckedTicket, TrackerAuthorizer};
+use crate::edge::{EdgeServer, LiveRendition};
+use crate::wire::{Denial, EdgeDecision, EdgeRequest, Place, Purpose, Server};
+use crate::{Instant, Rate, Ticket, TimeDelta};
+
+/// A cache may repeat an answer for this long, so a player is heard from about this often.
+const ANSWER_LIFE: TimeDelta = TimeDelta::secs(10);
+/// A player that has asked for nothing for this long has gone.
+const SILENCE: TimeDelta = TimeDelta::secs(25);
+/// The same for one that has had only the master playlist.
+const FIRST_SILENCE: TimeDelta = TimeDelta::secs(8);
+const SWEEP: TimeDelta = TimeDelta::secs(1);
+/// A player asks for a playlist and a segment about every two seconds.
+const REQUESTS_PER_S: f64 = 1.0;
+const MAX_PLAYERS: usize = 1 << 20;
+
+/// An HLS player wants a playlist.
+#[derive(Clone, Debug)]
+pub struct PlayerRequest {
+    /// Its own address, and not its cache's.
+    pub address: IpAddr,
+    /// Drawn at random with each master playlist.
+    pub session: u64,
+    /// How far it has got.
+    pub stage: PlayerStage,
+    /// Where it fetches from.
+    pub server: Server,
+    /// The rendition whose picture it wants, if any.
+    pub rendition: Option<u8>,
+    /// The one in its address.
+    pub ticket: Option<Ticket>,
+}
+
+/// What is known of a player from its address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlayerStage {
+    /// It wants a master playlist.
+    Joining,
+    /// Some server let it in, at this rendition.
+    Admitted(u8),
+}
+
+/// A player may go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlayerGrant {
+    /// The one that its lease is for.
+    pub rendition: u8,
+    /// A bit for each rendition that costs more than that.
+    pub too_dear: u8,
+    /// For how long it need not ask again.
+    pub lasts: TimeDelta,
+}
+
+/// Why a player may not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlayerRefusal {
+    /// Its ticket will not do.
+    Ticket(Denial),
+    /// There is no room for it there.
+    Full(Server),
+    /// No video is coming.
+    OffAir,
+    /// Too many tickets are waiting to be checked.
+    Busy,
+}
+
+struct Player {
+    /// The port tells it from others at its address.
+    lease: (SocketAddr, u32),
+    server: Server,
+    place: Option<Place>,
+    /// That of its lease, and the one that it last asked for.
+    leased: u8,
+    played: u8,
+    /// When its lease is to be renewed, and when it ends.
+    term: (Instant, Instant),
+    ticket: Option<CheckedTicket>,
+    seen: Instant,
+    has_played: bool,
+    /// It was let in elsewhere or earlier, and has had no lease here yet.
+    is_returning: bool,
+    /// What it is taken to have fetched, and up to when.
+    bytes: u64,
+    playing_time: TimeDelta,
+    counted: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Players {
+    all: BTreeMap<(IpAddr, u64), Player>,
+    next_sweep: Instant,
+}
+
+impl Players {
+    /// How many are playing.
+    pub fn count(&self) -> usize {
+        self.all.values().filter(|it| it.has_played).count()
+    }
+
+    pub fn admit(
+        &mut self,
+        now: Instant,
+        request: &PlayerRequest,
+        authorizer: &mut TrackerAuthorizer,
+        edge: &mut EdgeServer,
+    ) -> Result<PlayerGrant, PlayerRefusal> {
+        let key = (request.address, request.session);
+        let known = self.all.get(&key).and_then(|it| it.ticket);
+        let ticket = authorizer.admit_player(now, request.address, request.ticket.as_ref(), known);
+        let ticket = ticket.ok_or(PlayerRefusal::Busy)?.map_err(PlayerRefusal::Ticket)?;
+        let ladder = edge.live_renditions(now);
+        let mut player = match self.all.remove(&key) {
+            Some(player) => player,
+            None => self.let_in(now, request, edge, &ladder)?,
+        };
+        let price = |id| ladder.iter().find(|it| it.id == id).map(|it| it.price);
+        let dearer = request.rendition.filter(|&id| price(id) > price(player.leased));
+        let outcome = dearer.map_or(Ok(()), |id| player.lease(now, id, edge));
+        player.ticket = ticket;
+        if outcome.is_ok() {
+            (player.seen, player.played) = (now, request.rendition.unwrap_or(player.played));
+            player.has_played |= request.rendition.is_some();
+        }
+        let (rendition, server) = (player.leased, player.server);
+        self.all.insert(key, player);
+        outcome.map_err(|_| PlayerRefusal::Full(server))?;
+        let too_dear = ladder.iter().filter(|it| Some(it.price) > price(rendition));
+        Ok(PlayerGrant {
+            rendition,
+            too_dear: too_dear.map(|it| 1 << it.id).sum(),
+            lasts: ticket.map_or(ANSWER_LIFE, |it| it.left.min(ANSWER_LIFE)),
+        })
+    }
+
+    /// A player that is not known here, with a lease.
+    fn let_in(
+        &mut self,
+        now: Instant,
+        request: &PlayerRequest,
+        edge: &mut EdgeServer,
+        ladder: &[LiveRendition],
+    ) -> Result<Player, PlayerRefusal> {
+        let server = if edge.budget.is_some() { request.server } else { Server::Origin };
+        if self.all.len() >= MAX_PLAYERS {
+            return Err(PlayerRefusal::Busy);
+        }
+        let best = ladder.iter().max_by_key(|it| it.price).map(|it| it.id);
+        let leased = match request.stage {
+            PlayerStage::Admitted(id) if ladder.iter().any(|it| it.id == id) => id,
+            PlayerStage::Admitted(id) => best.unwrap_or(id),
+            PlayerStage::Joining => best.ok_or(PlayerRefusal::OffAir)?,
+        };
+        let is_joining = request.stage == PlayerStage::Joining;
+        let mut player = Player {
+            lease: (
+                (request.address, request.session as u16).into(),
+                (request.session >> 16) as u32,
+            ),
+            server,
+            place: None,
+            leased,
+            played: leased,
+            term: (now, now),
+            ticket: None,
+            seen: now,
+            has_played: false,
+            is_returning: !is_joining,
+            bytes: 0,
+            playing_time: TimeDelta::ZERO,
+            counted: now,
+        };
+        if player.renew(now, edge) {
+            return Ok(player);
+        }
+        // Some players fetch the master playlist twice, and the second must not be refused for the first.
+        let mut neighbours = self.all.range((request.address, 0)..=(request.address, u64::MAX));
+        let unused = neighbours.find(|(_, it)| is_joining && !it.has_played && it.server == server);
+        let unused = unused.map(|(&key, _)| key);
+        unused.and_then(|key| self.all.remove(&key)).ok_or(PlayerRefusal::Full(server))
+    }
+
+    /// Renews the leases of those who are still there, and gives back the rest.
+    pub fn tick(&mut self, now: Instant, edge: &mut EdgeServer) {
+        if now < self.next_sweep || self.all.is_empty() {
+            return;
+        }
+        self.next_sweep = now + SWEEP;
+        let ladder = edge.live_renditions(now);
+        self.all.retain(|_, player| {
+            let rate = ladder.iter().find(|it| it.id == player.played).map(|it| it.recent_rate);
+            player.count(now, rate.unwrap_or_default());
+            let silence = if player.has_played { SILENCE } else { FIRST_SILENCE };
+            let stays =
+                now - player.seen < silence && (now < player.term.0 || player.renew(now, edge));
+            if !stays {
+                player.ask(now, None, player.leased, edge);
+            }
+            stays
+        });
+    }
+}
+
+impl Player {
+    /// Only the cache knows what it fetches. It is taken to play for as long as its last answer holds,
+    /// and then until it would ask again.
+    fn count(&mut self, now: Instant, rate: Rate) {
+        let until = now.min(self.seen + ANSWER_LIFE + TimeDelta::secs(2));
+        let time = (until - std::mem::replace(&mut self.counted, now)).max(TimeDelta::ZERO);
+        if self.has_played {
+            self.bytes += rate.bytes_in(time);
+            self.playing_time += time;
+        }
+    }
+
+    /// Returns whether it may go on, if need be at a lower rendition.
+    fn renew(&mut self, now: Instant, edge: &mut EdgeServer) -> bool {
+        match self.lease(now, self.leased, edge) {
+            Ok(()) => true,
+            Err(Some(lower)) if lower != self.leased && self.lease(now, lower, edge).is_ok() => {
+                true
+            }
+            Err(_) => now < self.term.1,
+        }
+    }
+
+    /// On a refusal it returns the best rendition that there may be room for.
+    fn lease(
+        &mut self,
+        now: Instant,
+        rendition: u8,
+        edge: &mut EdgeServer,
+    ) -> Result<(), Option<u8>> {
+        if self.is_returning {
+            self.place = edge.place_from_last_run(now, self.server, rendition);
+        }
+        let response = self.ask(now, Some(Purpose::NoPath), rendition, edge);
+        match response.decision {
+            EdgeDecision::Granted(grant) if grant.server == self.server => {
+                self.term = (now + grant.terms.duration / 2, now + grant.terms.duration);
+                (self.leased, self.place, self.is_returning) = (rendition, response.place, false);
+                Ok(())
+            }
+            // It is offered the origin's own port, where it cannot go.
+            EdgeDecision::Granted(_) => {
+                self.ask(now, None, rendition, edge);
+                self.term = (now, now);
+                Err(edge.live_renditions(now).iter().min_by_key(|it| it.price).map(|it| it.id))
+            }
+            // With no new video there is nothing to pay for.
+            EdgeDecision::NoStream => Ok(()),
+            _ => {
+                self.term.1 = if response.revoked.is_some() { now } else { self.term.1 };
+                Err(response.best)
+            }
+        }
+    }
+
+    fn ask(
+        &self,
+        now: Instant,
+        purpose: Option<Purpose>,
+        rendition: u8,
+        edge: &mut EdgeServer,
+    ) -> crate::wire::EdgeResponse {
+        let request = EdgeRequest {
+            holder: self.lease.1,
+            server: self.server,
+            drawn: self.bytes,
+            whole_stream: true,
+            is_behind: false,
+            purpose,
+            waited: 0,
+            place: self.place,
+            is_served: false,
+requests: (self.playing_time.as_secs_f64() * REQUESTS_PER_S) as u32,
+        };
+        edge.on_request(now, (self.lease.0, TOKEN), rendition, request)
+    }
+}
+
+/// Marks players' leases, so that no datagram is sent to tell them of anything.
+pub(super) const TOKEN: u64 = u64::MAX - 1;

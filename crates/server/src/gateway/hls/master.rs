@@ -1,0 +1,132 @@
+//! Writes the master playlist (RFC 8216, section 4.3.4).
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use swarmcast_media::hls::Description;
+
+use super::index::{Index, TARGETS, Timeline};
+use super::names::{Content, File, Track};
+
+/// A rendition that is this far behind the others has stopped.
+const STOPPED: Duration = Duration::from_secs(12);
+/// Players give up on a playlist with less in it.
+const ENOUGH_TO_START: Duration = Duration::from_millis(3_500);
+/// A peak is taken over pieces at least this long, which is half the least target.
+const PEAK_TIME: Duration = Duration::from_secs(1);
+
+/// `None` until a player could start.
+pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
+    let is_live = |it: &Timeline| !it.pieces.is_empty() && it.end() + STOPPED > index.end();
+    let listed =
+        (0u8..).zip(&index.timelines).filter(|(id, it)| is_live(it) && left_out >> id & 1 == 0);
+    let listed = Vec::from_iter(listed);
+    let target = listed.iter().map(|(_, it)| it.best_target()).max()?;
+    if !listed.iter().all(|(_, it)| can_start(it, target)) {
+        return None;
+    }
+    // Every rendition has all the sound and subtitles, so players take those from the first.
+    let (first, description) = (listed[0].0, &listed[0].1.heading.description);
+    let playlist =
+        |rendition, content| File::Playlist { track: Track { rendition, content }, target };
+    let mut text = String::from("#EXTM3U\n#EXT-X-VERSION:3\n");
+    let groups = write_groups(&mut text, description, |content| playlist(first, content));
+    for (rendition, timeline) in listed {
+        let own = &timeline.heading.description;
+        let (content, sounds) = match description.sounds.len() {
+            2.. => (Content::Picture, &description.sounds),
+            _ => (Content::Muxed, &own.sounds),
+        };
+        text += "#EXT-X-STREAM-INF:";
+        write_rates(&mut text, timeline);
+        let codecs = [&own.codec].into_iter().chain(sounds.iter().map(|it| &it.codec));
+        // A list that lacked one would tell players that there is no such track.
+        if let Some(mut codecs) = codecs.cloned().collect::<Option<Vec<_>>>() {
+            codecs[1..].sort();
+            codecs.dedup();
+            let _ = write!(text, ",CODECS=\"{}\"", codecs.join(","));
+        }
+        if let Some((width, height)) = own.size {
+            let _ = write!(text, ",RESOLUTION={width}x{height}");
+        }
+        let _ = writeln!(text, "{groups}\n{}", playlist(rendition, content));
+    }
+    Some(text)
+}
+
+/// A player begins three targets from the end. That must not be in an earlier run, which may be gone.
+fn can_start(timeline: &Timeline, target: usize) -> bool {
+    let run_at = |place: usize| timeline.pieces[place].run;
+    let run = run_at(timeline.pieces.len() - 1);
+    let of_run = timeline.segments(target).take_while(|it| run_at(it.start) == run).take(64);
+    let made: Duration = of_run.map(|it| timeline.duration_of(it)).sum();
+    let needed =
+        if run_at(0) == run { ENOUGH_TO_START } else { Duration::from_secs(3 * TARGETS[target]) };
+    timeline.heading.is_ended || made >= needed
+}
+
+fn write_rates(text: &mut String, timeline: &Timeline) {
+    let seconds = timeline.recent().map(|it| it.duration).sum::<Duration>().as_secs_f64();
+    let mean = 8.0 * timeline.recent().map(|it| it.bytes).sum::<usize>() as f64 / seconds;
+    let long = timeline.recent().filter(|it| it.duration >= PEAK_TIME);
+    let peak =
+        long.map(|it| 8.0 * it.bytes as f64 / it.duration.as_secs_f64()).fold(mean, f64::max);
+    let _ = write!(text, "BANDWIDTH={peak:.0},AVERAGE-BANDWIDTH={mean:.0}");
+    let measured = timeline.recent().map(|it| it.frames).sum::<usize>() as f64 / seconds;
+    let usual = [23.976, 24.0, 25.0, 29.97, 30.0, 50.0, 59.94, 60.0].into_iter();
+    let error = |rate: &f64| (rate / measured - 1.0).abs();
+    let nearest = usual.filter(|it| error(it) < 0.03).min_by(|a, b| error(a).total_cmp(&error(b)));
+    if measured > 0.0 {
+        let _ = write!(text, ",FRAME-RATE={:.3}", nearest.unwrap_or(measured));
+    }
+}
+
+/// Lists the languages and captions, and returns the attributes by which a variant refers to them.
+fn write_groups(
+    text: &mut String,
+    tracks: &Description,
+    playlist: impl Fn(Content) -> File,
+) -> String {
+    let (mut groups, mut names) = (Vec::new(), Vec::new());
+    let mut add = |kind: &'static str, name: &str, language: &str, rest: String| {
+        // No two in a group may have one name, or be chosen for one language.
+        let repeats = names.iter().filter(|it| **it == (kind, name.to_owned())).count();
+        names.push((kind, name.to_owned()));
+        let group = kind.to_lowercase();
+        let _ = write!(text, "#EXT-X-MEDIA:TYPE={kind},GROUP-ID=\"{group}\",");
+        let _ = match repeats {
+            0 => write!(text, "NAME=\"{name}\",AUTOSELECT=YES,"),
+            _ => write!(text, "NAME=\"{name} {}\",", repeats + 1),
+        };
+        if language != "und" {
+            let _ = write!(text, "LANGUAGE=\"{language}\",");
+        }
+        let _ = writeln!(text, "{rest}");
+        groups.push(format!(",{kind}=\"{group}\""));
+    };
+    // A single sound stays with its picture, which every player can manage.
+    for (nth, sound) in (0..8).zip(&tracks.sounds).filter(|_| tracks.sounds.len() > 1) {
+        let default = if nth == 0 { "DEFAULT=YES," } else { "" };
+        let channels = sound.channels.map_or(String::new(), |it| format!("CHANNELS=\"{it}\","));
+        let rest = format!("{default}{channels}URI=\"{}\"", playlist(Content::Sound(nth)));
+        add("AUDIO", &sound.language, &sound.language, rest);
+    }
+    for (nth, language) in (0..).zip(&tracks.subtitles) {
+        add(
+            "SUBTITLES",
+            language,
+            language,
+            format!("URI=\"{}\"", playlist(Content::Subtitles(nth))),
+        );
+    }
+    for (channel, _) in (1..).zip(tracks.captions).filter(|&(_, is_seen)| is_seen) {
+        add(
+            "CLOSED-CAPTIONS",
+            &format!("CC{channel}"),
+            "und",
+            format!("INSTREAM-ID=\"CC{channel}\""),
+        );
+    }
+    groups.dedup();
+    groups.concat()
+}

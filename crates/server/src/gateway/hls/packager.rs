@@ -1,0 +1,127 @@
+//! The origin's loop's side of HLS: generations in, and players' requests answered.
+
+use std::sync::mpsc::SyncSender;
+
+use swarmcast_media::hls::Probe;
+use swarmcast_node::{Driver, WebRtc};
+use swarmcast_proto::{Epoch, Generation, MAX_RENDITIONS, Manifest, Origin, Rate};
+
+use super::cutter::{Cut, Cutter};
+use super::follower::Follower;
+use super::index::{Heading, Index, Record};
+use super::{Hls, saver};
+use crate::{Egress, clock};
+
+/// MPEG-TS and HTTP add about this much.
+const FILL_OVERHEAD: f64 = 1.15;
+
+#[derive(Default)]
+struct Rendition {
+    epoch: Epoch,
+    probe: Probe,
+    cutter: Cutter,
+    rate: Rate,
+}
+
+/// Feeds one [`Hls`] while an origin runs.
+pub(crate) struct HlsPackager {
+    hls: Hls,
+    renditions: [Rendition; MAX_RENDITIONS],
+    saver: SyncSender<()>,
+    egress: Egress,
+    is_following: bool,
+}
+
+impl HlsPackager {
+    pub fn start(hls: Hls, driver: &mut Driver<Origin, WebRtc>) -> Self {
+        let socket = driver.socket_mut();
+        let (waker, egress) = (socket.beneath().waker(), socket.egress().clone());
+        hls.load();
+        driver.role_mut().set_hls_secret(Some(hls.0.admission_secret.0));
+        hls.0.admission.open(hls.0.admission_secret, waker);
+        let saver = saver::start(hls.0.index_path.clone(), hls.0.state.index.subscribe());
+        Self { hls, renditions: Default::default(), saver, egress, is_following: false }
+    }
+
+    /// Takes every generation, once it is durable.
+    pub fn push(&mut self, generation: &Generation) {
+        // This origin has given way, and what its disk confirms late is never sent.
+        if self.is_following {
+            return;
+        }
+        let (shared, &Manifest { id, keyframe, last, bitrate, .. }) =
+            (&self.hls.0, generation.manifest());
+        shared.low_latency.iter().for_each(|it| it.push(generation));
+        shared.state.segments.push(generation);
+        let own = &mut self.renditions[usize::from(id.epoch.rendition)];
+        if own.epoch != id.epoch {
+            *own = Rendition { epoch: id.epoch, ..Rendition::default() };
+        }
+        own.rate = bitrate;
+        let step = own.probe.push(generation.bytes(), keyframe && !last);
+        let cut = if last {
+            own.cutter.finish()
+        } else {
+            own.cutter.push(id, keyframe, clock::wall(), step)
+        };
+        if cut.is_none() && !last {
+            return;
+        }
+        let description = own.probe.description();
+        let heading = Heading {
+            description: description.cloned().unwrap_or_default(),
+            is_ended: last,
+            is_unsupported: description.is_none(),
+        };
+        shared.state.index.send_modify(|index| {
+            if let Some(Cut { piece, follows_break }) = cut.filter(|_| !heading.is_unsupported) {
+                index.add(piece, follows_break);
+            }
+            index.apply(Record::Heading(id.epoch.rendition, heading));
+        });
+        let _ = self.saver.try_send(());
+    }
+
+    /// Names the other origin for as long as it is the one that broadcasts, and `None` otherwise.
+    pub fn refer_to(&mut self, broadcaster: Option<&str>) {
+        if std::mem::replace(&mut self.is_following, broadcaster.is_some()) == self.is_following {
+            return;
+        }
+        let shared = &self.hls.0;
+        let site = broadcaster.map(|it| format!("{it}{}", shared.path));
+        shared.low_latency.iter().for_each(|it| it.refer_to(site.as_deref()));
+        let follow = |site: String| {
+            (site.clone(), Follower::start(site, shared.state.clone(), self.egress.clone()))
+        };
+        let before = std::mem::replace(&mut *shared.broadcaster.lock(), site.map(follow));
+        // Numbers that players have had must not come again, so the playlists begin afresh.
+        if before.is_some_and(|(_, follower)| follower.is_behind()) {
+            shared.state.index.send_modify(Index::clear);
+        }
+    }
+
+    pub fn admit_players(&self, origin: &mut Origin) {
+        self.hls.0.admission.answer(|request| origin.admit_player(clock::now(), request));
+    }
+
+    /// Call it about once a second.
+    pub fn survey(&self, origin: &mut Origin) {
+        let wanted = self
+            .renditions
+            .iter()
+            .zip(*self.hls.0.state.demand.lock())
+            .filter(|(_, it)| it.fills_edge());
+        origin.set_hls_fill(wanted.map(|(it, _)| it.rate).sum::<Rate>().scaled(FILL_OVERHEAD));
+        if self.is_following {
+            let _ = self.saver.try_send(());
+        }
+    }
+}
+
+impl Drop for HlsPackager {
+    fn drop(&mut self) {
+        self.refer_to(None);
+        self.hls.0.admission.close();
+        self.hls.0.state.segments.clear();
+    }
+}

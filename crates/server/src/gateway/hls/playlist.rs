@@ -1,0 +1,43 @@
+//! Writes a media playlist (RFC 8216, section 4.3.3). Its addresses are relative, so all players get the same.
+
+use std::fmt::Write;
+use std::time::{Duration, UNIX_EPOCH};
+
+use super::index::{Index, Piece, TARGETS};
+use super::names::{File, Secret, Track};
+
+/// Without a window for rewinding, a playlist has this much, and at least four targets.
+const LISTED: Duration = Duration::from_secs(24);
+
+pub(super) fn write(index: &Index, secret: &Secret, track: Track, target: usize) -> Option<String> {
+    let timeline = &index.timelines[usize::from(track.rendition)];
+    let mut room = index.window.max(LISTED).max(Duration::from_secs(4 * TARGETS[target]));
+    let segments = Vec::from_iter(timeline.segments(target).take_while(|it| {
+        let had_room = !room.is_zero();
+        room = room.saturating_sub(timeline.duration_of(it.clone()));
+        had_room
+    }));
+    let first = &timeline.pieces[segments.last()?.start];
+    let mut text = format!(
+        "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n\
+         #EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+        TARGETS[target], first.numbers[target], first.breaks,
+    );
+    let (mut last, mut folder) = (None::<&Piece>, String::new());
+    for segment in segments.into_iter().rev() {
+        let piece = &timeline.pieces[segment.start];
+        if last.is_none_or(|it| it.breaks != piece.breaks) {
+            let mark = if last.is_some() { "#EXT-X-DISCONTINUITY\n" } else { "" };
+            let date = humantime::format_rfc3339_millis(UNIX_EPOCH + piece.date);
+            let _ = writeln!(text, "{mark}#EXT-X-PROGRAM-DATE-TIME:{date}");
+        }
+        if last.replace(piece).map(Secret::folder_numbers) != Some(Secret::folder_numbers(piece)) {
+            folder = secret.segment_folder(piece);
+        }
+        // Each end is rounded, and not the length, so that hours of them add up to the true time.
+        let ms = timeline.pieces[segment.end - 1].end().as_millis() - piece.date.as_millis();
+        let file = File::Segment { track, first: piece.number(), count: segment.len() as u8 };
+        let _ = writeln!(text, "#EXTINF:{}.{:03},\n../{folder}/{file}", ms / 1_000, ms % 1_000);
+    }
+    Some(text + if timeline.heading.is_ended { "#EXT-X-ENDLIST\n" } else { "" })
+}

@@ -1,0 +1,140 @@
+//! The responses that HLS players get, and what caches may keep of each.
+
+use std::io::Write;
+use std::time::Duration;
+
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use hyper::StatusCode;
+use hyper::body::Bytes;
+use hyper::header::{self, HeaderName};
+use swarmcast_proto::edge::Server;
+use swarmcast_proto::wire::Denial;
+use swarmcast_proto::{PlayerRefusal, TimeDelta};
+
+use super::super::Response;
+use super::super::refusal::NEVER_KEEP;
+
+/// How long a request waits for what is about to be made. An edge gives up on us after 4 s.
+pub(super) const HOLD: Duration = Duration::from_secs(3);
+/// An edge keeps segments, but a browser must not: Chromium's own player fails if it has loaded them
+/// all before it begins to play, as it does from its cache. See journal 1050.
+pub(super) const SEGMENT_LIFETIME: &str = "public, max-age=0, s-maxage=60";
+pub(super) const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
+
+/// Why a request gets nothing: a word for programs, and a sentence for people.
+pub(super) struct Refusal {
+    status: StatusCode,
+    text: String,
+}
+
+impl Refusal {
+    pub const NOT_FOUND: Self = Self { status: StatusCode::NOT_FOUND, text: String::new() };
+
+    pub fn new(status: StatusCode, code: &str, why: impl std::fmt::Display) -> Self {
+        Self { status, text: format!("{code}: {why}") }
+    }
+
+    pub fn into_response(self) -> Response {
+        let headers = [(header::CACHE_CONTROL, NEVER_KEEP), (header::CONTENT_TYPE, "text/plain")];
+        respond(self.status, &headers, (self.text + "\n").into())
+    }
+
+    /// The same for nginx's `auth_request`, which knows only one status for no, and drops the body.
+    pub fn into_verdict(self) -> Response {
+        let refusal = format!("{} {}", self.status.as_u16(), self.text);
+        let headers = [
+            (header::CACHE_CONTROL, NEVER_KEEP),
+            (HeaderName::from_static("swarmcast-refusal"), &refusal),
+        ];
+        respond(StatusCode::FORBIDDEN, &headers, Bytes::new())
+    }
+}
+
+impl From<PlayerRefusal> for Refusal {
+    fn from(refusal: PlayerRefusal) -> Self {
+        let (code, why) = match refusal {
+            PlayerRefusal::Ticket(denial) => {
+                let code = match denial {
+                    Denial::Missing => "ticket-missing",
+                    Denial::Invalid => "ticket-invalid",
+                    Denial::Expired => "ticket-expired",
+                    Denial::Shared => "ticket-shared",
+                };
+                return Self::new(StatusCode::FORBIDDEN, code, denial);
+            }
+            PlayerRefusal::Full(Server::Edge) => (
+                "full",
+                "the edge's budget, or this network's share of it, has no room; try again soon",
+            ),
+            PlayerRefusal::Full(Server::Origin) => {
+                ("full", "the origin's cap has no room; try again soon")
+            }
+            PlayerRefusal::OffAir => ("off-air", "nothing is being broadcast yet, or any more"),
+            PlayerRefusal::Busy => ("busy", "the server cannot answer now; try again in a moment"),
+        };
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, code, why)
+    }
+}
+
+/// A playlist, as it is and compressed. Three hours of one take 300 kB, or 20.
+#[derive(Clone)]
+pub(super) struct Playlist {
+    plain: Bytes,
+    gzipped: Bytes,
+}
+
+impl Playlist {
+    pub fn new(text: String) -> Self {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::new(3));
+        let gzipped = encoder.write_all(text.as_bytes()).and_then(|()| encoder.finish());
+        Self { plain: text.into(), gzipped: gzipped.expect("it is written to memory").into() }
+    }
+
+    pub fn into_response(self, takes_gzip: bool, is_shared: bool) -> Response {
+        let headers = [
+            (header::CONTENT_TYPE, PLAYLIST_TYPE),
+            (
+                header::CACHE_CONTROL,
+                if is_shared { "public, max-age=0, s-maxage=1" } else { NEVER_KEEP },
+            ),
+            (header::VARY, "Accept-Encoding"),
+            (header::CONTENT_ENCODING, "gzip"),
+        ];
+        let (headers, body) =
+            if takes_gzip { (&headers[..], self.gzipped) } else { (&headers[..3], self.plain) };
+        respond(StatusCode::OK, headers, body)
+    }
+}
+
+/// A cache may repeat it for as long as it `lasts`.
+pub(super) fn redirect(to: &str, lasts: Option<TimeDelta>) -> Response {
+    let headers = [(header::LOCATION, to), (header::CACHE_CONTROL, &lifetime(lasts))];
+    respond(StatusCode::FOUND, &headers, Bytes::new())
+}
+
+pub(super) fn allowed(lasts: TimeDelta) -> Response {
+    respond(StatusCode::OK, &[(header::CACHE_CONTROL, &lifetime(Some(lasts)))], Bytes::new())
+}
+
+pub(super) fn file(media_type: &str, lifetime: &str, body: Bytes) -> Response {
+    respond(
+        StatusCode::OK,
+        &[(header::CONTENT_TYPE, media_type), (header::CACHE_CONTROL, lifetime)],
+        body,
+    )
+}
+
+fn lifetime(lasts: Option<TimeDelta>) -> String {
+    match lasts.map(|it| it.as_millis() / 1_000) {
+        Some(seconds @ 1..) => format!("public, max-age=0, s-maxage={seconds}"),
+        _ => NEVER_KEEP.into(),
+    }
+}
+
+fn respond(status: StatusCode, headers: &[(HeaderName, &str)], body: Bytes) -> Response {
+    let head = hyper::Response::builder().status(status);
+    let head = headers.iter().fold(head, |head, (name, value)| head.header(name, *value));
+    head.body(body.into())
+        .unwrap_or_else(|_| super::super::refusal::refusal(StatusCode::BAD_REQUEST))
+}

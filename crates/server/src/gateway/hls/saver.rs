@@ -1,0 +1,87 @@
+//! Keeps the index in a file, one line of JSON for each record, so that it outlasts a restart.
+//!
+//! Nothing is synced, and a failure is only logged: without the file, playlists begin afresh.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
+
+use swarmcast_proto::MAX_RENDITIONS;
+use tokio::sync::watch;
+
+use super::index::{Cursor, Heading, Index, Record};
+
+pub(super) const FILE: &str = "hls-index";
+/// The file is written anew once it has this many lines more than twice those that are needed.
+const SLACK_LINES: usize = 1_000;
+
+/// Reads what it can of the file. A torn line ends it.
+pub(super) fn load(path: &Path) -> impl Iterator<Item = Record> + use<> {
+    let lines = File::open(path).into_iter().flat_map(|it| BufReader::new(it).lines());
+    lines.map_while(|line| serde_json::from_str(&line.ok()?).ok())
+}
+
+/// Starts a thread, which saves what is new whenever it is sent anything, until the sender is dropped.
+pub(super) fn start(path: PathBuf, index: watch::Receiver<Index>) -> SyncSender<()> {
+    let (sender, changes) = mpsc::sync_channel(1);
+    thread::spawn(move || {
+        let (mut saved, mut has_warned) = (None, false);
+        for () in changes {
+            match save(&path, &index, saved.take()) {
+                Ok(now) => saved = Some(now),
+                Err(_) if has_warned => {}
+                Err(error) => {
+                    has_warned = true;
+                    tracing::warn!(
+                        "{} cannot be written: {error}. HLS playlists will begin afresh after a restart.",
+                        path.display()
+                    );
+                }
+            }
+        }
+    });
+    sender
+}
+
+struct Saved {
+    file: File,
+    lines: usize,
+    cursor: Cursor,
+    headings: [Heading; MAX_RENDITIONS],
+}
+
+fn save(path: &Path, index: &watch::Receiver<Index>, saved: Option<Saved>) -> io::Result<Saved> {
+    let index = index.borrow();
+    let needed: usize = index.timelines.iter().map(|it| it.pieces.len()).sum();
+    let before = saved.as_ref().filter(|it| it.lines < 2 * needed + SLACK_LINES);
+    let mut records =
+        index.records_after(&before.map(|it| it.cursor).unwrap_or_default(), usize::MAX);
+    let cursor = index.cursor();
+    // The origin's loop must never wait for the disk.
+    drop(index);
+
+    let mut headings = before.map(|it| it.headings.clone()).unwrap_or_default();
+    records.retain(|record| match record {
+        Record::Heading(id, new) => {
+            std::mem::replace(&mut headings[usize::from(*id)], new.clone()) != *new
+        }
+        Record::Piece(_) => true,
+    });
+    let mut text = Vec::new();
+    for record in &records {
+        serde_json::to_writer(&mut text, record)?;
+        text.push(b'\n');
+    }
+    let is_appended = before.is_some();
+    if let Some(Saved { mut file, lines, .. }) = saved.filter(|_| is_appended) {
+        file.write_all(&text)?;
+        return Ok(Saved { file, lines: lines + records.len(), cursor, headings });
+    }
+    let fresh = path.with_extension("new");
+    let mut file = File::create(&fresh)?;
+    file.write_all(&text)?;
+    fs::rename(fresh, path)?;
+    Ok(Saved { file, lines: records.len(), cursor, headings })
+}

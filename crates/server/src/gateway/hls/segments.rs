@@ -1,0 +1,104 @@
+//! Makes each segment when it is first asked for, from the generations in memory.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use hyper::body::Bytes;
+use parking_lot::Mutex;
+use swarmcast_media::hls::{Selection, Source};
+use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
+use tokio::sync::OnceCell;
+
+use super::index::KEPT;
+use super::names::Content;
+use crate::clock;
+
+/// For a stream whose keyframes have stopped coming: about 150 MB.
+const MOST_GENERATIONS: usize = 4_096;
+/// Segments that are kept once made, for players that come to the origin itself.
+const MOST_MADE: usize = 24;
+
+/// All that a segment is made from.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Recipe {
+    pub epoch: Epoch,
+    pub keyframe: u32,
+    pub seqs: Range<u32>,
+    pub content: Content,
+    /// That of its subtitles, if it is those.
+    pub language: String,
+}
+
+impl Recipe {
+    fn make(&self, generations: &[Generation]) -> Option<Bytes> {
+        let (lead_in, body) =
+            generations.split_at_checked((self.seqs.start - self.keyframe) as usize)?;
+        let joined =
+            |some: &[Generation]| Vec::from_iter(some.iter().map(Generation::bytes)).concat();
+        let source = Source { lead_in: joined(lead_in), body: joined(body) };
+        let selection = match self.content {
+            Content::Muxed => Selection::All,
+            Content::Picture => Selection::Picture,
+            Content::Sound(nth) => Selection::Sound(nth.into()),
+            Content::Subtitles(_) => return Some(source.subtitles(&self.language).into()),
+        };
+        source.transport_stream(selection).map(Bytes::from)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Segments {
+    /// Each rendition's, from a keyframe on, and when each came.
+    recent: Mutex<[VecDeque<(Instant, Generation)>; MAX_RENDITIONS]>,
+    made: Mutex<VecDeque<(Recipe, Arc<OnceCell<Bytes>>)>>,
+}
+
+impl Segments {
+    pub fn push(&self, generation: &Generation) {
+        let recent = &mut self.recent.lock()[usize::from(generation.id().epoch.rendition)];
+        if generation.manifest().keyframe {
+            let since = clock::now() - TimeDelta::secs(KEPT.as_secs() as i64);
+            let old = recent.partition_point(|&(came, _)| came < since);
+            let last_old_keyframe = recent.range(..old).rposition(|(_, it)| it.manifest().keyframe);
+            recent.drain(..last_old_keyframe.unwrap_or(0));
+        }
+        if recent.len() == MOST_GENERATIONS {
+            recent.pop_front();
+        }
+        recent.push_back((clock::now(), generation.clone()));
+    }
+
+    /// Frees all, once nothing is being broadcast.
+    pub fn clear(&self) {
+        *self.recent.lock() = Default::default();
+        self.made.lock().clear();
+    }
+
+    pub fn in_memory(&self, epoch: Epoch, seqs: Range<u32>) -> Option<Vec<Generation>> {
+        let recent = &self.recent.lock()[usize::from(epoch.rendition)];
+        let first = recent
+            .iter()
+            .rposition(|(_, it)| it.id() == GenerationId { epoch, seq: seqs.start })?;
+        let mut held = recent.range(first..).map(|(_, it)| it.clone());
+        seqs.map(|seq| held.next().filter(|it| it.id() == GenerationId { epoch, seq })).collect()
+    }
+
+    pub async fn get(&self, recipe: Recipe) -> Option<Bytes> {
+        let cell = self.cell_for(&recipe);
+        let make = async || {
+            let generations = self.in_memory(recipe.epoch, recipe.keyframe..recipe.seqs.end);
+            let made = tokio::task::spawn_blocking(move || recipe.make(&generations?));
+            made.await.ok().flatten().ok_or(())
+        };
+        cell.get_or_try_init(make).await.ok().cloned()
+    }
+
+    fn cell_for(&self, recipe: &Recipe) -> Arc<OnceCell<Bytes>> {
+        let mut made = self.made.lock();
+        let known = made.iter().position(|(its, _)| its == recipe).and_then(|it| made.remove(it));
+        made.truncate(MOST_MADE - 1);
+        made.push_front(known.unwrap_or_else(|| (recipe.clone(), Arc::default())));
+        made[0].1.clone()
+    }
+}

@@ -1,0 +1,47 @@
+//! What one stream's HLS is made from, which the origin's loop and the gateway's threads share.
+
+use parking_lot::Mutex;
+use swarmcast_proto::{Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
+use tokio::sync::watch;
+
+use super::index::Index;
+use super::names::Secret;
+use super::segments::Segments;
+use crate::clock;
+
+/// A rendition is taken to be wanted for this long after a segment of it was fetched.
+const DEMAND_MEMORY: TimeDelta = TimeDelta::secs(15);
+
+#[derive(Default)]
+pub(super) struct State {
+    pub stream: Option<StreamKey>,
+    pub secret: Secret,
+    pub index: watch::Sender<Index>,
+    pub segments: Segments,
+    pub demand: Mutex<[Demand; MAX_RENDITIONS]>,
+}
+
+/// When a rendition's segments were last fetched.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    by_anyone: Option<Instant>,
+    /// Only its picture counts.
+    by_edge: Option<Instant>,
+}
+
+impl Demand {
+    pub fn note(&mut self, fills_edge: bool) {
+        self.by_anyone = Some(clock::now());
+        if fills_edge {
+            self.by_edge = self.by_anyone;
+        }
+    }
+
+    pub fn is_watched(self) -> bool {
+        self.by_anyone.is_some_and(|at| clock::now() - at < DEMAND_MEMORY)
+    }
+
+    pub fn fills_edge(self) -> bool {
+        self.by_edge.is_some_and(|at| clock::now() - at < DEMAND_MEMORY)
+    }
+}

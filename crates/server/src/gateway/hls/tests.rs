@@ -1,0 +1,202 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use swarmcast_media::hls::{Description, Sound, Step};
+use swarmcast_proto::{Epoch, GenerationId};
+
+use super::cutter::Cutter;
+use super::index::{Heading, Index, Record, TARGETS};
+use super::names::{Content, File, Secret, Track};
+use super::{master, playlist};
+
+const STEP: Duration = Duration::from_millis(100);
+
+/// One run of one rendition, in generations of a tenth of a second.
+struct Run {
+    cutter: Cutter,
+    next: GenerationId,
+    date: Duration,
+}
+
+impl Run {
+    fn new(nonce: u64, rendition: u8, after_s: u64) -> Self {
+        let next = GenerationId { epoch: Epoch { count: 1, nonce, rendition }, seq: 0 };
+        Self { cutter: Cutter::default(), next, date: Duration::from_secs(1_800_000_000 + after_s) }
+    }
+
+    /// Sends a keyframe and what follows it, for each of these `intervals`.
+    fn send(&mut self, index: &mut Index, intervals: &[u32]) {
+        for nth in intervals.iter().flat_map(|&it| 0..it) {
+            let step = Step { duration: STEP, is_break: false, bytes: 25_000, frames: 5 };
+            if let Some(cut) = self.cutter.push(self.next, nth == 0, self.date, step) {
+                index.add(cut.piece, cut.follows_break);
+            }
+            (self.next, self.date) = (self.next.next(), self.date + STEP);
+        }
+    }
+}
+
+fn media(index: &Index, rendition: u8, target: usize) -> String {
+    let track = Track { rendition, content: Content::Muxed };
+    playlist::write(index, &Secret::default(), track, target).unwrap_or_default()
+}
+
+/// By its number, each segment's count of breaks, its duration and its address.
+fn segments(playlist: &str) -> BTreeMap<i32, (i32, f64, String)> {
+    let (mut number, mut breaks, mut duration, mut all) = (0, 0, 0.0, BTreeMap::new());
+    for line in playlist.lines() {
+        match line.split_once(':').unwrap_or((line, "")) {
+            ("#EXT-X-MEDIA-SEQUENCE", it) => number = it.parse().unwrap(),
+            ("#EXT-X-DISCONTINUITY-SEQUENCE", it) => breaks = it.parse().unwrap(),
+            ("#EXT-X-DISCONTINUITY", _) => breaks += 1,
+            ("#EXTINF", it) => duration = it.trim_end_matches(',').parse().unwrap(),
+            _ if line.starts_with('#') => {}
+            _ => _ = all.insert(number + all.len() as i32, (breaks, duration, line.to_owned())),
+        }
+    }
+    all
+}
+
+fn copy(from: &Index, to: &mut Index) {
+    from.records_after(&to.cursor(), usize::MAX).into_iter().for_each(|it| to.apply(it));
+}
+
+proptest! {
+    #[test]
+    fn whatever_the_keyframes_a_listed_segment_never_changes_and_fits_its_target(
+        intervals in prop::collection::vec(1..130_u32, 1..25),
+    ) {
+        let (mut index, mut run) = (Index::default(), Run::new(1, 0, 0));
+        let mut seen = TARGETS.map(|_| BTreeMap::new());
+        for interval in intervals.iter().chain(&[10, 1]) {
+            run.send(&mut index, &[*interval]);
+            for (target, seen) in seen.iter_mut().enumerate() {
+                for (number, segment) in segments(&media(&index, 0, target)) {
+                    prop_assert!(segment.1.round() as u64 <= TARGETS[target]);
+                    prop_assert_eq!(&*seen.entry(number).or_insert(segment.clone()), &segment);
+                }
+            }
+        }
+        for seen in seen {
+            let tenths = 10.0 * seen.values().map(|it| it.1).sum::<f64>();
+            prop_assert_eq!(tenths.round() as u32, intervals.iter().sum::<u32>() + 10);
+        }
+    }
+}
+
+#[test]
+fn when_keyframes_grow_rarer_a_newcomers_segments_still_begin_at_them() {
+    for (interval, target) in [(20, 0), (30, 1), (40, 2), (50, 3), (100, 4)] {
+        let (mut index, mut run) = (Index::default(), Run::new(1, 0, 0));
+        run.send(&mut index, &[6; 8]);
+        assert!(master::write(&index, 0).unwrap().ends_with("m0-2.m3u8\n"));
+        run.send(&mut index, &[interval; 3]);
+        assert!(
+            master::write(&index, 0).unwrap().ends_with(&format!("m0-{}.m3u8\n", TARGETS[target]))
+        );
+        let timeline = &index.timelines[0];
+        let mut firsts = timeline.segments(target).map(|it| &timeline.pieces[it.start]);
+        assert!(firsts.all(|it| it.seqs.start == it.keyframe));
+    }
+}
+
+#[test]
+fn the_other_origin_goes_on_with_the_same_playlist_after_one_discontinuity() {
+    let (mut first, mut second) = Default::default();
+    Run::new(1, 0, 0).send(&mut first, &[20; 6]);
+    copy(&first, &mut second);
+    let mut run = Run::new(2, 0, 12);
+    run.send(&mut second, &[20; 3]);
+    let after = media(&second, 0, 0);
+    assert!(
+        after.strip_prefix(&media(&first, 0, 0)).unwrap().starts_with("#EXT-X-DISCONTINUITY\n")
+    );
+    assert!(
+        master::write(&second, 0).is_none(),
+        "a newcomer would begin in video that may be gone"
+    );
+    run.send(&mut second, &[20]);
+    assert!(master::write(&second, 0).is_some());
+}
+
+#[test]
+fn an_origin_that_broadcast_to_nobody_takes_the_others_playlist() {
+    let (mut first, mut second, mut run) = (Index::default(), Index::default(), Run::new(1, 0, 0));
+    run.send(&mut first, &[20; 6]);
+    copy(&first, &mut second);
+    run.send(&mut first, &[20; 9]);
+    Run::new(2, 0, 12).send(&mut second, &[20; 4]);
+    copy(&second, &mut first);
+    assert_eq!(media(&first, 0, 0), media(&second, 0, 0));
+}
+
+#[test]
+fn numbers_rise_after_the_index_is_lost_and_a_late_rendition_has_the_others() {
+    let (mut index, mut fresh) = Default::default();
+    Run::new(1, 0, 0).send(&mut index, &[4; 50]);
+    Run::new(2, 0, 20).send(&mut fresh, &[20; 6]);
+    Run::new(2, 1, 24).send(&mut fresh, &[20; 4]);
+    let numbers =
+        |index, rendition| Vec::from_iter(segments(&media(index, rendition, 0)).into_keys());
+    assert!(numbers(&index, 0).last() < numbers(&fresh, 0).first());
+    assert_eq!(numbers(&fresh, 0)[2..], numbers(&fresh, 1));
+}
+
+#[test]
+fn a_window_of_three_hours_is_listed_whole_and_no_more() {
+    let mut index = Index { window: Duration::from_secs(3 * 3_600), ..Index::default() };
+    Run::new(1, 0, 0).send(&mut index, &[20; 6_000]);
+    assert_eq!(segments(&media(&index, 0, 0)).len(), 5_400);
+    assert!(index.timelines[0].pieces.len() < 5_440);
+}
+
+#[test]
+fn the_master_playlist_has_every_rendition_language_and_caption() {
+    let mut index = Index::default();
+    let sound = |it: &str| Sound {
+        language: it.into(),
+        codec: Some("mp4a.40.2".into()),
+        channels: Some(2),
+    };
+    for rendition in 0..2 {
+        Run::new(1, rendition, 0).send(&mut index, &[20; 4]);
+        let description = Description {
+            codec: Some("avc1.64001f".into()),
+            size: Some((1_280, 720)),
+            sounds: ["eng", "eng"].map(sound).into(),
+            captions: [true, false, false, false],
+            subtitles: vec!["fr".into()],
+        };
+        index.apply(Record::Heading(rendition, Heading { description, ..Heading::default() }));
+    }
+    assert_eq!(master::write(&index, 0).unwrap().matches("STREAM-INF").count(), 2);
+    let expected = r#"#EXTM3U
+#EXT-X-VERSION:3
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng",AUTOSELECT=YES,LANGUAGE="eng",DEFAULT=YES,CHANNELS="2",URI="a1_0-2.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng 2",LANGUAGE="eng",CHANNELS="2",URI="a1_1-2.m3u8"
+#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="fr",AUTOSELECT=YES,LANGUAGE="fr",URI="s1_0-2.m3u8"
+#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="closed-captions",NAME="CC1",AUTOSELECT=YES,INSTREAM-ID="CC1"
+#EXT-X-STREAM-INF:BANDWIDTH=2000000,AVERAGE-BANDWIDTH=2000000,FRAME-RATE=50.000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,AUDIO="audio",SUBTITLES="subtitles",CLOSED-CAPTIONS="closed-captions"
+v1-2.m3u8
+"#;
+    assert_eq!(master::write(&index, 1).unwrap(), expected);
+}
+
+#[test]
+fn a_file_has_one_spelling() {
+    for name in ["master-3.m3u8", "a0_1-10.m3u8", "m7-1-55.ts", "s0_0-2-55.vtt"] {
+        assert_eq!(name.parse::<File>().unwrap().to_string(), name);
+    }
+    for name in [
+        "m8-2.m3u8",
+        "m0-5.m3u8",
+        "m0-02.m3u8",
+        "m0_0-2.m3u8",
+        "m0-1-+5.ts",
+        "m0-1-5.vtt",
+        "é-2.m3u8",
+    ] {
+        assert!(name.parse::<File>().is_err(), "{name}");
+    }
+}

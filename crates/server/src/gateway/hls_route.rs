@@ -1,0 +1,44 @@
+//! Works out who is asking for something under `/hls/`, and whose share of the cap the answer takes.
+
+use hyper::{HeaderMap, StatusCode, Uri, header};
+use swarmcast_node::Class;
+
+use super::hls::{Caller, Request};
+use super::{Callers, Response, Site};
+use crate::tcp::Connection;
+
+impl Site {
+    pub(super) async fn hls(
+        &self,
+        (uri, headers): (&Uri, &HeaderMap),
+        connection: &Connection,
+        callers: &Callers,
+    ) -> Result<Response, StatusCode> {
+        let hls = self.objects.as_ref().and_then(|it| it.hls.as_ref());
+        let admission = hls.map(|it| it.admission()).or(self.hls_admission.as_ref());
+        let is_our_nginx = admission.is_some_and(|it| it.has_password(headers));
+        let is_edge = self.objects.as_ref().map_or(is_our_nginx, |it| it.is_from_edge(headers));
+        let peer = connection.peer.ip();
+        let address = if is_edge {
+            connection.set_class(Class::Proxied);
+            callers.behind_edge(peer, headers, is_our_nginx)
+        } else {
+            callers.of_request(peer, headers)
+        };
+        let caller = Caller { address: address.to_canonical(), is_edge };
+        let Some((hls, objects)) = hls.zip(self.objects.as_ref()) else {
+            let admission = admission.filter(|_| is_edge).ok_or(StatusCode::NOT_FOUND)?;
+            return admission.get(uri, caller).await.ok_or(StatusCode::NOT_FOUND);
+        };
+        let encodings = headers.get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
+        let request = Request {
+            uri,
+            caller,
+            takes_gzip: encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == "gzip")),
+            is_in_edge_folder: is_edge && uri.path().split('/').any(|it| objects.is_edge_key(it)),
+        };
+        let (response, class) = hls.get(&request).await;
+        class.inspect(|&it| connection.set_class(it));
+        Ok(response)
+    }
+}
