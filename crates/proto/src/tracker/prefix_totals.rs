@@ -13,6 +13,8 @@ use crate::{Instant, TimeDelta};
 
 /// No viewer's claim counts for more lanes than this.
 pub(super) const MAX_CLAIM: u16 = 10 * LANES as u16;
+/// In a small audience, a claim that there has been no time to test counts for no more than this.
+const UNTRIED_CLAIM: f64 = 2.0 * LANES as f64;
 /// Bounds the memory that one prefix can take. Its further viewers watch without being counted.
 const MAX_PREFIX_VIEWERS: u32 = 2_048;
 /// Among fewer prefixes than this, nobody can be called an outlier.
@@ -212,8 +214,22 @@ impl PrefixTotals {
         self.balance.add(balance, row.weight.into());
     }
 
+    /// Only large claims are doubted while they are untried, since a few false ones would open a small
+    /// swarm to a weak crowd. The limit grows with the audience. See journal 1321.
+    fn discounted(&self, claims: Claims) -> Claims {
+        let demand = f64::from(self.count) * f64::from(LANES);
+        let each = UNTRIED_CLAIM.max(self.params.prefix_share * demand);
+        let most = (each * f64::from(claims.viewers)) as u32;
+        if claims.untried < claims.viewers || claims.capacity <= most {
+            return claims;
+        }
+        let squares = f64::from(claims.squares) * ratio(most, claims.capacity).powi(2);
+        Claims { capacity: most, squares: squares as u32, ..claims }
+    }
+
     /// A prefix's upload pays for its own viewers in full, since a lie there changes nothing for others.
     fn weigh(&self, claims: Claims) -> Balance {
+        let claims = self.discounted(claims);
         let usable = (f64::from(claims.capacity) * self.params.usable_share).round() as i64;
         let net = usable - i64::from(claims.viewers) * i64::from(LANES);
         let most = self.outlier_fence.min(self.deliverable as i64);

@@ -160,6 +160,30 @@ fn the_smallest_origin_admits_one_viewer() {
     assert!(!swarm.admits(header(0, 0)));
 }
 
+/// A swarm whose viewers have all just come, with these uplinks in lanes.
+fn new_swarm(uplinks: impl IntoIterator<Item = u32>) -> Swarm {
+    let mut swarm = Swarm::empty();
+    for (host, capacity) in (0..).zip(uplinks) {
+        let squares = capacity * capacity;
+        let claims = Claims { viewers: 1, capacity, squares, untried: 1, ..Claims::default() };
+        swarm.totals.add(prefix(host), claims);
+    }
+    swarm.wait(TICK);
+    swarm
+}
+
+#[test]
+fn a_new_swarm_of_ordinary_uplinks_has_room_at_once_but_a_few_boasts_make_none() {
+    assert!(new_swarm([55; 12]).admits(header(0, 0)));
+    let boasts = [u32::from(MAX_CLAIM); 3];
+    assert!(!new_swarm([30; 9].into_iter().chain(boasts)).admits(header(0, 0)));
+}
+
+#[test]
+fn a_large_rush_counts_on_its_strong_uplinks_at_once() {
+    assert!(new_swarm([200, 10, 10, 10].repeat(50)).admits(header(0, 0)));
+}
+
 #[test]
 fn invented_viewers_who_starve_turn_nobody_away_and_get_nobody_shed() {
     let mut swarm = Swarm::loaded(0.8, false).with_sybils(STARVING);
