@@ -18,7 +18,7 @@ mod seeder;
 mod seeders;
 mod segmenter;
 mod signer;
-mod smoother;
+pub(super) mod smoother;
 mod standstills;
 mod time_signer;
 

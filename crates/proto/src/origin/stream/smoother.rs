@@ -9,7 +9,7 @@
 use crate::params::SeedingParams;
 use crate::{Instant, Rate, TimeDelta};
 
-pub(super) struct Smoother {
+pub(crate) struct Smoother {
     params: &'static SeedingParams,
     /// A generation of this age waits no longer.
     longest_hold: TimeDelta,

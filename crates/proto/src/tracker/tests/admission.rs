@@ -1,5 +1,6 @@
-use crate::fixtures::{address, at};
-use crate::params::AdmissionParams;
+use crate::fixtures::{BITRATE, MAX_DELAY, address, at};
+use crate::origin::Smoother;
+use crate::params::{AdmissionParams, SeedingParams};
 use crate::prefix::Principal;
 use crate::tracker::admission::{Admission, OwnUpload};
 use crate::tracker::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
@@ -20,6 +21,8 @@ struct Swarm {
     shortage: Shortage,
     totals: PrefixTotals,
     own: OwnUpload,
+    /// The origin's. It is sent a scene of [`OwnUpload::present`], and says whether its queue is full.
+    smoother: Smoother,
     now: Instant,
 }
 
@@ -39,7 +42,7 @@ impl Swarm {
             shortage: Shortage::new(PARAMS),
             totals: PrefixTotals::new(PARAMS),
             own,
-
+            smoother: Smoother::new(&SeedingParams::DEFAULT, MAX_DELAY),
             now: at(0),
         }
     }
@@ -73,6 +76,9 @@ impl Swarm {
         let end = self.now + span;
         while self.now < end {
             self.totals.tick(self.now);
+            self.smoother.set_limit(BITRATE, Some(self.shortage.bearable_excess()));
+            self.smoother.schedule(self.now, BITRATE.scaled(1.0 + self.own.present).bytes_in(TICK));
+            self.own.is_queue_full = self.smoother.is_filling_up();
             self.admission.tick(self.now, self.own, TimeDelta::secs(2));
             // In each second of the last ten minutes, as many were let in who upload nothing. They are half of all.
             let (now, weight) = (self.now, 10.0 * f64::from(VIEWERS) / 600.0 / 2.0);
@@ -185,6 +191,19 @@ fn a_large_rush_counts_on_its_strong_uplinks_at_once() {
 }
 
 #[test]
+fn the_first_of_a_weak_rush_leave_most_of_the_servers_upload_for_a_lower_rendition() {
+    for (viewers, has_lower_rendition, admits) in
+        [(2, true, true), (6, true, false), (6, false, true)]
+    {
+        let mut swarm = new_swarm(vec![10; viewers]);
+        swarm.own.capacity = 10 * u32::from(LANES);
+        swarm.admission.has_lower_rendition = has_lower_rendition;
+        swarm.wait(TICK);
+        assert_eq!(swarm.admits(header(10, 0)), admits, "after {viewers}");
+    }
+}
+
+#[test]
 fn invented_viewers_who_starve_turn_nobody_away_and_get_nobody_shed() {
     let mut swarm = Swarm::loaded(0.8, false).with_sybils(STARVING);
     swarm.wait(TimeDelta::secs(20));
@@ -268,9 +287,8 @@ fn a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags() {
     swarm.own.present = 0.4;
     swarm.wait(TimeDelta::secs(10));
     assert_eq!(swarm.beyond_capacity(), 0.0, "the origin can hold it back so far");
-    swarm.own.is_queue_full = true;
-    swarm.wait(TimeDelta::millis(400));
-    assert!((swarm.beyond_capacity() - 0.2).abs() < 0.01, "{}", swarm.beyond_capacity());
+    swarm.wait(TimeDelta::secs(3));
+    assert!((swarm.beyond_capacity() - 0.14).abs() < 0.01, "{}", swarm.beyond_capacity());
     assert!(!swarm.admits(header(0, 60)));
     let cutoff = swarm.shortage.cutoff(swarm.now).unwrap();
     assert!(cutoff.patience > TimeDelta::secs(2), "the sums may be wrong");
@@ -279,6 +297,42 @@ fn a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags() {
     swarm.own.present = 0.0;
     swarm.wait(TimeDelta::millis(400));
     assert_eq!(swarm.beyond_capacity(), 0.0);
+}
+
+#[test]
+fn a_doubled_rate_is_not_waited_out() {
+    let mut swarm = Swarm::loaded(0.8, false);
+    swarm.own.present = 1.0;
+    swarm.wait(TimeDelta::millis(2_500));
+    assert_eq!(swarm.beyond_capacity(), 0.0, "it may yet pass");
+    swarm.wait(TimeDelta::secs(1));
+    assert!(swarm.beyond_capacity() > 0.0);
+}
+
+#[test]
+fn a_deep_scene_is_met_before_the_origins_queue_overflows() {
+    let mut swarm = Swarm::loaded(0.8, false);
+    swarm.own.present = 0.7;
+    swarm.wait(TimeDelta::secs(5));
+    assert!(swarm.smoother.hold() < TimeDelta::secs(2));
+    let patience = swarm.shortage.cutoff(swarm.now).unwrap().patience;
+    assert!(patience < SeedingParams::DEFAULT.smoothing + TimeDelta::secs(1));
+}
+
+#[test]
+fn so_is_a_run_of_short_scenes_that_leaves_no_time_to_catch_up() {
+    let is_cut_after = |scenes, lull_ms| {
+        let mut swarm = Swarm::loaded(0.8, false);
+        for _ in 0..scenes {
+            swarm.own.present = 0.1;
+            swarm.wait(TimeDelta::millis(lull_ms));
+            swarm.own.present = 1.0;
+            swarm.wait(TimeDelta::secs(2));
+        }
+        swarm.beyond_capacity() > 0.0
+    };
+    assert!(is_cut_after(3, 3_300));
+    assert!(!is_cut_after(1, 3_300) && !is_cut_after(3, 20_000));
 }
 
 #[test]
@@ -297,10 +351,10 @@ fn upload_that_is_short_at_the_steady_price_is_waited_for_only_if_little_is_lack
 fn sums_that_just_suffice_are_not_believed_while_viewers_lag() {
     for lagging in [false, true] {
         let mut swarm = Swarm::loaded(0.95, lagging);
-        swarm.wait(TimeDelta::secs(3));
-        assert_eq!(swarm.beyond_capacity(), 0.0, "it may be only a hiccup");
-        swarm.wait(TimeDelta::secs(1));
-        assert_eq!(swarm.beyond_capacity() > 0.0, lagging);
+        for wait_ms in [400, 3_600] {
+            swarm.wait(TimeDelta::millis(wait_ms));
+            assert_eq!(swarm.beyond_capacity() > 0.0, lagging);
+        }
     }
 }
 
@@ -318,7 +372,7 @@ fn an_edges_spare_budget_stands_in_for_upload_only_while_viewers_keep_up() {
 #[test]
 fn a_keyframes_peak_puts_nobody_more_beyond_capacity() {
     let mut swarm = Swarm::loaded(0.8, false);
-    (swarm.own.present, swarm.own.is_queue_full) = (0.4, true);
+    swarm.own.present = 0.4;
     swarm.wait(TimeDelta::secs(15));
     let before = swarm.beyond_capacity();
     swarm.own.present = 0.6;
@@ -332,13 +386,12 @@ fn a_keyframes_peak_puts_nobody_more_beyond_capacity() {
 fn crowds_of_invented_viewers_do_not_cut_short_the_wait_for_a_scene_to_pass() {
     let mut swarm = Swarm::loaded(0.8, false).with_sybils(STARVING);
     for _ in 0..2 {
-        (swarm.own.present, swarm.own.is_queue_full) = (0.0, false);
+        swarm.own.present = 0.0;
         swarm.wait(TimeDelta::secs(30));
         swarm.own.present = 0.4;
         swarm.wait(TimeDelta::secs(3));
         assert_eq!(swarm.beyond_capacity(), 0.0);
-        swarm.own.is_queue_full = true;
-        swarm.wait(TimeDelta::millis(400));
+        swarm.wait(TimeDelta::secs(12));
         assert!(swarm.beyond_capacity() > 0.0);
     }
 }
@@ -348,7 +401,7 @@ fn crowds_of_invented_viewers_do_not_cut_short_the_wait_for_a_scene_to_pass() {
 fn nobody_is_shed_for_a_deep_shortage_of_under_8_s() {
     let short_for = |span, lagging| {
         let mut swarm = Swarm::loaded(0.8, lagging);
-        (swarm.own.present, swarm.own.is_queue_full) = (1.0, true);
+        swarm.own.present = 1.0;
         while swarm.now < at(0) + span {
             assert!(!swarm.sheds(header(0, 1)), "at {:?}", swarm.now);
             swarm.wait(TICK);
