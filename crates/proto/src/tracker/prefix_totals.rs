@@ -13,8 +13,8 @@ use crate::{Instant, TimeDelta};
 
 /// No viewer's claim counts for more lanes than this.
 pub(super) const MAX_CLAIM: u16 = 10 * LANES as u16;
-/// In a small audience, a claim that there has been no time to test counts for no more than this.
-const UNTRIED_CLAIM: f64 = 2.0 * LANES as f64;
+/// An untried claim is bold beyond this many lanes, or a [prefix's share](AdmissionParams::prefix_share) of the demand.
+const MODEST_CLAIM: f64 = 2.0 * LANES as f64;
 /// Bounds the memory that one prefix can take. Its further viewers watch without being counted.
 const MAX_PREFIX_VIEWERS: u32 = 2_048;
 /// Among fewer prefixes than this, nobody can be called an outlier.
@@ -86,6 +86,10 @@ pub(super) struct Balance {
     pub squares: i64,
     /// The percentage of each prefix's viewers that is untried.
     pub untried: i64,
+    /// The part of `capacity` that is both untried and beyond a [`MODEST_CLAIM`]...
+    pub bold: i64,
+    /// ...and what it adds to `squares`.
+    pub bold_squares: i64,
 }
 
 impl Balance {
@@ -97,6 +101,8 @@ impl Balance {
         self.capacity += sign * other.capacity;
         self.squares += sign * other.squares;
         self.untried += sign * other.untried;
+        self.bold += sign * other.bold;
+        self.bold_squares += sign * other.bold_squares;
     }
 }
 
@@ -214,27 +220,16 @@ impl PrefixTotals {
         self.balance.add(balance, row.weight.into());
     }
 
-    /// Only large claims are doubted while they are untried, since a few false ones would open a small
-    /// swarm to a weak crowd. The limit grows with the audience. See journal 1321.
-    fn discounted(&self, claims: Claims) -> Claims {
-        let demand = f64::from(self.count) * f64::from(LANES);
-        let each = UNTRIED_CLAIM.max(self.params.prefix_share * demand);
-        let most = (each * f64::from(claims.viewers)) as u32;
-        if claims.untried < claims.viewers || claims.capacity <= most {
-            return claims;
-        }
-        let squares = f64::from(claims.squares) * ratio(most, claims.capacity).powi(2);
-        Claims { capacity: most, squares: squares as u32, ..claims }
-    }
-
     /// A prefix's upload pays for its own viewers in full, since a lie there changes nothing for others.
     fn weigh(&self, claims: Claims) -> Balance {
-        let claims = self.discounted(claims);
         let usable = (f64::from(claims.capacity) * self.params.usable_share).round() as i64;
         let net = usable - i64::from(claims.viewers) * i64::from(LANES);
         let most = self.outlier_fence.min(self.deliverable as i64);
         let (believed, capacity) =
             (net.clamp(-i64::from(LANES), most), i64::from(claims.capacity).min(most));
+        let squares = i64::from(claims.squares) * capacity / i64::from(claims.capacity.max(1));
+        let bold =
+            if claims.untried > 0 { (capacity - self.modest(claims.viewers)).max(0) } else { 0 };
         Balance {
             believed,
             doubted_surplus: (net - believed).max(0),
@@ -242,8 +237,18 @@ impl PrefixTotals {
             crowds: (net < believed || claims.viewers >= MAX_PREFIX_VIEWERS).into(),
             capacity,
             untried: (100 * claims.untried / claims.viewers.max(1)).into(),
-            squares: i64::from(claims.squares) * capacity / i64::from(claims.capacity.max(1)),
+            squares,
+            bold,
+            bold_squares: (squares as f64
+                * (1.0 - (1.0 - bold as f64 / capacity.max(1) as f64).powi(2)))
+                as i64,
         }
+    }
+
+    /// The most lanes that so many `viewers` can claim without being bold.
+    fn modest(&self, viewers: u32) -> i64 {
+        let demand = f64::from(self.count) * f64::from(LANES);
+        (MODEST_CLAIM.max(self.params.prefix_share * demand) * f64::from(viewers)) as i64
     }
 
     /// Brings the summary and the outlier fence up to date, if it is time to.

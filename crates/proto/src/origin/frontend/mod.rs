@@ -117,6 +117,7 @@ impl Frontend {
     pub fn follow_settings(&mut self, settings: FrontendSettings) {
         (self.edge.max_delay, self.has_partner) = (settings.max_delay, settings.has_partner);
         self.edge.set_softens(settings.softens);
+        self.tracker.set_softens(settings.softens);
         self.hls_secret = settings.hls_secret;
         self.set_edge_budget(settings.edge_budget);
         self.set_edge_request_limit(settings.edge_request_limit);
@@ -217,6 +218,7 @@ impl Frontend {
 
     pub fn set_when_full(&mut self, when_full: WhenFull) {
         self.edge.set_softens(when_full == WhenFull::Soften);
+        self.tracker.set_softens(when_full == WhenFull::Soften);
     }
 
     /// See [`Tracker::refuse_version`].

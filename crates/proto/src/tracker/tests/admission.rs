@@ -191,9 +191,9 @@ fn a_large_rush_counts_on_its_strong_uplinks_at_once() {
 }
 
 #[test]
-fn the_first_of_a_weak_rush_leave_most_of_the_servers_upload_for_a_lower_rendition() {
+fn the_first_of_a_weak_rush_leave_half_of_the_servers_upload_for_a_lower_rendition() {
     for (viewers, has_lower_rendition, admits) in
-        [(2, true, true), (6, true, false), (6, false, true)]
+        [(2, true, true), (7, true, false), (7, false, true)]
     {
         let mut swarm = new_swarm(vec![10; viewers]);
         swarm.own.capacity = 10 * u32::from(LANES);
