@@ -104,7 +104,6 @@ fn a_third_with_no_path_harm_nobody_and_whoever_of_them_starts_keeps_playing() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn viewers_with_no_path_are_told_so_within_ten_seconds() {
     let late = |keys: &[&'static str]| [keys, &["join_s = [60, 60]"]].concat();
     let untold = |seed| {
@@ -121,6 +120,5 @@ fn viewers_with_no_path_are_told_so_within_ten_seconds() {
         ["apps", "tabs", "offices"].map(of_group).iter().sum::<f64>()
     };
     let untold: Vec<f64> = (1..=20).map(untold).collect();
-    assert!(untold.iter().sum::<f64>() <= 12.0, "over a twentieth were not told: {untold:?}");
-    assert!(untold.iter().all(|&it| it == 0.0), "known issue: some are told later: {untold:?}");
+    assert!(untold.iter().all(|&it| it == 0.0), "some are told later: {untold:?}");
 }

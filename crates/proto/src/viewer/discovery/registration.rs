@@ -101,6 +101,8 @@ pub(in crate::viewer) struct Registration {
     current: usize,
     /// Our NAT as we described it in our last request.
     asked_as: Nat,
+    /// The best in any request that the next answer may be to.
+    answered_as: Nat,
     /// The same in the last request that was granted.
     admitted_as: Nat,
     next_ask: Instant,
@@ -129,6 +131,7 @@ impl Registration {
             is_child_of_passive: false,
             current: trackers.current(),
             asked_as: Nat::Cone,
+            answered_as: Nat::Cone,
             admitted_as: Nat::Cone,
             next_ask: now,
             asked: Instant::LONG_AGO,
@@ -463,7 +466,7 @@ impl Registration {
             }
         }
         if answer.decision == Admitted {
-            self.admitted_as = self.asked_as;
+            self.admitted_as = std::mem::replace(&mut self.answered_as, self.asked_as);
         }
         let is_turned_away = matches!(answer.decision, Queued(_) | Full | NoPath);
         let is_no_help = answer.parents.len() < 2 || self.is_stuck();
@@ -544,6 +547,8 @@ impl Registration {
         let header =
             self.header_for(trackers, self.current, RequestHeader { sample, list, ..header });
         self.asked_as = header.reach.nat;
+        self.answered_as =
+            if self.unanswered > 1 { self.answered_as.min(self.asked_as) } else { self.asked_as };
         self.asked_of = Some(trackers.servers[self.current].address);
         // Some will be gone, full or out of reach.
         let count = (need.parents + need.parents / 6 + usize::from(need.urgent)) as u8;
