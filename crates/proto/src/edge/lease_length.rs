@@ -18,5 +18,15 @@ pub(super) fn for_holders(holders: usize, taken: Rate, params: &EdgeParams) -> T
 
 /// A bound on that for whoever knows the `budget`, but cannot know or trust the number of holders.
 pub(crate) fn longest_under(budget: Rate, params: &EdgeParams) -> TimeDelta {
-    RENEWAL_SPACING.scaled(budget.ratio(LEAST_PART)).min(LONGEST).max(params.max_lease)
+    last_turn_under(budget).max(params.max_lease)
+}
+
+/// So many `holders` spread their calls over this long, when all have cause to call at once.
+pub(crate) fn last_turn(holders: f64) -> TimeDelta {
+    RENEWAL_SPACING.scaled(holders).min(LONGEST)
+}
+
+/// A bound on that for whoever knows only the `budget`.
+pub(super) fn last_turn_under(budget: Rate) -> TimeDelta {
+    last_turn(budget.ratio(LEAST_PART))
 }

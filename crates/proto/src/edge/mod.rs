@@ -6,7 +6,7 @@
 
 mod budget;
 pub mod head_start;
-mod lease_length;
+pub(crate) mod lease_length;
 mod leases;
 pub(crate) mod object;
 mod parting;
@@ -18,6 +18,7 @@ mod server;
 mod share;
 mod starvation;
 mod store;
+pub(crate) mod successor;
 #[cfg(test)]
 mod tests;
 mod usage;

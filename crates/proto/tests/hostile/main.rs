@@ -17,6 +17,7 @@ mod no_peers;
 mod origin_disasters;
 mod renditions;
 mod rig;
+mod successors;
 mod tickets;
 mod time;
 mod trackers;

@@ -190,6 +190,17 @@ wire_struct! {
     }
 }
 
+wire_struct! {
+    /// The body of the object that leads a lease on the edge to the next run. Like a `Grant`, it need not be signed.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct Successor {
+        /// That run's first generation, in the lease's rendition.
+        pub first: GenerationId,
+        /// The secrets needed to name its objects.
+        pub keys: ObjectKeys,
+    }
+}
+
 /// The origin's decision on a request for a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EdgeDecision {
@@ -252,5 +263,7 @@ wire_struct! {
         pub is_ts: bool = 13,
         /// With a page's head start: how many bytes come before `start` in its object, or zero if that is not known.
         pub start_offset: u32 = 14,
+        /// With a place on the edge: the lower half of the key in the name of a `Successor`.
+        pub successor_key: u32 = 60,
     }
 }

@@ -149,7 +149,9 @@ impl Browser {
             State::Gone => return Instant::NEVER,
         };
         if now >= self.next_tick {
-            services.record.count(Count::FollowedTakeover, viewer.on_stream(services.epoch).into());
+            services
+                .record
+                .count(Count::FollowedTakeover, viewer.on_stream(now, services.epoch).into());
             viewer.tick(now);
             if let Some(peers) = peers {
                 let second = peers.is_in_doubt(now).then(|| viewer.next_tracker());

@@ -1,8 +1,8 @@
 //! A viewer's lease: asking for one, and keeping to its terms.
 
-use crate::edge::{FETCH_TIMEOUT, Purpose, Server};
+use crate::edge::{FETCH_TIMEOUT, ObjectName, Purpose, Server, lease_length, successor};
 use crate::token_bucket::TokenBucket;
-use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Place};
+use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Place, Successor};
 use crate::{Epoch, Instant, TimeDelta};
 
 /// An unanswered request is repeated after this long, and then twice and four times as long.
@@ -11,6 +11,8 @@ const RETRY: TimeDelta = TimeDelta::secs(1);
 const MOST_RETRIES: u32 = 30;
 /// A lease is renewed when this much of it is left: time for a TLS handshake from far away.
 const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
+/// A holder whose fetches bring nothing calls its tracker within this long, however large the crowd.
+const LONGEST_SILENCE: TimeDelta = TimeDelta::secs(24);
 
 pub(in crate::viewer) struct Lease {
     holder: u32,
@@ -18,6 +20,11 @@ pub(in crate::viewer) struct Lease {
     grant: Option<Grant>,
     began: Instant,
     ends: Instant,
+    /// Until then the budget counts it, even if its grant has turned out to be out of date.
+    counted_until: Instant,
+    /// If it has been carried over to another run, when it is to show its place there.
+    shows_place: Instant,
+    successor_key: u32,
     pub is_whole_stream: bool,
     /// The latest grant was the first, and of a quick start.
     is_first_start: bool,
@@ -62,6 +69,9 @@ impl Lease {
             grant: None,
             began: now,
             ends: Instant::LONG_AGO,
+            counted_until: Instant::LONG_AGO,
+            shows_place: Instant::NEVER,
+            successor_key: 0,
             is_whole_stream: false,
             is_first_start: false,
             bucket: TokenBucket::new(0.0, now),
@@ -133,7 +143,47 @@ impl Lease {
     pub fn renewal_due(&self) -> Instant {
         // A long lease is renewed earlier, and by each holder at another time.
         let share = f64::from(self.holder % 256 + 256) / 8_192.0;
-        self.ends - RENEWAL_LEAD.max((self.ends - self.began).scaled(share))
+        (self.ends - RENEWAL_LEAD.max((self.ends - self.began).scaled(share))).min(self.shows_place)
+    }
+
+    /// From 0 to 1, how late in a crowd it calls.
+    fn lot(&self) -> f64 {
+        f64::from(self.holder >> 8) / f64::from(1 << 24)
+    }
+
+    /// How long it waits to call, when all holders have cause to. That is next to nothing if they are few.
+    fn turn(&self) -> TimeDelta {
+        let holders = self.place.map_or(0.0, |it| it.all_places.ratio(it.rate));
+        lease_length::last_turn(holders).scaled(self.lot())
+    }
+
+    /// The grant and the place of a lease that could go on in another run.
+    fn portable(&self, now: Instant) -> Option<(Grant, Place)> {
+        self.grant.zip(self.place).filter(|_| self.successor_key != 0 && now < self.counted_until)
+    }
+
+    /// Whether to leave its tracker alone after this much `silence`, which all holders may be hearing.
+    pub fn awaits_turn(&self, now: Instant, silence: TimeDelta) -> bool {
+        silence < self.turn().min(LONGEST_SILENCE.scaled(0.25 + 0.75 * self.lot()))
+            && self.portable(now + RENEWAL_LEAD).is_some()
+    }
+
+    /// Where the origin that made its run, or else the other, would say what has followed that.
+    pub fn successor_name(&self, now: Instant, of_own: bool) -> Option<ObjectName> {
+        let (grant, place) = self.portable(now)?;
+        let of_standby = grant.newest.epoch.is_standby() == of_own;
+        Some(successor::name(&grant, (&place, self.successor_key), of_standby))
+    }
+
+    /// Goes on in the `next` run on the same terms, unless it is there already. Returns the grant as it now stands.
+    pub fn carry_over(&mut self, now: Instant, next: Successor) -> Option<Grant> {
+        let (Successor { first, keys }, (old, _)) = (next, self.portable(now)?);
+        let epoch = old.newest.epoch;
+        (first.epoch > epoch && first.epoch.rendition == epoch.rendition && first.seq == 0)
+            .then_some(())?;
+        self.grant = Some(Grant { keys, newest: first, start: 0, resume: 0, ..old });
+        (self.ends, self.shows_place) = (self.counted_until, now + self.turn());
+        self.grant
     }
 
     /// Stops using a grant that has turned out to be out of date.
@@ -223,6 +273,7 @@ impl Lease {
 
     fn give_back(&mut self, now: Instant, server: Server) -> EdgeRequest {
         (self.ends, self.unanswered, self.is_revoked) = (self.ends.min(now), None, false);
+        self.counted_until = self.ends;
         EdgeRequest {
             holder: self.holder,
             server,
@@ -271,8 +322,47 @@ impl Lease {
         let old_burst = self.grant.map_or(0, |old| old.terms.burst);
         self.bucket.take(-(grant.terms.burst.saturating_sub(old_burst) as f32));
         (self.grant, self.ends) = (Some(grant), asked + grant.terms.duration);
+        (self.counted_until, self.shows_place) = (self.ends, Instant::NEVER);
+        self.successor_key = response.successor_key;
         (self.is_whole_stream, self.began, self.next_request) = (whole_stream, now, now + RETRY);
         (self.drawn_before, self.place, self.is_revoked) = (self.drawn, response.place, false);
         Some(grant)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{EPOCH, at};
+    use crate::wire::{LeaseTerms, ObjectKeys, Span};
+    use crate::{GenerationId, Rate};
+
+    /// How many of so many `holders` would have called after this much silence.
+    fn callers(holders: u32, silence_s: i64) -> usize {
+        let (rate, server, newest) =
+            (Rate::kbps(2_000), Server::Edge, GenerationId { epoch: EPOCH, seq: 0 });
+        let terms = LeaseTerms { rate, burst: 0, duration: TimeDelta::secs(120) };
+        let keys = ObjectKeys { span: Span::Of4, period: 0, current: 1, next: 2 };
+        let grant = Grant { server, terms, keys, newest, start: 0, resume: 0, interval: RETRY };
+        let all_places = rate.scaled(holders.into());
+        let place =
+            Place { seniority: 0, run: 0, server, rendition: 0, rate, all_places, date: 0, tag: 0 };
+        let lease = |nth: u32| Lease {
+            grant: Some(grant),
+            place: Some(place),
+            counted_until: at(120_000),
+            successor_key: 1,
+            ..Lease::new(u32::MAX / holders * nth, at(0))
+        };
+        (0..holders)
+            .filter(|&nth| !lease(nth).awaits_turn(at(0), TimeDelta::secs(silence_s)))
+            .count()
+    }
+
+    #[test]
+    fn when_fetches_stop_a_few_holders_all_call_at_once_and_a_crowd_takes_turns() {
+        assert_eq!(callers(100, 1), 100);
+        assert!((500..700).contains(&callers(20_000, 3)));
+        assert_eq!(callers(20_000, 24), 20_000);
     }
 }

@@ -27,8 +27,12 @@ use super::screen::{Picture, ScreenMeter};
 use crate::connection::unconnected_payload;
 use crate::edge::{HttpSources, Purpose, Server};
 use crate::tuning::LANES;
-use crate::wire::{PeerResponse, ProvenAddress, RequestHeader, ScreenReport, TrackerMessage};
-use crate::{Carrier, Epoch, Instant, LinkProfile, Net, Params, PeerKey, StreamKey, TimeDelta};
+use crate::wire::{
+    PeerResponse, ProvenAddress, RequestHeader, ScreenReport, Successor, TrackerMessage,
+};
+use crate::{
+    Carrier, Epoch, GenerationId, Instant, LinkProfile, Net, Params, PeerKey, StreamKey, TimeDelta,
+};
 
 /// From admission until a browser has opened a link and measured its uplink on it.
 const MEASURING_TIME: TimeDelta = TimeDelta::millis(1_200);
@@ -167,8 +171,13 @@ impl ScriptedViewer {
     }
 
     /// The swarm carries the stream in `epoch`. A viewer with a parent hears of that from a manifest,
-    /// and needs no server for its time. Returns whether it has followed a takeover.
-    pub fn on_stream(&mut self, epoch: Epoch) -> bool {
+    /// and one on the edge from that. Neither needs a server for its time.
+    /// Returns whether it has followed a takeover.
+    pub fn on_stream(&mut self, now: Instant, epoch: Epoch) -> bool {
+        if let Some(grant) = self.lease.current(now) {
+            let first = GenerationId { epoch, seq: 0 };
+            self.lease.carry_over(now, Successor { first, keys: grant.keys });
+        }
         let before = self.epoch;
         if !self.parents.is_empty() && epoch > self.epoch {
             self.epoch = epoch;

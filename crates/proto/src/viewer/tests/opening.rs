@@ -37,6 +37,7 @@ fn granted(rate: Rate) -> Opening {
         is_starved: false,
         is_ts: false,
         start_offset: 0,
+        successor_key: 0,
     };
     let mut opening = Opening::new(key().stream(), at(NOW), at(NOW), NONCE);
     opening.on_datagram(

@@ -1,0 +1,104 @@
+//! Leases on the edge outlive the run that gave them.
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use swarmcast_proto::edge::{HttpSources, Lookup, ObjectName};
+use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::{Event, Rate, TimeDelta};
+
+use crate::failover::{assert_all_follow, pair};
+use crate::rig::*;
+
+const BUDGET: Option<Rate> = Some(Rate::kbps(50_000));
+
+/// Adds a viewer that lives on the edge of these `origins`.
+fn join_the_edge(swarm: &mut Swarm, origins: &[SocketAddr]) -> SocketAddr {
+    origins.iter().for_each(|&it| swarm.origin_at(it).0.role.set_edge_budget(BUDGET));
+    swarm.http = HttpSources::Edge;
+    let viewer = swarm.join();
+    swarm.viewer(viewer).set_uses_peers(false);
+    swarm.gather(0);
+    // By then its lease is a long one, and has just been renewed.
+    let renewals = Rc::new(Cell::new(0));
+    let counted = renewals.clone();
+    swarm.run(TimeDelta::secs(40));
+    swarm.meddler = Some(Box::new(move |it| {
+        let is_renewal =
+            it.to == viewer && matches!(it.payload(), Some(TrackerMessage::EdgeResponse(_)));
+        counted.set(counted.get() + u32::from(is_renewal));
+        vec![it]
+    }));
+    while renewals.get() == 0 {
+        swarm.run(TimeDelta::millis(500));
+    }
+    swarm.run(TimeDelta::millis(500));
+    viewer
+}
+
+/// Only its fetches get through.
+fn silence(swarm: &mut Swarm, viewer: SocketAddr) {
+    swarm.meddler = Some(Box::new(move |it| Vec::from_iter((it.from != viewer).then_some(it))));
+}
+
+#[test]
+fn a_viewer_on_the_edge_plays_the_standbys_video_without_calling_anyone() {
+    for offset_ms in (0..1_000).step_by(334) {
+        let mut swarm = pair();
+        let viewer = join_the_edge(&mut swarm, &[ORIGIN, STANDBY]);
+        swarm.run(TimeDelta::millis(offset_ms));
+        silence(&mut swarm, viewer);
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::secs(6));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+fn it_plays_on_through_a_restart_too_unless_the_terms_have_changed() {
+    for max_delay in [None, Some(TimeDelta::secs(5))] {
+        let mut swarm = Swarm::playing(1);
+        let viewer = join_the_edge(&mut swarm, &[ORIGIN]);
+        silence(&mut swarm, viewer);
+        let (last, clock) = (swarm.newest().id().epoch, swarm.origin().0.role.run_clock());
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::secs(2));
+        swarm.max_delay = max_delay;
+        swarm.start_origin(
+            ORIGIN,
+            Some(last),
+            WALL_CLOCK + swarm.now.as_micros() as u64 / 1_000_000,
+        );
+        swarm.origin().0.role.set_edge_budget(BUDGET);
+        swarm.origin().0.role.follow_run(clock);
+        swarm.run(TimeDelta::secs(7));
+        assert_eq!(swarm.is_playing(viewer), max_delay.is_none());
+    }
+}
+
+#[test]
+fn only_a_recent_holder_of_the_last_run_is_told_the_new_ones_keys() {
+    for (clock_lead_s, is_told) in [(0, true), (600, false)] {
+        let mut swarm = Swarm::playing(1);
+        let viewer = join_the_edge(&mut swarm, &[ORIGIN]);
+        silence(&mut swarm, viewer);
+        let clock = swarm.origin().0.role.run_clock();
+        swarm.start_origin(ORIGIN, None, WALL_CLOCK + 60 + clock_lead_s);
+        swarm.origin().0.role.follow_run(clock);
+        swarm.run(TimeDelta::secs(4));
+        let fetched = swarm.hosts[&viewer].events.iter().filter_map(|it| match &it.1 {
+            Event::Fetch(fetch) => Some(fetch.name),
+            _ => None,
+        });
+        let name = fetched.max_by_key(|it| it.number).unwrap();
+        let mut of_another_run = name;
+        of_another_run.epoch.nonce ^= 1;
+        let names = [name, ObjectName { key: name.key ^ 1, ..name }, of_another_run];
+        let objects = swarm.origin().0.role.objects();
+        assert_eq!(
+            names.map(|it| matches!(objects.get(&it), Lookup::Found(_))),
+            [is_told, false, false]
+        );
+    }
+}
