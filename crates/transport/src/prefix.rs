@@ -88,6 +88,12 @@ impl IpPrefix {
         self.0[..3] == [0; 3]
     }
 
+    /// The /16 or /32 that it is in. One owner may have all of that.
+    pub fn block(self) -> Self {
+        let len = if self.is_ipv4() { 5 } else { 4 };
+        Self(std::array::from_fn(|index| if index < len { self.0[index] } else { 0 }))
+    }
+
     /// Whether `address` is in a prefix with any of `others`.
     pub fn is_shared(address: SocketAddr, others: &[SocketAddr]) -> bool {
         Self::of(address)

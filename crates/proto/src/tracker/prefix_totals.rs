@@ -4,6 +4,8 @@
 //! tracker cannot tell which. So every sum here has a *believed* part, to which one prefix can add
 //! only about what one viewer does, and a *doubted* part, which is the rest. See journal 81.
 
+use std::collections::BTreeMap;
+
 use indexmap::IndexMap;
 
 use crate::params::AdmissionParams;
@@ -22,6 +24,8 @@ const PRIOR_VIEWERS: f64 = 10.0;
 const SUMMARY_INTERVAL: TimeDelta = TimeDelta::millis(500);
 /// A summary is of about this many prefixes, so that it costs the same for any audience.
 const SAMPLE: usize = 4_096;
+/// A block of prefixes is believed for the demand of this many viewers, or of this share of all prefixes.
+const BLOCK_DEMAND: (f64, f64) = (4.0, 0.02);
 
 /// What one viewer has said, or the sum for several. Upload is in lanes.
 #[derive(Clone, Copy, Default)]
@@ -107,6 +111,8 @@ pub(super) struct Summary {
     pub room_share: f64,
     /// The upper quartile of viewers' uplinks, in lanes.
     pub strong_uplink: u32,
+    /// The believed demand that comes from large blocks of prefixes, beyond each block's share. See journal 1366.
+    pub crowded_blocks_demand: f64,
 }
 
 pub(super) struct PrefixTotals {
@@ -230,6 +236,23 @@ impl PrefixTotals {
         }
     }
 
+    /// Judging by some `rows`, each of which stands for `step` of them.
+    fn crowded_blocks_demand<'a>(
+        &self,
+        rows: impl Iterator<Item = (&'a Row, &'a (Claims, Balance))>,
+        step: usize,
+    ) -> f64 {
+        let mut deficits = BTreeMap::<_, i64>::new();
+        for (row, (_, balance)) in rows {
+            if let Principal::Prefix(prefix) = row.prefix {
+                *deficits.entry(prefix.block()).or_default() -=
+                    balance.believed * i64::from(row.weight);
+            }
+        }
+        let share = BLOCK_DEMAND.0.max(BLOCK_DEMAND.1 * f64::from(self.count)) * f64::from(LANES);
+        deficits.values().map(|&it| (it as f64 * step as f64 - share).max(0.0)).sum()
+    }
+
     /// Brings the summary and the outlier fence up to date, if it is time to.
     pub fn tick(&mut self, now: Instant) {
         if now < self.next_summary {
@@ -259,6 +282,7 @@ impl PrefixTotals {
             room_share: quantile(uploaders().map(|it| ratio(it.room, it.capacity)), 0.5),
             strong_uplink: quantile(prefixes().map(|it| ratio(it.capacity, it.viewers)), 0.75)
                 as u32,
+            crowded_blocks_demand: self.crowded_blocks_demand(rows(), step),
         };
         let upload = |share| quantile(uploaders().map(|it| it.capacity.into()), share);
         // Liars who are a tenth of the uploaders own the 90th percentile, but not the median.

@@ -225,7 +225,6 @@ fn a_forged_flood_that_repeats_itself_delays_joins_no_more_than_one_that_does_no
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn invented_viewers_in_many_ranges_keep_no_newcomer_out_of_a_swarm_with_room() {
     let [control, attacked] = [0, 300].map(|ranges| {
         let mut swarm = Swarm::playing(8);
@@ -243,7 +242,7 @@ fn invented_viewers_in_many_ranges_keep_no_newcomer_out_of_a_swarm_with_room() {
         })
     });
     assert_eq!(control, 6);
-    assert_eq!(attacked, 6, "known issue: newcomers queue behind viewers who do not exist");
+    assert_eq!(attacked, 6, "newcomers queue behind viewers who do not exist");
 }
 
 #[test]
