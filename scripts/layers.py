@@ -19,7 +19,7 @@ LAYERS = {
     "transport": ["cookies join_state prefix profile token_bucket", "diagnostics link", "role", "connection inbound", "webrtc"],
     "proto": [
         "sorting as_wire",
-        "params tuning slot_holder fair_share",
+        "params tuning slot_holder place_keys fair_share",
         "stream mesh_timers time_batcher",
         "auth congestion fixtures",
         "sender tracker edge",

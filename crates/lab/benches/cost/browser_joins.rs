@@ -175,7 +175,8 @@ async fn visit(
             next_announce += ANNOUNCE_INTERVAL;
             // A tab that is about to go offers nothing more, as a real one is no longer named.
             let room = if next_announce < began + stay { 40 } else { 0 };
-            let announcement = Announcement { key: PeerKey([1; 32]), room, defaulter: None };
+            let announcement =
+                Announcement { key: PeerKey([1; 32]), room, defaulter: None, headcount: None };
             outgoing.push(datagram(&TrackerMessage::Announce(header, announcement)));
             continue;
         };

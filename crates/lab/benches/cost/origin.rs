@@ -215,7 +215,8 @@ impl Role for Child<'_> {
                 upload_lanes: Some(0),
                 ..RequestHeader::default()
             };
-            let no_room = Announcement { key: net.key(), room: 0, defaulter: None };
+            let no_room =
+                Announcement { key: net.key(), room: 0, defaulter: None, headcount: None };
             net.send_unconnected(
                 self.origin.address,
                 &TrackerMessage::Announce(header, no_room).write(),

@@ -151,7 +151,7 @@ impl Crowd {
             Stage::Asking => TrackerMessage::PeerRequest(header, 14),
             _ => TrackerMessage::Announce(
                 header,
-                Announcement { key: PeerKey([7; 32]), room: 60, defaulter: None },
+                Announcement { key: PeerKey([7; 32]), room: 60, defaulter: None, headcount: None },
             ),
         };
         let transmit = Transmit {

@@ -84,7 +84,8 @@ impl Tactic for Squatter {
     fn on_timer(&mut self, now: Instant, net: &mut dyn Net) {
         (self.now, self.next_turn) = (now, now + TURN);
         // It goes on asking once it has slots, since each invitation is one that no viewer gets.
-        let announcement = Announcement { key: net.key(), room: 0, defaulter: None };
+        let announcement =
+            Announcement { key: net.key(), room: 0, defaulter: None, headcount: None };
         net.send_unconnected(
             self.origin,
             &TrackerMessage::Announce(self.header, announcement).write(),

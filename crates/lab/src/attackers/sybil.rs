@@ -82,8 +82,12 @@ impl Tactic for Sybil {
                 lagging,
                 ..RequestHeader::default()
             };
-            let announcement =
-                Announcement { key: PeerKey([self.identity; 32]), room: lanes, defaulter: None };
+            let announcement = Announcement {
+                key: PeerKey([self.identity; 32]),
+                room: lanes,
+                defaulter: None,
+                headcount: None,
+            };
             net.send_unconnected(tracker, &TrackerMessage::Announce(header, announcement).write());
             if lagging {
                 // Each parent that is named is taken to have less room for real viewers.

@@ -284,6 +284,7 @@ fn name(tracker: &mut WebRtc<FakeSocket>, tab: SocketAddr) {
         parents: vec![PeerAddress { address: tab, key: PeerKey([1; 32]) }],
         swarms: Vec::new(),
         is_crowd: false,
+        headcount: None,
         is_passive: false,
     });
     let datagram = unconnected_datagram(&response.write());

@@ -3,7 +3,7 @@
 //! The viewer keeps the proof of its own place, so that it outlives the origin that gave it. Both
 //! origins of a pair have the same key, and so each can check what the other issued.
 
-use super::place_keys::PlaceKeys;
+use crate::place_keys::PlaceKeys;
 use crate::wire::{Message, Place};
 use crate::{Epoch, Instant, TimeDelta};
 

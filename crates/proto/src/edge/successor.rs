@@ -5,7 +5,7 @@
 //! Its key came with a lease in that minute, so only recent holders can have the new run's keys.
 
 use super::object::ObjectName;
-use super::place_keys::PlaceKeys;
+use crate::place_keys::PlaceKeys;
 use crate::wire::{Grant, Place, Span, manifest_fields};
 use crate::{Epoch, Manifest};
 

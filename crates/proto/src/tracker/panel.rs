@@ -7,11 +7,13 @@
 //! Of very many silent tabs only a sample is remembered at all.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::net::SocketAddr;
 
 use rand::Rng;
 
 use super::prefix_sample::PrefixSample;
+use super::prefix_totals::MAX_CLAIM;
 use crate::params::DiscoveryParams;
 use crate::wire::RequestHeader;
 use crate::{Instant, MAX_RENDITIONS, TimeDelta};
@@ -31,6 +33,8 @@ pub(super) struct Follower {
     /// Until then its own last announcement stands.
     offers_until: Instant,
     key: u64,
+    /// It is no real tab, but stands for some that another tracker counted.
+    is_restored: bool,
 }
 
 struct Member {
@@ -118,8 +122,10 @@ impl Panel {
             && member.followers.len() < MAX_FOLLOWERS
         {
             member.followers.push(address);
-            self.followers
-                .insert(address, Follower { address, header, weight, offers_until: now, key });
+            self.followers.insert(
+                address,
+                Follower { address, header, weight, offers_until: now, key, is_restored: false },
+            );
             self.silent += weight;
         }
         false
@@ -136,6 +142,43 @@ impl Panel {
         let alike = &self.donors[first..self.donors.partition_point(|it| it.0 <= rendition)];
         let donors = if alike.is_empty() { &self.donors[..] } else { alike };
         donors.get(rng.random_range(0..donors.len().max(1) as u32) as usize).map(|it| it.1)
+    }
+
+    /// Takes in `rows` for those who followed the tab at `address` before it came here.
+    pub fn restore(
+        &mut self,
+        now: Instant,
+        (address, header): (SocketAddr, RequestHeader),
+        rows: impl Iterator<Item = (SocketAddr, u32)>,
+    ) {
+        let own_key = self.key_of(address);
+        self.consider(now, own_key, address, header.rendition);
+        // If it has no seat here, they follow a member that is as good as drawn by lot.
+        let drawn = self.members.keys().nth((own_key % self.members.len().max(1) as u64) as usize);
+        let seated = self.members.contains_key(&own_key).then_some(own_key);
+        let Some(key) = seated.or(drawn.copied()) else { return };
+        let header = RequestHeader { fed_by_origin: false, ..header };
+        for (address, weight) in rows {
+            let follower =
+                Follower { address, header, weight, offers_until: now, key, is_restored: true };
+            if let Entry::Vacant(entry) = self.followers.entry(address) {
+                entry.insert(follower);
+                self.members.entry(key).and_modify(|it| it.followers.push(address));
+                self.silent = self.silent.saturating_add(weight);
+            }
+        }
+    }
+
+    /// For how many the tab at `address` stands, and their mean upload.
+    pub fn followers_of(&self, address: SocketAddr) -> (u32, u16) {
+        let member = self.members.get(&self.key_of(address)).filter(|it| it.address == address);
+        let (mut viewers, mut lanes) = (0, 0);
+        for follower in member.iter().flat_map(|it| &it.followers).map(|it| &self.followers[it]) {
+            viewers += follower.weight;
+            lanes += u64::from(follower.weight)
+                * u64::from(follower.header.upload_lanes.unwrap_or(0).min(MAX_CLAIM));
+        }
+        (viewers, (lanes / u64::from(viewers.max(1))) as u16)
     }
 
     /// How many the silent tab at `address` stands for. `None` if it is left out of the sample.
@@ -168,6 +211,7 @@ impl Panel {
             let follower = self.followers.get_mut(&address).expect("it has a member");
             let weight = self.sample.weight(address, silent, self.params.silent_rows);
             let weight = weight.map_or(0, |it| it.max(follower.weight));
+            let weight = if follower.is_restored { follower.weight } else { weight };
             self.silent = self.silent + weight - std::mem::replace(&mut follower.weight, weight);
             due.extend((now >= follower.offers_until || weight == 0).then_some(*follower));
             weight > 0 || self.followers.remove(&address).is_none()

@@ -55,6 +55,7 @@ impl Request {
             overloaded: self.load.is_overloaded(),
             swarms: vec![],
             is_crowd: false,
+            headcount: None,
             is_passive: false,
         }
     }

@@ -12,8 +12,8 @@ use super::{ChildNews, Tracker};
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::tuning::TICK;
 use crate::wire::{
-    AdmissionDecision, CredentialProof, PeerResponse, ProvenAddress, RequestHeader, TrackerMessage,
-    Versions,
+    AdmissionDecision, CredentialProof, Headcount, PeerResponse, ProvenAddress, RequestHeader,
+    TrackerMessage, Versions,
 };
 use crate::{ConnectionId, Instant, LinkProfile, MAX_RENDITIONS, Net, Role, TimeDelta, inbound};
 
@@ -274,6 +274,7 @@ impl Tracker {
                 parents: Vec::new(),
                 swarms: Vec::new(),
                 is_crowd: false,
+                headcount: None,
                 is_passive: false,
             });
         }
@@ -285,7 +286,9 @@ impl Tracker {
             TrackerMessage::Announce(_, announcement) => {
                 let handler = &mut self.handlers[usize::from(rendition)];
                 let answer = handler.on_announce(request, announcement, &mut self.panel);
-                return Some(handler.space_out(request, answer));
+                let answer = handler.space_out(request, answer);
+                let headcount = self.exchange_headcount(request, announcement.headcount);
+                return Some(PeerResponse { headcount, ..answer });
             }
             TrackerMessage::PeerRequest(_, count) => count.into(),
             _ => return None,
@@ -307,6 +310,25 @@ impl Tracker {
         }
         self.shedder.attribute(request.from, request.priority, punch_bytes, signalling_bytes);
         Some(self.handler(now, rendition).space_out(request, answer))
+    }
+
+    /// Counts those for whom the caller stood at another tracker, and says for how many it stands here.
+    fn exchange_headcount(
+        &mut self,
+        request: &Request,
+        shown: Option<Headcount>,
+    ) -> Option<Headcount> {
+        let Request { now, from, header, .. } = *request;
+        let date = self.authorizer.verifier.unix_s(now);
+        if let Some(shown) = shown.filter(|&it| self.headcounts.take(from, it, date)) {
+            let header = RequestHeader { upload_lanes: Some(shown.upload_lanes), ..header };
+            self.panel.restore(now, (from, header), super::headcounts::rows(shown));
+        }
+        let followers = self.panel.followers_of(from);
+        (followers.0 > 0 || shown.is_some()).then_some(())?;
+        let totals = self.handlers[usize::from(header.rendition)].table.prefix_totals();
+        let per_prefix = f64::from(totals.all().viewers) / totals.prefixes().max(1) as f64;
+        self.headcounts.issue(from, followers, per_prefix, date)
     }
 }
 

@@ -18,7 +18,10 @@ fn ask(header: RequestHeader) -> TrackerMessage {
 
 fn advertise(header: RequestHeader) -> TrackerMessage {
     let key = PeerKey(blake3::hash(&header.token.to_be_bytes()).into());
-    TrackerMessage::Announce(header, Announcement { key, room: u16::MAX, defaulter: None })
+    TrackerMessage::Announce(
+        header,
+        Announcement { key, room: u16::MAX, defaulter: None, headcount: None },
+    )
 }
 
 fn ask_time(nonce: u64) -> TrackerMessage {
@@ -235,7 +238,12 @@ fn invented_viewers_in_many_ranges_keep_no_newcomer_out_of_a_swarm_with_room() {
                 && let Some((from, header)) = liars.next()
             {
                 let header = RequestHeader { upload_lanes: Some(0), admitted: true, ..header };
-                let announcement = Announcement { key: PeerKey([4; 32]), room: 0, defaulter: None };
+                let announcement = Announcement {
+                    key: PeerKey([4; 32]),
+                    room: 0,
+                    defaulter: None,
+                    headcount: None,
+                };
                 let advert = TrackerMessage::Announce(header, announcement);
                 swarm.inject(Datagram::send_unconnected(from, ORIGIN, &advert));
             }
@@ -325,6 +333,7 @@ fn assert_boasts_open_nothing(honest_room: u16) {
             reply,
             Some(TrackerMessage::PeerResponse(PeerResponse {
                 is_crowd: false,
+                headcount: None,
                 is_passive: false,
                 decision: AdmissionDecision::Queued(_),
                 ..

@@ -316,6 +316,7 @@ fn response(decision: crate::wire::AdmissionDecision, wait_s: i64) -> Vec<u8> {
     let retry_after = TimeDelta::secs(wait_s);
     let response = crate::wire::PeerResponse {
         is_crowd: false,
+        headcount: None,
         is_passive: false,
         token: 0,
         retry_after,

@@ -49,6 +49,28 @@ wire_struct! {
         pub is_passive: bool = 6,
         /// The audience is so large that only an origin's children are to announce to the passive origin.
         pub is_crowd: bool = 30,
+        /// For a browser by whose announcements others are counted: how many those are.
+        pub headcount: Option<Headcount> = 61,
+    }
+}
+
+wire_struct! {
+    /// A tracker's word that a browser stands for others, who no longer announce. It shows the latest
+    /// in each announcement, so that a tracker which takes over can count them without hearing from them.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct Headcount {
+        /// How many they are.
+        pub viewers: u32,
+        /// The mean number of viewers in a prefix, over the whole audience.
+        pub per_prefix: u8,
+        /// Their mean upload.
+        pub upload_lanes: u16,
+        /// It differs between trackers, and at every start.
+        pub issuer: u32,
+        /// When it was issued, in Unix seconds.
+        pub date: u64 as Bits<40>,
+        /// Proves the rest, and the browser's address, to any of the stream's trackers.
+        pub tag: u64,
     }
 }
 

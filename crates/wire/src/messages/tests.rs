@@ -131,7 +131,7 @@ prop_compose! {
         let (retry_after, origin) = (TimeDelta::millis(again_ms.into()), origin.map(PeerKey));
         let swarm = |rendition| SwarmLoad { rendition, bitrate: Rate::kbps(token % 9_000), demand: token as u32 >> 3, supply: (token >> 32) as u32 };
         let swarms = (0..token as u8 % 4).map(swarm).collect();
-        PeerResponse {is_crowd: kind == 1, is_passive: false, token, decision, retry_after, origin, relays: (token % 16) as u8, overloaded: token & 16 > 0, parents, swarms }
+        PeerResponse {is_crowd: kind == 1, headcount: (kind == 2).then_some(Headcount { viewers: token as u32, per_prefix: 3, upload_lanes: 90, issuer: 7, date: token >> 24, tag: token }), is_passive: false, token, decision, retry_after, origin, relays: (token % 16) as u8, overloaded: token & 16 > 0, parents, swarms }
     }
 }
 
@@ -193,6 +193,7 @@ fn up() -> impl Strategy<Value = Upstream> {
 
 fn call() -> impl Strategy<Value = TrackerMessage> {
     let announcement = any::<([u8; 32], u16)>().prop_map(|(key, room)| Announcement {
+        headcount: None,
         key: PeerKey(key),
         room,
         defaulter: room

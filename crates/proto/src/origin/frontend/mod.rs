@@ -133,6 +133,7 @@ impl Frontend {
 
     pub fn set_place_keys(&mut self, keys: PlaceKeys, grantor: u8) {
         self.edge.set_place_keys(keys, grantor);
+        self.tracker.set_place_keys(keys);
     }
 
     /// `None` while there are no separate trackers.

@@ -79,7 +79,8 @@ impl Pair {
         let (reach, upload_lanes) = (Reach::ipv4(Nat::Open), Some(upload_lanes));
         let cookie = self.cookies.get(&host).copied().unwrap_or(0);
         let header = RequestHeader { reach, upload_lanes, admitted, cookie, ..Default::default() };
-        let announcement = Announcement { key: PeerKey([1; 32]), room: 20, defaulter: None };
+        let announcement =
+            Announcement { key: PeerKey([1; 32]), room: 20, defaulter: None, headcount: None };
         let request = match admitted {
             true => TrackerMessage::Announce(header, announcement),
             false => TrackerMessage::PeerRequest(header, 12),

@@ -35,7 +35,8 @@ fn named_after_claim(claimed: SocketAddr) -> Vec<SocketAddr> {
     let tracker = &mut Tracker::new(config, at(0));
     let proof = ProvenAddress { address: claimed, cookie: proven(tracker, ipv6(1)).cookie };
     let header = RequestHeader { ipv6_address: Some(proof), ..proven(tracker, address(1)) };
-    let announcement = Announcement { key: PeerKey([1; 32]), room: 100, defaulter: None };
+    let announcement =
+        Announcement { key: PeerKey([1; 32]), room: 100, defaulter: None, headcount: None };
     call(tracker, address(1), TrackerMessage::Announce(header, announcement));
 
     let header = proven(tracker, ipv6(2));

@@ -49,7 +49,8 @@ impl Harness {
                 upload_lanes: Some(lanes),
                 ..RequestHeader::default()
             };
-            let announcement = Announcement { key: PeerKey([0; 32]), room, defaulter: None };
+            let announcement =
+                Announcement { key: PeerKey([0; 32]), room, defaulter: None, headcount: None };
             tracker.handlers[0].table.announce(
                 at(0),
                 address(host),

@@ -1,13 +1,15 @@
 //! One tracker with no sockets, under an audience too large to have a row each.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use crate::fixtures::*;
 use crate::tracker::*;
 use crate::webrtc::tab_address;
-use crate::wire::{AdmissionDecision, Announcement, Nat, QoeReport, Reach, RequestHeader};
+use crate::wire::{
+    AdmissionDecision, Announcement, Headcount, Nat, QoeReport, Reach, RequestHeader,
+};
 use crate::{PeerKey, Role};
 
 const UPLOAD_LANES: u16 = 100;
@@ -31,14 +33,30 @@ struct Crowd {
     admitted: u32,
     /// The last to be admitted with fewer than a dozen parents.
     last_short: u32,
+    headcounts: BTreeMap<u32, Headcount>,
+}
+
+fn new_tracker(now: Instant, seed: u8, params: &'static Params) -> Tracker {
+    let (stream, budget, seed) = (StreamKey([1; 32]), Rate::kbps(10_000_000), [seed; 32]);
+    let config = TrackerConfig { stream, budget, paid: false, wall_clock: 0, seed, params };
+    let mut tracker = Tracker::new(config, now);
+    tracker.set_place_keys((&key()).into());
+    tracker
 }
 
 impl Crowd {
     fn new(are_tabs: bool, params: &'static Params) -> Self {
-        let (stream, budget, seed) = (StreamKey([1; 32]), Rate::kbps(10_000_000), [2; 32]);
-        let config = TrackerConfig { stream, budget, paid: false, wall_clock: 0, seed, params };
-        let (tracker, due) = (Tracker::new(config, at(0)), BinaryHeap::new());
-        Self { tracker, are_tabs, due, now: at(0), arrived: 0, admitted: 0, last_short: 0 }
+        let (tracker, (due, headcounts)) = (new_tracker(at(0), 2, params), Default::default());
+        Self {
+            tracker,
+            are_tabs,
+            due,
+            now: at(0),
+            arrived: 0,
+            admitted: 0,
+            last_short: 0,
+            headcounts,
+        }
     }
 
     /// Two thirds have a prefix to themselves, and the rest are behind 30,000 carriers' NATs.
@@ -82,7 +100,8 @@ impl Crowd {
             ..Default::default()
         };
         let room = if caller.answers > FULL_AFTER { 0 } else { 60 };
-        let offer = Announcement { key: PeerKey([1; 32]), room, defaulter: None };
+        let headcount = self.headcounts.get(&caller.number).copied();
+        let offer = Announcement { key: PeerKey([1; 32]), room, defaulter: None, headcount };
         let request = match header.admitted {
             true => TrackerMessage::Announce(header, offer),
             false => TrackerMessage::PeerRequest(header, 15),
@@ -102,6 +121,7 @@ impl Crowd {
                         (caller.answers, wait) = (1, TimeDelta::millis(1_200));
                     }
                     AdmissionDecision::AnnounceAck => {
+                        self.headcounts.extend(answer.headcount.map(|it| (caller.number, it)));
                         (caller.answers, wait) = (caller.answers + 1, answer.retry_after);
                     }
                     _ => wait = answer.retry_after,
@@ -151,6 +171,21 @@ fn the_last_of_a_crowd_gets_parents_from_a_tracker_that_keeps_only_a_sample() {
 #[ignore = "takes two minutes"]
 fn so_does_the_two_millionth_browser() {
     assert_all_get_parents_and_are_counted(25, &Params::DEFAULT);
+}
+
+#[test]
+fn a_restarted_tracker_counts_the_silent_browsers_again_though_only_the_panel_calls() {
+    let mut crowd = Crowd::new(true, &Params::DEFAULT);
+    crowd.run(25, 2, |_| true);
+    crowd.run(20, 0, |_| true);
+    assert!(crowd.due.len() < 1_600, "{} still call", crowd.due.len());
+    for seed in [3, 4] {
+        crowd.tracker = new_tracker(crowd.now, seed, &Params::DEFAULT);
+        crowd.run(40, 0, |_| true);
+        crowd.assert_counts(50_000, 0.05);
+    }
+    crowd.run(70, 0, |number| number % 2 == 0);
+    crowd.assert_counts(25_000, 0.12);
 }
 
 #[test]

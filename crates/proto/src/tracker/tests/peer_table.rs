@@ -24,7 +24,7 @@ fn announce(table: &mut PeerTable, now: Instant, host: u16, header: RequestHeade
         now,
         address(host),
         &header,
-        Announcement { key, room, defaulter: None },
+        Announcement { key, room, defaulter: None, headcount: None },
         INTERVAL,
     );
 }

@@ -42,7 +42,8 @@ fn announce(
     header: RequestHeader,
 ) -> AdmissionDecision {
     let request = request(tracker, now, host, header);
-    let announcement = Announcement { key: PeerKey([1; 32]), room: 20, defaulter: None };
+    let announcement =
+        Announcement { key: PeerKey([1; 32]), room: 20, defaulter: None, headcount: None };
     tracker.handlers[0].on_announce(&request, announcement, &mut tracker.panel).decision
 }
 

@@ -40,7 +40,12 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
         };
         tracker.handlers[0].on_announce(
             &request,
-            Announcement { key: PeerKey([host as u8; 32]), room: 9, defaulter: None },
+            Announcement {
+                key: PeerKey([host as u8; 32]),
+                room: 9,
+                defaulter: None,
+                headcount: None,
+            },
             &mut tracker.panel,
         );
     }
@@ -82,7 +87,7 @@ fn announce_all(tracker: &mut Tracker, tabs: &[u16], second: i64, lagging: bool)
             Request { now, from, header, priority: Priority::Proven, load, surveyed: None };
         let answer = tracker.handlers[0].on_announce(
             &request,
-            Announcement { key: PeerKey([1; 32]), room: 9, defaulter: None },
+            Announcement { key: PeerKey([1; 32]), room: 9, defaulter: None, headcount: None },
             &mut tracker.panel,
         );
         answer.decision == AdmissionDecision::AnnounceAck

@@ -271,7 +271,8 @@ impl Registration {
             if *left > 0 && now >= *due {
                 (*left, *due) = (*left - 1, now + ANNOUNCE_PAUSE);
                 let header = self.header_for(trackers, index, header);
-                let nothing = Announcement { key: net.key(), room: 0, defaulter: None };
+                let nothing =
+                    Announcement { key: net.key(), room: 0, defaulter: None, headcount: None };
                 trackers.send(index, TrackerMessage::Announce(header, nothing), net);
             }
         }
@@ -594,7 +595,8 @@ impl Registration {
                 if index == current { self.qoe.take_playback() } else { QoeReport::default() };
             let list = trackers.list_to_show(now, header.admitted);
             let header = self.header_for(trackers, index, RequestHeader { sample, list, ..header });
-            let announcement = Announcement { key: net.key(), room, defaulter };
+            let headcount = trackers.headcount.filter(|_| index == current);
+            let announcement = Announcement { key: net.key(), room, defaulter, headcount };
             trackers.send(index, TrackerMessage::Announce(header, announcement), net);
         }
     }

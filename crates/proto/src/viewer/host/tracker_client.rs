@@ -12,7 +12,7 @@ use crate::auth::{CredentialVerifier, Credentials};
 use crate::prefix::is_ipv6;
 use crate::viewer::config::ViewerConfig;
 use crate::wire::{
-    ListVersion, PeerResponse, ProvenAddress, RequestHeader, ScreenReport, TrackerList,
+    Headcount, ListVersion, PeerResponse, ProvenAddress, RequestHeader, ScreenReport, TrackerList,
     TrackerMessage,
 };
 use crate::{Epoch, Instant, Manifest, Net, Profile, StreamKey, TimeDelta};
@@ -103,6 +103,8 @@ pub(in crate::viewer) struct TrackerClient {
     pub credentials: Option<Box<Credentials>>,
     /// Goes with whatever is next sent to our tracker.
     pub screen: Option<ScreenReport>,
+    /// Goes with each announcement there.
+    pub headcount: Option<Headcount>,
 }
 
 impl TrackerClient {
@@ -124,6 +126,7 @@ impl TrackerClient {
             is_page,
             credentials: config.ticket.clone().map(credentials),
             screen: None,
+            headcount: None,
         };
         client.follow_choice();
         client
@@ -264,8 +267,11 @@ impl TrackerClient {
         }
     }
 
-    /// Takes the active origin's word on whether to call the passive one too.
+    /// Takes our tracker's headcount, and the active origin's word on whether to call the passive one too.
     pub fn on_answer(&mut self, from: SocketAddr, answer: &PeerResponse) {
+        if self.is_tracker(from) {
+            self.headcount = answer.headcount.or(self.headcount).filter(|it| it.viewers > 0);
+        }
         if self.is_origin(from) {
             self.calls_standby = !answer.is_crowd;
         }

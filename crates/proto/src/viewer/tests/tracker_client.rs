@@ -46,6 +46,7 @@ fn tell(
     let retry_after = TimeDelta::secs(2);
     let answer = PeerResponse {
         is_crowd: false,
+        headcount: None,
         is_passive: false,
         token,
         decision,

@@ -1,4 +1,4 @@
-//! The keys that prove places. Each is for ten minutes of dates, so a tracker's run out.
+//! The keys that prove places and headcounts. Each is for ten minutes of dates, so a tracker's run out.
 
 use serde::{Deserialize, Serialize};
 
