@@ -73,8 +73,8 @@ pub(super) struct Remote {
     pub liability: Liability,
     /// Its word is taken for what it was given and for what nobody else has, but no more. See journal 1361.
     pub most_believed: Option<Rate>,
-    /// It has reported more places than that, and is the one to give them up.
-    pub claims_too_much: bool,
+    /// What it says that it is using beyond that.
+    pub doubted: Rate,
     /// The places that it had issued when the other origin was last heard.
     pub issued_before: Rate,
     /// See [`Orders::lowered_room`](super::message::Orders::lowered_room).
@@ -115,7 +115,7 @@ impl Remote {
             own_leases: BTreeMap::new(),
             liability: Liability::default(),
             most_believed: None,
-            claims_too_much: false,
+            doubted: Rate::ZERO,
             lowered_room: None,
             issued_before: Rate::ZERO,
             orders: (0, Instant::LONG_AGO),
@@ -174,7 +174,8 @@ impl Remote {
         if report.stamp <= self.report.stamp {
             return;
         }
-        self.claims_too_much = self.most_believed.is_some_and(|most| report.leases.places > most);
+        let claimed = report.edge_share.max(report.leases.taken).max(report.leases.places);
+        self.doubted = claimed.less(self.most_believed.unwrap_or(claimed));
         for claim in [&mut report.edge_share, &mut report.leases.taken, &mut report.leases.places] {
             *claim = self.most_believed.map_or(*claim, |most| most.min(*claim));
         }

@@ -367,10 +367,11 @@ impl Trackers {
         };
         let claims = lease_shares::claims(&all, (now.as_micros() / TURN.as_micros()) as usize);
         let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
-        for (share, it) in
-            on_edge[1..].iter_mut().zip(&self.all).filter(|(_, it)| it.claims_too_much)
-        {
-            share.cut_to.get_or_insert(it.report.leases.places);
+        // What is doubted may be true, so it is kept from newcomers. Only its claimant loses places by it.
+        let doubted = self.all.iter().map(|it| it.doubted).sum();
+        on_edge.iter_mut().for_each(|share| share.for_anyone = share.for_anyone.less(doubted));
+        for (share, it) in on_edge[1..].iter_mut().zip(&self.all) {
+            share.cut_to = share.cut_to.or(it.most_believed.filter(|_| it.doubted > Rate::ZERO));
         }
         self.for_trackers = self.edge_pool.may_raise(now).then(|| budget.less(own.taken));
         if !self.edge_pool.may_raise(now) {
