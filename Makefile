@@ -266,9 +266,9 @@ lists:
 # [ROUND_TRIP_MS=100] [REPORT=file] [PROGRAM=file] [OPTIONS=...]: a crowd joins real servers. See docs/contributor/storm.md.
 .PHONY: storm
 storm: web build
-	@scripts/setup.sh chromium ffmpeg namespaces
+	@scripts/setup.sh chromium ffmpeg namespaces nginx
 	target/release/swarmcast-lab storm run --player web/dist $(RATE:%=--rate %) $(DURATION:%=--duration %) $(CORES:%=--cores %) \
-		$(TRACKERS:%=--trackers %) $(KILL:%=--kill %) $(LOSS:%=--loss %) $(ROUND_TRIP_MS:%=--round-trip-ms %) \
+		$(TRACKERS:%=--trackers %) $(HTTP_SHARE:%=--http-share %) $(KILL:%=--kill %) $(LOSS:%=--loss %) $(ROUND_TRIP_MS:%=--round-trip-ms %) \
 		$(if $(STANDBY:0=),--standby) $(if $(PAGE:0=),--page) $(if $(PAID:0=),--paid) \
 		$(if $(REPORT),--report "$(REPORT)") $(if $(PROGRAM),--program "$(PROGRAM)") $(OPTIONS)
 
