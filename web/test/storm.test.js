@@ -108,6 +108,31 @@ test("parts on five machines make one storm, on a paid stream that loses its tra
   assert(report.browsers.sockets_tried > report.browsers.sockets_opened, gathered.output);
 });
 
+test("a storm that is spread over a tunnel has browsers on HTTP alone, and cuts power twice", async (t) => {
+  const { processes, folder } = begin(t);
+  const hosts = await machines(processes, 3);
+  const [plan, file] = [`${folder}/plan`, `${folder}/report.json`];
+  const options = words(`--rate 20 --duration 10 --warm-up 10 --paid --http-share 0.3 --trackers 2
+    --kill tracker,origin --power-loss --swarm-watchers 2 --http-watchers 1`);
+  const parts = ["", "tracker-0,tracker-1", "crowd-0,tracker-2"];
+  const layout = hosts.map((host, nth) => `--machine=${host.ip}:7600=${parts[nth]}`);
+  assert.equal((await storm(hosts[0], "spread", plan, options, layout)).output, "");
+  const start = startSoon();
+  const play = (host, nth) => storm(host, "machine", plan, `${nth}`, start);
+  for (const { status, output } of await Promise.all(hosts.map(play))) {
+    assert.equal(status, 0, output);
+  }
+  const gathered = await storm(hosts[0], "report", plan, "--report", file);
+  t.diagnostic(gathered.output);
+  const report = expectSound(gathered, file, 200);
+  assert(report.takeovers >= 1, gathered.output);
+  assert(report.browsers.joined_by_lease > report.browsers.on_http_alone / 2, gathered.output);
+  assert(
+    report.machines.every((it) => it.sent > 0 && it.received > 0),
+    gathered.output,
+  );
+});
+
 test("a storm that cannot be run is refused in a line", async (t) => {
   const { processes, folder } = begin(t);
   const refusals = [
@@ -115,6 +140,7 @@ test("a storm that cannot be run is refused in a line", async (t) => {
     ["run --loss 5", /--loss is a share/],
     ["run --kill tracker --trackers 0", /no tracker to kill/],
     [`plan ${folder}/a --origin 10.0.0.1:1 --crowd 10.1.0.0/24`, /too small for 10000 browsers/],
+    [`spread ${folder}/a --machine 10.0.0.1:1=tracker-0`, /no part named tracker-0/],
     [`part ${folder} origin --start 0`, /is not a folder from `storm plan`/],
   ];
   for (const [options, reason] of refusals) {
