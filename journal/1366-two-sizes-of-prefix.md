@@ -8,7 +8,7 @@
 | Move a block's excess to the doubted demand | The measured room then decides, and that has no reserve for busy scenes. A carrier's viewers would be let into the reserve |
 | **Leave the excess out only where the measured room holds the reserve too** | |
 
-A block is believed for four viewers, or a fiftieth of all prefixes. Real demand fills uplinks, so for an honest carrier the measured room is no more than the declared, and nothing changes. The tracker's unit tests have their whole audience in a few /16s, and pass unchanged. With 300 invented prefixes, all six newcomers now get in.
+A block is believed for two viewers, or a fiftieth of the prefixes that upload. We first took a fiftieth of all, which the liars swelled themselves, and still nobody got in. Real demand fills uplinks, so for an honest carrier the measured room is no more than the declared, and nothing changes. The tracker's unit tests have their whole audience in a few /16s, and pass unchanged. With 300 invented prefixes, all six newcomers now get in.
 
 **What is left.** Votes are still by prefix. So a block whose invented viewers are most of the audience, and say that they lag or that their uplinks are full, still closes the gate.
 

@@ -24,8 +24,8 @@ const PRIOR_VIEWERS: f64 = 10.0;
 const SUMMARY_INTERVAL: TimeDelta = TimeDelta::millis(500);
 /// A summary is of about this many prefixes, so that it costs the same for any audience.
 const SAMPLE: usize = 4_096;
-/// A block of prefixes is believed for the demand of this many viewers, or of this share of all prefixes.
-const BLOCK_DEMAND: (f64, f64) = (4.0, 0.02);
+/// A block of prefixes is believed for the demand of this many viewers, or of this share of the prefixes that upload.
+const BLOCK_DEMAND: (f64, f64) = (2.0, 0.02);
 
 /// What one viewer has said, or the sum for several. Upload is in lanes.
 #[derive(Clone, Copy, Default)]
@@ -242,14 +242,15 @@ impl PrefixTotals {
         rows: impl Iterator<Item = (&'a Row, &'a (Claims, Balance))>,
         step: usize,
     ) -> f64 {
-        let mut deficits = BTreeMap::<_, i64>::new();
+        let (mut deficits, mut uploaders) = (BTreeMap::<_, i64>::new(), 0);
         for (row, (_, balance)) in rows {
+            uploaders += if balance.capacity > 0 { row.weight * step as u32 } else { 0 };
             if let Principal::Prefix(prefix) = row.prefix {
                 *deficits.entry(prefix.block()).or_default() -=
                     balance.believed * i64::from(row.weight);
             }
         }
-        let share = BLOCK_DEMAND.0.max(BLOCK_DEMAND.1 * f64::from(self.count)) * f64::from(LANES);
+        let share = BLOCK_DEMAND.0.max(BLOCK_DEMAND.1 * f64::from(uploaders)) * f64::from(LANES);
         deficits.values().map(|&it| (it as f64 * step as f64 - share).max(0.0)).sum()
     }
 
