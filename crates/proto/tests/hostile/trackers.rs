@@ -328,6 +328,22 @@ fn a_dead_trackers_leases_are_kept_from_other_streams_until_they_have_run_out() 
 }
 
 #[test]
+fn an_origin_that_restarts_while_a_tracker_is_cut_off_does_not_grant_its_leases_again() {
+    let mut swarm = full_edge(2, false);
+    let [full, spare] = swarm.trackers[..] else { unreachable!() };
+    let viewers = swarm.audience.clone();
+    cut(&mut swarm, move |from, to| {
+        (from, to) == (full, ORIGIN) || (viewers.contains(&from) && to != full)
+    });
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK + 30);
+    swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
+    let share = |swarm: &Swarm| tracker(swarm, spare).edge_share(swarm.now).ratio(EDGE_BUDGET);
+    swarm.run_with(secs(20), |it| assert!(share(it) < 0.25, "{}", share(it)));
+    swarm.run(secs(20));
+    assert!(share(&swarm) >= 0.45);
+}
+
+#[test]
 fn shares_and_viewers_stay_within_the_edges_budget_through_crashes_and_partitions() {
     // Each of the later seeds needs one of the rules in `edge_pool.rs`.
     for seed in (0..6).chain([29, 31, 85, 109, 115, 401]) {

@@ -14,7 +14,7 @@ use super::message::{
     Orders, Outgoing, Report, SHARE_LIFE, SILENCE, Terms, ToOrigin, ToTracker, parse,
 };
 use crate::wire::{TrackerHello, TrackerMessage};
-use crate::{ConnectionId, Instant, Net, PeerAddress, StreamKey, TimeDelta};
+use crate::{ConnectionId, Instant, Net, PeerAddress, Rate, StreamKey, TimeDelta};
 
 /// How often an origin that is not heard is called.
 const HELLO_INTERVAL: TimeDelta = TimeDelta::millis(200);
@@ -55,6 +55,7 @@ pub(in crate::origin) struct OriginClient {
     heard: Instant,
     terms_version: u32,
     parted_share: Option<f32>,
+    all_leases: (Rate, TimeDelta),
     /// The version that is arriving, and its parts so far.
     coming_terms: (u32, Vec<Option<Vec<u8>>>),
     next_serial: u64,
@@ -84,6 +85,7 @@ impl OriginClient {
             heard: Instant::LONG_AGO,
             terms_version: 0,
             parted_share: None,
+            all_leases: Default::default(),
             coming_terms: (0, Vec::new()),
             next_serial: 0,
             early: BTreeMap::new(),
@@ -210,7 +212,7 @@ impl OriginClient {
                 }
                 ToTracker::Orders(new) => {
                     if self.orders.as_ref().is_none_or(|old| old.serial < new.serial) {
-                        self.parted_share = new.parted_share;
+                        (self.parted_share, self.all_leases) = (new.parted_share, new.all_leases);
                         self.orders = Some(new);
                     }
                 }
@@ -260,6 +262,7 @@ impl OriginClient {
             orders: self.orders.as_ref().map_or(0, |it| it.serial),
             terms: self.terms_version,
             parted_share: self.parted_share,
+            all_leases: self.all_leases,
             missing: (!self.early.is_empty()).then_some(self.next_serial),
             ..report
         }));

@@ -106,6 +106,8 @@ pub(in crate::origin) struct Report {
     pub hears_both_origins: bool,
     /// The last [`Orders::parted_share`] from this origin, which may since have restarted.
     pub parted_share: Option<f32>,
+    /// Likewise, the last [`Orders::all_leases`].
+    pub all_leases: (Rate, TimeDelta),
     /// The share of the edge's budget that it is using, whichever origin gave it.
     pub edge_share: Rate,
     pub leases: LeaseUse,
@@ -129,6 +131,8 @@ pub(in crate::origin) struct Orders {
     pub edge: EdgeShare,
     /// The share of the edge's budget that is this origin's, should it restart and not hear the other.
     pub parted_share: Option<f32>,
+    /// What all separate trackers' leases take of the edge, and for how much longer they may run.
+    pub all_leases: (Rate, TimeDelta),
     pub own_port: FrontendShare,
     /// After the orders with this serial number, the cap was lowered. It leaves this much for the
     /// tracker's leases on the origin's port.

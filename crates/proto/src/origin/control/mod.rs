@@ -19,6 +19,7 @@ mod remote;
 mod remote_sample;
 mod sums;
 mod trackers;
+mod unheard_leases;
 mod weights;
 
 pub use self::acceptor::TrackerPolicy;

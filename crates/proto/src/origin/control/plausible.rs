@@ -26,8 +26,9 @@ pub(super) fn is_plausible(message: &ToOrigin) -> bool {
     match message {
         ToOrigin::Report(report) => {
             let LeaseUse { taken, places, on_own_port, fill, spare_copies, .. } = report.leases;
-            are_rates(&[report.edge_share, taken, places, on_own_port, fill])
+            are_rates(&[report.edge_share, report.all_leases.0, taken, places, on_own_port, fill])
                 && (TimeDelta::ZERO..TimeDelta::secs(600)).contains(&report.leases.longest)
+                && is_time(report.all_leases.1)
                 && are_within(MOST, &[spare_copies])
                 && are_within(1.0, &[report.parted_share.unwrap_or(0.0).into()])
         }

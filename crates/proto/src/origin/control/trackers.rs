@@ -14,9 +14,12 @@ use super::plausible::is_plausible;
 use super::published_log::PublishedLog;
 use super::remote::{Remote, TrackerStatus};
 use super::sums::Sums;
+use super::unheard_leases::UnheardLeases;
 use super::weights;
 use crate::auth::KeeperGroup;
-use crate::edge::{EdgeShare, GRANTORS, LeaseUse, PlaceKeys, Published, Usage, longest_under};
+use crate::edge::{
+    EdgeShare, FETCH_TIMEOUT, GRANTORS, LeaseUse, PlaceKeys, Published, Usage, longest_under,
+};
 use crate::origin::config::OriginConfig;
 use crate::origin::exchange::{FrontendSettings, FrontendShare, SeedOffer, SeedPlan, StreamStatus};
 use crate::tracker::Reliance;
@@ -52,6 +55,7 @@ pub(in crate::origin) struct Trackers {
     to_open: usize,
     last_number: u8,
     edge_pool: EdgePool,
+    unheard: UnheardLeases,
     /// The edge's budget, and when it was last lowered.
     edge_budget: (Rate, Instant),
     /// What the origin's own frontend leaves of that. `None` while a tracker may have a share from another giver.
@@ -83,6 +87,7 @@ impl Trackers {
             to_open: 1,
             last_number: 0,
             edge_pool: EdgePool::new(now),
+            unheard: UnheardLeases::new(now),
             edge_budget: (Rate::ZERO, Instant::LONG_AGO),
             for_trackers: None,
             lease_shares: Vec::new(),
@@ -191,10 +196,16 @@ impl Trackers {
             self.for_trackers.map(|it| it.less(others.map(|it| it.liability.get()).sum()));
         if let Some(remote) = self.all.iter_mut().find(|it| it.conn == Some(conn)) {
             remote.most_believed = unclaimed.map(|it| it.max(remote.liability.get()));
+            let mut is_first = remote.report.stamp == Instant::LONG_AGO.as_micros();
             let messages = parse(datagram).filter(is_plausible).map(|mut message| {
                 // This is how long its last report counts once it is lost.
                 if let ToOrigin::Report(report) = &mut message {
                     report.leases.longest = report.leases.longest.min(self.longest_lease);
+                    report.all_leases.1 =
+                        report.all_leases.1.min(self.longest_lease + SHARE_LIFE + FETCH_TIMEOUT);
+                    if std::mem::take(&mut is_first) {
+                        self.unheard.on_first_report(now, report);
+                    }
                 }
                 message
             });
@@ -368,7 +379,7 @@ impl Trackers {
         let claims = lease_shares::claims(&all, (now.as_micros() / TURN.as_micros()) as usize);
         let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
         // What is doubted may be true, so it is kept from newcomers. Only its claimant loses places by it.
-        let doubted = self.all.iter().map(|it| it.doubted).sum();
+        let doubted = self.all.iter().map(|it| it.doubted).sum::<Rate>() + self.unheard.rate(now);
         on_edge.iter_mut().for_each(|share| share.for_anyone = share.for_anyone.less(doubted));
         for (share, it) in on_edge[1..].iter_mut().zip(&self.all) {
             share.cut_to = share.cut_to.or(it.most_believed.filter(|_| it.doubted > Rate::ZERO));
@@ -445,6 +456,9 @@ impl Trackers {
             passes: None,
         };
         let keepers = self.keepers(unix_s, net);
+        let taken = self.all.iter().map(|it| it.report.leases.taken).sum::<Rate>();
+        let last_end = self.all.iter().map(|it| it.leases_end).fold(now, Instant::max);
+        let all_leases = (taken + self.unheard.rate(now), last_end - now);
         for (remote, shares) in self.all.iter_mut().zip(self.lease_shares.drain(..)) {
             if is_due(remote, now, stream.is_active) {
                 let (edge, own_port) = if stream.is_active { shares } else { Default::default() };
@@ -468,6 +482,7 @@ impl Trackers {
                         .settings
                         .has_partner
                         .then(|| self.edge_pool.share_to_remember(remote)),
+                    all_leases,
                     serial,
                     echo,
                     run,
