@@ -13,6 +13,8 @@ pub struct Cores {
     for_servers: Vec<usize>,
     /// For each origin, and for each tracker.
     each: [usize; 2],
+    /// Those of the first tracker. One that is added as that is killed has them next.
+    of_first_tracker: Vec<usize>,
     for_watchers: Vec<usize>,
     for_crowd: Vec<usize>,
 }
@@ -37,7 +39,7 @@ impl Cores {
         let for_watchers = if for_watchers.is_empty() { for_crowd } else { for_watchers };
         let [for_servers, for_watchers, for_crowd] =
             [for_servers, for_watchers, for_crowd].map(<[_]>::to_vec);
-        Ok(Self { for_servers, each, for_watchers, for_crowd })
+        Ok(Self { for_servers, each, of_first_tracker: Vec::new(), for_watchers, for_crowd })
     }
 
     /// Keeps this thread, and those that it starts, to the crowd's cores.
@@ -50,10 +52,14 @@ impl Cores {
     /// A list for `taskset`.
     pub fn take_for(&mut self, part: Part) -> String {
         let cores = match part {
+            Part::Server(_) if self.for_servers.is_empty() => self.of_first_tracker.clone(),
             Part::Server(it) => self.for_servers.drain(..count_for(it, self.each)).collect(),
             Part::Watcher(..) | Part::Edge => self.for_watchers.clone(),
             Part::Crowd(_) => self.for_crowd.clone(),
         };
+        if part == Part::Server(Server::Tracker(0)) {
+            self.of_first_tracker.clone_from(&cores);
+        }
         cores.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
     }
 }

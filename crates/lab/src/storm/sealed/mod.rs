@@ -20,7 +20,7 @@ use self::cores::Cores;
 use self::link::Conditions;
 use self::network::Network;
 pub use self::spread::{MachineOptions, SpreadOptions};
-use super::plan::Plan;
+use super::plan::{Addresses, Plan};
 use super::process::find_program;
 use super::report::Report;
 use crate::job::Outcome;
@@ -51,7 +51,8 @@ pub struct Options {
 
 impl Options {
     fn cores(&self) -> Result<Cores> {
-        let servers = self.cast.addresses(1).servers().into_iter().map(|(server, _)| server);
+        let addresses = Addresses { added_tracker: None, ..self.cast.addresses(1) };
+        let servers = addresses.servers().into_iter().map(|(server, _)| server);
         let (each, for_origins) = (self.cores, self.origin_cores.unwrap_or(self.cores));
         Cores::divide(servers, [for_origins, each].map(usize::from))
     }
