@@ -20,6 +20,9 @@ const RATE_PER_DEVICE: u32 = 150;
 const MOST_DEVICES: u32 = 32;
 /// In packets. It holds what comes while a link's thread waits for a core.
 pub const TUN_QUEUE: usize = 30_000;
+/// A host answers its router, which is outside its prefix, whatever the machine's own setting.
+const HOLD: &str = "for it in all default; do echo 0 > /proc/sys/net/ipv4/conf/$it/arp_ignore; done \
+    && echo && exec sleep infinity";
 
 struct Host {
     part: Part,
@@ -31,7 +34,7 @@ struct Host {
 impl Host {
     fn new(part: Part) -> Result<Self> {
         let mut command = Command::new("unshare");
-        command.args(["--net", "sh", "-c", "echo && exec sleep infinity"]);
+        command.args(["--net", "sh", "-c", HOLD]);
         let mut holder = Process::start(command.stdout(Stdio::piped()))?;
         let mut output = holder.0.stdout.take().expect("it is piped");
         output.read_exact(&mut [0]).context("cannot make a network namespace")?;
@@ -66,6 +69,12 @@ impl Network {
         ip("link set lo up")?;
         ip(&format!("address add {ROUTER} dev lo"))?;
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        // A namespace inherits these from its machine, whose values may keep hosts from finding their router.
+        for setting in ["arp_ignore", "arp_filter", "arp_announce", "rp_filter"] {
+            for devices in ["all", "default"] {
+                fs::write(format!("/proc/sys/net/ipv4/conf/{devices}/{setting}"), "0")?;
+            }
+        }
         let mut network = Self { hosts: Vec::new(), links: Links::new(conditions, CROWD) };
         for &part in parts {
             let range = range_of(plan, part)?;
