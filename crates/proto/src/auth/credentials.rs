@@ -4,6 +4,8 @@
 //! Whether the stream is paid for can change when the origin restarts. Its signed time says which,
 //! and a pass that was given on other terms is replaced. See journal 314.
 
+use std::cell::Cell;
+
 use super::{CredentialVerifier, HolderKey, seal};
 use crate::wire::{
     Challenge, Credential, CredentialProof, Delegation, Message, RequestHeader, SealedReply,
@@ -39,8 +41,27 @@ struct NextKey {
     due: Instant,
 }
 
+/// What one of our keys shares with one server's.
+#[derive(Clone, Copy)]
+struct Agreement {
+    between: [StreamKey; 2],
+    holder_key: HolderKey,
+    ticket_key: [u8; 32],
+}
+
+impl Agreement {
+    /// `None` if `server` is no public key at all.
+    fn new(key: &SigningKey, server: StreamKey) -> Option<Self> {
+        let (holder_key, ticket_key) =
+            HolderKey::agree_with_ticket_key(key, &server, &key.stream().0)?;
+        Some(Self { between: [key.stream(), server], holder_key, ticket_key })
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Credentials {
+    /// The latest. It is the costliest step of a join, whose request is made several times.
+    agreement: Cell<Option<Agreement>>,
     ticket: Ticket,
     key: SigningKey,
     holder_key: Option<HolderKey>,
@@ -70,13 +91,14 @@ impl Credentials {
     pub fn new(ticket: Ticket, stream: StreamKey, secret: &[u8; 32]) -> Self {
         let verifier = CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) };
         let key = SigningKey::from_bytes(secret);
-        let holder_key = HolderKey::agree(&key, &stream, &key.stream().0);
+        let agreement = Agreement::new(&key, stream);
         let next_relay_proof = Instant::LONG_AGO;
         let (pass, is_paid, goes_without) = Default::default();
         Self {
             ticket,
             key,
-            holder_key,
+            holder_key: agreement.map(|it| it.holder_key),
+            agreement: agreement.into(),
             delegates: Vec::new(),
             is_renewing: false,
             next_key: NextKey::after(secret, Instant::LONG_AGO),
@@ -122,7 +144,13 @@ impl Credentials {
     }
 
     fn key_with(&self, server: [u8; 32]) -> Option<HolderKey> {
-        HolderKey::agree(&self.key, &StreamKey(server), &self.key.stream().0)
+        self.agree(&self.key, StreamKey(server)).map(|it| it.holder_key)
+    }
+
+    fn agree(&self, key: &SigningKey, server: StreamKey) -> Option<Agreement> {
+        let known = self.agreement.get().filter(|it| it.between == [key.stream(), server]);
+        self.agreement.set(known.or_else(|| Agreement::new(key, server)));
+        self.agreement.get()
     }
 
     /// Whether we must have the signed time before we ask the server that gave us `cookie` for a
@@ -159,7 +187,12 @@ impl Credentials {
     fn sealed_request(&self, key: &SigningKey, header: RequestHeader) -> Option<TrackerMessage> {
         let delegate = self.delegate(header.cookie).filter(|_| self.is_paid());
         let server = delegate.map_or(self.verifier.stream, |it| StreamKey(it.delegation.key));
-        let sealed = seal::seal(&self.ticket, key, &server, header.cookie)?;
+        let sealed = seal::seal_with(
+            &self.ticket,
+            key.stream().0,
+            &self.agree(key, server)?.ticket_key,
+            header.cookie,
+        );
         // That is of no use here, and the longest ticket needs the room for its tag.
         let header = RequestHeader { ipv6_address: None, ..header };
         Some(TrackerMessage::SealedRequest(header, Box::new(sealed)))

@@ -21,11 +21,22 @@ pub(super) fn seal(
     server: &StreamKey,
     cookie: u64,
 ) -> Option<SealedRequest> {
-    let (holder, mut bytes) = (key.stream().0, ticket.as_str().as_bytes().to_vec());
+    let holder = key.stream().0;
     let (_, key) = HolderKey::agree_with_ticket_key(key, server, &holder)?;
-    let tag = aead::seal(&key, nonce(cookie), &[], &mut bytes);
+    Some(seal_with(ticket, holder, &key, cookie))
+}
+
+/// The same with a `key` that the `holder` has agreed with the server already.
+pub(super) fn seal_with(
+    ticket: &Ticket,
+    holder: [u8; 32],
+    key: &[u8; 32],
+    cookie: u64,
+) -> SealedRequest {
+    let mut bytes = ticket.as_str().as_bytes().to_vec();
+    let tag = aead::seal(key, nonce(cookie), &[], &mut bytes);
     bytes.extend(tag);
-    Some(SealedRequest { holder, ticket: SealedTicket(bytes) })
+    SealedRequest { holder, ticket: SealedTicket(bytes) }
 }
 
 /// `None` unless its holder sealed it with `key` and this `cookie`.
