@@ -6,7 +6,8 @@ use swarmcast_proto::{StreamKey, StreamUrl};
 /// One of the first bytes that RFC 7983 leaves free.
 const TAGGED: u8 = 13;
 /// A longer message on a connection is video. No server is sent any, and it has no room for a tag.
-const LONGEST_TAGGED_MESSAGE: usize = 1_100;
+/// The probes that measure an uplink do go to servers, and have 1,125 bytes.
+const LONGEST_TAGGED_MESSAGE: usize = 1_130;
 
 /// The start of a stream's key. No two streams on one port have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
