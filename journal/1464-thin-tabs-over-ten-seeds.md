@@ -8,4 +8,4 @@
 | …draws under 0.8 | 3 | 3 |
 | Seeds 1 to 10: mean | 0.922 | 0.918 |
 
-So nothing got worse, and the test failed one draw in thirteen before too. It now runs ten seeds with the same scenario. Its subject, an `on_time` of 0.99, must hold on every one. `served` may be under 0.8 on one, and its mean must be 0.88. That is 0.04 under today's, where the old limit was 0.05 under seed 1's.
+So nothing got worse, and the test failed one draw in thirteen before too. It now runs ten seeds with the same scenario. Its subject, an `on_time` of 0.99, must hold on every one. `served` may be under 0.8 on one, though not under 0.6, and its mean must be 0.88. That is 0.04 under today's, where the old limit was 0.05 under seed 1's.

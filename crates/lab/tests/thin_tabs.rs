@@ -31,5 +31,6 @@ fn a_tab_that_falls_behind_does_not_fill_its_own_uplink_and_stay_there() {
     // Keeping them in the queue would not do. A group has five viewers, so one long wait can sink a run (journal 1464).
     let served = runs.map(|[_, served]| served);
     assert!(served.iter().filter(|&&it| it < 0.8).count() <= 1, "{served:?}");
+    assert!(served.iter().all(|&it| it >= 0.6), "{served:?}");
     assert!(served.iter().sum::<f64>() / SEEDS as f64 >= 0.88, "{served:?}");
 }
