@@ -1,11 +1,12 @@
-"""A run for separate trackers, which admit viewers in the origin's place."""
+"""Runs for separate trackers, which admit viewers in the origin's place, and for viewers who can reach no tracker."""
 
 import socket
 import subprocess as sp
 from pathlib import Path
 
-from judge import decoded, fullest, group, label, moved_within
+from judge import decoded, fullest, group, label, moved_within, resumed_within, told
 from runs import DECLARED, USUAL, capped, drawn, nearby, pair, run
+from sofa import with_tickets
 from stage import WORK, Host, Stage, sh
 
 
@@ -103,4 +104,78 @@ def trackers(binary, seed):
             not strangers if group(r, "none")[0].runs else None,
             f"a viewer with no peers sent to {len(strangers)} hosts other than the broadcaster's servers",
         ),
+    ]
+
+
+@run
+def tracker_keys(binary, seed):
+    """Three trackers serve a paid stream, and one with no key tries. A ticket is shared, and a key is withdrawn."""
+    s = Stage(binary, seed, [(70, USUAL)])
+    a, hosts, keyless = s.server_host(1), [s.server_host(n) for n in (3, 4, 5)], Host(6)
+    homes, friends = s.make_homes(30, "home"), s.make_homes(10, "friend", (3000, 8000), "open cone")
+    s.origin(a, 200000, *DECLARED, "--require-tickets")
+    nodes = []
+    for host in hosts:
+        address, key = f"{host.ip}:7351", Path(f"{WORK}/tracker{host.number}.key")
+        key.touch(0o600)
+        key.write_text(sh(f"{s.binary} tracker-key --data {WORK}/a --for {address}"))
+        nodes.append(s.serve(host, key.stem, "tracker", s.link, "--key", key, "--listen", address, "--cap", "2Mbit"))
+    s.serve(keyless, "keyless", "tracker", s.link, "--listen", f"{keyless.ip}:7351", "--cap", "2Mbit")
+    with_tickets(s, sharing=friends)
+    s.join(homes, 6, 6)
+    s.join(friends[:8], 14, 8)
+    s.join(friends[8:], 40, 1)
+    s.churn(homes, 15, 58)
+    s.until(26)
+    opened, was_listed = s.metrics(a).get("open_trackers", 0), [is_listed(a, it) for it in (*hosts, keyless)]
+    s.until(30 + s.random.uniform(0, 2))
+    s.kill(nodes[0])
+    s.until(50 + s.random.uniform(0, 2))
+    sh(f"{s.binary} tracker-key --data {WORK}/a --withdraw {key.read_text().split()[1]} 2>&1")
+    withdrawn = listed = s.now()
+    while (asked := s.now()) < withdrawn + 10 and is_listed(a, hosts[-1]):
+        listed = asked
+    s.until(70)
+
+    r = capped(capped(s.finish(), 200000, a), 2000, *hosts, promise="P30")
+    stranger, sharing = r.servers[-1], [it for it in group(r, "friend") if it.runs]
+    for it in [stranger, *(it for it in group(r, "friend") if not it.runs)]:
+        it.may_fail = True
+    is_kept_out = was_listed == [True, True, True, False] and bool(told(stranger, "key"))
+    return r, [
+        ("P172", is_kept_out, f"three with keys and one without were listed: {was_listed}; {stranger.said[-1][1]!r}"),
+        ("P172", listed - withdrawn <= 1, f"a tracker was last listed {listed - withdrawn:.2f} s after its key went"),
+        (
+            "P174",
+            len(sharing) == 5 if opened > 1 else None,
+            f"{len(sharing)} of 10 played on one ticket, with {opened:.0f} trackers open and then one killed",
+        ),
+        *decoded(r, group(r, "home"), promise="P3 P33 P170", who="homes"),
+    ]
+
+
+@run
+def time_from_peers(binary, seed):
+    """Six viewers lose their way to both origins. The standby takes over, and is then killed and started again."""
+    s = Stage(binary, seed, [(70, USUAL)])
+    a, b = s.server_host(1), s.server_host(2)
+    homes, remote = s.make_homes(30, "home", nats="open cone"), s.make_homes(6, "remote", (500, 800), "open cone")
+    first, second = pair(s, a, b, 20000, *DECLARED)
+    s.join(homes, 3, 5)
+    s.join(remote, 9, 2)
+    s.churn(homes, 12, 58)
+    killed = s.until(26 + s.random.uniform(0, 2))
+    s.part([a, b], [it.host for it in remote])
+    s.kill(first)
+    down = s.until(killed + 18)
+    s.kill(second)
+    s.origin(b, 20000, *DECLARED, "--standby-for", f"{a.ip}:7350", data="b")
+    back = s.now()
+    s.until(70)
+    r = capped(s.finish(), 20000, a, b)
+    # An origin of a pair first listens for the other, so the 5 s count from when it is on air again.
+    on_air = min(it.synced for it in r.log if it.synced > back)
+    return r, [
+        moved_within("P162", r, group(r, "remote"), killed, 3.5, "those who reach no server, at the takeover"),
+        resumed_within("P163", r, group(r, "remote"), down, on_air, 5, "the same, after the restart"),
     ]
