@@ -714,5 +714,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1462. One sandbox, one delay line, one bucket and one cookie](1462-one-of-each.md)
 - [1463. The office is marked again](1463-the-office-is-marked-again.md)
 - [1464. Thin tabs over ten seeds](1464-thin-tabs-over-ten-seeds.md)
+- [1480. Runs for many matches, televisions and rewind](1480-runs-for-matches-televisions-and-rewind.md)
+- [1481. A second reading of changed tests](1481-a-second-reading-of-changed-tests.md)
 
 <!-- End of the list. -->
