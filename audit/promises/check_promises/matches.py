@@ -76,7 +76,7 @@ def forgotten(calls, lists, has_caught_up):
                 holds = removals.get(change.name, 1e9) < listing.got
             if not holds:
                 what = f"{change.id or change.name} (title {change.title}, stage {change.stage})"
-                when = f"confirmed by {change.side} at {change.got:.1f} s, not on {listing.side} at {listing.sent:.1f} s"
+                when = f"made on {change.side} at {change.got:.1f} s, not on {listing.side} at {listing.sent:.1f} s"
                 lost.setdefault(n, f"{what}, {when}")
     return list(lost.values())
 
@@ -175,7 +175,7 @@ def api_faults(binary, seed):
         (
             "P240",
             final[0] == final[1] and min(it.sent for it in last) > 118,
-            f"at the end the two listed {[len(it) for it in final]} streams, and differed in {len(final[0] ^ final[1])}",
+            f"at the end they listed {[len(it) for it in final]} streams, and differed in {len(final[0] ^ final[1])}",
         ),
         ("P200", not early, f"{len(early)} new changes were said to be on a server whose disk hung"),
         ("P201 P241", waiting - {0} == {503}, f"rebooted with the other down, a server answered {waiting - {0}}"),

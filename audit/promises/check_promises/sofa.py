@@ -1,4 +1,4 @@
-"""Runs for those who fetch over HTTP: HLS players and viewers who rewind. Another compares the bill with nginx's log."""
+"""Runs for HLS players and viewers who rewind, and one that compares the bill with nginx's log."""
 
 import itertools
 import json
@@ -14,7 +14,7 @@ from urllib.parse import urljoin
 
 from callers import Caller
 from commands import command, in_background
-from inputs import PICTURE, SOUND, packets
+from inputs import PICTURE, SOUND, cut, packets
 from judge import decoded, fullest, group, moved_within
 from runs import BUSY, DECLARED, QUIET, USUAL, capped, drawn, nearby, pair, run
 from sealed_ticket import proof
@@ -38,7 +38,8 @@ def altered(text, at):
 
 def within_budget(promise, record, budget):
     most, at = fullest(drawn(record), window=10)
-    return promise, most <= budget, f"the edge's fullest ten seconds held {most / budget:.0%} of its budget, at {at:.0f} s"
+    evidence = f"the edge's fullest ten seconds held {most / budget:.0%} of its budget, at {at:.0f} s"
+    return promise, most <= budget, evidence
 
 
 class Television(Caller):
@@ -89,7 +90,7 @@ def frames_of_segment(video, segment):
     if not own or len(segment) % 188 or None in (ends := [video.index.get(own[0]), video.index.get(own[-1])]):
         return None
     first, end = video.frame(ends[0]), video.frame(ends[1]) + 1
-    return (first, end) if own == packets(video.bytes[video.starts[first] : video.starts[end]], PICTURE, SOUND) else None
+    return (first, end) if own == packets(cut(video, first, end), PICTURE, SOUND) else None
 
 
 def judge_segments(video, players):
@@ -192,7 +193,7 @@ def televisions(binary, seed):
         ),
         ("P247", set(reasons) == {(503, "full")} if reasons else None, f"the crowd's refusals: {dict(reasons)}"),
         ("P54 P247", not lost, f"{len(lost)} of {len(playing)} players were lost at the takeover {lost or ''}"),
-        ("P281", breaks == {1}, f"they saw {breaks} discontinuities, and waited up to {max(waits):.1f} s for a segment"),
+        ("P281", breaks == {1}, f"they saw {breaks} discontinuities, and waited up to {max(waits):.1f} s"),
         ("P248", figure == len(playing), f"/metrics had {figure} players, and {len(playing)} played"),
         within_budget("P49 P247", r, budget),
         *decoded(r, r.lives, 0, killed - 8, promise="P3 P4", who="our own viewers, as the players came,"),
@@ -283,7 +284,8 @@ def judge_objects(video, record, viewers):
 def jumps(entries):
     """Where one generation does not follow the last in the input, as (seconds into the video, seconds skipped)."""
     pairs = itertools.pairwise(it for it in entries if it.length)
-    return [(round(x.went, 1), round(y.went - x.went, 1)) for x, y in pairs if abs(y.offset - x.offset - x.length) > 564]
+    apart = [(x, y) for x, y in pairs if abs(y.offset - x.offset - x.length) > 3 * 188]
+    return [(round(x.went, 1), round(y.went - x.went, 1)) for x, y in apart]
 
 
 @run
@@ -396,11 +398,11 @@ def bill(binary, seed):
         (
             "P192",
             max(abs(of_bytes - 1), abs(of_requests - 1)) <= 0.03,
-            f"the bill had {of_bytes:.1%} of the bytes in nginx's log, and {of_requests:.1%} of its {len(log)} requests",
+            f"the bill had {of_bytes:.1%} of nginx's bytes, and {of_requests:.1%} of its {len(log)} requests",
         ),
         ("P192", totals == sorted(totals), f"around each restart it had {[round(it / 1e6) for it in totals]} MB"),
         # A span's two ends may each cut through a request.
-        ("P189", max(calm.values()) <= 2 * 15 + 2, f"in 15 calm seconds a viewer made up to {max(calm.values())} requests"),
+        ("P189", max(calm.values()) <= 2 * 15 + 2, f"in a calm 15 s a viewer made up to {max(calm.values())} requests"),
         ("P191", not limited and not left_out, f"nginx refused {limited} requests; {left_out} viewers never played"),
         *decoded(r, r.lives, 0, 1e9, outages, who="viewers, outside the restarts,"),
     ]
