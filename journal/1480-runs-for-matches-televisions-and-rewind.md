@@ -22,7 +22,7 @@
 
 ## What the trials found
 
-- **Apps forwarded nothing on `serve`.** Earlier viewers decoded 48% to 91%, in two trials. `make saturday` had not shown it: all of its uploaders have `--max-upload`, and it does not measure offload.
+- **Apps forwarded nothing on `serve`.** Earlier viewers decoded 48% to 91%, in two trials. The probes of an uplink were too long to be given a stream's tag, so the shared port dropped them. `make saturday` had not shown it: all of its uploaders have `--max-upload`, and it does not measure offload.
 - **A server that had just started answered 404** for a match that it had confirmed, for about 10 ms.
 
 We suspected that wider objects would stretch a key's life (P53). At 2.6 Mbit/s one grant fetched video for 3.7 minutes, in one trial. A quiet passage under a high declared rate was not tried.

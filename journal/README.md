@@ -716,5 +716,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1464. Thin tabs over ten seeds](1464-thin-tabs-over-ten-seeds.md)
 - [1480. Runs for many matches, televisions and rewind](1480-runs-for-matches-televisions-and-rewind.md)
 - [1481. A second reading of changed tests](1481-a-second-reading-of-changed-tests.md)
+- [1482. The check on seed 17](1482-the-check-on-seed-17.md)
 
 <!-- End of the list. -->
