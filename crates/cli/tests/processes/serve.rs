@@ -248,6 +248,7 @@ fn the_openapi_description_has_the_paths_and_the_fields_that_the_server_has() {
     let rig = Rig::new();
     let server = Served::start(&rig, "data", "");
     let description = server.ok("GET", "/api/openapi.json", "");
+    assert_eq!(description["info"]["version"], env!("CARGO_PKG_VERSION"));
     server.put("a", &json!({}));
     let stream = server.ok("GET", "/api/streams/a", "");
     let keys = |object: &Value| Vec::from_iter(object.as_object().unwrap().keys().cloned());
