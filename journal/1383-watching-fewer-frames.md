@@ -1,5 +1,7 @@
 # 1383. A page that does not watch every frame
 
+**This was undone:** it [let an old frame through](1660-watching-every-frame-again.md).
+
 **The problem.** A tab takes half as much processor again as the rival's. `make tab-cost` gave these cores, on a busy machine, for six of ours and three of theirs:
 
 | Threads | Ours | p2p-media-loader |

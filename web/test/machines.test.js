@@ -1,7 +1,7 @@
 // The rig for many machines: its judge, and a small run on two machines that are really this one.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
@@ -133,7 +133,11 @@ test("two machines play a scenario, and a line that is too slow shows in the rep
   const processes = new Processes();
   processes.closeAfter(t);
   const [cwd, main] = [scratchFolder(processes), here("../machines/main.js")];
-  const rig = (command) => execFileSync(process.execPath, [main, ...command.split(" ")], { cwd });
+  const rig = (command) => {
+    const ran = spawnSync(process.execPath, [main, ...command.split(" ")], { cwd });
+    assert.equal(ran.status, 0, `${command}:\n${ran.stdout}${ran.stderr}`);
+    return ran.stdout;
+  };
   writeFileSync(`${cwd}/scenario.toml`, SCENARIO);
   writeFileSync(`${cwd}/machines.txt`, "127.0.0.1:7600 origin near\n127.0.0.2:7600\n");
   rig("prepare run --scenario scenario.toml --machines machines.txt");
