@@ -3,7 +3,6 @@
 
 Between crates, Cargo refuses a cycle. Within each of the core's crates, node and server, this checks that a top-level
 module imports only from the layers below its own, and that no files import each other in a circle.
-In server, only the layers are checked: files in one folder may share the types of its mod.rs.
 An import counts against the file that defines the name, however it is re-exported. Tests are exempt.
 """
 
@@ -84,7 +83,7 @@ class Crate:
             use = r"(pub(?:\(\w+\))? )?\buse ([^;]*);"
             trees = [(is_public, list(expand(tree))) for is_public, tree in re.findall(use, code)]
             code = re.sub(use, "", code)
-            words = set(re.findall(r"\w+", code))
+            words = set(re.findall(r"(?<![:\w])\w+", code))
             self.files[module] = file.relative_to(CRATES.parent)
             self.bound[module] = {name: path for _, paths in trees for name, path in paths}
             # A re-export is a dependency only if the file uses the name as well.
@@ -136,7 +135,7 @@ def faults(name, layers):
         for other in sorted(others):
             if module and module[0] != other[0] and height.get(other[0], -1) >= height.get(module[0], len(layers)):
                 yield f"{crate.files[module]} imports {'::'.join(other)}, which is not in a layer below it"
-    for group in circles(imports) if name != "server" else []:
+    for group in circles(imports):
         lines = [
             f"  {crate.files[one]} imports " + ", ".join("::".join(other) for other in group if other in imports[one])
             for one in group

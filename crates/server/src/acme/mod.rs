@@ -3,11 +3,11 @@
 //! It runs on a thread of its own. No failure here stops a broadcast: the certificate in use stays,
 //! the operator is warned, and the authority is asked again later.
 
+mod config;
 mod order;
 mod ration;
 mod store;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{io, thread};
@@ -15,6 +15,7 @@ use std::{io, thread};
 pub use hyper::Uri;
 use parking_lot::Mutex;
 
+pub use self::config::AcmeConfig;
 use self::ration::Ration;
 use self::store::Store;
 use crate::gateway::Tls;
@@ -29,16 +30,6 @@ const RETRY: (Duration, Duration) = (Duration::from_secs(60), Duration::from_sec
 const ORDER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The calendar can be corrected while we wait, so it is read this often.
 const CALENDAR_INTERVAL: Duration = Duration::from_secs(60);
-
-/// Which certificate to keep, and where.
-pub struct AcmeConfig {
-    /// The host name that it is for. TCP port 443 of that name must lead to the gateway.
-    pub domain: String,
-    /// The address of the authority's ACME directory.
-    pub directory: Uri,
-    /// The folder for the account's key and the certificate.
-    pub folder: PathBuf,
-}
 
 /// A handle on the thread that keeps a certificate valid.
 pub struct Acme {

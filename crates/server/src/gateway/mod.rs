@@ -9,6 +9,7 @@ mod first_objects;
 mod frames;
 mod hls;
 mod hls_route;
+mod http;
 mod idle_timer;
 mod inbox;
 mod mailboxes;
@@ -21,16 +22,14 @@ mod routes;
 #[cfg(test)]
 mod signal_tests;
 mod sites;
+mod slow_work;
 mod status;
 mod tracker_list;
 mod websocket;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use http_body_util::Full;
-use hyper::body::Bytes;
 use swarmcast_node::WebRtc;
 use tokio::time::timeout;
 
@@ -38,6 +37,7 @@ pub use self::api::{Api, ApiRequest, ApiResponse};
 pub use self::callers::Callers;
 pub(crate) use self::hls::HlsPackager;
 pub use self::hls::{AdmissionSecret, Hls, HlsAdmission};
+use self::http::{READ_TIMEOUT, Response};
 pub use self::objects::Objects;
 pub use self::page::Page;
 use self::routes::Routes;
@@ -50,14 +50,10 @@ pub use crate::tls::Tls;
 /// Encrypted bytes that may wait for the budget. The default of 64 KiB would be most of the
 /// memory that a stalled download holds.
 const TLS_BUFFER_BYTES: usize = 8 << 10;
-/// For the first byte, a TLS handshake or a tab's secret.
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least that an honest connection costs, in bytes for each second that it is open. A cap can
 /// pay for only so many, so more would only hold memory.
 const BYTES_PER_CONNECTION: u64 = 300;
 const MIN_CONNECTIONS: u64 = 1 << 11;
-
-type Response = hyper::Response<Full<Bytes>>;
 
 /// How to set up a gateway.
 pub struct GatewayConfig {

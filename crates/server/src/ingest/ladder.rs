@@ -6,8 +6,6 @@ use swarmcast_media::PictureShape;
 use swarmcast_media::ts::StalePictures;
 use swarmcast_proto::Rate;
 
-use super::ffmpeg;
-
 /// Every rendition has the same sound, so that a switch cannot be heard. This is for each track of it.
 const AUDIO_KBPS: u64 = 64;
 /// What the chunks' headers and the initialisation segments take.
@@ -86,7 +84,11 @@ pub(super) fn is_outgrown(
 }
 
 /// ffmpeg's options for one output with a video track for each rung, in square pixels.
-pub(super) fn options(ladder: &[Rung], Opening { shape, skipped }: Opening) -> String {
+pub(super) fn options(
+    ladder: &[Rung],
+    Opening { shape, skipped }: Opening,
+    forgets_frame_rate: bool,
+) -> String {
     let deinterlace = if shape.is_none_or(|it| it.may_be_interlaced) { DEINTERLACE } else { "" };
     let skip = skipped.map_or(String::new(), |ticks| {
         // A millisecond allows for rounding. The same times may come round again after a wrap.
@@ -104,7 +106,7 @@ pub(super) fn options(ladder: &[Rung], Opening { shape, skipped }: Opening) -> S
         )
     });
     let (tracks, keyframes) = (tracks.collect::<String>(), keyframe_rule());
-    let fps = if ffmpeg::forgets_frame_rate() { ASSUMED_FRAME_RATE } else { "" };
+    let fps = if forgets_frame_rate { ASSUMED_FRAME_RATE } else { "" };
     format!(
         "{tracks}{ENCODING} -force_key_frames:v expr:{keyframes} {ANY_FRAME_RATE}{fps} {}",
         sound_options()

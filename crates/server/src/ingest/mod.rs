@@ -3,6 +3,7 @@
 mod arrivals;
 mod dating;
 mod encoders;
+mod error;
 mod ffmpeg;
 mod file;
 pub mod hls;
@@ -14,6 +15,7 @@ mod rtmp;
 mod rung_dates;
 mod schedule;
 mod sender;
+mod sessions;
 mod sound_encoder;
 mod source;
 mod source_keyframes;
@@ -33,20 +35,21 @@ use std::task::Waker;
 use std::time::Duration;
 
 use swarmcast_media::{
-    Damage, FrameSizeReader, InputError, InputHealth, InputWarning, KeyframeReader, Part,
-    TsHandling,
+    Damage, FrameSizeReader, InputHealth, InputWarning, KeyframeReader, Part, TsHandling,
 };
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use self::dating::{Dates, HangUp};
 pub use self::encoders::{EncoderDirectory, Encoders};
+pub use self::error::IngestError;
 use self::file::Recording;
 pub use self::ladder::Rung;
 use self::operator::Operator;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 pub(crate) use self::schedule::Schedule;
 use self::sender::{IngestSender, Pacing, Report};
-use self::source::{PipeReader, Source, TimestampedBytes};
+use self::sessions::{Session, SessionQueue};
+use self::source::{PipeReader, QUEUE, TimestampedBytes};
 pub use self::srt::{
     Cipher as SrtCipher, Event as SrtEvent, Listener as SrtListener, UsedHandshakes,
 };
@@ -56,11 +59,7 @@ use crate::gateway::Tls;
 use crate::log::input::InputTap;
 use crate::{Egress, clock};
 
-/// Small enough to pace a file smoothly.
-const READ_BYTES: usize = 8 << 10;
-/// Reads that may await the network thread. Beyond them, the writer is made to wait.
-const QUEUE: usize = 256;
-/// The same for a ladder's source keyframes. Beyond them, they are dropped.
+/// A ladder's source keyframes that may await the network thread. Beyond them, they are dropped.
 const KEYFRAME_QUEUE: usize = 16;
 
 /// What the inputs have yielded.
@@ -70,53 +69,6 @@ pub enum Input {
     Media(Part),
     /// There will be no more from any.
     End,
-}
-
-/// Why the input yields no more.
-#[derive(Debug, thiserror::Error)]
-pub enum IngestError {
-    /// It is not a usable stream.
-    #[error(transparent)]
-    Format(#[from] InputError),
-    /// It cannot be read.
-    #[error("cannot read the input: {0}; check --input")]
-    Read(#[from] io::Error),
-    /// It needs ffmpeg, which is missing or cannot do the work.
-    #[error("this input needs ffmpeg, {0}; install a full build of it, or pipe MPEG-TS in")]
-    NoFfmpeg(String),
-    /// ffmpeg has crashed, or exited with an error.
-    #[error("ffmpeg {0}")]
-    Ffmpeg(String),
-    /// ffmpeg was stopped for being too slow.
-    #[error("ffmpeg cannot keep up; give the origin more processor, or make --ladder smaller")]
-    Backlog,
-    /// This track cannot be broadcast without being encoded again.
-    #[error(
-        "the input's {0} cannot be carried; encode H.264 and AAC, or add --ladder to have that done"
-    )]
-    Uncarriable(String),
-    /// The ffmpeg that is installed is too old to read it.
-    #[error(
-        "{codec} by Enhanced RTMP needs ffmpeg {release} or later; install that, or encode H.264 and AAC"
-    )]
-    EnhancedRtmp {
-        /// What the encoder sends.
-        codec: String,
-        /// The first ffmpeg that reads it.
-        release: &'static str,
-    },
-    /// Its address is another machine's.
-    #[error(
-        "{0} is not an address of this machine, and the origin cannot call an encoder; listen on \
-         0.0.0.0 with --input, or pipe the feed in with: ffmpeg -i URL -map 0 -c copy -f mpegts -"
-    )]
-    NotLocal(SocketAddr),
-    /// When a file began cannot be kept on disk.
-    #[error("cannot keep the file's schedule: {0}; check the space and permissions of --data")]
-    Schedule(io::Error),
-    /// Its address cannot be listened on.
-    #[error("cannot listen for an encoder on {0}: {1}; choose another address with --input")]
-    Listen(SocketAddr, io::Error),
 }
 
 /// How an encoder delivers its stream.
@@ -542,29 +494,6 @@ impl Ingest {
             .take_notices()
             .into_iter()
             .chain(self.tap.iter().flat_map(InputTap::take_notices))
-    }
-}
-
-/// One encoder's connection.
-struct Session {
-    stream: Box<dyn Source>,
-    /// How it came, such as "over RTMP from 192.0.2.1:50000".
-    route: String,
-}
-
-/// Where a listener hands over the encoders that it has let in.
-#[derive(Clone)]
-struct SessionQueue {
-    sender: SyncSender<Session>,
-    operator: Operator,
-    /// The one that these encoders' first video track becomes.
-    rendition: usize,
-}
-
-impl SessionQueue {
-    /// Waits for the encoder before to be finished with. Returns `false` if the input has ended.
-    fn admit(&self, stream: impl Source, route: String) -> bool {
-        self.sender.send(Session { stream: Box::new(stream), route }).is_ok()
     }
 }
 

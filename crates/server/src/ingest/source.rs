@@ -5,7 +5,12 @@ use std::os::fd::AsFd;
 
 use swarmcast_proto::Instant;
 
-use super::{IngestTimestamper, READ_BYTES};
+use super::IngestTimestamper;
+
+/// Small enough to pace a file smoothly.
+pub const READ_BYTES: usize = 8 << 10;
+/// Reads that may await the network thread. Beyond them, the writer is made to wait.
+pub const QUEUE: usize = 256;
 
 /// Some bytes, and the earliest that they can have come.
 pub type TimestampedBytes = (Instant, Vec<u8>);

@@ -70,7 +70,7 @@ fn what_lay_in_the_pipe_while_its_reader_was_starved_is_dated_before_it_was_writ
 #[test]
 fn a_file_is_dated_by_its_schedule_however_late_it_is_read() {
     let (mut file, (hold, waker)) = (tempfile::NamedTempFile::new().unwrap(), brake());
-    file.write_all(&clock_reading(0).repeat(READ_BYTES / 188)).unwrap();
+    file.write_all(&clock_reading(0).repeat(source::READ_BYTES / 188)).unwrap();
     file.write_all(&clock_reading(90 * 20).repeat(8)).unwrap();
     let mut ingest = start(file.reopen().unwrap(), IngestTimestamper::since(clock::now()), waker);
     let first = next_date(&mut ingest);

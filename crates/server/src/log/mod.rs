@@ -7,6 +7,9 @@ mod archive;
 mod crash_tests;
 mod disk;
 mod ends;
+mod error;
+mod finding;
+mod folders;
 mod forecast;
 mod frame;
 pub mod input;
@@ -17,9 +20,7 @@ mod trim;
 mod walk;
 mod watch;
 
-use std::fs::{self, File, TryLockError};
-use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,8 +32,11 @@ pub use archive::{Archive, Group};
 pub(crate) use archive::{Copies, Index};
 use disk::{Disk, Folder};
 use ends::EndsFile;
+pub use error::LogError;
+pub use finding::{Finding, Flaw};
+use folders::{create_durably, keep_private, segments_in};
 use input::{InputTap, Sent, WriterThread};
-pub use replay::{Finding, Flaw, replay, replay_segments, runs_by_segment};
+pub use replay::{replay, replay_segments, runs_by_segment};
 use segments::{Recovered, Segments};
 use space::Space;
 pub use watch::DiskWatch;
@@ -41,31 +45,6 @@ pub use watch::DiskWatch;
 pub const DEFAULT_RETENTION_BYTES: u64 = u64::MAX;
 /// With less, a segment could not hold the largest generation.
 pub const LEAST_RETENTION_BYTES: u64 = 1_000_000;
-
-/// Why the log cannot be used.
-#[derive(Debug, thiserror::Error)]
-pub enum LogError {
-    /// Another origin holds the lock.
-    #[error("another origin is using {0}; stop it, or choose another data folder")]
-    InUse(PathBuf),
-    /// The folder cannot be made, read or repaired.
-    #[error("cannot use {0} as a data folder: {1}; check the path and its permissions")]
-    Unusable(PathBuf, io::Error),
-    /// The records are intact, but not this stream's.
-    #[error(
-        "the log in {0} was signed with another key; use that key, or choose another data folder"
-    )]
-    OtherKey(PathBuf),
-    /// A write or a sync failed.
-    #[error(
-        "publishing stopped, because the log in {0} cannot be written: {1}; \
-         free some space or mend the disk, then start again"
-    )]
-    Write(PathBuf, io::Error),
-    /// The thread that wrote the log has gone.
-    #[error("publishing stopped, because the log has closed; start again")]
-    Closed,
-}
 
 /// A data folder that no other origin can use while this exists, or its process lives.
 pub struct DataFolder {
@@ -205,41 +184,10 @@ impl Drop for Log {
     }
 }
 
-fn segments_in(data: &Path) -> PathBuf {
-    data.join("log")
-}
-
-/// Shuts out the machine's other users, since the log holds a stream that may be paid for. A folder
-/// that only its owner and group can read was set so on purpose, and is left alone.
-fn keep_private(folder: &Path) -> io::Result<()> {
-    let mode = folder.metadata()?.permissions().mode();
-    if mode & 0o007 == 0 {
-        return Ok(());
-    }
-    match fs::set_permissions(folder, fs::Permissions::from_mode(mode & !0o077)) {
-        // The folder is another's, or its disk has no modes. Neither is a reason to stay off the air.
-        Err(error)
-            if matches!(
-                error.kind(),
-                io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported
-            ) =>
-        {
-            Ok(())
-        }
-        outcome => outcome,
-    }
-}
-
-/// A synced file is still lost in a power cut if the name of a folder above it is not synced.
-fn create_durably(folder: &Path) -> io::Result<()> {
-    let folder = std::path::absolute(folder)?;
-    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
-    fs::create_dir_all(&folder)?;
-    folder.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

@@ -3,6 +3,7 @@
 //! Its loop hands a [`Reading`] to the [`Monitor`] once a second, and never waits for a client.
 
 mod exposition;
+mod figure;
 mod history;
 mod reading;
 mod routes;
@@ -19,8 +20,9 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 
+pub use self::figure::Figure;
 use self::history::History;
-pub use self::reading::{Figure, Reading, StreamReading, Warning};
+pub use self::reading::{Reading, StreamReading, Warning};
 pub use self::routes::Access;
 pub use self::screens::{ScreenFigures, ScreenTotals, Screens};
 use crate::Egress;

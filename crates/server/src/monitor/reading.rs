@@ -1,9 +1,10 @@
 //! One second in the life of a server. The dashboard, the metrics and the log all show these.
 
-use serde::ser::{Serialize, SerializeMap, Serializer};
+use serde::ser::Serializer;
 use swarmcast_proto::diagnostics::DropCounters;
 
 use super::Screens;
+use super::figure::{Figure, by_name};
 
 /// How a server stands.
 #[derive(Clone, Debug, Default, serde::Serialize)]
@@ -56,24 +57,6 @@ impl Reading {
     }
 }
 
-/// One number.
-#[derive(Clone, Copy, Debug)]
-pub struct Figure {
-    /// As Prometheus would have it, without the prefix. A counter's ends in `_total`.
-    pub name: &'static str,
-    /// What it means.
-    pub help: &'static str,
-    /// `None` while it is not known.
-    pub value: Option<f64>,
-}
-
-impl Figure {
-    /// A figure whose value is a number, or perhaps one.
-    pub fn new(name: &'static str, help: &'static str, value: impl Into<Option<f64>>) -> Self {
-        Self { name, help, value: value.into() }
-    }
-}
-
 /// Something wrong, and what to do about it.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Warning {
@@ -81,12 +64,6 @@ pub struct Warning {
     pub code: &'static str,
     /// For people.
     pub text: String,
-}
-
-pub(super) fn by_name<S: Serializer>(figures: &[Figure], serializer: S) -> Result<S::Ok, S::Error> {
-    let mut map = serializer.serialize_map(None)?;
-    figures.iter().try_for_each(|it| map.serialize_entry(it.name, &it.value.map(Tidy)))?;
-    map.end()
 }
 
 fn each_by_name<S: Serializer>(lists: &[Vec<Figure>], serializer: S) -> Result<S::Ok, S::Error> {
@@ -97,16 +74,4 @@ fn each_by_name<S: Serializer>(lists: &[Vec<Figure>], serializer: S) -> Result<S
 
 fn by_reason<S: Serializer>(drops: &DropCounters, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_map(drops.iter().map(|(what, why, count)| (format!("{what}.{why}"), count)))
-}
-
-/// Written without noise: a whole number as one, and any other to five places.
-struct Tidy(f64);
-
-impl Serialize for Tidy {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.0.fract() {
-            0.0 => serializer.serialize_i64(self.0 as i64),
-            _ => serializer.serialize_f64((self.0 * 1e5).round() / 1e5),
-        }
-    }
 }

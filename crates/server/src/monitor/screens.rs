@@ -10,8 +10,7 @@ use prometheus_client::registry::Registry;
 use swarmcast_proto::wire::{Nat, ScreenReport, Viewing};
 use swarmcast_proto::{Respondent, Sample, Start};
 
-use super::Figure;
-use super::reading::by_name;
+use super::figure::{Figure, by_name};
 
 const FIRST_PICTURE_BUCKETS: [f64; 10] = [0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 6.0, 8.0, 12.0, 20.0];
 const AGE_BUCKETS: [f64; 9] = [0.5, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 8.0, 15.0];

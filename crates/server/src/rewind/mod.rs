@@ -9,6 +9,7 @@ mod mirror;
 mod name;
 mod plan;
 mod players;
+mod reply;
 #[cfg(test)]
 mod tests;
 mod tickets;
@@ -18,7 +19,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
-use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{Instant, Rate, SigningKey, TicketPolicy, TimeDelta};
 
 pub(crate) use self::budget::LiveUse;
@@ -26,6 +26,7 @@ pub use self::budget::RewindBudget;
 use self::mirror::Mirror;
 pub(crate) use self::name::KEY_PERIOD_S;
 use self::name::{Namer, OldObject};
+pub(crate) use self::reply::{Paced, Refusal};
 use self::tickets::TicketUses;
 use crate::log::Archive;
 use crate::{Egress, clock};
@@ -64,23 +65,6 @@ pub struct RewindStats {
     pub sent_bytes: u64,
     /// Leases that there was no room for.
     pub refusals: u64,
-}
-
-/// Why a request gets no old video.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Refusal {
-    Malformed,
-    Ticket(Denial),
-    /// The other origin may have it.
-    NotHere,
-    /// There is no room, or the log has yet to be read.
-    Busy,
-}
-
-/// Bytes that may be sent once they have waited for their turn.
-pub(crate) struct Paced {
-    pub body: Vec<u8>,
-    pub wait: TimeDelta,
 }
 
 /// One stream's old video. Clones share it.

@@ -1,6 +1,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{Claims, Generation, Origin, OriginConfig, Params, Ticket, prove_ticket};
 
 use super::name::spell;

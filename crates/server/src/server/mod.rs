@@ -3,6 +3,7 @@
 //! Whoever runs it gives it [`Change`]s, and takes [`Event`]s and [`Snapshot`]s. It prints nothing
 //! and reads no settings.
 
+mod change;
 mod clock_file;
 mod partner;
 mod pipeline;
@@ -16,12 +17,9 @@ use std::ops::ControlFlow;
 
 use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::edge;
-use swarmcast_proto::webrtc::RtpPolicy;
-use swarmcast_proto::{
-    Instant, IssuerKey, Origin, Rate, Sample, StreamKey, TakeoverCause, TimeDelta, TrackerPolicy,
-    WhenFull,
-};
+use swarmcast_proto::{Instant, Origin, Rate, Sample, TakeoverCause, TimeDelta};
 
+pub use self::change::Change;
 pub use self::clock_file::ClockFile;
 pub use self::partner::PartnerWatch;
 pub use self::pipeline::Pipeline;
@@ -47,27 +45,6 @@ pub enum ServerError {
     /// The socket has failed.
     #[error(transparent)]
     Socket(#[from] io::Error),
-}
-
-/// A setting that can change on air.
-#[derive(Clone)]
-pub enum Change {
-    /// The most that the server may send.
-    Cap(Rate),
-    /// See [`Origin::set_when_full`].
-    WhenFull(WhenFull),
-    /// The rates of the first renditions, which override what the input declares.
-    Bitrates(Vec<Rate>),
-    /// See [`Origin::set_edge_budget`].
-    EdgeBudget(Rate),
-    /// See [`Origin::set_ticket_issuers`].
-    TicketIssuers(Vec<IssuerKey>),
-    /// See [`Origin::set_ticket_groups`].
-    TicketGroups(Vec<StreamKey>),
-    /// See [`Origin::set_tracker_policy`].
-    TrackerPolicy(TrackerPolicy),
-    /// See [`Origin::set_rtp_policy`].
-    Rtp(RtpPolicy),
 }
 
 /// What an operator should be told once.

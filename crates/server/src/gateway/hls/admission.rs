@@ -13,7 +13,7 @@ use swarmcast_proto::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, Si
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::super::rewind::{CHECKERS, apart, once};
+use super::super::slow_work::{CHECKERS, apart, once};
 use super::super::{EdgeCertificate, Response};
 use super::names::{File, is_same};
 use super::reply::{self, Refusal};

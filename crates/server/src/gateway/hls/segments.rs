@@ -11,7 +11,7 @@ use swarmcast_media::hls::{Selection, Source};
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
 use tokio::sync::OnceCell;
 
-use super::super::rewind::{READERS, apart, once};
+use super::super::slow_work::{READERS, apart, once};
 use super::index::KEPT;
 use super::names::Content;
 use crate::clock;

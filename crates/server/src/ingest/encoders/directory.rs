@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 
-use super::Encoders;
+use super::{Claim, Encoders};
 use crate::ingest::operator::Operator;
 
 /// What a backup encoder calls itself.
@@ -17,13 +17,6 @@ pub struct EncoderDirectory {
     /// Each stream's key and encoders, by its name. One with no name takes any stream id.
     streams: Arc<RwLock<HashMap<String, (String, Encoders)>>>,
     pub(in crate::ingest) operator: Operator,
-}
-
-/// What an encoder has shown itself to be.
-#[derive(Clone)]
-pub struct Claim {
-    pub encoders: Encoders,
-    pub is_backup: bool,
 }
 
 impl EncoderDirectory {

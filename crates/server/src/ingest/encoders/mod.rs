@@ -17,7 +17,6 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
-pub(super) use self::directory::Claim;
 pub use self::directory::EncoderDirectory;
 use self::reserve::Reserve;
 use super::SessionQueue;
@@ -110,6 +109,13 @@ impl Encoders {
     pub(super) fn operator(&self) -> Operator {
         self.0.state.lock().sessions.as_ref().map(|it| it.operator.clone()).unwrap_or_default()
     }
+}
+
+/// What an encoder has shown itself to be.
+#[derive(Clone)]
+pub struct Claim {
+    pub encoders: Encoders,
+    pub is_backup: bool,
 }
 
 impl Claim {

@@ -72,7 +72,7 @@ fn sound_map() -> &'static str {
 }
 
 /// Whether its `setpts` filter forgets the nominal frame rate, as it does from ffmpeg 7.0.
-pub fn forgets_frame_rate() -> bool {
+fn forgets_frame_rate() -> bool {
     *LIBAVFORMAT >= Some((61, 0))
 }
 
@@ -101,7 +101,11 @@ impl Ffmpeg {
         opening: ladder::Opening,
         operator: &Operator,
     ) -> Result<(Option<ChildStdin>, Self), IngestError> {
-        let tracks = if rungs.is_empty() { COPY.into() } else { ladder::options(rungs, opening) };
+        let tracks = if rungs.is_empty() {
+            COPY.into()
+        } else {
+            ladder::options(rungs, opening, forgets_frame_rate())
+        };
         let tracks = format!("{tracks} {}", sound_map());
         let options = input.into_iter().map(String::from).chain(tracks.split(' ').map(Into::into));
         Self::start(options, stdin, rungs.is_empty(), operator)

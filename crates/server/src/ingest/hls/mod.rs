@@ -15,6 +15,7 @@ mod queries;
 mod resolver;
 #[cfg(test)]
 mod tests;
+mod timing;
 mod track;
 mod transport;
 mod upstream;
@@ -32,6 +33,7 @@ pub use self::plan::Plan;
 pub use self::playlist::Playlist;
 use self::playlist::Variables;
 use self::resolver::ScopedResolver;
+use self::timing::{PLAYLIST_TIMEOUT, seconds_since};
 use self::track::{Event, Problem, Track};
 use self::upstream::{FetchError, Upstream};
 use super::sender::IngestSender;
@@ -39,7 +41,6 @@ use crate::{Egress, clock};
 
 /// How often the pacer gives out what is due: three times for each generation.
 const TICK: Duration = Duration::from_millis(50);
-const PLAYLIST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often the multivariant playlist is asked for, while it or any track is in trouble.
 const REPLAN_INTERVAL_S: f64 = 1.0;
 /// Events that may await the pacer.
@@ -182,10 +183,6 @@ impl Following {
         }
         notices
     }
-}
-
-fn seconds_since(then: Instant) -> f64 {
-    (clock::now() - then).as_secs_f64()
 }
 
 /// An address with no password or query, which may be secrets.

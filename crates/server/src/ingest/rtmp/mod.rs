@@ -2,6 +2,7 @@
 
 mod amf;
 mod chunk;
+mod error;
 mod flv;
 mod listener;
 mod session;
@@ -12,6 +13,8 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
+pub use self::error::Error;
+use self::error::bytes_read;
 use self::listener::{Connection, Listener};
 pub use self::session::Session;
 use super::operator::Operator;
@@ -24,44 +27,6 @@ use crate::{Egress, clock};
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// A look for input that takes longer than this was our own pause, and not the encoder's silence.
 const LONGEST_LOOK: Duration = Duration::from_millis(200);
-
-/// Why an RTMP connection is over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Error {
-    /// The bytes are not RTMP.
-    #[error("it does not speak RTMP")]
-    Malformed,
-    /// The client sent more than it takes to show a key, without doing so.
-    #[error("it sent too much before its stream key")]
-    OverBudget,
-    /// The client asked to publish under another key.
-    #[error("its stream key is wrong")]
-    WrongKey,
-    /// The client closed its stream, or asked to play one.
-    #[error("it has nothing to publish")]
-    NothingToPublish,
-    /// The connection closed or timed out.
-    #[error("it has gone")]
-    Disconnected,
-    /// The client of an RTMPS port began with something else than a TLS hello.
-    #[error("it does not speak TLS; publish to rtmps://")]
-    NotTls,
-    /// One side gave up the TLS handshake.
-    #[error("the TLS handshake failed; check that the origin has a certificate which it trusts")]
-    TlsHandshake,
-    /// A TLS record failed its check.
-    #[error("what it sent was altered on its way")]
-    Altered,
-}
-
-/// How many bytes a read brought. That is none if a signal cut it short.
-fn bytes_read(outcome: io::Result<usize>) -> Result<usize, Error> {
-    match outcome {
-        Ok(len @ 1..) => Ok(len),
-        Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(0),
-        _ => Err(Error::Disconnected),
-    }
-}
 
 /// With `tls`, it takes RTMPS and nothing else.
 pub fn listen(

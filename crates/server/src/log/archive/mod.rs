@@ -5,6 +5,7 @@
 mod contents;
 mod copies;
 mod cursor;
+mod folders;
 mod index;
 #[cfg(test)]
 mod tests;
@@ -22,13 +23,11 @@ use swarmcast_proto::{Generation, GenerationId, StreamKey, TimeDelta};
 
 pub(crate) use self::copies::Copies;
 use self::cursor::Cursor;
+use self::folders::{folder_of, has_spare_room};
 pub use self::index::Group;
 pub(crate) use self::index::Index;
 use self::index::{Entry, Source};
-use super::disk::Folder;
 use super::frame::{Piece, pieces};
-use super::segments_in;
-use super::space::Capacity;
 use crate::on_demand::OnDemand;
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -140,18 +139,6 @@ impl Archive {
         let shared = Arc::downgrade(&self.0);
         self.0.follower.want("archive", move || follow(&shared));
     }
-}
-
-fn folder_of(data: &Path, source: Source) -> Folder {
-    Folder::new(&match source {
-        Source::Log => segments_in(data),
-        Source::Copies => data.join("rewind"),
-    })
-}
-
-/// Whether the disk has room for what can be done without. The log is trimmed at twice the floor.
-fn has_spare_room(data: &Path) -> bool {
-    Capacity::of(data).ok().flatten().is_none_or(|it| it.free > 3 * it.floor())
 }
 
 fn follow(shared: &Weak<Shared>) {

@@ -2,7 +2,7 @@ use std::fs;
 use std::path::Path;
 
 use super::*;
-use crate::log::disk::Disk;
+use crate::log::disk::{Disk, Folder};
 use crate::log::frame::frame;
 use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log, trim};
 use crate::samples::{generations, key};

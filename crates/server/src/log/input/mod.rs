@@ -8,6 +8,7 @@
 //! the reasons.
 
 mod cover;
+mod queue;
 mod record;
 mod replay;
 mod soundness;
@@ -19,11 +20,12 @@ mod writer;
 use std::path::{Path, PathBuf};
 
 pub use cover::Cover;
+pub(super) use queue::Sent;
 pub use record::{Content, Record, SentAs, Session};
 pub use replay::{InputFinding, replay_input};
 pub(super) use soundness::Soundness;
 pub use tap::InputTap;
-pub(super) use writer::{Sent, WriterThread};
+pub(super) use writer::WriterThread;
 
 use super::disk::Folder;
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use swarmcast_media::{HeaderKeeper, InputWarning, TsHandling};
 
+use super::queue::Shared;
 use super::record::{Content, Record, Session};
-use super::writer::Shared;
 use crate::{clock, fresh_seed};
 
 /// A reader that has lost its place finds the stream's headers again within this many bytes.

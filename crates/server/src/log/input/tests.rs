@@ -6,7 +6,7 @@ use std::{fs, io, iter, thread};
 
 use swarmcast_media::TsHandling;
 
-use super::writer::QUEUE_BYTES;
+use super::queue::QUEUE_BYTES;
 use super::*;
 use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError};
 use crate::samples::key;

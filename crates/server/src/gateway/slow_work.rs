@@ -1,0 +1,34 @@
+//! The few threads on which old video waits for the disk, and its tickets are checked.
+
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::rewind::Refusal;
+
+/// For the log to be indexed, and then for a thread.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+/// However many ask, old video takes only so many threads, and has only so many reads before the disk.
+/// Strangers can have a ticket checked, so that is apart from reading.
+pub(super) static CHECKERS: Semaphore = Semaphore::const_new(1);
+pub(super) static READERS: Semaphore = Semaphore::const_new(2);
+
+pub(super) async fn apart<T: Send + 'static>(
+    threads: &'static Semaphore,
+    work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+) -> Result<T, Refusal> {
+    let permit = timeout(LONGEST_WAIT, threads.acquire()).await.map_err(|_| Refusal::Busy)?;
+    spawn_blocking(move || (work(), permit).0).await.unwrap_or(Err(Refusal::Busy))
+}
+
+pub(super) async fn once(is_ready: impl Fn() -> bool) -> Result<(), Refusal> {
+    let wait = async {
+        while !is_ready() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(LONGEST_WAIT, wait).await.map_err(|_| Refusal::Busy)
+}
