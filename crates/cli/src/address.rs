@@ -53,10 +53,34 @@ pub fn public_name(advertised: Option<&str>, bound: SocketAddr) -> String {
     }
 }
 
+/// Which of `names`, each a `HOST:PORT`, leads to the socket that is bound to `bound`.
+#[cfg(unix)]
+pub fn own_among(names: &[String], bound: SocketAddr) -> Option<&str> {
+    let is_own = |&found: &SocketAddr| match bound.ip().is_unspecified() {
+        true => found.port() == bound.port() && local_ip_towards(found).ok() == Some(found.ip()),
+        false => found == bound,
+    };
+    let leads_here = |name: &&str| resolve(name, Some(bound)).is_ok_and(|it| it.iter().any(is_own));
+    names.iter().map(String::as_str).find(leads_here)
+}
+
 /// Words a failure to find the swarm for the command line.
 pub fn explain(error: BootstrapError) -> anyhow::Error {
     match error {
         BootstrapError::Listen { address, source } => cannot_listen(address, "--listen", &source),
         other => anyhow!("{other}"),
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_knows_its_own_name_by_the_address_and_the_port() {
+        let names = ["localhost:7352", "localhost:7351"].map(String::from);
+        let own = |bound: &str| own_among(&names, bound.parse().unwrap());
+        assert_eq!([own("127.0.0.1:7351"), own("0.0.0.0:7351")], [Some("localhost:7351"); 2]);
+        assert_eq!([own("127.0.0.2:7351"), own("0.0.0.0:7353")], [None; 2]);
     }
 }

@@ -37,7 +37,7 @@ pub struct Args {
     /// A file from `swarmcast tracker-key`. Without it the stream must be free, and the origin must name this tracker with --tracker
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// The address to list this tracker under, if viewers cannot reach the one listened on [default: the one in its key]
+    /// The address to list this tracker under, if viewers cannot reach the one listened on [default: the one in its key, or this machine's in the link]
     #[arg(long, value_name = "HOST[:PORT]", requires = "key")]
     advertise: Option<String>,
     /// The address to listen on: UDP, and TCP for browsers
@@ -63,7 +63,10 @@ pub fn run(args: &Args) -> Result<()> {
     let stop = Stop::for_server()?;
     let mut status = Status::start_as(args.log.log_format);
     let advertised = args.advertise.as_deref().or(key.as_ref().and_then(TrackerKey::name));
-    let name = address::public_name(advertised, socket.local_addr()?);
+    let bound = socket.local_addr()?;
+    // A tracker in the link has its certificate for the name that it has there.
+    let advertised = advertised.or_else(|| address::own_among(&args.link.trackers, bound));
+    let name = address::public_name(advertised, bound);
     ensure!(
         ServerName::new(&name).is_some(),
         "{name} is not a HOST:PORT of at most {} characters; check --advertise",
