@@ -9,8 +9,9 @@ use swarmcast_server::log::LEAST_RETENTION_BYTES;
 pub fn parse_rate(text: &str) -> Result<Rate, String> {
     let bits = parse(text, &[("kbit", 1e3), ("mbit", 1e6), ("gbit", 1e9)])
         .ok_or("write a number and kbit, Mbit or Gbit, such as 12Mbit")?;
-    if !(1e3..=1e13).contains(&bits) {
-        return Err("choose a rate from 1kbit to 10000Gbit".into());
+    // An edge's budget must fit millions of viewers. From 36 Tbit/s it would count as unlimited.
+    if !(1e3..=3e13).contains(&bits) {
+        return Err("choose a rate from 1kbit to 30000Gbit".into());
     }
     Ok(Rate::bytes_per_sec(bits.round() as u64 / 8))
 }
@@ -63,6 +64,13 @@ mod tests {
         for text in ["12", "12MB", "Mbit", "0kbit", "-1Mbit", "NaNMbit", "infGbit", "1e30Gbit"] {
             assert!(parse_rate(text).is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_budget_can_carry_two_million_viewers_at_eight_megabits_and_still_be_a_bound() {
+        assert_eq!(parse_rate("18000Gbit"), Ok(Rate::kbps(18_000_000_000)));
+        assert!(!swarmcast_proto::edge::is_unlimited(parse_rate("30000Gbit").unwrap()));
+        assert!(parse_rate("30001Gbit").is_err());
     }
 
     #[test]
