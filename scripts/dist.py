@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import sys
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -24,6 +25,7 @@ PLATFORMS = {
     "macos-arm64": ("aarch64-apple-darwin", "darwin-aarch64", None),
     "macos-x86_64": ("x86_64-apple-darwin", "darwin-x86-64", None),
 }
+HOST = "linux-arm64" if platform.machine() == "aarch64" else "linux-x86_64"
 FILE_NAMES = {
     "linux": ("swarmcast", "libswarmcast_ffi.so"),
     "windows": ("swarmcast.exe", "swarmcast_ffi.dll"),
@@ -41,6 +43,8 @@ DEBIAN_COMPLETIONS = {
 # The lab needs Unix. These are the scenarios that a broadcaster might start from.
 LAB = "swarmcast-lab"
 SCENARIOS = sorted((ROOT / "scenarios").glob("*.toml"))
+# The rest of deploy/ builds from the source.
+DEPLOY = ("kubernetes", "monitoring", "nginx", "swarmcast-limit-replies", "swarmcast.toml", "systemd")
 
 
 def run(*command, cwd=ROOT, **variables):
@@ -93,10 +97,18 @@ def put_lab(lab, programs, documents):
         put(documents / "scenarios" / scenario.name, scenario)
 
 
+def put_deploy_files(documents):
+    put(documents / "openapi.json", ROOT / "crates/cli/src/serve/openapi.json")
+    for file in filter(Path.is_file, (ROOT / "deploy").rglob("*")):
+        if file.relative_to(ROOT / "deploy").parts[0] in DEPLOY:
+            put(documents / file.relative_to(ROOT), file, 0o755 if os.access(file, os.X_OK) else 0o644)
+
+
 def program_archive(name, program, lab, texts, notices):
     folder, is_windows = STAGE / f"swarmcast-{VERSION}-{name}", name.startswith("windows")
     if lab:
         put_lab(lab, folder, folder)
+        put_deploy_files(folder)
     put(folder / program.name, program, 0o755)
     put(folder / "README.md", ROOT / "README.md")
     put(folder / "swarmcast.1", texts["manual"])
@@ -109,6 +121,7 @@ def program_archive(name, program, lab, texts, notices):
 def debian_package(architecture, program, lab, texts, notices):
     root = STAGE / f"deb-{architecture}"
     put_lab(lab, root / "usr/bin", root / "usr/share/swarmcast")
+    put_deploy_files(root / "usr/share/swarmcast")
     put(root / "usr/bin/swarmcast", program, 0o755)
     put(root / "usr/bin/swarmcast-limit-replies", ROOT / "deploy/swarmcast-limit-replies", 0o755)
     put(root / "etc/swarmcast/swarmcast.toml", ROOT / "deploy/swarmcast.toml", 0o600)
@@ -164,6 +177,18 @@ def rust_archive():
     pack(folder)
 
 
+def build(name):
+    """Returns the folder with one platform's programs. Cargo locks its target folder, so each platform has its own."""
+    target, folder = PLATFORMS[name][0], ROOT / ("target" if name == HOST else f"target/{name}")
+    print(f"Building for {name}.\n", end="", flush=True)
+    cross = ("scripts/cross.sh", target, "--quiet", "--profile=dist", f"--target-dir={folder}")
+    run(*cross, "-p", "swarmcast", "-p", "swarmcast-ffi", SWARMCAST_PAGE=ROOT / "web/dist")
+    if not name.startswith("windows"):
+        # On its own, or the simulator's features would be compiled into the program too.
+        run(*cross, "-p", LAB)
+    return folder / target / "dist"
+
+
 def main(names):
     if unknown := set(names) - PLATFORMS.keys():
         sys.exit(f"error: there is no platform {min(unknown)}; choose among {', '.join(PLATFORMS)}")
@@ -172,18 +197,14 @@ def main(names):
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(parents=True)
     # This machine's program goes first, because it writes the manual and the completions for all.
-    host = "linux-arm64" if platform.machine() == "aarch64" else "linux-x86_64"
-    names, texts = list(dict.fromkeys([host, *(names or PLATFORMS)])), {}
-    for name in names:
-        (target, jna_folder, architecture), built = PLATFORMS[name], ROOT / "target" / PLATFORMS[name][0] / "dist"
+    names, texts = list(dict.fromkeys([HOST, *(names or PLATFORMS)])), {}
+    # Most of a build's time goes to optimising at link time, on one core.
+    with ThreadPoolExecutor(max(1, os.cpu_count() // 4)) as pool:
+        folders = list(pool.map(build, names))
+    for name, built in zip(names, folders):
+        target, jna_folder, architecture = PLATFORMS[name]
         program, library = (built / file for file in FILE_NAMES[name.split("-")[0]])
-        print(f"Building for {name}.", flush=True)
-        packages = ("-p", "swarmcast", "-p", "swarmcast-ffi")
-        run("scripts/cross.sh", target, "--quiet", "--profile=dist", *packages, SWARMCAST_PAGE=ROOT / "web/dist")
         lab = None if name.startswith("windows") else built / LAB
-        if lab:
-            # On its own, or the simulator's features would be compiled into the program too.
-            run("scripts/cross.sh", target, "--quiet", "--profile=dist", "-p", LAB)
         texts = texts or {"manual": run(program, "manual")} | {it: run(program, "completions", it) for it in COMPLETIONS}
         notices = crate_notices(["swarmcast", LAB] if lab else ["swarmcast"], [target]) + (ROOT / "web/dist/notices.txt").read_text()
         program_archive(name, program, lab, texts, notices)

@@ -56,6 +56,22 @@ fn the_lab_in_the_archive_accepts_every_scenario_beside_it() {
 
 #[test]
 #[ignore = "it needs `make dist`"]
+fn the_packages_hold_the_deploy_files_the_apis_description_and_the_whole_player() {
+    sh(
+        &Rig::new(),
+        "tar xf $ROOT/dist/*-linux-x86_64.tar.gz; dpkg-deb --extract $ROOT/dist/*_amd64.deb deb
+        for it in swarmcast-* deb/usr/share/swarmcast; do
+            cmp $it/openapi.json $ROOT/crates/cli/src/serve/openapi.json
+            for part in kubernetes monitoring nginx systemd; do diff -r {$it,$ROOT}/deploy/$part; done
+            test -x $it/deploy/swarmcast-limit-replies
+        done
+        test -f deb/lib/systemd/system/swarmcast-serve.service
+        tar xf $ROOT/dist/*.tgz; diff -r package/dist $ROOT/web/dist; diff -r package/lib $ROOT/web/lib",
+    );
+}
+
+#[test]
+#[ignore = "it needs `make dist`"]
 fn the_windows_viewer_plays_and_forwards_under_wine() {
     let rig = Rig::new();
     fs::write(rig.path("prng.c"), PROCESS_PRNG).unwrap();
