@@ -120,10 +120,19 @@ dist: web
 	@scripts/setup.sh cross kotlin
 	@. scripts/rust-path.sh && scripts/dist.py $(PLATFORMS)
 
-# Plays from what `make dist` made: under Wine, under QEMU, and on a bare Debian. It needs root.
+# Plays from what `make dist` made: under Wine, under QEMU, on a bare Debian, and in Chromium. It needs root.
 dist-test:
-	@scripts/setup.sh cross emulators ffmpeg kotlin
+	@scripts/setup.sh chromium cross emulators ffmpeg kotlin namespaces pebble
 	$(CARGO) test --workspace --locked --test processes -- --ignored packages::
+	dpkg-deb --extract dist/swarmcast_*_$$(dpkg --print-architecture).deb target/stage/installed
+	python3 -B audit/release/package.py target/stage/installed/usr/bin/swarmcast
+
+# Sets a broadcast up with the last release, by its own documents, and upgrades it by the changelog. It needs root.
+.PHONY: upgrade-test
+upgrade-test: web programs base-tree
+	@scripts/setup.sh chromium ffmpeg namespaces nginx pebble
+	$(MAKE) --directory $(BASE_TREE) build web
+	python3 -B audit/release/upgrade.py target/$(PROFILE)/swarmcast $(BASE_TREE)
 
 # These two need the internet, so `make test` leaves them to the workflows.
 .PHONY: advisories minimum-rust
@@ -292,9 +301,11 @@ everyday: build
 # make paired [BASE=commit] [COUNT=8] [FIRST=seed] [SETS="word ..."]: quality against a release, on fresh seeds.
 BASE ?= b1cd8a3c
 BASE_TREE = target/paired/$(shell git rev-parse --short=8 $(BASE))
-.PHONY: paired
-paired: build
+.PHONY: base-tree paired
+base-tree:
 	test -d $(BASE_TREE)/crates || { mkdir -p $(BASE_TREE) && git archive $(BASE) | tar -x -C $(BASE_TREE); }
+
+paired: build base-tree
 	$(CARGO) build --release --locked --manifest-path $(BASE_TREE)/Cargo.toml --target-dir $(BASE_TREE)/target --package swarmcast-lab
 	scripts/paired.py $(BASE_TREE)/target/release/swarmcast-lab target/release/swarmcast-lab $(SETS) $(FIRST:%=--first %) $(COUNT:%=--count %)
 

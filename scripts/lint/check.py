@@ -13,7 +13,7 @@ PYTHON_TOOLS = ROOT / "target/tools/lint"
 NODE_TOOLS = HERE / "node_modules"
 EXEMPT = set((HERE / "exempt.txt").read_text().split())
 NOT_OURS = {".git", "target", "node_modules", "dist", "web/core", "web/lib"}
-TESTS = re.compile(r"(^|/)tests?/|^audit/(attacks|cases|drills|match|promises)/")
+TESTS = re.compile(r"(^|/)tests?/|^audit/(attacks|cases|drills|match|promises|release)/")
 
 
 def sources(*suffixes: str) -> list[str]:
