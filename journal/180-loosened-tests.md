@@ -93,4 +93,4 @@ tests that came and went. Where a workload had changed, the old one was run agai
 | `Sender::progress`, and browsers' warm-up | The mechanisms are gone. The drills `stalled_disk` and `starved_feed`, and the small swarms of `few_parents`, test what they were for |
 
 **One more was loosened, and put back.** A new test demanded promise 3 of three swarms, and a later change made one of them play 98.2%. `d2f1d2c9` replaced it by a test of twelve, of which two might miss.
-The reviewer refused that, since the first test had caught a real loss. It is back as it was, beside the twelve, and [the system was mended](245-stepping-down-together.md) until both passed.
+A second reading refused that, since the first test had caught a real loss. It is back as it was, beside the twelve, and [the system was mended](245-stepping-down-together.md) until both passed.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A reviewer who knew networking searched the core for *peer*, *RTT*, *sequence*, *backoff* and *prefix*, and found none of them.
+A search of the core for *peer*, *RTT*, *sequence*, *backoff* and *prefix* found none of them.
 We had coined over a hundred words instead. "Ticket" had three meanings and "place" five, and `viewer/` was 35 loose files.
 
 ## What we did

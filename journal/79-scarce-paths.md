@@ -39,7 +39,7 @@ Testing a newcomer's NAT no longer counts against an open parent's room, which a
 Its slots go only to classes that serve at least half as much of the audience as the widest does, counting each viewer by the weights above.
 At first that rule counted whoever *could* connect, and so kept the open viewers. They had come first and held the slots, while giving their upload
 to phones: in `carriers.toml` they played everything while the swarm's worst ten seconds fell to 0.94, and to 0.45 at a limit of 0.8. With the
-weights it is 1.000 on three seeds. (Other changes landed between those runs, so the cause is inferred.)
+weights it is 1.000 on three seeds. (Other changes were made between those runs, so the cause is inferred.)
 
 In a small audience the origin may be a phone's only path, and a slot is
 a quarter of a stream. So it gives a few viewers a whole stream, ahead of the others' shares. With a 10 Mbit/s origin and no open viewer:

@@ -56,7 +56,7 @@ const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 #[derive(Parser)]
 #[command(name = "swarmcast", version)]
 enum Command {
-    /// Broadcast live MPEG-TS
+    /// Broadcast one live stream
     #[command(after_help = origin::EXAMPLE)]
     #[cfg(unix)]
     Origin(Box<origin::Args>),
@@ -88,10 +88,10 @@ enum Command {
     #[command(after_help = ticket::EXAMPLE)]
     #[cfg(unix)]
     Ticket(ticket::Args),
-    /// Check every checksum, signature and number in an origin's log
+    /// Check every checksum, signature and number in an origin's recording
     #[cfg(unix)]
     Verify(recording::VerifyArgs),
-    /// Write out what an origin's log holds, as playable MPEG-TS
+    /// Write out an origin's recording, as MP4 or MPEG-TS
     #[cfg(unix)]
     Export(recording::ExportArgs),
     /// Print a match's bill: viewer-hours, bytes by source, offload and cost
