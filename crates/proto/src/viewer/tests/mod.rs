@@ -4,6 +4,7 @@ mod decoder;
 mod downlink;
 mod edge;
 mod jitter_buffer;
+mod lost;
 mod opening;
 mod pex;
 mod playout;

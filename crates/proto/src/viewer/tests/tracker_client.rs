@@ -5,8 +5,8 @@ use crate::*;
 
 const ORIGIN: u16 = 1;
 
-fn viewer() -> Viewer {
-    let config = ViewerConfig {
+pub(super) fn config() -> ViewerConfig {
+    ViewerConfig {
         standby: None,
         http: Default::default(),
         profile: Profile::Native,
@@ -19,8 +19,11 @@ fn viewer() -> Viewer {
         ticket: None,
         seed: [1; 32],
         params: &Params::DEFAULT,
-    };
-    Viewer::new(config, at(0))
+    }
+}
+
+fn viewer() -> Viewer {
+    Viewer::new(config(), at(0))
 }
 
 /// Waits for the viewer to ask a tracker, and returns the token that it uses.
