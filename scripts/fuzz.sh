@@ -16,14 +16,14 @@ fi
 
 # Safe Rust needs no sanitizer, and so no nightly compiler. Overflow checks are on.
 cargo fuzz build --fuzz-dir crates/fuzz --features libfuzzer --sanitizer none --target-dir target/fuzz
-programs=target/fuzz/$(rustc -vV | sed -n 's/^host: //p')/release
+program=target/fuzz/$(rustc -vV | sed -n 's/^host: //p')/release/fuzz
 
 pids=()
 for name; do
     work=target/fuzz/$name
     mkdir -p "$work/corpus"
-    "$programs/$name" "$work/corpus" "crates/fuzz/corpus/$name" -max_total_time="$seconds" \
-        -max_len=65536 -len_control=5 -timeout=20 -artifact_prefix="$work/" &>"$work/log" &
+    FUZZ_TARGET=$name "$program" "$work/corpus" "crates/fuzz/corpus/$name" -max_total_time="$seconds" \
+        -max_len=65536 -len_control=5 -timeout=20 -close_fd_mask=1 -artifact_prefix="$work/" &>"$work/log" &
     pids+=($!)
 done
 

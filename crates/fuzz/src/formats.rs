@@ -2,8 +2,8 @@
 
 use swarmcast_media::ts::{PACKET_BYTES, Packet, Reader, Restamper};
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
-use swarmcast_proto::wire::{Downstream, TrackerMessage, Upstream};
-use swarmcast_proto::{Instant, MAX_MESSAGE, StreamUrl, TimeDelta};
+use swarmcast_proto::wire::{Downstream, TrackerList, TrackerMessage, Upstream};
+use swarmcast_proto::{Instant, MAX_MESSAGE, StreamKey, StreamUrl, TimeDelta, TrackerKey};
 
 /// Whatever parses is written back to the same meaning, and no datagram earns a stranger more than
 /// three times its length from an origin.
@@ -61,5 +61,24 @@ pub fn watch_link(input: &[u8]) {
     match String::from_utf8_lossy(input).parse::<StreamUrl>() {
         Ok(link) => assert_eq!(link.to_string().parse(), Ok(link)),
         Err(error) => assert!(!error.to_string().contains(char::is_control)),
+    }
+}
+
+/// The input is tried as a tracker's key, and as a list of trackers that the origin has signed.
+/// Each is written back to the same meaning, and a listed name adds nothing else to a link or a page.
+pub fn tracker_files(input: &[u8]) {
+    if let Ok(key) = String::from_utf8_lossy(input).parse::<TrackerKey>() {
+        let text = key.to_string();
+        assert_eq!(text.parse::<TrackerKey>().map(|it| it.to_string()), Ok(text));
+    }
+    let _stand_ins = crate::ticket::GULLIBLE.enter();
+    let stream = StreamKey(crate::ticket::ISSUER.0);
+    let Some(list) = TrackerList::from_file(input, &stream) else { return };
+    assert_eq!(TrackerList::from_file(&list.to_file(), &stream).as_ref(), Some(&list));
+    assert!(list.to_file().len() <= MAX_MESSAGE);
+    for name in list.trackers.iter().map(|it| it.name.as_str()) {
+        let link = format!("swarmcast://{}@a:1,{name}", hex::encode(stream.0));
+        assert_eq!(link.parse::<StreamUrl>().unwrap().trackers, [name]);
+        assert!(!name.contains(['"', '<', '&', '/', '@', ' ']));
     }
 }

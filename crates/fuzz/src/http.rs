@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
 use std::time::Duration;
 
 use swarmcast_node::{Egress, Socket, Udp, WebRtc};
@@ -13,17 +14,17 @@ use swarmcast_server::monitor::{Access, Monitor};
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 
 thread_local! {
-    static GATEWAY: RefCell<(WebRtc, SocketAddr)> = RefCell::new(start_gateway());
+    static GATEWAY: RefCell<(WebRtc, SocketAddr, Arc<Gateway>)> = RefCell::new(start_gateway());
     static DASHBOARD: (Monitor, SocketAddr) = start_dashboard();
 }
 
-fn start_gateway() -> (WebRtc, SocketAddr) {
+pub fn start_gateway() -> (WebRtc, SocketAddr, Arc<Gateway>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let mut node = WebRtc::new(Udp::bind((address.ip(), 0).into()).unwrap(), 0, None).unwrap();
     let mut objects = Objects::new("key");
     objects.hls = Some(Hls::default());
-    Gateway::open(
+    let gateway = Gateway::open(
         &mut node,
         GatewayConfig {
             listener,
@@ -35,7 +36,7 @@ fn start_gateway() -> (WebRtc, SocketAddr) {
         },
     )
     .unwrap();
-    (node, address)
+    (node, address, gateway)
 }
 
 fn start_dashboard() -> (Monitor, SocketAddr) {
@@ -57,7 +58,7 @@ fn converse(server: SocketAddr, input: &[u8]) {
 
 /// A connection to the gateway.
 pub fn http(input: &[u8]) {
-    GATEWAY.with_borrow_mut(|(node, address)| {
+    GATEWAY.with_borrow_mut(|(node, address, _)| {
         converse(*address, input);
         node.receive(|_, _| {}).unwrap();
         node.send(std::iter::empty());

@@ -2,28 +2,36 @@
 //!
 //! `make fuzz` searches for such bytes; `make test` replays the inputs in `corpus/`.
 
+mod api;
 mod containers;
+mod folder;
 mod formats;
 mod http;
 mod log;
 mod media;
 mod neighbour;
+mod opening;
 mod playlist;
 mod port;
 mod quick;
+mod replay;
 mod script;
 mod ticket;
 mod time_limit;
 mod tracker;
 
+pub use api::api;
 pub use containers::{input, remux};
-pub use formats::{ts, watch_link, wire};
+pub use folder::folder;
+pub use formats::{tracker_files, ts, watch_link, wire};
 pub use http::{dashboard, http};
-pub use log::log;
+pub use log::{archive, log};
 pub use media::{player_http, rtmp, srt};
-pub use neighbour::{edge, neighbour};
+pub use neighbour::{control, edge, neighbour};
+pub use opening::opening;
 pub use playlist::playlist;
 pub use port::{dtls, sctp, signal, stun};
+pub use replay::replay;
 use swarmcast_proto::{
     Instant, Origin, OriginConfig, Params, Rate, SigningKey, TicketPolicy, TimeDelta,
 };
@@ -31,7 +39,7 @@ pub use ticket::ticket;
 pub use time_limit::time_limited;
 pub use tracker::tracker;
 
-use self::quick::QUICK;
+use self::quick::{QUICK, QUICK_SIGNATURES};
 
 const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 
@@ -41,7 +49,11 @@ fn key() -> SigningKey {
 
 /// An origin with an empty disk. Its cap is too small for three viewers to do without each other.
 fn origin(run: u8, wall_clock: u64, now: Instant) -> Origin {
-    let config = OriginConfig {
+    Origin::new(origin_config(run, wall_clock), now)
+}
+
+fn origin_config(run: u8, wall_clock: u64) -> OriginConfig {
+    OriginConfig {
         partner: None,
         key: key(),
         tickets: TicketPolicy::default(),
@@ -51,6 +63,5 @@ fn origin(run: u8, wall_clock: u64, now: Instant) -> Origin {
         wall_clock,
         seed: [run; 32],
         params: &Params::DEFAULT,
-    };
-    Origin::new(config, now)
+    }
 }

@@ -1,16 +1,18 @@
-//! Recovering the origin's log from any damage.
+//! Recovering the origin's log from any damage, and rewinding through it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use swarmcast_proto::{Generation, Instant};
-use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay};
+use swarmcast_proto::{Generation, Instant, TimeDelta};
+use swarmcast_server::log::{
+    Archive, DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay,
+};
 
-use crate::script::Script;
+use crate::script::{Script, flip};
 
 /// Two generations from each of four runs. The last run's are recorded after the damage.
-static RUNS: LazyLock<[[Generation; 2]; 4]> = LazyLock::new(|| {
+pub static RUNS: LazyLock<[[Generation; 2]; 4]> = LazyLock::new(|| {
     [1, 2, 3, 4].map(|run| {
         let mut origin = crate::origin(run, run.into(), Instant::ZERO);
         origin.ingest(Instant::ZERO, &[run; 188], true);
@@ -20,7 +22,7 @@ static RUNS: LazyLock<[[Generation; 2]; 4]> = LazyLock::new(|| {
 });
 
 /// The segments that the first three runs leave, by their paths within the data folder.
-static SEGMENTS: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
+pub static SEGMENTS: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let data = tempfile::tempdir().unwrap();
     RUNS[..3].iter().for_each(|run| open(data.path()).record(run).unwrap());
     let files = fs::read_dir(data.path().join("log")).unwrap().map(|entry| entry.unwrap().path());
@@ -31,9 +33,14 @@ static SEGMENTS: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     segments
 });
 
-fn open(data: &Path) -> Log {
+pub fn open(data: &Path) -> Log {
     let folder = DataFolder::lock(data).unwrap();
     Log::open(folder, &crate::key().stream(), DEFAULT_RETENTION_BYTES).expect("it can be recovered")
+}
+
+pub fn write_segments(data: &Path, segments: &[(PathBuf, Vec<u8>)]) {
+    fs::create_dir(data.join("log")).unwrap();
+    segments.iter().for_each(|(name, bytes)| fs::write(data.join(name), bytes).unwrap());
 }
 
 fn intact(data: &Path) -> Vec<Generation> {
@@ -51,7 +58,7 @@ fn intact(data: &Path) -> Vec<Generation> {
 fn damage(segment: &mut Vec<u8>, script: &mut Script) {
     let at = script.below(segment.len());
     match script.byte() % 5 {
-        0 => segment.iter_mut().skip(at).zip(script.bytes()).for_each(|(it, mask)| *it ^= mask),
+        0 => flip(segment, at, script.bytes()),
         1 => segment.truncate(at),
         2 => _ = segment.splice(at..at, script.bytes().iter().copied()),
         3 => _ = segment.drain(at..at + script.below(segment.len() - at)),
@@ -72,8 +79,7 @@ pub fn log(input: &[u8]) {
             damage(&mut segments[script.below(SEGMENTS.len())].1, &mut script);
         }
     }
-    fs::create_dir(data.path().join("log")).unwrap();
-    segments.iter().for_each(|(name, bytes)| fs::write(data.path().join(name), bytes).unwrap());
+    write_segments(data.path(), &segments);
 
     let before = intact(data.path());
     assert!(before.iter().all(|it| RUNS.as_flattened().contains(it)));
@@ -84,4 +90,57 @@ pub fn log(input: &[u8]) {
     // No injury gets past a record's checksum, so its own parser is tried bare.
     let parsed = Generation::from_record(input, &crate::key().stream());
     assert!(parsed.is_none_or(|it| RUNS.as_flattened().contains(&it)));
+}
+
+/// As the log frames a record, since a fuzzer cannot find a checksum.
+pub fn frame(record: &[u8]) -> Vec<u8> {
+    let (len, sum) = (record.len() as u32, blake3::hash(record));
+    [b"SWL1", &len.to_le_bytes(), &(!len).to_le_bytes(), &sum.as_bytes()[..8], record].concat()
+}
+
+/// The table of contents of the segment that has a `run`.
+fn contents_of(run: &[Generation]) -> Vec<u8> {
+    let (mut table, mut offset) = (Vec::new(), 0);
+    for generation in run {
+        let (record, manifest_len) = (generation.to_record(), generation.manifest().encoded_len());
+        table.extend(
+            [offset, record.len(), manifest_len].map(|it| (it as u32).to_le_bytes()).concat(),
+        );
+        table.extend(&record[..manifest_len]);
+        offset += frame(&record).len();
+    }
+    table
+}
+
+/// The input is a list of injuries to a log and to its tables of contents, whose checksums stay right.
+/// Those who rewind are given nothing that was not recorded.
+pub fn archive(input: &[u8]) {
+    let (data, mut segments, mut script) =
+        (tempfile::tempdir().unwrap(), SEGMENTS.clone(), Script(input));
+    let mut tables = [&RUNS[0], &RUNS[1]].map(|run| contents_of(run));
+    for _ in 0..32 {
+        match script.below(8) {
+            0 => {}
+            nth @ 1..4 => damage(&mut segments[nth - 1].1, &mut script),
+            nth => damage(&mut tables[nth % 2], &mut script),
+        }
+    }
+    write_segments(data.path(), &segments);
+    let contents = data.path().join("log.contents");
+    fs::create_dir(&contents).unwrap();
+    for ((name, segment), table) in segments.iter().zip(tables) {
+        let (len, header) = (segment.len() as u64, &segment[..segment.len().min(20)]);
+        let path = contents.join(name.file_name().unwrap()).with_extension("toc");
+        fs::write(path, frame(&[&len.to_le_bytes(), header, &table].concat())).unwrap();
+    }
+
+    let archive = Archive::open(data.path(), crate::key().stream(), TimeDelta::secs(3_600));
+    while !archive.is_loaded() {
+        std::thread::yield_now();
+    }
+    let groups = archive.groups(0);
+    assert!(!groups.is_empty() || !input.is_empty(), "there is nothing to damage");
+    for generation in groups.iter().flat_map(|it| archive.read(it.first, it.count)).flatten() {
+        assert!(RUNS.as_flattened().contains(&generation));
+    }
 }

@@ -4,6 +4,8 @@ use swarmcast_proto::Signature;
 use swarmcast_proto::simulation::{Fidelity, Signatures};
 
 pub const QUICK: Fidelity = Fidelity { signatures: Some(&KeyedHash), block_limit: 8 };
+/// For a target that needs whole payloads.
+pub const QUICK_SIGNATURES: Fidelity = Fidelity { signatures: QUICK.signatures, ..Fidelity::REAL };
 
 /// Far quicker than Ed25519, and as hard for a fuzzer to forge.
 #[derive(Debug)]

@@ -23,3 +23,8 @@ impl<'a> Script<'a> {
         self.0.split_off(..len).unwrap_or_default()
     }
 }
+
+/// Flips the bits of `mask` in `bytes`, from `at` on.
+pub fn flip(bytes: &mut [u8], at: usize, mask: &[u8]) {
+    bytes.iter_mut().skip(at).zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+}

@@ -8,7 +8,8 @@ use swarmcast_proto::{IssuerKey, Signature, StreamKey, Ticket};
 
 const TODAY_S: u64 = 1_800_000_000;
 const STREAM: StreamKey = StreamKey([0xab; 32]);
-const ISSUER: IssuerKey = IssuerKey([1; 32]);
+pub const ISSUER: IssuerKey = IssuerKey([1; 32]);
+pub const GULLIBLE: Fidelity = Fidelity { signatures: Some(&Gullible), ..Fidelity::REAL };
 
 /// Any signature is the issuer's, or the fuzzer would never get as far as the JSON.
 #[derive(Debug)]
@@ -30,7 +31,7 @@ pub fn ticket(input: &[u8]) {
     let mut parts = input.splitn(2, |&byte| byte == b'\n').map(|part| BASE64.encode(part));
     let (header, payload) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
     let encoded = format!("{header}.{payload}.{}", BASE64.encode([0; 64]));
-    let _stand_ins = Fidelity { signatures: Some(&Gullible), ..Fidelity::REAL }.enter();
+    let _stand_ins = GULLIBLE.enter();
     for text in [&*String::from_utf8_lossy(input), &encoded] {
         let Ok(ticket) = text.parse::<Ticket>() else { continue };
         assert!(ticket.as_str() == text && text.is_ascii() && text.len() <= Ticket::MAX_LEN);

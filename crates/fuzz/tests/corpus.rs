@@ -119,3 +119,38 @@ fn no_request_crashes_or_stalls_the_dashboard() {
 fn no_playlist_crashes_or_stalls_an_origin() {
     replay("playlist", |input| time_limited(swarmcast_fuzz::playlist, input));
 }
+
+#[test]
+fn no_request_to_the_api_spoils_its_file_or_a_page() {
+    replay("api", swarmcast_fuzz::api);
+}
+
+#[test]
+fn no_damage_makes_rewind_give_what_was_not_recorded() {
+    replay("archive", swarmcast_fuzz::archive);
+}
+
+#[test]
+fn no_tracker_or_meddler_crashes_a_server() {
+    replay("control", swarmcast_fuzz::control);
+}
+
+#[test]
+fn no_data_folder_crashes_a_command_that_reads_it() {
+    replay("folder", swarmcast_fuzz::folder);
+}
+
+#[test]
+fn no_tracker_or_edge_makes_an_opening_play_wrong_video() {
+    replay("opening", swarmcast_fuzz::opening);
+}
+
+#[test]
+fn no_address_opens_a_paid_replay() {
+    replay("replay", swarmcast_fuzz::replay);
+}
+
+#[test]
+fn no_list_or_key_of_trackers_changes_its_meaning() {
+    replay("tracker_files", swarmcast_fuzz::tracker_files);
+}

@@ -59,6 +59,15 @@ use crate::signals::Stop;
 use crate::status::Status;
 use crate::ticket;
 
+/// For the fuzz targets.
+pub mod internals {
+    pub use super::catalogue::{Catalogue, Stage};
+    pub use super::edits::Author;
+    pub use super::pages::over as over_page;
+    pub use super::requests::{advance, put};
+    pub use super::settings::Settings;
+}
+
 pub const EXAMPLE: &str = "\
 Examples:
   swarmcast serve --data matches --cap 1Gbit --domain live.example.org --input rtmps://0.0.0.0:1935 --input srt://0.0.0.0:9000

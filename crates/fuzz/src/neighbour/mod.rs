@@ -1,12 +1,14 @@
 //! The core's state machines, with a dishonest neighbour and a meddler on the way to the tracker.
 
+mod control;
 mod edge;
 mod swarm;
-mod wires;
+pub mod wires;
 
 use swarmcast_proto::edge::HttpSources;
 use swarmcast_proto::{Instant, Net, TimeDelta};
 
+pub use self::control::control;
 pub use self::edge::edge;
 use self::swarm::{LIAR, ORIGIN, STEP, Swarm};
 use self::wires::{Kind, NODES, Packet, Port};

@@ -30,7 +30,11 @@ pub struct Swarm {
 }
 
 fn viewer(node: usize, start: u8, http: HttpSources, now: Instant) -> Viewer {
-    let config = ViewerConfig {
+    Viewer::new(viewer_config(node, start, http), now)
+}
+
+pub fn viewer_config(node: usize, start: u8, http: HttpSources) -> ViewerConfig {
+    ViewerConfig {
         standby: None,
         http,
         profile: Profile::Native,
@@ -43,11 +47,10 @@ fn viewer(node: usize, start: u8, http: HttpSources, now: Instant) -> Viewer {
         max_upload: Some(Rate::kbps(4_000)),
         seed: std::array::from_fn(|at| [node as u8, start][at % 2]),
         params: &Params::DEFAULT,
-    };
-    Viewer::new(config, now)
+    }
 }
 
-fn turn(node: usize, role: &mut impl Role, wires: &mut Wires) {
+pub fn turn(node: usize, role: &mut impl Role, wires: &mut Wires) {
     wires.deliver(node, role);
     for calls in 0.. {
         if role.next_timer() > wires.now {

@@ -1,0 +1,203 @@
+//! The `swarmcast` command. On Windows it is a viewer only.
+//!
+//! It is a library only so that the fuzz targets can call it.
+
+#![cfg_attr(windows, allow(dead_code, reason = "the servers share some modules with the viewer"))]
+
+mod address;
+#[cfg(unix)]
+mod bill;
+#[cfg(unix)]
+mod browsers;
+mod check;
+mod config;
+#[cfg(unix)]
+mod directory;
+#[cfg(unix)]
+mod follower;
+mod link_file;
+mod log;
+mod manual;
+#[cfg(unix)]
+mod origin;
+mod output;
+#[cfg(unix)]
+mod own_name;
+mod quantity;
+#[cfg(unix)]
+mod recording;
+#[cfg(unix)]
+mod relay;
+#[cfg(unix)]
+mod reporter;
+#[cfg(unix)]
+#[allow(missing_docs, reason = "only the fuzz targets see it")]
+mod serve;
+mod signals;
+mod status;
+mod stream;
+#[cfg(unix)]
+mod ticket;
+#[cfg(unix)]
+mod tracker;
+#[cfg(unix)]
+mod tracker_key;
+mod watch;
+
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::error::ErrorKind;
+use clap::{CommandFactory, FromArgMatches, Parser};
+use clap_complete::Shell;
+use swarmcast_proto::TimeDelta;
+
+#[cfg(unix)]
+pub use self::serve::internals;
+
+/// The longest delay bound that an origin may sign, and the default.
+const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
+
+/// Live video that viewers forward to each other.
+#[derive(Parser)]
+#[command(name = "swarmcast", version)]
+enum Command {
+    /// Broadcast one live stream
+    #[command(after_help = origin::EXAMPLE)]
+    #[cfg(unix)]
+    Origin(Box<origin::Args>),
+    /// Broadcast many streams on one port, each made and ended by an HTTP API
+    #[command(after_help = serve::EXAMPLE, alias = "server")]
+    #[cfg(unix)]
+    Serve(Box<serve::Args>),
+    /// Add, list, end and remove the streams of `swarmcast serve`
+    #[command(after_help = stream::EXAMPLE)]
+    Stream(stream::Args),
+    /// Watch a broadcast, and help to carry it
+    #[command(after_help = watch::EXAMPLE)]
+    Watch(watch::Args),
+    /// Find out why a broadcast cannot be watched, or whether it is ready
+    #[command(after_help = check::EXAMPLE)]
+    Check(check::Args),
+    /// Admit a broadcast's viewers and introduce them to each other, to spare its origin the work
+    #[cfg(unix)]
+    Tracker(tracker::Args),
+    /// Print a key that lets trackers join a broadcast, or withdraw one
+    #[command(after_help = tracker_key::EXAMPLE)]
+    #[cfg(unix)]
+    TrackerKey(tracker_key::Args),
+    /// Lend a broadcast the upload of a rented machine
+    #[command(after_help = relay::EXAMPLE)]
+    #[cfg(unix)]
+    Relay(relay::Args),
+    /// Print a link with a signed ticket: for a viewer of a paid stream, or for relays
+    #[command(after_help = ticket::EXAMPLE)]
+    #[cfg(unix)]
+    Ticket(ticket::Args),
+    /// Check every checksum, signature and number in an origin's recording
+    #[cfg(unix)]
+    Verify(recording::VerifyArgs),
+    /// Write out an origin's recording, as MP4 or MPEG-TS
+    #[cfg(unix)]
+    Export(recording::ExportArgs),
+    /// Print a match's bill: viewer-hours, bytes by source, offload and cost
+    #[command(after_help = bill::report::EXAMPLE)]
+    #[cfg(unix)]
+    Report(bill::report::Args),
+    /// Print a config file that has every option, with its default and a comment
+    Config,
+    /// Print the manual page, in roff
+    Manual,
+    /// Print a script that lets a shell complete commands and options
+    Completions {
+        /// The shell to write it for
+        shell: Shell,
+    },
+}
+
+fn program() -> clap::Command {
+    Command::command().arg(config::flag())
+}
+
+/// Runs a command line, whose first word is the program's name.
+pub fn run(arguments: Vec<OsString>) -> ExitCode {
+    let arguments = match config::expand(&program(), arguments) {
+        Ok(arguments) => arguments,
+        Err(error) => return fail(&format!("{error:#}"), 2),
+    };
+    let matches = program().try_get_matches_from(&arguments);
+    let format = matches.as_ref().map(log::Format::chosen).unwrap_or_default();
+    let command = match matches.and_then(|matches| Command::from_arg_matches(&matches)) {
+        Ok(command) => command,
+        Err(error) => return bad_usage(&error),
+    };
+    let outcome = match command {
+        #[cfg(unix)]
+        Command::Origin(args) => origin::run(&args, arguments),
+        #[cfg(unix)]
+        Command::Serve(args) => serve::run(args.into(), arguments),
+        Command::Stream(args) => stream::run(&args),
+        Command::Watch(args) => watch::run(&args),
+        Command::Check(args) => check::run(&args),
+        #[cfg(unix)]
+        Command::Tracker(args) => tracker::run(&args),
+        #[cfg(unix)]
+        Command::TrackerKey(args) => tracker_key::run(&args),
+        #[cfg(unix)]
+        Command::Relay(args) => relay::run(&args),
+        #[cfg(unix)]
+        Command::Ticket(args) => ticket::run(&args),
+        #[cfg(unix)]
+        Command::Verify(args) => recording::verify(&args),
+        #[cfg(unix)]
+        Command::Export(args) => recording::export(&args),
+        #[cfg(unix)]
+        Command::Report(args) => bill::report::run(&args),
+        Command::Config => print(config::COMMENTED.as_bytes()),
+        Command::Manual => manual::render(program()).map_err(Into::into).and_then(|it| print(&it)),
+        Command::Completions { shell } => print(&completions(shell)),
+    };
+    match outcome.map_err(|error| format!("{error:#}")) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(message) if format == log::Format::Json => {
+            let line = log::line("error", "exit", &message, serde_json::Value::Null);
+            let _ = writeln!(io::stderr(), "{line}");
+            ExitCode::FAILURE
+        }
+        Err(message) => fail(&message, 1),
+    }
+}
+
+fn completions(shell: Shell) -> Vec<u8> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut program(), "swarmcast", &mut script);
+    script
+}
+
+fn print(text: &[u8]) -> anyhow::Result<()> {
+    Ok(io::stdout().write_all(text)?)
+}
+
+fn bad_usage(error: &clap::Error) -> ExitCode {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    fail(&format!("{}; see --help", usage_error(error)), 2)
+}
+
+/// Folds clap's paragraphs into the one line that every other error is.
+fn usage_error(error: &clap::Error) -> String {
+    let text = error.to_string();
+    let paragraphs = text.trim_start_matches("error: ").split("\n\n");
+    let said: Vec<_> = paragraphs
+        .take_while(|text| !text.starts_with("Usage:") && !text.starts_with("For more"))
+        .map(|text| text.split_whitespace().collect::<Vec<_>>().join(" "))
+        .collect();
+    said.join("; ")
+}
+
+fn fail(message: &str, code: u8) -> ExitCode {
+    let _ = writeln!(io::stderr(), "error: {message}");
+    ExitCode::from(code)
+}
