@@ -36,6 +36,7 @@ mod serve;
 mod signals;
 mod status;
 mod stream;
+mod text_file;
 #[cfg(unix)]
 mod ticket;
 #[cfg(unix)]

@@ -7,11 +7,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow};
 use swarmcast_proto::StreamUrl;
 
+use crate::text_file;
+
 const NAME: &str = "link";
 
 /// Reads a command's `LINK`: the link itself, or a file that holds it.
 pub fn parse(text: &str) -> Result<StreamUrl, String> {
-    let from_file = Path::new(text).is_file().then(|| fs::read_to_string(text).ok()).flatten();
+    let from_file = Path::new(text).is_file().then(|| text_file::read(text)).transpose();
+    let from_file = from_file.map_err(|error| format!("cannot read that file: {error}"))?;
     from_file.as_deref().unwrap_or(text).parse().map_err(|error| format!("{error}"))
 }
 
@@ -36,7 +39,7 @@ pub fn path(data: &Path) -> PathBuf {
 /// The link in an origin's data folder.
 pub fn read(data: &Path) -> Result<StreamUrl> {
     let path = path(data);
-    let text = fs::read_to_string(&path).map_err(|error| {
+    let text = text_file::read(&path).map_err(|error| {
         anyhow!("cannot read {}: {error}; name an origin's --data folder", path.display())
     })?;
     text.parse().map_err(|error| anyhow!("{} is damaged: {error}", path.display()))

@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 use swarmcast_node::http_client::probe::{self, Call};
 use swarmcast_proto::StreamUrl;
 
+use crate::text_file;
+
 pub const EXAMPLE: &str = "\
 Examples:
   swarmcast stream add derby --title 'City v United' --tickets --competition league
@@ -202,8 +204,7 @@ impl Args {
         self.await_start();
         let read = |name| {
             let path = self.data.join(name);
-            let text = fs::read_to_string(&path).map(|it| it.trim().to_owned());
-            text.map_err(|error| match error.kind() {
+            text_file::read(&path).map_err(|error| match error.kind() {
                 io::ErrorKind::PermissionDenied => anyhow!("cannot read {}: {error}; try sudo", path.display()),
                 _ => anyhow!("cannot read {}: {error}; name the server's folder with --data, or give --server", path.display()),
             })
@@ -223,7 +224,7 @@ impl Args {
         let reply = probe::send(Call {
             method,
             url: &format!("{server}/api/{path}"),
-            authorization: Some(&format!("Bearer {token}")),
+            authorization: Some(&format!("Bearer {}", token.trim())),
             body: body.map(|it| it.to_string().into()).unwrap_or_default(),
             timeout: TIMEOUT,
             max_reply_bytes: MAX_REPLY_BYTES,

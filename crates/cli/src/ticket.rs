@@ -1,6 +1,5 @@
 //! `swarmcast ticket`, and the origin's options for paid streams.
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,7 +11,7 @@ use swarmcast_node::{clock, fresh_seed};
 use swarmcast_proto::{Claims, IssuerKey, SigningKey, StreamUrl, Ticket, TicketPolicy};
 use swarmcast_server::key_file;
 
-use crate::link_file;
+use crate::{link_file, text_file};
 
 pub const EXAMPLE: &str = "\
 Examples:
@@ -65,7 +64,7 @@ impl PolicyArgs {
 
 pub fn read_issuer(path: &Path) -> Result<IssuerKey> {
     let name = path.display();
-    let text = fs::read_to_string(path)
+    let text = text_file::read(path)
         .map_err(|error| anyhow!("cannot read {name}: {error}; check --ticket-issuer"))?;
     let key = VerifyingKey::from_public_key_pem(&text).map_err(|_| {
         anyhow!("{name} is not an Ed25519 public key; make it with: openssl pkey -in KEY -pubout")

@@ -5,12 +5,12 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use swarmcast_node::{clock, fresh_seed};
 use swarmcast_proto::TrackerKey;
 use swarmcast_proto::wire::ServerName;
 
-use crate::{link_file, ticket};
+use crate::{link_file, text_file, ticket};
 
 pub const EXAMPLE: &str = "\
 Examples:
@@ -56,6 +56,11 @@ fn parse_id(text: &str) -> Result<u32, &'static str> {
 
 pub fn run(args: &Args) -> Result<()> {
     let link = link_file::read(&args.data)?;
+    ensure!(
+        link.name.is_none() || link.is_of_server(),
+        "{} is one stream's folder, and trackers' keys are the whole server's; name the --data folder of `swarmcast serve`",
+        args.data.display()
+    );
     if let Some(id) = args.withdraw {
         return withdraw(&args.data, id);
     }
@@ -74,13 +79,14 @@ fn withdraw(data: &Path, id: u32) -> Result<()> {
         file.sync_all()?;
         fs::File::open(data)?.sync_all()
     };
-    append().map_err(|error| anyhow!("cannot write {}: {error}", path.display()))
+    append().map_err(|error| anyhow!("cannot write {}: {error}", path.display()))?;
+    withdrawn(data).map(drop).context("the key is not withdrawn yet")
 }
 
 /// The ids of the keys that have been withdrawn in an origin's data folder.
 pub fn withdrawn(data: &Path) -> Result<Vec<u32>> {
     let path = data.join(WITHDRAWN);
-    let text = match fs::read_to_string(&path) {
+    let text = match text_file::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
         text => text.map_err(|error| anyhow!("cannot read {}: {error}", path.display()))?,
     };
@@ -91,10 +97,10 @@ pub fn withdrawn(data: &Path) -> Result<Vec<u32>> {
 /// Reads the file that a tracker's `--key` names.
 pub fn read(path: &Path) -> Result<TrackerKey> {
     let name = path.display();
-    let bytes =
-        fs::read(path).map_err(|error| anyhow!("cannot read {name}: {error}; check --key"))?;
-    ensure!(!bytes.is_empty(), "{name} is empty; fill it with swarmcast tracker-key");
-    String::from_utf8_lossy(&bytes).parse().map_err(|_| {
+    let text = text_file::read(path)
+        .map_err(|error| anyhow!("cannot read {name}: {error}; check --key"))?;
+    ensure!(!text.is_empty(), "{name} is empty; fill it with swarmcast tracker-key");
+    text.parse().map_err(|_| {
         anyhow!("{name} is not a tracker's key; make one at the origin with swarmcast tracker-key")
     })
 }

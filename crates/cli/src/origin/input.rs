@@ -1,6 +1,6 @@
 //! `--input`: where the video comes from, and the secret that an encoder must show.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind, IsTerminal, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
@@ -453,8 +453,8 @@ fn obtain_key(args: &Args, data: &Path) -> Result<String> {
 }
 
 fn stored_key(path: &Path) -> io::Result<String> {
-    match fs::read_to_string(path) {
-        Ok(text) if !text.trim().is_empty() => return Ok(text.trim().into()),
+    match crate::text_file::read(path) {
+        Ok(text) if !text.is_empty() => return Ok(text),
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
         _ => {}
     }

@@ -1,15 +1,17 @@
 //! The API's token, and the files by which `swarmcast stream` finds a server on its own machine.
 
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use swarmcast_node::fresh_seed;
 
 use super::store::write_private;
 use crate::origin::ServerArgs;
 use crate::stream::{ADDRESS_FILE, TOKEN_FILE, TOKEN_VARIABLE};
+use crate::text_file;
 
 /// Whoever overhears two servers can try tokens at leisure, so one must be too long to guess.
 const SHORTEST: usize = 32;
@@ -21,11 +23,20 @@ pub fn obtain(given: Option<&str>, args: &ServerArgs) -> Result<String> {
         given.is_some() || args.standby.other().is_none(),
         "two servers know each other by the API's token, so give both the same --api-token; try: openssl rand -hex 16"
     );
-    let stored = fs::read_to_string(&path).ok().map(|it| it.trim().to_owned());
+    let stored = match text_file::read(&path) {
+        // A new token in its place would shut out everyone who has the old one.
+        Err(error) if given.is_none() && error.kind() != ErrorKind::NotFound => {
+            bail!("cannot read {}: {error}; fix it, or delete it for a new token", path.display())
+        }
+        text => text.ok(),
+    };
+    // A secret that was made from a file has that file's last newline.
+    let given = given.map(|it| it.trim().to_owned());
     let token = given.or(stored.clone()).unwrap_or(hex::encode(&fresh_seed()?[..SHORTEST / 2]));
     ensure!(
         token.len() >= SHORTEST && token.bytes().all(|it| it.is_ascii_graphic()),
-        "--api-token needs {SHORTEST} or more ASCII characters, and no spaces; try: openssl rand -hex 16"
+        "--api-token, or else {}, needs {SHORTEST} or more ASCII characters, and no spaces; try: openssl rand -hex 16",
+        path.display()
     );
     if stored.as_ref() != Some(&token) {
         write_private(&path, format!("{token}\n").as_bytes())

@@ -366,3 +366,31 @@ fn a_shops_ticket_for_every_stream_is_good_and_does_not_hold_the_key_to_the_dire
     let _encoder = go_live(&server.process, || footage.publisher(text(&stream["publish"]["main"])));
     watch_on(&[Viewer::recording(&StreamUrl { ticket, ..link_in(&stream) }.to_string(), "")], 10);
 }
+
+#[test]
+fn keys_tokens_and_links_work_as_an_editor_on_windows_saves_them() {
+    let rig = Rig::new();
+    let save = |name: &str, text: &str| {
+        fs::write(rig.path(name), format!("\u{feff}{text}\n").replace('\n', " \r\n")).unwrap();
+    };
+    let issuer = "MCowBQYDK2VwAyEAWGZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmY=";
+    save("shop.pem", &format!("-----BEGIN PUBLIC KEY-----\n{issuer}\n-----END PUBLIC KEY-----\n"));
+    let server = Served::start(&rig, "data", "--ticket-issuer shop.pem");
+    stream_command(&rig, "list");
+    for name in ["data/api-token", "data/key", "data/link"] {
+        save(name, &fs::read_to_string(rig.path(name)).unwrap());
+    }
+    save("data/withdrawn-trackers", "5f3a09c1");
+    stream_command(&rig, "list");
+    rig.output_of("tracker-key --data data --withdraw 00000abc");
+    save("tracker-key", str::from_utf8(&rig.output_of("tracker-key --data data")).unwrap());
+    rig.spawn("tracker data/link --key tracker-key --listen 127.0.0.1:0")
+        .wait_to_say("Tracking on");
+    drop(server);
+
+    let in_utf16 = b"\xff\xfe0\x001\x00";
+    fs::create_dir(rig.path("other")).unwrap();
+    fs::write(rig.path("other/api-token"), in_utf16).unwrap();
+    rig.spawn("serve --data other --cap 40Mbit --listen 127.0.0.1:0").fails_with("UTF-8");
+    assert_eq!(fs::read(rig.path("other/api-token")).unwrap(), in_utf16);
+}

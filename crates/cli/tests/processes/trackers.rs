@@ -124,3 +124,14 @@ fn a_tracker_that_cannot_prove_itself_says_what_to_do() {
     }
     rig.spawn("tracker data/link --listen 127.0.0.1:0").wait_to_say("make a key with");
 }
+
+#[test]
+fn a_withdrawal_that_the_server_would_not_heed_fails() {
+    let rig = Rig::new();
+    let server = crate::serve::Served::start(&rig, "data", "");
+    server.put("derby", &serde_json::json!({}));
+    rig.spawn("tracker-key --data data/streams/derby --withdraw 5f3a09c1")
+        .fails_with("one stream's");
+    fs::write(rig.path("data/withdrawn-trackers"), "# stolen on Friday").unwrap();
+    rig.spawn("tracker-key --data data --withdraw 5f3a09c1").fails_with("is not withdrawn yet");
+}
