@@ -218,6 +218,13 @@ impl Api {
         let renditions = settings.renditions().map_err(bad)?;
         Ingest::builder(renditions, Waker::noop().clone())
             .map_err(|error| bad(format!("ladder: {error}")))?;
+        let is_full = self.streams.get().is_some_and(|it| !it.lock().has_room());
+        if is_full && self.store.read().listed_as(name).is_empty() {
+            return Err(ApiResponse::error(
+                507,
+                "the server may not open enough files for another stream; end some, or raise its hard limit (ulimit -Hn)",
+            ));
+        }
         let side = self.pair.as_ref().is_some_and(|it| it.is_standby).into();
         let author = Author { side, unix_ms: clock::wall().as_millis() as u64 };
         let ((id, status), on_standby) = self.commit(|catalogue, is_alone| {

@@ -7,7 +7,7 @@ use std::{fs, io, thread};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use swarmcast_node::clock;
+use swarmcast_node::{clock, tcp};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 use swarmcast_server::gateway::Site;
 use swarmcast_server::monitor::{Reading, Warning};
@@ -28,6 +28,9 @@ use crate::origin::summary::{RewindTally, Summary};
 const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
 /// A power cut loses at most this much of a summary.
 const SAVE_INTERVAL: TimeDelta = TimeDelta::secs(15);
+/// The file descriptors of a stream that is idle, and with room to spare those of one that runs.
+const IDLE_DESCRIPTORS: usize = 2;
+const RUNNING_DESCRIPTORS: usize = 24;
 
 /// One stream that has not been removed, or whose thread has yet to end.
 pub struct Stream {
@@ -250,10 +253,22 @@ impl Streams {
             self.show_removed(&catalogue);
         }
         self.show_aliases();
+        tcp::reserve_descriptors(self.descriptors());
         if must_save || clock::now() - self.saved >= SAVE_INTERVAL {
             self.save_summaries();
         }
         Ok(self.show_front_page()?)
+    }
+
+    fn descriptors(&self) -> usize {
+        let open = self.all.values().filter(|it| it.running.is_some());
+        let is_idle = open.map(|it| it.report.lock().reading.is_none());
+        is_idle.map(|it| if it { IDLE_DESCRIPTORS } else { RUNNING_DESCRIPTORS }).sum()
+    }
+
+    /// Whether the process has the file descriptors for one more stream.
+    pub fn has_room(&self) -> bool {
+        tcp::can_reserve_descriptors(self.descriptors() + RUNNING_DESCRIPTORS)
     }
 
     fn follow(&mut self, id: &StreamId, record: &Record) {

@@ -238,3 +238,31 @@ fn a_survivor_whose_disk_is_rolled_back_in_place_catches_up_from_memory() {
     wait_to_catch_up(&a);
     assert_eq!(a.states(), ["cup not-begun", "derby over"]);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn neither_more_streams_nor_idle_connections_take_the_descriptors_that_logs_need() {
+    use std::net::TcpStream;
+    use std::time::Duration;
+
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    const LIMIT: u64 = 500;
+    let rig = Rig::new();
+    let server = Served::start(&rig, "data", "");
+    let child = &server.process.child;
+    let limit = Rlimit { current: Some(LIMIT), maximum: Some(LIMIT) };
+    prlimit(Some(Pid::from_child(child)), Resource::Nofile, limit).unwrap();
+    let add = |nth: u64| server.call("PUT", &format!("/api/streams/m{nth}"), "{}");
+    let (status, answer) = (0..LIMIT).map(add).find(|(status, _)| *status != 201).unwrap();
+    assert!(status == 507 && text(&answer["error"]).contains("ulimit"), "{answer}");
+    server.put("m0", &json!({ "title": "It can still be changed" }));
+
+    let address = server.address.trim_start_matches("http://").parse().unwrap();
+    let mut idle = Vec::new();
+    for _ in 0..LIMIT {
+        idle.extend(TcpStream::connect_timeout(&address, Duration::from_millis(20)));
+        let open = fs::read_dir(format!("/proc/{}/fd", child.id())).unwrap().count();
+        assert!(open as u64 <= LIMIT - 50, "{open} are open");
+    }
+}

@@ -1,8 +1,18 @@
 //! How many connections the process has descriptors and memory for.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+#[cfg(unix)]
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// The connections that a port would like. Like the limit itself, these two are the whole process's.
+#[cfg(unix)]
+static WANTED: AtomicUsize = AtomicUsize::new(0);
+static ROOM: AtomicUsize = AtomicUsize::new(usize::MAX);
+
 /// Descriptors that connections may never take. An origin that cannot open its log must stop.
 #[cfg(unix)]
-const RESERVED_DESCRIPTORS: u64 = 128;
+const RESERVED_DESCRIPTORS: usize = 128;
 /// What a connection may hold, here and in the kernel.
 #[cfg(target_os = "linux")]
 const BYTES_PER_CONNECTION: u64 = 64 << 10;
@@ -28,11 +38,37 @@ fn most_for_memory() -> usize {
 /// How many of the `wanted` connections the process can afford, after raising its soft limit.
 #[cfg(unix)]
 pub fn affordable_connections(wanted: usize) -> usize {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let wanted = wanted.min(most_for_memory());
+    WANTED.fetch_max(wanted, Relaxed);
+    raise_limit(wanted + RESERVED_DESCRIPTORS).saturating_sub(RESERVED_DESCRIPTORS).max(1)
+}
 
+/// From now on, connections leave `count` more descriptors alone. That replaces any earlier count.
+#[cfg(unix)]
+pub fn reserve_descriptors(count: usize) {
+    let reserved = RESERVED_DESCRIPTORS + count;
+    let allowed = raise_limit(WANTED.load(Relaxed).max(reserved) + reserved);
+    // With no connection at all, nobody could even call the API.
+    ROOM.store(allowed.saturating_sub(reserved).max(allowed / 8), Relaxed);
+}
+
+/// Whether to reserve so many would leave half of the hard limit for connections.
+#[cfg(unix)]
+pub fn can_reserve_descriptors(count: usize) -> bool {
+    let most = getrlimit(Resource::Nofile).maximum;
+    most.is_none_or(|most| (RESERVED_DESCRIPTORS + count) as u64 <= most / 2)
+}
+
+/// The most connections that leave the reserved descriptors alone.
+pub(super) fn room_for_connections() -> usize {
+    ROOM.load(Relaxed)
+}
+
+/// Returns how many of the `wanted` descriptors the process may have.
+#[cfg(unix)]
+fn raise_limit(wanted: usize) -> usize {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let wanted = (wanted.min(most_for_memory()) as u64 + RESERVED_DESCRIPTORS)
-        .min(maximum.unwrap_or(u64::MAX));
+    let wanted = (wanted as u64).min(maximum.unwrap_or(u64::MAX));
     let allowed = match current {
         Some(current) if current < wanted => {
             let raised = setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum });
@@ -40,7 +76,7 @@ pub fn affordable_connections(wanted: usize) -> usize {
         }
         _ => wanted,
     };
-    allowed.saturating_sub(RESERVED_DESCRIPTORS).max(1) as usize
+    allowed as usize
 }
 
 /// Windows has no limit on descriptors.

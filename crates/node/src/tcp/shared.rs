@@ -95,6 +95,12 @@ impl Shared {
         self.max_connections - self.permits.available_permits()
     }
 
+    /// How many more connections may be opened, and how many of those are kept for known callers.
+    fn room(&self) -> (usize, usize) {
+        let most = self.max_connections.min(super::descriptors::room_for_connections());
+        (most.saturating_sub(self.open_connections()), most / KEPT_FOR_KNOWN)
+    }
+
     pub fn has_room_in(
         &self,
         window: usize,
@@ -119,7 +125,8 @@ impl Shared {
         now: Instant,
         prefix: Option<IpPrefix>,
     ) -> bool {
-        let is_full = self.permits.available_permits() <= self.max_connections / KEPT_FOR_KNOWN;
+        let (free, kept) = self.room();
+        let is_full = free <= kept;
         let has_too_many = {
             let connections = &self.held.lock().connections;
             connections.is_at_bound(prefix) || (is_full && connections.holds_most(prefix))
@@ -138,9 +145,9 @@ impl Shared {
 
     /// Whether to serve a new connection from `caller`. That may cost a heavier prefix one.
     pub fn admits(&self, now: Instant, caller: IpAddr) -> bool {
-        let (prefix, free) = (IpPrefix::of((caller, 0).into()), self.permits.available_permits());
+        let (prefix, (free, kept)) = (IpPrefix::of((caller, 0).into()), self.room());
         let is_newcomer = || prefix.is_some() && !self.admission.knows(caller);
-        let is_full = free == 0 || (free <= self.max_connections / KEPT_FOR_KNOWN && is_newcomer());
+        let is_full = free == 0 || (free <= kept && is_newcomer());
         let table = &mut self.held.lock().connections;
         let has_room =
             !table.is_at_bound(prefix) && (!is_full || table.displaced_for(prefix).is_some());
