@@ -231,6 +231,7 @@ tab-cost: browser-rig
 audit: $(if $(ATTACKS),,web)
 	@scripts/setup.sh chromium ffmpeg firefox namespaces nginx pebble routers strace
 	$(if $(ATTACKS)$(DRILLS),,scripts/other-release.sh $(OTHER))
+	$(if $(filter old_release,$(or $(BROADCASTS)$(ATTACKS)$(DRILLS),old_release)),scripts/other-release.sh --old)
 	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab
 	$(SEALED) --pid --kill-child --mount-proc \
 		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %) \

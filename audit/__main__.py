@@ -57,6 +57,7 @@ def report(name, path):
     if record.lines:
         packets, lag = sum(it["packets"] for it in record.lines), max(it["worst_lag"] for it in record.lines)
         lines.append(f"The delay lines carried {packets} packets, and held none over {lag * 1000:.0f} ms too long.")
+        lines.append(f"The most starved of them was late for {max(it['late_share'] for it in record.lines):.1%} of the time.")
     is_kept = all(verdicts)
     return is_kept, "\n".join(lines) + ("" if is_kept else logs.describe(path.parent))
 
@@ -79,6 +80,7 @@ def main():
     parser.add_argument("folder", type=Path, help="where the record is kept; a run empties it")
     parser.add_argument("--run", type=Path, metavar="PROGRAM", help="make a new record with this swarmcast")
     parser.add_argument("--other", default="target/other-release/swarmcast", help="another release, to mix with it")
+    parser.add_argument("--old", default="target/other-release/swarmcast-0.4", help="a release with no protocol version in common")
     parser.add_argument("--page", default="web/dist", help="the player for browsers")
     parser.add_argument("--broadcasts", nargs="+", choices=CHECKS, help="run or judge only these, and no attacks or drills")
     parser.add_argument("--seed", type=int, default=1, help="picks the viewers that are struck")
@@ -93,7 +95,7 @@ def main():
     if arguments.drills is not None:
         if not arguments.run:
             parser.error("--drills needs --run")
-        sys.exit(0 if drills.run(arguments.run, folder / "drills", arguments.drills) else 1)
+        sys.exit(0 if drills.run(arguments.run, arguments.old, folder / "drills", arguments.drills) else 1)
     names = arguments.broadcasts or CHECKS
     if arguments.run:
         broadcast(names, folder, arguments.seed, arguments.run, arguments.other, arguments.page)
@@ -102,7 +104,7 @@ def main():
     print(*reports, sep="\n", flush=True)
     if arguments.run and not arguments.broadcasts:
         kept.append(attacks.runner.run(arguments.run, folder / "attacks"))
-        kept.append(drills.run(arguments.run, folder / "drills"))
+        kept.append(drills.run(arguments.run, arguments.old, folder / "drills"))
     sys.exit(0 if all(kept) else 1)
 
 

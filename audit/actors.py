@@ -59,7 +59,10 @@ class Encoder:
 
 
 class Node:
-    """A process on a host, which can be paused or cut off."""
+    """A process on a host, which can be paused or cut off.
+
+    Each has a session of its own. Linux divides a busy processor among sessions, so in one a whole audience would count as a single program.
+    """
 
     def leave(self, fault):
         self.absences.append([time.time(), float("inf")])
@@ -89,7 +92,7 @@ class Origin(Node):
         self.started = time.time()
         self.process = subprocess.Popen(
             [*host.enter, *strace, "-o", folder / "trace", *noting_pid, *origin],
-            stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(folder / "said", "w"), bufsize=0,
+            stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(folder / "said", "w"), bufsize=0, start_new_session=True,
         )
 
     def send_signal(self, which):
@@ -126,7 +129,7 @@ class Viewer(Node):
         folder.mkdir()
         self.process = subprocess.Popen(
             [*host.enter, program, "watch", link, "--output", "-", "--events", folder / "events", *flags],
-            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=open(folder / "said", "w"), bufsize=0,
+            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=open(folder / "said", "w"), bufsize=0, start_new_session=True,
         )
         self.player = in_background(self.play)
 

@@ -54,7 +54,7 @@ def counted(counter):
 
 def start_recorder(command, device, path, *arguments):
     """Starts a program on a device. It writes what it saw to `path` when it is stopped."""
-    recorder = subprocess.Popen([*command, device, path, *arguments])
+    recorder = subprocess.Popen([*command, device, path, *arguments], start_new_session=True)
     while not path.exists():
         assert recorder.poll() is None, f"{command} did not start"
         time.sleep(0.01)

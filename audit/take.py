@@ -20,6 +20,7 @@ MATCHES = {"standby": Standby, "ladder": Ladder, "browsers": Browsers, "ailing":
 def main(name, folder, seed, program, other, page):
     folder = Path(folder)
     folder.mkdir(parents=True)
+    shutil.copy(f"{program}-lab", folder)
     program = shutil.copy(program, folder)
     if name in PLAIN:
         broadcast, record_of = PLAIN[name](program, folder, int(seed)), record.record_of

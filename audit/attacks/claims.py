@@ -7,7 +7,7 @@ from pathlib import Path
 
 from . import attack, require, understood
 from .browser import MAX_JOIN_S
-from .tracker import ADMITTED, CONE, DENIED, FED_BY_ORIGIN, NAT_UNTESTED, PEER_REQUEST, PEER_RESPONSE, SEALED_REQUEST, WITH_CREDENTIAL, Caller
+from .tracker import ADMITTED, CONE, COOKIE, DENIED, FED_BY_ORIGIN, NAT_UNTESTED, PEER_REQUEST, PEER_RESPONSE, SEALED_REQUEST, WITH_CREDENTIAL, Caller
 
 
 def keep_announcing(target, callers, **claims):
@@ -51,6 +51,8 @@ def forged_tickets(target):
     understood(caller.ask(shown, DENIED), "the origin did not refuse the pass")
     # Ed25519's base point, so that it takes a whole key agreement to refuse.
     forgeries = [shown, caller.request(SEALED_REQUEST, b"\x58" + b"\x66" * 31 + bytes([110]) + os.urandom(110))]
+    # One that does not open gets no answer, but from a port that has no cookie it gets a cookie, if it parses.
+    understood(Caller(target).ask(forgeries[1], COOKIE), "the origin could not read the sealed ticket")
     links = [subprocess.check_output([target.program, "ticket", "--data", target.data, "--valid", "1h"], text=True) for _ in target.addresses]
     outputs = [Path(target.data).with_name(f"newcomer{number}.ts") for number in range(len(links))]
     began, sent, viewers, waits = time.time(), 0, [], {}

@@ -17,7 +17,7 @@ def start(host, folder, config):
             {" ".join(f"{kind}_temp_path {kind};" for kind in TEMPORARY)}
             {re.sub("/var/(lib|log)/nginx", str(folder), config)}
         }}""")
-    process = subprocess.Popen([*host.enter, "nginx", "-p", folder, "-c", "nginx.conf", "-e", "error.log"], stdout=subprocess.DEVNULL)
+    process = subprocess.Popen([*host.enter, "nginx", "-p", folder, "-c", "nginx.conf", "-e", "error.log"], stdout=subprocess.DEVNULL, start_new_session=True)
     while not (folder / "nginx.pid").exists():
         assert process.poll() is None, "nginx did not start"
         time.sleep(0.02)

@@ -3,7 +3,9 @@
 Addresses are from 198.18.0.0/15, which is set aside for tests. Swarmcast rations no private ones.
 """
 
+import contextlib
 import dataclasses
+import glob
 import json
 import os
 import random
@@ -112,7 +114,7 @@ def start_standby(program, studio, folder, attack):
 def start_relay(program, folder, cap_kbps):
     host, link = network.Host(RELAY, network=NETWORK), network.run(program, "ticket", "--data", folder / "data", "--relay").strip()
     relay = [program, "relay", link, "--cap", f"{cap_kbps}kbit", "--listen", f"{host.address}:{PORT}"]
-    subprocess.Popen([*host.enter, *relay], stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=open(folder / "relay-said", "w"))
+    subprocess.Popen([*host.enter, *relay], stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=open(folder / "relay-said", "w"), start_new_session=True)
 
 
 class Tee(list):
@@ -134,7 +136,7 @@ class Tee(list):
 def launch(program, host, flags, said, environment=None):
     origin = subprocess.Popen(
         [*host.enter, *NO_KERNEL_LIMIT, program, "origin", *flags],
-        stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(said, "w"), bufsize=0, env=environment,
+        stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(said, "w"), bufsize=0, env=environment, start_new_session=True,
     )
     while "Watch with" not in said.read_text():
         assert origin.poll() is None, "the origin did not start"
@@ -164,6 +166,15 @@ def longest_pause(viewers, start, end):
 def processor_seconds(process):
     fields = Path(f"/proc/{process.pid}/stat").read_text().split()
     return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
+def seconds_starved(viewers):
+    """For how long their threads have been ready to run, and have had no processor."""
+    total = 0
+    for file in (file for it in viewers for file in glob.glob(f"/proc/{it.process.pid}/task/*/schedstat")):
+        with contextlib.suppress(OSError):  # The thread has ended.
+            total += int(Path(file).read_text().split()[1]) / 1e9
+    return total
 
 
 def peak_memory_mb(process):
@@ -237,8 +248,10 @@ def main(name, program, folder):
     if attack.outage_s:
         encoder.pipe.outage = [target["ends"] - ATTACK_S + it for it in attack.outage_s]
     calls = (source, command("run_attack", name, target)), (visitor, command("run_browser", target))
-    jobs = [subprocess.Popen([*host.enter, *call], stdout=subprocess.PIPE) for host, call in calls]
+    jobs = [subprocess.Popen([*host.enter, *call], stdout=subprocess.PIPE, start_new_session=True) for host, call in calls]
+    starved_before = seconds_starved(viewers)
     time.sleep(ATTACK_S)
+    starved = (seconds_starved(viewers) - starved_before) / len(viewers) / ATTACK_S
     if origin.poll() is not None:
         return "BROKEN", "the origin died"
     cores, memory_mb = (processor_seconds(origin) - used) / ATTACK_S, peak_memory_mb(origin)
@@ -262,7 +275,7 @@ def main(name, program, folder):
     checks = [
         within_limit(json.loads((folder / "origin.tap").read_text()), attack.cap_kbps),
         *plays.check(viewers, folder, encoder),
-        (played >= SHARE, f"viewers played {played:.2%}"),
+        (played >= SHARE, f"viewers played {played:.2%}, and waited for a processor {starved:.0%} of the time"),
         (cores <= MAX_CORES and memory_mb <= MAX_MEMORY_MB, f"the origin used {cores:.2f} cores and {memory_mb} MB"),
         (joins[0] or not attack.spares_joins, joins[1]),
     ]

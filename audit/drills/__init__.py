@@ -39,14 +39,14 @@ def load():
     return DRILLS
 
 
-def run(program, folder, names=()):
+def run(program, old_program, folder, names=()):
     """Returns whether every fault happened, and was survived. The logs stay in `folder`."""
     if unknown := set(names) - set(load()):
         sys.exit(f"No such drill: {', '.join(unknown)}. There are: {', '.join(DRILLS)}")
     shutil.rmtree(folder, ignore_errors=True)
 
     def try_one(name):
-        command = [*NAMESPACES, sys.executable, "-B", "-m", __name__, name, Path(program).resolve(), folder / name]
+        command = [*NAMESPACES, sys.executable, "-B", "-m", __name__, name, Path(program).resolve(), Path(old_program).resolve(), folder / name]
         done = subprocess.run(command, cwd=Path(__file__).parents[1], stdout=subprocess.PIPE)
         return json.loads(done.stdout) if done.returncode == 0 else ("FAILED", "the drill could not be run")
 

@@ -29,8 +29,10 @@ def signal_transcoders(origin, number):
     for task in Path(f"/proc/{origin.process.pid}/task").iterdir():
         with contextlib.suppress(OSError):
             for pid in (task / "children").read_text().split():
-                os.kill(int(pid), number)
-                pids.append(pid)
+                # The nft that holds the kernel's limit is a child too.
+                if Path(f"/proc/{pid}/comm").read_text() == "ffmpeg\n":
+                    os.kill(int(pid), number)
+                    pids.append(pid)
     return len(pids)
 
 

@@ -27,7 +27,7 @@ class Program:
     def __init__(self, host, path, *command, stdin=subprocess.DEVNULL):
         self.host, self.path, self.log = host, path, path.with_suffix(".log")
         with self.log.open("w") as log:
-            self.process = subprocess.Popen([*host.enter, *map(str, command)], stdin=stdin, stdout=log, stderr=log)
+            self.process = subprocess.Popen([*host.enter, *map(str, command)], stdin=stdin, stdout=log, stderr=log, start_new_session=True)
 
     def said(self):
         return self.log.read_text()
@@ -57,8 +57,9 @@ class Viewer(Program):
 
 
 class Site:
-    def __init__(self, program, folder):
+    def __init__(self, program, folder, old_program=None):
         folder.mkdir(parents=True)
+        self.old_program = old_program
         self.program, self.folder, self.hosts, self.programs = program, folder, 0, 0
         network.start_routing("table ip audit { chain forward { type filter hook forward priority 0; }; }")
         self.set_names({})

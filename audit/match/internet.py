@@ -132,7 +132,7 @@ class Ailing(Internet):
 
     def start_server(self, host, role, *flags):
         said = open(self.folder / f"{role}.said", "w")
-        self.recorders.append(subprocess.Popen([*host.enter, self.programs.ours, role, *flags], stdout=said, stderr=said))
+        self.recorders.append(subprocess.Popen([*host.enter, self.programs.ours, role, *flags], stdout=said, stderr=said, start_new_session=True))
         return self.recorders[-1]
 
     def plan(self):

@@ -94,7 +94,7 @@ class Match(Broadcast):
         for office in self.offices:
             network.run("nft", f"add element ip audit no_udp {{ {office.address} }}")
         add_pairs("lossless", self.studios, [self.cache])
-        self.recorders = network.add_distance(programs[0], self.hosts, ROUND_TRIPS_MS, folder)
+        self.recorders = network.add_distance(programs.ours, self.hosts, ROUND_TRIPS_MS, folder)
         self.feed = Feed(tapes, [it.address for it in self.studios])
         self.origins, self.viewers, self.tabs, self.lags, self.faults, self.partitions = [], [], [], [], [], []
         self.pair = {}

@@ -43,7 +43,7 @@ with Rig(sys.argv[1]) as rig:
     sh(f"ffmpeg -v error -f lavfi -i testsrc2=320x180:25 -t 90 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 50 -b:v 500k {clip}")
     rig.origin(20_000, "--input", clip, "--page", "web/dist")
     flags = "--headless --no-sandbox --disable-gpu --autoplay-policy=no-user-gesture-required --remote-debugging-port=0".split()
-    browser = rig.run("b", ["chromium", *flags, f"--user-data-dir={rig.work}/profile", f"http://{ORIGIN}:{PORT}/"], "chromium", preexec_fn=os.setsid)
+    browser = rig.run("b", ["chromium", *flags, f"--user-data-dir={rig.work}/profile", f"http://{ORIGIN}:{PORT}/"], "chromium")
     try:
         time.sleep(30)
         sockets = sp.check_output(["ip", "netns", "exec", rig.ns("b"), "ss", "-Hlun4"], text=True)

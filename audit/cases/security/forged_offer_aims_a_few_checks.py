@@ -31,6 +31,7 @@ def attack(deadline):
                     time.sleep(0.03)
         time.sleep(12)
         rounds.append((began, len(ports), sent))
+    assert not rounds or is_answered(STRANGER, offer), "no such offer reaches the browser"
     print(json.dumps(rounds))
 
 
@@ -55,7 +56,7 @@ with Rig(sys.argv[1]) as rig:
     rig.origin(20_000, "--input", clip, "--page", "web/dist")
     rig.began = time.time()
     flags = "--headless --no-sandbox --disable-gpu --autoplay-policy=no-user-gesture-required --remote-debugging-port=0".split()
-    browser = rig.run("b", ["chromium", *flags, f"--user-data-dir={rig.work}/profile", f"http://{ORIGIN}:{PORT}/"], "chromium", preexec_fn=os.setsid)
+    browser = rig.run("b", ["chromium", *flags, f"--user-data-dir={rig.work}/profile", f"http://{ORIGIN}:{PORT}/"], "chromium")
     wire = rig.job("t", "bystander", 75)
     try:
         rounds = rig.job("x", "attack", rig.began + 45)()
