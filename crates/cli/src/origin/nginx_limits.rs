@@ -12,6 +12,9 @@ use swarmcast_proto::{Params, Rate, TimeDelta};
 const BURST_SHARE: f64 = 0.12;
 /// This share more may come at once, but only from addresses that ask little.
 const RESERVE_SHARE: f64 = 0.02;
+/// Addresses that flood each take one of that in every part at once, so no part's reserve is made smaller
+/// than this by the split. See journal 1603.
+const LEAST_PART_RESERVE: f64 = 8.0;
 /// So many of an address's requests, in a minute and at once, go before all others...
 const FIRST: (f64, f64) = (360.0, 10.0);
 /// ...and at least so many in each part, which is enough for one viewer at any bitrate.
@@ -75,6 +78,7 @@ impl Limits {
         let parts = f64::from(self.parts);
         let requests = self.requests.unwrap_or(0.0) / parts;
         let (burst, reserve) = (requests * BURST_SHARE, requests * RESERVE_SHARE);
+        let reserve = LEAST_PART_RESERVE.clamp(reserve, reserve * parts);
         let per_minute = (requests - burst - reserve) * 6.0;
         // Even under a small budget, one address must have room for one viewer's start.
         let (third, burst_third) = ((per_minute / 3.0).max(200.0), (burst / 3.0).max(10.0));
