@@ -37,12 +37,42 @@ pub(super) struct Follower {
     is_restored: bool,
 }
 
+/// What a member's followers come to. It is told that in every reply, which must not cost a visit to each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct FollowerTotals {
+    viewers: u32,
+    upload_lanes: u64,
+}
+
+impl FollowerTotals {
+    fn lanes_of(follower: &Follower) -> u64 {
+        u64::from(follower.weight)
+            * u64::from(follower.header.upload_lanes.unwrap_or(0).min(MAX_CLAIM))
+    }
+
+    fn add(&mut self, follower: &Follower) {
+        self.viewers += follower.weight;
+        self.upload_lanes += Self::lanes_of(follower);
+    }
+
+    fn remove(&mut self, follower: &Follower) {
+        self.viewers -= follower.weight;
+        self.upload_lanes -= Self::lanes_of(follower);
+    }
+
+    fn replace(&mut self, follower: &mut Follower, new: Follower) {
+        self.remove(&std::mem::replace(follower, new));
+        self.add(follower);
+    }
+}
+
 struct Member {
     address: SocketAddr,
     heard: Instant,
     /// The one that it watches.
     rendition: u8,
     followers: Vec<SocketAddr>,
+    totals: FollowerTotals,
     /// For each rendition's table, when its followers may next be entered there.
     next_imputation: [Instant; MAX_RENDITIONS],
 }
@@ -74,20 +104,22 @@ impl Panel {
         if self.members.contains_key(&key) {
             return;
         }
-        let mut followers = Vec::new();
+        let (mut followers, mut totals) = (Vec::new(), FollowerTotals::default());
         if self.members.len() >= self.params.panel_size {
             let Some(worst) = self.members.last_entry().filter(|it| *it.key() > key) else {
                 return;
             };
-            followers = worst.remove().followers;
+            Member { followers, totals, .. } = worst.remove();
         }
         for follower in &followers {
             self.followers.entry(*follower).and_modify(|it| it.key = key);
         }
         self.donors.clear();
         let next_imputation = [now; MAX_RENDITIONS];
-        self.members
-            .insert(key, Member { address, heard: now, rendition, followers, next_imputation });
+        self.members.insert(
+            key,
+            Member { address, heard: now, rendition, followers, totals, next_imputation },
+        );
     }
 
     /// Notes an announcement from a tab that is no newcomer, when there are `tabs` in all. Returns
@@ -100,7 +132,8 @@ impl Panel {
         rng: &mut impl Rng,
     ) -> bool {
         if let Some(follower) = self.followers.get_mut(&address) {
-            follower.header = header;
+            let member = self.members.get_mut(&follower.key).expect("it has a member");
+            member.totals.replace(follower, Follower { header, ..*follower });
             return false;
         }
         let own_key = self.key_of(address);
@@ -122,10 +155,10 @@ impl Panel {
             && member.followers.len() < MAX_FOLLOWERS
         {
             member.followers.push(address);
-            self.followers.insert(
-                address,
-                Follower { address, header, weight, offers_until: now, key, is_restored: false },
-            );
+            let follower =
+                Follower { address, header, weight, offers_until: now, key, is_restored: false };
+            member.totals.add(&follower);
+            self.followers.insert(address, follower);
             self.silent += weight;
         }
         false
@@ -163,7 +196,10 @@ impl Panel {
                 Follower { address, header, weight, offers_until: now, key, is_restored: true };
             if let Entry::Vacant(entry) = self.followers.entry(address) {
                 entry.insert(follower);
-                self.members.entry(key).and_modify(|it| it.followers.push(address));
+                self.members.entry(key).and_modify(|it| {
+                    it.followers.push(address);
+                    it.totals.add(&follower);
+                });
                 self.silent = self.silent.saturating_add(weight);
             }
         }
@@ -172,13 +208,9 @@ impl Panel {
     /// For how many the tab at `address` stands, and their mean upload.
     pub fn followers_of(&self, address: SocketAddr) -> (u32, u16) {
         let member = self.members.get(&self.key_of(address)).filter(|it| it.address == address);
-        let (mut viewers, mut lanes) = (0, 0);
-        for follower in member.iter().flat_map(|it| &it.followers).map(|it| &self.followers[it]) {
-            viewers += follower.weight;
-            lanes += u64::from(follower.weight)
-                * u64::from(follower.header.upload_lanes.unwrap_or(0).min(MAX_CLAIM));
-        }
-        (viewers, (lanes / u64::from(viewers.max(1))) as u16)
+        let FollowerTotals { viewers, upload_lanes } =
+            member.map(|it| it.totals).unwrap_or_default();
+        (viewers, (upload_lanes / u64::from(viewers.max(1))) as u16)
     }
 
     /// How many the silent tab at `address` stands for. `None` if it is left out of the sample.
@@ -202,7 +234,9 @@ impl Panel {
         announce_interval: TimeDelta,
     ) -> Vec<Follower> {
         let member = self.members.get_mut(&self.key_of(address)).filter(|it| it.address == address);
-        let Some(Member { followers, next_imputation, .. }) = member else { return Vec::new() };
+        let Some(Member { followers, totals, next_imputation, .. }) = member else {
+            return Vec::new();
+        };
         let next = next_imputation.get_mut(usize::from(rendition)).filter(|next| now >= **next);
         let Some(next) = next else { return Vec::new() };
         *next = now + announce_interval / 2;
@@ -212,7 +246,8 @@ impl Panel {
             let weight = self.sample.weight(address, silent, self.params.silent_rows);
             let weight = weight.map_or(0, |it| it.max(follower.weight));
             let weight = if follower.is_restored { follower.weight } else { weight };
-            self.silent = self.silent + weight - std::mem::replace(&mut follower.weight, weight);
+            self.silent = self.silent + weight - follower.weight;
+            totals.replace(follower, Follower { weight, ..*follower });
             due.extend((now >= follower.offers_until || weight == 0).then_some(*follower));
             weight > 0 || self.followers.remove(&address).is_none()
         });
@@ -221,9 +256,12 @@ impl Panel {
 
     /// A tab has been sent away.
     pub fn remove(&mut self, address: SocketAddr) {
-        if let Some(Follower { key, weight, .. }) = self.followers.remove(&address) {
-            self.silent -= weight;
-            self.members.entry(key).and_modify(|it| it.followers.retain(|&it| it != address));
+        if let Some(follower) = self.followers.remove(&address) {
+            self.silent -= follower.weight;
+            self.members.entry(follower.key).and_modify(|member| {
+                member.followers.retain(|&it| it != address);
+                member.totals.remove(&follower);
+            });
         }
     }
 
@@ -244,6 +282,29 @@ impl Panel {
 mod tests {
     use super::*;
     use crate::fixtures::{address, at, rng};
+
+    #[test]
+    fn a_members_totals_follow_every_change_among_its_followers() {
+        static PARAMS: DiscoveryParams =
+            DiscoveryParams { panel_size: 20, silent_rows: 100, ..DiscoveryParams::DEFAULT };
+        let (mut panel, mut rng) = (Panel::new(&PARAMS, [1; 16]), rng());
+        for step in 0..5_000 {
+            let tab = address(rng.random_range(0..400));
+            let header = RequestHeader { upload_lanes: Some(step % 50), ..Default::default() };
+            match step % 10 {
+                0 => panel.remove(tab),
+                1 => panel.restore(at(0), (tab, header), [(address(400 + step), 3)].into_iter()),
+                2..5 => _ = panel.take_due_followers(at(0), (tab, 0), TimeDelta::ZERO),
+                _ => _ = panel.keeps(at(0), (tab, header), 400, &mut rng),
+            }
+        }
+        assert!(panel.silent > 100);
+        for member in panel.members.values() {
+            let mut afresh = FollowerTotals::default();
+            member.followers.iter().for_each(|it| afresh.add(&panel.followers[it]));
+            assert_eq!(member.totals, afresh);
+        }
+    }
 
     #[test]
     fn a_silent_tab_is_taken_to_fare_as_a_member_that_watches_what_it_does() {
