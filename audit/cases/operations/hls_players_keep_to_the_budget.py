@@ -15,6 +15,7 @@ import re
 import threading
 import time
 from pathlib import Path
+from statistics import mean
 from urllib.parse import urljoin
 
 from rig import BINARY, PROCESSES, failed, metrics, path, run, said, sh, spawn, stop, verdict, wait_for
@@ -110,21 +111,25 @@ def trial(name, trackers):
     friends = [Player(f"11.4.{nth}.1", shared) for nth in range(7)]
     time.sleep(2)
     crowd = [Player(f"11.{5 + nth // 250}.{nth % 250}.1", it) for nth, it in enumerate(tickets) if not time.sleep(0.02)]
-    time.sleep(60)
+    time.sleep(52)
+    # Players fetch in step, so one reading of the bill could be a whole segment out.
+    readings = [(time.sleep(0.4) or time.time(), figure(1, "bill_edge_bytes")) for _ in range(20)]
     everyone = [brief, *friends, *crowd]
     playing = [it for it in everyone if not it.refusal]
     if len(playing) < 10:
         failed(f"only {len(playing)} play: {[it.refusal for it in everyone]} {said('nginx')[-2000:]}")
-    counted, billed = figure(1, "hls_players"), figure(1, "edge_bytes_total")
-    taken = sum(size for it in everyone for _, size in list(it.fetched.values()))
+    counted, billed = figure(1, "hls_players"), figure(1, "bill_edge_bytes")
+    time.sleep(1.5)  # nginx writes its log once a second.
     reasons = {it.refusal[:27] for it in crowd if it.refusal}
     sharing = sum(not it.refusal for it in friends)
     log = [it.split() for it in Path(path(f"{name}1/swarmcast.log")).read_text().splitlines()]
+    of_log = mean(total / sum(int(it[2]) for it in log if float(it[0]) <= at) for at, total in readings)
     at_origin = [it[4] for it in log if "11.1.0." in "".join(it[5:]) and float(it[0]) > time.time() - 40]
     questions = sum("ask" in it for it in at_origin)
     if asks_trackers and not any(it[1] == "200" and it[-1] in trackers for it in log):
         failed(f"the trackers let nobody in: {[said(it)[-500:] for it in trackers]} {said('nginx')[:500]}")
     stop(first)
+    reported = json.loads(run("report", f"{name}1", "--json").stdout)["edge_bytes"]
     time.sleep(6)
     late = [Player(f"11.20.{nth}.1", tickets[-1 - nth]) for nth in range(10)]
     time.sleep(40)
@@ -135,7 +140,8 @@ def trial(name, trackers):
         it.is_over = True
     stop(*PROCESSES)
     print(
-        f"{name}: {len(playing)} played and {counted:.0f} were counted; the bill had {billed / taken:.0%} of the bytes;"
+        f"{name}: {len(playing)} played and {counted:.0f} were counted;"
+        f" the bill had {of_log:.1%} of nginx's bytes;"
         f" they drew {max(windows):.1f} Mbit/s of {BUDGET_MBIT} at most, and as a rule {windows[45]:.1f};"
         f" the origin had {len(at_origin) / 40:.1f} requests a second, {questions / 40:.1f} about players"
     )
@@ -146,7 +152,8 @@ def trial(name, trackers):
         f"{sharing} addresses played on one ticket": sharing == 5,
         "one was refused while there was room": not any(it.refusal for it in crowd[:10]),
         "they were miscounted": counted == len(playing),
-        "the bill is far out": 0.6 < billed / taken < 1.3,
+        "the bill is far out": 0.95 < of_log < 1.05,
+        f"after the crash, a report had {reported / billed:.1%} of the bill": 0.99 < reported / billed < 1.1,
         "the budget was passed": max(windows) <= BUDGET_MBIT,
         f"{len(lost)} were lost at the takeover: {set(lost)}": not lost,
         f"the origin had {questions} questions": bool(questions) != asks_trackers,

@@ -5,19 +5,18 @@ pub mod report;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::TimeDelta;
 use swarmcast_proto::edge::PRICE_PER_MILLION_REQUESTS;
 
 use crate::origin::summary::Summary;
 
 const FILE: &str = "bill.json";
-/// A crash loses at most this much of the bill.
-const SAVE_INTERVAL: TimeDelta = TimeDelta::secs(5);
+/// The disk is left to the log for at least this long after each save.
+const SAVE_PAUSE: Duration = Duration::from_millis(500);
 /// A disk that hangs must not keep the origin from exiting.
 const LAST_SAVE_TIME: Duration = Duration::from_secs(1);
 
@@ -99,50 +98,73 @@ pub fn earlier_runs(folder: &Path) -> Summary {
     bill.map(|it| it.summary).unwrap_or_default()
 }
 
-/// Saves a running origin's bill now and then, and when it is dropped. That is done on a thread of its
-/// own, because a disk can stall.
+/// Saves a bill whenever it changes. That is done on a thread of its own, because a disk can stall.
 pub struct BillFile {
-    unsaved: Option<Bill>,
-    since_saved: TimeDelta,
-    /// `None` ends the thread.
-    to_disk: Sender<Option<Bill>>,
+    latest: Option<Summary>,
+    /// Closing it ends the thread.
+    to_disk: Option<Sender<Bill>>,
     /// It closes when the thread has ended.
     ended: Receiver<()>,
 }
 
 impl BillFile {
     pub fn start(folder: &Path) -> Self {
-        let ((to_disk, bills), (running, ended)) =
-            (mpsc::channel::<Option<Bill>>(), mpsc::channel());
+        let ((to_disk, bills), (running, ended)) = (mpsc::channel(), mpsc::channel());
         let folder = folder.to_owned();
         thread::spawn(move || {
-            let mut has_failed = false;
-            while let Ok(Some(bill)) = bills.recv() {
-                let saved = bill.save(&folder);
-                if let (false, Err(error)) = (has_failed, &saved) {
-                    tracing::warn!("The bill cannot be saved in {}: {error}", folder.display());
-                }
-                has_failed = saved.is_err();
-            }
+            keep_saving(&bills, &folder);
             drop(running);
         });
-        Self { unsaved: None, since_saved: TimeDelta::ZERO, to_disk, ended }
+        Self { latest: None, to_disk: Some(to_disk), ended }
     }
 
-    /// Takes the latest `bill`. The last was taken this long ago.
-    pub fn update(&mut self, bill: Bill, elapsed: TimeDelta) {
-        (self.unsaved, self.since_saved) = (Some(bill), self.since_saved + elapsed);
-        if self.since_saved >= SAVE_INTERVAL {
-            self.since_saved = TimeDelta::ZERO;
-            let _ = self.to_disk.send(self.unsaved.take());
+    pub fn update(&mut self, bill: Bill) {
+        if self.latest.replace(bill.summary) != Some(bill.summary) {
+            self.to_disk.iter().for_each(|it| _ = it.send(bill));
         }
     }
 }
 
 impl Drop for BillFile {
     fn drop(&mut self) {
-        let _ = self.to_disk.send(self.unsaved);
-        let _ = self.to_disk.send(None);
+        self.to_disk = None;
         let _ = self.ended.recv_timeout(LAST_SAVE_TIME);
+    }
+}
+
+fn keep_saving(bills: &Receiver<Bill>, folder: &Path) {
+    let (mut has_failed, mut next_save) = (false, Instant::now());
+    while let Ok(mut bill) = bills.recv() {
+        while let Ok(later) = bills.recv_timeout(next_save.duration_since(Instant::now())) {
+            bill = later;
+        }
+        let saved = bill.save(folder);
+        if let (false, Err(error)) = (has_failed, &saved) {
+            tracing::warn!("The bill cannot be saved in {}: {error}", folder.display());
+        }
+        (has_failed, next_save) = (saved.is_err(), Instant::now() + SAVE_PAUSE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bill(edge_requests: u64) -> Bill {
+        let mut bill = Bill { summary: Summary::default(), prices: Prices::default() };
+        bill.summary.edge_requests = edge_requests;
+        bill
+    }
+
+    #[test]
+    fn each_reading_reaches_the_disk_without_waiting_for_another_or_for_a_clean_exit() {
+        let folder = tempfile::tempdir().unwrap();
+        let saved = || earlier_runs(folder.path()).edge_requests;
+        let (mut file, began) = (BillFile::start(folder.path()), Instant::now());
+        file.update(bill(1));
+        while saved() != 1 {
+            assert!(began.elapsed() < Duration::from_secs(120), "it was never saved");
+            thread::sleep(Duration::from_millis(10));
+        }
     }
 }

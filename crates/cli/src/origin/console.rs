@@ -176,7 +176,7 @@ impl Readings {
         self.tally.add(snapshot, elapsed);
         let bill = Bill { summary: self.tally.corrected(), prices: self.prices };
         if let Some(file) = self.file.as_mut().filter(|_| bill.summary.has_begun()) {
-            file.update(bill, elapsed);
+            file.update(bill);
         }
     }
 }

@@ -19,6 +19,7 @@ use super::host::{Host, Running};
 use super::pages;
 use super::state::State;
 use super::worker::{Changes, Order, Report};
+use crate::bill::{self, Bill, BillFile};
 use crate::directory::Entry;
 use crate::origin::dashboard::Flow;
 use crate::origin::reload::Target;
@@ -26,7 +27,7 @@ use crate::origin::summary::{RewindTally, Summary};
 
 /// A stream that has failed is started again after this long.
 const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
-/// A power cut loses at most this much of a summary.
+/// How often summaries are copied to the catalogue, and so to the other server.
 const SAVE_INTERVAL: TimeDelta = TimeDelta::secs(15);
 /// The file descriptors of a stream that is idle, and with room to spare those of one that runs.
 const IDLE_DESCRIPTORS: usize = 2;
@@ -44,6 +45,8 @@ pub struct Stream {
     /// What its site last showed: its state, and whether the other server was heard.
     shown: Option<(State, bool)>,
     replayed: RewindTally,
+    /// It is open only while the stream has no thread, which has its own.
+    replay_bill: Option<BillFile>,
 }
 
 impl Stream {
@@ -129,6 +132,7 @@ impl Stream {
         }
         let is_due = self.fault.as_ref().is_none_or(|(_, at)| clock::now() - *at >= RETRY_INTERVAL);
         if self.record.stage == Stage::Open && self.running.is_none() && is_due {
+            self.replay_bill = None;
             (self.site, self.shown) = (host.site_of(id, &self.record.settings), None);
             match host.start(
                 (id, &self.record),
@@ -142,9 +146,17 @@ impl Stream {
         }
         // A replay has no thread to count it, or to be told of changes.
         let replayed = self.rewind().filter(|_| self.running.is_none()).map(Rewind::stats);
-        let mut report = self.report.lock();
-        report.summary = report.summary.plus(self.replayed.step(replayed));
-        drop(report);
+        let step = self.replayed.step(replayed);
+        if step != Summary::default() {
+            let mut report = self.report.lock();
+            report.summary = report.summary.plus(step);
+            let file =
+                self.replay_bill.get_or_insert_with(|| BillFile::start(&host.store.folder_of(id)));
+            file.update(Bill {
+                summary: report.summary,
+                prices: host.args.server.dashboard.prices,
+            });
+        }
         if let Some(rewind) = self.rewind().filter(|_| self.shown.is_none()) {
             rewind.require_tickets(self.record.settings.tickets);
             changes
@@ -276,8 +288,10 @@ impl Streams {
             stream.follow(&self.host, id, record);
         } else if record.stage < Stage::Removed {
             let site = self.host.site_of(id, &record.settings);
-            let report =
-                Report { summary: record.summaries[self.host.side()], ..Report::default() };
+            // After a crash, the bill is later than the catalogue.
+            let billed = bill::earlier_runs(&self.host.store.folder_of(id));
+            let summary = record.summaries[self.host.side()].latest(billed);
+            let report = Report { summary, ..Report::default() };
             let (record, report) = (record.clone(), Arc::new(report.into()));
             self.all.insert(
                 id.clone(),
@@ -289,6 +303,7 @@ impl Streams {
                     fault: None,
                     shown: None,
                     replayed: Default::default(),
+                    replay_bill: None,
                 },
             );
         }

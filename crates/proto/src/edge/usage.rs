@@ -1,14 +1,16 @@
 //! What viewers have fetched, for the bill. They say so only when they renew a lease, so what they have
-//! fetched since is estimated. See journal 1301.
+//! fetched since is estimated. See journals 1301 and 1600.
 
 use std::ops::Add;
 
-use crate::{Instant, TimeDelta};
+use crate::{Instant, Rate, TimeDelta};
 
 /// A viewer is believed to make no more requests than this in a second.
 const MOST_REQUESTS: f64 = 50.0;
-/// A rate is taken from no shorter a time than this, which spans a few objects.
-const LEAST_SPAN: TimeDelta = TimeDelta::secs(2);
+/// A holder's share of the stream is taken from no fewer objects than this.
+const LEAST_OBJECTS: u64 = 3;
+/// Nobody is expected to go on fetching more than this multiple of the stream.
+const MOST_SHARE: f64 = 1.5;
 
 /// An amount of HTTP.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -25,6 +27,21 @@ impl Usage {
         Self {
             bytes: self.bytes.saturating_sub(other.bytes),
             requests: self.requests.saturating_sub(other.requests),
+        }
+    }
+
+    /// As much of it as a lease at this `rate` could have fetched in this `time`.
+    pub(super) fn within(self, rate: Rate, time: TimeDelta) -> Self {
+        Self {
+            bytes: self.bytes.min(rate.bytes_in(time)),
+            requests: self.requests.min(most_requests(time)),
+        }
+    }
+
+    fn scaled(self, [of_bytes, of_requests]: [f64; 2]) -> Self {
+        Self {
+            bytes: (self.bytes as f64 * of_bytes).round() as u64,
+            requests: (self.requests as f64 * of_requests).round() as u64,
         }
     }
 
@@ -47,45 +64,56 @@ impl Add for Usage {
     }
 }
 
-/// One holder's reports.
+/// One holder's reports. `made` is always what fetching all of its rendition would have come to so far.
 #[derive(Clone, Copy)]
 pub(super) struct UsageMeter {
     reported: Instant,
-    /// Its count of requests then.
+    /// Its count of requests then, and what had been made.
     requests: u64,
-    /// What it had lately fetched, and in what time.
-    recent: (Usage, TimeDelta),
+    pub made: Usage,
+    /// What it lately fetched, as a share of the bytes and of the objects that were made meanwhile.
+    shares: [f64; 2],
+    /// It has reported the backlog that it began with.
+    is_settled: bool,
 }
 
 impl UsageMeter {
-    pub fn new(now: Instant, requests: u64) -> Self {
-        Self { reported: now, requests, recent: (Usage::default(), LEAST_SPAN) }
+    /// For a holder that has made so many `requests`, and is expected to fetch this `share` of the stream.
+    pub fn new(now: Instant, requests: u64, made: Usage, share: f64) -> Self {
+        Self { reported: now, requests, made, shares: [share; 2], is_settled: false }
     }
 
     /// It has fetched so many more `bytes`, and made so many `requests` in all. Returns what is new.
-    pub fn on_report(&mut self, now: Instant, bytes: u64, requests: u64) -> Usage {
+    pub fn on_report(&mut self, now: Instant, bytes: u64, requests: u64, made: Usage) -> Usage {
         let span = now - std::mem::replace(&mut self.reported, now);
         let more = requests.saturating_sub(std::mem::replace(&mut self.requests, requests));
-        let usage =
-            Usage { bytes, requests: more.min((MOST_REQUESTS * span.as_secs_f64()) as u64) };
-        if span >= LEAST_SPAN {
-            self.recent = (usage, span);
+        let usage = Usage { bytes, requests: more.min(most_requests(span)) };
+        let made = made.less(std::mem::replace(&mut self.made, made));
+        if made.requests >= LEAST_OBJECTS {
+            let most = if std::mem::replace(&mut self.is_settled, true) { MOST_SHARE } else { 1.0 };
+            self.shares = [(usage.bytes, made.bytes), (usage.requests, made.requests)]
+                .map(|(fetched, made)| (fetched as f64 / made as f64).min(most));
         }
         usage
     }
 
-    /// What it has fetched since its last report, if it went on as before `until` then.
-    pub fn unreported(&self, until: Instant) -> Usage {
-        let (Usage { bytes, requests }, span) = self.recent;
-        let share = (until.max(self.reported) - self.reported).as_secs_f64() / span.as_secs_f64();
-        let [bytes, requests] = [bytes, requests].map(|it| (it as f64 * share).round() as u64);
-        Usage { bytes, requests }
+    /// What it has fetched since its last report, if it has kept to its shares.
+    pub fn unreported(&self, made: Usage) -> Usage {
+        made.less(self.made).scaled(self.shares)
     }
 
     /// The same for a lease that `ended` unrenewed. Its holder had no cause to renew if the stream had
     /// made its `last_object` by then, and is otherwise taken to have left half way.
-    pub fn at_end(&self, ended: Instant, last_object: Instant) -> Usage {
-        let half_way = self.reported + (ended - self.reported) / 2;
-        self.unreported(if last_object < ended { last_object } else { half_way })
+    pub fn at_end(&self, ended: Instant, last_object: Instant, made: Usage) -> Usage {
+        let since_report = |then: Instant| (then - self.reported).as_secs_f64();
+        let stayed = match last_object < ended {
+            true => 1.0,
+            false => since_report(ended) / 2.0 / since_report(last_object),
+        };
+        self.unreported(made).scaled([stayed; 2])
     }
+}
+
+fn most_requests(time: TimeDelta) -> u64 {
+    (MOST_REQUESTS * time.as_secs_f64()) as u64
 }

@@ -53,6 +53,11 @@ wire_struct! {
         pub is_served: bool = 34,
         /// The HTTP requests that the viewer has made in all, for the bill.
         pub requests: u32 = 52,
+        /// If the run that issued `place` may have stopped: the bytes fetched since its last video came.
+        /// The next run puts them on its bill.
+        pub unbilled_bytes: u32 = 53,
+        /// The same for requests.
+        pub unbilled_requests: u32 = 54,
     }
 }
 

@@ -1,6 +1,7 @@
 //! What is needed to hold leases for HLS players, which see no manifests and cannot keep a place.
 
 use super::EdgeServer;
+use crate::edge::Usage;
 use crate::wire::{Place, Server};
 use crate::{Instant, Rate};
 
@@ -19,6 +20,11 @@ impl EdgeServer {
             let recent_rate = feed.manifests.back()?.bitrate;
             Some(LiveRendition { id, price: feed.price.rate, recent_rate })
         }))
+    }
+
+    /// Takes off the bill what was counted for a player that had already left.
+    pub fn refund(&mut self, server: Server, usage: Usage) {
+        self.leases[server as usize].refund(usage);
     }
 
     /// The place that a player would show, if it was let in before a restart or a takeover. There is one

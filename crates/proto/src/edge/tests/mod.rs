@@ -118,6 +118,7 @@ fn application(viewer: u16, purpose: Purpose) -> Application {
         holder,
         purpose,
         drawn: Usage::default(),
+        unbilled: Usage::default(),
         rate: BITRATE,
         usual: BITRATE,
         burst,

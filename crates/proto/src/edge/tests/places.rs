@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use crate::edge::{EdgeServer, ObjectMaker, Price, Purpose, Server};
+use crate::edge::object::record_cost;
+use crate::edge::{EdgeServer, ObjectMaker, Price, Purpose, Server, Usage};
 use crate::fixtures::*;
 use crate::params::EdgeParams;
 use crate::wire::{EdgeDecision, EdgeRequest, Place};
@@ -77,6 +78,8 @@ impl Rig {
             server: Server::Edge,
             drawn: 0,
             requests: 0,
+            unbilled_bytes: 0,
+            unbilled_requests: 0,
             whole_stream: true,
             is_behind: false,
             purpose,
@@ -548,4 +551,34 @@ fn a_network_that_pretends_to_step_down_has_no_more_than_a_third_of_the_edge() {
     }
     let share = share_of(&rig, budget);
     assert!(share <= 1.0 / 3.0, "known issue: it has {share}");
+}
+
+#[test]
+fn between_reports_a_place_is_billed_for_the_video_that_is_made() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    rig.send(0, 0, rig.request(0, Some(Purpose::NoPath)));
+    let lengths = [[100; 8], [30_000; 8]].concat();
+    let made =
+        Vec::from_iter((rig.seq..).zip(lengths).map(|(seq, len)| generation(EPOCH, seq, len)));
+    made.iter().for_each(|it| rig.server.push(rig.objects.push(it, Price::default())));
+    let bytes = made.iter().map(|it| record_cost(it.manifest()) as u64).sum();
+    assert_eq!(rig.server.stats(Server::Edge).usage, Usage { bytes, requests: 4 });
+}
+
+#[test]
+fn what_was_fetched_between_two_runs_is_billed_once_and_only_as_far_as_a_place_allows() {
+    let mut rig = Rig::full(Some(BUDGET));
+    rig.restart();
+    rig.run(1, []);
+    let mut claim = |viewer, (unbilled_bytes, unbilled_requests)| {
+        let before = rig.server.stats(Server::Edge).usage;
+        let request = rig.request(viewer, Some(Purpose::NoPath));
+        rig.send(viewer, 0, EdgeRequest { unbilled_bytes, unbilled_requests, ..request });
+        rig.server.stats(Server::Edge).usage.less(before)
+    };
+    assert_eq!(claim(0, (500_000, 7)), Usage { bytes: 500_000, requests: 7 });
+    assert_eq!(claim(0, (500_000, 7)), Usage::default());
+    assert_eq!(claim(QUEUE.start, (500_000, 7)), Usage::default());
+    let lie = claim(1, (u32::MAX, u32::MAX));
+    assert!(lie.bytes < BITRATE.bytes_in(TimeDelta::secs(90)) && lie.requests < 4_000, "{lie:?}");
 }

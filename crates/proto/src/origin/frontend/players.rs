@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use crate::auth::{CheckedTicket, TrackerAuthorizer};
-use crate::edge::{EdgeServer, LiveRendition};
+use crate::edge::{EdgeServer, LiveRendition, Usage};
 use crate::wire::{Denial, EdgeDecision, EdgeRequest, Place, Purpose, Server};
 use crate::{Instant, Rate, Ticket, TimeDelta};
 
@@ -17,6 +17,8 @@ const FIRST_SILENCE: TimeDelta = TimeDelta::secs(8);
 const SWEEP: TimeDelta = TimeDelta::secs(1);
 /// A player asks for a playlist and a segment about every two seconds.
 const REQUESTS_PER_S: f64 = 1.0;
+/// A player begins with three segments, and then takes each about a second after it is listed.
+const BACKLOG: TimeDelta = TimeDelta::secs(5);
 /// What MPEG-TS adds: a share for its headers, and a rate for tables and the stuffing after each frame.
 const TS_OVERHEAD: (f64, Rate) = (1.02, Rate::kbps(90));
 const MAX_PLAYERS: usize = 1 << 20;
@@ -90,6 +92,8 @@ struct Player {
     bytes: u64,
     playing_time: TimeDelta,
     counted: Instant,
+    /// The part of those bytes and that time which it probably did not play, unless it asks again.
+    doubtful: (u64, TimeDelta),
 }
 
 #[derive(Default)]
@@ -126,7 +130,11 @@ impl Players {
         player.ticket = ticket;
         if outcome.is_ok() {
             (player.seen, player.played) = (now, request.rendition.unwrap_or(player.played));
-            player.has_played |= request.rendition.is_some();
+            player.doubtful = (0, TimeDelta::ZERO);
+            if request.rendition.is_some() && !std::mem::replace(&mut player.has_played, true) {
+                // One that comes from another run has played about as long on that run's last answer.
+                player.counted = now - BACKLOG;
+            }
         }
         let (rendition, server) = (player.leased, player.server);
         self.all.insert(key, player);
@@ -175,6 +183,7 @@ impl Players {
             bytes: 0,
             playing_time: TimeDelta::ZERO,
             counted: now,
+            doubtful: (0, TimeDelta::ZERO),
         };
         if player.renew(now, edge) {
             return Ok(player);
@@ -202,6 +211,8 @@ impl Players {
                 now - player.seen < silence && (now < player.term.0 || player.renew(now, edge));
             if !stays {
                 player.ask(now, None, player.leased, edge);
+                let (bytes, time) = player.doubtful;
+                edge.refund(player.server, Usage { bytes, requests: requests_in(time).into() });
             }
             stays
         });
@@ -210,13 +221,15 @@ impl Players {
 
 impl Player {
     /// Only the cache knows what it fetches. It is taken to play for as long as its last answer holds,
-    /// and then until it would ask again.
+    /// and then until it would ask again. If it never does, it is taken to have left half way.
     fn count(&mut self, now: Instant, rate: Rate) {
         let until = now.min(self.seen + ANSWER_LIFE + TimeDelta::secs(2));
         let time = (until - std::mem::replace(&mut self.counted, now)).max(TimeDelta::ZERO);
         if self.has_played {
             self.bytes += rate.bytes_in(time);
             self.playing_time += time;
+            let late = (until - (self.seen + ANSWER_LIFE / 2)).clamp(TimeDelta::ZERO, time);
+            self.doubtful = (self.doubtful.0 + rate.bytes_in(late), self.doubtful.1 + late);
         }
     }
 
@@ -274,17 +287,68 @@ impl Player {
             holder: self.lease.1,
             server: self.server,
             drawn: self.bytes,
+            unbilled_bytes: 0,
+            unbilled_requests: 0,
             whole_stream: true,
             is_behind: false,
             purpose,
             waited: 0,
             place: self.place,
             is_served: false,
-            requests: (self.playing_time.as_secs_f64() * REQUESTS_PER_S) as u32,
+            requests: requests_in(self.playing_time),
         };
         edge.on_request(now, (self.lease.0, TOKEN), rendition, request)
     }
 }
 
+fn requests_in(time: TimeDelta) -> u32 {
+    (time.as_secs_f64() * REQUESTS_PER_S) as u32
+}
+
 /// Marks players' leases, so that no datagram is sent to tell them of anything.
 pub(super) const TOKEN: u64 = u64::MAX - 1;
+
+#[cfg(test)]
+mod bill_tests {
+    use super::*;
+    use crate::auth::CredentialVerifier;
+    use crate::edge::{ObjectMaker, Price};
+    use crate::fixtures::*;
+    use crate::params::EdgeParams;
+
+    /// For how many seconds of video a player is billed, if it asks at these times and then leaves.
+    fn seconds_billed(questions_s: &[u32]) -> f64 {
+        let mut edge = EdgeServer::new(&EdgeParams::DEFAULT, &key(), MAX_DELAY, at(0));
+        edge.budget = Some(Rate::kbps(100_000));
+        let verifier = CredentialVerifier { stream: key().stream(), wall_clock: (0, at(0)) };
+        let mut authorizer = TrackerAuthorizer::new(verifier, false, at(0));
+        let (mut objects, mut players) = (ObjectMaker::new(&key(), MAX_DELAY), Players::default());
+        let request = PlayerRequest {
+            address: address(1).ip(),
+            session: 1,
+            stage: PlayerStage::Joining,
+            server: Server::Edge,
+            rendition: Some(0),
+            ticket: None,
+        };
+        for second in 0..80 {
+            let now = at(i64::from(second) * 1_000);
+            let price = Price { rate: BITRATE, excess: 0.0, least: BITRATE };
+            for seq in second * 10..second * 10 + 10 {
+                edge.push(objects.push(&generation(EPOCH, seq, 100), price));
+            }
+            edge.tick(now, Rate::ZERO, Rate::ZERO);
+            if questions_s.contains(&second) {
+                players.admit(now, &request, &mut authorizer, &mut edge).unwrap();
+            }
+            players.tick(now, &mut edge);
+        }
+        let rate = BITRATE.scaled(TS_OVERHEAD.0) + TS_OVERHEAD.1;
+        rate.time_for(edge.stats(Server::Edge).usage.bytes).as_secs_f64()
+    }
+
+    #[test]
+    fn a_player_is_billed_for_its_backlog_and_for_half_of_its_last_answer() {
+        assert_eq!(seconds_billed(&[5, 15, 25, 35]).round(), 5.0 + 30.0 + 5.0);
+    }
+}

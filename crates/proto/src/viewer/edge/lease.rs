@@ -33,6 +33,8 @@ pub(in crate::viewer) struct Lease {
     pub drawn: u64,
     /// Fetches begun so far.
     pub requests: u32,
+    /// Those two counts as far as the run that gave it its place has been told of them, or can have estimated them.
+    billed: (u64, u32),
     /// The requests since the last response: how many, when the first left, and what the last wanted.
     unanswered: Option<(u32, Instant, (Purpose, bool))>,
     next_request: Instant,
@@ -79,6 +81,7 @@ impl Lease {
             bucket: TokenBucket::new(0.0, now),
             drawn: 0,
             requests: 0,
+            billed: (0, 0),
             unanswered: None,
             next_request: now,
             vain_since: Instant::NEVER,
@@ -126,6 +129,13 @@ impl Lease {
         self.tokens(now);
         self.bucket.take(bytes as f32);
         self.drawn += bytes as u64;
+    }
+
+    /// The run of its grant is still on air, and so is counting, unless it has yet to hear of this lease.
+    pub fn note_on_air(&mut self) {
+        if self.shows_place == Instant::NEVER {
+            self.billed = (self.drawn, self.requests);
+        }
     }
 
     /// How long ago it was last granted.
@@ -220,22 +230,28 @@ impl Lease {
         self.unanswered = Some((count + 1, first, (purpose, whole_stream)));
         self.vain_since = self.vain_since.min(now);
         self.next_request = now + RETRY * (1 << count.min(2));
-        Some(self.describe((purpose, whole_stream), server, is_behind))
+        Some(self.describe(now, (purpose, whole_stream), server, is_behind))
     }
 
     /// A request whose response is not waited for.
     pub fn describe(
         &self,
+        now: Instant,
         (purpose, whole_stream): (Purpose, bool),
         server: Server,
         is_behind: bool,
     ) -> EdgeRequest {
         let (holder, drawn) = (self.holder, self.drawn);
+        let is_renewal = now < self.ends && self.shows_place == Instant::NEVER;
+        let billed =
+            self.place.filter(|_| !is_renewal).map_or((drawn, self.requests), |_| self.billed);
         EdgeRequest {
             holder,
             server,
             drawn,
             requests: self.requests,
+            unbilled_bytes: (drawn - billed.0) as u32,
+            unbilled_requests: self.requests - billed.1,
             whole_stream,
             is_behind,
             purpose: Some(purpose),
@@ -285,6 +301,8 @@ impl Lease {
             server,
             drawn: self.drawn,
             requests: self.requests,
+            unbilled_bytes: 0,
+            unbilled_requests: 0,
             whole_stream: false,
             is_behind: false,
             purpose: None,
@@ -331,6 +349,7 @@ impl Lease {
         self.bucket.take(-(grant.terms.burst.saturating_sub(old_burst) as f32));
         (self.grant, self.ends) = (Some(grant), asked + grant.terms.duration);
         (self.counted_until, self.shows_place) = (self.ends, Instant::NEVER);
+        self.note_on_air();
         self.successor_key = response.successor_key;
         (self.is_whole_stream, self.began, self.next_request) = (whole_stream, now, now + RETRY);
         (self.drawn_before, self.place, self.is_revoked) = (self.drawn, response.place, false);
@@ -341,12 +360,12 @@ impl Lease {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{EPOCH, at};
+    use crate::fixtures::{EPOCH, NEXT_EPOCH, at};
     use crate::wire::{LeaseTerms, ObjectKeys, Span};
     use crate::{GenerationId, Rate};
 
-    /// How many of so many `holders` would have called after this much silence.
-    fn callers(holders: u32, silence_s: i64) -> usize {
+    /// That of the `nth` of so many `holders`.
+    fn lease(nth: u32, holders: u32) -> Lease {
         let (rate, server, newest) =
             (Rate::kbps(2_000), Server::Edge, GenerationId { epoch: EPOCH, seq: 0 });
         let terms = LeaseTerms { rate, burst: 0, duration: TimeDelta::secs(120) };
@@ -355,16 +374,37 @@ mod tests {
         let all_places = rate.scaled(holders.into());
         let place =
             Place { seniority: 0, run: 0, server, rendition: 0, rate, all_places, date: 0, tag: 0 };
-        let lease = |nth: u32| Lease {
+        Lease {
             grant: Some(grant),
             place: Some(place),
             counted_until: at(120_000),
             successor_key: 1,
             ..Lease::new(u32::MAX / holders * nth, at(0))
-        };
+        }
+    }
+
+    /// How many of so many `holders` would have called after this much silence.
+    fn callers(holders: u32, silence_s: i64) -> usize {
         (0..holders)
-            .filter(|&nth| !lease(nth).awaits_turn(at(0), TimeDelta::secs(silence_s)))
+            .filter(|&nth| !lease(nth, holders).awaits_turn(at(0), TimeDelta::secs(silence_s)))
             .count()
+    }
+
+    #[test]
+    fn a_new_run_is_told_of_all_that_was_fetched_since_the_last_one_stopped() {
+        let mut lease = lease(0, 1);
+        let fetch_video = |lease: &mut Lease| {
+            lease.requests += 1;
+            lease.pay(at(0), 1_000);
+            lease.note_on_air();
+        };
+        fetch_video(&mut lease);
+        lease.requests += 3;
+        let (first, keys) = (GenerationId { epoch: NEXT_EPOCH, seq: 0 }, lease.grant.unwrap().keys);
+        lease.carry_over(at(0), Successor { first, keys }).unwrap();
+        fetch_video(&mut lease);
+        let told = lease.describe(at(0), (Purpose::NoPath, true), Server::Edge, false);
+        assert_eq!((told.unbilled_bytes, told.unbilled_requests), (1_000, 4));
     }
 
     #[test]
