@@ -32,6 +32,14 @@ fn an_object_is_served_only_once_it_is_whole_and_holds_its_four_generations() {
 }
 
 #[test]
+fn all_who_ask_for_an_object_share_one_copy_of_it() {
+    let store = store_of(EPOCH, 8);
+    let found = [store.clone(), store.clone()].map(|it| it.get(&store.name(1)));
+    let [Lookup::Found(one), Lookup::Found(other)] = found else { panic!("it is whole") };
+    assert!(std::sync::Arc::ptr_eq(&one, &other));
+}
+
+#[test]
 fn a_faster_stream_has_wider_objects_and_a_key_opens_only_those_of_its_span() {
     let mut maker = ObjectMaker::new(&key(), MAX_DELAY);
     let mut push = |seq, kbps| {
