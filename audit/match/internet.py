@@ -54,9 +54,10 @@ class Internet(Match):
         for host in self.homes + self.desks + self.phones:
             host.hide_behind_nat()
         names = dict(zip((*ORIGINS, EDGE), (it.address for it in (*self.studios, self.cache))))
-        network.run("nft", f"add element ip audit servers {{ {', '.join(names.values())} }}")
         self.tracker_host, self.relay_host = self.host(), self.host()
-        names |= {SITE: self.cache.gateway, TRACKER: self.tracker_host.address}
+        names[TRACKER] = self.tracker_host.address
+        network.run("nft", f"add element ip audit servers {{ {', '.join(names.values())} }}")
+        names[SITE] = self.cache.gateway
         # Chromium looks a STUN server up with a dot at the end.
         (folder / "hosts").write_text("".join(f"{address} {name} {name}.\n" for name, address in names.items()))
         network.run("mount", "--bind", folder / "hosts", "/etc/hosts")  # This mount namespace is the broadcast's own.
