@@ -311,6 +311,26 @@ fn trackers_fill_an_edge_as_the_origin_does_and_a_dead_ones_viewers_keep_their_p
 }
 
 #[test]
+fn the_viewers_of_a_tracker_that_is_starved_and_then_recovers_keep_their_places() {
+    // In the first its leases run out while it starves, and in the second they outlast that.
+    for calm_s in [36, 40] {
+        let mut swarm = full_edge(1, false);
+        swarm.run(secs(calm_s));
+        let (watching, since, tracker) = (playing(&swarm), swarm.now, swarm.trackers[0]);
+        for _ in 0..10 {
+            swarm.host(tracker).paused = true;
+            swarm.run(secs(2));
+            swarm.host(tracker).paused = false;
+            swarm.run(TimeDelta::millis(20));
+        }
+        swarm.run(secs(40));
+        assert_eq!(playing(&swarm), watching);
+        // One whose lease ends just as the tracker is heard for a moment has to ask again.
+        assert!(watching.iter().all(|&it| swarm.lost_since(it, since) < secs(8)));
+    }
+}
+
+#[test]
 fn a_dead_trackers_leases_are_kept_from_other_streams_until_they_have_run_out() {
     let mut swarm = full_edge(1, false);
     let in_use = |swarm: &mut Swarm| {

@@ -54,6 +54,19 @@ pub(super) struct Grantor {
     /// The share of newcomers that is sent to it.
     pub weight: f64,
     pub is_lost: bool,
+    /// Zero, unless it has lately been lost. It cannot know which of these have moved. See journal 1605.
+    pub places_when_lost: Rate,
+}
+
+impl Grantor {
+    /// The part of its liability that is for holders who may now call another tracker.
+    fn moving(&self) -> Rate {
+        let places = match self.is_lost {
+            true => self.places_when_lost.max(self.leases.places),
+            false => self.places_when_lost.less(self.leases.places),
+        };
+        places.scaled(1.1).min(self.liability)
+    }
 }
 
 /// Each one's part of whatever is free. `turn` rises every second or two.
@@ -92,8 +105,8 @@ pub(super) fn divide(
     let sum = |is_lost: bool, part: fn(&Grantor) -> Rate| -> Rate {
         all.iter().filter(|it| it.is_lost == is_lost).map(part).sum()
     };
-    let places = sum(false, |it| it.leases.places);
-    let moving = sum(true, |it| it.leases.places.scaled(1.1).min(it.liability));
+    let places = sum(false, |it| it.leases.places.less(it.places_when_lost));
+    let moving: Rate = all.iter().map(Grantor::moving).sum();
     let free = pool.less(sum(true, |it| it.liability) + sum(false, |it| it.leases.taken));
     let mut liable: Rate = all.iter().map(|it| it.liability).sum();
     let share = |(it, &claim): (&Grantor, &f64)| {
@@ -154,7 +167,7 @@ mod tests {
                     it.known.1 = it.leases;
                 }
                 let all = Vec::from_iter(trackers.iter().zip(is_lost).map(|(it, is_lost)| {
-                    Grantor { leases: it.known.1, liability: it.known.0.get(), weight: 0.25, is_lost }
+                    Grantor { leases: it.known.1, liability: it.known.0.get(), weight: 0.25, is_lost, places_when_lost: Rate::ZERO }
                 }));
                 let shares = divide(BUDGET, BUDGET, &all, &claims(&all, serial as usize));
                 for (it, share) in trackers.iter_mut().zip(&shares) {

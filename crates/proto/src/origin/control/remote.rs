@@ -52,6 +52,8 @@ pub(super) struct Remote {
     pub heard: Instant,
     /// If it is not heard again, its leases may be drawn on until then.
     pub leases_end: Instant,
+    /// The most places that it had while it was lost. Their holders may be moving to others until then.
+    when_lost: (Rate, Instant),
     /// See [`TrackerStatus`]. These are set at each tick.
     pub is_alive: bool,
     pub is_open: bool,
@@ -100,6 +102,7 @@ impl Remote {
             conn: None,
             heard: now,
             leases_end: now + SHARE_LIFE,
+            when_lost: (Rate::ZERO, Instant::LONG_AGO),
             is_alive: false,
             is_open: false,
             others_had: 0.0,
@@ -128,6 +131,17 @@ impl Remote {
 
     pub fn is_heard(&self, now: Instant) -> bool {
         self.conn.is_some() && now - self.heard < SILENCE
+    }
+
+    /// Call it at each tick at which the tracker is not heard.
+    pub fn note_silence(&mut self, now: Instant) {
+        let LeaseUse { places, longest, .. } = self.report.leases;
+        self.when_lost = (places.max(self.places_when_lost(now)), now + longest + FETCH_TIMEOUT);
+    }
+
+    pub fn places_when_lost(&self, now: Instant) -> Rate {
+        let (places, until) = self.when_lost;
+        if now < until { places } else { Rate::ZERO }
     }
 
     /// Those in its swarms.

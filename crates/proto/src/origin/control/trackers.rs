@@ -295,6 +295,9 @@ impl Trackers {
                 it.others_had = viewers - it.viewers();
             }
             it.is_alive = it.is_heard(now) && it.report.terms > 0;
+            if !it.is_heard(now) {
+                it.note_silence(now);
+            }
             let is_kept = now < it.leases_end;
             it.conn.take_if(|_| !is_kept).inspect(|&conn| net.close(conn));
             is_kept
@@ -363,12 +366,19 @@ impl Trackers {
 
         let weights = self.weights();
         let liability = own.taken;
-        let mut all = vec![Grantor { leases: own, liability, weight: weights[0], is_lost: false }];
+        let mut all = vec![Grantor {
+            leases: own,
+            liability,
+            weight: weights[0],
+            is_lost: false,
+            places_when_lost: Rate::ZERO,
+        }];
         all.extend(self.all.iter().zip(&weights[1..]).map(|(it, &weight)| Grantor {
             leases: it.report.leases,
             liability: it.liability.get(),
             weight,
             is_lost: !it.is_alive,
+            places_when_lost: if is_lowered { Rate::ZERO } else { it.places_when_lost(now) },
         }));
         // The other origin would take half of what seems free, and cannot count a share that it has not heard of.
         let is_unheard = |it: &Remote| it.is_open && !it.report.hears_both_origins;
