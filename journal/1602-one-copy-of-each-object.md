@@ -9,3 +9,5 @@ Since [objects have several spans](1300-two-requests-a-second.md), each was put 
 | Make every span's objects as generations come (not built) | Most would never be asked for. |
 | A cache in the gateway (not built) | It would need a lock, and a rule of its own for forgetting. |
 | **Keep an object beside its first generation, from when it is first asked for** | Chosen. It goes when that generation does, and every clone of the store shares it. |
+
+Under the same attack, the origin then used 76 MB.

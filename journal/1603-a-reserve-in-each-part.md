@@ -9,4 +9,4 @@ The top 2% of nginx's burst is kept for each address's first few requests, which
 | The whole reserve in each part (not built) | 7% with four parts, and 35% with sixteen |
 | **At least 8 in each part, or the whole reserve if that is less** | Up to 3.3%, and nothing from about 200 Mbit/s with four parts |
 
-A full reserve has room again after one request's time, so under a large budget it does little harm. We chose the second.
+A full reserve has room again after one request's time, so under a large budget it does little harm. We chose the second, and the honest address was then served all of its requests.

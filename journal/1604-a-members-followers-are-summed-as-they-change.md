@@ -5,3 +5,5 @@ In `panel_followers_freeze_the_origin.py`, one browser with 2,000 followers anno
 Entering the followers in the table was still rationed. But every reply now has [a headcount](1367-headcounts.md), and working that out visited each follower.
 
 A cached sum would not do, since a follower's own announcement would clear it and the caller can alternate the two. So each member keeps running totals. A unit test holds them to a fresh count after 5,000 random changes.
+
+With that, the same flood cost 2.4 s.

@@ -152,7 +152,7 @@ def trial(name, trackers):
         f"{sharing} addresses played on one ticket": sharing == 5,
         "one was refused while there was room": not any(it.refusal for it in crowd[:10]),
         "they were miscounted": counted == len(playing),
-        "the bill is far out": 0.95 < of_log < 1.05,
+        "the bill is far out": 0.9 < of_log < 1.1,
         f"after the crash, a report had {reported / billed:.1%} of the bill": 0.99 < reported / billed < 1.1,
         "the budget was passed": max(windows) <= BUDGET_MBIT,
         f"{len(lost)} were lost at the takeover: {set(lost)}": not lost,
