@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import time
+from concurrent.futures import ProcessPoolExecutor
 
 from . import attack, require, understood
 from .browser import PAGE_BYTES, open_websocket, stun_request
@@ -117,14 +118,23 @@ def crowd_at_the_edge(target):
     return f"nginx served all {served} requests"
 
 
+def cheat(target):
+    load = Load(target)
+    fetch_from_the_edge(target, load, target.source, 900)
+    load.finish()
+    return load.seen
+
+
 @attack(paid=False, viewers=4, edge_kbps=EDGE_KBPS, prefixes=2, is_refused_by_edge=True)
 def cheat_at_the_edge(target):
     "One address asks nginx for twice the budget, beside two that use a quarter of it each."
-    load = Load(target)
-    fetch_from_the_edge(target, load, target.source, 900)
-    for address in target.addresses:
-        fetch_from_the_edge(target, load, address, 100)
-    load.finish()
+    # In one event loop, the cheat's requests would hold up the honest ones, which would then come several rounds at once.
+    with ProcessPoolExecutor(1) as pool:
+        cheating, load = pool.submit(cheat, target), Load(target)
+        for address in target.addresses:
+            fetch_from_the_edge(target, load, address, 100)
+        load.finish()
+    load.seen += cheating.result()
     served, refused = (sum(load.seen[it, status] for it in target.addresses) for status in (206, 429))
     understood(load.seen[target.source, 429] and load.seen[target.source, 206], "nginx did not limit the cheat")
     evidence = f"nginx served {served} honest requests and refused {refused}; the cheat got {load.seen[target.source, 206]}"
