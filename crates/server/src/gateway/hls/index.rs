@@ -62,6 +62,12 @@ impl Piece {
     pub fn end(&self) -> Duration {
         self.date + self.duration
     }
+
+    /// Whether it could have been cut from a stream. The file of pieces has no checksums.
+    pub fn is_plausible(&self) -> bool {
+        [self.keyframe, self.seqs.start, self.seqs.end].is_sorted()
+            && self.date.saturating_add(self.duration).as_secs() < 1 << 37
+    }
 }
 
 /// What is known of a rendition besides its pieces.

@@ -17,10 +17,12 @@ pub(super) const FILE: &str = "hls-index";
 /// The file is written anew once it has this many lines more than twice those that are needed.
 const SLACK_LINES: usize = 1_000;
 
-/// Reads what it can of the file. A torn line ends it.
+/// Reads what it can of the file. A torn or damaged line ends it.
 pub(super) fn load(path: &Path) -> impl Iterator<Item = Record> + use<> {
     let lines = File::open(path).into_iter().flat_map(|it| BufReader::new(it).lines());
-    lines.map_while(|line| serde_json::from_str(&line.ok()?).ok())
+    lines
+        .map_while(|line| serde_json::from_str(&line.ok()?).ok())
+        .take_while(|it| !matches!(it, Record::Piece(piece) if !piece.is_plausible()))
 }
 
 /// Starts a thread, which saves what is new whenever it is sent anything, until the sender is dropped.
@@ -84,4 +86,25 @@ fn save(path: &Path, index: &watch::Receiver<Index>, saved: Option<Saved>) -> io
     file.write_all(&text)?;
     fs::rename(fresh, path)?;
     Ok(Saved { file, lines: records.len(), cursor, headings })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::super::index::Piece;
+    use super::*;
+
+    #[test]
+    fn the_file_ends_at_a_piece_that_no_stream_could_have() {
+        let (folder, good) =
+            (tempfile::tempdir().unwrap(), Piece { seqs: 5..9, ..Piece::default() });
+        let line = |piece: &Piece| serde_json::to_string(&Record::Piece(piece.clone())).unwrap();
+        for bad in
+            [Piece { keyframe: 70, ..good.clone() }, Piece { date: Duration::MAX, ..good.clone() }]
+        {
+            fs::write(folder.path().join(FILE), [&good, &bad, &good].map(line).join("\n")).unwrap();
+            assert_eq!(load(&folder.path().join(FILE)).count(), 1);
+        }
+    }
 }

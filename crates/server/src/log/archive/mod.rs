@@ -118,8 +118,8 @@ impl Archive {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 file => file.and_then(|it| it.read_exact_at(&mut framed, entry.offset.into())),
             };
-            let parsed = match (is_read, pieces(&framed).next()) {
-                (Ok(()), Some(Piece::Record(record))) => parse(record),
+            let parsed = match is_read.map(|()| pieces(&framed).next()) {
+                Ok(Some(Piece::Record(record))) => parse(record),
                 _ => None,
             };
             parsed.ok_or_else(|| {

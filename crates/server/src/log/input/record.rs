@@ -7,6 +7,8 @@ use swarmcast_proto::Epoch;
 
 /// Small reads are gathered into records of about this size. Damage costs a whole record.
 const USUAL_BYTES: usize = 32 << 10;
+/// The start of the year 9000. No clock gives a later time, and no message could print one much later.
+const LAST_TIME: Duration = Duration::from_secs(221_845_392_000);
 /// In the order of their numbers on disk.
 const HANDLINGS: [TsHandling; 3] = [TsHandling::Carry, TsHandling::Package, TsHandling::Repackage];
 
@@ -107,7 +109,8 @@ impl Record {
         };
         let handling = *HANDLINGS.get(usize::from(handling))?;
         let session = Session { id, input, handling, log_segment };
-        Some(Self { session, offset, time: Duration::from_micros(micros), content })
+        let time = Duration::from_micros(micros).min(LAST_TIME);
+        Some(Self { session, offset, time, content })
     }
 }
 
