@@ -361,6 +361,19 @@ fn a_fetched_keyframe_is_not_started_at_if_its_picture_was_played_from_the_other
 }
 
 #[test]
+fn play_goes_on_from_the_pages_keyframe_though_a_later_one_is_fetched_unless_it_is_too_old() {
+    for (asked_ms, later, first) in [(3_000, 1, 0), (7_500, 3, 3)] {
+        let mut cinema = Cinema::asked_at(asked_ms);
+        let [shown, later] = [0, later].map(|nth| generation(EPOCH, nth * KEYFRAME_EVERY, 10));
+        cinema.playout.on_passed_on(shown.manifest());
+        cinema.playout.on_fetched(shown.manifest());
+        cinema.playout.on_fetched(later.manifest());
+        cinema.run_well(2);
+        assert_eq!(cinema.first_played(), first * KEYFRAME_EVERY);
+    }
+}
+
+#[test]
 fn a_new_epochs_first_generation_that_never_comes_costs_only_the_wait_for_the_next_keyframe() {
     let mut cinema = after_a_takeover(TimeDelta::ZERO);
     cinema.run(TimeDelta::secs(10), |seq| (seq > 0).then_some(LAG));
