@@ -26,7 +26,7 @@ with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(4) as pool:
     control.write_text("".join(line for line in crowd.open() if "name = 'crowd'" not in line))
     pairs = list(pool.map(lambda seed: (quality(control, seed), quality(crowd, seed)), SEEDS))
 for seed, (alone, crowded) in zip(SEEDS, pairs):
-    print(f"seed {seed}: {alone:.3f} alone, {crowded:.3f} beside the crowd")
+    print(f"seed {seed}: {alone:.3f} alone, {crowded:.3f} beside the crowd, which cost {max(0, alone - crowded):.3f}")
 alone, crowded = map(statistics.mean, zip(*pairs))
 print(f"the means are {alone:.3f} alone and {crowded:.3f} beside the crowd, and both must be {FLOOR}")
 if min(alone, crowded) < FLOOR:
