@@ -1,6 +1,7 @@
 // The video is in picture-in-picture, its element is scrolled out of sight, and play is about 6 s behind.
 // Then the stream has no picture for 3.4 s. The playhead goes on, but the frame in the window grows old.
-// It is tried with the twin that Chromium has, and with none. Control: there was a picture before the gap.
+// It is tried with the twin that Chromium has, and with none, when the player may close the window instead.
+// Control: there was a picture before the gap.
 import { FPS, LIBRARY, Origin, VIDEO_PID, chromium, clip, finish, framesOf, pidOf, site, sleep } from "./rig.mjs";
 
 const [pages, browser] = [{}, await chromium()];
@@ -29,9 +30,10 @@ async function oldestFrame(hasTwin) {
     // Black reads as frame 0.
     if (frame > 0) ages.push(origin.age(frame, at));
   }
+  const isClosed = await page.evaluate(() => document.pictureInPictureElement === null);
   await page.close();
-  if (ages.length < 20) finish(2, "the window had no picture before the gap");
-  return Math.max(...ages);
+  if (ages.length < 20 && (hasTwin || !isClosed)) finish(2, "the window had no picture before the gap");
+  return Math.max(0, ...ages);
 }
 
 // A browser has only one such window.
