@@ -6,8 +6,9 @@ use std::net::IpAddr;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
-/// What the first lacks. A cache's copy of the second may itself be one segment behind.
-pub(super) const WITHHELD_SEGMENTS: usize = 2;
+/// What the first lacks. Two more can be made before the second, and if that has over three new
+/// segments the player passes over the oldest, and later fails at the gap. See journal 1582.
+pub(super) const WITHHELD_SEGMENTS: usize = 1;
 const MEMORY: TimeDelta = TimeDelta::secs(60);
 const MOST_REMEMBERED: usize = 1 << 16;
 
