@@ -78,6 +78,9 @@ faults += [] if wait_for(lambda: len(late.plays()) > 10, 30) else ["the idle mat
 faults += [] if get("11.1.0.1:7350", "/good/hls/stream.m3u8")[0] == 200 else ["there is no HLS"]
 skips = sum(event["event"] != "played" for it in viewers for event in it.events() if event["unix_ms"] > began * 1000)
 wait = max(it.longest_wait(began) for it in viewers)
+if skips or wait > 3:
+    print(said("serve"), *(said(it.name) for it in viewers), sep="\n")
+    print(began, {it.name: [event for event in it.events() if event["event"] != "played"] for it in viewers})
 verdict(
     faults or skips or wait > 3, f"its viewers skipped {skips} and waited up to {wait} s; {faults or 'all else held'}"
 )
