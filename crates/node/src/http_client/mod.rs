@@ -5,6 +5,7 @@
 mod connect;
 mod fetcher;
 pub mod metered;
+mod poller;
 pub mod probe;
 mod tunnel;
 
@@ -16,6 +17,7 @@ use hyper::{Request, Uri, header};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::fetcher::Fetcher;
+pub use self::poller::Poller;
 pub use self::tunnel::Tunnelled;
 
 /// Some CDNs and firewalls refuse a request that has none.
@@ -33,6 +35,7 @@ fn get_request(url: &Uri) -> request::Builder {
 pub struct HttpThread(Arc<OnceLock<io::Result<Detached>>>);
 
 /// A runtime that is not waited for when it is dropped, since it may be looking up a name.
+#[derive(Default)]
 struct Detached(Option<Runtime>);
 
 impl Drop for Detached {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Bytes;
-use hyper::client::conn::http1::handshake;
+use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::{HeaderMap, Uri};
 use hyper_util::rt::TokioIo;
 use tokio_rustls::rustls::client::WebPkiServerVerifier;
@@ -95,25 +95,33 @@ pub struct Call<'a> {
 /// Makes a `call` once.
 pub fn send(call: Call) -> io::Result<Reply> {
     let url: Uri = call.url.parse().map_err(io::Error::other)?;
-    block_on(call.timeout, async {
-        let stream = TokioIo::new(connect(&url).await?);
-        let (mut connection, task) = handshake(stream).await.map_err(io::Error::other)?;
-        tokio::spawn(task);
-        let mut request = get_request(&url).method(call.method);
-        if let Some(authorization) = call.authorization {
-            request = request.header(hyper::header::AUTHORIZATION, authorization);
-        }
-        let request = request.body(Full::<Bytes>::from(call.body)).map_err(io::Error::other)?;
-        let response = connection.send_request(request).await.map_err(io::Error::other)?;
-        let (head, body) = response.into_parts();
-        let body =
-            Limited::new(body, call.max_reply_bytes).collect().await.map_err(io::Error::other)?;
-        Ok(Reply {
-            status: head.status.as_u16(),
-            headers: head.headers,
-            body: body.to_bytes().into(),
-        })
-    })
+    block_on(call.timeout, async { exchange(&mut open(&url).await?, &url, &call).await })
+}
+
+pub(super) type Connection = SendRequest<Full<Bytes>>;
+
+pub(super) async fn open(url: &Uri) -> io::Result<Connection> {
+    let stream = TokioIo::new(connect(url).await?);
+    let (connection, task) = handshake(stream).await.map_err(io::Error::other)?;
+    tokio::spawn(task);
+    Ok(connection)
+}
+
+pub(super) async fn exchange(
+    connection: &mut Connection,
+    url: &Uri,
+    call: &Call<'_>,
+) -> io::Result<Reply> {
+    let mut request = get_request(url).method(call.method);
+    if let Some(authorization) = call.authorization {
+        request = request.header(hyper::header::AUTHORIZATION, authorization);
+    }
+    let request = request.body(call.body.clone().into()).map_err(io::Error::other)?;
+    connection.ready().await.map_err(io::Error::other)?;
+    let response = connection.send_request(request).await.map_err(io::Error::other)?;
+    let (head, body) = response.into_parts();
+    let body = Limited::new(body, call.max_reply_bytes).collect().await.map_err(io::Error::other)?;
+    Ok(Reply { status: head.status.as_u16(), headers: head.headers, body: body.to_bytes().into() })
 }
 
 #[derive(Debug)]

@@ -68,6 +68,8 @@ struct State {
     counted: Instant,
     /// When the replies so far will have left.
     next_reply: Instant,
+    /// The same for those that go ahead of the rest.
+    next_urgent_reply: Instant,
     /// Their rate over about a second, in bytes a second.
     reply_rate: f64,
 }
@@ -103,6 +105,22 @@ impl State {
         self.of_cap.advance(now, self.cap_share().bytes_in(elapsed));
         self.of_edge.advance(now, self.edge_share().scaled(steady).bytes_in(elapsed));
         self.reply_rate *= (-elapsed.as_secs_f64()).exp();
+    }
+
+    fn pace(&mut self, now: Instant, bytes: u64, is_urgent: bool) -> Option<TimeDelta> {
+        self.advance(now);
+        let (share, earliest) = (self.cap_share(), now - BURST_TIME);
+        let turn = earliest.max(if is_urgent { self.next_urgent_reply } else { self.next_reply });
+        if turn - now > LONGEST_WAIT || share.bytes_in(SAVING_TIME) <= bytes {
+            return None;
+        }
+        let time = share.time_for(with_overhead(bytes));
+        self.next_reply = self.next_reply.max(earliest) + time;
+        if is_urgent {
+            self.next_urgent_reply = turn + time;
+        }
+        self.reply_rate += bytes as f64;
+        Some((turn - now).max(TimeDelta::ZERO))
     }
 
     /// What `applicant` may have now.
@@ -259,15 +277,12 @@ impl RewindBudget {
 
     /// How long a reply of so many `bytes` must wait for its turn, unless that is too long.
     pub(super) fn pace(&self, now: Instant, bytes: u64) -> Option<TimeDelta> {
-        let mut state = self.0.lock();
-        state.advance(now);
-        let (share, turn) = (state.cap_share(), state.next_reply.max(now - BURST_TIME));
-        if turn - now > LONGEST_WAIT || share.bytes_in(SAVING_TIME) <= bytes {
-            return None;
-        }
-        state.next_reply = turn + share.time_for(with_overhead(bytes));
-        state.reply_rate += bytes as f64;
-        Some((turn - now).max(TimeDelta::ZERO))
+        self.0.lock().pace(now, bytes, false)
+    }
+
+    /// The same for one that goes ahead of those, which then wait that much longer.
+    pub(super) fn pace_ahead(&self, now: Instant, bytes: u64) -> Option<TimeDelta> {
+        self.0.lock().pace(now, bytes, true)
     }
 }
 
@@ -330,6 +345,18 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn the_other_origins_copy_goes_ahead_of_a_full_queue_and_within_the_same_share() {
+        let budget = RewindBudget::new(BUDGET, None);
+        let mut replies = 0;
+        for tick in 0..600 {
+            replies += std::iter::from_fn(|| budget.pace(at(tick), MAX_OBJECT_BYTES)).count() + 1;
+            assert_eq!(budget.pace_ahead(at(tick), MAX_OBJECT_BYTES), Some(TimeDelta::ZERO));
+        }
+        let time = at(600) - at(0) + LONGEST_WAIT + BURST_TIME;
+        assert!(Rate::of(replies as u64 * MAX_OBJECT_BYTES, time) <= BUDGET.scaled(SHARE_OFF_AIR));
     }
 
     #[test]

@@ -8,8 +8,9 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use swarmcast_node::http_client::probe::{self, Call};
-use swarmcast_proto::{Epoch, GenerationId, Manifest, SigningKey, TimeDelta};
+use swarmcast_node::http_client::Poller;
+use swarmcast_node::http_client::probe::Call;
+use swarmcast_proto::{Epoch, GenerationId, Instant, Manifest, SigningKey, TimeDelta};
 
 use super::budget::RewindBudget;
 use super::name::{parse_id, spell};
@@ -18,16 +19,19 @@ use crate::log::{Archive, Copies};
 use crate::on_demand::OnDemand;
 use crate::{Egress, Seal, clock};
 
-/// A machine that dies takes at most about this much of the window with it.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// After a call that failed, or brought nothing.
-const IDLE_INTERVAL: Duration = Duration::from_secs(2);
+/// About one generation. Whatever has not been copied is lost with the machine that has it. See journal 1500.
+const POLL_INTERVAL: Duration = Duration::from_millis(150);
+/// Once no call has brought anything for [`QUIET_TIME`].
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+const QUIET_TIME: TimeDelta = TimeDelta::secs(10);
+/// A copy that is no further behind than this goes ahead of viewers, who can be served later.
+const URGENT_AGE: TimeDelta = TimeDelta::secs(30);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 8 << 20;
 /// A request names only the newest so many epochs, to fit in a proxy's 8 kB, and asks for nothing older.
 const MOST_EPOCHS: usize = 80;
 /// What a call costs the caller beside its request, and its acknowledgements as a share of the reply.
-const CALL_BYTES: usize = 1_000;
+const CALL_BYTES: usize = 400;
 const ACKS_PER_BYTE: f64 = 0.03;
 
 #[derive(Clone)]
@@ -86,6 +90,9 @@ impl Mirror {
         let (wanted, bytes, has_more) = held.lacks(archive, budget.copy_bytes());
         let wait = match bytes {
             0 => TimeDelta::ZERO,
+            _ if are_recent(archive, &wanted) => {
+                budget.pace_ahead(clock::now(), bytes).ok_or(Refusal::Busy)?
+            }
             _ => budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)?,
         };
         budget.note_copy(bytes);
@@ -97,6 +104,12 @@ impl Mirror {
         let body = seal.close(reply, Seal::id_of(&sealed)).map_err(|_| Refusal::Busy)?;
         Ok(Paced { body, wait })
     }
+}
+
+fn are_recent(archive: &Archive, ids: &[GenerationId]) -> bool {
+    let index = archive.index();
+    let since = index.span().unwrap_or_default().end - URGENT_AGE;
+    ids.iter().all(|&id| index.lengths_from(id, since).next().is_some_and(|(seq, _)| seq == id.seq))
 }
 
 /// What an origin has no need of.
@@ -155,20 +168,24 @@ impl Held {
 
 fn run(shared: &Weak<Shared>) {
     let (mut held, mut copies) = (Held::default(), None);
+    let (mut caller, mut copied) = (Caller::default(), Instant::LONG_AGO);
     while let Some(shared) = shared.upgrade() {
         if !shared.thread.is_wanted() {
             shared.has_asked.store(false, Relaxed);
             return shared.thread.note_end();
         }
-        let mut pause = POLL_INTERVAL / 10;
+        let mut pause = POLL_INTERVAL / 3;
         if shared.archive.is_loaded() {
             let copies = copies.get_or_insert_with(|| Copies::of(&shared.archive));
-            let outcome = shared.copy(&mut held, copies);
+            let outcome = shared.copy(&mut caller, &mut held, copies);
             shared.is_behind.store(outcome.as_ref().is_some_and(|it| it.has_more), Relaxed);
             shared.has_asked.store(true, Relaxed);
+            if outcome.as_ref().is_some_and(|it| it.has_copied) {
+                copied = clock::now();
+            }
             pause = match outcome {
                 Some(Outcome { has_copied: true, has_more: true }) => Duration::ZERO,
-                Some(Outcome { has_copied: true, .. }) => POLL_INTERVAL,
+                _ if clock::now() - copied < QUIET_TIME => POLL_INTERVAL,
                 _ => IDLE_INTERVAL,
             };
         }
@@ -182,11 +199,18 @@ struct Outcome {
     has_more: bool,
 }
 
+#[derive(Default)]
+struct Caller {
+    poller: Poller,
+    /// Which of the addresses last answered.
+    preferred: usize,
+}
+
 impl Shared {
-    fn copy(&self, held: &mut Held, copies: &mut Copies) -> Option<Outcome> {
+    fn copy(&self, caller: &mut Caller, held: &mut Held, copies: &mut Copies) -> Option<Outcome> {
         copies.make_room().then_some(())?;
         held.follow(&self.archive);
-        let reply = self.call(held.write())?;
+        let reply = self.call(caller, held.write())?;
         let (&has_more, mut rest) = reply.split_first()?;
         let records = Vec::from_iter(std::iter::from_fn(|| {
             let len = u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
@@ -197,12 +221,13 @@ impl Shared {
         Some(Outcome { has_copied: !records.is_empty(), has_more: has_more != 0 })
     }
 
-    fn call(&self, request: Vec<u8>) -> Option<Vec<u8>> {
+    fn call(&self, caller: &mut Caller, request: Vec<u8>) -> Option<Vec<u8>> {
         let sealed = self.seal.close(request, b"request").ok()?;
         let charge = |bytes| {
             self.egress.charge_datagram(clock::now(), (Ipv4Addr::UNSPECIFIED, 0).into(), bytes);
         };
-        self.urls.iter().find_map(|url| {
+        let urls = self.urls.iter().enumerate().cycle().skip(caller.preferred);
+        urls.take(self.urls.len()).find_map(|(nth, url)| {
             let url = &format!("{url}?{}", hex::encode(&sealed));
             charge(url.len() + CALL_BYTES);
             let (timeout, max_reply_bytes) = (TIMEOUT, MAX_REPLY_BYTES);
@@ -214,9 +239,9 @@ impl Shared {
                 timeout,
                 max_reply_bytes,
             };
-            let reply = probe::send(call).ok()?.body;
+            let reply = caller.poller.send(call).ok()?.body;
             charge((reply.len() as f64 * ACKS_PER_BYTE) as usize);
-            self.seal.open(&reply, Seal::id_of(&sealed))
+            self.seal.open(&reply, Seal::id_of(&sealed)).inspect(|_| caller.preferred = nth)
         })
     }
 }
