@@ -28,7 +28,9 @@ pub enum Place {
 pub fn plan(index: &Index, place: Place, rendition: u8) -> Vec<(OldObject, u64)> {
     let Some((start, length)) = start_of(index, place, rendition) else { return Vec::new() };
     let (mut objects, mut planned) = (Vec::new(), TimeDelta::ZERO);
-    for group in index.groups_from(start) {
+    let replaced = replacement(index, start.epoch, rendition).map(|[own, _]| own);
+    let groups = index.groups_from(start);
+    for group in groups.take_while(|it| it.first.seq <= start.seq || Some(it.first) != replaced) {
         objects.extend(cut(index, &group).filter(|(it, _)| it.first.seq + it.count > start.seq));
         planned += group.length;
         if planned >= length || objects.len() >= MOST_OBJECTS {
@@ -67,11 +69,19 @@ fn start_of(index: &Index, place: Place, rendition: u8) -> Option<(GenerationId,
         Place::After(last) => {
             let Some(group) = index.groups_from(last.next()).next() else {
                 let mut later = epochs.into_iter().filter(|it| it.run() > last.epoch.run());
-                let first = |epoch| index.groups_from(GenerationId { epoch, seq: 0 }).next();
+                let first = |epoch| match index.last_shared_keyframe(last.epoch, epoch) {
+                    Some([_, played]) => index.groups_from(played).nth(1),
+                    None => index.groups_from(GenerationId { epoch, seq: 0 }).next(),
+                };
                 return Some((later.find_map(first)?.first, LATER_LENGTH));
             };
             if group.first.seq <= last.seq {
                 return Some((last.next(), LATER_LENGTH));
+            }
+            if let Some([own, later]) = replacement(index, last.epoch, rendition)
+                && own == group.first
+            {
+                return Some((later, LATER_LENGTH));
             }
             let other = epochs.iter().find(|&&it| it.run() == last.epoch.run() && it != last.epoch);
             let twin = other.and_then(|&epoch| index.group_at(epoch, group.date + SAME_KEYFRAME));
@@ -80,6 +90,15 @@ fn start_of(index: &Index, place: Place, rendition: u8) -> Option<(GenerationId,
             Some((twin.filter(is_same).unwrap_or(group).first, LATER_LENGTH))
         }
     }
+}
+
+/// A run that gave way broke off within a group. If a later run has all of that, these are its keyframe in each.
+fn replacement(index: &Index, epoch: Epoch, rendition: u8) -> Option<[GenerationId; 2]> {
+    let broken_off = index.groups_from(index.last_of(epoch)?).next()?;
+    let later = nearest_epochs(index, rendition).into_iter().filter(|it| it.run() > epoch.run());
+    later.filter_map(|it| index.last_shared_keyframe(epoch, it)).find(|&[own, twin]| {
+        own == broken_off.first && index.groups_from(twin).nth(1).is_some()
+    })
 }
 
 /// For each run, oldest first, its rendition that is nearest to the one wanted.

@@ -2,6 +2,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use swarmcast_proto::wire::Denial;
+use swarmcast_proto::wire::manifest_fields::PICTURE_ID;
 use swarmcast_proto::{Claims, Generation, Origin, OriginConfig, Params, Ticket, prove_ticket};
 
 use super::name::spell;
@@ -11,7 +12,7 @@ use crate::samples::key;
 
 const RATE: Rate = Rate::kbps(10_000_000);
 
-/// A run of 24 s in two renditions, with a keyframe every 1.5 s.
+/// A run of 24 s in two renditions, with a keyframe every 1.5 s. Each of those is named for its date.
 fn record_run(data: &Path, wall_clock: u64, ends: bool) -> Vec<Generation> {
     let config = OriginConfig {
         partner: None,
@@ -33,7 +34,15 @@ fn record_run(data: &Path, wall_clock: u64, ends: bool) -> Vec<Generation> {
         now += TimeDelta::millis(150);
     }
     ends.then(|| origin.finish(now));
-    let made = Vec::from_iter(std::iter::from_fn(|| origin.poll_record()));
+    let name = |it: Generation| {
+        let mut manifest = it.manifest().clone();
+        if manifest.keyframe {
+            let date_ms = wall_clock as u32 * 1_000 + manifest.time.as_millis() as u32;
+            manifest.extensions.set(PICTURE_ID, &date_ms);
+        }
+        Generation::sign(manifest, it.bytes().to_vec(), &key())
+    };
+    let made = Vec::from_iter(std::iter::from_fn(|| origin.poll_record()).map(name));
     let log = Log::open(DataFolder::lock(data).unwrap(), &key().stream(), DEFAULT_RETENTION_BYTES);
     log.unwrap().record(&made).unwrap();
     made
@@ -78,18 +87,38 @@ fn leased(rewind: &Rewind, query: &str) -> Vec<Generation> {
     paths(rewind, query).unwrap().iter().flat_map(read).collect()
 }
 
+fn play_through(rewind: &Rewind) -> Vec<Generation> {
+    let mut played = leased(rewind, "at=0&rendition=1");
+    while let query = format!("after={}&rendition=1", spell(played.last().unwrap().id()))
+        && let more @ [_, ..] = &leased(rewind, &query)[..]
+    {
+        played.extend_from_slice(more);
+    }
+    played
+}
+
+#[test]
+fn what_both_origins_broadcast_is_played_once_and_whole() {
+    let data = tempfile::tempdir().unwrap();
+    let runs = [1_000, 1_009, 1_012].map(|it| record_run(data.path(), it, it == 1_012));
+    let rewind = open(data.path(), TicketPolicy::default(), RATE);
+    let played = play_through(&rewind);
+    let pictures = Vec::from_iter(played.iter().filter_map(|it| it.manifest().picture_id()));
+    assert_eq!(pictures, Vec::from_iter((1_000_000..1_036_000).step_by(1_500)));
+    assert_eq!(played.iter().map(|it| it.bytes().len()).sum::<usize>(), 240 * 150 * 188);
+
+    // This viewer had the first run to its end, live.
+    let next = leased(&rewind, &format!("after={}", spell(runs[0].last().unwrap().id())));
+    assert_eq!(next[0].manifest().picture_id(), Some(1_024_000));
+}
+
 #[test]
 fn one_lease_after_another_gives_the_whole_broadcast_across_a_restart() {
     let data = tempfile::tempdir().unwrap();
     let made =
         [record_run(data.path(), 1_000, false), record_run(data.path(), 1_100, true)].concat();
     let rewind = open(data.path(), TicketPolicy::default(), RATE);
-    let mut played = leased(&rewind, "at=0&rendition=1");
-    while let query = format!("after={}&rendition=1", spell(played.last().unwrap().id()))
-        && let more @ [_, ..] = &leased(&rewind, &query)[..]
-    {
-        played.extend_from_slice(more);
-    }
+    let played = play_through(&rewind);
     assert!(played.iter().eq(made.iter().filter(|it| it.id().epoch.rendition == 1)));
     assert!(rewind.archive().is_over());
 }

@@ -1,6 +1,7 @@
 //! Where each generation of the window lies on the disk, and when it was broadcast.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use swarmcast_proto::{Epoch, GenerationId, Heights, Manifest, Rate, StreamKey, TimeDelta};
@@ -11,6 +12,8 @@ use crate::log::frame::HEADER_BYTES;
 const LONGEST_USUAL_STEP: TimeDelta = TimeDelta::secs(2);
 /// Nothing says how long the last generation before a gap was.
 const USUAL_LENGTH: TimeDelta = TimeDelta::millis(150);
+/// A clip may be shown again, so two runs have the same keyframe only if they date it within this much.
+const MOST_SKEW: TimeDelta = TimeDelta::secs(10);
 
 /// A folder of segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +31,8 @@ pub struct Entry {
     time: TimeDelta,
     is_keyframe: bool,
     is_last: bool,
+    /// Its [`Manifest::picture_id`].
+    picture: Option<NonZeroU32>,
     pub source: Source,
     pub segment: u64,
     pub offset: u32,
@@ -41,7 +46,8 @@ impl Entry {
         len: u32,
     ) -> Self {
         let &Manifest { id, time, keyframe: is_keyframe, last: is_last, .. } = manifest;
-        Self { seq: id.seq, time, is_keyframe, is_last, source, segment, offset, len }
+        let picture = manifest.picture_id().and_then(NonZeroU32::new);
+        Self { seq: id.seq, time, is_keyframe, is_last, picture, source, segment, offset, len }
     }
 
     pub fn framed_len(&self) -> usize {
@@ -90,6 +96,13 @@ impl Track {
     fn span(&self) -> Range<TimeDelta> {
         let last = self.entries.len() - 1;
         self.clock_zero + self.entries[0].time..self.clock_zero + self.entries[last].time
+    }
+
+    /// The entries that another run might have given those `dates`.
+    fn dated(&self, dates: Range<TimeDelta>) -> impl DoubleEndedIterator<Item = &Entry> {
+        let at = |date| self.entries.partition_point(|it| self.clock_zero + it.time < date);
+        let (start, end) = (at(dates.start - MOST_SKEW), at(dates.end + MOST_SKEW));
+        self.entries.range(start..end.max(start))
     }
 
     /// Whether `manifest` is just what would come next. To verify every one would take 50 times as long.
@@ -225,6 +238,16 @@ impl Index {
         .seq;
         self.groups_from(GenerationId { epoch, seq })
             .find(|it| it.date >= date || it.date + it.length > date)
+    }
+
+    /// The last keyframe that two epochs both have, by its id in each. Their origins were broadcasting at once.
+    pub fn last_shared_keyframe(&self, one: Epoch, other: Epoch) -> Option<[GenerationId; 2]> {
+        let (ones, others) = (self.tracks.get(&key_of(one))?, self.tracks.get(&key_of(other))?);
+        ones.dated(others.span()).rev().filter(|it| it.picture.is_some()).find_map(|entry| {
+            let date = ones.clock_zero + entry.time;
+            let twin = others.dated(date..date).find(|it| it.picture == entry.picture)?;
+            Some([(one, entry), (other, twin)].map(|(epoch, it)| GenerationId { epoch, seq: it.seq }))
+        })
     }
 
     pub fn groups(&self, rendition: u8) -> Vec<Group> {
