@@ -120,7 +120,8 @@ pub(super) async fn exchange(
     connection.ready().await.map_err(io::Error::other)?;
     let response = connection.send_request(request).await.map_err(io::Error::other)?;
     let (head, body) = response.into_parts();
-    let body = Limited::new(body, call.max_reply_bytes).collect().await.map_err(io::Error::other)?;
+    let body =
+        Limited::new(body, call.max_reply_bytes).collect().await.map_err(io::Error::other)?;
     Ok(Reply { status: head.status.as_u16(), headers: head.headers, body: body.to_bytes().into() })
 }
 

@@ -29,6 +29,8 @@ const KEPT_FOR_OTHERS: f64 = 0.25;
 const BURST_TIME: TimeDelta = TimeDelta::millis(250);
 /// One that would have to wait for longer is refused.
 const LONGEST_WAIT: TimeDelta = TimeDelta::secs(3);
+/// The other origin says every second what it has granted. After this long without that, it may be granting unheard.
+const PARTNER_SILENCE: TimeDelta = TimeDelta::secs(4);
 
 /// How one running stream's live viewers stand.
 #[derive(Clone, Copy, Default)]
@@ -37,6 +39,8 @@ pub(crate) struct LiveUse {
     pub room_on_cap: Rate,
     /// What their leases on the edge allow.
     pub on_edge: Rate,
+    /// While the other origin is not heard: the part of the edge's budget that it may be using.
+    pub for_partner: Option<Rate>,
 }
 
 /// What fetching an object will cost, in its own bytes.
@@ -65,6 +69,8 @@ struct State {
     of_cap: Spending,
     of_edge: Spending,
     holds: Holds,
+    /// If there is another origin: when it last said what old video has of the edge there, and that rate.
+    partner: Option<(Instant, Rate)>,
     counted: Instant,
     /// When the replies so far will have left.
     next_reply: Instant,
@@ -92,8 +98,44 @@ impl State {
 
     fn edge_share(&self) -> Rate {
         let share = if self.live.is_empty() { SHARE_OFF_AIR } else { SHARE_ON_AIR };
-        let of_live = self.live.values().map(|it| it.on_edge).sum();
-        self.edge_budget.unwrap_or_default().scaled(share).less(of_live).less(self.holds.of_edge())
+        let (budget, of_live) =
+            (self.edge_budget.unwrap_or_default(), self.live.values().map(|it| it.on_edge).sum());
+        let mut left = budget.scaled(share).less(of_live);
+        if let Some(theirs) = self.for_unheard_partner() {
+            left = left.min(budget.less(theirs).less(of_live).scaled(share));
+        }
+        left.less(self.taken_by_partner()).less(self.holds.of_edge())
+    }
+
+    /// What old video has of the edge's budget.
+    fn taken(&self) -> Rate {
+        self.holds.of_edge() + Rate::of(self.of_edge.bytes, BUDGET_WINDOW)
+    }
+
+    fn is_partner_silent(&self) -> bool {
+        self.partner.is_some_and(|(heard, _)| self.counted >= heard + PARTNER_SILENCE)
+    }
+
+    fn taken_by_partner(&self) -> Rate {
+        self.partner.filter(|_| !self.is_partner_silent()).map_or(Rate::ZERO, |(_, taken)| taken)
+    }
+
+    /// The same as [`LiveUse::for_partner`], for all the running streams.
+    fn for_partners_streams(&self) -> Option<Rate> {
+        self.live.values().filter_map(|it| it.for_partner).reduce(|sum, it| sum + it)
+    }
+
+    /// An origin that is not heard may have died, or be granting too. As for live video, each has half of what was free.
+    fn for_unheard_partner(&self) -> Option<Rate> {
+        let half = self.edge_budget.filter(|_| self.is_partner_silent()).map(|it| it.scaled(0.5));
+        // Streams halve only what `left_for_live` gives them.
+        self.for_partners_streams().map(|it| it + self.taken()).or(half)
+    }
+
+    fn left_for_live(&self) -> Option<Rate> {
+        // An origin that is not heard may have granted as much as this one.
+        let unheard = self.for_partners_streams().map_or(Rate::ZERO, |_| self.taken());
+        Some(self.edge_budget?.less(self.taken() + self.taken_by_partner().max(unheard)))
     }
 
     fn advance(&mut self, now: Instant) {
@@ -210,12 +252,24 @@ impl RewindBudget {
         let mut state = self.0.lock();
         state.advance(now);
         state.live.insert(stream.0, live);
-        Some(
-            state
-                .edge_budget?
-                .less(state.holds.of_edge())
-                .less(Rate::of(state.of_edge.bytes, BUDGET_WINDOW)),
-        )
+        state.left_for_live()
+    }
+
+    /// What old video has of the edge's budget here.
+    pub(super) fn taken(&self, now: Instant) -> Rate {
+        let mut state = self.0.lock();
+        state.advance(now);
+        state.taken()
+    }
+
+    /// There is another origin, which spends the same budget.
+    pub(super) fn expect_partner(&self) {
+        self.0.lock().partner.get_or_insert((Instant::LONG_AGO, Rate::ZERO));
+    }
+
+    /// That one has just said what it has [`taken`](Self::taken).
+    pub(super) fn note_partner(&self, now: Instant, taken: Rate) {
+        self.0.lock().partner = Some((now, taken));
     }
 
     pub(super) fn note_stop(&self, stream: &StreamKey) {
@@ -319,6 +373,48 @@ mod tests {
                 Rate::of(objects * with_overhead(MAX_OBJECT_BYTES), BUDGET_WINDOW).ratio(BUDGET);
             assert!((left * 0.9..=left).contains(&share), "{share} beside {of_live}");
         }
+    }
+
+    /// The most of the budget that a crowd at each of two origins could draw. `tick` comes before each turn.
+    fn most_at_two_origins(tick: impl Fn(Instant, usize, &[RewindBudget; 2])) -> f64 {
+        let pair = [(); 2].map(|()| RewindBudget::new(BUDGET, Some(BUDGET)));
+        pair.iter().for_each(RewindBudget::expect_partner);
+        let granted = Vec::from_iter((0..1_200).map(|turn| {
+            tick(at(turn / 2), turn, &pair);
+            pair[turn % 2].grant(at(turn / 2), applicant(turn as u8, true), &CACHED, 1) as u64
+        }));
+        let objects = granted.windows(320).map(|it| it.iter().sum::<u64>()).max().unwrap();
+        Rate::of(objects * with_overhead(MAX_OBJECT_BYTES), BUDGET_WINDOW).ratio(BUDGET)
+    }
+
+    #[test]
+    fn two_origins_share_one_budget_for_a_replay_whether_or_not_they_hear_each_other() {
+        let parted = most_at_two_origins(|_, _, _| {});
+        assert!((0.7..=SHARE_OFF_AIR).contains(&parted), "{parted}");
+        let heard = most_at_two_origins(|now, turn, pair| {
+            if turn % 20 < 2 {
+                pair[turn % 2].note_partner(now, pair[1 - turn % 2].taken(now));
+            }
+        });
+        assert!((0.7..0.95).contains(&heard), "{heard}");
+    }
+
+    #[test]
+    fn parted_origins_leave_room_for_each_others_live_viewers() {
+        // The first has all the places. Each has those of its own, and half of the rest.
+        let places = [BUDGET.scaled(0.8), Rate::ZERO];
+        let left = std::cell::Cell::new([BUDGET; 2]);
+        let share = most_at_two_origins(|now, turn, pair| {
+            let (side, mut parts) = (turn % 2, left.get());
+            let own = |part: Rate, side: usize| places[side] + part.less(places[0]).scaled(0.5);
+            let for_partner = Some(parts[side].less(own(parts[side], side)));
+            let live = LiveUse { on_edge: places[side], for_partner, ..LiveUse::default() };
+            parts[side] = pair[side].note_live(now, &STREAM, live).unwrap();
+            left.set(parts);
+            let most = |side: usize| own(parts[side], side) + pair[side].taken(now);
+            assert!(most(side) <= own(BUDGET, side) + Rate::kbps(1));
+        });
+        assert!((0.04..=0.1).contains(&share), "{share}");
     }
 
     #[test]

@@ -68,7 +68,7 @@ impl Rewind {
         }))
     }
 
-    /// Only one origin grants at a time, or the two could spend the edge's budget twice.
+    /// The origin that broadcasts knows what live viewers leave, and has the newest video.
     fn leaves_it_to_partner(&self) -> bool {
         let is_behind =
             !self.0.is_standby && self.0.mirror.as_ref().is_some_and(|it| it.is_behind());

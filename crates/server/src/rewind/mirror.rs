@@ -9,8 +9,8 @@ use std::thread;
 use std::time::Duration;
 
 use swarmcast_node::http_client::Poller;
-use swarmcast_node::http_client::probe::Call;
-use swarmcast_proto::{Epoch, GenerationId, Instant, Manifest, SigningKey, TimeDelta};
+use swarmcast_node::http_client::probe::{self, Call};
+use swarmcast_proto::{Epoch, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
 use super::budget::RewindBudget;
 use super::name::{parse_id, spell};
@@ -26,6 +26,8 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const QUIET_TIME: TimeDelta = TimeDelta::secs(10);
 /// A copy that is no further behind than this goes ahead of viewers, who can be served later.
 const URGENT_AGE: TimeDelta = TimeDelta::secs(30);
+/// Later than any date.
+const NEVER: TimeDelta = TimeDelta::secs(1 << 38);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 8 << 20;
 /// A request names only the newest so many epochs, to fit in a proxy's 8 kB, and asks for nothing older.
@@ -42,6 +44,7 @@ struct Shared {
     urls: Vec<String>,
     seal: Seal,
     archive: Archive,
+    budget: RewindBudget,
     egress: Egress,
     has_asked: AtomicBool,
     is_behind: AtomicBool,
@@ -53,14 +56,15 @@ impl Mirror {
         (server, path): (String, String),
         key: &SigningKey,
         archive: Archive,
-        egress: Egress,
+        (budget, egress): (RewindBudget, Egress),
     ) -> Self {
+        budget.expect_partner();
         let servers = [format!("http://{server}"), probe::origin_url(&server)];
         let mut urls = Vec::from(servers.map(|server| format!("{server}{path}/rewind/copy")));
         urls.dedup();
         let seal = Seal(blake3::derive_key("swarmcast copies", &key.sign(b"copies")));
         let (has_asked, is_behind, thread) = Default::default();
-        Self(Arc::new(Shared { urls, seal, archive, egress, has_asked, is_behind, thread }))
+        Self(Arc::new(Shared { urls, seal, archive, budget, egress, has_asked, is_behind, thread }))
     }
 
     pub fn keep_running(&self) {
@@ -78,9 +82,10 @@ impl Mirror {
         self.0.is_behind.load(Relaxed)
     }
 
-    /// The reply is a byte that says whether there is more, and then records, each after its length.
-    pub fn answer(&self, query: &str, budget: &RewindBudget) -> Result<Paced, Refusal> {
-        let Shared { seal, archive, .. } = &*self.0;
+    /// The reply is a byte that says whether there is more, what old video has of the edge here in bytes a
+    /// second, and then records, each after its length.
+    pub fn answer(&self, query: &str) -> Result<Paced, Refusal> {
+        let Shared { seal, archive, budget, .. } = &*self.0;
         let sealed = hex::decode(query).map_err(|_| Refusal::Malformed)?;
         let request = seal.open(&sealed, b"request").and_then(|it| Held::parse(&it));
         let held = request.ok_or(Refusal::Malformed)?;
@@ -97,6 +102,7 @@ impl Mirror {
         };
         budget.note_copy(bytes);
         let mut reply = vec![has_more.into()];
+        reply.extend(budget.taken(clock::now()).as_bytes_per_sec().to_be_bytes());
         for record in wanted.into_iter().flat_map(|id| archive.read_records(id, 1)).flatten() {
             reply.extend((record.len() as u32).to_be_bytes());
             reply.extend(record);
@@ -208,10 +214,14 @@ struct Caller {
 
 impl Shared {
     fn copy(&self, caller: &mut Caller, held: &mut Held, copies: &mut Copies) -> Option<Outcome> {
-        copies.make_room().then_some(())?;
+        let has_room = copies.make_room();
         held.follow(&self.archive);
+        // With no room it asks for nothing, but must still hear what the other has granted.
+        held.since = if has_room { held.since } else { NEVER };
         let reply = self.call(caller, held.write())?;
         let (&has_more, mut rest) = reply.split_first()?;
+        let taken = u64::from_be_bytes(rest.split_off(..8)?.try_into().ok()?);
+        self.budget.note_partner(clock::now(), Rate::bytes_per_sec(taken));
         let records = Vec::from_iter(std::iter::from_fn(|| {
             let len = u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
             rest.split_off(..len as usize)

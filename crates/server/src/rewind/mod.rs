@@ -102,7 +102,8 @@ impl Rewind {
         Self(Arc::new(Shared {
             namer: Namer::new(&key, &server_key),
             partner: partner.as_ref().map(|(server, path)| format!("{server}{path}")),
-            mirror: partner.map(|it| Mirror::new(it, &key, archive.clone(), egress.clone())),
+            mirror: partner
+                .map(|it| Mirror::new(it, &key, archive.clone(), (budget.clone(), egress.clone()))),
             tickets: tickets.into(),
             key,
             archive,
@@ -203,6 +204,6 @@ impl Rewind {
 
     /// Answers the other origin's request for what it lacks. It waits for the disk.
     pub(crate) fn copy(&self, query: &str) -> Result<Paced, Refusal> {
-        self.0.mirror.as_ref().ok_or(Refusal::NotHere)?.answer(query, &self.0.budget)
+        self.0.mirror.as_ref().ok_or(Refusal::NotHere)?.answer(query)
     }
 }

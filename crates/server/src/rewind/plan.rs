@@ -96,9 +96,9 @@ fn start_of(index: &Index, place: Place, rendition: u8) -> Option<(GenerationId,
 fn replacement(index: &Index, epoch: Epoch, rendition: u8) -> Option<[GenerationId; 2]> {
     let broken_off = index.groups_from(index.last_of(epoch)?).next()?;
     let later = nearest_epochs(index, rendition).into_iter().filter(|it| it.run() > epoch.run());
-    later.filter_map(|it| index.last_shared_keyframe(epoch, it)).find(|&[own, twin]| {
-        own == broken_off.first && index.groups_from(twin).nth(1).is_some()
-    })
+    later
+        .filter_map(|it| index.last_shared_keyframe(epoch, it))
+        .find(|&[own, twin]| own == broken_off.first && index.groups_from(twin).nth(1).is_some())
 }
 
 /// For each run, oldest first, its rendition that is nearest to the one wanted.

@@ -7,6 +7,7 @@ use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{GenerationId, PlayerGrant, PlayerRefusal, PlayerRequest, TimeDelta};
 
 use super::holds::Holder;
+use super::mirror::Mirror;
 use super::{Refusal, Rewind};
 use crate::clock;
 
@@ -25,6 +26,7 @@ impl Rewind {
         request: &PlayerRequest,
     ) -> Result<PlayerGrant, PlayerRefusal> {
         let ticket = self.check_players_ticket(request).map_err(PlayerRefusal::Ticket)?;
+        self.0.mirror.iter().for_each(Mirror::keep_running);
         let index = self.0.archive.index();
         let span = index.span().ok_or(PlayerRefusal::OffAir)?;
         let mut ladder =

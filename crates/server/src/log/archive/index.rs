@@ -246,7 +246,10 @@ impl Index {
         ones.dated(others.span()).rev().filter(|it| it.picture.is_some()).find_map(|entry| {
             let date = ones.clock_zero + entry.time;
             let twin = others.dated(date..date).find(|it| it.picture == entry.picture)?;
-            Some([(one, entry), (other, twin)].map(|(epoch, it)| GenerationId { epoch, seq: it.seq }))
+            Some(
+                [(one, entry), (other, twin)]
+                    .map(|(epoch, it)| GenerationId { epoch, seq: it.seq }),
+            )
         })
     }
 
