@@ -192,7 +192,6 @@ impl Tracking {
         public_status: PublicStatus,
     ) -> Result<Self> {
         socket.set_tag(StreamTag::needed_by(link));
-        socket.tag_all();
         let origins = find_origins(link, socket.beneath().local_addr()?);
         let stream = link.stream;
         let started = clock::now();

@@ -1,13 +1,10 @@
 //! How a datagram says which stream it is for, on a port that carries several. See journal 1230.
 
 use swarmcast_proto::connection::is_message;
-use swarmcast_proto::{StreamKey, StreamUrl};
+use swarmcast_proto::{CONNECTION_OVERHEAD, MAX_TAGGED_MESSAGE, StreamKey, StreamUrl};
 
 /// One of the first bytes that RFC 7983 leaves free.
 const TAGGED: u8 = 13;
-/// A longer message on a connection is video. No server is sent any, and it has no room for a tag.
-/// The probes that measure an uplink do go to servers, and have 1,125 bytes.
-const LONGEST_TAGGED_MESSAGE: usize = 1_130;
 
 /// The start of a stream's key. No two streams on one port have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,7 +23,7 @@ impl StreamTag {
 
     /// What to send in place of `datagram`, unless it cannot be for a server.
     pub fn wrap(self, datagram: &[u8]) -> Option<Vec<u8>> {
-        (datagram.len() <= LONGEST_TAGGED_MESSAGE || !is_message(datagram))
+        (datagram.len() <= MAX_TAGGED_MESSAGE + CONNECTION_OVERHEAD || !is_message(datagram))
             .then(|| self.before(datagram))
     }
 

@@ -12,7 +12,7 @@ mod peer;
 pub mod stream;
 mod units;
 
-pub use format::{CONNECTION_OVERHEAD, MAX_MESSAGE, UDP_OVERHEAD};
+pub use format::{CONNECTION_OVERHEAD, MAX_MESSAGE, MAX_TAGGED_MESSAGE, UDP_OVERHEAD};
 pub use peer::{PeerAddress, PeerKey};
 pub use stream::generation::{Generation, Manifest};
 pub use stream::id::{Epoch, GenerationId, MAX_RENDITIONS};

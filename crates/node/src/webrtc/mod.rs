@@ -100,7 +100,6 @@ pub struct WebRtc<S = Udp> {
     /// A viewer's private address, and who may be told it.
     lan: Option<(SocketAddr, LanPolicy)>,
     tag: Option<StreamTag>,
-    tags_all: bool,
     /// If it shares its port.
     usage: Option<usage::Usage>,
     /// IP bytes that the node knows of.
@@ -138,7 +137,6 @@ impl<S: Socket> WebRtc<S> {
             located_tabs: Vec::new(),
             lan: None,
             tag: None,
-            tags_all: false,
             usage: None,
             counted: 0,
             next_tick: Instant::ZERO,
@@ -156,16 +154,9 @@ impl<S: Socket> WebRtc<S> {
         self.channels.identity.ufrag_prefix = tag.map(StreamTag::ufrag_prefix).unwrap_or_default();
     }
 
-    /// Has even the longest messages tagged. A tracker's are not video, and go to an origin.
-    pub fn tag_all(&mut self) {
-        self.tags_all = true;
-    }
-
     /// Sends one of the protocol's own datagrams by UDP.
     fn send_tagged(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
-        let tagged = self.tag.and_then(|tag| {
-            if self.tags_all { Some(tag.before(datagram)) } else { tag.wrap(datagram) }
-        });
+        let tagged = self.tag.and_then(|tag| tag.wrap(datagram));
         self.queue.send(now, to, tagged.as_deref().unwrap_or(datagram));
     }
 

@@ -11,6 +11,8 @@ pub const UDP_OVERHEAD: usize = 28;
 pub const CONNECTION_OVERHEAD: usize = 22;
 /// The longest message. With its headers it fills 1,280 IP bytes.
 pub const MAX_MESSAGE: usize = 1280 - UDP_OVERHEAD - CONNECTION_OVERHEAD;
+/// The longest that is sent with its stream's tag, and so can reach a port that streams share. Only video may be longer.
+pub const MAX_TAGGED_MESSAGE: usize = 1_130 - CONNECTION_OVERHEAD;
 
 /// A length from this value up takes two bytes, and has this bit set in the first.
 const LONG_LENGTH: u8 = 0x80;

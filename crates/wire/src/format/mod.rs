@@ -7,7 +7,9 @@ mod extension;
 mod field;
 mod tags;
 
-pub use bytes::{CONNECTION_OVERHEAD, MAX_MESSAGE, Message, Reader, UDP_OVERHEAD};
+pub use bytes::{
+    CONNECTION_OVERHEAD, MAX_MESSAGE, MAX_TAGGED_MESSAGE, Message, Reader, UDP_OVERHEAD,
+};
 pub(crate) use declare::{wire_code, wire_enum, wire_field, wire_newtype, wire_struct};
 pub use extension::{SignedExtensions, SignedField, Skipped};
 pub(crate) use extension::{read_extensions, signed_fields};

@@ -300,6 +300,7 @@ mod tests {
         log.send(&mut 0, &mut outgoing);
         outgoing.flush(Some(ConnectionId(0)), &mut net);
         assert!(net.messages.len() > 1);
+        assert!(net.messages.iter().all(|(_, it)| it.len() <= crate::MAX_TAGGED_MESSAGE));
 
         let (stream, name) = (key().stream(), String::new());
         let identity = Identity { stream, name, key: None, run: 0, pass_key: [0; 32] };

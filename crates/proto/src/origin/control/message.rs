@@ -16,8 +16,8 @@ use crate::origin::exchange::{
 use crate::tracker::OriginOffer;
 use crate::wire::{Delegation, SignedTime};
 use crate::{
-    ConnectionId, Epoch, MAX_MESSAGE, Manifest, Net, Rate, Rendition, Respondent, SwarmStats,
-    TimeDelta,
+    ConnectionId, Epoch, MAX_TAGGED_MESSAGE, Manifest, Net, Rate, Rendition, Respondent,
+    SwarmStats, TimeDelta,
 };
 
 /// Every datagram begins with this. It is the kind of no message between a parent and a child.
@@ -180,15 +180,15 @@ pub(in crate::origin) struct Verdict {
     pub passes_nothing_on: bool,
 }
 
-/// Messages on their way to one connection.
+/// Messages on their way to one connection. Either end may share its port. See journal 1503.
 #[derive(Default)]
 pub(super) struct Outgoing(Vec<Vec<u8>>);
 
 impl Outgoing {
     pub fn push(&mut self, message: &impl Serialize) {
         let bytes = postcard::to_allocvec(message).expect("every length is known");
-        assert!(bytes.len() < MAX_MESSAGE, "each message fits in a datagram");
-        match self.0.last_mut().filter(|it| it.len() + bytes.len() <= MAX_MESSAGE) {
+        assert!(bytes.len() < MAX_TAGGED_MESSAGE, "each message fits in a datagram");
+        match self.0.last_mut().filter(|it| it.len() + bytes.len() <= MAX_TAGGED_MESSAGE) {
             Some(datagram) => datagram.extend(bytes),
             None => self.0.push([&[KIND], &bytes[..]].concat()),
         }
