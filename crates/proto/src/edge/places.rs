@@ -97,6 +97,11 @@ impl Places {
         self.vouch_for(Place { run: self.run.map_or(0, |(run, _)| self.mark(run)), ..place })
     }
 
+    /// What some other tracker would put as the run of its places.
+    pub fn anothers_mark(&self) -> u64 {
+        self.run.map_or(0, |(run, _)| self.mark(run) ^ 1 << 63)
+    }
+
     /// `place`, as issued by the run that it names.
     pub fn vouch_for(&self, place: Place) -> Place {
         Place { tag: self.tag(place).unwrap_or(0), ..place }

@@ -11,6 +11,8 @@ pub(crate) struct EdgeShare {
     /// For those who hold places. It is more by the places of trackers that have been lost: their
     /// holders draw the same wherever they renew.
     pub for_places: Rate,
+    /// There are such places.
+    pub has_lost_places: bool,
     /// What no tracker has leased.
     pub free_in_all: Rate,
     /// All trackers' places exceed the budget, so this one's must be cut to this much.

@@ -35,6 +35,8 @@ const CLAIMS_PER_TICK: u16 = 256;
 const FLUSH_INTERVAL: TimeDelta = TimeDelta::millis(4);
 /// The origins judge delivery by at most this many of the requests for leases in each tick.
 const LEASE_SAMPLES: u8 = 8;
+/// With no orders for this long, which is more than a takeover needs, HLS players are left to other servers.
+const PLAYERS_PATIENCE: TimeDelta = TimeDelta::secs(3);
 
 /// What the origin that is followed has said of its present run.
 #[derive(Default)]
@@ -67,6 +69,7 @@ pub struct SeparateTracker {
     list: Option<TrackerList>,
     /// No origin has answered lately, so newcomers are better off with another tracker.
     is_cut_off: bool,
+    had_orders: Instant,
     needs_small_mtu: bool,
     lease_samples: u8,
     claims: u16,
@@ -104,6 +107,7 @@ impl SeparateTracker {
             newest: Default::default(),
             list: None,
             is_cut_off: true,
+            had_orders: Instant::LONG_AGO,
             needs_small_mtu: false,
             lease_samples: 0,
             claims: 0,
@@ -131,9 +135,9 @@ impl SeparateTracker {
         now: Instant,
         request: &PlayerRequest,
     ) -> Result<PlayerGrant, PlayerRefusal> {
-        match self.followed {
+        match self.followed.filter(|_| now - self.had_orders < PLAYERS_PATIENCE) {
             Some(_) => self.frontend.admit_player(now, request),
-            None => Err(PlayerRefusal::Busy),
+            None => Err(PlayerRefusal::OffAir),
         }
     }
 
@@ -261,6 +265,7 @@ impl SeparateTracker {
             {
                 self.frontend.on_cap_lowered(now, room);
             }
+            self.had_orders = now;
             let last_manifests = self.run.last_manifests.clone();
             self.frontend.set_wall_clock(now, unix_s);
             let is_standby_active = is_standby == stream.is_active;

@@ -27,23 +27,23 @@ impl EdgeServer {
         self.leases[server as usize].refund(usage);
     }
 
-    /// The place that a player would show, if it was let in before a restart or a takeover. There is one
-    /// only while the last run's places are kept.
-    pub fn place_from_last_run(
-        &mut self,
-        now: Instant,
-        server: Server,
-        rendition: u8,
-    ) -> Option<Place> {
+    /// The place that a player would show, if it was let in before a restart or a takeover, or by a tracker
+    /// that has been lost. There is one only while those places are kept.
+    pub fn former_place(&mut self, now: Instant, server: Server, rendition: u8) -> Option<Place> {
         self.date_objects(now);
-        let feed = self.feeds.get(usize::from(rendition)).filter(|_| self.is_run_new(now))?;
+        let feed = self.feeds.get(usize::from(rendition))?;
         let rate = self.price(server, feed).scaled(self.params.stream_gain);
-        // Its last renewal may have been a whole lease before this run began.
-        let date = self.places.date(self.places.run_began() - self.params.max_lease);
+        let (run, date) = if self.is_run_new(now) {
+            // Its last renewal may have been a whole lease before this run began.
+            (0, self.places.date(self.places.run_began() - self.params.max_lease))
+        } else {
+            self.share.filter(|it| it.has_lost_places && server == Server::Edge)?;
+            (self.places.anothers_mark(), self.places.date(now))
+        };
         let (seniority, all_places) = (self.places.next_seniority(), Rate::ZERO);
         Some(self.places.vouch_for(Place {
             seniority,
-            run: 0,
+            run,
             server,
             rendition,
             rate,

@@ -124,6 +124,7 @@ pub(super) fn divide(
         liable = others + it.liability.max(for_anyone);
         EdgeShare {
             for_anyone,
+            has_lost_places: moving > Rate::ZERO,
             free_in_all: free,
             for_places: (target + moving).min((pool + moving).less(others)),
             cut_to: (places > for_places)

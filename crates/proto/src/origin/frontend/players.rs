@@ -252,7 +252,7 @@ impl Player {
         edge: &mut EdgeServer,
     ) -> Result<(), Option<u8>> {
         if self.is_returning {
-            self.place = edge.place_from_last_run(now, self.server, rendition);
+            self.place = edge.former_place(now, self.server, rendition);
         }
         let response = self.ask(now, Some(Purpose::NoPath), rendition, edge);
         match response.decision {
