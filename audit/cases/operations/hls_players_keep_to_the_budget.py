@@ -3,7 +3,8 @@
 
 Those who are let in must play on through a takeover, within the budget, and be counted and billed. The rest must be
 told why. A ticket that expires must stop working, and one must work at only five addresses. It is run again
-with two trackers. With SWARMCAST_HLS_AT_TRACKERS=1, no question about a player may then reach an origin.
+with two trackers, and no question about a player may then reach an origin. In a third run the budget is full, and
+each tracker in turn is killed and comes back. No player may be lost, and the origins must be spared again.
 
     python3 hls_players_keep_to_the_budget.py target/release/swarmcast
 """
@@ -14,6 +15,7 @@ import os
 import re
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 from statistics import mean
 from urllib.parse import urljoin
@@ -96,7 +98,7 @@ def start(name, trackers):
 
 def trial(name, trackers):
     first = start(name, trackers)
-    asks_trackers = bool(trackers) and "SWARMCAST_HLS_AT_TRACKERS" in os.environ
+    asks_trackers = bool(trackers)
 
     def ticket(valid="1h"):
         made = run("stream", "ticket", "derby", "--valid", valid, "--data", f"{name}1", "--json")
@@ -161,9 +163,44 @@ def trial(name, trackers):
     return [f"{name}: {fault}" for fault, holds in checks.items() if not holds]
 
 
+def lose_trackers(name, trackers):
+    start(name, trackers)
+    made = [run("stream", "ticket", "derby", "--data", f"{name}1", "--json") for _ in range(PLAYERS)]
+    time.sleep(15)
+    crowd = []
+    for nth, it in enumerate(made):
+        crowd.append(Player(f"11.5.{nth}.1", json.loads(it.stdout)["ticket"]))
+        time.sleep(30 / PLAYERS)
+    time.sleep(3)
+    playing = [it for it in crowd if not it.refusal]
+    if not 10 <= len(playing) < PLAYERS - 10:
+        failed(f"{len(playing)} play, and the budget should be full")
+    for tracker in [it for it in PROCESSES if it.args[1] == "tracker" and it.poll() is None]:
+        stop(tracker)
+        time.sleep(14)
+        spawn("restarted", tracker.args)
+        time.sleep(30)
+    time.sleep(45)
+    lost = [it.refusal for it in playing if it.last() < time.time() - 8]
+    counted = metrics("127.0.0.1:7391").get('hls_players{stream="derby"}', 0)
+    log = [it.split() for it in Path(path(f"{name}1/swarmcast.log")).read_text().splitlines()]
+    answerers = [it[-1] for it in log if "ask" in it[4] and it[3] != "HIT" and float(it[0]) > time.time() - 12]
+    for it in crowd:
+        it.is_over = True
+    stop(*PROCESSES)
+    print(f"{name}: {len(playing)} played, {counted:.0f} were counted, and the last answers were {Counter(answerers)}")
+    checks = {
+        f"{len(lost)} were lost: {set(lost)}": not lost,
+        "some play with no lease": counted >= len(playing) - len(lost),
+        "the trackers did not take them all back": set(answerers) == set(trackers),
+    }
+    return [f"{name}: {fault}" for fault, holds in checks.items() if not holds]
+
+
 sh(
     "ffmpeg -v error -f lavfi -i testsrc2=size=160x90:rate=25,noise=alls=30:allf=t -f lavfi -i sine"
     " -t 240 -g 50 -c:v libx264 -preset ultrafast -b:v 500k -maxrate 500k -bufsize 500k -c:a aac clip.ts"
 )
-faults = trial("alone", []) + trial("tracked", ["11.1.1.1:7350", "11.1.2.1:7350"])
+TRACKERS = ["11.1.1.1:7350", "11.1.2.1:7350"]
+faults = trial("alone", []) + trial("tracked", TRACKERS) + lose_trackers("lost", TRACKERS)
 verdict(faults, "; ".join(faults) or "players were admitted, counted and kept")

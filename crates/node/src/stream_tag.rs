@@ -24,11 +24,7 @@ impl StreamTag {
     /// What to send in place of `datagram`, unless it cannot be for a server.
     pub fn wrap(self, datagram: &[u8]) -> Option<Vec<u8>> {
         (datagram.len() <= MAX_TAGGED_MESSAGE + CONNECTION_OVERHEAD || !is_message(datagram))
-            .then(|| self.before(datagram))
-    }
-
-    pub(crate) fn before(self, datagram: &[u8]) -> Vec<u8> {
-        [&[TAGGED], &self.0[..], datagram].concat()
+            .then(|| [&[TAGGED], &self.0[..], datagram].concat())
     }
 
     pub(crate) fn read(datagram: &[u8]) -> Option<Self> {

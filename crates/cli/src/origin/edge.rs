@@ -20,10 +20,6 @@ const KEY_FILE: &str = "edge-key";
 const AUTHORITY_FILE: &str = "edge-trust.pem";
 /// By this nginx knows the trackers that it asks about HLS players.
 const TRACKERS_AUTHORITY_FILE: &str = "edge-trust-trackers.pem";
-/// With this variable set, nginx asks the trackers about HLS players, and the origin answers nothing for each.
-/// It is off because a tracker has let players in with no lease, and lost others at a takeover. Make it the
-/// default once the case `hls_players_keep_to_the_budget` passes with it. See journal 1422.
-const HLS_AT_TRACKERS: &str = "SWARMCAST_HLS_AT_TRACKERS";
 /// A reverse proxy in front of the origin shows this to the edge.
 const CERTIFICATE_FILE: &str = "edge-certificate.pem";
 const NGINX_FILE: &str = "edge-nginx.conf";
@@ -131,8 +127,7 @@ pub struct NginxFile {
 
 impl NginxFile {
     fn asks_trackers(&self) -> bool {
-        let is_wanted = std::env::var_os(HLS_AT_TRACKERS).is_some();
-        is_wanted && self.serves_hls && !self.link.trackers.is_empty()
+        self.serves_hls && !self.link.trackers.is_empty()
     }
 
     /// Returns what to tell the operator.

@@ -25,10 +25,11 @@ impl Site {
         } else {
             callers.of_request(peer, headers)
         };
-        let caller = Caller { address: address.to_canonical(), is_edge };
+        let caller =
+            Caller { address: address.to_canonical(), is_edge, is_at_tracker: hls.is_none() };
         let Some((hls, objects)) = hls.zip(self.objects.as_ref()) else {
             let admission = admission.filter(|_| is_edge).ok_or(StatusCode::NOT_FOUND)?;
-            return admission.get(uri, caller, true).await.ok_or(StatusCode::NOT_FOUND);
+            return admission.get(uri, caller).await.ok_or(StatusCode::NOT_FOUND);
         };
         let encodings = headers.get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
         let accepts = |word| encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == word));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use hyper::{HeaderMap, StatusCode, Uri};
 use parking_lot::Mutex;
+use swarmcast_node::clock;
 use swarmcast_proto::edge::Server;
 use swarmcast_proto::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, SigningKey, Ticket};
 use tokio::sync::oneshot;
@@ -16,6 +17,7 @@ use tokio::time::timeout;
 use super::super::slow_work::{CHECKERS, apart, once};
 use super::super::{EdgeCertificate, Response};
 use super::names::{File, is_same};
+use super::newcomers::{Answer, FULL, Newcomers};
 use super::reply::{self, Refusal};
 use crate::rewind::Rewind;
 
@@ -24,14 +26,13 @@ const MOST_WAITING: usize = 1_024;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Time for an origin to restart, in which its cache goes on letting players in.
 const RESTART_S: u32 = 30;
-/// With separate trackers, a server that has refused someone is given more of the budget within this long, if there is any.
-const SHARING_TIME: Duration = Duration::from_millis(500);
+/// Some players give up at the first refusal. So one that is playing is tried so many more times, and so far apart,
+/// by when the loss of its tracker has been noticed.
+const RETRIES: (usize, Duration) = (5, Duration::from_millis(500));
 /// Follows a playlist's name when a cache asks only whether a player may have it.
 const QUESTION: &str = ".allowed";
 /// The header in which a cache shows a tracker its [`AdmissionSecret::password`].
 const PASSWORD_HEADER: &str = "swarmcast-hls-key";
-
-type Answer = Result<PlayerGrant, PlayerRefusal>;
 
 /// What an origin shares with its trackers so that they can admit players. It opens no video.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -67,6 +68,8 @@ pub(in crate::gateway) struct Caller {
     /// The player's, even behind the edge.
     pub address: IpAddr,
     pub is_edge: bool,
+    /// It has called a separate tracker, and after a 404 will try the others, and then the origins.
+    pub is_at_tracker: bool,
 }
 
 #[derive(Default)]
@@ -77,6 +80,7 @@ struct State {
     /// It decides while no role runs.
     replay: Option<Rewind>,
     waiting: Vec<(PlayerRequest, oneshot::Sender<Answer>)>,
+    newcomers: Newcomers,
 }
 
 /// Carries players' requests from a gateway's threads to a role. Clones share it.
@@ -103,15 +107,17 @@ impl HlsAdmission {
 
     pub(super) fn close(&self) {
         let state = &mut *self.0.lock();
-        (state.waker, state.waiting) = Default::default();
+        (state.waker, state.waiting, state.newcomers) = Default::default();
     }
 
-    /// Answers all that wait.
-    pub fn answer(&self, mut decide: impl FnMut(&PlayerRequest) -> Answer) {
-        let waiting = std::mem::take(&mut self.0.lock().waiting);
-        for (request, reply) in waiting {
-            let _ = reply.send(decide(&request));
-        }
+    /// Answers those that wait. Call it at every tick, and when woken.
+    pub fn answer(&self, decide: impl FnMut(&PlayerRequest) -> Answer) {
+        let (waiting, mut newcomers) = {
+            let state = &mut *self.0.lock();
+            (std::mem::take(&mut state.waiting), std::mem::take(&mut state.newcomers))
+        };
+        newcomers.answer(clock::now(), waiting, decide);
+        self.0.lock().newcomers = newcomers;
     }
 
     pub(in crate::gateway) fn has_password(&self, headers: &HeaderMap) -> bool {
@@ -124,27 +130,27 @@ impl HlsAdmission {
     }
 
     /// Answers what needs no video, or returns `None`.
-    pub(in crate::gateway) async fn get(
-        &self,
-        uri: &Uri,
-        caller: Caller,
-        is_tracker: bool,
-    ) -> Option<Response> {
+    pub(in crate::gateway) async fn get(&self, uri: &Uri, caller: Caller) -> Option<Response> {
         let off_air = Refusal::from(PlayerRefusal::OffAir);
         if uri.path() == swarmcast_proto::edge::HLS_MASTER {
             return match self.join(uri.query(), caller).await {
-                Err(refusal) if is_tracker && refusal == off_air => None,
+                Err(refusal) if caller.is_at_tracker && refusal == off_air => None,
                 answer => Some(answer.unwrap_or_else(Refusal::into_response)),
             };
         }
         // If a tracker dies, the cache can ask an origin.
-        let grace_s = if is_tracker { 0 } else { RESTART_S };
+        let grace_s = if caller.is_at_tracker { 0 } else { RESTART_S };
+        let full = Refusal::from(PlayerRefusal::Full(Server::Edge));
         let (folder, file) =
             uri.path().strip_prefix("/hls/")?.strip_suffix(QUESTION)?.split_once('/')?;
         Some(match self.admit(folder, file.parse().ok()?, caller).await {
             Ok(grant) => reply::allowed(grant.lasts, grace_s),
             // The cache then asks another server, or keeps to its last answer.
             Err(refusal) if refusal == off_air => Refusal::NOT_FOUND.into_response(),
+            // Its lease may be with the server that was asked while this one was a spare, or was down.
+            Err(refusal) if caller.is_at_tracker && refusal == full => {
+                Refusal::NOT_FOUND.into_response()
+            }
             Err(refusal) => refusal.into_verdict(),
         })
     }
@@ -186,7 +192,7 @@ impl HlsAdmission {
 
     async fn ask(
         &self,
-        Caller { address, is_edge }: Caller,
+        Caller { address, is_edge, is_at_tracker }: Caller,
         (session, stage): (u64, PlayerStage),
         rendition: Option<u8>,
         ticket: Option<&str>,
@@ -201,10 +207,9 @@ impl HlsAdmission {
             let answer = apart(&CHECKERS, move || Ok(replay.admit_player(&request))).await;
             return Ok(answer.unwrap_or(Err(PlayerRefusal::Busy))?);
         }
-        // Some players give up at the first refusal, so one that is playing waits longer.
-        for _ in 0..if stage == PlayerStage::Joining { 1 } else { 4 } {
+        for _ in 0..if is_at_tracker || stage == PlayerStage::Joining { 0 } else { RETRIES.0 } {
             match self.ask_role(request.clone()).await {
-                Err(PlayerRefusal::Full(Server::Edge)) => tokio::time::sleep(SHARING_TIME).await,
+                FULL => tokio::time::sleep(RETRIES.1).await,
                 answer => return Ok(answer?),
             }
         }

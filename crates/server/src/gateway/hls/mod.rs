@@ -13,6 +13,7 @@ mod index;
 mod low_latency;
 mod master;
 mod names;
+mod newcomers;
 mod packager;
 mod playlist;
 mod reply;
@@ -208,7 +209,7 @@ impl Hls {
         if uri.path() == Self::MASTER || folder.starts_with('p') {
             return match self.refer(request) {
                 Some(referral) => referral,
-                None => shared.admission.get(uri, caller, false).await.ok_or(Refusal::NOT_FOUND),
+                None => shared.admission.get(uri, caller).await.ok_or(Refusal::NOT_FOUND),
             };
         }
         match &shared.low_latency {
