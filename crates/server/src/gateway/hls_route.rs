@@ -25,8 +25,12 @@ impl Site {
         } else {
             callers.of_request(peer, headers)
         };
-        let caller =
-            Caller { address: address.to_canonical(), is_edge, is_at_tracker: hls.is_none() };
+        let caller = Caller {
+            address: address.to_canonical(),
+            is_edge,
+            is_at_tracker: hls.is_none(),
+            is_after_end: self.status.is_over(),
+        };
         let Some((hls, objects)) = hls.zip(self.objects.as_ref()) else {
             let admission = admission.filter(|_| is_edge).ok_or(StatusCode::NOT_FOUND)?;
             return admission.get(uri, caller).await.ok_or(StatusCode::NOT_FOUND);
@@ -36,7 +40,6 @@ impl Site {
         let request = Request {
             uri,
             caller,
-            is_over: self.status.is_over(),
             takes_gzip: accepts("gzip"),
             is_chromiums: accepts("identity;q=1"),
             is_in_edge_folder: is_edge && uri.path().split('/').any(|it| objects.is_edge_key(it)),

@@ -70,6 +70,8 @@ pub(in crate::gateway) struct Caller {
     pub is_edge: bool,
     /// It has called a separate tracker, and after a 404 will try the others, and then the origins.
     pub is_at_tracker: bool,
+    /// It has come after the end of the broadcast.
+    pub is_after_end: bool,
 }
 
 #[derive(Default)]
@@ -192,7 +194,7 @@ impl HlsAdmission {
 
     async fn ask(
         &self,
-        Caller { address, is_edge, is_at_tracker }: Caller,
+        Caller { address, is_edge, is_at_tracker, is_after_end }: Caller,
         (session, stage): (u64, PlayerStage),
         rendition: Option<u8>,
         ticket: Option<&str>,
@@ -202,7 +204,10 @@ impl HlsAdmission {
             ticket.map_err(|why| Refusal::new(StatusCode::FORBIDDEN, "ticket-invalid", why))?;
         let server = if is_edge { Server::Edge } else { Server::Origin };
         let request = PlayerRequest { address, session, stage, server, rendition, ticket };
-        if let Some(replay) = self.replay() {
+        // A role runs on for a while after the end, and lets nobody in.
+        let is_for_replay = is_after_end && stage == PlayerStage::Joining;
+        let replay = if is_for_replay { self.0.lock().replay.clone() } else { self.replay() };
+        if let Some(replay) = replay {
             once(|| replay.archive().is_loaded()).await.map_err(|_| PlayerRefusal::Busy)?;
             let answer = apart(&CHECKERS, move || Ok(replay.admit_player(&request))).await;
             return Ok(answer.unwrap_or(Err(PlayerRefusal::Busy))?);

@@ -87,8 +87,6 @@ type Version = (<Cursor as IntoIterator>::Item, usize, bool);
 pub(super) struct Request<'a> {
     pub uri: &'a Uri,
     pub caller: Caller,
-    /// The stream will not be broadcast again.
-    pub is_over: bool,
     pub takes_gzip: bool,
     /// It comes from Chromium's own player.
     pub is_chromiums: bool,
@@ -172,7 +170,7 @@ impl Hls {
     /// The response, and its class if it has a right to more than a stranger's.
     pub(super) async fn get(&self, request: &Request<'_>) -> (Response, Option<Class>) {
         if let Some(replay) = self.0.admission.replay() {
-            self.prepare_replay(replay, request.is_over).await;
+            self.prepare_replay(replay, request.caller.is_after_end).await;
         }
         let path = request.uri.path().strip_prefix(Self::PREFIX).unwrap_or_default();
         let (folder, name) = path.split_once('/').unwrap_or(("", path));
