@@ -197,7 +197,7 @@ first-picture: browser-rig
 change-of-match: browser-rig
 	$(SEALED) node web/test/change-of-match.js
 
-# make rewind-times [ROUND_TRIP_MS=40] [ROUNDS=9] [PAST_S=7200] [CARRY_TS=1]: seeks, and the return to live.
+# make rewind-times [ROUND_TRIP_MS=40] [ROUNDS=9] [PAST_S=7200] [KEYFRAME_S=2] [KBPS=2000] [CARRY_TS=1]: seeks, and the return to live.
 .PHONY: rewind-times
 rewind-times: browser-rig
 	$(SEALED) node web/test/rewind-times.js

@@ -1,7 +1,8 @@
-// How long each way of rewinding takes, on a paid stream of 2 Mbit/s behind nginx. `make rewind-times` runs it.
+// How long each way of rewinding takes, on a paid stream behind nginx. `make rewind-times` runs it.
 
+import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { FRAMES_PER_S, ageOf, clipPath, loadClip } from "./rig/clip.js";
+import { FRAMES_PER_S, ageOf, clipPath, splitFrames } from "./rig/clip.js";
 import { CLIP_S, act, expectFrom, paidBroadcast, playOn, visit } from "./rig/rewind.js";
 import { Stage } from "./rig/stage.js";
 
@@ -9,6 +10,11 @@ const ROUND_TRIP_MS = Number(process.env.ROUND_TRIP_MS ?? 40);
 const ROUNDS = Number(process.env.ROUNDS ?? 9);
 /** Two hours take 1.8 GB of the temporary folder. */
 const PAST_S = Number(process.env.PAST_S ?? 7200);
+const CLIP = clipPath(
+  CLIP_S,
+  Number(process.env.KEYFRAME_S ?? 2),
+  Number(process.env.KBPS ?? 2000),
+);
 
 const stage = new Stage({ after: () => {} });
 const link = { delay_ms: ROUND_TRIP_MS / 4 };
@@ -21,12 +27,12 @@ const times = {
 };
 try {
   const flags = process.env.CARRY_TS ? [] : ["--repackage"];
-  const past = { pastS: PAST_S, pastClip: clipPath(CLIP_S) };
+  const past = { pastS: PAST_S, pastClip: CLIP };
   const { origin, address } = await paidBroadcast(stage, {
     ...past,
     flags,
     link,
-    frames: loadClip(CLIP_S),
+    frames: splitFrames(readFileSync(CLIP)),
   });
   const page = await visit(stage, address(), link);
   await playOn(page, "live", 32 * FRAMES_PER_S);
