@@ -27,6 +27,11 @@ impl EdgeServer {
         self.leases[server as usize].refund(usage);
     }
 
+    /// Whether separate trackers share the budget.
+    pub fn is_one_of_several(&self) -> bool {
+        self.share.is_some()
+    }
+
     /// The place that a player would show, if it was let in before a restart or a takeover, or by a tracker
     /// that has been lost. There is one only while those places are kept.
     pub fn former_place(&mut self, now: Instant, server: Server, rendition: u8) -> Option<Place> {

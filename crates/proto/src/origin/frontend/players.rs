@@ -14,6 +14,8 @@ const ANSWER_LIFE: TimeDelta = TimeDelta::secs(10);
 const SILENCE: TimeDelta = TimeDelta::secs(25);
 /// The same for one that has had only the master playlist.
 const FIRST_SILENCE: TimeDelta = TimeDelta::secs(8);
+/// One that comes from another server and finds no room goes on for this long, in which that server's loss is noticed.
+const GRACE: TimeDelta = TimeDelta::secs(4);
 const SWEEP: TimeDelta = TimeDelta::secs(1);
 /// A player asks for a playlist and a segment about every two seconds.
 const REQUESTS_PER_S: f64 = 1.0;
@@ -88,6 +90,8 @@ struct Player {
     has_played: bool,
     /// It was let in elsewhere or earlier, and has had no lease here yet.
     is_returning: bool,
+    /// It has been refused that first lease, and may go on without until then.
+    grace_ends: Option<Instant>,
     /// What it is taken to have fetched, and up to when.
     bytes: u64,
     playing_time: TimeDelta,
@@ -124,6 +128,12 @@ impl Players {
             Some(player) => player,
             None => self.let_in(now, request, edge, &ladder)?,
         };
+        if let Some(ends) = player.grace_ends.take().filter(|_| !player.renew(now, edge)) {
+            let grant = PlayerGrant { rendition: player.leased, too_dear: 0, lasts: ends - now };
+            let refusal = PlayerRefusal::Full(player.server);
+            self.all.insert(key, Player { ticket, seen: now, grace_ends: Some(ends), ..player });
+            return if now < ends { Ok(grant) } else { Err(refusal) };
+        }
         let price = |id| ladder.iter().find(|it| it.id == id).map(|it| it.price);
         let dearer = request.rendition.filter(|&id| price(id) > price(player.leased));
         let outcome = dearer.map_or(Ok(()), |id| player.lease(now, id, edge));
@@ -147,7 +157,7 @@ impl Players {
         })
     }
 
-    /// A player that is not known here, with a lease.
+    /// A player that is not known here, with a lease or a [`GRACE`].
     fn let_in(
         &mut self,
         now: Instant,
@@ -180,6 +190,7 @@ impl Players {
             seen: now,
             has_played: false,
             is_returning: !is_joining,
+            grace_ends: None,
             bytes: 0,
             playing_time: TimeDelta::ZERO,
             counted: now,
@@ -188,9 +199,13 @@ impl Players {
         if player.renew(now, edge) {
             return Ok(player);
         }
+        if !is_joining && edge.is_one_of_several() {
+            return Ok(Player { grace_ends: Some(now + GRACE), ..player });
+        }
         // Some players fetch the master playlist twice, and the second must not be refused for the first.
         let mut neighbours = self.all.range((request.address, 0)..=(request.address, u64::MAX));
-        let unused = neighbours.find(|(_, it)| is_joining && !it.has_played && it.server == server);
+        let is_unused = |it: &Player| !it.has_played && it.grace_ends.is_none();
+        let unused = neighbours.find(|(_, it)| is_joining && is_unused(it) && it.server == server);
         let unused = unused.map(|(&key, _)| key);
         unused.and_then(|key| self.all.remove(&key)).ok_or(PlayerRefusal::Full(server))
     }
@@ -203,6 +218,10 @@ impl Players {
         self.next_sweep = now + SWEEP;
         let ladder = edge.live_renditions(now);
         self.all.retain(|_, player| {
+            // Its lease may be at another server, so it takes one here only when it asks.
+            if player.grace_ends.is_some() {
+                return now - player.seen < SILENCE;
+            }
             let rate = ladder.iter().find(|it| it.id == player.played).map(|it| it.recent_rate);
             player
                 .count(now, rate.map_or(Rate::ZERO, |it| it.scaled(TS_OVERHEAD.0) + TS_OVERHEAD.1));

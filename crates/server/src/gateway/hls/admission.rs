@@ -26,9 +26,8 @@ const MOST_WAITING: usize = 1_024;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Time for an origin to restart, in which its cache goes on letting players in.
 const RESTART_S: u32 = 30;
-/// Some players give up at the first refusal. So one that is playing is tried so many more times, and so far apart,
-/// by when the loss of its tracker has been noticed.
-const RETRIES: (usize, Duration) = (5, Duration::from_millis(500));
+/// Some players give up at the first refusal. So one that is playing is tried so many more times, and so far apart.
+const RETRIES: (usize, Duration) = (4, Duration::from_millis(500));
 /// Follows a playlist's name when a cache asks only whether a player may have it.
 const QUESTION: &str = ".allowed";
 /// The header in which a cache shows a tracker its [`AdmissionSecret::password`].
