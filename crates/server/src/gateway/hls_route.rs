@@ -2,6 +2,7 @@
 
 use hyper::{HeaderMap, StatusCode, Uri, header};
 use swarmcast_node::Class;
+use swarmcast_proto::edge::HLS_MASTER;
 
 use super::hls::{Caller, Request};
 use super::{Callers, Response, Site};
@@ -31,9 +32,17 @@ impl Site {
             is_at_tracker: hls.is_none(),
             is_after_end: self.status.is_over(),
         };
+        // After a 404 our nginx asks another server, and would hold the first one's `no-store` against that answer.
+        let is_passed_on = is_our_nginx && uri.path().contains(".m3u8") && uri.path() != HLS_MASTER;
+        let finish = |mut response: Response| {
+            if is_passed_on && response.status() == StatusCode::NOT_FOUND {
+                response.headers_mut().remove(header::CACHE_CONTROL);
+            }
+            response
+        };
         let Some((hls, objects)) = hls.zip(self.objects.as_ref()) else {
             let admission = admission.filter(|_| is_edge).ok_or(StatusCode::NOT_FOUND)?;
-            return admission.get(uri, caller).await.ok_or(StatusCode::NOT_FOUND);
+            return admission.get(uri, caller).await.map(finish).ok_or(StatusCode::NOT_FOUND);
         };
         let encodings = headers.get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
         let accepts = |word| encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == word));
@@ -46,6 +55,6 @@ impl Site {
         };
         let (response, class) = hls.get(&request).await;
         class.inspect(|&it| connection.set_class(it));
-        Ok(response)
+        Ok(finish(response))
     }
 }
