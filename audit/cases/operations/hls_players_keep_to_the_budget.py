@@ -138,6 +138,8 @@ def trial(name, trackers):
     lost = [it.refusal for it in playing if it.last() < time.time() - 8]
     fetches = [fetch for it in everyone + late for fetch in list(it.fetched.values())]
     windows = [sum(size for at, size in fetches if 0 <= at - began - it < 10) * 8 / 1e7 for it in range(110)]
+    # Stopping the servers breaks whatever is being fetched.
+    early_refusals = [it.refusal for it in crowd[:10] if it.refusal]
     for it in everyone + late:
         it.is_over = True
     stop(*PROCESSES)
@@ -152,7 +154,7 @@ def trial(name, trackers):
         f"a ticket for 20 s played {brief.last() - began:.0f} s": 10 < brief.last() - began < 24,
         f"its holder was told {brief.refusal}": "ticket-expired" in str(brief.refusal),
         f"{sharing} addresses played on one ticket": sharing == 5,
-        "one was refused while there was room": not any(it.refusal for it in crowd[:10]),
+        f"one was refused while there was room: {early_refusals}": not early_refusals,
         "they were miscounted": counted == len(playing),
         "the bill is far out": 0.9 < of_log < 1.1,
         f"after the crash, a report had {reported / billed:.1%} of the bill": 0.99 < reported / billed < 1.1,
