@@ -100,6 +100,15 @@ impl Host {
         site
     }
 
+    /// A stream that ended while this server was away has no folder here, for the copy of its replay.
+    pub fn prepare_for_replay(&self, id: &StreamId, settings: &Settings) -> Result<()> {
+        let folder = self.store.folder_of(id);
+        if folder.exists() || self.rewind.as_ref().is_none_or(|it| it.partner.is_none()) {
+            return Ok(());
+        }
+        prepare_folder(&folder, self.secret.of_stream(id), &self.link_of(id, settings))
+    }
+
     /// What a running stream must be told of its `settings`.
     pub fn changes_for(&self, settings: &Settings) -> Vec<Change> {
         let competition = settings.competition.iter().map(|it| self.secret.competition_key(it));

@@ -287,6 +287,11 @@ impl Streams {
         if let Some(stream) = self.all.get_mut(id) {
             stream.follow(&self.host, id, record);
         } else if record.stage < Stage::Removed {
+            if record.stage > Stage::Open
+                && let Err(error) = self.host.prepare_for_replay(id, &record.settings)
+            {
+                tracing::warn!("{}: Its replay cannot be copied here: {error:#}", id.name);
+            }
             let site = self.host.site_of(id, &record.settings);
             // After a crash, the bill is later than the catalogue.
             let billed = bill::earlier_runs(&self.host.store.folder_of(id));

@@ -29,7 +29,8 @@ pub(super) async fn get(
     if is_from_edge {
         connection.set_class(Class::Proxied);
     }
-    let (status, media_type, lifetime, body) = match answer(rewind.clone(), uri, caller).await {
+    let answer = answer(rewind.clone(), uri, caller, site.status.is_over()).await;
+    let (status, media_type, lifetime, body) = match answer {
         Ok((Paced { body, wait }, media_type, lifetime)) => {
             connection.admission().remember_fetcher(clock::now(), connection.peer.ip());
             connection.extend_life();
@@ -63,11 +64,16 @@ async fn answer(
     rewind: Rewind,
     uri: &Uri,
     caller: IpAddr,
+    is_over: bool,
 ) -> Result<(Paced, &'static str, String), Refusal> {
     let (path, query) = (uri.path().to_owned(), uri.query().unwrap_or_default().to_owned());
     match &path[PREFIX.len()..] {
         "lease" => {
             once(|| rewind.is_ready()).await?;
+            // A page takes an empty window to mean that there is no replay.
+            if is_over && rewind.partner().is_some() && rewind.archive().index().span().is_none() {
+                return Err(Refusal::NotHere);
+            }
             let lease = apart(&CHECKERS, move || rewind.lease(&query, caller)).await?;
             Ok((
                 Paced { body: lease.to_string().into(), wait: TimeDelta::ZERO },
