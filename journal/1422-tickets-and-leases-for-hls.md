@@ -30,7 +30,7 @@ Our first trial passed falsely: its trackers had not started, and it miscounted 
 - one tracker, or both, let no newcomer in. We first took it for a spare, but passing players on from spares did not help. It behaved as if it knew of no live video, which we did not trace;
 - such a tracker let admitted players go on with no lease, so the bill had 41% and 0% of the bytes, and 6 and 10 players were lost at the takeover.
 
-So it is off.
+So it was off, until [1503](1503-control-datagrams-with-no-tag.md) and [1504](1504-hls-players-at-trackers.md).
 
 Beside trackers, the origin's own share of the budget is small until it has refused someone. In one run that turned away the first players, and lost 9 at the takeover.
 The gateway now asks again after 0.5 s, and up to four times for one who is playing. In one run of that, nobody was lost.

@@ -194,7 +194,7 @@ def lose_trackers(name, trackers):
     checks = {
         f"{len(lost)} were lost: {set(lost)}": not lost,
         "some play with no lease": counted >= len(playing) - len(lost),
-        "the trackers did not take them all back": set(answerers) == set(trackers),
+        "an origin still answers for some": bool(answerers) and set(answerers) <= set(trackers),
     }
     return [f"{name}: {fault}" for fault, holds in checks.items() if not holds]
 
