@@ -16,7 +16,7 @@ const { DIST, start } = await import(`${WEB}/test/rig/broadcast.js`);
 const { clipPath, playClip, splitFrames } = await import(`${WEB}/test/rig/clip.js`);
 const { Nginx } = await import(`${WEB}/test/rig/nginx.js`);
 const { download, eventually } = await import(`${WEB}/test/rig/polling.js`);
-const { act, expectFrom, playOn, visit } = await import(`${WEB}/test/rig/rewind.js`);
+const { act, playOn, visit } = await import(`${WEB}/test/rig/rewind.js`);
 const { Stage } = await import(`${WEB}/test/rig/stage.js`);
 
 const frames = splitFrames(readFileSync(clipPath(240, 2, 900)));
@@ -42,6 +42,18 @@ async function kill(server) {
 function stream(nth, ...words) {
   const args = ["stream", ...words, "--data", dataOf(nth), "--json"];
   return json(hosts[nth].spawn(SWARMCAST, args, { stdio: ["ignore", "pipe", "inherit"] }).stdout);
+}
+
+/** Runs in a page. It pauses, since a busy machine drops the first frames that are played. */
+async function frameAtStart() {
+  const { player } = document.querySelector("swarmcast-player");
+  await window.when(() => player.timeline);
+  player.media.pause();
+  await window.when(() => player.state === "paused");
+  player.seek(0);
+  await window.when(() => player.state === "seeking");
+  await window.when(() => player.state === "paused");
+  return window.readFrame();
 }
 
 const isOver = async (nth) =>
@@ -75,7 +87,7 @@ const watching = `watch ${derby.link}&ticket=${tickets.pop()} --output - --event
 (await stage.host({ blocks_udp: true })).spawn(SWARMCAST, watching.split(" "), { stdio: "ignore" });
 const played = () => readFileSync(events, "utf8").split('"event":"played"').length - 1;
 await playOn(page, "live", 15 * FPS);
-const firstFrame = (await act(page, (it) => it.seek(0), "behind")).after[0].frame;
+const firstFrame = await page.evaluate(frameAtStart);
 assert(firstFrame < 5 * FPS, `the start was frame ${firstFrame}`);
 await act(page, (it) => it.goLive(), "live");
 
@@ -87,7 +99,8 @@ rmSync(dataOf(0), { recursive: true });
 await sleep(5000);
 const newcomer = await visit(stage, pageAt(1));
 await playOn(newcomer, "live", 5 * FPS);
-expectFrom(await act(newcomer, (it) => it.seek(0), "behind"), firstFrame);
+assert(Math.abs((await newcomer.evaluate(frameAtStart)) - firstFrame) < 5);
+await act(newcomer, (it) => it.play(), "behind");
 const { after } = await act(newcomer, `(it) => it.seek(${killed - 4})`, "behind", 8 * FPS);
 const steps = after.slice(1).map((it, nth) => it.frame - after[nth].frame);
 console.log(`Across the takeover, old video stepped by ${Math.max(...steps)} frames at most.`);
@@ -105,7 +118,7 @@ await page.close();
 async function expectReplay(nth, when) {
   await eventually(() => isOver(nth));
   const late = await visit(stage, pageAt(nth));
-  expectFrom({ after: await playOn(late, "replay") }, firstFrame);
+  assert((await playOn(late, "replay"))[0].frame < firstFrame + 2 * FPS);
   const end = await act(late, (it) => it.seek(it.timeline.end - 4), "replay");
   assert(end.after[0].frame > lastFrame - 5 * FPS, `${when}, the replay lacks its end`);
   await late.close();
