@@ -86,7 +86,7 @@ const events = `${SCRATCH}/office.json`;
 const watching = `watch ${derby.link}&ticket=${tickets.pop()} --output - --events ${events} --no-port-mapping`;
 (await stage.host({ blocks_udp: true })).spawn(SWARMCAST, watching.split(" "), { stdio: "ignore" });
 const played = () => readFileSync(events, "utf8").split('"event":"played"').length - 1;
-await playOn(page, "live", 15 * FPS);
+await playOn(page, "live", 20 * FPS);
 const firstFrame = await page.evaluate(frameAtStart);
 assert(firstFrame < 5 * FPS, `the start was frame ${firstFrame}`);
 await act(page, (it) => it.goLive(), "live");
