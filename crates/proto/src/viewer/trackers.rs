@@ -61,9 +61,9 @@ impl Viewer {
         }
     }
 
-    /// A socket to `server` has failed to open.
-    pub fn on_socket_refused(&mut self, server: SocketAddr) {
-        self.host.trackers.on_socket_refused(server);
+    /// A socket to `server` has failed to open. That `may_be_absent` unless some server has answered STUN.
+    pub fn on_socket_refused(&mut self, server: SocketAddr, may_be_absent: bool) {
+        self.host.trackers.on_socket_refused(server, may_be_absent);
     }
 
     /// A tracker has sent the origin's `list` in place of an answer.

@@ -107,7 +107,7 @@ impl Browser {
                     SocketEvent::Datagram(it) => core.viewer.on_datagram(now, from, &it),
                     SocketEvent::Closed => {
                         if was_opening {
-                            core.viewer.on_socket_refused(from);
+                            core.viewer.on_socket_refused(from, self.sockets.may_be_absent(server));
                         }
                         core.peers.iter_mut().for_each(Peers::on_socket_closed);
                     }

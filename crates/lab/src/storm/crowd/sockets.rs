@@ -59,6 +59,10 @@ impl Sockets {
         self.slots[server].policy.is_opening()
     }
 
+    pub fn may_be_absent(&self, server: usize) -> bool {
+        self.slots[server].policy.may_be_absent
+    }
+
     pub fn head_start(&mut self, now: Instant, server: usize, services: &mut Services) {
         self.open(now, server, services);
         self.slots[server].is_head_start = true;

@@ -13,6 +13,11 @@ const UDP_SILENCE: (u8, TimeDelta) = (5, TimeDelta::millis(1_200));
 const TCP_SILENCE: (u8, TimeDelta) = (3, TimeDelta::secs(3));
 /// One that answers is left all the same if it has not given us our first time in this long.
 const TIME_PATIENCE: TimeDelta = TimeDelta::secs(5);
+/// So many refused sockets in a row mean that all trackers are busy, or that the page may call none. A
+/// viewer with no picture then tries the origin, and from there moves only on silence. See journal 1520.
+const MOST_REFUSALS: u8 = 3;
+/// If it knows that they are busy, it stays at each this many times as long, while its socket backs off.
+const BUSY_PATIENCE: i64 = 4;
 /// A viewer that has been turned away for this long tries another tracker, whose swarm may have room.
 const QUEUE_PATIENCE: TimeDelta = TimeDelta::secs(8);
 /// One that has had to make do with a spare or the origin tries its first choice again after this long.
@@ -31,6 +36,10 @@ pub(in crate::viewer) struct TrackerChoice {
     /// How many requests it has not answered, and when we noticed the first.
     unanswered: (u8, Instant),
     has_refused_socket: bool,
+    /// How many sockets any trackers have refused, since the last reply.
+    refusals: u8,
+    /// At the last of those, the viewer had had some other sign of a server.
+    are_servers_there: bool,
     pub has_time: bool,
     lacks_time_since: Instant,
     /// A server has just sent the list, and so has not served us.
@@ -67,6 +76,8 @@ impl TrackerChoice {
             first,
             unanswered: (0, Instant::NEVER),
             has_refused_socket: false,
+            refusals: 0,
+            are_servers_there: false,
             has_time: false,
             lacks_time_since: Instant::NEVER,
             is_referred: false,
@@ -87,15 +98,16 @@ impl TrackerChoice {
     }
 
     pub fn on_reply(&mut self) {
-        self.unanswered = (0, Instant::NEVER);
+        (self.unanswered, self.refusals) = ((0, Instant::NEVER), 0);
         if self.is_open(self.chosen) {
             self.return_after = FIRST_RETURN;
         }
     }
 
     /// A socket to it has failed to open.
-    pub fn on_refused_socket(&mut self) {
-        self.has_refused_socket = true;
+    pub fn on_refused_socket(&mut self, may_be_absent: bool) {
+        self.are_servers_there = !may_be_absent;
+        (self.has_refused_socket, self.refusals) = (true, self.refusals.saturating_add(1));
     }
 
     /// The directory has changed. A newcomer has nothing to lose by following it at once.
@@ -140,9 +152,15 @@ impl TrackerChoice {
         let displaced = since(&mut self.displaced_since, is_displaced);
 
         let (most_unanswered, longest_silence) = if is_tcp { TCP_SILENCE } else { UDP_SILENCE };
-        if self.has_refused_socket
-            || since(&mut self.lacks_time_since, !self.has_time) >= TIME_PATIENCE
-            || (self.unanswered.0 >= most_unanswered && silent >= longest_silence)
+        let is_watching = matches!(standing, Standing::Member | Standing::Leaseholder);
+        let refusals = if is_watching { 0 } else { self.refusals };
+        let are_all_busy = refusals >= MOST_REFUSALS && self.are_servers_there;
+        let patience = if are_all_busy { BUSY_PATIENCE } else { 1 };
+        if self.has_refused_socket && refusals == MOST_REFUSALS {
+            self.move_to(None);
+        } else if (self.has_refused_socket && refusals < MOST_REFUSALS)
+            || since(&mut self.lacks_time_since, !self.has_time) >= TIME_PATIENCE * patience
+            || (self.unanswered.0 >= most_unanswered && silent >= longest_silence * patience)
         {
             self.directory.on_silent(address);
             self.move_to(self.directory.next_after(self.chosen));
@@ -154,5 +172,43 @@ impl TrackerChoice {
             let next = self.directory.next_after(self.chosen);
             self.move_to(if self.is_open(next) { next } else { self.first });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{address, at};
+
+    /// Whom a viewer turns to in 30 s, and at which millisecond, while 30 trackers refuse its sockets.
+    fn moves(standing: Standing, may_be_absent: bool) -> Vec<(i64, Option<SocketAddr>)> {
+        let directory = TrackerDirectory::new((1..=30).map(address).collect(), true, 0);
+        let (mut choice, mut moves) = (TrackerChoice::new(directory, 1.0), Vec::new());
+        for ms in (0..30_000).step_by(100) {
+            let before = choice.chosen();
+            choice.on_request();
+            if before.is_some() {
+                choice.on_refused_socket(may_be_absent);
+            }
+            choice.tick(at(ms), before.unwrap_or(address(0)), standing, true);
+            moves.extend((choice.chosen() != before).then_some((ms, choice.chosen())));
+        }
+        moves
+    }
+
+    #[test]
+    fn a_newcomer_whom_busy_trackers_refuse_soon_tries_the_origin_and_then_seldom_moves() {
+        let moves = moves(Standing::Newcomer, false);
+        assert_eq!((moves[2], moves.len()), ((200, None), 5));
+    }
+
+    #[test]
+    fn one_that_has_had_no_sign_of_a_server_goes_on_looking_for_one() {
+        assert_eq!(moves(Standing::Newcomer, true).len(), 12);
+    }
+
+    #[test]
+    fn a_viewer_that_lives_on_a_lease_tries_every_tracker_at_once() {
+        assert_eq!(moves(Standing::Leaseholder, false)[29], (2_900, None));
     }
 }

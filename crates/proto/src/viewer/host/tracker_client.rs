@@ -261,9 +261,9 @@ impl TrackerClient {
     }
 
     /// A socket to `server` has failed to open.
-    pub fn on_socket_refused(&mut self, server: SocketAddr) {
+    pub fn on_socket_refused(&mut self, server: SocketAddr, may_be_absent: bool) {
         if self.has_separate_tracker() && self.is_tracker(server) {
-            self.choice.on_refused_socket();
+            self.choice.on_refused_socket(may_be_absent);
         }
     }
 

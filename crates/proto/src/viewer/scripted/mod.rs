@@ -151,8 +151,8 @@ impl ScriptedViewer {
     }
 
     /// As [`Viewer::on_socket_refused`](crate::Viewer::on_socket_refused).
-    pub fn on_socket_refused(&mut self, server: SocketAddr) {
-        self.host.trackers.on_socket_refused(server);
+    pub fn on_socket_refused(&mut self, server: SocketAddr, may_be_absent: bool) {
+        self.host.trackers.on_socket_refused(server, may_be_absent);
     }
 
     /// A link to `parent` would now open.
