@@ -10,6 +10,8 @@ const RENEWAL_SPACING: TimeDelta = TimeDelta::millis(5);
 const LONGEST: TimeDelta = TimeDelta::secs(120);
 /// Holders are counted as no more than one for each part of the budget of this size.
 const LEAST_PART: Rate = Rate::kbps(1_000);
+/// So many holders at one tracker keep no sockets open, so each renewal is a handshake. See journal 1521.
+pub(crate) const CROWD: usize = 1_000;
 
 /// The length for so many `holders`, who have `taken` this much of a budget.
 pub(super) fn for_holders(holders: usize, taken: Rate, params: &EdgeParams) -> TimeDelta {

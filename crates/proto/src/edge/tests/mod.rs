@@ -72,6 +72,17 @@ fn leases_grow_longer_with_the_audience_and_those_with_no_budget_fill_no_window(
 }
 
 #[test]
+fn a_newcomer_to_a_crowd_of_holders_has_a_whole_lease_at_once() {
+    let mut leases = leases();
+    let lengths = Vec::from_iter((0..=1_000_u16).map(|viewer| {
+        let asked =
+            Application { seniority: Some(viewer.into()), ..application(viewer, Purpose::NoPath) };
+        leases.grant(at(0), asked, BUDGET.scaled(100.0)).unwrap().duration
+    }));
+    assert_eq!(lengths[999..], [5, 25].map(TimeDelta::secs));
+}
+
+#[test]
 fn the_end_of_a_broadcast_closes_its_object() {
     let mut store = store_of(EPOCH, 5);
     assert!(store.push(generation(EPOCH, 5, 0)));

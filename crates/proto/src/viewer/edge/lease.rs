@@ -11,6 +11,8 @@ const RETRY: TimeDelta = TimeDelta::secs(1);
 const MOST_RETRIES: u32 = 30;
 /// A lease is renewed when this much of it is left: time for a TLS handshake from far away.
 const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
+/// A holder in a crowd begins this much sooner: time to give up on a silent tracker, and get in at a busy one.
+const MOVING_TIME: TimeDelta = TimeDelta::secs(10);
 /// A holder whose fetches bring nothing calls its tracker within this long, however large the crowd.
 const LONGEST_SILENCE: TimeDelta = TimeDelta::secs(24);
 
@@ -156,7 +158,10 @@ impl Lease {
     pub fn renewal_due(&self) -> Instant {
         // A long lease is renewed earlier, and by each holder at another time.
         let share = f64::from(self.holder % 256 + 256) / 8_192.0;
-        (self.ends - RENEWAL_LEAD.max((self.ends - self.began).scaled(share))).min(self.shows_place)
+        let length = self.ends - self.began;
+        let is_in_crowd = self.holders() >= lease_length::CROWD as f64;
+        let for_moving = if is_in_crowd { MOVING_TIME.min(length / 4) } else { TimeDelta::ZERO };
+        (self.ends - RENEWAL_LEAD.max(for_moving + length.scaled(share))).min(self.shows_place)
     }
 
     /// From 0 to 1, how late in a crowd it calls.
@@ -166,8 +171,12 @@ impl Lease {
 
     /// How long it waits to call, when all holders have cause to. That is next to nothing if they are few.
     fn turn(&self) -> TimeDelta {
-        let holders = self.place.map_or(0.0, |it| it.all_places.ratio(it.rate));
-        lease_length::last_turn(holders).scaled(self.lot())
+        lease_length::last_turn(self.holders()).scaled(self.lot())
+    }
+
+    /// About how many have places at its tracker.
+    fn holders(&self) -> f64 {
+        self.place.map_or(0.0, |it| it.all_places.ratio(it.rate))
     }
 
     /// The grant and the place of a lease that could go on in another run.
@@ -388,6 +397,12 @@ mod tests {
         (0..holders)
             .filter(|&nth| !lease(nth, holders).awaits_turn(at(0), TimeDelta::secs(silence_s)))
             .count()
+    }
+
+    #[test]
+    fn a_holder_in_a_crowd_renews_in_time_to_outlast_a_silent_tracker() {
+        let due = |nth| Lease { ends: at(120_000), ..lease(nth, 20_000) }.renewal_due();
+        assert!((0..20_000).all(|nth| (at(100_000)..at(110_000)).contains(&due(nth))));
     }
 
     #[test]
