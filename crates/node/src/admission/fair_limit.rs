@@ -17,6 +17,9 @@ const LEAST_DEPTH: f64 = 128.0;
 const LEFT_BY_NEWCOMERS: f64 = 0.45;
 /// ...and a prefix up to this much more to lighter ones.
 const LEFT_BY_HEAVIEST: f64 = 0.5;
+/// A known address counts as this much of a newcomer, since it mostly calls for one renewal. Were they
+/// equal, a limit that suits joins would refuse those who are watching. See journal 1520.
+const KNOWN_COST: f64 = 0.25;
 /// A prefix that has had this many callers in the last second leaves half of that.
 const HALF_HEAVY: f64 = 16.0;
 /// Each prefix is counted in two of this many counters, as in a count-min sketch.
@@ -72,13 +75,14 @@ impl FairLimit {
         let weight = recent / (recent + HALF_HEAVY.min(per_sec / 4.0));
         // Anyone can become known, so that counts for less the heavier the prefix is.
         let newness = if caller.is_known { weight } else { 1.0 };
+        let cost = newness.max(KNOWN_COST) as f32;
         if !self.burst.has(now, 1, 0.0) {
             if !self.bucket.has(now, 1, LEFT_BY_NEWCOMERS * newness + LEFT_BY_HEAVIEST * weight) {
                 return false;
             }
-            self.bucket.charge(now, 1);
+            self.bucket.take(cost);
         }
-        self.burst.charge(now, 1);
+        self.burst.take(cost);
         self.burst.limit_debt();
         counters.into_iter().for_each(|it| self.prefixes[it].add(now, 1));
         true

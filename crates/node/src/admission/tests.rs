@@ -127,6 +127,16 @@ fn viewers_and_the_edge_get_in_through_a_crowd() {
 }
 
 #[test]
+fn renewals_all_get_in_though_they_are_more_than_the_least_limit() {
+    let mut server = Server { backlog_ms: 1e6, ..Server::new() };
+    (0..30_000).for_each(|number| server.admission.remember(host(number)));
+    for ms in 0..30_000 {
+        server.step(ms, 8);
+        assert!(ms % 2 == 0 || server.call(ms, host(ms)) == 1, "{ms}");
+    }
+}
+
+#[test]
 fn a_few_prefixes_that_overload_a_server_keep_no_newcomer_out_though_they_are_known() {
     for prefixes in [1, 8] {
         let mut server = Server::new();
