@@ -90,6 +90,13 @@ impl Tunnel {
             thread::spawn(move || inward.carry_in(&datagrams, &to));
         }
         ip(&format!("route add default{next_hops}"))?;
+        // With machines enough to share the lanes out, each keeps to one, and so gets fewer and fuller datagrams.
+        if tunnel.machines.len() >= 4 * usize::from(LANES) {
+            for (range, machine) in &tunnel.routes {
+                let lane = (own + machine) % usize::from(LANES);
+                ip(&format!("route add {range} dev tunnel-{lane}"))?;
+            }
+        }
         let reader = tunnel.clone();
         thread::spawn(move || reader.read_socket(&lanes));
         Ok(tunnel)
