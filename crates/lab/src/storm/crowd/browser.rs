@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use swarmcast_proto::edge::HttpSources;
 use swarmcast_proto::simulation::{ScriptedAction, ScriptedViewer};
 use swarmcast_proto::webrtc::{PLAYER_BUFFER, is_signal};
@@ -53,12 +54,9 @@ pub struct Browser {
 impl Browser {
     /// For one that was due to arrive at `arrived`, from when its join is timed.
     pub fn new(arrived: Instant, browser: u32, ip: Ipv4Addr, services: &mut Services) -> Self {
-        // Separate trackers come last among the servers.
-        let (servers, in_link) =
-            (services.servers.len(), services.stage.plan.addresses.trackers.len());
-        let first =
-            if in_link == 0 { 0 } else { services.rng.random_range(servers - in_link..servers) };
-        let owner = Owner { browser, ip, servers: [Some(first as u8), None] };
+        let first = services.stage.plan.addresses.trackers.choose(&mut services.rng);
+        let first = first.and_then(|&it| services.index_of(it.into())).unwrap_or(0);
+        let owner = Owner { browser, ip, servers: [Some(first), None] };
         let state = if services.stage.plan.load.page {
             let news = services.news.clone();
             let tell = move |event| _ = news.send((browser, News::Page(event)));
