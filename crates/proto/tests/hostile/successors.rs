@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use swarmcast_proto::edge::{HttpSources, Lookup, ObjectName};
+use swarmcast_proto::edge::{HttpSources, Lookup, ObjectName, Server};
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Event, Rate, TimeDelta};
 
@@ -53,6 +53,19 @@ fn a_viewer_on_the_edge_plays_the_standbys_video_without_calling_anyone() {
         swarm.run(TimeDelta::secs(6));
         assert_all_follow(&swarm, STANDBY);
     }
+}
+
+#[test]
+fn a_viewer_that_left_the_edge_goes_back_if_the_origins_port_refuses_it() {
+    let mut swarm = Swarm::playing(1);
+    let viewer = join_the_edge(&mut swarm, &[ORIGIN]);
+    swarm.refusing = vec![Server::Origin, Server::Edge];
+    swarm.run(TimeDelta::secs(3));
+    let mut events = swarm.hosts[&viewer].events.iter();
+    assert!(events.any(|it| matches!(&it.1, Event::Fetch(it) if it.server == Server::Origin)));
+    swarm.refusing.pop();
+    swarm.run(TimeDelta::secs(5));
+    assert!(swarm.is_playing(viewer));
 }
 
 #[test]

@@ -44,6 +44,9 @@ impl Swarm {
 
     /// `None` while the origin holds the request, or is not reached. A meddler sees an empty datagram.
     fn response_to(&mut self, Request { began, viewer, fetch }: &Request) -> Option<Response> {
+        if self.refusing.contains(&fetch.server) {
+            return Some(Response::default());
+        }
         let (waited, to) = (self.now - *began, *viewer);
         let from = if fetch.name.epoch.is_standby() { STANDBY } else { ORIGIN };
         let host = self.hosts.get(&from).filter(|it| !it.paused && waited >= LATENCY * 2)?;
