@@ -56,15 +56,22 @@ fn a_viewer_on_the_edge_plays_the_standbys_video_without_calling_anyone() {
 }
 
 #[test]
-fn a_viewer_that_left_the_edge_goes_back_if_the_origins_port_refuses_it() {
+fn a_viewer_that_left_the_edge_for_a_closed_port_goes_back_though_a_request_is_lost() {
     let mut swarm = Swarm::playing(1);
     let viewer = join_the_edge(&mut swarm, &[ORIGIN]);
     swarm.refusing = vec![Server::Origin, Server::Edge];
-    swarm.run(TimeDelta::secs(3));
-    let mut events = swarm.hosts[&viewer].events.iter();
-    assert!(events.any(|it| matches!(&it.1, Event::Fetch(it) if it.server == Server::Origin)));
+    let is_of_port =
+        |(_, event): &(_, Event)| matches!(event, Event::Fetch(it) if it.server == Server::Origin);
+    let has_left = (0..50).any(|_| {
+        swarm.run(TimeDelta::millis(100));
+        swarm.hosts[&viewer].events.iter().any(is_of_port)
+    });
+    assert!(has_left);
     swarm.refusing.pop();
-    swarm.run(TimeDelta::secs(5));
+    silence(&mut swarm, viewer);
+    swarm.run(TimeDelta::secs(3));
+    swarm.meddler = None;
+    swarm.run(TimeDelta::secs(4));
     assert!(swarm.is_playing(viewer));
 }
 
