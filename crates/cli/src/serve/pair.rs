@@ -267,6 +267,10 @@ impl Pair {
         if !self.is_standby && digest == Catalogue::default().digest() {
             self.store.begin()?;
         }
+        // Our memory may have what neither disk has, and is about to be cleared.
+        if !self.has_caught_up() {
+            self.catch_up_alone();
+        }
         // From now on the other may outlive us.
         let mut survivor = self.survivor.lock();
         survivor.clear()?;

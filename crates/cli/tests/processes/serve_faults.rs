@@ -222,10 +222,9 @@ fn path_of(stream: &serde_json::Value) -> String {
     format!("/api/streams/{}", text(&stream["id"]))
 }
 
-#[test]
-fn a_survivor_whose_disk_is_rolled_back_in_place_catches_up_from_memory() {
-    let rig = Rig::new();
-    let pair = Pair::new(&rig, 11);
+/// Leaves both stopped, and only the first server's memory knowing that the derby is over.
+fn roll_back_a_survivor(pair: &Pair) {
+    let rig = pair.rig;
     let (a, b) = (pair.start("a"), pair.start("b"));
     on_both(&a, "PUT", "/api/streams/derby");
     drop(b);
@@ -234,9 +233,28 @@ fn a_survivor_whose_disk_is_rolled_back_in_place_catches_up_from_memory() {
     a.ok("POST", "/api/streams/derby/end", "");
     drop(a);
     fs::write(rig.path("a/streams.json"), snapshot).unwrap();
+}
+
+#[test]
+fn a_survivor_whose_disk_is_rolled_back_in_place_catches_up_from_memory() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 11);
+    roll_back_a_survivor(&pair);
     let a = pair.start("a");
     wait_to_catch_up(&a);
     assert_eq!(a.states(), ["cup not-begun", "derby over"]);
+}
+
+#[test]
+fn so_it_does_if_the_other_server_has_come_back_meanwhile() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 54);
+    roll_back_a_survivor(&pair);
+    let (b, a) = (pair.start("b"), pair.start("a"));
+    for server in [&b, &a] {
+        wait_to_catch_up(server);
+        assert_eq!(server.states(), ["cup not-begun", "derby over"]);
+    }
 }
 
 #[test]
