@@ -70,10 +70,16 @@ fn add(catalogue: &mut Catalogue, name: &str, is_alone: bool) -> Answer<StreamId
 /// Moves on every stream that is listed under `name`, or else the last that was. Returns the one
 /// that the name stood for, and how it now stands.
 pub fn advance(catalogue: &mut Catalogue, name: &str, stage: Stage) -> Answer<(StreamId, Stage)> {
-    let id = catalogue.called(name).pop().ok_or_else(|| no_such_stream(name))?.0.clone();
-    let listed = catalogue.listed_as(name);
-    if stage == Stage::Deleted && listed.len() > 1 {
-        let ids = Vec::from_iter(listed.iter().map(StreamId::in_full)).join(", ");
+    let (called, listed) = (catalogue.called(name), catalogue.listed_as(name));
+    let id = called.last().ok_or_else(|| no_such_stream(name))?.0.clone();
+    // A lone server's stream may have had a twin. Once both have gone, nothing says which the name
+    // last stood for, and a deletion that is repeated would take the other's recording.
+    let is_unordered = catalogue.streams[&id].stage == Stage::Removed
+        && called.iter().any(|(_, record)| record.alias.is_some());
+    let meant = called.iter().map(|&(id, _)| id).filter(|id| is_unordered || listed.contains(id));
+    let meant = Vec::from_iter(meant.map(StreamId::in_full));
+    if stage == Stage::Deleted && meant.len() > 1 {
+        let ids = meant.join(", ");
         let why = format!("more than one recording is called {name}; give one of the ids {ids}");
         return Err(ApiResponse::error(409, why));
     }
@@ -82,4 +88,32 @@ pub fn advance(catalogue: &mut Catalogue, name: &str, stage: Stage) -> Answer<(S
     }
     let stage = catalogue.streams[&id].stage;
     Ok((id, stage))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stage_after(catalogue: &mut Catalogue, name: &str, stage: Stage) -> Result<Stage, u16> {
+        advance(catalogue, name, stage).map(|(_, stage)| stage).map_err(|it| it.status)
+    }
+
+    #[test]
+    fn a_deletion_that_is_repeated_does_not_take_a_namesakes_recording() {
+        // Each server added a derby while they were apart.
+        for ids in [["derby-0a.1", "derby-0b.1"], ["derby.1", "derby-0b.2"]] {
+            let twin = |id: &str| {
+                let alias = id.contains('-').then(|| "derby".into());
+                (StreamId::try_from(id.to_owned()).unwrap(), Record { alias, ..Record::default() })
+            };
+            for kept in ids {
+                let catalogue = &mut Catalogue { secret: None, streams: ids.map(twin).into() };
+                assert_eq!(stage_after(catalogue, kept, Stage::Removed), Ok(Stage::Removed));
+                assert_eq!(stage_after(catalogue, "derby", Stage::Deleted), Ok(Stage::Deleted));
+                let _ = stage_after(catalogue, "derby", Stage::Deleted);
+                assert_eq!(stage_after(catalogue, kept, Stage::Removed), Ok(Stage::Removed));
+                assert_eq!(stage_after(catalogue, kept, Stage::Deleted), Ok(Stage::Deleted));
+            }
+        }
+    }
 }
