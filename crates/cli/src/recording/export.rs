@@ -81,8 +81,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         }
         _ => plan_and_write(args, choice, &mut writer)?,
     };
-    let mut said = io::stderr().lock();
-    notes.iter().try_for_each(|note| writeln!(said, "{note}"))?;
+    notes.iter().for_each(|note| say(note));
     ensure!(
         !writer.is_empty,
         "{} holds no playable recording; check the folder, --input and --rendition",
@@ -90,12 +89,17 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     );
     writer.write(InputExporter::finish)?;
     if writer.has_ts && format == Format::Mp4 && !args.raw {
-        writeln!(said, "Some or all of it has stayed MPEG-TS; for MP4, convert that with ffmpeg.")?;
+        say("Some or all of it has stayed MPEG-TS; for MP4, convert that with ffmpeg.");
     }
     for path in writer.destination.finish()? {
-        writeln!(said, "The encoder's settings changed, so it goes on in {}.", path.display())?;
+        say(&format!("The encoder's settings changed, so it goes on in {}.", path.display()));
     }
     Ok(())
+}
+
+/// A note that nobody reads must not stop the export, least of all as if its player had quit.
+fn say(note: &str) {
+    let _ = writeln!(io::stderr(), "{note}");
 }
 
 /// Reads the folders twice: to choose groups, and to write them. Returns what the user should know.

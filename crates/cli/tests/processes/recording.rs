@@ -65,6 +65,17 @@ fn damage_in_the_input_is_counted_and_the_rest_is_recorded_exactly() {
 }
 
 #[test]
+fn an_export_is_written_though_nobody_reads_its_notes() {
+    let (rig, clip) = (Rig::new(), clip(1));
+    // Of two runs it says where each stops.
+    (0..2).for_each(|_| drop(record(&rig, &clip, "")));
+    let (_, unread) = std::io::pipe().unwrap();
+    let export = rig.command("export data --output match.ts").stderr(unread).status();
+    assert!(export.unwrap().success());
+    assert!(fs::read(rig.path("match.ts")).unwrap() == clip.repeat(2));
+}
+
+#[test]
 fn a_file_is_broadcast_at_its_own_pace() {
     let (rig, clip) = (Rig::new(), clip(3));
     fs::write(rig.path("clip.ts"), &clip).unwrap();
