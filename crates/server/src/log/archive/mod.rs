@@ -19,7 +19,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::{RwLock, RwLockReadGuard};
-use swarmcast_proto::{Generation, GenerationId, StreamKey, TimeDelta};
+use swarmcast_proto::{Generation, GenerationId, Manifest, StreamKey, TimeDelta};
 
 pub(crate) use self::copies::Copies;
 use self::cursor::Cursor;
@@ -118,12 +118,15 @@ impl Archive {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 file => file.and_then(|it| it.read_exact_at(&mut framed, entry.offset.into())),
             };
+            // Another segment may have been given the same number since it was indexed.
+            let id = GenerationId { seq: entry.seq, ..first };
+            let is_wanted = |record| Manifest::of_record(record).is_some_and(|it| it.id == id);
             let parsed = match is_read.map(|()| pieces(&framed).next()) {
-                Ok(Some(Piece::Record(record))) => parse(record),
+                Ok(Some(Piece::Record(record))) if is_wanted(record) => parse(record),
                 _ => None,
             };
             parsed.ok_or_else(|| {
-                self.0.index.write().forget(GenerationId { seq: entry.seq, ..first });
+                self.0.index.write().forget(id);
                 io::ErrorKind::NotFound.into()
             })
         };

@@ -133,3 +133,20 @@ fn a_table_of_contents_is_used_only_while_it_is_whole_and_its_segments() {
     await_groups(&archive, &[(120, 60), (180, 60)]);
     assert!(!tables.path_of(0).exists());
 }
+
+#[test]
+fn a_record_that_has_taken_anothers_place_is_not_given_under_that_name() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKK"));
+    let folder = folder_of(data.path(), Source::Copies);
+    let write = |some: &[Generation]| {
+        let framed = Vec::from_iter(some.iter().flat_map(|it| frame(&it.to_record())));
+        fs::write(folder.path_of(0), framed).unwrap();
+    };
+    fs::create_dir(folder.path()).unwrap();
+    write(&made[2..]);
+    let archive = Archive::open(data.path(), key().stream(), HOUR);
+    await_groups(&archive, &[(2, 1)]);
+    // Once all copies have been deleted for room, the next are numbered from zero again.
+    write(&made[..2]);
+    assert!(archive.read_records(made[2].id(), 1).is_err());
+}
