@@ -50,12 +50,17 @@ pub(super) struct Shared {
     pub queue: Mutex<Queue>,
     pub has_room: Condvar,
     pub news: Mutex<News>,
+    /// The size of the disk, if it says.
+    pub disk_bytes: Option<u64>,
 }
 
 impl Shared {
     pub fn push(&self, record: Record, may_wait: bool) {
         let mut queue = self.queue.lock();
-        while may_wait && queue.bytes >= QUEUE_BYTES && !queue.is_closed {
+        // On a small disk, the log that is made from a full queue could take the room for saving it.
+        let most_lead =
+            self.disk_bytes.map_or(QUEUE_BYTES, |it| QUEUE_BYTES.min((it / 32) as usize));
+        while may_wait && queue.bytes >= most_lead && !queue.is_closed {
             self.has_room.wait(&mut queue);
         }
         if queue.bytes >= QUEUE_BYTES && record.content != Content::End {

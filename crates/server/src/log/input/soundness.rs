@@ -5,14 +5,14 @@ use std::fs;
 use std::ops::{Range, RangeInclusive};
 use std::time::SystemTime;
 
-use crate::log::disk::Folder;
+use crate::log::disk::{Disk, Folder};
 use crate::log::frame::{Piece, pieces};
 
 /// Each segment is read once, so trimming the log reads about as much as it deletes.
 #[derive(Default)]
 pub struct Soundness {
-    /// By number: the segment's length when it was read, and whether it was sound.
-    verdicts: BTreeMap<u64, (u64, bool)>,
+    /// By number: the segment's length when it was read, and its [`Self::whole_bytes`].
+    verdicts: BTreeMap<u64, (u64, Option<u64>)>,
 }
 
 impl Soundness {
@@ -29,21 +29,30 @@ impl Soundness {
             |time| segments.partition_point(|&it| input.written_at(it) < Some(time));
         let first = finished_before(*during.start()).saturating_sub(1);
         let end = segments.len().min(finished_before(*during.end()) + 2);
-        segments[first.min(end)..end].iter().all(|&number| self.is_sound(input, number))
+        let synced = input.ends().unwrap_or_default();
+        segments[first.min(end)..end].iter().all(|number| {
+            // Only `--retain` can have taken it, or its cover would not count.
+            let Ok(len) = input.path_of(*number).metadata().map(|it| it.len()) else { return true };
+            // A full disk leaves part of a record at the end of the last, which no cover counts on.
+            let needed = if Some(number) == segments.last() { 0 } else { len };
+            let needed = needed.max(synced.get(number).copied().unwrap_or(0));
+            self.whole_bytes(input, *number, len).is_some_and(|whole| whole >= needed)
+        })
     }
 
-    fn is_sound(&mut self, input: &Folder, number: u64) -> bool {
-        let path = input.path_of(number);
-        // Only `--retain` can have taken it, or its cover would not count.
-        let Ok(len) = path.metadata().map(|it| it.len()) else { return true };
-        if let Some(&(_, verdict)) = self.verdicts.get(&number).filter(|it| it.0 == len) {
-            return verdict;
+    /// The bytes of whole records in a segment of this `len`, unless it is damaged.
+    fn whole_bytes(&mut self, input: &Folder, number: u64, len: u64) -> Option<u64> {
+        if let Some(&(_, whole)) = self.verdicts.get(&number).filter(|it| it.0 == len) {
+            return whole;
         }
-        // A full disk leaves part of a record at the end, which no cover counts on.
-        let is_whole = |piece| matches!(piece, Piece::Record(_) | Piece::Torn(_));
-        let bytes = fs::read(path);
-        let verdict = bytes.as_ref().is_ok_and(|bytes| pieces(bytes).all(is_whole));
-        self.verdicts.insert(number, (len, verdict));
-        verdict
+        let add = |sum, piece: Piece| match piece {
+            Piece::Record(_) => Some(sum + piece.span() as u64),
+            Piece::Torn(_) => Some(sum),
+            Piece::Damaged(_) => None,
+        };
+        let bytes = fs::read(input.path_of(number)).ok();
+        let whole = bytes.and_then(|bytes| pieces(&bytes).try_fold(0, add));
+        self.verdicts.insert(number, (len, whole));
+        whole
     }
 }

@@ -14,6 +14,8 @@ use crate::{clock, fresh_seed};
 const HEADER_INTERVAL_BYTES: u64 = 64 << 10;
 /// A pipe that delivers more than this, 250 Mbit/s, is being written with no pacing.
 const FASTEST_LIVE_BYTES_PER_S: f64 = 31e6;
+/// A live pipe may begin with as much as any pipe holds.
+const FIRST_BURST_BYTES: f64 = 1_048_576.0;
 
 /// The inputs' side of the saved input.
 #[derive(Clone)]
@@ -71,7 +73,7 @@ struct Tapped<I> {
     /// The wall clock is read once, so that setting it cannot disorder a session.
     began: (Duration, swarmcast_proto::Instant),
     is_pipe: bool,
-    /// How long the writer has kept us waiting, in all.
+    /// How long the writer has kept us waiting in all, since its first bytes.
     waited: Duration,
     keeper: HeaderKeeper,
     offset: u64,
@@ -105,7 +107,8 @@ impl<I> Tapped<I> {
         let time = wall + Duration::from_micros((clock::now() - began).as_micros() as u64);
         let record = Record { session: self.session, offset: self.offset, time, content };
         self.offset = record.end();
-        let is_unpaced = self.offset as f64 > FASTEST_LIVE_BYTES_PER_S * self.waited.as_secs_f64();
+        let most_if_live = FASTEST_LIVE_BYTES_PER_S * self.waited.as_secs_f64();
+        let is_unpaced = self.offset as f64 > most_if_live.max(FIRST_BURST_BYTES);
         self.shared.push(record, self.is_pipe && is_unpaced);
     }
 }
@@ -116,7 +119,9 @@ impl<T, I: Iterator<Item = io::Result<(T, Vec<u8>)>>> Iterator for Tapped<I> {
     fn next(&mut self) -> Option<I::Item> {
         let asked = Instant::now();
         let read = self.reads.next()?;
-        self.waited += asked.elapsed();
+        if self.offset > 0 {
+            self.waited += asked.elapsed();
+        }
         Some(read.inspect(|(_, bytes)| self.save(bytes)))
     }
 }

@@ -1,12 +1,12 @@
 //! The queue's limits, with no writer behind it, and torn files. The program's tests do the rest.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io, iter, thread};
 
 use swarmcast_media::TsHandling;
 
-use super::queue::QUEUE_BYTES;
+use super::queue::{QUEUE_BYTES, Shared};
 use super::*;
 use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError};
 use crate::samples::key;
@@ -54,6 +54,25 @@ fn nor_does_a_pipe_that_is_live() {
 }
 
 #[test]
+fn on_a_small_disk_a_pipe_with_no_pacing_stays_close_to_the_writer() {
+    let shared = Arc::new(Shared { disk_bytes: Some(32 << 20), ..Shared::default() });
+    let tap = InputTap { shared, log_segment: 0 };
+    let session = Session { id: 0, input: 0, handling: TsHandling::Carry, log_segment: 0 };
+    let shared = tap.shared.clone();
+    let pipe = thread::spawn(move || {
+        for offset in (0..4).map(|nth| nth << 20) {
+            let content = Content::Bytes { headers: None, bytes: vec![0; 1 << 20] };
+            shared.push(Record { session, offset, time: Duration::ZERO, content }, true);
+        }
+    });
+    while tap.shared.has_room.notify_all() == 0 {
+        assert!(!pipe.is_finished(), "it never waited");
+        thread::yield_now();
+    }
+    assert_eq!(tap.shared.queue.lock().bytes, 1 << 20);
+}
+
+#[test]
 fn a_power_cut_at_any_place_costs_only_the_record_that_it_tore() {
     let first = tempfile::tempdir().unwrap();
     save(first.path(), 1);
@@ -68,4 +87,23 @@ fn a_power_cut_at_any_place_costs_only_the_record_that_it_tore() {
         save(data.path(), 2);
         assert!(saved(data.path()) == [kept, vec![2; 60_000]].concat(), "{len}");
     }
+}
+
+#[test]
+fn input_that_was_cut_short_after_it_was_synced_does_not_stand_in_for_the_log() {
+    let holds = |number, len, has_ends: bool| {
+        let data = tempfile::tempdir().unwrap();
+        [1, 2].into_iter().for_each(|byte| save(data.path(), byte));
+        let input = segments_of(data.path());
+        let bytes = fs::read(input.path_of(number)).unwrap();
+        fs::write(input.path_of(number), &bytes[..bytes.len().min(len)]).unwrap();
+        if !has_ends {
+            fs::remove_file(data.path().join("input.ends")).unwrap();
+        }
+        Soundness::default().holds(&input, 0..2, SystemTime::UNIX_EPOCH..=SystemTime::now())
+    };
+    assert!(holds(0, usize::MAX, true));
+    assert!(holds(1, 45_000, false), "a full disk tears the last record");
+    assert!(!holds(0, 45_000, false));
+    assert!(!holds(1, 45_000, true));
 }

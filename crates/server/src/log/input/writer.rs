@@ -17,7 +17,7 @@ use crate::log::disk::Folder;
 use crate::log::ends::EndsFile;
 use crate::log::forecast::Forecaster;
 use crate::log::segments::Segments;
-use crate::log::space::Space;
+use crate::log::space::{Capacity, Space};
 use crate::log::{create_durably, keep_private};
 
 /// A power cut loses no more. Syncing oftener would hold up the log's syncs on a slow disk.
@@ -33,7 +33,8 @@ pub struct WriterThread {
 impl WriterThread {
     /// This run of the log will begin at `log_segment`.
     pub fn start(data: PathBuf, space: Arc<Mutex<Space>>, log_segment: u64) -> (Self, InputTap) {
-        let shared = Arc::<Shared>::default();
+        let disk_bytes = Capacity::of(&data).ok().flatten().map(|it| it.total);
+        let shared = Arc::new(Shared { disk_bytes, ..Shared::default() });
         shared.news.lock().notices.extend(Forecaster::at_start(&space.lock()));
         let segment_bytes = space.lock().segment_bytes();
         let writer = Writer {
