@@ -12,13 +12,14 @@ use swarmcast_node::{StreamTag, WebRtc};
 use swarmcast_proto::connection::ORIGIN_CONNECTIONS;
 use swarmcast_proto::{StreamUrl, TicketPolicy};
 use swarmcast_server::gateway::{AdmissionSecret, Gateway, Hls, Objects, Page, Site};
+use swarmcast_server::log::create_durably;
 use swarmcast_server::{Change, EncoderDirectory, Encoders, SharedBudget, key_file};
 
 use super::Args;
 use super::catalogue::{Record, StreamId};
 use super::keys::ServerSecret;
 use super::settings::Settings;
-use super::store::{Store, create_folder};
+use super::store::Store;
 use super::worker::{Changes, Order, Report, Worker};
 use crate::origin::rewind;
 use crate::{link_file, log};
@@ -159,7 +160,7 @@ impl Host {
 
 /// Gives a `folder` the files by which `ticket`, `verify` and `export` know it.
 pub fn prepare_folder(folder: &Path, secret: [u8; 32], link: &StreamUrl) -> Result<()> {
-    create_folder(folder)?;
+    create_durably(folder)?;
     let path = folder.join("key");
     let key = key_file::load(&path)?.map_or_else(|| key_file::store(&path, secret), Ok)?;
     ensure!(

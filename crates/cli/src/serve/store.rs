@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::Mutex;
 use swarmcast_node::fresh_seed;
+use swarmcast_server::log::create_durably;
 use tempfile::NamedTempFile;
 
 use super::catalogue::{Catalogue, StreamId};
@@ -29,7 +30,7 @@ impl Store {
         if data.join("log").exists() {
             bail!("{} belongs to `swarmcast origin`; choose another --data", data.display());
         }
-        create_folder(&data.join(STREAMS)).with_context(unusable)?;
+        create_durably(&data.join(STREAMS)).with_context(unusable)?;
         let lock = File::create(data.join("lock")).with_context(unusable)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!(
@@ -90,14 +91,6 @@ impl Store {
     pub fn folder_of(&self, stream: &StreamId) -> PathBuf {
         self.data.join(STREAMS).join(stream.to_string())
     }
-}
-
-/// Makes a folder and any above it, so that they outlast a power cut.
-pub fn create_folder(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing = path.ancestors().take_while(|it| !it.exists()).count();
-    fs::create_dir_all(&path)?;
-    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 /// Replaces a file in one step, durably. Only its owner can read it.

@@ -30,8 +30,9 @@ pub(super) fn keep_private(folder: &Path) -> io::Result<()> {
     }
 }
 
-/// A synced file is still lost in a power cut if the name of a folder above it is not synced.
-pub(super) fn create_durably(folder: &Path) -> io::Result<()> {
+/// Makes a folder and any above it. A synced file is still lost in a power cut if the name of a
+/// folder above it is not synced.
+pub fn create_durably(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;
     let missing = folder.ancestors().take_while(|path| !path.exists()).count();
     fs::create_dir_all(&folder)?;
