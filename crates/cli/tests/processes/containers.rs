@@ -70,9 +70,11 @@ fn rtmp_is_carried_as_cmaf_and_needs_no_ffmpeg() {
     let publisher = format!("-re -i {} -c copy -f flv {url}", footage.path.display());
     Process::spawn(&mut ffmpeg(&publisher)).succeeds();
     origin.succeeds();
-    let carried = rig.output_of("export data --rendition 0 --format mp4");
-    assert_eq!(&carried[4..8], b"ftyp");
-    assert_eq!(pictures(&rig, &carried), footage.pictures);
+    for export in crate::recording::EXPORTS {
+        let carried = rig.output_of(&format!("{export} --format mp4"));
+        assert_eq!(&carried[4..8], b"ftyp");
+        assert_eq!(pictures(&rig, &carried), footage.pictures, "{export}");
+    }
 }
 
 #[test]

@@ -73,12 +73,14 @@ fn offices_share_a_small_budget_at_a_low_rendition() {
 #[test]
 #[should_panic = "known issue"]
 fn so_does_one_office_that_is_half_of_the_audience() {
-    let (output, printed) = everyday("office", "office --count 6 --most-viewers 48 --misses 1");
+    // Two of these nearly always miss. If one were allowed to, a lucky draw would pass for a cure.
+    let (output, printed) = everyday("office", "office --count 6 --most-viewers 48 --misses 0");
     let misses: Vec<&str> = printed.lines().filter(|line| line.starts_with("office-")).collect();
     // A line names each expectation that was missed, and then each broken promise, before its note.
     let only_waited = |line: &&str| {
         let missed = line.split(" (").next().and_then(|it| it.rsplit(": ").next());
-        missed.is_some_and(|it| it.starts_with("served=") && !it.contains(' '))
+        let served = missed.and_then(|it| it.strip_prefix("served=")?.parse::<f64>().ok());
+        served.is_some_and(|it| it >= 0.94)
     };
     assert!(misses.len() <= 2 && misses.iter().all(only_waited), "{printed}");
     assert!(printed.contains("least on_time 1.000"), "{printed}");

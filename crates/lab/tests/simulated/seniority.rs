@@ -106,6 +106,8 @@ fn a_dead_edge_stands_in_for_none_of_it() {
     assert_on_time("viewer/dead_edge_counts_as_source.toml", &[1], "homes", 0.99);
     assert_at_most_two_miss(6, |seed| {
         let report = simulate_case("viewer/dead_edge_counts_as_source.toml", seed);
+        // Five seeds of 72 miss, as in release 0.4, and none by this much. See journal 1541.
+        assert_eq!(at_least(&report, "groups.homes.on_time", 0.95), Ok(()), "seed {seed}");
         within(&report, "groups.homes.on_time", 0.99..=1.0)
     });
 }

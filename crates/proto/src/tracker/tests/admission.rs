@@ -94,6 +94,18 @@ impl Swarm {
         }
     }
 
+    /// Waits until 400 ms after the origin's queue has filled, which must take less than `longest`.
+    /// Nobody is beyond capacity before it has.
+    fn fill_queue(&mut self, longest: TimeDelta) {
+        let end = self.now + longest;
+        while !self.own.is_queue_full {
+            assert!(self.now < end && self.beyond_capacity() == 0.0, "at {:?}", self.now);
+            self.wait(TICK);
+        }
+        self.wait(TimeDelta::millis(400));
+        assert!(self.now <= end);
+    }
+
     /// Twenty prefixes each claim 2,000 viewers like this one.
     fn with_sybils(mut self, claims: Claims) -> Self {
         for host in CROWD..CROWD + 20 {
@@ -279,7 +291,7 @@ fn a_busy_scene_puts_just_enough_beyond_capacity_before_anyone_lags() {
     swarm.own.present = 0.4;
     swarm.wait(TimeDelta::secs(10));
     assert_eq!(swarm.beyond_capacity(), 0.0, "the origin can hold it back so far");
-    swarm.wait(TimeDelta::secs(3));
+    swarm.fill_queue(TimeDelta::secs(3));
     assert!((swarm.beyond_capacity() - 0.2).abs() < 0.01, "{}", swarm.beyond_capacity());
     assert!(!swarm.admits(header(0, 60)));
     let cutoff = swarm.shortage.cutoff(swarm.now).unwrap();
@@ -383,7 +395,7 @@ fn crowds_of_invented_viewers_do_not_cut_short_the_wait_for_a_scene_to_pass() {
         swarm.own.present = 0.4;
         swarm.wait(TimeDelta::secs(3));
         assert_eq!(swarm.beyond_capacity(), 0.0);
-        swarm.wait(TimeDelta::secs(12));
+        swarm.fill_queue(TimeDelta::secs(12));
         assert!(swarm.beyond_capacity() > 0.0);
     }
 }
