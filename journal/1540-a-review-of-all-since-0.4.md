@@ -39,4 +39,4 @@ The parsers in `media`, the TCP filters, the swarm's own rules and the lab were 
 
 `scripts/layers.py` now refuses circles in `server` too. There were eight, of 66 files in all. Nearly all came from a small type in a folder's `mod.rs`, and went when that was given a file.
 
-A search for runs of six like lines found 181 pairs in new code. Of the 60 longest, all are lists of constants, signatures, struct literals or tests. Reading found one function that was written twice, the one that makes a folder durably. There is now one.
+A search for runs of six like lines found 181 pairs in new code. All but 23 match only in shape, as lists of constants do, and the longest has eleven lines. Reading found one function that was written twice, the one that makes a folder durably. There is now one.

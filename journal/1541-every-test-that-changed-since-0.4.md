@@ -24,7 +24,7 @@ Mere ports are left out, such as a new field or a flag that is now needed. **New
 | Two tests of SRT, six of transcoding, five cases of `media` and the attacks' export. **New** | They export `--rendition 0` | Right for what was sent. They no longer try the default export |
 | `a_prefix_that_floods_a_tab…spends_no_other_tabs`. **New** | The test now keeps a quota for each tab itself, so its second half cannot fail | Harmless while each mailbox has its own |
 | `a_separate_tracker_takes_passes_as_they_are_shown_to_it`. **New** | Replies are sealed, so it tells an answer from a refusal by its length | Slightly weaker |
-| Three tests in `forwarding`, `package` and `watching`. **New** | Either of two tabs may be the one that forwards | Sound: the origin chooses |
+| Four tests in `forwarding`, `package` and `watching`. **New** | Either of two tabs may be the one that forwards | Sound: the origin chooses |
 | `a_few_addresses_that_flood_an_edge…`, `hls_players_keep_to_the_budget`, `object_keys_outlast_four_minutes`, `tracker_shows_a_viewers_pass_on` | Narrower, as 1481 says | Agreed |
 | `storm`, `storm-script`, `edge` and `diagnostics` in `web/test`; four of the cutoff's unit tests, deleted with their rules | As 1270 says | Agreed |
 
@@ -40,7 +40,7 @@ Mere ports are left out, such as a new field or a flag that is now needed. **New
 | Five that were renamed or moved: SRT's packets, an older log, a ladder's early sound, a listener's refusal, a pass shown to a tracker | The same assertions, or more |
 | `so_are_a_handful_on_data_channels`, `a_trial_that_crowds_out…`, `viewers_with_no_path_are_told_so…` | The same limit on more seeds |
 | Seven tests of listeners, `hostile/memory.rs`, `forged_tickets`, `catch-up.test.js`, the small window with no twin, the hidden giver and the one with no SIMD | Ported, or mended since |
-| Nine tests of release 0.3's protocol, or of `--hls` refusing tickets | Rightly deleted |
+| Eight tests of release 0.3's protocol, or of `--hls` refusing tickets | Rightly deleted |
 
 ## Marks
 
