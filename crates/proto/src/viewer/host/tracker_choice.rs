@@ -99,6 +99,7 @@ impl TrackerChoice {
 
     pub fn on_reply(&mut self) {
         (self.unanswered, self.refusals) = ((0, Instant::NEVER), 0);
+        self.has_refused_socket = false;
         if self.is_open(self.chosen) {
             self.return_after = FIRST_RETURN;
         }
@@ -200,6 +201,19 @@ mod tests {
     fn a_newcomer_whom_busy_trackers_refuse_soon_tries_the_origin_and_then_seldom_moves() {
         let moves = moves(Standing::Newcomer, false);
         assert_eq!((moves[2], moves.len()), ((200, None), 5));
+    }
+
+    #[test]
+    fn it_stays_with_the_tracker_that_at_last_answers() {
+        let directory = TrackerDirectory::new((1..=30).map(address).collect(), true, 0);
+        let mut choice = TrackerChoice::new(directory, 1.0);
+        let tracker = choice.chosen().unwrap();
+        (0..=MOST_REFUSALS).for_each(|_| choice.on_refused_socket(false));
+        choice.tick(at(0), tracker, Standing::Newcomer, true);
+        assert_eq!(choice.chosen(), Some(tracker));
+        choice.on_reply();
+        choice.tick(at(100), tracker, Standing::Newcomer, true);
+        assert_eq!(choice.chosen(), Some(tracker), "it left once it was answered");
     }
 
     #[test]
