@@ -20,6 +20,8 @@ Our first fix changed nothing, because the wait for the pipe's first byte made i
 
 For the deletion we also thought of keeping the order of removals in the catalogue. Two servers cannot agree on that order, and a refusal loses nothing.
 
+The commits since `a9a36b9c` had one more. A newcomer that had waited at a busy tracker left it at its first reply, because that cleared the count of refusals and not the last refusal itself.
+
 ## What was read, and held
 
 - The saved input's queue, covers and gaps; `--retain`; joining two folders; a folder of 0.4 on a full disk.

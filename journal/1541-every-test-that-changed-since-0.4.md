@@ -42,6 +42,20 @@ Mere ports are left out, such as a new field or a flag that is now needed. **New
 | Seven tests of listeners, `hostile/memory.rs`, `forged_tickets`, `catch-up.test.js`, the small window with no twin, the hidden giver and the one with no SIMD | Ported, or mended since |
 | Eight tests of release 0.3's protocol, or of `--hls` refusing tickets | Rightly deleted |
 
+## From `a9a36b9c` to the release
+
+No existing Rust or browser test was loosened or deleted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The floor of `crowd_lowers_the_rendition.py` | A quality of 0.95 became a cost of at most 0.035, since 0.4 misses the first too | **Weaker:** two ruined runs passed. It now has a floor of 0.85 as well. The least seen is 0.901 |
+| `rewind_on_a_pair_of_servers.mjs`, which is new | Its takeover went from 15 s to 20, and a replay may start 2 s late | **Eased** after its first runs |
+| `still_in_picture_in_picture_grows_old.mjs` | With no twin, the window may be closed | Follows [the product](1042-no-window-without-a-twin.md) |
+| The audit's broadcasts | A separate tracker counts as a server | Follows P87 |
+| `cheat_at_the_edge`; the audit's programs; `crowd_and_control.py` | A process for the cheat; a session for each; a scenario with no control is left out | As strict |
+| `hls_players_keep_to_the_budget.py` | It wants the origin spared again, the bill within 10%, and no player lost with a tracker. It no longer counts refusals as its servers stop | Stricter |
+| `forged_tickets`, `tracker_shows_a_viewers_pass_on.py`, two cases of forged offers | They check that what they send is understood | Stricter |
+
 ## Marks
 
 Three are new, all on new tests: `a_feed_that_is_late_from_its_first_frame_is_not_played_late`, `ladder_skips_slides_in_h265.py` and `syn_pulses_at_an_unprivileged_origin.py`. One new test is ignored for its length, `so_does_the_two_millionth_browser`.
