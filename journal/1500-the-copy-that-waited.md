@@ -19,7 +19,7 @@ The run `rewinders`, on a machine with a load of 90 to 160:
 |---|---|---|---|
 | Before | 17, 17 | 14, 6 | 2.5, 1.5 s |
 | After | 17, 17 | 2, 1 | 0.9, 0.8 s |
-| | 41, 42 | 2, 0 | 0.7, 0.9 s |
+| | 41, 42, 43 | 2, 0, 2 | 0.7, 0.9, 1.5 s |
 
 The first of those is the earlier check's, at a load of 20. The jump includes the takeover itself.
 Seeds 41 and 42 were each run once before that, and gave no verdict, since the machine was too busy. They lost 1 and 3.

@@ -11,7 +11,7 @@
 | Each always has half | It halves a healthy pair's room, though nearly everyone asks the first. |
 | **Each says what it has granted, in its answers to the other's copying. One that hears nothing keeps to its half.** | No new call, and the rule that [live leases](523-two-origins-and-one-budget.md) have. |
 
-Tests on simulated time put an endless crowd at each origin, and add up what could be fetched in ten seconds. After the end that is within 75% of the budget when they are parted, and within 95% when they hear each other a second late.
+Tests on simulated time put an endless crowd at each origin, and add up what could be fetched in ten seconds. After the end that was 150% of the budget. It is now within 75% when they are parted, and within 95% when they hear each other a second late.
 Parted, beside 80% of live places, it is within 10%. Parted processes were not tried.
 
 **The price.** An origin cannot tell a death from a split. So until the other is back, old video has at most 25% of the budget on air where it had 50%, and 37% after the end where it had 75%.
