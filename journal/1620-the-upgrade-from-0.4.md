@@ -18,7 +18,7 @@ On its first whole run, 24 of its 26 checks of the new release held. Both rendit
 |---|---|
 | Add `--advertise` to the step | Whoever forgets it gets no error. |
 | The origin renames a tracker that calls from a named address | The name is checked against the key and known to the tracker, so the control protocol would change. |
-| **The tracker takes the name in the link that leads to its own socket** | Chosen. Behind a NAT none does, so there the step has `--advertise`. |
+| **The tracker takes the name in the link that leads to its own socket** | Chosen. Behind a NAT none does, so there the step has `--advertise`. All 26 then held. |
 
 **Sizing found another.** Two million viewers at 8 Mbit/s need an edge budget of about 18,000 Gbit/s, and the program refused any rate over 10,000. It now takes 30,000, which is under the 36,000 from which a budget counts as unlimited.
 

@@ -11,7 +11,9 @@ A simple service's `ExecStartPost` begins at once, so both commands tried, and t
 | Have the guide write into `/var/lib/private` | It fixes one page, and not a folder that an origin made by itself. |
 | **`Type=exec`** | Chosen. The second command waits until the first has started. In the next run the folder moved once, the limit was set, and both matches passed `check --strict`. |
 
-The first run also showed that `check` does not see this fault under `serve`. That is left as a known issue.
+The units of an origin, a tracker and a relay then ran there too, for the first time.
+
+The first run's matches also failed `check` for slow video, since the emulated machine was starved. It showed that `check` does not see this fault under `serve`. That is left as a known issue.
 
 ## Five platforms side by side
 
