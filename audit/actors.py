@@ -34,8 +34,8 @@ def write_all(pipe, data):
 
 def back_up(data, backup):
     """Copies a running origin's folder. The notes of how far it has got go first, so that they claim no more than is copied."""
-    shutil.copytree(data, backup, ignore=shutil.ignore_patterns("log", "input"))
-    shutil.copytree(data, backup, ignore=shutil.ignore_patterns("*.ends"), dirs_exist_ok=True)
+    shutil.copytree(data, backup, ignore=shutil.ignore_patterns("log", "input", "*.new"))
+    shutil.copytree(data, backup, ignore=shutil.ignore_patterns("*.ends", "*.new"), dirs_exist_ok=True)
 
 
 class Encoder:

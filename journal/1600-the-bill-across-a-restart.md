@@ -39,6 +39,8 @@ We did not build two other ways to close the gap. Saving each holder's last repo
 - After a crash, a stream went on from the catalogue's copy of its totals, which is up to 15 s old, and wrote that over its bill. It now takes the later of the two.
 - What a replay fetched after the match reached the dashboard, and never `bill.json`.
 
+Both are shown by `serves_bill_falls_behind.py`. Before the fix, a crash took a bill of 428 kB back to 38.
+
 ## What is left
 
 If a separate tracker dies, its holders go unbilled until they renew elsewhere. A fetch that times out is billed in full, though nginx may have sent nothing.
