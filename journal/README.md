@@ -717,5 +717,33 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1480. Runs for many matches, televisions and rewind](1480-runs-for-matches-televisions-and-rewind.md)
 - [1481. A second reading of changed tests](1481-a-second-reading-of-changed-tests.md)
 - [1482. The check on seed 17](1482-the-check-on-seed-17.md)
+- [1500. The copy that waited](1500-the-copy-that-waited.md)
+- [1501. Joining two runs by their pictures](1501-joining-two-runs-by-their-pictures.md)
+- [1502. Two origins, and one budget for old video](1502-two-origins-and-old-video.md)
+- [1503. Control datagrams with no tag](1503-control-datagrams-with-no-tag.md)
+- [1504. HLS players at trackers](1504-hls-players-at-trackers.md)
+- [1505. The replay on a pair of servers](1505-the-replay-on-a-pair-of-servers.md)
+- [1506. Four misses that stay](1506-four-misses-that-stay.md)
+- [1520. Overloaded trackers stay near their capacity](1520-overload-that-passes.md)
+- [1521. Leases in a crowd](1521-leases-in-a-crowd.md)
+- [1522. Back to the edge](1522-back-to-the-edge.md)
+- [1523. Two million at 25,000 a second](1523-two-million-again.md)
+- [1540. A review of all that changed since 0.4](1540-a-review-of-all-since-0.4.md)
+- [1541. Every test that changed since 0.4](1541-every-test-that-changed-since-0.4.md)
+- [1560. Strangers and bad input at the new surfaces](1560-strangers-at-the-new-surfaces.md)
+- [1561. Fuzzing for release 0.5](1561-fuzzing-for-release-05.md)
+- [1581. A gap after the opening](1581-a-gap-after-the-opening.md)
+- [1600. The bill across a restart](1600-the-bill-across-a-restart.md)
+- [1601. HLS players on the bill](1601-hls-players-on-the-bill.md)
+- [1602. One copy of each object](1602-one-copy-of-each-object.md)
+- [1603. A reserve in each part of nginx's limits](1603-a-reserve-in-each-part.md)
+- [1604. A member's followers are summed as they change](1604-a-members-followers-are-summed-as-they-change.md)
+- [1605. A starved tracker's places](1605-a-starved-trackers-places.md)
+- [1620. The upgrade from 0.4, followed as a user would](1620-the-upgrade-from-0.4.md)
+- [1621. The packages of 0.5](1621-the-packages-of-0.5.md)
+- [1640. What got worse since 0.4, and what we tried](1640-what-got-worse-since-0.4.md)
+- [1641. What real browsers still miss](1641-what-real-browsers-still-miss.md)
+- [1660. The page watches every frame again](1660-watching-every-frame-again.md)
+- [1661. A lost viewer keeps the call that would save it](1661-a-call-that-was-under-way.md)
 
 <!-- End of the list. -->
