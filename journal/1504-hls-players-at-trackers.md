@@ -27,3 +27,8 @@ The price of the third row is that a player who has lost its place plays for up 
 
 Its log showed players who had been passed on being asked about every 2 s, and not every 10. nginx holds a 404's `no-store` against the next server's answer too.
 So a 404 that our nginx will pass over now has no such header. The same goes for playlists while the first origin stands by, which we did not measure.
+
+## What is left
+
+With trackers, seven players who came at once on one ticket were cut to four, and not five. That was seen once before these changes, and in one of six runs after. It was not traced.
+Our guess is that a ticket's two keepers hear of its addresses in different orders, and so refuse different ones.

@@ -16,7 +16,7 @@ const { DIST, start } = await import(`${WEB}/test/rig/broadcast.js`);
 const { clipPath, playClip, splitFrames } = await import(`${WEB}/test/rig/clip.js`);
 const { Nginx } = await import(`${WEB}/test/rig/nginx.js`);
 const { download, eventually } = await import(`${WEB}/test/rig/polling.js`);
-const { act, playOn, visit } = await import(`${WEB}/test/rig/rewind.js`);
+const { act, expectFrom, playOn, visit } = await import(`${WEB}/test/rig/rewind.js`);
 const { Stage } = await import(`${WEB}/test/rig/stage.js`);
 
 const frames = splitFrames(readFileSync(clipPath(240, 2, 900)));
@@ -86,9 +86,10 @@ const events = `${SCRATCH}/office.json`;
 const watching = `watch ${derby.link}&ticket=${tickets.pop()} --output - --events ${events} --no-port-mapping`;
 (await stage.host({ blocks_udp: true })).spawn(SWARMCAST, watching.split(" "), { stdio: "ignore" });
 const played = () => readFileSync(events, "utf8").split('"event":"played"').length - 1;
-await playOn(page, "live", 20 * FPS);
+await playOn(page, "live", 15 * FPS);
 const firstFrame = await page.evaluate(frameAtStart);
 assert(firstFrame < 5 * FPS, `the start was frame ${firstFrame}`);
+await act(page, (it) => it.play(), "behind");
 await act(page, (it) => it.goLive(), "live");
 
 const before = played();
@@ -118,7 +119,7 @@ await page.close();
 async function expectReplay(nth, when) {
   await eventually(() => isOver(nth));
   const late = await visit(stage, pageAt(nth));
-  assert((await playOn(late, "replay"))[0].frame < firstFrame + 2 * FPS);
+  expectFrom({ after: await playOn(late, "replay") }, firstFrame);
   const end = await act(late, (it) => it.seek(it.timeline.end - 4), "replay");
   assert(end.after[0].frame > lastFrame - 5 * FPS, `${when}, the replay lacks its end`);
   await late.close();
