@@ -30,5 +30,6 @@ So a 404 that our nginx will pass over now has no such header. The same goes for
 
 ## What is left
 
-With trackers, seven players who came at once on one ticket were cut to four, and not five. That was seen once before these changes, and in one of six runs after. It was not traced.
-Our guess is that a ticket's two keepers hear of its addresses in different orders, and so refuse different ones.
+With trackers, seven players who came at once on one ticket were cut to four, and not five. That was seen once before these changes, and in one of six runs after. Once they were cut to three.
+The code shows how. Each of a ticket's two keepers allows the first five addresses that it hears of, and an address needs both. Of seven that come within a round trip, as few as three are on both lists.
+It takes a ticket that is over its limit, and never lets in too many. Having only the first keeper decide would cure it, but a keeper that has restarted would then allow five more.

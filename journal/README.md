@@ -732,7 +732,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1541. Every test that changed since 0.4](1541-every-test-that-changed-since-0.4.md)
 - [1560. Strangers and bad input at the new surfaces](1560-strangers-at-the-new-surfaces.md)
 - [1561. Fuzzing for release 0.5](1561-fuzzing-for-release-05.md)
+- [1580. Every case, before release 0.5](1580-every-case-before-the-release.md)
 - [1581. A gap after the opening](1581-a-gap-after-the-opening.md)
+- [1582. Withhold one segment, not two](1582-one-segment-withheld.md)
 - [1600. The bill across a restart](1600-the-bill-across-a-restart.md)
 - [1601. HLS players on the bill](1601-hls-players-on-the-bill.md)
 - [1602. One copy of each object](1602-one-copy-of-each-object.md)
