@@ -9,3 +9,5 @@ But nginx had logged no refusal in the bad runs, and in the worst only one watch
 We thought that it never went back, but our first test passed with no fix: it asks for the edge once. If that request is lost, it stays.
 
 Now, if the port gives no answer before it has brought anything, the viewer gives up that lease, and so asks until it has another. A viewer that has never fetched anything does not, or one with no TCP would ask for ever.
+
+In three more such storms, at `1729c83a` and with eight apps on HTTP, their longest stills were 1.3, 3.3 and 1.8 s. The generator kept up only in the second. That does not prove that this was the cause, since three runs were clean by chance before.
