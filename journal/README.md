@@ -728,6 +728,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1521. Leases in a crowd](1521-leases-in-a-crowd.md)
 - [1522. Back to the edge](1522-back-to-the-edge.md)
 - [1523. Two million at 25,000 a second](1523-two-million-again.md)
+- [1524. The storms of 0.5, and what they miss](1524-the-storms-of-0.5.md)
 - [1540. A review of all that changed since 0.4](1540-a-review-of-all-since-0.4.md)
 - [1541. Every test that changed since 0.4](1541-every-test-that-changed-since-0.4.md)
 - [1560. Strangers and bad input at the new surfaces](1560-strangers-at-the-new-surfaces.md)
