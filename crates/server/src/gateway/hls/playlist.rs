@@ -1,6 +1,7 @@
 //! Writes a media playlist (RFC 8216, section 4.3.3). Its addresses are relative, so all players get the same.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use super::index::{Index, Piece, TARGETS};
@@ -31,6 +32,13 @@ pub(super) fn write(
     while segments.len() > FEWEST
         && segments.pop_if(|it| !holds(&timeline.pieces[it.start])).is_some()
     {}
+    // One that died with its origin would hold up a player that insists on it, until it was out of the list.
+    let is_lost = |it: &Range<usize>| !it.clone().all(|place| holds(&timeline.pieces[place]));
+    if index.window.is_zero()
+        && let Some(newest_lost) = segments.iter().position(is_lost)
+    {
+        segments.truncate(newest_lost.max(FEWEST));
+    }
     let first = &timeline.pieces[segments.last()?.start];
     let mut text = format!(
         "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n\

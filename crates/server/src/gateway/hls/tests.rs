@@ -121,6 +121,21 @@ fn the_other_origin_goes_on_with_the_same_playlist_after_one_discontinuity() {
 }
 
 #[test]
+fn a_segment_that_died_with_its_origin_is_soon_no_longer_listed() {
+    let (mut index, mut run) = (Index::default(), Run::new(2, 0, 12));
+    Run::new(1, 0, 0).send(&mut index, &[20; 6]);
+    let lost = index.timelines[0].pieces.iter().last().unwrap().date;
+    run.send(&mut index, &[20; 4]);
+    let holds = |piece: &super::index::Piece| piece.date != lost;
+    let track = Track { rendition: 0, content: Content::Muxed };
+    let listed = playlist::write(&index, (&Secret::default(), holds), track, (0, 0)).unwrap();
+    let mut since = segments(&media(&index, 0, 0));
+    let breaks = since.values().last().unwrap().0;
+    since.retain(|_, it| it.0 == breaks);
+    assert_eq!(segments(&listed), since);
+}
+
+#[test]
 fn an_origin_that_broadcast_to_nobody_takes_the_others_playlist() {
     let (mut first, mut second, mut run) = (Index::default(), Index::default(), Run::new(1, 0, 0));
     run.send(&mut first, &[20; 6]);

@@ -33,7 +33,7 @@ const PATIENCE_IN_PAUSES: f64 = 1.5;
 const PAUSE_HALF_LIFE: TimeDelta = TimeDelta::secs(20);
 /// A main encoder takes over from a backup once it has delivered for this long without a break.
 const STEADY: TimeDelta = TimeDelta::secs(10);
-/// A keyframe is known only once the next frame has begun, by when the other encoder is further on.
+/// A keyframe is known only once the next frame has begun, by when a backup that still delivers is further on.
 const OVERLAP: TimeDelta = TimeDelta::millis(300);
 /// How long an encoder waits for its stream to be opened.
 const OPENING_TIME: Duration = Duration::from_secs(10);
@@ -63,6 +63,24 @@ struct State {
     on_air: Option<OnAir>,
     /// The date of the last read that went on air.
     aired_until: Option<Instant>,
+}
+
+impl State {
+    /// If another encoder is to go on air, the earliest date of the keyframe at which it may begin.
+    fn takeover_from(
+        &self,
+        now: Instant,
+        patience: TimeDelta,
+        is_steady_main: bool,
+    ) -> Option<Instant> {
+        let overlap = match &self.on_air {
+            Some(other) if other.delivered.is_none_or(|it| now - it <= patience) => {
+                (other.is_backup && is_steady_main).then_some(OVERLAP)?
+            }
+            _ => TimeDelta::ZERO,
+        };
+        Some(self.aired_until.map_or(Instant::LONG_AGO, |it| it - overlap))
+    }
 }
 
 struct OnAir {
@@ -220,12 +238,8 @@ impl Feed {
     ) -> Option<Vec<TimestampedBytes>> {
         let now = self.pace.last_read;
         let is_steady_main = !self.claim.is_backup && now - self.pace.steady_since >= STEADY;
-        let is_due = state.on_air.as_ref().is_none_or(|other| {
-            (other.is_backup && is_steady_main)
-                || other.delivered.is_some_and(|it| now - it > self.pace.patience())
-        });
-        let from = state.aired_until.map_or(Instant::LONG_AGO, |it| it - OVERLAP);
-        let Some(keyframe) = self.reserve.keyframe_from(from).filter(|_| is_due) else {
+        let from = state.takeover_from(now, self.pace.patience(), is_steady_main);
+        let Some(keyframe) = from.and_then(|it| self.reserve.keyframe_from(it)) else {
             return Some(Vec::new());
         };
         self.go_on_air(state).map(|()| self.reserve.take_from(keyframe))
@@ -264,5 +278,25 @@ impl Drop for Feed {
         let mut state = self.claim.encoders.0.state.lock();
         state.connections.remove(&self.number);
         state.on_air.take_if(|it| it.number == self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_that_a_lost_encoder_had_sent_is_sent_again() {
+        let last = Instant::ZERO + TimeDelta::secs(24);
+        let output = mpsc::sync_channel(1).0;
+        let main = OnAir { number: 1, is_backup: false, output, delivered: Some(last) };
+        let mut state = State { on_air: Some(main), aired_until: Some(last), ..State::default() };
+        let after = |state: &State, millis| {
+            state.takeover_from(last + TimeDelta::millis(millis), LEAST_PATIENCE, false)
+        };
+        assert_eq!(after(&state, 1_400), None);
+        assert_eq!(after(&state, 1_600), Some(last));
+        state.on_air = None;
+        assert_eq!(after(&state, 10), Some(last));
     }
 }
