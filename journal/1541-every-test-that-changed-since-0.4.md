@@ -74,3 +74,24 @@ All 130 of 0.4 keep their numbers. Five are reworded.
 | P53 | Above 2.4 Mbit/s an object may be over 152 kB | Yes |
 | P54 | `--hls` may be used with tickets, and players then need one | No |
 | P87 | With `peers none`, a viewer also calls the broadcaster's trackers, and not only the origin and the edge | Slightly: no other viewer learns its address, but a tracker does |
+
+## A second reading
+
+Someone who wrote none of these read them, and ran none.
+
+| Test | Verdict |
+|---|---|
+| The two tests of admission | Stricter than in 0.4. The limits of 3 s and 12 s stand, and nobody may be cut before the queue fills |
+| `so_does_one_office…` | Stricter than in 0.4. It allows two misses and nearly always has two, so it sits on its limit |
+| `a_dead_edge_stands_in_for_none_of_it` | The floor holds for all six seeds. Agreed that seed 2 is still weaker than in 0.4 |
+| `the_viewer_takes_over_what_is_left_of_the_lease…` | As strict. `viewer/tests/edge.rs` does check that every renewal names the page's lease |
+| `rtmp_is_carried_as_cmaf_and_needs_no_ffmpeg` | Stricter: the same assertions on both exports |
+| `crowd_lowers_the_rendition.py` | Both bounds hold for each seed, and the case itself wants means of 0.96. **One seed may still fall to 0.85, which was 0.95** |
+| `machines.test.js` | As strict. A failed command now shows its output |
+| `storm.test.js` | Unchanged. The tracker that dies in its third storm now has its share of the crowd, which is harder |
+| `a_viewer_that_left_the_edge_for_a_closed_port…` | Stricter. It adds 3 s of lost requests, and then allows 4 s where it allowed 5 |
+| `rewind_on_a_pair_of_servers.mjs` | **No longer eased:** both limits are restored. It has passed so only once |
+| The audit's backups skip `*.new` | As strict |
+
+No promise has been struck out or narrowed since `a9a36b9c`. P300 to P303 were missing from the list.
+P63 keeps its words, but the manual no longer makes it for a large audience: a lower budget can take two minutes to hold, and not 25 s. That is now a known issue.
