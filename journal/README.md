@@ -749,5 +749,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1641. What real browsers still miss](1641-what-real-browsers-still-miss.md)
 - [1660. The page watches every frame again](1660-watching-every-frame-again.md)
 - [1661. A lost viewer keeps the call that would save it](1661-a-call-that-was-under-way.md)
+- [1662. Two faults from the check on seed 18](1662-two-faults-from-seed-18.md)
+- [1670. The check on seed 18](1670-the-check-on-seed-18.md)
 
 <!-- End of the list. -->
