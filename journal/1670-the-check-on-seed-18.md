@@ -29,3 +29,11 @@ The backup could start from a keyframe up to 300 ms before the end of what had b
 
 We traced it only by reading. The standby lists a segment before it has copied its video, so a death in that moment leaves one that is answered with 404 until it leaves the playlist, 24 s later. The rig's players try a segment again for as long as it is listed.
 All 44 segments were the input's, and nothing was played twice, so it gave no wrong answer and lost no saved data.
+
+## After the fixes
+
+Eight of the 51 runs were repeated at `64eed8ce`, which has [both fixes](1662-two-faults-from-seed-18.md), on the same seed. Builds ran beside them, but none found the machine too busy. They kept 56 of 57 promises.
+
+- **The backup repeats nothing** at any of the six moments, and `three_matches` kept everything.
+- **The fix for HLS was not put to the test.** `televisions` kept those four promises, but no player passed over a segment, so none had died.
+- **P246 broke.** Of ten requests with no right to video, one for a segment with an altered secret got a 502 from nginx, where the rig wants 403 or 404. No video was given. We did not trace it, and guess that a call to an origin failed at 5% loss.

@@ -743,6 +743,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1604. A member's followers are summed as they change](1604-a-members-followers-are-summed-as-they-change.md)
 - [1605. A starved tracker's places](1605-a-starved-trackers-places.md)
 - [1606. The audit on protocol 2](1606-the-audit-on-protocol-2.md)
+- [1610. An origin's places after a takeover](1610-an-origins-places-after-a-takeover.md)
 - [1620. The upgrade from 0.4, followed as a user would](1620-the-upgrade-from-0.4.md)
 - [1621. The packages of 0.5](1621-the-packages-of-0.5.md)
 - [1640. What got worse since 0.4, and what we tried](1640-what-got-worse-since-0.4.md)
