@@ -1,5 +1,7 @@
 # 1610. An origin's places after a takeover
 
+**Neither fix is in 0.5.0.** They are in `64eed8ce`, which was [taken out again](#why-it-was-taken-out).
+
 In the audit's `ailing` broadcast, [viewers who have only the edge were queued for over 30 s after a takeover](1606-the-audit-on-protocol-2.md#what-is-still-red). We guessed that members of the swarm held their places.
 
 We simulated 20 apps and 5 viewers with no UDP, with that broadcast's frames, cap, loss and budget, and printed every decision on a lease. In the traces that we read with a tracker, no app with UDP held a place. There were two other causes. Both need a separate tracker, and viewers whose leases come from the origin itself, as they do once that tracker has been lost for a while.
@@ -29,9 +31,14 @@ The two browsers who came later went from a mean of 0.67 to 0.86, and then to 0.
 
 We also guessed that a member whom the edge feeds went back to its first choice of tracker. Holding it at the origin gained nothing, and was dropped.
 
-## What is left
+## Why it was taken out
 
-The real broadcast has not been run again, so that these were its causes is an inference.
+We ran the real broadcast once with both fixes, beside other work, and with the same build in place of the other release. 8 checks were still red, against nine. A viewer with only the edge stood still for 49 s after the second takeover, and one browser waited 165 s to start. So these are not its only causes.
+
+The change also turned a simulated test red: on seed 1000001 of the soak, latecomers were served 0.756, where 0.8 is wanted. Over twelve `NUDGE` draws, `a9a36b9c` gave 0.805 to 0.951, with a mean of 0.88, and this gave 0.756 to 1, with a mean of 0.87.
+So that test sits on its limit. It should become a rate over seeds, checked by a second reader, before these fixes go in.
+
+## What is left
 
 - **A fifth place barely fits.** Newcomers may fill about 19 of the 24 Mbit/s, and five places take 18.1, or more with a backlog. One who misses asks ever more seldom. A refusal is remembered for only 6 s, so at the origin its share had often shrunk by the next time. With no fault, one app waited to the end on 1 seed of 9, against none with no separate tracker or in 0.4.0. That may be what befell the browser that was queued throughout.
 - **Places move slowly from a lost tracker when the edge is full.** They may take 1.1 times what they had. The first four were raised for a busy scene, and the fifth was refused for 7 s. On 2 seeds of 12 the first three were still served under 0.9. In the one that we looked at, a viewer lost 56 s, from just before the takeover.

@@ -18,3 +18,8 @@ We ran that scenario ten times, and twice one in which five tabs are frozen six 
 - **Delete the rest.** It saved 0.06 of a tab's 0.45 cores, and promise 2 comes first.
 
 The test is unchanged, but that it now prints the report when that fails.
+
+## Another test that failed once
+
+`the_picture_moves_within_3_s_of_an_srt_encoders_return` failed once, with about 90 processes waiting for 32 cores: VLC on HLS froze for 3.3 s. In six more runs of it and its twin by RTMP, that was 2.0 to 2.2 s.
+VLC's first new picture came at 3.2 or 3.3 s in all seven. So the test passes only because VLC first shows a little of the old encoder's last segment. We changed nothing. [Journal 73](73-an-encoder-returns.md#hls) has what was tried to hurry VLC.

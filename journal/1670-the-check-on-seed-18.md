@@ -37,3 +37,5 @@ Eight of the 51 runs were repeated at `64eed8ce`, which has [both fixes](1662-tw
 - **The backup repeats nothing** at any of the six moments, and `three_matches` kept everything.
 - **The fix for HLS was not put to the test.** `televisions` kept those four promises, but no player passed over a segment, so none had died.
 - **P246 broke.** Of ten requests with no right to video, one for a segment with an altered secret got a 502 from nginx, where the rig wants 403 or 404. No video was given. We did not trace it, and guess that a call to an origin failed at 5% loss.
+
+`64eed8ce` also had [a change to leases](1610-an-origins-places-after-a-takeover.md) that the release lacks.
