@@ -10,6 +10,7 @@
 
 pub mod acme;
 mod certificate_files;
+pub mod durable;
 mod edge_certificate;
 pub mod gateway;
 mod ingest;

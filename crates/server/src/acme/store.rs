@@ -1,17 +1,17 @@
 //! The account's key and the certificate on disk. Either can be replaced, so a damaged one is.
 
 use std::fs::{self, DirBuilder};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use instant_acme::Key;
-use tempfile::NamedTempFile;
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
 
 use super::AcmeConfig;
 use super::ration::Ration;
+use crate::durable::{self, Readers};
 
 const ACCOUNT_KEY: &str = "account.der";
 
@@ -60,10 +60,6 @@ impl Store {
     /// The file appears whole or not at all, and only its owner can read it.
     fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
-        let mut file = NamedTempFile::new_in(&self.folder)?;
-        file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        file.persist(self.folder.join(name))?;
-        Ok(())
+        durable::replace(&self.folder.join(name), contents, Readers::Owner)
     }
 }
