@@ -8,15 +8,14 @@ use swarmcast_proto::Instant;
 
 use crate::frame::Elementary;
 use crate::input::SIGNATURE_BYTES;
-use crate::{Container, flv, mp4};
+use crate::{Container, flv, mp4, ts};
 
 /// Follows FLV, MPEG-TS or fragmented MP4.
 pub struct HeaderKeeper(State);
 
 enum State {
     Unknown(Vec<u8>),
-    /// It repeats its own tables.
-    Ts,
+    Ts(Box<ts::PreambleKeeper>),
     Flv(FlvHeaders),
     Mp4(Box<mp4::Framer>),
 }
@@ -38,7 +37,7 @@ impl Default for HeaderKeeper {
 
 impl HeaderKeeper {
     /// Returns the last place in `bytes` from which a reader could go on after [`Self::headers`].
-    /// Those of MPEG-TS and MP4 find the next packet or chunk for themselves, so for them it is 0.
+    /// It is 0 for MP4, and for MPEG-TS that needs none, whose readers find the next chunk or packet.
     pub fn push(&mut self, bytes: &[u8]) -> Option<usize> {
         match &mut self.0 {
             State::Unknown(start) => {
@@ -48,13 +47,13 @@ impl HeaderKeeper {
                     self.0 = match Container::of(&start) {
                         Container::Mp4 => State::Mp4(Box::default()),
                         _ if start.starts_with(flv::SIGNATURE) => State::Flv(FlvHeaders::default()),
-                        Container::Ts => State::Ts,
+                        Container::Ts => State::Ts(Box::default()),
                     };
                     self.push(&start);
                 }
                 None
             }
-            State::Ts => Some(0),
+            State::Ts(ts) => ts.push(bytes),
             State::Flv(flv) => flv.push(bytes),
             State::Mp4(framer) => {
                 framer.push(bytes);
@@ -67,10 +66,18 @@ impl HeaderKeeper {
         }
     }
 
+    /// Makes the MPEG-TS of a keyframe that comes next stand alone, if it lacks its parameter sets.
+    pub fn complete(&self, keyframe: &mut Vec<u8>) {
+        if let State::Ts(ts) = &self.0 {
+            ts.complete(keyframe);
+        }
+    }
+
     /// As they stand after the last bytes.
     pub fn headers(&self) -> Vec<u8> {
         match &self.0 {
-            State::Unknown(_) | State::Ts => Vec::new(),
+            State::Unknown(_) => Vec::new(),
+            State::Ts(ts) => ts.preamble(),
             State::Flv(flv) => {
                 flv::HEADER.iter().chain(flv.configs.values().flatten()).copied().collect()
             }

@@ -15,6 +15,7 @@ use super::destination::Destination;
 use super::folder_reader::{self, Choice};
 use super::index::{Group, GroupId, index};
 use super::join::join;
+use super::primer::Primer;
 use super::slice::{Slice, Take};
 use super::window::{self, Window};
 use crate::{link_file, output};
@@ -76,7 +77,11 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     let notes = match &args.data[..] {
         folders if args.raw => writer.write_raw(folders, input)?,
         [data] if args.window.is_everything() => {
-            let notes = folder_reader::read(data, choice, |slice| writer.push(slice, None))?;
+            let mut primer = Primer::default();
+            let notes = folder_reader::read(data, choice, |mut slice| {
+                primer.push(&mut slice, true);
+                writer.push(slice, None)
+            })?;
             notes.losses.into_iter().chain(notes.breaks).collect()
         }
         _ => plan_and_write(args, choice, &mut writer)?,
@@ -175,11 +180,12 @@ fn send_groups(
     mut wanted: BTreeMap<GroupId, usize>,
     queue: &SyncSender<(usize, Slice)>,
 ) -> Result<()> {
-    let (mut id, mut place) = (None, None);
-    let outcome = folder_reader::read(data, choice, |slice| {
+    let (mut id, mut place, mut primer) = (None, None, Primer::default());
+    let outcome = folder_reader::read(data, choice, |mut slice| {
         if slice.part.keyframe {
             place = wanted.remove(id.insert(GroupId::after(id, &slice)));
         }
+        primer.push(&mut slice, place.is_some());
         let is_needed =
             place.map_or(!wanted.is_empty(), |place| queue.send((place, slice)).is_ok());
         if is_needed { Ok(()) } else { Err(SendError(()).into()) }

@@ -12,6 +12,7 @@ mod folder_reader;
 mod index;
 mod join;
 mod overlap;
+mod primer;
 mod runs;
 mod slice;
 mod take_reader;

@@ -17,6 +17,16 @@ pub enum Take {
     },
 }
 
+impl Take {
+    /// Whether both are of one connection, pipe or run.
+    pub fn is_of_same_source(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Saved { session, .. }, Self::Saved { session: other, .. }) => session == other,
+            _ => self == other,
+        }
+    }
+}
+
 /// The next part of a take. Its time of arrival counts from 1970.
 pub struct Slice {
     pub take: Take,

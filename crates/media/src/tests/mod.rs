@@ -2,6 +2,7 @@
 //! in the tests of the program.
 
 mod decoder;
+mod headers;
 mod health;
 mod hls_segments;
 mod keyframes;

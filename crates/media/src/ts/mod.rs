@@ -14,6 +14,7 @@ mod parameter_sets;
 mod pcr;
 mod pes_end;
 mod pictures;
+mod preamble;
 mod program;
 mod random_access;
 mod restamp;
@@ -41,6 +42,7 @@ pub use packet::{PACKET_BYTES, PAT_PID, Packet, SYNC};
 pub(crate) use parameter_sets::ParameterSetKeeper;
 pub use pcr::{PcrStep, PcrTracker};
 pub(crate) use pes_end::PesEnd;
+pub(crate) use preamble::PreambleKeeper;
 pub(crate) use program::{MapFinder, program_map, program_tables};
 use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
@@ -109,13 +111,18 @@ pub struct Chunk {
 #[derive(Default)]
 pub struct Reader {
     framer: Framer,
+    preamble: preamble::PreambleReader,
     random_access: RandomAccessDetector,
 }
 
 impl Reader {
     /// Takes any number of bytes, and returns the packets that are ready.
     pub fn push(&mut self, bytes: &[u8]) -> Result<Vec<Chunk>, InputError> {
-        self.framer.push(bytes, |packet, place| self.random_access.push(packet, place))?;
+        self.framer.push(bytes, |packet, place| {
+            if !self.preamble.takes(packet) {
+                self.random_access.push(packet, place);
+            }
+        })?;
         Ok(self.random_access.take())
     }
 

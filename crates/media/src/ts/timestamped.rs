@@ -45,9 +45,12 @@ impl TimestampedReader {
     /// Damage among the chunks is not counted until after them, which makes their dates earlier.
     fn date(&mut self, chunks: Vec<Chunk>) -> Vec<(Instant, Chunk)> {
         let mut dated = Vec::new();
-        for chunk in chunks {
+        for mut chunk in chunks {
             let (came, _) = *self.ends.front().expect("every byte was in a read");
             self.pass(self.given + chunk.packets.len() as u64);
+            if chunk.keyframe {
+                self.reader.preamble.complete(&mut chunk.packets);
+            }
             dated.push((came, chunk));
         }
         self.pass(self.reader.held_from());
