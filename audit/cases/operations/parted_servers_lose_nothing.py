@@ -59,6 +59,8 @@ def request(server):
         new = {**settings, "stage": 0, "folder": answer["recording"].split("/", 1)[1]}
         confirmed.setdefault(answer["link"], new).update(change)
         return
+    if kind == "delete" and len(seen) == 1:
+        name = seen[0]["id"]
     method, target = ("POST", f"{name}/end") if kind == "end" else ("DELETE", f"{name}?recording={kind}")
     if seen and call(server, method, f"streams/{target}")[0] == 200:
         for stream in (confirmed[it["link"]] for it in seen):

@@ -3,6 +3,7 @@
 //! It is sealed with the key in the server's own link, which no viewer is given. So it needs no
 //! certificate, and gives away no unlisted stream.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -19,9 +20,27 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Entry {
     pub link: String,
+    /// What people call it, if that is not the name in its link.
+    pub label: Option<String>,
     pub is_live: bool,
     /// Those who are watching or waiting.
     pub audience: f64,
+}
+
+/// Keeps two streams from having one label in the figures.
+pub struct Labels<'a> {
+    shared: BTreeSet<&'a str>,
+}
+
+impl<'a> Labels<'a> {
+    pub fn among(all: impl Iterator<Item = &'a str>) -> Self {
+        let mut seen = BTreeSet::new();
+        Self { shared: all.filter(|it| !seen.insert(*it)).collect() }
+    }
+
+    pub fn choose(&self, label: &str, name_in_link: &str) -> String {
+        if self.shared.contains(label) { name_in_link } else { label }.into()
+    }
 }
 
 pub struct Directory {

@@ -13,7 +13,7 @@ use swarmcast_node::clock;
 use swarmcast_proto::{Instant, StreamUrl, TimeDelta};
 use swarmcast_server::monitor::{Figure, Reading, StreamReading, Warning};
 
-use crate::directory::{Directory, Entry};
+use crate::directory::{Directory, Entry, Labels};
 use crate::log;
 use crate::signals::Stop;
 
@@ -41,6 +41,7 @@ impl Task {
 
 struct Followed<'scope> {
     link: StreamUrl,
+    label: String,
     task: Arc<Task>,
     thread: Option<ScopedJoinHandle<'scope, Result<()>>>,
     next_start: Instant,
@@ -62,10 +63,10 @@ pub fn follow(
         while !stop.is_asked() {
             let (now, listed) = (clock::now(), lists.latest(is_wanted));
             let everyone =
-                listed.iter().flat_map(BTreeMap::values).map(|(_, audience)| audience + 1.0).sum();
+                listed.iter().flat_map(BTreeMap::values).map(|(.., audience)| audience + 1.0).sum();
             // Those who are watching go on without a server, so silence ends nothing.
             all.values_mut().filter(|_| listed.is_none()).for_each(|it| it.listed = now);
-            for (key, (link, audience)) in listed.unwrap_or_default() {
+            for (key, (link, label, audience)) in listed.unwrap_or_default() {
                 // A stream that was removed must give its name up before the next one takes it.
                 if let Some(old) = all
                     .values_mut()
@@ -77,6 +78,7 @@ pub fn follow(
                 let link = StreamUrl { ticket: server.ticket.clone(), ..link };
                 let it = all.entry(key).or_insert(Followed {
                     link,
+                    label,
                     task: Arc::default(),
                     thread: None,
                     next_start: now,
@@ -84,9 +86,9 @@ pub fn follow(
                 });
                 (it.listed, *it.task.audience.lock()) = (now, (audience + 1.0, everyone));
                 if it.thread.is_none() && now >= it.next_start {
-                    let (link, task) = (it.link.clone(), it.task.clone());
+                    let (link, label, task) = (it.link.clone(), it.label.clone(), it.task.clone());
                     it.thread = Some(scope.spawn(move || {
-                        log::set_stream(link.name.clone().unwrap_or_default());
+                        log::set_stream(label);
                         carry(&link, &task)
                     }));
                 }
@@ -100,10 +102,6 @@ pub fn follow(
 }
 
 impl Followed<'_> {
-    fn name(&self) -> String {
-        self.link.name.clone().unwrap_or_default()
-    }
-
     /// Returns whether it is still listed, or still running.
     fn tend(&mut self, now: Instant) -> bool {
         if let Some(thread) = self.thread.take_if(|it| it.is_finished()) {
@@ -113,7 +111,7 @@ impl Followed<'_> {
             {
                 tracing::warn!(
                     "{}: It has failed, and will be started again: {error:#}",
-                    self.name()
+                    self.label
                 );
             }
         }
@@ -122,12 +120,16 @@ impl Followed<'_> {
     }
 }
 
-fn reading<'a>(all: impl Iterator<Item = &'a Followed<'a>>, warning: Option<Warning>) -> Reading {
+fn reading<'a>(
+    all: impl Iterator<Item = &'a Followed<'a>> + Clone,
+    warning: Option<Warning>,
+) -> Reading {
+    let labels = Labels::among(all.clone().map(|it| &it.label[..]));
     let row = |it: &Followed| {
         let reading = it.task.reading.lock().clone()?;
         Some(StreamReading {
-            name: it.name(),
-            title: it.name(),
+            name: labels.choose(&it.label, it.link.name.as_deref()?),
+            title: it.label.clone(),
             state: reading.state,
             summary: Default::default(),
             reading: Some(reading),
@@ -170,16 +172,17 @@ impl Lists {
         Self { answers, by_server: BTreeMap::new() }
     }
 
-    /// Each wanted stream's link and audience, by its key. `None` if neither server answers.
+    /// Each wanted stream's link, label and audience, by its key. `None` if neither server answers.
     fn latest(
         &mut self,
         is_wanted: fn(&Entry) -> bool,
-    ) -> Option<BTreeMap<[u8; 32], (StreamUrl, f64)>> {
+    ) -> Option<BTreeMap<[u8; 32], (StreamUrl, String, f64)>> {
         self.by_server.extend(self.answers.try_iter());
         let mut streams = BTreeMap::new();
         for entry in self.by_server.values().flatten().flatten().filter(|it| is_wanted(it)) {
             let Ok(link) = entry.link.parse::<StreamUrl>() else { continue };
-            let (_, audience) = streams.entry(link.stream.0).or_insert((link, 0.0));
+            let label = entry.label.clone().or(link.name.clone()).unwrap_or_default();
+            let (.., audience) = streams.entry(link.stream.0).or_insert((link, label, 0.0));
             *audience = entry.audience.max(*audience);
         }
         self.by_server.values().any(Result::is_ok).then_some(streams)

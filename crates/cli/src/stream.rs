@@ -74,7 +74,7 @@ enum Action {
         /// The stream
         #[arg(value_parser = parse_stream)]
         name: String,
-        /// Delete its recording too, on both servers
+        /// Delete its recording too, on both servers. For one that is removed already, give its id
         #[arg(long)]
         delete_recording: bool,
     },
@@ -159,10 +159,18 @@ pub fn run(args: &Args) -> Result<()> {
         }
         Action::List { name: None } => args.call("GET", "streams", None),
         Action::List { name: Some(name) } => args.call("GET", &format!("streams/{name}"), None),
-        Action::End { name } => args.call("POST", &format!("streams/{name}/end"), None),
-        Action::Remove { name, delete_recording } => {
-            let choice = if *delete_recording { "delete" } else { "keep" };
-            args.call("DELETE", &format!("streams/{name}?recording={choice}"), None)
+        Action::End { name } => args.call_each("POST", &args.look_up(name)?, "/end"),
+        Action::Remove { name, delete_recording: false } => {
+            args.call_each("DELETE", &args.look_up(name)?, "")
+        }
+        Action::Remove { name, delete_recording: true } => {
+            let ids = args.look_up(name)?;
+            ensure!(
+                ids.len() == 1,
+                "more than one stream is called {name}; give one of the ids {}",
+                ids.join(", ")
+            );
+            args.call_each("DELETE", &ids, "?recording=delete")
         }
         Action::Ticket(ticket) => args.call("POST", "tickets", Some(json!(ticket))),
         Action::CarryOn => args.call("POST", "carry-on", None),
@@ -172,7 +180,10 @@ pub fn run(args: &Args) -> Result<()> {
         (_, Some(streams)) => table(streams),
         (Action::Remove { name, .. }, _) => match answer["recording"].as_str() {
             Some(folder) => format!("{name} is removed. Its recording is kept in {folder}\n"),
-            None => format!("{name} is removed, and its recording is being deleted.\n"),
+            None => {
+                let id = answer["id"].as_str().unwrap_or(name);
+                format!("{name} is removed, and its recording is being deleted. Its id was {id}\n")
+            }
         },
         _ => details(&answer),
     };
@@ -182,6 +193,22 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 impl Args {
+    /// The ids of the streams that are listed under `name`, so that a request which is held up can
+    /// reach no other. With none it is the name, by which the server deletes nothing.
+    fn look_up(&self, name: &str) -> Result<Vec<String>> {
+        let all = self.call("GET", "streams", None)?;
+        let streams = all["streams"].as_array().into_iter().flatten();
+        let ids = Vec::from_iter(streams.filter(|it| it["name"] == name).map(|it| text(&it["id"])));
+        Ok(if ids.is_empty() { vec![name.into()] } else { ids })
+    }
+
+    /// Returns the last answer.
+    fn call_each(&self, method: &str, ids: &[String], ending: &str) -> Result<Value> {
+        ids.iter().try_fold(Value::Null, |_, id| {
+            self.call(method, &format!("streams/{id}{ending}"), None)
+        })
+    }
+
     /// A service manager says that a server has started before that has opened its port.
     fn await_start(&self) {
         let answers = || {
@@ -230,8 +257,10 @@ impl Args {
             max_reply_bytes: MAX_REPLY_BYTES,
         });
         let reply = reply.map_err(|error| {
+            let is_change = method != "GET" && path.starts_with("streams/");
+            let doubt = if is_change { ", so the change may or may not be made" } else { "" };
             anyhow!(
-                "no answer from {server}: {error}; see that `swarmcast serve` runs, and try again"
+                "no answer from {server}: {error}{doubt}; see that `swarmcast serve` runs, and try again"
             )
         })?;
         ensure!(reply.status < 300, "{}", error_in(reply.status, &reply.body));

@@ -1,7 +1,9 @@
 //! `swarmcast tracker-key`, and `DIR/withdrawn-trackers`, which lists the keys that are no longer good.
 
-use std::fs::{self, OpenOptions};
+use std::collections::BTreeSet;
+use std::fs::{self, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ Examples:
   swarmcast tracker-key --data match --withdraw 5f3a09c1      and the same at the standby";
 
 const WITHDRAWN: &str = "withdrawn-trackers";
+const READABLE: u32 = 0o644;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -74,6 +77,10 @@ fn withdraw(data: &Path, id: u32) -> Result<()> {
     let path = data.join(WITHDRAWN);
     let append = || {
         let mut file = OpenOptions::new().create(true).append(true).open(&path)?;
+        // The server may be another user, whatever our umask. An id is no secret.
+        if file.metadata()?.permissions().mode() & READABLE != READABLE {
+            file.set_permissions(Permissions::from_mode(READABLE))?;
+        }
         // A line that was added by hand may lack its end.
         file.write_all(format!("\n{id:08x}\n").as_bytes())?;
         file.sync_all()?;
@@ -84,13 +91,13 @@ fn withdraw(data: &Path, id: u32) -> Result<()> {
 }
 
 /// The ids of the keys that have been withdrawn in an origin's data folder.
-pub fn withdrawn(data: &Path) -> Result<Vec<u32>> {
+pub fn withdrawn(data: &Path) -> Result<BTreeSet<u32>> {
     let path = data.join(WITHDRAWN);
     let text = match text_file::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
         text => text.map_err(|error| anyhow!("cannot read {}: {error}", path.display()))?,
     };
-    let ids = Result::<Vec<_>, _>::from_iter(text.split_whitespace().map(parse_id));
+    let ids = Result::<BTreeSet<_>, _>::from_iter(text.split_whitespace().map(parse_id));
     ids.map_err(|remedy| anyhow!("{} is damaged; on each line {remedy}", path.display()))
 }
 

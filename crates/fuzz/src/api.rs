@@ -1,6 +1,8 @@
 //! The bodies and names that the API of `swarmcast serve` is sent, and the file that it keeps.
 
-use swarmcast_cli::internals::{Author, Catalogue, Settings, Stage, advance, over_page, put};
+use swarmcast_cli::internals::{
+    Author, Catalogue, Settings, Stage, Target, advance, over_page, put,
+};
 
 /// The first line is tried as `streams.json`. Each other is a request to one of two servers: a byte
 /// that says which and what, a name, a space and a body.
@@ -17,14 +19,15 @@ pub fn api(input: &[u8]) {
         let name = String::from_utf8_lossy(words.next().unwrap_or_default());
         let (side, body) = (usize::from(deed & 1), words.next().unwrap_or_default());
         let mut draft = servers[side].clone();
+        let target = Target::new(&name, &draft);
         let is_accepted = match deed >> 1 & 7 {
             kind @ 0..4 => Settings::parse(body).is_ok_and(|settings| {
-                let author = Author { side, unix_ms: (deed >> 4).into() };
-                put(&mut draft, &name, settings, author, kind == 3).is_ok()
+                let author = Author { side, unix_ms: (deed >> 4).into(), is_alone: kind == 3 };
+                put(&mut draft, &target, settings, author).is_ok()
             }),
-            4 => advance(&mut draft, &name, Stage::Over).is_ok(),
-            5 => advance(&mut draft, &name, Stage::Removed).is_ok(),
-            6 => advance(&mut draft, &name, Stage::Deleted).is_ok(),
+            4 => advance(&mut draft, &target, Stage::Over).is_ok(),
+            5 => advance(&mut draft, &target, Stage::Removed).is_ok(),
+            6 => advance(&mut draft, &target, Stage::Deleted).is_ok(),
             _ => draft.merge(servers[1 - side].clone()).is_ok(),
         };
         if is_accepted {

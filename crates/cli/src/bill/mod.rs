@@ -2,15 +2,15 @@
 
 pub mod report;
 
-use std::io::{ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use swarmcast_proto::edge::PRICE_PER_MILLION_REQUESTS;
+use swarmcast_server::durable::{self, LoadError, Readers};
 
 use crate::origin::summary::Summary;
 
@@ -52,15 +52,8 @@ pub struct Bill {
 
 impl Bill {
     /// `None` if no origin has written one in `folder`.
-    fn load(folder: &Path) -> Result<Option<Self>> {
-        let path = folder.join(FILE);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            read => read.with_context(|| path.display().to_string())?,
-        };
-        serde_json::from_slice(&bytes)
-            .map(Some)
-            .with_context(|| format!("{} is damaged", path.display()))
+    fn load(folder: &Path) -> Result<Option<Self>, LoadError> {
+        durable::load(&folder.join(FILE), |bytes| serde_json::from_slice(bytes).ok())
     }
 
     /// That of an origin or a stream in `folder`, or else those of all its streams.
@@ -71,31 +64,36 @@ impl Bill {
                 folders.extend(Some(entry?.path()).filter(|it| it.is_dir()));
             }
         }
-        folders.iter().filter_map(|it| Self::load(it).transpose()).collect()
+        let bills = folders.iter().filter_map(|it| Self::load(it).transpose());
+        Ok(bills.collect::<Result<_, _>>()?)
     }
 
     /// A crash leaves either this one or the last.
     fn save(&self, folder: &Path) -> io::Result<()> {
-        let draft = folder.join(FILE).with_extension("new");
-        let mut file = fs::File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(self)?)?;
-        file.sync_data()?;
-        fs::rename(draft, folder.join(FILE))
+        durable::replace(&folder.join(FILE), &serde_json::to_vec_pretty(self)?, Readers::Anyone)
     }
 }
 
-/// What earlier runs in `folder` have come to. A damaged bill must not keep a match off the air.
+/// What earlier runs in `folder` have come to, as far as can be read. No bill keeps a match off the air.
 pub fn earlier_runs(folder: &Path) -> Summary {
-    let bill = Bill::load(folder).unwrap_or_else(|error| {
-        let aside = folder.join(FILE).with_extension("damaged");
-        tracing::warn!(
-            "The bill begins again, and the old one is kept as {}: {error:#}",
-            aside.display()
-        );
-        let _ = fs::rename(folder.join(FILE), aside);
-        None
-    });
-    bill.map(|it| it.summary).unwrap_or_default()
+    saved_in(folder).unwrap_or_else(|error| {
+        tracing::warn!("The totals leave out earlier runs, but the bill keeps them: {error}");
+        Summary::default()
+    })
+}
+
+/// A damaged bill is put aside. One that only cannot be read just now is left alone.
+fn saved_in(folder: &Path) -> Result<Summary> {
+    match Bill::load(folder) {
+        Err(error @ LoadError::Damaged(_)) => {
+            let aside = folder.join(FILE).with_extension("damaged");
+            fs::rename(folder.join(FILE), &aside)?;
+            let aside = aside.display();
+            tracing::warn!("The bill begins again, and the old one is kept as {aside}: {error}");
+            Ok(Summary::default())
+        }
+        bill => Ok(bill?.map(|it| it.summary).unwrap_or_default()),
+    }
 }
 
 /// Saves a bill whenever it changes. That is done on a thread of its own, because a disk can stall.
@@ -108,11 +106,12 @@ pub struct BillFile {
 }
 
 impl BillFile {
-    pub fn start(folder: &Path) -> Self {
+    /// Its bills will count on from this summary of `earlier` runs.
+    pub fn start(folder: &Path, earlier: Summary) -> Self {
         let ((to_disk, bills), (running, ended)) = (mpsc::channel(), mpsc::channel());
         let folder = folder.to_owned();
         thread::spawn(move || {
-            keep_saving(&bills, &folder);
+            keep_saving(&bills, Saver { folder, earlier, unread: None });
             drop(running);
         });
         Self { latest: None, to_disk: Some(to_disk), ended }
@@ -132,15 +131,32 @@ impl Drop for BillFile {
     }
 }
 
-fn keep_saving(bills: &Receiver<Bill>, folder: &Path) {
+struct Saver {
+    folder: PathBuf,
+    earlier: Summary,
+    /// What the file had beyond that, once it has been read. Until then it is not replaced.
+    unread: Option<Summary>,
+}
+
+impl Saver {
+    fn save(&mut self, bill: Bill) -> Result<()> {
+        let unread = match self.unread {
+            Some(unread) => unread,
+            None => *self.unread.insert(saved_in(&self.folder)?.beyond(self.earlier)),
+        };
+        Ok(Bill { summary: bill.summary.plus(unread), ..bill }.save(&self.folder)?)
+    }
+}
+
+fn keep_saving(bills: &Receiver<Bill>, mut saver: Saver) {
     let (mut has_failed, mut next_save) = (false, Instant::now());
     while let Ok(mut bill) = bills.recv() {
         while let Ok(later) = bills.recv_timeout(next_save.duration_since(Instant::now())) {
             bill = later;
         }
-        let saved = bill.save(folder);
+        let saved = saver.save(bill);
         if let (false, Err(error)) = (has_failed, &saved) {
-            tracing::warn!("The bill cannot be saved in {}: {error}", folder.display());
+            tracing::warn!("The bill cannot be saved in {}: {error}", saver.folder.display());
         }
         (has_failed, next_save) = (saved.is_err(), Instant::now() + SAVE_PAUSE);
     }
@@ -157,10 +173,26 @@ mod tests {
     }
 
     #[test]
+    fn a_bill_that_cannot_be_read_for_a_while_is_kept_and_added_to() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, path) = (folder.path(), folder.path().join(FILE));
+        // A link to itself exists, and cannot be read even by root.
+        std::os::unix::fs::symlink(FILE, &path).unwrap();
+        let mut saver =
+            Saver { folder: folder.into(), earlier: earlier_runs(folder), unread: None };
+        assert!(saver.save(bill(1)).is_err() && path.is_symlink());
+
+        bill(100).save(folder).unwrap();
+        [2, 3].into_iter().for_each(|requests| saver.save(bill(requests)).unwrap());
+        assert_eq!(earlier_runs(folder).edge_requests, 103);
+    }
+
+    #[test]
     fn each_reading_reaches_the_disk_without_waiting_for_another_or_for_a_clean_exit() {
         let folder = tempfile::tempdir().unwrap();
         let saved = || earlier_runs(folder.path()).edge_requests;
-        let (mut file, began) = (BillFile::start(folder.path()), Instant::now());
+        let (mut file, began) =
+            (BillFile::start(folder.path(), Summary::default()), Instant::now());
         file.update(bill(1));
         while saved() != 1 {
             assert!(began.elapsed() < Duration::from_secs(120), "it was never saved");

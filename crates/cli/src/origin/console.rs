@@ -146,7 +146,8 @@ pub struct Readings {
 impl Readings {
     /// For a stream whose earlier runs have come to this `summary`. Its bill is kept in `folder`.
     pub fn after(summary: Summary, prices: Prices, folder: &Path) -> Self {
-        let mut readings = Self { prices, file: Some(BillFile::start(folder)), ..Self::default() };
+        let mut readings =
+            Self { prices, file: Some(BillFile::start(folder, summary)), ..Self::default() };
         readings.tally.summary = summary;
         readings
     }

@@ -187,7 +187,10 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let name = own_name(args, socket.local_addr()?);
     let status = Status::start_as(args.log.log_format);
     let link = make_link(args, (stream, tickets.required), name.clone(), &status)?;
-    let trackers = trackers::TrackerWatch::start(&link.trackers, &args.data)?;
+    let data = args.data.clone();
+    let trackers = trackers::TrackerWatch::start(&link.trackers, move || {
+        trackers::Withdrawn::in_folder(&data)
+    })?;
     link_file::write(&args.data, &link)?;
     let host = args.advertised_host(&name);
     let cap = socket.prepare_for(args.cap)?;

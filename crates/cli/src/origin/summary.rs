@@ -81,6 +81,11 @@ impl Summary {
         self.combine(other, u64::saturating_add)
     }
 
+    /// What it has counted that `other` lacks.
+    pub fn beyond(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_sub)
+    }
+
     /// The later of two copies of one summary.
     pub fn latest(self, other: Self) -> Self {
         self.combine(other, u64::max)

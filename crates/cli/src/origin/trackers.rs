@@ -1,5 +1,6 @@
 //! An origin's separate trackers: whom it takes for one, and what it tells its operator of them.
 
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -23,7 +24,24 @@ const EXPIRY_WARNING_S: u64 = 3_600;
 enum News {
     /// The addresses of the tracker with this place in the link.
     Found(usize, Vec<SocketAddr>),
-    Withdrawn(Result<Vec<u32>>),
+    Withdrawn(Withdrawn),
+}
+
+/// The trackers' keys that are known to be no longer good.
+#[derive(Default)]
+pub struct Withdrawn {
+    pub ids: BTreeSet<u32>,
+    /// Why those in the data folder cannot be read.
+    pub trouble: Option<anyhow::Error>,
+}
+
+impl Withdrawn {
+    pub fn in_folder(data: &Path) -> Self {
+        match tracker_key::withdrawn(data) {
+            Ok(ids) => Self { ids, ..Self::default() },
+            Err(error) => Self { trouble: Some(error), ..Self::default() },
+        }
+    }
 }
 
 pub struct TrackerWatch {
@@ -34,11 +52,16 @@ pub struct TrackerWatch {
 }
 
 impl TrackerWatch {
-    /// Follows the `names` in the link and the keys withdrawn in `data`, on threads, since a resolver or a disk can stall.
-    pub fn start(names: &[String], data: &Path) -> Result<Self> {
+    /// Follows the `names` in the link and the keys that are `withdrawn`, on threads, since a resolver or a disk can stall.
+    pub fn start(
+        names: &[String],
+        mut withdrawn: impl FnMut() -> Withdrawn + Send + 'static,
+    ) -> Result<Self> {
         let at_once = |name: &String| (name.clone(), Vec::from_iter(name.parse().ok()));
         let named = names.iter().map(at_once).collect();
-        let policy = TrackerPolicy { named, withdrawn: tracker_key::withdrawn(data)? };
+        let at_start = withdrawn();
+        at_start.trouble.map_or(Ok(()), Err)?;
+        let policy = TrackerPolicy { named, withdrawn: Vec::from_iter(at_start.ids) };
         let (sender, news) = mpsc::channel();
         for (index, (name, addresses)) in policy.named.iter().cloned().enumerate() {
             if addresses.is_empty() {
@@ -46,9 +69,8 @@ impl TrackerWatch {
                 thread::spawn(move || look_up(index, &name, &sender));
             }
         }
-        let data = data.to_owned();
         thread::spawn(move || {
-            while sender.send(News::Withdrawn(tracker_key::withdrawn(&data))).is_ok() {
+            while sender.send(News::Withdrawn(withdrawn())).is_ok() {
                 thread::sleep(READ_INTERVAL);
             }
         });
@@ -63,8 +85,11 @@ impl TrackerWatch {
         let Ok(news) = self.news.try_recv() else { return };
         match news {
             News::Found(index, addresses) => self.policy.named[index].1 = addresses,
-            News::Withdrawn(Ok(ids)) => (self.policy.withdrawn, self.trouble) = (ids, None),
-            News::Withdrawn(Err(error)) => self.trouble = Some(error.to_string()),
+            News::Withdrawn(Withdrawn { mut ids, trouble }) => {
+                ids.extend(&self.policy.withdrawn);
+                self.policy.withdrawn = Vec::from_iter(ids);
+                self.trouble = trouble.map(|it| it.to_string());
+            }
         }
         server.apply(Change::TrackerPolicy(self.policy())).expect("only a cap can fail");
     }

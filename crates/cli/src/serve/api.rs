@@ -1,6 +1,6 @@
 //! The HTTP API, as `openapi.json` describes it.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
@@ -11,16 +11,17 @@ use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
 use swarmcast_node::clock;
 use swarmcast_server::Ingest;
-use swarmcast_server::gateway::{self, ApiRequest, ApiResponse};
+use swarmcast_server::gateway::{self, ApiCaller, ApiRequest, ApiResponse};
 
-use super::catalogue::{Catalogue, Stage, StreamId};
+use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::edits::Author;
+use super::host::Host;
 use super::inputs::Inlet;
 use super::pair::{self, Pair};
-use super::requests::{self, Answer, no_such_stream};
+use super::requests::{self, Answer, Target, no_such_stream};
 use super::settings::Settings;
 use super::store::Store;
-use super::streams::Streams;
+use super::streams::{Stream, Streams};
 use super::{description, tickets};
 use crate::directory::{self, Directory};
 
@@ -37,9 +38,27 @@ pub struct Api {
     pub store: Arc<Store>,
     pub pair: Option<Arc<Pair>>,
     pub inlets: Vec<Inlet>,
-    /// Empty until the server has caught up.
+    /// These are empty until the server has caught up.
+    pub host: OnceLock<Arc<Host>>,
     pub streams: OnceLock<Mutex<Streams>>,
     pub directory: OnceLock<Directory>,
+}
+
+/// A change that is on disk, and how it left its stream.
+struct Committed {
+    id: StreamId,
+    record: Record,
+    /// The HTTP status.
+    status: u16,
+    /// Whether the other server has it, if there is one.
+    on_standby: Option<bool>,
+}
+
+fn too_late() -> ApiResponse {
+    ApiResponse::error(
+        503,
+        "this waited too long, and has changed nothing; see whether the server's disk has stalled",
+    )
 }
 
 impl gateway::Api for Api {
@@ -89,6 +108,7 @@ impl gateway::Api for Api {
 
 impl Api {
     fn route(&self, request: &ApiRequest, body: &[u8]) -> Answer {
+        let caller = &request.caller;
         let sealed =
             |body| ApiResponse { status: 200, media_type: "application/octet-stream", body };
         let failed = |error: anyhow::Error| ApiResponse::error(500, format!("{error:#}"));
@@ -98,7 +118,10 @@ impl Api {
         if let Some(directory) =
             self.directory.get().filter(|_| request.uri.path() == directory::PATH)
         {
-            return directory.answer(body, &self.streams()?.running()).map(sealed).map_err(failed);
+            return directory
+                .answer(body, &self.streams(caller)?.running())
+                .map(sealed)
+                .map_err(failed);
         }
         let path = Vec::from_iter(request.uri.path().trim_end_matches('/').split('/').skip(2));
         let removal = match (&request.method[..], request.uri.query().unwrap_or_default()) {
@@ -111,31 +134,23 @@ impl Api {
                 ));
             }
         };
+        let target = |name| Target::new(name, &self.store.read());
         match (&request.method[..], &path[..]) {
             ("DELETE", _) | ("POST", ["streams", _, "end"])
                 if !matches!(body.trim_ascii(), b"" | b"{}") =>
             {
                 Err(ApiResponse::error(400, "this takes no body"))
             }
-            ("GET" | "HEAD", ["streams"]) => self.list(),
-            ("GET" | "HEAD", ["streams", name]) => {
-                self.catch_up()?;
-                let id = self.store.read().listed_as(name).pop();
-                Ok(ApiResponse::json(
-                    200,
-                    &self.describe(&id.ok_or_else(|| no_such_stream(name))?)?,
-                ))
-            }
-            ("PUT", ["streams", name]) => self.put(name, body),
-            ("POST", ["streams", name, "end"]) => self.end(name),
-            ("DELETE", ["streams", name]) => self.remove(name, removal),
-            ("POST", ["tickets"]) => {
-                self.catch_up()?;
-                Ok(ApiResponse::json(200, &tickets::mint(&self.streams()?.host, body)?))
-            }
+            ("GET" | "HEAD", ["streams"]) => self.list(caller),
+            ("GET" | "HEAD", ["streams", name]) => self.show(name, caller),
+            ("PUT", ["streams", name]) => self.put(&target(name), body, caller),
+            ("POST", ["streams", name, "end"]) => self.end(&target(name), caller),
+            ("DELETE", ["streams", name]) => self.remove(&target(name), removal, caller),
+            ("POST", ["tickets"]) => self.sell(body),
             ("POST", ["carry-on"]) => {
-                self.pair.iter().try_for_each(|pair| pair.carry_on()).map_err(failed)?;
-                self.list()
+                let refused = |error| ApiResponse::error(409, format!("{error:#}"));
+                self.pair.iter().try_for_each(|pair| pair.carry_on()).map_err(refused)?;
+                self.list(caller)
             }
             (
                 method,
@@ -148,41 +163,57 @@ impl Api {
         }
     }
 
-    /// Returns whether there is another server, which did not answer.
-    fn catch_up(&self) -> Answer<bool> {
-        let is_alone = self.pair.as_ref().is_some_and(|pair| !pair.refresh());
-        match &self.pair {
-            Some(pair) if !pair.has_caught_up() => Err(ApiResponse::error(503, pair.why_waiting())),
-            _ => self.streams().map(|_| is_alone),
+    /// Takes in what the other server has.
+    fn catch_up(&self) -> Answer<&Host> {
+        self.pair.as_ref().and_then(|pair| pair.refresh());
+        self.host()
+    }
+
+    /// It is refused until the server has caught up.
+    fn host(&self) -> Answer<&Host> {
+        if let Some(pair) = self.pair.as_ref().filter(|it| !it.has_caught_up()) {
+            return Err(ApiResponse::error(503, pair.why_waiting()));
         }
+        for _ in (0..STARTING_TENTHS).take_while(|_| self.host.get().is_none()) {
+            thread::sleep(Duration::from_millis(100));
+        }
+        Ok(self.host.get().ok_or(ApiResponse::error(503, "the server is starting"))?)
     }
 
     /// The streams, once they agree with the catalogue.
-    fn streams(&self) -> Answer<MutexGuard<'_, Streams>> {
-        for _ in (0..STARTING_TENTHS).take_while(|_| self.streams.get().is_none()) {
-            thread::sleep(Duration::from_millis(100));
-        }
+    fn streams(&self, caller: &ApiCaller) -> Answer<MutexGuard<'_, Streams>> {
+        self.host()?;
         let mut streams =
-            self.streams.get().ok_or(ApiResponse::error(503, "the server is starting"))?.lock();
+            self.streams.wait().try_lock_until(caller.deadline).ok_or_else(too_late)?;
         streams.update().map_err(|error| ApiResponse::error(500, error))?;
         Ok(streams)
     }
 
-    /// Makes a `change` durable, and tells it whether this server is alone.
-    /// It also returns whether the other server has it, if there is one.
-    fn commit<T>(
+    /// Makes a `change` to one stream durable, unless its `caller` has gone by then.
+    /// Nothing after this may end in a refusal.
+    fn commit(
         &self,
-        change: impl FnOnce(&mut Catalogue, bool) -> Answer<T>,
-    ) -> Answer<(T, Option<bool>)> {
-        let is_alone = self.catch_up()?;
-        let unsaved = |error: io::Error| {
-            ApiResponse::error(507, format!("the change cannot be saved: {error}"))
+        caller: &ApiCaller,
+        change: impl FnOnce(&mut Catalogue) -> Answer<(StreamId, u16)>,
+    ) -> Answer<Committed> {
+        let unsaved = |error: io::Error| match error.kind() {
+            ErrorKind::TimedOut => too_late(),
+            _ => ApiResponse::error(507, format!("the change cannot be saved: {error}")),
         };
-        let outcome = self.store.change(|it| change(it, is_alone)).map_err(unsaved)??;
-        Ok((outcome, self.pair.as_ref().map(|pair| pair.replicate())))
+        let change = |catalogue: &mut Catalogue| {
+            change(catalogue).map(|(id, status)| (catalogue.streams[&id].clone(), id, status))
+        };
+        let (record, id, status) =
+            self.store.change_if(|| caller.is_waiting(), change).map_err(unsaved)??;
+        let on_standby = self.pair.as_ref().map(|pair| pair.replicate());
+        Ok(Committed { id, record, status, on_standby })
     }
 
-    fn confirm(&self, status: u16, mut answer: Value, on_standby: Option<bool>) -> ApiResponse {
+    fn confirm(
+        &self,
+        &Committed { status, on_standby, .. }: &Committed,
+        mut answer: Value,
+    ) -> ApiResponse {
         answer["on_standby"] = on_standby.into();
         if let Some(pair) = self.pair.as_ref().filter(|_| on_standby == Some(false)) {
             answer["warning"] = format!(
@@ -194,61 +225,89 @@ impl Api {
         ApiResponse::json(status, &answer)
     }
 
-    fn describe(&self, id: &StreamId) -> Answer<Value> {
-        let streams = self.streams()?;
-        let stream =
-            streams.listed().find(|(it, _)| *it == id).ok_or_else(|| no_such_stream(&id.name))?;
-        Ok(description::of(stream, &streams.host, &self.inlets, self.pair.as_deref()))
+    /// Confirms a change with its stream's description, even if another request has removed that since.
+    fn confirm_stream(&self, host: &Host, change: &Committed, caller: &ApiCaller) -> ApiResponse {
+        let streams = self.streams(caller);
+        let stream = streams.as_ref().ok().and_then(|it| it.get(&change.id));
+        let summaries = stream.map_or(&change.record, |it| &it.record).summaries;
+        let record = &Record { summaries, ..change.record.clone() };
+        self.confirm(change, self.describe(host, (&change.id, record, stream)))
     }
 
-    fn list(&self) -> Answer {
-        self.catch_up()?;
-        let streams = self.streams()?;
-        let describe =
-            |stream| description::of(stream, &streams.host, &self.inlets, self.pair.as_deref());
-        Ok(ApiResponse::json(
-            200,
-            &json!({ "streams": Vec::from_iter(streams.listed().map(describe)) }),
-        ))
+    fn describe(&self, host: &Host, stream: (&StreamId, &Record, Option<&Stream>)) -> Value {
+        description::of(stream, host, &self.inlets, self.pair.as_deref())
     }
 
-    fn put(&self, name: &str, body: &[u8]) -> Answer {
+    fn show(&self, name: &str, caller: &ApiCaller) -> Answer {
+        let (host, id) = (self.catch_up()?, self.store.read().listed_as(name).pop());
+        let streams = self.streams(caller)?;
+        let found = id.as_ref().and_then(|id| Some((id, streams.get(id)?)));
+        let (id, stream) = found.ok_or_else(|| no_such_stream(name))?;
+        Ok(ApiResponse::json(200, &self.describe(host, (id, &stream.record, Some(stream)))))
+    }
+
+    fn list(&self, caller: &ApiCaller) -> Answer {
+        let (host, streams) = (self.catch_up()?, self.streams(caller)?);
+        let mut all = Vec::from_iter(streams.listed());
+        all.sort_by_key(|&(id, it)| it.record.name(id));
+        let all = all.into_iter().map(|(id, it)| self.describe(host, (id, &it.record, Some(it))));
+        Ok(ApiResponse::json(200, &json!({ "streams": Vec::from_iter(all) })))
+    }
+
+    /// A ticket changes nothing, so it waits for no disk.
+    fn sell(&self, body: &[u8]) -> Answer {
+        let host = self.host().or_else(|_| self.catch_up())?;
+        let both = self.pair.as_ref().and_then(|pair| pair.peek());
+        let catalogue = both.map_or_else(|| self.store.read(), Arc::new);
+        Ok(ApiResponse::json(200, &tickets::mint(host, &catalogue, body)?))
+    }
+
+    fn put(&self, target: &Target, body: &[u8], caller: &ApiCaller) -> Answer {
         let bad = |why: String| ApiResponse::error(400, why);
         let settings = Settings::parse(body).map_err(bad)?;
         let renditions = settings.renditions().map_err(bad)?;
         Ingest::builder(renditions, Waker::noop().clone())
             .map_err(|error| bad(format!("ladder: {error}")))?;
-        let is_full = self.streams.get().is_some_and(|it| !it.lock().has_room());
-        if is_full && self.store.read().listed_as(name).is_empty() {
+        let reservation = self.pair.as_ref().map(|pair| pair.reserve(target.name, caller));
+        let (host, is_full) = (self.host()?, !self.streams(caller)?.has_room());
+        if is_full && self.store.read().listed_as(target.name).is_empty() {
             return Err(ApiResponse::error(
                 507,
                 "the server may not open enough files for another stream; end some, or raise its hard limit (ulimit -Hn)",
             ));
         }
         let side = self.pair.as_ref().is_some_and(|it| it.is_standby).into();
-        let author = Author { side, unix_ms: clock::wall().as_millis() as u64 };
-        let ((id, status), on_standby) = self.commit(|catalogue, is_alone| {
-            requests::put(catalogue, name, settings, author, is_alone)
+        let is_alone = matches!(reservation, Some(None));
+        let author = Author { side, unix_ms: clock::wall().as_millis() as u64, is_alone };
+        let change = self.commit(caller, |it| requests::put(it, target, settings, author))?;
+        Ok(self.confirm_stream(host, &change, caller))
+    }
+
+    fn end(&self, target: &Target, caller: &ApiCaller) -> Answer {
+        let host = self.catch_up()?;
+        let change = self.commit(caller, |it| match it.listed_as(target.name).is_empty() {
+            true => Err(no_such_stream(target.name)),
+            false => Ok((requests::advance(it, target, Stage::Over)?, 200)),
         })?;
-        Ok(self.confirm(status, self.describe(&id)?, on_standby))
+        Ok(self.confirm_stream(host, &change, caller))
     }
 
-    fn end(&self, name: &str) -> Answer {
-        let ((id, _), on_standby) =
-            self.commit(|catalogue, _| requests::advance(catalogue, name, Stage::Over))?;
-        Ok(self.confirm(200, self.describe(&id)?, on_standby))
-    }
-
-    fn remove(&self, name: &str, stage: Stage) -> Answer {
-        let ((id, stage), on_standby) =
-            self.commit(|catalogue, _| requests::advance(catalogue, name, stage))?;
-        drop(self.streams()?);
-        let recording =
-            (stage == Stage::Removed).then(|| self.store.folder_of(&id).display().to_string());
-        Ok(self.confirm(
-            200,
-            json!({ "name": name, "state": "removed", "recording": recording }),
-            on_standby,
-        ))
+    fn remove(&self, target: &Target, stage: Stage, caller: &ApiCaller) -> Answer {
+        let host = self.catch_up()?;
+        let change = self.commit(caller, |catalogue| {
+            let id = requests::advance(catalogue, target, stage)?;
+            if stage == Stage::Deleted {
+                let owned = self.store.folder(&id).check_owner(&host.secret);
+                owned.map_err(|error| ApiResponse::error(409, error))?;
+            }
+            Ok((id, 200))
+        })?;
+        drop(self.streams(caller));
+        let Committed { id, record, .. } = &change;
+        let recording = (record.stage == Stage::Removed)
+            .then(|| self.store.folder_of(id).display().to_string());
+        let (name, id) = (record.name(id), id.in_full());
+        let answer = json!({ "name": name, "id": id, "state": "removed", "recording": recording });
+        Ok(self.confirm(&change, answer))
     }
 }

@@ -4,7 +4,7 @@
 //! servers need no leader, and an old copy cannot undo an end.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -15,11 +15,11 @@ use super::keys::ServerSecret;
 use super::settings::Settings;
 use crate::origin::summary::Summary;
 
-/// A name may be used again once its stream is removed, by one with the next `number`.
+/// No two streams have the same. Its `number` counts those that have been added under one name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct StreamId {
-    /// What its link, its page and its encoders' addresses call it.
+    /// What its link, its video's paths and its encoders' addresses call it.
     pub name: String,
     pub number: u32,
 }
@@ -70,11 +70,17 @@ pub enum Stage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub stage: Stage,
-    /// The name that it was added under, if its id has another because its server was alone.
+    /// The name that it was added under, if its id has a random ending. Release 0.5 gave few ids one.
     #[serde(default, skip_serializing_if = "is_default")]
     pub alias: Option<String>,
+    /// Every server agreed that its name was free, so its page and its folder need no random ending.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub owns_name: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub edits: Edits,
+    /// The values that requests to a lone server gave, and that it had already.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub restated: Edits,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Settings,
     /// What the first server has counted, and what the standby has.
@@ -92,13 +98,22 @@ impl Record {
         self.alias.as_ref().unwrap_or(&id.name)
     }
 
+    /// What its page, its figures and the log call it.
+    pub fn label<'a>(&'a self, id: &'a StreamId) -> &'a str {
+        if self.owns_name { self.name(id) } else { &id.name }
+    }
+
+    pub fn title<'a>(&'a self, id: &'a StreamId) -> &'a str {
+        self.settings.title.as_deref().unwrap_or(self.name(id))
+    }
+
     /// Of several streams with one name, the name stands for the one in which this is greatest.
     pub fn precedence(&self, id: &StreamId) -> impl Ord + use<> {
         (Reverse(self.stage.min(Stage::Removed)), self.summary().has_begun(), id.number)
     }
 
     pub fn set(&mut self, settings: Settings, author: Author) {
-        self.edits.note(&self.settings, &settings, author);
+        self.edits.note(&mut self.restated, [&self.settings, &settings], author);
         self.settings = settings;
     }
 
@@ -106,8 +121,14 @@ impl Record {
     pub fn advance(&mut self, stage: Stage) {
         self.stage = self.stage.max(stage);
         if self.stage >= Stage::Removed {
-            *self = Self { stage: self.stage, alias: self.alias.take(), ..Self::default() };
+            let Self { stage, alias, owns_name, .. } = std::mem::take(self);
+            *self = Self { stage, alias, owns_name, ..Self::default() };
         }
+    }
+
+    /// Each field that the servers were given different values of while apart, with the one that does not hold.
+    pub fn conflicts(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.edits.conflicts(&self.restated)
     }
 
     pub fn summary(&self) -> Summary {
@@ -116,6 +137,8 @@ impl Record {
 
     fn merge(&mut self, other: Self) -> serde_json::Result<()> {
         self.edits.merge(other.edits);
+        self.restated.merge(other.restated);
+        self.owns_name |= other.owns_name;
         self.settings = self.edits.applied_to((&self.settings).max(&other.settings))?;
         self.summaries = [0, 1].map(|nth| self.summaries[nth].latest(other.summaries[nth]));
         self.alias = self.alias.take().max(other.alias);
@@ -129,10 +152,13 @@ pub struct Catalogue {
     /// `None` on a new disk, until the other server has been asked for it.
     pub secret: Option<ServerSecret>,
     pub streams: BTreeMap<StreamId, Record>,
+    /// The ids of trackers' keys that are no longer good. It only grows.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub withdrawn: BTreeSet<u32>,
 }
 
 impl Catalogue {
-    /// The last stream to have this `name`, which may have been removed.
+    /// The last stream whose id has this `name`, which may have been removed.
     pub fn last_named(&self, name: &str) -> Option<(&StreamId, &Record)> {
         let id = |number| StreamId { name: name.into(), number };
         self.streams.range(id(0)..=id(u32::MAX)).next_back()
@@ -167,6 +193,7 @@ impl Catalogue {
             "its streams have other keys; give one of the two an empty --data folder"
         );
         self.secret = self.secret.or(other.secret);
+        self.withdrawn.extend(other.withdrawn);
         for (id, theirs) in other.streams {
             match self.streams.get_mut(&id) {
                 Some(ours) if *ours == theirs => {}
@@ -193,11 +220,11 @@ mod tests {
     fn with(stage: Stage, unix_ms: u64, title: &str, tickets: bool) -> Catalogue {
         let settings = Settings { title: Some(title.into()), tickets, ..Settings::default() };
         let mut record = Record::default();
-        record.set(settings, Author { side: usize::from(title == "y"), unix_ms });
+        record.set(settings, Author { side: usize::from(title == "y"), unix_ms, is_alone: false });
         record.advance(stage);
         Catalogue {
-            secret: None,
             streams: [(StreamId { name: "a".into(), number: 1 }, record)].into(),
+            ..Catalogue::default()
         }
     }
 
@@ -233,16 +260,52 @@ mod tests {
     fn edits_made_apart_are_both_kept_and_a_slow_clock_cannot_undo_a_later_one() {
         let titled = |title: &str| Settings { title: Some(title.into()), ..Settings::default() };
         let mut a = Record::default();
-        a.set(titled("first"), Author { side: 0, unix_ms: 10 });
+        a.set(titled("first"), Author { side: 0, unix_ms: 10, is_alone: false });
         let mut b = a.clone();
-        a.set(Settings { public: false, ..titled("a") }, Author { side: 0, unix_ms: 20 });
-        b.set(titled("b"), Author { side: 1, unix_ms: 30 });
+        a.set(
+            Settings { public: false, ..titled("a") },
+            Author { side: 0, unix_ms: 20, is_alone: false },
+        );
+        b.set(titled("b"), Author { side: 1, unix_ms: 30, is_alone: false });
         a.merge(b.clone()).unwrap();
         assert_eq!(a.settings, Settings { public: false, ..titled("b") });
-        assert_eq!(Vec::from_iter(a.edits.conflicts()), [("title", "\"a\"")]);
+        assert_eq!(Vec::from_iter(a.conflicts()), [("title", "\"a\"")]);
 
-        a.set(titled("last"), Author { side: 0, unix_ms: 5 });
+        a.set(titled("last"), Author { side: 0, unix_ms: 5, is_alone: false });
         b.merge(a).unwrap();
-        assert_eq!((b.edits.conflicts().count(), b.settings), (0, titled("last")));
+        assert_eq!((b.conflicts().count(), b.settings), (0, titled("last")));
+    }
+
+    /// Both servers have the title "old" when they part. Each of `requests` is a side, a title, and `public`.
+    fn after_parting(requests: &[(usize, &str, bool)]) -> (String, Vec<String>) {
+        let settings = |title: &str, public| Settings {
+            title: Some(title.into()),
+            public,
+            ..Settings::default()
+        };
+        let mut record = Record::default();
+        record.set(settings("old", true), Author { side: 0, unix_ms: 1, is_alone: false });
+        let mut copies = [record.clone(), record];
+        for (&(side, title, public), unix_ms) in requests.iter().zip(10..) {
+            copies[side].set(settings(title, public), Author { side, unix_ms, is_alone: true });
+        }
+        let [mut both, other] = copies;
+        both.merge(other).unwrap();
+        let warnings = both.conflicts().filter(|(field, _)| *field == "title");
+        let warnings = warnings.map(|(_, value)| value.trim_matches('"').into()).collect();
+        both.set(both.settings.clone(), Author { side: 0, unix_ms: 0, is_alone: false });
+        assert_eq!(both.conflicts().count(), 0, "adding it again settles them");
+        (both.settings.title.unwrap(), warnings)
+    }
+
+    #[test]
+    fn no_value_that_was_confirmed_apart_gives_way_in_silence() {
+        for (requests, holds, gives_way) in [
+            (&[(0, "new", true), (1, "old", true)][..], "old", "new"),
+            (&[(0, "new", true), (1, "old", false)], "new", "old"),
+            (&[(1, "a", true), (0, "b", true), (0, "c", true)], "c", "a"),
+        ] {
+            assert_eq!(after_parting(requests), (holds.into(), vec![gives_way.into()]));
+        }
     }
 }

@@ -4,10 +4,11 @@ use serde_json::{Value, json};
 use swarmcast_proto::{SigningKey, StreamUrl};
 use swarmcast_server::gateway::Hls;
 
-use super::catalogue::{Stage, StreamId};
+use super::catalogue::{Record, Stage, StreamId};
 use super::host::Host;
 use super::inputs::{Encoder, Inlet};
 use super::pair::Pair;
+use super::state::State;
 use super::streams::Stream;
 
 /// Where browsers find the first server of `link`, with the stream's path.
@@ -18,26 +19,29 @@ pub fn address_of(link: &StreamUrl, host: &Host) -> String {
     }
 }
 
+/// With no `stream`, it has only what the `record` says.
 pub fn of(
-    (id, stream): (&StreamId, &Stream),
+    (id, record, stream): (&StreamId, &Record, Option<&Stream>),
     host: &Host,
     inlets: &[Inlet],
     pair: Option<&Pair>,
 ) -> Value {
-    let (settings, reading) = (&stream.record.settings, stream.reading());
+    let (settings, reading) = (&record.settings, stream.and_then(Stream::reading));
     let link = host.link_of(id, settings);
+    let path = record.label(id);
+    let page = address_of(&StreamUrl { name: Some(path.into()), ..link.clone() }, host) + "/";
     let count = |name| reading.as_ref().and_then(|it| it.figure(name)).unwrap_or(0.0) as u64;
     let audience = |key: SigningKey| hex::encode(key.stream().0);
     let publish = Vec::from_iter(inlets.iter().map(|inlet| publish(id, host, inlet, pair)));
     let hls = link.edge.clone().unwrap_or(address_of(&link, host)) + Hls::MASTER;
     let warnings = reading.iter().flat_map(|it| &it.warnings).map(|it| &it.text[..]);
     json!({
-        "name": stream.record.name(id),
+        "name": record.name(id),
         "id": id.in_full(),
-        "title": stream.title(id),
-        "state": stream.state().name(),
+        "title": record.title(id),
+        "state": stream.map_or(State::of(record, false), Stream::state).name(),
         "settings": settings,
-        "page": address_of(&link, host) + "/",
+        "page": page,
         "link": link.to_string(),
         "hls": host.args.server.edge.hls.then_some(hls),
         "publish": publish.first(),
@@ -49,8 +53,8 @@ pub fn of(
         },
         "viewers": count("viewers"),
         "encoders": count("encoders"),
-        "warnings": Vec::from_iter(warnings.chain(stream.fault()).map(String::from).chain(conflicts(id, host))),
-        "summary": stream.summary().to_json(host.args.server.dashboard.prices.price_per_gb),
+        "warnings": Vec::from_iter(warnings.chain(stream.and_then(Stream::fault)).map(String::from).chain(conflicts(id, host))),
+        "summary": record.summary().to_json(host.args.server.dashboard.prices.price_per_gb),
         "recording": host.store.folder_of(id).display().to_string(),
     })
 }
@@ -59,9 +63,9 @@ pub fn of(
 fn conflicts(id: &StreamId, host: &Host) -> Vec<String> {
     let catalogue = host.store.read();
     let record = &catalogue.streams[id];
-    let edits = record.edits.conflicts().map(|(field, value)| {
+    let edits = record.conflicts().map(|(field, value)| {
         format!(
-            "While the servers were apart, its {field} was also set to {value}. The later change holds; add it again to settle that."
+            "While the servers were apart, its {field} was also set to {value}. That does not hold; add it again to settle that."
         )
     });
     let is_open = |id: &StreamId| catalogue.streams[id].stage == Stage::Open;

@@ -13,7 +13,7 @@ struct Edit {
     at_ms: u64,
     /// As JSON.
     value: String,
-    /// The time of the latest edit to this field that its server knew of.
+    /// The time of the other server's last word on this field, as far as its own server knew.
     replaced_ms: u64,
 }
 
@@ -22,6 +22,8 @@ struct Edit {
 pub struct Author {
     pub side: usize,
     pub unix_ms: u64,
+    /// There is another server, which did not answer.
+    pub is_alone: bool,
 }
 
 /// For each field, the first server's last edit and the standby's. The later one holds.
@@ -40,16 +42,33 @@ fn overruled([a, b]: &[Option<Edit>; 2]) -> Option<&Edit> {
 
 impl Edits {
     /// Notes what differs between two sets of settings. It also settles every conflict.
-    pub fn note(&mut self, before: &Settings, after: &Settings, author: Author) {
+    ///
+    /// A lone server cannot tell whether a value that it has already is meant to undo the other's
+    /// change. It is, if the request changes nothing else. Otherwise it is only `restated`.
+    pub fn note(&mut self, restated: &mut Self, [before, after]: [&Settings; 2], author: Author) {
+        let insists = author.is_alone && before == after;
+        let disputed = Vec::from_iter(self.conflicts(restated).map(|(field, _)| field.to_owned()));
         let before = fields_of(before);
         for (field, value) in fields_of(after) {
-            if before[&field] != value || self.0.get(&field).and_then(overruled).is_some() {
-                let edits = self.0.entry(field).or_default();
-                let replaced_ms = edits.iter().flatten().map(|it| it.at_ms).max().unwrap_or(0);
-                let at_ms = author.unix_ms.max(replaced_ms + 1);
-                edits[author.side] = Some(Edit { at_ms, value: value.to_string(), replaced_ms });
+            let last_ms = [0, 1].map(|side| {
+                let words = [&*self, restated].map(|it| it.last(&field, side));
+                words.into_iter().flatten().map(|it| it.at_ms).max().unwrap_or(0)
+            });
+            let edit = Edit {
+                at_ms: author.unix_ms.max(last_ms[0].max(last_ms[1]).saturating_add(1)),
+                value: value.to_string(),
+                replaced_ms: last_ms[1 - author.side],
+            };
+            if insists || before[&field] != value || disputed.contains(&field) {
+                self.0.entry(field).or_default()[author.side] = Some(edit);
+            } else if author.is_alone {
+                restated.0.entry(field).or_default()[author.side] = Some(edit);
             }
         }
+    }
+
+    fn last(&self, field: &str, side: usize) -> Option<&Edit> {
+        self.0.get(field)?[side].as_ref()
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -71,8 +90,17 @@ impl Edits {
         serde_json::from_value(fields.into())
     }
 
-    /// Each field that the servers set differently while apart, with the value that does not hold.
-    pub fn conflicts(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.0.iter().filter_map(|(field, edits)| Some((&field[..], &overruled(edits)?.value[..])))
+    /// Each field's value that gave way, whether it was set or only `restated`.
+    pub fn conflicts<'a>(&'a self, restated: &'a Self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let set = self.0.iter().filter_map(|(field, edits)| Some((field, overruled(edits)?)));
+        let undisputed = self.0.iter().filter(|(_, edits)| overruled(edits).is_none());
+        let repeated = undisputed.filter_map(|(field, edits)| {
+            let side = usize::from(edits[1] > edits[0]);
+            let (holds, word) = (edits[side].as_ref()?, restated.last(field, 1 - side)?);
+            let were_apart = word.replaced_ms < holds.at_ms && holds.replaced_ms < word.at_ms;
+            let is_last = edits[1 - side].as_ref().is_none_or(|it| it.at_ms < word.at_ms);
+            (were_apart && is_last && word.value != holds.value).then_some((field, word))
+        });
+        set.chain(repeated).map(|(field, edit)| (&field[..], &edit.value[..]))
     }
 }

@@ -103,11 +103,12 @@ impl Host {
 
     /// A stream that ended while this server was away has no folder here, for the copy of its replay.
     pub fn prepare_for_replay(&self, id: &StreamId, settings: &Settings) -> Result<()> {
-        let folder = self.store.folder_of(id);
-        if folder.exists() || self.rewind.as_ref().is_none_or(|it| it.partner.is_none()) {
+        let folder = self.store.folder(id);
+        if folder.path().exists() || self.rewind.as_ref().is_none_or(|it| it.partner.is_none()) {
             return Ok(());
         }
-        prepare_folder(&folder, self.secret.of_stream(id), &self.link_of(id, settings))
+        folder.create()?;
+        prepare_folder(folder.path(), self.secret.of_stream(id), &self.link_of(id, settings))
     }
 
     /// What a running stream must be told of its `settings`.
@@ -148,7 +149,7 @@ impl Host {
             orders: to_obey,
             report,
         };
-        let name = id.name.clone();
+        let name = record.label(id).to_owned();
         let thread = thread::Builder::new().name(name.clone()).spawn(move || {
             log::set_stream(name);
             worker.run(socket)

@@ -8,11 +8,16 @@
 mod api;
 mod body;
 mod catalogue;
+mod challenge;
+mod deletions;
 mod description;
 mod edits;
+mod folders;
 mod host;
 mod inputs;
 mod keys;
+#[cfg(test)]
+mod model;
 mod overview;
 mod pages;
 mod pair;
@@ -24,6 +29,7 @@ mod streams;
 mod survivor;
 mod tickets;
 mod token;
+mod withdrawals;
 mod worker;
 
 use std::ffi::OsString;
@@ -46,6 +52,7 @@ use self::host::Host;
 use self::pair::Pair;
 use self::store::Store;
 use self::streams::Streams;
+use self::survivor::SurvivorCopy;
 use crate::browsers::Renewals;
 use crate::directory::Directory;
 use crate::origin::cap_file::CapFile;
@@ -64,7 +71,7 @@ pub mod internals {
     pub use super::catalogue::{Catalogue, Stage};
     pub use super::edits::Author;
     pub use super::pages::over as over_page;
-    pub use super::requests::{advance, put};
+    pub use super::requests::{Target, advance, put};
     pub use super::settings::Settings;
 }
 
@@ -117,12 +124,16 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>) -> Result<()> {
 
     let (host, nginx) = front.host(args)?;
     let mut reloader = Reloader::start(settings, nginx, kernel_limit);
-    let mut streams = Streams::new(host);
+    let host = Arc::new(host);
+    let mut streams = Streams::new(host.clone());
     streams.apply(Change::TicketIssuers(issuers))?;
-    let mut trackers = TrackerWatch::start(&front.link.trackers, &streams.host.args.server.data)?;
+    let (data, store) = (host.args.server.data.clone(), host.store.clone());
+    let withdrawn = move || withdrawals::gather(&data, &store);
+    let mut trackers = TrackerWatch::start(&front.link.trackers, withdrawn)?;
     streams.apply(Change::TrackerPolicy(trackers.policy()))?;
     streams.update()?;
     let streams = api.streams.get_or_init(|| streams.into());
+    api.host.get_or_init(|| host);
     front.status.note("Ready. Add a match with: swarmcast stream add NAME");
     let mut turn = || {
         let mut streams = streams.lock();
@@ -189,15 +200,14 @@ impl Front {
         listeners.insert(0, bound);
         let kernel_limit = KernelLimit::start(listeners, args.cap, cap_file);
 
+        // The other server may catch up from this one before this one serves.
+        withdrawals::gather(&args.data, &store).trouble.map_or(Ok(()), Err)?;
         let pair = args.standby.other().map(|other| {
-            Arc::new(Pair::new(
-                (other, is_standby),
-                (&args.data, store.clone()),
-                &token,
-                egress.clone(),
-                inlets.clone(),
-            ))
+            let line = pair::line_to(other.clone(), egress.clone());
+            let copies = (store.clone(), SurvivorCopy::of(&args.data, &token));
+            Pair::new((other, is_standby), copies, &token, line, inlets.clone()).map(Arc::new)
         });
+        let pair = pair.transpose()?;
         if pair.is_none() {
             store.begin()?;
         }
@@ -219,6 +229,7 @@ impl Front {
             store,
             pair: pair.clone(),
             inlets,
+            host: OnceLock::new(),
             streams: OnceLock::new(),
             directory: OnceLock::new(),
         });

@@ -4,13 +4,15 @@ use swarmcast_server::monitor::{Figure, Reading, StreamReading, Warning};
 
 use super::state::State;
 use super::streams::Streams;
+use crate::directory::Labels;
 use crate::origin::summary::Summary;
 use crate::reporter::rate;
 
 pub fn reading(streams: &Streams) -> Reading {
     let prices = streams.host.args.server.dashboard.prices;
+    let labels = Labels::among(streams.listed().map(|(id, it)| it.record.label(id)));
     let rows = Vec::from_iter(streams.listed().map(|(id, stream)| StreamReading {
-        name: id.name.clone(),
+        name: labels.choose(stream.record.label(id), &id.name),
         title: stream.title(id).into(),
         state: stream.state().name(),
         summary: stream.summary().to_json(prices.price_per_gb),

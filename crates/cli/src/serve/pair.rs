@@ -3,20 +3,22 @@
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
-use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use swarmcast_node::{Egress, clock};
 use swarmcast_proto::{Instant, TimeDelta};
 use swarmcast_server::Seal;
+use swarmcast_server::gateway::ApiCaller;
 use swarmcast_server::monitor::Warning;
 
 use super::catalogue::Catalogue;
+use super::challenge::{Challenge, Challenger};
 use super::inputs::Inlet;
 use super::store::Store;
 use super::survivor::SurvivorCopy;
@@ -31,6 +33,8 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(24);
 const SILENCE: TimeDelta = TimeDelta::secs(2);
 /// A call's HTTP head and its bare TCP segments, about.
 const CALL_OVERHEAD_BYTES: usize = 600;
+/// How often a server asks whether the other is still adding a stream.
+const ADDING_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 struct Message {
@@ -40,7 +44,30 @@ struct Message {
     /// The streams that have encoders or viewers, which the receiver should have running too.
     wanted: BTreeSet<String>,
     inlets: Vec<Inlet>,
+    /// The names under which the sender may be about to add a stream.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    adding: Vec<String>,
+    /// In an answer, a new one. In a call, the last that the caller was given.
+    challenge: Option<Challenge>,
+    /// This answer does not let the caller catch up, but the next may.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    call_again: bool,
 }
+
+/// Carries a sealed call to the other server, with an `Authorization` and a timeout, and returns its answer.
+pub type Line = Box<dyn Fn(&str, &[u8], Duration) -> Result<Vec<u8>> + Send + Sync>;
+
+/// The line to the server at this `HOST:PORT`.
+pub fn line_to(server: String, egress: Egress) -> Line {
+    Box::new(move |authorization, request, timeout| {
+        let (nowhere, bytes) = ((Ipv4Addr::UNSPECIFIED, 0), request.len() + CALL_OVERHEAD_BYTES);
+        egress.charge_datagram(clock::now(), nowhere.into(), bytes);
+        post_sealed((&server, PATH), authorization, request, timeout)
+    })
+}
+
+/// While it is held, the other server adds no stream of this name.
+pub type Reservation = Arc<str>;
 
 /// What is known of the other server.
 #[derive(Clone, Default)]
@@ -52,6 +79,15 @@ pub struct Other {
     fault: Option<(String, Instant)>,
 }
 
+/// What has become of the copy that an earlier run may have left.
+enum Memory {
+    /// There is none with this folder's secret.
+    Empty,
+    Merged,
+    /// The folder's secret is not known yet.
+    InDoubt(Catalogue),
+}
+
 pub struct Pair {
     /// The other's `HOST:PORT`.
     pub name: String,
@@ -60,7 +96,11 @@ pub struct Pair {
     seal: Seal,
     /// It lets a body be read, and proves nothing more.
     authorization: String,
-    egress: Egress,
+    line: Line,
+    challenger: Mutex<Challenger>,
+    /// The last that the other server gave us.
+    challenge: Mutex<Option<Challenge>>,
+    adding: Mutex<Vec<(Weak<str>, ApiCaller)>>,
     inlets: Vec<Inlet>,
     wanted: Mutex<BTreeSet<String>>,
     has_news: Condvar,
@@ -72,27 +112,30 @@ pub struct Pair {
 impl Pair {
     pub fn new(
         (name, is_standby): (String, bool),
-        (data, store): (&Path, Arc<Store>),
+        (store, survivor): (Arc<Store>, SurvivorCopy),
         token: &str,
-        egress: Egress,
+        line: Line,
         inlets: Vec<Inlet>,
-    ) -> Self {
+    ) -> Result<Self> {
         let derive = |context| blake3::derive_key(context, token.as_bytes());
-        let (wanted, has_news, other, has_caught_up) = Default::default();
-        Self {
+        let (wanted, has_news, other, has_caught_up, challenge, adding) = Default::default();
+        Ok(Self {
             name,
             is_standby,
             store,
             seal: Seal(derive("swarmcast pair seal")),
             authorization: format!("Pair {}", hex::encode(derive("swarmcast pair caller"))),
-            egress,
+            line,
+            challenger: Challenger::new()?.into(),
+            challenge,
+            adding,
             inlets,
             wanted,
             has_news,
             other,
-            survivor: SurvivorCopy::of(data, token).into(),
+            survivor: survivor.into(),
             has_caught_up,
-        }
+        })
     }
 
     /// Keeps in touch until the process ends.
@@ -100,7 +143,7 @@ impl Pair {
         let mut timeout = API_TIMEOUT;
         loop {
             let told = self.wanted.lock().clone();
-            if self.exchange(timeout) {
+            if self.exchange(timeout).is_some() {
                 timeout = API_TIMEOUT;
             } else {
                 timeout = if timeout < LONGEST_TIMEOUT && self.is_heard() {
@@ -108,9 +151,7 @@ impl Pair {
                 } else {
                     API_TIMEOUT
                 };
-                if !self.has_caught_up() && self.catch_up_alone() {
-                    self.has_caught_up.store(true, Ordering::SeqCst);
-                }
+                self.catch_up_alone();
                 self.note_survival(clock::now() - SILENCE);
             }
             self.has_news.wait_while_for(&mut self.wanted.lock(), |it| *it == told, INTERVAL);
@@ -122,33 +163,83 @@ impl Pair {
         self.has_caught_up.load(Ordering::SeqCst)
     }
 
-    /// Returns whether an earlier run had outlived the other server, and all that it knew is now on disk.
-    fn catch_up_alone(&self) -> bool {
-        // A folder that was emptied may be meant as a new start.
-        let copy = self.survivor.lock().read().filter(|it| it.secret == self.store.read().secret);
-        copy.is_some_and(|copy| matches!(self.store.change(|ours| ours.merge(copy)), Ok(Ok(()))))
+    /// Does so if an earlier run had outlived the other server.
+    pub fn catch_up_alone(&self) {
+        if !self.has_caught_up() && matches!(self.recall(), Ok(Memory::Merged)) {
+            self.has_caught_up.store(true, Ordering::SeqCst);
+        }
+    }
+
+    /// Puts on disk what an earlier run left in memory.
+    fn recall(&self) -> Result<Memory> {
+        let Some(copy) = self.survivor.lock().read()? else { return Ok(Memory::Empty) };
+        Ok(match copy.secret.map_or(Some(false), |it| self.store.has_secret(it)) {
+            Some(true) => self.merge(copy).map(|()| Memory::Merged)?,
+            Some(false) => Memory::Empty,
+            // A folder that was emptied may be meant as a new start.
+            None => Memory::InDoubt(copy),
+        })
+    }
+
+    fn merge(&self, theirs: Catalogue) -> Result<()> {
+        self.store.change(|ours| ours.merge(theirs))?
     }
 
     /// Takes the operator's word that the other server is lost.
     pub fn carry_on(&self) -> Result<()> {
-        if !self.has_caught_up() && !self.exchange(API_TIMEOUT) {
-            self.store.begin()?;
-            self.survivor.lock().keep(self.store.read());
-            self.has_caught_up.store(true, Ordering::SeqCst);
+        if self.has_caught_up() || self.exchange(API_TIMEOUT).is_some() {
+            return Ok(());
         }
+        if let Memory::InDoubt(copy) = self.recall()? {
+            self.merge(copy)?;
+        }
+        ensure!(
+            self.store.read().secret.is_some(),
+            "this server has no keys, and with new ones it could never join the other; restore streams.json, or to begin anew start it once with neither --standby nor --standby-for"
+        );
+        self.survivor.lock().keep(self.store.read());
+        self.has_caught_up.store(true, Ordering::SeqCst);
         Ok(())
     }
 
-    /// Takes in what the other server has, unless it is known to be away. Returns whether it did.
-    pub fn refresh(&self) -> bool {
+    fn is_known_to_be_away(&self) -> bool {
         let Other { heard, fault, .. } = self.other();
-        fault.is_none_or(|(_, failed)| heard > Some(failed)) && self.exchange(API_TIMEOUT)
+        fault.is_some_and(|(_, failed)| heard <= Some(failed))
+    }
+
+    /// Takes in what the other server has, if that answers. Returns the names that it is adding.
+    pub fn refresh(&self) -> Option<Vec<String>> {
+        if self.is_known_to_be_away() { None } else { self.exchange(API_TIMEOUT) }
+    }
+
+    /// The same, before a stream is added under this `name`, so that both servers do not add one.
+    /// It is `None` if the other does not answer.
+    pub fn reserve(&self, name: &str, caller: &ApiCaller) -> Option<Reservation> {
+        loop {
+            let reservation = Reservation::from(name);
+            self.adding.lock().push((Arc::downgrade(&reservation), caller.clone()));
+            let is_contested = self.refresh()?.iter().any(|it| it == name)
+                && self.store.read().listed_as(name).is_empty();
+            if !is_contested || !caller.is_waiting() {
+                return Some(reservation);
+            }
+            // The standby gives way.
+            let _held = Some(reservation).filter(|_| !self.is_standby);
+            thread::sleep(ADDING_PAUSE);
+        }
+    }
+
+    /// What both servers have, if the other answers and has something else. It waits for no disk.
+    pub fn peek(&self) -> Option<Catalogue> {
+        let message = (!self.is_known_to_be_away()).then(|| self.message(None, |_| false))?;
+        let mut both = self.send(&message, API_TIMEOUT).ok()?.catalogue?;
+        both.merge(Catalogue::clone(&self.store.read())).ok().map(|()| both)
     }
 
     /// Returns whether the other server's disk now has all that ours had.
     pub fn replicate(&self) -> bool {
         let began = clock::now();
-        let is_copied = self.exchange(API_TIMEOUT);
+        let is_copied = self.exchange(API_TIMEOUT).is_some();
         if !is_copied {
             self.note_survival(began);
         }
@@ -197,35 +288,40 @@ impl Pair {
         )
     }
 
-    fn exchange(&self, timeout: Duration) -> bool {
+    /// Leaves each server with all that the other had. Returns the names that the other is adding.
+    fn exchange(&self, timeout: Duration) -> Option<Vec<String>> {
         // The first call may leave the catalogue out, and find that the other needs it after all.
-        let outcome = self
-            .call(false, timeout)
-            .and_then(|is_copied| Ok(is_copied || self.call(true, timeout)?));
+        let outcome = self.call(false, timeout).and_then(|adding| match adding {
+            Some(adding) => Ok(adding),
+            None => self.call(true, timeout)?.context("it is starting"),
+        });
         let mut other = self.other.lock();
         other.fault = outcome.as_ref().err().map(|error| (format!("{error:#}"), clock::now()));
         if outcome.is_err() {
             other.wanted.clear();
         }
-        outcome.is_ok()
+        outcome.ok()
     }
 
-    /// Returns whether the other is known to have all that we had.
-    fn call(&self, sends_all: bool, timeout: Duration) -> Result<bool> {
-        let message = self.message(|_| sends_all);
-        let request = self.seal.close(serde_json::to_vec(&message)?, &[self.is_standby.into()])?;
-        self.egress.charge_datagram(
-            clock::now(),
-            (Ipv4Addr::UNSPECIFIED, 0).into(),
-            request.len() + CALL_OVERHEAD_BYTES,
-        );
-        let reply = post_sealed((&self.name, PATH), &self.authorization, &request, timeout)?;
-        let reply =
-            self.open(&reply, Seal::id_of(&request)).context("its answer is not genuine")?;
-        let is_copied = sends_all || reply.digest == message.digest;
-        self.take_in(reply)?;
-        self.has_caught_up.fetch_or(self.store.read().secret.is_some(), Ordering::SeqCst);
-        Ok(is_copied)
+    /// The same, or `None` if that takes another call.
+    fn call(&self, sends_all: bool, timeout: Duration) -> Result<Option<Vec<String>>> {
+        let challenge = *self.challenge.lock();
+        let message = self.message(challenge, |_| sends_all);
+        let mut reply = self.send(&message, timeout)?;
+        *self.challenge.lock() = reply.challenge;
+        let (is_copied, is_whole) =
+            (sends_all || reply.digest == message.digest, !reply.call_again);
+        let adding = std::mem::take(&mut reply.adding);
+        if self.take_in(reply)? && is_whole && self.store.read().secret.is_some() {
+            self.has_caught_up.store(true, Ordering::SeqCst);
+        }
+        Ok((is_copied && is_whole).then_some(adding))
+    }
+
+    fn send(&self, message: &Message, timeout: Duration) -> Result<Message> {
+        let request = self.seal.close(serde_json::to_vec(message)?, &[self.is_standby.into()])?;
+        let reply = (self.line)(&self.authorization, &request, timeout)?;
+        self.open(&reply, Seal::id_of(&request)).context("its answer is not genuine")
     }
 
     /// Whether a request with this header may be the other server's.
@@ -236,19 +332,34 @@ impl Pair {
     /// Answers the other server's call, once what it brought is durable.
     pub fn answer(&self, request: &[u8]) -> Result<Vec<u8>> {
         let message = self.open(request, &[(!self.is_standby).into()]);
-        let message =
+        let mut message =
             message.context("one of the two needs --standby, and the other --standby-for")?;
         let theirs = message.digest.clone();
-        self.take_in(message)?;
-        let reply = serde_json::to_vec(&self.message(|ours| ours != theirs))?;
+        // An old catalogue undoes nothing. All else in a call counts only if that is fresh.
+        message.catalogue.take().map_or(Ok(()), |it| self.merge(it))?;
+        let is_fresh =
+            self.challenger.lock().accept(clock::now(), Seal::id_of(request), message.challenge);
+        let call_again = !(is_fresh && self.take_in(message)?);
+        let challenge = Some(self.challenger.lock().issue(clock::now()));
+        let reply = Message { call_again, ..self.message(challenge, |ours| ours != theirs) };
+        let reply = serde_json::to_vec(&reply)?;
         Ok(self.seal.close(reply, Seal::id_of(request))?)
     }
 
-    fn message(&self, sends_all: impl FnOnce(&str) -> bool) -> Message {
+    fn message(
+        &self,
+        challenge: Option<Challenge>,
+        sends_all: impl FnOnce(&str) -> bool,
+    ) -> Message {
+        // In this order, a stream that is being added is in one or the other.
+        let adding = self.names_being_added();
         let catalogue = self.store.read();
         let digest = catalogue.digest();
         let catalogue = sends_all(&digest).then(|| Catalogue::clone(&catalogue));
         Message {
+            adding,
+            challenge,
+            call_again: false,
             digest,
             catalogue,
             wanted: self.wanted.lock().clone(),
@@ -256,26 +367,31 @@ impl Pair {
         }
     }
 
+    fn names_being_added(&self) -> Vec<String> {
+        let mut adding = self.adding.lock();
+        adding.retain(|(name, caller)| name.strong_count() > 0 && caller.is_waiting());
+        adding.iter().filter_map(|(name, _)| Some(name.upgrade()?.to_string())).collect()
+    }
+
     fn open(&self, sealed: &[u8], context: &[u8]) -> Option<Message> {
         serde_json::from_slice(&self.seal.open(sealed, context)?).ok()
     }
 
-    fn take_in(&self, Message { digest, catalogue, wanted, inlets }: Message) -> Result<()> {
-        if let Some(theirs) = catalogue {
-            self.store.change(|ours| ours.merge(theirs))??;
-        }
+    /// Takes a fresh message. Returns whether our disk now has all that our memory had.
+    fn take_in(&self, Message { digest, catalogue, wanted, inlets, .. }: Message) -> Result<bool> {
+        catalogue.map_or(Ok(()), |it| self.merge(it))?;
+        // Our memory may have what neither disk has, and is about to be cleared.
+        let is_in_doubt = !self.has_caught_up() && matches!(self.recall()?, Memory::InDoubt(_));
         if !self.is_standby && digest == Catalogue::default().digest() {
             self.store.begin()?;
-        }
-        // Our memory may have what neither disk has, and is about to be cleared.
-        if !self.has_caught_up() {
-            self.catch_up_alone();
+        } else if is_in_doubt {
+            return Ok(false);
         }
         // From now on the other may outlive us.
         let mut survivor = self.survivor.lock();
         survivor.clear()?;
         let mut other = self.other.lock();
         *other = Other { heard: Some(clock::now()), wanted, inlets, fault: other.fault.take() };
-        Ok(())
+        Ok(true)
     }
 }

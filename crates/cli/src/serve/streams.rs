@@ -2,19 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
-use std::{fs, io, thread};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use swarmcast_node::{clock, tcp};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_server::Change;
 use swarmcast_server::gateway::Site;
 use swarmcast_server::monitor::{Reading, Warning};
 use swarmcast_server::rewind::Rewind;
-use swarmcast_server::{Change, key_file};
 
 use super::catalogue::{Catalogue, Record, Stage, StreamId};
+use super::deletions::Deletions;
 use super::host::{Host, Running};
 use super::pages;
 use super::state::State;
@@ -59,7 +60,7 @@ impl Stream {
     }
 
     pub fn title<'a>(&'a self, id: &'a StreamId) -> &'a str {
-        self.record.settings.title.as_ref().map_or(self.record.name(id), |it| it)
+        self.record.title(id)
     }
 
     pub fn fault(&self) -> Option<&str> {
@@ -70,12 +71,7 @@ impl Stream {
     }
 
     pub fn state(&self) -> State {
-        match self.record.stage {
-            Stage::Open if self.report.lock().is_live => State::Live,
-            Stage::Open if self.summary().has_begun() => State::Interrupted,
-            Stage::Open => State::NotBegun,
-            _ => State::Over,
-        }
+        State::of(&self.record, self.report.lock().is_live)
     }
 
     fn rewind(&self) -> Option<&Rewind> {
@@ -91,7 +87,10 @@ impl Stream {
     fn fail(&mut self, id: &StreamId, error: &anyhow::Error) {
         let why = format!("{error:#}");
         if self.fault() != Some(&why) {
-            tracing::warn!("{}: It has failed, and will be started again: {why}", id.name);
+            tracing::warn!(
+                "{}: It has failed, and will be started again: {why}",
+                self.record.label(id)
+            );
         }
         self.fault = Some((why, clock::now()));
     }
@@ -101,7 +100,7 @@ impl Stream {
         if self.record.stage == Stage::Open && record.stage > Stage::Open {
             host.encoders.remove(&id.name);
             self.order(Order::End);
-            tracing::info!("{}: It is over.", id.name);
+            tracing::info!("{}: It is over.", record.label(id));
         }
         if record.stage >= Stage::Removed {
             self.record.stage = record.stage;
@@ -133,13 +132,12 @@ impl Stream {
         let is_due = self.fault.as_ref().is_none_or(|(_, at)| clock::now() - *at >= RETRY_INTERVAL);
         if self.record.stage == Stage::Open && self.running.is_none() && is_due {
             self.replay_bill = None;
+            let created = host.store.folder(id).create().context("its folder cannot be made");
             (self.site, self.shown) = (host.site_of(id, &self.record.settings), None);
-            match host.start(
-                (id, &self.record),
-                &mut self.site,
-                changes.clone(),
-                self.report.clone(),
-            ) {
+            let (site, report) = (&mut self.site, self.report.clone());
+            match created
+                .and_then(|()| host.start((id, &self.record), site, changes.clone(), report))
+            {
                 Ok(running) => self.running = Some(running),
                 Err(error) => self.fail(id, &error),
             }
@@ -149,9 +147,9 @@ impl Stream {
         let step = self.replayed.step(replayed);
         if step != Summary::default() {
             let mut report = self.report.lock();
+            let start = || BillFile::start(&host.store.folder_of(id), report.summary);
+            let file = self.replay_bill.get_or_insert_with(start);
             report.summary = report.summary.plus(step);
-            let file =
-                self.replay_bill.get_or_insert_with(|| BillFile::start(&host.store.folder_of(id)));
             file.update(Bill {
                 summary: report.summary,
                 prices: host.args.server.dashboard.prices,
@@ -169,11 +167,11 @@ impl Stream {
         outcome.is_some()
     }
 
-    /// Brings its page and its status up to date.
-    fn show(&mut self, host: &Host, id: &StreamId, hears_partner: bool) -> io::Result<()> {
+    /// Brings its page and its status up to date. Returns whether they were not.
+    fn show(&mut self, host: &Host, id: &StreamId, hears_partner: bool) -> io::Result<bool> {
         let state = self.state();
         if self.shown.replace((state, hears_partner)) == Some((state, hears_partner)) {
-            return Ok(());
+            return Ok(false);
         }
         self.site.status.describe(self.title(id), self.summary().has_begun(), state == State::Over);
         if self.report.lock().reading.is_none() || state == State::Over {
@@ -194,20 +192,19 @@ impl Stream {
             self.site.page = Some(player.with_html(&html, state != State::Over || has_replay)?);
         }
         host.gateway.sites().insert(&id.name, self.site.clone());
-        Ok(())
+        Ok(true)
     }
 }
 
 pub struct Streams {
-    pub host: Host,
+    pub host: Arc<Host>,
     all: BTreeMap<StreamId, Stream>,
     followed: Arc<Catalogue>,
     /// To the whole server, since it started.
     changes: Changes,
     /// The streams of which only a status is served.
     removed: BTreeSet<StreamId>,
-    /// The streams whose recordings are gone, or going.
-    deleted: BTreeSet<StreamId>,
+    deletions: Deletions,
     front_page: String,
     saved: Instant,
     pub hears_partner: bool,
@@ -215,15 +212,15 @@ pub struct Streams {
 }
 
 impl Streams {
-    pub fn new(host: Host) -> Self {
-        let (all, followed, changes, removed, deleted, front_page) = Default::default();
+    pub fn new(host: Arc<Host>) -> Self {
+        let (all, followed, changes, removed, front_page) = Default::default();
         Self {
+            deletions: Deletions::start(host.store.clone(), host.secret),
             host,
             all,
             followed,
             changes,
             removed,
-            deleted,
             front_page,
             saved: clock::now(),
             hears_partner: false,
@@ -234,6 +231,11 @@ impl Streams {
     /// Those that have not been removed.
     pub fn listed(&self) -> impl Iterator<Item = (&StreamId, &Stream)> {
         self.all.iter().filter(|(_, stream)| stream.record.stage < Stage::Removed)
+    }
+
+    /// The one with this `id`, unless it has been removed.
+    pub fn get(&self, id: &StreamId) -> Option<&Stream> {
+        self.all.get(id).filter(|stream| stream.record.stage < Stage::Removed)
     }
 
     /// Call it after every change to the catalogue, and a few times a second.
@@ -248,7 +250,7 @@ impl Streams {
             catalogue.streams.iter().for_each(|(id, record)| self.follow(id, record));
         }
         let Self { host, all, changes, hears_partner, .. } = self;
-        let mut must_save = false;
+        let (mut must_save, mut has_new_site) = (false, false);
         for (id, stream) in all.iter_mut() {
             must_save |= stream.tend(host, id, changes);
             let saved = &catalogue.streams[id];
@@ -256,7 +258,7 @@ impl Streams {
                 && stream.summary().has_begun()
                 && !saved.summary().has_begun();
             if catalogue.last_named(&id.name).is_some_and(|(last, _)| last == id) {
-                stream.show(host, id, *hears_partner)?;
+                has_new_site |= stream.show(host, id, *hears_partner)?;
             }
         }
         all.retain(|_, stream| stream.record.stage < Stage::Removed || stream.running.is_some());
@@ -264,7 +266,9 @@ impl Streams {
             self.delete_recordings(&catalogue);
             self.show_removed(&catalogue);
         }
-        self.show_aliases();
+        if has_changed || must_save || has_new_site {
+            self.show_names(&catalogue);
+        }
         tcp::reserve_descriptors(self.descriptors());
         if must_save || clock::now() - self.saved >= SAVE_INTERVAL {
             self.save_summaries();
@@ -290,7 +294,7 @@ impl Streams {
             if record.stage > Stage::Open
                 && let Err(error) = self.host.prepare_for_replay(id, &record.settings)
             {
-                tracing::warn!("{}: Its replay cannot be copied here: {error:#}", id.name);
+                tracing::warn!("{}: Its replay cannot be copied here: {error:#}", record.label(id));
             }
             let site = self.host.site_of(id, &record.settings);
             // After a crash, the bill is later than the catalogue.
@@ -317,29 +321,35 @@ impl Streams {
     /// Leaves only a status where a removed stream was, so that whoever has its link learns that it is over.
     fn show_removed(&mut self, catalogue: &Catalogue) {
         for (id, record) in catalogue.streams.iter().filter(|(id, _)| !self.all.contains_key(id)) {
-            if !self.removed.insert(id.clone()) {
-                continue;
-            }
-            let mut site = Site::default();
-            site.status =
-                self.host.objects.status.sibling(&self.host.link_of(id, &record.settings));
-            site.status.describe(record.name(id), false, true);
-            site.status.set(&Reading::default(), false);
-            for path in [&id.name[..], record.name(id)].into_iter().filter(|it| !self.has_path(it))
-            {
-                self.host.gateway.sites().insert(path, site.clone());
+            if self.removed.insert(id.clone()) && !self.has_path(&id.name) {
+                self.host.gateway.sites().insert(&id.name, self.removed_site(id, record));
             }
         }
     }
 
-    /// Serves a stream under the name that it was added with too, unless that is another's path.
-    fn show_aliases(&self) {
-        let mut aliased = Vec::from_iter(self.listed().filter(|(_, it)| it.record.alias.is_some()));
-        aliased.sort_by_key(|(id, stream)| stream.record.precedence(id));
-        let sites =
-            BTreeMap::from_iter(aliased.iter().map(|(id, it)| (it.record.name(id), &it.site)));
-        for (alias, site) in sites.into_iter().filter(|(alias, _)| !self.has_path(alias)) {
-            self.host.gateway.sites().insert(alias, site.clone());
+    fn removed_site(&self, id: &StreamId, record: &Record) -> Site {
+        let status = self.host.objects.status.sibling(&self.host.link_of(id, &record.settings));
+        status.describe(record.name(id), false, true);
+        status.set(&Reading::default(), false);
+        Site::removed(status)
+    }
+
+    /// Serves each name as the stream that it stands for. A link from release 0.5 has the bare name
+    /// as its path, so such a stream keeps that, until it is removed and another is listed.
+    fn show_names(&self, catalogue: &Catalogue) {
+        let mut streams = Vec::from_iter(&catalogue.streams);
+        streams.sort_by_cached_key(|(id, record)| record.precedence(id));
+        let by_name = streams.into_iter().map(|(id, record)| (record.name(id), (id, record)));
+        for (name, (id, record)) in BTreeMap::from_iter(by_name) {
+            let site = match self.all.get(id).filter(|_| record.stage < Stage::Removed) {
+                _ if self.has_path(name) => continue,
+                Some(stream) => stream.site.alias(&id.name),
+                None => {
+                    let (id, record) = catalogue.last_named(name).unwrap_or((id, record));
+                    self.removed_site(id, record)
+                }
+            };
+            self.host.gateway.sites().insert(name, site);
         }
     }
 
@@ -348,21 +358,9 @@ impl Streams {
     }
 
     fn delete_recordings(&mut self, catalogue: &Catalogue) {
-        for (id, _) in catalogue.streams.iter().filter(|(_, it)| it.stage == Stage::Deleted) {
-            if self.all.contains_key(id) || !self.deleted.insert(id.clone()) {
-                continue;
-            }
-            let (folder, stream) =
-                (self.host.store.folder_of(id), self.host.secret.stream_key(id).stream());
-            // A deletion that was cut short may have taken the key first.
-            if folder.exists()
-                && key_file::load(&folder.join("key"))
-                    .is_ok_and(|key| key.is_none_or(|it| it.stream() == stream))
-            {
-                thread::spawn(move || match fs::remove_dir_all(&folder) {
-                    Ok(()) => tracing::info!("Deleted {}.", folder.display()),
-                    Err(error) => tracing::warn!("Cannot delete {}: {error}.", folder.display()),
-                });
+        for (id, record) in &catalogue.streams {
+            if record.stage == Stage::Deleted && !self.all.contains_key(id) {
+                self.deletions.order(id);
             }
         }
     }
@@ -386,8 +384,9 @@ impl Streams {
 
     fn show_front_page(&mut self) -> io::Result<()> {
         let public = self.listed().filter(|(_, stream)| stream.record.settings.public);
-        let html =
-            pages::front(public.map(|(id, it)| (it.state(), &id.name[..], it.title(id))).collect());
+        let html = pages::front(
+            public.map(|(id, it)| (it.state(), it.record.label(id), it.title(id))).collect(),
+        );
         if let Some(player) = self.host.page.as_ref().filter(|_| html != self.front_page) {
             let page = player.with_html(&html, false)?;
             self.host.gateway.sites().update("", |site| site.page = Some(page));
@@ -409,7 +408,8 @@ impl Streams {
             let audience =
                 ["viewers", "queued_viewers"].iter().filter_map(|it| reading.figure(it)).sum();
             let link = self.host.link_of(id, &stream.record.settings).to_string();
-            Some(Entry { link, is_live: stream.state() == State::Live, audience })
+            let label = Some(stream.record.label(id).into());
+            Some(Entry { link, label, is_live: stream.state() == State::Live, audience })
         };
         self.listed().filter_map(entry).collect()
     }
@@ -421,10 +421,10 @@ impl Streams {
     }
 
     pub fn warning(&self) -> Option<Warning> {
-        let faults = self
-            .listed()
-            .filter_map(|(id, it)| Some(format!("{} has failed: {}.", id.name, it.fault()?)));
-        let text = Vec::from_iter(faults).join(" ");
+        let faults = self.listed().filter_map(|(id, it)| {
+            Some(format!("{} has failed: {}.", it.record.label(id), it.fault()?))
+        });
+        let text = Vec::from_iter(faults.chain(self.deletions.faults())).join(" ");
         (!text.is_empty()).then_some(Warning { code: "stream_failed", text })
     }
 

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::{env, fs, io};
 
 use swarmcast_server::Seal;
+use swarmcast_server::durable::{self, LoadError, Readers};
 
 use super::catalogue::Catalogue;
-use super::store::write_private;
 
 /// systemd empties `/dev/shm` of a service's files when it stops, and gives it this folder instead.
 const FOLDER_VARIABLE: &str = "RUNTIME_DIRECTORY";
@@ -26,16 +26,30 @@ pub struct SurvivorCopy {
 impl SurvivorCopy {
     /// For the server that has this `data` folder and this `token`.
     pub fn of(data: &Path, token: &str) -> Self {
+        let memory = env::var_os(FOLDER_VARIABLE).unwrap_or(SHARED_MEMORY.into());
+        Self::kept_in(memory.as_ref(), data, token)
+    }
+
+    pub fn kept_in(folder: &Path, data: &Path, token: &str) -> Self {
         let key = blake3::derive_key("swarmcast survivor seal", token.as_bytes());
         let data = fs::canonicalize(data).unwrap_or(data.into());
         let name = blake3::keyed_hash(&key, data.as_os_str().as_encoded_bytes()).to_hex();
-        let folder = PathBuf::from(env::var_os(FOLDER_VARIABLE).unwrap_or(SHARED_MEMORY.into()));
         let path = folder.join(format!("swarmcast-survivor-{}", &name[..32]));
         Self { path, seal: Seal(key), written: None }
     }
 
-    pub fn read(&self) -> Option<Catalogue> {
-        serde_json::from_slice(&self.seal.open(&fs::read(&self.path).ok()?, &[])?).ok()
+    /// It fails if there may be a copy, which cannot be read just now.
+    pub fn read(&self) -> io::Result<Option<Catalogue>> {
+        let open = |sealed: &[u8]| serde_json::from_slice(&self.seal.open(sealed, &[])?).ok();
+        match durable::load(&self.path, open) {
+            Err(LoadError::Failing(_, error))
+                if error.kind() != io::ErrorKind::PermissionDenied && self.path.is_file() =>
+            {
+                Err(error)
+            }
+            // Anybody can put something of that name there.
+            copy => Ok(copy.ok().flatten()),
+        }
     }
 
     /// Afterwards there is a copy of `catalogue`, or none at all: then a restart only has to wait.
@@ -45,7 +59,7 @@ impl SurvivorCopy {
             return;
         }
         let sealed = self.seal.close(catalogue.to_json(), &[]);
-        match sealed.is_ok_and(|it| write_private(&self.path, &it).is_ok()) {
+        match sealed.is_ok_and(|it| durable::replace(&self.path, &it, Readers::Owner).is_ok()) {
             true => self.written = Some(catalogue),
             false => _ = self.clear(),
         }
@@ -54,6 +68,6 @@ impl SurvivorCopy {
     pub fn clear(&mut self) -> io::Result<()> {
         self.written = None;
         // Another user's file of that name cannot be removed, but it is no copy either.
-        fs::remove_file(&self.path).or_else(|error| self.read().map_or(Ok(()), |_| Err(error)))
+        fs::remove_file(&self.path).or_else(|error| self.read()?.map_or(Ok(()), |_| Err(error)))
     }
 }

@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use swarmcast_proto::StreamUrl;
 use swarmcast_server::gateway::ApiResponse;
 
+use super::catalogue::Catalogue;
 use super::description::address_of;
 use super::host::Host;
 use crate::{link_file, ticket};
@@ -20,7 +21,7 @@ struct Request {
     subject: Option<String>,
 }
 
-pub fn mint(host: &Host, body: &[u8]) -> Result<Value, ApiResponse> {
+pub fn mint(host: &Host, catalogue: &Catalogue, body: &[u8]) -> Result<Value, ApiResponse> {
     let bad = |why: String| ApiResponse::error(400, why);
     let Request { stream, competition, relay, valid, subject } =
         super::body::parse(body).map_err(bad)?;
@@ -29,7 +30,6 @@ pub fn mint(host: &Host, body: &[u8]) -> Result<Value, ApiResponse> {
         .ok()
         .filter(|it| it.as_secs() > 0)
         .ok_or_else(|| bad("valid: write a time such as 90min, 3h or 2days".into()))?;
-    let catalogue = host.store.read();
     let (key, link) = match (stream, competition) {
         (Some(name), None) => {
             let found = catalogue.listed_as(&name).pop();

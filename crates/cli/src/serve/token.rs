@@ -7,8 +7,8 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use swarmcast_node::fresh_seed;
+use swarmcast_server::durable::{self, Readers};
 
-use super::store::write_private;
 use crate::origin::ServerArgs;
 use crate::stream::{ADDRESS_FILE, TOKEN_FILE, TOKEN_VARIABLE};
 use crate::text_file;
@@ -39,7 +39,7 @@ pub fn obtain(given: Option<&str>, args: &ServerArgs) -> Result<String> {
         path.display()
     );
     if stored.as_ref() != Some(&token) {
-        write_private(&path, format!("{token}\n").as_bytes())
+        durable::replace(&path, format!("{token}\n").as_bytes(), Readers::Owner)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(token)
@@ -53,6 +53,6 @@ pub fn note_address(data: &Path, mut bound: SocketAddr) -> Result<()> {
     if fs::read_to_string(&path).is_ok_and(|it| it == line) {
         return Ok(());
     }
-    write_private(&path, line.as_bytes())
+    durable::replace(&path, line.as_bytes(), Readers::Owner)
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -29,6 +29,7 @@ mod library;
 mod lines;
 mod match_day;
 mod messages;
+mod namesakes;
 #[cfg(target_os = "linux")]
 mod on_air;
 mod origin_faults;

@@ -10,7 +10,7 @@ use swarmcast_node::http_client::probe::{self, Call};
 use crate::ingest::go_live;
 use crate::rig::*;
 
-const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+pub const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 
 /// A running `swarmcast serve`.
 pub struct Served {

@@ -162,7 +162,7 @@ fn an_earlier_deletion_spares_a_recording_that_an_old_disk_made_under_the_same_n
     drop(a);
     let old = b.put("derby", &json!({}));
     assert!(rig.path(text(&old["recording"])).exists());
-    b.ok("DELETE", "/api/streams/derby?recording=delete", "");
+    b.ok("DELETE", &(path_of(&old) + "?recording=delete"), "");
     wait_until("the recording is gone", || !rig.path(text(&old["recording"])).exists());
     drop(b);
 
@@ -216,6 +216,30 @@ fn all_that_each_server_confirms_while_they_are_apart_is_kept() {
     rig.output_of(&format!("stream remove {} --data a", text(&on_a["id"])));
     viewers[0].process.succeeds();
     watch_on(&viewers[1..], 10);
+}
+
+#[test]
+fn of_two_requests_that_race_to_add_one_name_only_one_does() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 74);
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    [&a, &b].into_iter().for_each(|it| on_both(it, "PUT", "/api/streams/cup"));
+    let (mut names, mut races) = (0.., 0);
+    wait_until("ten races have been run while the servers were in touch", || {
+        let path = &format!("/api/streams/m{}", names.next().unwrap());
+        let answers = thread::scope(|scope| {
+            [(&a, "{}"), (&b, r#"{"tickets": true}"#)]
+                .map(|(server, body)| scope.spawn(move || server.call("PUT", path, body)))
+                .map(|it| it.join().unwrap())
+        });
+        // A server that has had no answer in time gives the page a random ending.
+        let made = Vec::from_iter(answers.iter().filter(|(status, _)| *status == 201));
+        if made.iter().all(|(_, it)| !text(&it["page"]).contains('-')) {
+            assert_eq!(made.len(), 1, "{answers:?}");
+            races += 1;
+        }
+        races == 10
+    });
 }
 
 fn path_of(stream: &serde_json::Value) -> String {

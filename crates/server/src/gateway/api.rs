@@ -1,8 +1,8 @@
 //! Carries requests under `/api` to whoever answers them, on a thread that may block.
 
 use std::net::IpAddr;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
@@ -40,6 +40,31 @@ pub struct ApiRequest {
     pub is_private: bool,
     /// Where its connection is from.
     pub peer: IpAddr,
+    /// Whoever waits for the answer.
+    pub caller: ApiCaller,
+}
+
+/// Tells a request whether anybody still wants it carried out.
+#[derive(Clone)]
+pub struct ApiCaller {
+    connection: Weak<()>,
+    /// After this it is refused.
+    pub deadline: Instant,
+}
+
+impl ApiCaller {
+    /// Less than clients and proxies wait, so that they hear the refusal.
+    pub const PATIENCE: Duration = Duration::from_secs(20);
+
+    /// One who has just come, and who has gone once `connection` is dropped.
+    pub fn on(connection: &Arc<()>) -> Self {
+        Self { connection: Arc::downgrade(connection), deadline: Instant::now() + Self::PATIENCE }
+    }
+
+    /// Whether it has neither hung up nor waited too long.
+    pub fn is_waiting(&self) -> bool {
+        self.connection.strong_count() > 0 && Instant::now() < self.deadline
+    }
 }
 
 /// An answer.
@@ -78,12 +103,15 @@ pub(super) async fn answer(
     connection.set_class(Class::Signalling);
     let (head, body) = request.into_parts();
     let authorization = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+    // This future is dropped when the caller hangs up.
+    let while_connected = Arc::new(());
     let request = ApiRequest {
         method: head.method.to_string(),
         authorization: authorization.unwrap_or_default().into(),
         uri: head.uri,
         is_private,
         peer: connection.peer.ip().to_canonical(),
+        caller: ApiCaller::on(&while_connected),
     };
     let answer = async {
         // A 404 would say that a match does not exist.

@@ -26,6 +26,9 @@ impl Site {
         } else {
             callers.of_request(peer, headers)
         };
+        if let Some(signpost) = &self.signpost {
+            return Ok(signpost.answer(uri));
+        }
         let caller = Caller {
             address: address.to_canonical(),
             is_edge,

@@ -33,7 +33,7 @@ use std::sync::{Arc, OnceLock};
 use swarmcast_node::WebRtc;
 use tokio::time::timeout;
 
-pub use self::api::{Api, ApiRequest, ApiResponse};
+pub use self::api::{Api, ApiCaller, ApiRequest, ApiResponse};
 pub use self::callers::Callers;
 pub(crate) use self::hls::HlsPackager;
 pub use self::hls::{AdmissionSecret, Hls, HlsAdmission};

@@ -7,6 +7,7 @@ use hyper::Uri;
 use parking_lot::RwLock;
 use swarmcast_node::WebRtc;
 
+use super::hls::Signpost;
 use super::websocket::WebSockets;
 use super::{HlsAdmission, Objects, Page, PublicStatus};
 
@@ -22,9 +23,21 @@ pub struct Site {
     /// With this and no objects, as at a tracker, it admits the edge's HLS players.
     pub hls_admission: Option<HlsAdmission>,
     pub(super) sockets: Option<WebSockets>,
+    /// With this, it has no HLS of its own.
+    pub(super) signpost: Option<Signpost>,
 }
 
 impl Site {
+    /// What is left of a stream that has been removed.
+    pub fn removed(status: PublicStatus) -> Self {
+        Self { status, signpost: Some(Signpost::Nowhere), ..Self::default() }
+    }
+
+    /// This site, whose own name is `name`, for a path that another stream may have later.
+    pub fn alias(&self, name: &str) -> Self {
+        Self { signpost: Some(Signpost::To(name.into())), sockets: None, ..self.clone() }
+    }
+
     /// Lets tabs call the node on `socket` at `/signal`.
     pub fn accept_tabs(&mut self, socket: &mut WebRtc) {
         let sockets = WebSockets::new(socket.beneath().waker(), socket.egress().clone());

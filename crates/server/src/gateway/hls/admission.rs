@@ -29,7 +29,7 @@ const RESTART_S: u32 = 30;
 /// Some players give up at the first refusal. So one that is playing is tried so many more times, and so far apart.
 const RETRIES: (usize, Duration) = (4, Duration::from_millis(500));
 /// Follows a playlist's name when a cache asks only whether a player may have it.
-const QUESTION: &str = ".allowed";
+pub(super) const QUESTION: &str = ".allowed";
 /// The header in which a cache shows a tracker its [`AdmissionSecret::password`].
 const PASSWORD_HEADER: &str = "swarmcast-hls-key";
 

@@ -19,6 +19,7 @@ mod playlist;
 mod reply;
 mod saver;
 mod segments;
+mod signpost;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -45,6 +46,7 @@ use self::names::{Content, File, Secret, Track, is_same};
 pub(crate) use self::packager::HlsPackager;
 use self::reply::{HOLD, Playlist, Refusal, SEGMENT_LIFETIME};
 use self::segments::Recipe;
+pub(super) use self::signpost::Signpost;
 use self::state::State;
 use super::Response;
 use super::refusal::{NEVER_KEEP, refusal};

@@ -1,0 +1,91 @@
+//! Which folder is each stream's. See journal 1740.
+//!
+//! People look for a recording by its stream's name, so that is what its folder is called if it is
+//! free. A file in it then says whose it is. Any other folder is called by its stream's id.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use swarmcast_server::log::create_durably;
+
+use super::catalogue::{Record, StreamId};
+use super::keys::ServerSecret;
+use crate::{link_file, text_file};
+
+/// The places that one stream's folder may have.
+pub struct Folder {
+    id: StreamId,
+    by_id: PathBuf,
+    by_name: Option<PathBuf>,
+}
+
+impl Folder {
+    /// `streams` is the folder that holds them all.
+    pub fn new(streams: &Path, id: &StreamId, record: &Record) -> Self {
+        let plain = StreamId { name: record.name(id).into(), number: id.number };
+        Self {
+            id: id.clone(),
+            by_id: streams.join(id.to_string()),
+            by_name: record.owns_name.then(|| streams.join(plain.to_string())),
+        }
+    }
+
+    fn label_in(&self, folder: &Path) -> PathBuf {
+        folder.join(format!("id-{}", self.id.in_full()))
+    }
+
+    pub fn path(&self) -> &Path {
+        // One that cannot be looked into may be ours, and must not pass for absent.
+        let may_be_ours = |it: &&PathBuf| self.label_in(it).try_exists().unwrap_or(it.is_dir());
+        self.by_name
+            .as_ref()
+            .filter(|_| !self.by_id.exists())
+            .filter(may_be_ours)
+            .unwrap_or(&self.by_id)
+    }
+
+    /// Makes it, if there is none. It never takes over a folder that exists.
+    pub fn create(&self) -> io::Result<()> {
+        if self.path().try_exists()? {
+            return Ok(());
+        }
+        create_durably(&self.by_id)?;
+        let Some(by_name) = self.by_name.as_ref().filter(|it| it.symlink_metadata().is_err())
+        else {
+            return Ok(());
+        };
+        File::create(self.label_in(&self.by_id))?;
+        File::open(&self.by_id)?.sync_all()?;
+        fs::rename(&self.by_id, by_name)?;
+        File::open(by_name.join(".."))?.sync_all()
+    }
+
+    /// Fails if it holds another stream's recording, or may do so.
+    pub fn check_owner(&self, secret: &ServerSecret) -> Result<()> {
+        let (folder, stream) = (self.path(), secret.stream_key(&self.id).stream());
+        let has_our_link = link_file::read(folder).is_ok_and(|it| it.stream == stream);
+        let key = text_file::read(folder.join("key"));
+        let is_ours = match key.map(<[u8; 32] as hex::FromHex>::from_hex) {
+            Ok(Ok(key)) => key == secret.of_stream(&self.id),
+            // A deletion that was cut short may have taken the key first.
+            Err(error) if error.kind() == ErrorKind::NotFound => true,
+            _ => has_our_link,
+        };
+        ensure!(is_ours, "the key in {} cannot be read, or is another stream's", folder.display());
+        Ok(())
+    }
+
+    pub fn delete(&self, secret: &ServerSecret) -> Result<()> {
+        let folder = self.path();
+        if folder.try_exists()? {
+            self.check_owner(secret)?;
+            // There it is found again, even if its label goes first.
+            fs::rename(folder, &self.by_id)?;
+            fs::remove_dir_all(&self.by_id)?;
+            tracing::info!("Deleted {}.", folder.display());
+        }
+        Ok(())
+    }
+}
