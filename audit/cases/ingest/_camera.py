@@ -53,8 +53,10 @@ def scene(size="320x180", picture="testsrc2", then=""):
     """ffmpeg's inputs. 16 bars give the number and 16 its check. The pitch is 300 Hz, and 10 more each second."""
     width, height = map(int, size.split("x"))
     word = "if(lt(X,16),bitand(N,pow(2,X)),bitand(mod(N*40503+21845,65536),pow(2,X-16)))"
-    bars = f"nullsrc=s=32x2:r={FPS},geq=lum='if({word},235,16)':cb=128:cr=128,"
+    bars = (
+        f"nullsrc=s=32x2:r={FPS},geq=lum='if({word},235,16)':cb=128:cr=128,"
         f"scale={width}:{height // 8 * 2}:flags=neighbor"
+    )
     sound = "aevalsrc='0.3*sin(2*PI*(300*t+5*t*t))':s=48000:c=stereo"
     return f'-f lavfi -i "{picture}=s={size}:r={FPS}{then}[a];{bars}[b];[a][b]overlay" -f lavfi -i "{sound}"'
 
