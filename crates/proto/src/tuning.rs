@@ -91,4 +91,4 @@ pub const HANDOVER: TimeDelta = TimeDelta::millis(125);
 /// is poorer, so no longer.
 pub const OVERLOAD_TIME: TimeDelta = TimeDelta::secs(6);
 /// An origin that could not measure how far its feed lags the other's is taken to lag by up to this much.
-pub(crate) const UNKNOWN_FEED_LAG: TimeDelta = TimeDelta::secs(8);
+pub const UNKNOWN_FEED_LAG: TimeDelta = TimeDelta::secs(8);

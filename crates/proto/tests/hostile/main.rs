@@ -7,6 +7,7 @@ mod failover_delivery;
 mod failover_feeds;
 mod failover_progress;
 mod failover_silence;
+mod failover_sources;
 mod fault_sequences;
 mod floods;
 mod forgeries;

@@ -194,6 +194,7 @@ impl Failover {
             is_unwatched: self.is_unwatched,
             keyframe: self.lag.report(&stamp),
             sizes: self.lag.report_sizes(&stamp),
+            file: self.lag.file.report(now, &stamp),
             feeds_no_swarm: self.delivery.feeds_no_swarm(),
             is_deserted: self.delivery.is_deserted(now),
             places_on_edge: places_on_edge.as_bytes_per_sec(),

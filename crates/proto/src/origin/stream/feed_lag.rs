@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use super::file_lag::FileLag;
 use super::frame_sizes::FrameSizes;
 use crate::tuning::{SKEW, UNKNOWN_FEED_LAG};
 use crate::wire::{Heartbeat, KeyframeReport, SizeReport};
@@ -14,7 +15,7 @@ use crate::{Instant, TimeDelta};
 
 /// Bounds each list, whatever the interval between keyframes.
 const MOST_KEPT: usize = 512;
-/// Either encoder may be changed, so only this many of the latest keyframes show whether there are two.
+/// Sizes are reported once we have had none of this many of the other's latest keyframes.
 const LATEST: usize = 3;
 /// Viewers take a keyframe for the next if it is dated up to 0.4 s before the start of their last
 /// generation. Another encoder's may be anywhere up to its end, so its lag is signed as this much more.
@@ -34,15 +35,33 @@ pub(super) struct FeedLag {
     partners: VecDeque<Keyframe>,
     /// What the last of those was made from.
     last_report: Option<KeyframeReport>,
+    /// Our keyframes so far are of a source that has been replaced.
+    has_new_source: bool,
     pub sizes: FrameSizes,
+    pub file: FileLag,
     /// The most that our own encoder's feed is taken to lag, if nothing shows how much it does.
     pub bound: TimeDelta,
 }
 
 impl FeedLag {
     pub fn new(history: TimeDelta) -> Self {
-        let (own, partners, last_report, sizes) = Default::default();
-        Self { history, own, partners, last_report, sizes, bound: UNKNOWN_FEED_LAG }
+        let (own, partners, last_report, has_new_source, sizes, file) = Default::default();
+        Self {
+            history,
+            own,
+            partners,
+            last_report,
+            has_new_source,
+            sizes,
+            file,
+            bound: UNKNOWN_FEED_LAG,
+        }
+    }
+
+    /// What was measured of the last source says nothing of the one that follows.
+    pub fn on_new_source(&mut self) {
+        self.has_new_source = true;
+        self.sizes.on_new_source();
     }
 
     /// Returns a name for the picture, unless it is one that recurs.
@@ -53,6 +72,9 @@ impl FeedLag {
             list.retain(|it| came - it.came <= self.history * 2);
         }
         let is_new = self.own.iter().all(|it| it.hash != hash || came - it.came > self.history);
+        if std::mem::take(&mut self.has_new_source) {
+            self.own.clear();
+        }
         push(&mut self.own, Keyframe { hash, came });
         is_new.then_some((hash >> 32) as u32)
     }
@@ -75,6 +97,11 @@ impl FeedLag {
         };
         heartbeat.keyframe.into_iter().for_each(|it| self.on_report(came(it.stamp), it));
         heartbeat.sizes.iter().for_each(|it| self.sizes.on_report(now, came(it.stamp), it));
+        self.file.on_heartbeat(now, heartbeat);
+        // No sizes are reported while we share an encoder, so none would show that it had changed.
+        if self.sizes.lag.is_some() && !self.shares_none_of(LATEST) {
+            self.sizes.lag = None;
+        }
     }
 
     /// The other's latest keyframe `came` then, by our clock.
@@ -119,10 +146,12 @@ impl FeedLag {
         same.map(|(own, partners)| own.came - partners.came).min_by_key(|it| it.as_micros().abs())
     }
 
-    /// With one encoder, whichever origin is behind has lately had keyframes that the other had before.
+    /// With one encoder, the latest keyframe of whichever origin is behind is one that the other has had.
     fn has_other_encoder(&self) -> bool {
         let is_partners = |it: &Keyframe| self.partners.iter().any(|other| other.hash == it.hash);
-        self.shares_none_of(LATEST) && !self.own.iter().rev().take(LATEST).any(is_partners)
+        self.file.get().is_none()
+            && self.shares_none_of(1)
+            && !self.own.back().is_some_and(is_partners)
     }
 
     /// Whether both have had keyframes, and we have had none of the other's `latest`.
@@ -149,7 +178,10 @@ impl FeedLag {
             self.sizes.lag.map(|it| it + SKEW)
         } else {
             let by_name = self.matches().next().map(|(own, partners)| own - partners);
-            by_name.or_else(|| self.in_a_loop().filter(|&it| it <= self.history))
+            self.file
+                .get()
+                .or(by_name)
+                .or_else(|| self.in_a_loop().filter(|&it| it <= self.history))
         };
         lag.map(|it| it.max(TimeDelta::ZERO))
     }
@@ -167,7 +199,8 @@ impl FeedLag {
     /// From when on our keyframes are ones that the other had not had before `since`, given our `lag`.
     pub fn own_date(&self, since: Instant, lag: TimeDelta) -> Instant {
         let had = self.matches().find(|&(_, partners)| partners < since);
-        (since + lag).max(had.map_or(since, |(own, _)| own + SKEW))
+        let date = (since + lag).max(had.map_or(since, |(own, _)| own + SKEW));
+        date.max(self.file.moved.unwrap_or(date))
     }
 }
 

@@ -25,6 +25,8 @@ const RECENT: usize = 150;
 const RECENT_SHARE: f64 = 0.75;
 /// Each report has this many frames that the last one lacked, at most, so that one may be lost.
 const NEW_IN_A_REPORT: usize = 8;
+/// The count of frames leaps by this much at a new source. No few such leaps add up to none.
+const LEAP: u16 = 1_021;
 /// A search takes about a millisecond, and is made this often.
 const SEARCH_INTERVAL: TimeDelta = TimeDelta::secs(2);
 
@@ -34,6 +36,13 @@ struct Frame {
     size: u8,
     /// Its date by our clock, if that is known.
     came: Option<Instant>,
+}
+
+impl Frame {
+    fn new(came: Instant, bytes: Option<usize>) -> Self {
+        let size = bytes.map_or(0, |it| ((it as f64).log2() * 12.0).round() as u8);
+        Self { size, came: Some(came) }
+    }
 }
 
 #[derive(Default)]
@@ -65,11 +74,28 @@ pub(super) struct FrameSizes {
     pub lag: Option<TimeDelta>,
 }
 
+/// How much later than in `others` the same pictures are in `frames`, if their sizes show that.
+/// Each has a time, and its bytes unless it is a keyframe. Only the latest thousand or so count.
+pub fn lag_by_sizes<I: Iterator<Item = (Instant, Option<usize>)>>(
+    frames: I,
+    others: I,
+) -> Option<TimeDelta> {
+    let mut sizes = FrameSizes::default();
+    frames.for_each(|(came, bytes)| sizes.own.push(Frame::new(came, bytes)));
+    others.for_each(|(came, bytes)| sizes.partners.push(Frame::new(came, bytes)));
+    sizes.search()
+}
+
 impl FrameSizes {
+    /// Forgets our feed so far. The leap in its count has the other origin do so too.
+    pub fn on_new_source(&mut self) {
+        self.own = Series { frames: VecDeque::new(), count: self.own.count.wrapping_add(LEAP) };
+        (self.unreported, self.lag) = (0, None);
+    }
+
     /// Takes in a frame of our feed, with its `bytes` unless it is a keyframe.
     pub fn on_frame(&mut self, came: Instant, bytes: Option<usize>) {
-        let size = bytes.map_or(0, |it| ((it as f64).log2() * 12.0).round() as u8);
-        self.own.push(Frame { size, came: Some(came) });
+        self.own.push(Frame::new(came, bytes));
         self.unreported = (self.unreported + 1).min(KEPT / 2);
     }
 
@@ -87,8 +113,9 @@ impl FrameSizes {
     pub fn on_report(&mut self, now: Instant, came: Instant, report: &SizeReport) {
         let new = report.count.wrapping_sub(self.partners.count) as i16;
         if usize::from(new.unsigned_abs()) > NEW_IN_A_REPORT * 16 {
-            // It has restarted, or has not been heard for a while.
+            // It has restarted, has a new source, or has not been heard for a while.
             self.partners = Series { frames: VecDeque::new(), count: report.count };
+            self.lag = None;
             return;
         }
         for back in (0..new.max(0) as usize).rev() {

@@ -8,6 +8,7 @@ mod contract;
 mod delivery;
 mod failover;
 mod feed_lag;
+mod file_lag;
 mod frame_sizes;
 mod heartbeat_key;
 mod list_signer;
@@ -26,6 +27,7 @@ use std::net::SocketAddr;
 
 use self::failover::Failover;
 pub use self::failover::{Partner, TakeoverCause};
+pub use self::frame_sizes::lag_by_sizes;
 pub use self::other_clock::OtherClock;
 use self::seeder::Seeder;
 use self::seeders::{STOPPED_AFTER, Seeders};
@@ -184,6 +186,19 @@ impl Stream {
     pub fn identify_keyframe(&mut self, came: Instant, picture: &[u8]) {
         let id = self.failover.as_mut().and_then(|it| it.on_keyframe(came, picture));
         self.signer.name_keyframe(id.map(|id| (came, id)));
+    }
+
+    pub fn on_new_source(&mut self) {
+        self.failover.iter_mut().for_each(|it| it.lag.on_new_source());
+    }
+
+    pub fn place_file(&mut self, now: Instant, len: u64, began: Instant) -> Instant {
+        let Some(failover) = &mut self.failover else { return began };
+        failover.lag.file.set_own(now, len, began);
+        let adopted = failover.lag.file.start_to_adopt();
+        let began = adopted.filter(|_| failover.is_partner_broadcasting()).unwrap_or(began);
+        failover.lag.file.set_own(now, len, began);
+        began
     }
 
     pub fn note_frame_size(&mut self, came: Instant, bytes: Option<usize>) {
