@@ -34,6 +34,7 @@ mod keyframes;
 mod mp4;
 pub mod objects;
 mod packager;
+mod picture_reader;
 mod remuxer;
 mod saved_reader;
 mod shape;
@@ -60,6 +61,7 @@ pub use mp4::Mp4Headers;
 pub use mp4::{
     boxes::take_header as take_box_header, is_fragmented_mp4, picture_height, sound_tracks,
 };
+pub use picture_reader::{CodedPicture, PictureReader};
 pub use remuxer::{Format, Output, Remuxer};
 pub use saved_reader::SavedReader;
 pub use shape::PictureShape;

@@ -93,8 +93,8 @@ pub struct EncoderArgs {
     /// recorded, but viewers see nothing until it catches up
     #[arg(long)]
     keep_late_encoder: bool,
-    /// With an encoder for each origin: the most that this one's can be behind the other's. A takeover
-    /// skips that much, unless the origins can measure the lag [default: 8]
+    /// The most that one encoder can be behind another, be it a backup or the other origin's. A change
+    /// of encoder skips that much, unless the lag can be measured [default: 8]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u8).range(..=30))]
     pub max_feed_lag: Option<u8>,
 }
@@ -122,6 +122,9 @@ impl EncoderArgs {
     pub fn configure(&self, ingest: &mut IngestBuilder, max_delay: TimeDelta) {
         ingest.set_repackage(self.repackage);
         ingest.set_max_delay(max_delay, !self.keep_late_encoder);
+        if let Some(seconds) = self.max_feed_lag {
+            ingest.set_max_feed_lag(TimeDelta::secs(seconds.into()));
+        }
     }
 
     /// Where an encoder with this `key` publishes, for a listener `at` this `HOST:PORT`.

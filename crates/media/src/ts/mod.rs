@@ -3,6 +3,7 @@
 
 mod continuity;
 mod demux;
+mod frame_starts;
 mod framer;
 mod handover;
 mod map;
@@ -30,6 +31,7 @@ mod tests;
 mod timestamped;
 
 pub(crate) use demux::{Demuxer, Program};
+pub use frame_starts::{FrameStart, frame_starts};
 use framer::Framer;
 pub use handover::SoundHandover;
 pub(crate) use map::ProgramMap;

@@ -13,7 +13,9 @@ use swarmcast_media::{
 use swarmcast_proto::TimeDelta;
 
 use super::ffmpeg::Ffmpeg;
+use super::file_start::FileStart;
 use super::operator::Operator;
+use super::parameter_sets::ParameterSets;
 use super::source::{PipeReader, Source};
 use super::{IngestError, IngestTimestamper, Rung};
 use crate::clock;
@@ -44,26 +46,39 @@ impl Recording {
         Ok(Self::Named(name.into()))
     }
 
-    /// Its bytes in real time, as an encoder would send them, if it is MPEG-TS with sound that
-    /// begins late. One ffmpeg that read it all would leave that sound out. It begins `from` that far in.
-    pub fn as_live(
-        &self,
-        from: TimeDelta,
-        ladder: &[Rung],
-        operator: &Operator,
-    ) -> Result<Option<impl Source + use<>>, IngestError> {
-        let mut input = match self {
+    /// The file, if it is MPEG-TS.
+    fn open_ts(&self) -> io::Result<Option<File>> {
+        let input = match self {
             Self::Named(name) => File::open(name)?,
             Self::Open(file) => file.try_clone()?,
         };
         let mut sample = [0; 4 * ts::PACKET_BYTES];
         let is_ts = input.read_exact_at(&mut sample, 0).is_ok()
             && sample.chunks(ts::PACKET_BYTES).all(|packet| packet[0] == ts::SYNC);
-        if !is_ts || !self.convert(TimeDelta::ZERO, ladder, operator)?.misses_sound() {
-            return Ok(None);
-        }
+        Ok(is_ts.then_some(input))
+    }
+
+    /// Whether it is MPEG-TS with sound that begins late. One ffmpeg that read it all would leave that out.
+    pub fn has_late_sound(
+        &self,
+        ladder: &[Rung],
+        operator: &Operator,
+    ) -> Result<bool, IngestError> {
+        Ok(self.open_ts()?.is_some()
+            && self.convert(TimeDelta::ZERO, ladder, operator)?.misses_sound())
+    }
+
+    /// Its bytes in real time, as an encoder would send them, if it is MPEG-TS. If it `seeks`, and
+    /// whenever the `start` moves, it goes on from the first keyframe that is not yet due.
+    pub fn as_live(
+        &self,
+        start: &FileStart,
+        mut seeks: bool,
+    ) -> io::Result<Option<impl Source + use<>>> {
+        let Some(mut input) = self.open_ts()? else { return Ok(None) };
         input.rewind()?;
-        let (mut reader, began) = (InputReader::new(TsHandling::Carry), clock::now() - from);
+        let (mut reader, start) = (InputReader::new(TsHandling::Carry), start.clone());
+        let mut began = start.begin();
         let reads = PipeReader { input, timestamper: IngestTimestamper::since(began) };
         let parts = reads.map(Some).chain([None]).flat_map(move |read| {
             let parts = match read {
@@ -75,19 +90,18 @@ impl Recording {
                 Err(error) => vec![Err(error)],
             }
         });
-        let due = move |part: &Part| began + TimeDelta::micros(part.start.as_micros() as i64);
-        let is_past = move |part: &Part| from > TimeDelta::ZERO && due(part) < clock::now();
-        let mut parts = parts.skip_while(move |it| it.as_ref().is_ok_and(is_past)).peekable();
-        // The schedule has passed the end, which ffmpeg will find too.
-        if parts.peek().is_none() {
-            return Ok(None);
-        }
-        Ok(Some(parts.map(move |part| {
-            let part = part?;
-            let due = due(&part);
-            thread::sleep(clock::until(due));
-            Ok((due, part.bytes))
-        })))
+        let mut sets = ParameterSets::default();
+        let mut pace = move |mut part: Part| {
+            sets.add_to(&mut part);
+            seeks |= std::mem::replace(&mut began, start.begin()) != began;
+            let due = began + TimeDelta::micros(part.start.as_micros() as i64);
+            seeks &= !part.keyframe || due < clock::now();
+            (!seeks).then(|| {
+                thread::sleep(clock::until(due));
+                (due, part.bytes)
+            })
+        };
+        Ok(Some(parts.filter_map(move |part| part.map(&mut pace).transpose())))
     }
 
     /// MPEG-TS that ffmpeg makes of it, `from` that far in.

@@ -6,10 +6,12 @@ mod encoders;
 mod error;
 mod ffmpeg;
 mod file;
+mod file_start;
 pub mod hls;
 mod ladder;
 mod late_sound;
 mod operator;
+mod parameter_sets;
 mod replay;
 mod rtmp;
 mod rung_dates;
@@ -37,12 +39,13 @@ use std::time::Duration;
 use swarmcast_media::{
     Damage, FrameSizeReader, InputHealth, InputWarning, KeyframeReader, Part, TsHandling,
 };
-use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_proto::{Instant, Rate, TimeDelta, UNKNOWN_FEED_LAG};
 
 use self::dating::{Dates, HangUp};
 pub use self::encoders::{EncoderDirectory, Encoders};
 pub use self::error::IngestError;
 use self::file::Recording;
+use self::file_start::FileStart;
 pub use self::ladder::Rung;
 use self::operator::Operator;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
@@ -128,8 +131,8 @@ pub enum Renditions {
 /// Opens the inputs of an [`Ingest`].
 pub struct IngestBuilder {
     ingest: Ingest,
-    subtitles: Subtitles,
     repackages: bool,
+    max_feed_lag: TimeDelta,
     hang_up: Option<HangUp>,
     reports: SyncSender<Report>,
     source_keyframes: SyncSender<TimestampedBytes>,
@@ -160,6 +163,11 @@ impl IngestBuilder {
         self.hang_up = hangs_up.then(|| HangUp::new(max_delay));
     }
 
+    /// Says how much more delay one encoder can have than another. Call it before opening any input.
+    pub fn set_max_feed_lag(&mut self, lag: TimeDelta) {
+        self.max_feed_lag = lag;
+    }
+
     /// Keeps at `path` when each file went on air, and resumes one that did in an earlier run.
     /// Call it with all the `files`, before opening any input.
     pub fn keep_schedule(&mut self, path: &Path, files: &[Metadata]) -> io::Result<()> {
@@ -171,6 +179,10 @@ impl IngestBuilder {
     /// Where in this `file` a `sender` is to begin.
     fn position(&mut self, sender: &IngestSender, file: &Metadata) -> TimeDelta {
         let position = self.ingest.schedule.add(sender.index, file);
+        self.ingest.file_len.get_or_insert(file.len());
+        if position > TimeDelta::ZERO && self.ingest.file_start.get().is_none() {
+            self.ingest.start_files_at(clock::now() - position);
+        }
         if let Some(path) = self.ingest.schedule.path().filter(|_| position > TimeDelta::ZERO) {
             sender.operator.notify(format!(
                 "The file went on air {:.0} s ago, so it goes on from there, or ends if it is shorter. \
@@ -185,7 +197,7 @@ impl IngestBuilder {
     /// Adds a track of WebVTT, from a file or a named pipe. Call it before opening any input.
     pub fn add_subtitles(&mut self, language: &str, path: &Path) -> io::Result<()> {
         self.keep_log();
-        self.subtitles.add(language, path)
+        self.ingest.subtitles.add(language, path)
     }
 
     /// Reads a pipe, which is paced by its writer, or a file, which is paced by its timestamps.
@@ -204,11 +216,10 @@ impl IngestBuilder {
             (false, _) => {
                 sender.read_live(sender.saved(PipeReader { input, timestamper }, ts, true), ts)
             }
-            (true, []) => sender.read(PipeReader { input, timestamper }, ts, Pacing::File { from }),
+            (true, []) => sender.read(PipeReader { input, timestamper }, ts, Pacing::file(from)),
             (true, _) => {
                 let recording = Recording::Open(input);
-                if let Some(live) = recording.as_live(from, &sender.ladder, &sender.operator)? {
-                    sender.subtitles.resume(from);
+                if let Some(live) = sender.for_late_sound(&recording, from)? {
                     return sender.read_live(Box::new(live), ts);
                 }
                 let output = sender.start_recording(&recording)?;
@@ -223,13 +234,11 @@ impl IngestBuilder {
         let sender = self.sender();
         let from = self.position(&sender, &path.metadata()?);
         if let Some(input) = file::open_as_it_is(path)?.filter(|_| sender.ladder.is_empty()) {
-            sender.run(move |sender| {
-                sender.read(input, sender.pipe_handling(), Pacing::File { from })
-            });
+            sender
+                .run(move |sender| sender.read(input, sender.pipe_handling(), Pacing::file(from)));
         } else {
             let recording = Recording::at(path)?;
-            if let Some(live) = recording.as_live(from, &sender.ladder, &sender.operator)? {
-                sender.subtitles.resume(from);
+            if let Some(live) = sender.for_late_sound(&recording, from)? {
                 sender.run(move |sender| sender.read_live(Box::new(live), TsHandling::Package));
                 return Ok(());
             }
@@ -251,7 +260,9 @@ impl IngestBuilder {
         let hang_up = self.hang_up.filter(|_| !matches!(protocol, Protocol::Udp(_)));
         let sessions = self.read_sessions(hang_up, end_after);
         match protocol {
-            Protocol::Udp(senders) => udp::listen(address, senders, sessions).map_err(explain),
+            Protocol::Udp(senders) => {
+                udp::listen(address, senders, end_after, sessions).map_err(explain)
+            }
             Protocol::Keyed(key, protocol) => {
                 let encoders = Encoders::default();
                 encoders.open(sessions);
@@ -320,7 +331,10 @@ impl IngestBuilder {
             dates,
             hang_up: None,
             failed_starts: 0,
-            subtitles: self.subtitles.clone(),
+            subtitles: self.ingest.subtitles.clone(),
+            file_start: self.ingest.file_start.clone(),
+            joint: None,
+            max_feed_lag: self.max_feed_lag,
             tap: self.ingest.tap.clone(),
             repackages: self.repackages,
             bypassed: None,
@@ -343,6 +357,11 @@ pub struct Ingest {
     damage: Vec<Damage>,
     dates: Vec<Dates>,
     schedule: Schedule,
+    file_start: FileStart,
+    /// Of the first input that is a file.
+    file_len: Option<u64>,
+    subtitles: Subtitles,
+    has_new_source: bool,
     /// Input that lags by this much is not sent to viewers.
     too_old: Option<TimeDelta>,
     health: InputHealth,
@@ -370,6 +389,10 @@ impl Ingest {
             damage: Vec::new(),
             dates: Vec::new(),
             schedule: Schedule::default(),
+            file_start: FileStart::default(),
+            file_len: None,
+            subtitles: Subtitles::default(),
+            has_new_source: false,
             too_old: None,
             health: InputHealth::default(),
             encoders: Vec::new(),
@@ -377,7 +400,7 @@ impl Ingest {
         };
         Ok(IngestBuilder {
             ingest,
-            subtitles: Subtitles::default(),
+            max_feed_lag: UNKNOWN_FEED_LAG,
             repackages: false,
             hang_up: None,
             reports,
@@ -405,6 +428,8 @@ impl Ingest {
                     self.damage[index] = damage;
                     if let Some(mut part) = part {
                         self.health.observe(&part);
+                        self.has_new_source |=
+                            part.rendition == 0 && self.dates[index].is_of_new_source(part.came);
                         part.came = self.dates[index].of(part.came);
                         self.schedule.on_air(index, part.came).map_err(IngestError::Schedule)?;
                         return Ok(Some(Input::Media(part)));
@@ -419,6 +444,34 @@ impl Ingest {
                 return Ok(Some(Input::End));
             }
         }
+    }
+
+    /// Whether the last part is the first of another encoder or connection.
+    pub fn take_new_source(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_source)
+    }
+
+    /// If it plays files: the length of the first, and when their beginning was due.
+    pub fn file(&self) -> Option<(u64, Instant)> {
+        self.file_len.zip(self.file_start.get())
+    }
+
+    /// Has the files go on as if their beginning had been due at `start`, which is no later than it was.
+    pub fn move_files(&mut self, start: Instant) -> Result<(), IngestError> {
+        if self.file_start.get() == Some(start) {
+            return Ok(());
+        }
+        self.operator.notify(format!(
+            "The other origin is {:.0} s into the same file, so this one goes on from there.",
+            (clock::now() - start).as_secs_f64()
+        ));
+        self.start_files_at(start);
+        self.schedule.move_to(start).map_err(IngestError::Schedule)
+    }
+
+    fn start_files_at(&self, start: Instant) {
+        self.file_start.set(start);
+        self.subtitles.count_from(start);
     }
 
     /// What must outlast the input, until the broadcast is over.

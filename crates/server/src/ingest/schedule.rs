@@ -92,10 +92,19 @@ impl Schedule {
 
     /// Call it before any of an `input` is broadcast, with the `date` of that part.
     pub fn on_air(&mut self, input: usize, date: Instant) -> io::Result<()> {
-        let (Some(path), Some((_, began @ None))) = (&self.path, self.files.get_mut(&input)) else {
-            return Ok(());
-        };
+        let Some((_, began @ None)) = self.files.get_mut(&input) else { return Ok(()) };
         *began = Some(Start::at(date));
+        self.save()
+    }
+
+    /// Every file is now played as if it had gone on air at `date`.
+    pub fn move_to(&mut self, date: Instant) -> io::Result<()> {
+        self.files.values_mut().for_each(|(_, began)| *began = Some(Start::at(date)));
+        self.save()
+    }
+
+    fn save(&self) -> io::Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
         let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
         for (identity, began) in self.files.values() {

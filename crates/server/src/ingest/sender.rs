@@ -9,12 +9,15 @@ use swarmcast_media::ts::Restamper;
 use swarmcast_media::{
     Container, Damage, InputError, InputReader, Part, PictureTime, TimedEvent, TsHandling,
 };
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
 use super::dating::{self, Dates, HangUp};
 use super::file::Recording;
+use super::file_start::FileStart;
 use super::operator::Operator;
+use super::parameter_sets::ParameterSets;
 use super::rung_dates::RungDates;
+use super::sessions::{GONE_NOTICE, Joint};
 use super::source::{Source, TimestampedBytes};
 use super::source_keyframes::tap_keyframes;
 use super::subtitles::Subtitles;
@@ -36,10 +39,20 @@ pub type Report = (usize, Result<(Option<Part>, Damage), IngestError>);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pacing {
     Writer,
-    /// We do, by its timestamps, as if it had begun so long ago.
+    /// We do, by its timestamps and the [`FileStart`].
     File {
-        from: TimeDelta,
+        /// How much of the file comes before this input.
+        skipped: TimeDelta,
+        /// It begins at the first keyframe that is not yet due.
+        seeks: bool,
     },
+}
+
+impl Pacing {
+    /// For a whole file, which is to be played `from` that far in.
+    pub fn file(from: TimeDelta) -> Self {
+        Self::File { skipped: TimeDelta::ZERO, seeks: from > TimeDelta::ZERO }
+    }
 }
 
 pub struct IngestSender {
@@ -54,6 +67,11 @@ pub struct IngestSender {
     pub damage: Damage,
     pub restamper: Restamper,
     pub dates: Dates,
+    pub file_start: FileStart,
+    /// How the encoder that is being read follows the one before.
+    pub joint: Option<Joint>,
+    /// The most that one encoder's delay can exceed another's.
+    pub max_feed_lag: TimeDelta,
     /// `None` if its source cannot be hung up on, or the operator would rather keep it.
     pub hang_up: Option<HangUp>,
     /// How often ffmpeg has failed since the last part was sent.
@@ -96,8 +114,16 @@ impl IngestSender {
     /// An encoder's mistake is its own: the broadcast waits for the next one.
     pub fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
         let (mut patience, mut is_first) = (Duration::MAX, true);
-        while let Ok(Session { stream, route }) = admitted.recv_timeout(patience) {
+        while let Ok(Session { stream, route, joint }) = admitted.recv_timeout(patience) {
             self.operator.notify(format!("An encoder connected {route}."));
+            self.joint = joint;
+            if joint.is_some_and(|it| !it.is_measured) && self.max_feed_lag > TimeDelta::ZERO {
+                self.operator.notify(format!(
+                    "Nothing shows how much more delay this encoder has than the last, so viewers skip \
+                     {:.0} s, which is still recorded. If it has less, say so with --max-feed-lag.",
+                    self.max_feed_lag.as_secs_f64()
+                ));
+            }
             let stream = self.saved(stream, TsHandling::Package, false);
             // Its timestamps cannot show whether our clock has stood still since the last one's.
             if !std::mem::take(&mut is_first) {
@@ -106,7 +132,7 @@ impl IngestSender {
             self.restamper.splice();
             (self.failed_starts, self.bypassed) = (0, None);
             let notice = match self.read_live(stream, TsHandling::Package) {
-                Ok(()) => "The encoder has gone; viewers wait for it to come back.".into(),
+                Ok(()) => GONE_NOTICE.into(),
                 Err(error) => format!("Dropped the encoder: {error}"),
             };
             self.operator.notify(notice);
@@ -116,8 +142,9 @@ impl IngestSender {
 
     /// ffmpeg comes between for a ladder, and for codecs that only MPEG-TS can carry for us.
     pub fn read_live(&mut self, input: Box<dyn Source>, ts: TsHandling) -> Result<(), IngestError> {
+        let first = self.joint.map(|it| it.first);
         let mut input =
-            dating::follow(input, self.dates.clone(), self.hang_up, self.operator.clone());
+            dating::follow(input, first, self.dates.clone(), self.hang_up, self.operator.clone());
         let (mut replay, mut len) = (Vec::new(), 0);
         if self.ladder.is_empty() {
             let kept = input.by_ref().inspect(|read| {
@@ -155,6 +182,18 @@ impl IngestSender {
         last_failure.filter(|_| !has_output).map_or(Ok(()), Err)
     }
 
+    /// The file as an encoder would send it, if it is played `from` its beginning and needs that.
+    pub fn for_late_sound(
+        &self,
+        recording: &Recording,
+        from: TimeDelta,
+    ) -> Result<Option<impl Source + use<>>, IngestError> {
+        if from > TimeDelta::ZERO || !recording.has_late_sound(&self.ladder, &self.operator)? {
+            return Ok(None);
+        }
+        Ok(recording.as_live(&self.file_start, false)?)
+    }
+
     /// Waits for ffmpeg's first output, so that a file that is of no use is an error at once.
     pub fn start_recording(
         &self,
@@ -173,19 +212,21 @@ impl IngestSender {
         from: TimeDelta,
         first: impl Iterator<Item = Result<TimestampedBytes, IngestError>>,
     ) -> Result<(), IngestError> {
-        let (mut began, mut ts) = (clock::now() - from, TsHandling::Package);
-        self.subtitles.resume(from);
+        let (mut began, mut ts) = (self.file_start.begin(), TsHandling::Package);
         let mut outcome = match Some(first).filter(|_| from == TimeDelta::ZERO) {
-            Some(first) => self.read(first, ts, Pacing::File { from }),
-            None => self.read_from(recording, from, ts),
+            Some(first) => self.read(first, ts, Pacing::file(from)),
+            None => self.read_from(recording, clock::now() - began, ts),
         };
         // Nothing of it has been sent, and MPEG-TS can carry what our CMAF cannot.
         if matches!(outcome, Err(IngestError::Format(InputError::UnsupportedCodec))) {
-            (began, ts) = (clock::now() - from, TsHandling::Carry);
+            ts = TsHandling::Carry;
             outcome = self.read_from(recording, from, ts);
         }
         while let Err(error) = outcome {
-            self.survive(error)?;
+            // A start that has been moved is no fault of ffmpeg's.
+            if std::mem::replace(&mut began, self.file_start.begin()) == began {
+                self.survive(error)?;
+            }
             self.restamper.splice();
             outcome = self.read_from(recording, clock::now() - began, ts);
         }
@@ -201,8 +242,16 @@ impl IngestSender {
     ) -> Result<(), IngestError> {
         // An ffmpeg that only copies would seek to the keyframe before, which has been played.
         let seek = if self.ladder.is_empty() { TimeDelta::ZERO } else { position };
-        let ffmpeg = recording.convert(seek, &self.ladder, &self.operator)?;
-        match self.read(ffmpeg, ts, Pacing::File { from: position - seek }) {
+        // ffmpeg seeks by timestamps, which in MPEG-TS may begin before the first keyframe, or jump.
+        let outcome = if seek > TimeDelta::ZERO
+            && let Some(live) = recording.as_live(&self.file_start, true)?
+        {
+            self.read_live(Box::new(live), ts)
+        } else {
+            let ffmpeg = recording.convert(seek, &self.ladder, &self.operator)?;
+            self.read(ffmpeg, ts, Pacing::File { skipped: seek, seeks: position > seek })
+        };
+        match outcome {
             // The schedule has passed the end.
             Err(IngestError::Format(InputError::Empty | InputError::NoStart))
                 if position > TimeDelta::ZERO =>
@@ -219,7 +268,7 @@ impl IngestSender {
             IngestError::Backlog => self.operator.warn_of_backlog(),
             IngestError::Ffmpeg(_) | IngestError::Format(_) => {
                 self.failed_starts += 1;
-                if self.failed_starts == MAX_FAILED_STARTS {
+                if self.failed_starts >= MAX_FAILED_STARTS {
                     return Err(error);
                 }
                 self.operator.warn_of_restart(&error.to_string());
@@ -237,16 +286,18 @@ impl IngestSender {
         pacing: Pacing,
     ) -> Result<(), IngestError> {
         let ts = if self.needs_cmaf() { TsHandling::Repackage } else { ts };
-        let from = if let Pacing::File { from } = pacing { from } else { TimeDelta::ZERO };
-        let (began, mut is_seeking) = (clock::now() - from, from > TimeDelta::ZERO);
+        let mut began = (pacing != Pacing::Writer).then(|| self.file_start.begin());
+        let seeks = matches!(pacing, Pacing::File { seeks: true, .. });
+        // Each rendition is left out until it has a keyframe that may be played.
+        let mut is_seeking = [seeks || self.joint.is_some(); MAX_RENDITIONS];
+        let live_from = self.joint.map_or(Instant::LONG_AGO, |it| it.live_from(self.max_feed_lag));
         let (mut reader, earlier) = (InputReader::new(ts), self.damage);
         reader.keep_sound_in_step();
         if !self.ladder.is_empty() {
             reader.expect_ladder();
         }
-        let after = |elapsed: Duration| began + TimeDelta::micros(elapsed.as_micros() as i64);
         let mut first_came = None;
-        let mut rung_dates = RungDates::default();
+        let (mut rung_dates, mut sets) = (RungDates::default(), ParameterSets::default());
         for read in input.map(Some).chain(iter::once(None)) {
             self.bypassed.iter().flat_map(Receiver::try_iter).for_each(|it| reader.add_event(it));
             let parts = match read.transpose().map_err(Into::into)? {
@@ -264,18 +315,32 @@ impl IngestSender {
                     continue;
                 }
                 part.rendition += self.index as u8;
-                if pacing != Pacing::Writer {
-                    part.came = after(part.start);
-                    is_seeking &= part.came < clock::now();
-                    if is_seeking {
-                        first_came.get_or_insert(part.came);
-                        continue;
+                sets.add_to(&mut part);
+                let rendition = usize::from(part.rendition);
+                if let Pacing::File { skipped, .. } = pacing {
+                    let start = self.file_start.begin();
+                    if began.replace(start) != Some(start) {
+                        is_seeking.fill(true);
+                        self.restamper.splice();
                     }
+                    first_came = Some(start + skipped);
+                    let after =
+                        |it: Duration| start + skipped + TimeDelta::micros(it.as_micros() as i64);
+                    part.came = after(part.start);
                     if !self.ladder.is_empty() && clock::now() - part.came > MAX_FILE_LAG {
                         return Err(IngestError::Backlog);
                     }
-                    thread::sleep(clock::until(after(part.start + part.duration)));
-                } else if self.ladder.len() > 1 {
+                    is_seeking[rendition] &= !part.keyframe || part.came < clock::now();
+                    if !is_seeking[rendition] {
+                        thread::sleep(clock::until(after(part.start + part.duration)));
+                    }
+                } else if part.keyframe {
+                    is_seeking[rendition] &= self.dates.by_own_clock(part.came) < live_from;
+                }
+                if is_seeking[rendition] {
+                    continue;
+                }
+                if pacing == Pacing::Writer && self.ladder.len() > 1 {
                     let picture = PictureTime::first_in(&part).map(|it| it.due);
                     part.came = rung_dates.date(part.rendition, picture, part.came);
                 }

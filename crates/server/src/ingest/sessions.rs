@@ -2,14 +2,42 @@
 
 use std::sync::mpsc::SyncSender;
 
+use swarmcast_media::MediaTime;
+use swarmcast_proto::{Instant, TimeDelta};
+
 use super::operator::Operator;
 use super::source::Source;
+
+pub(super) const GONE_NOTICE: &str = "The encoder has gone; viewers wait for it to come back.";
 
 /// One encoder's connection.
 pub(super) struct Session {
     pub stream: Box<dyn Source>,
     /// How it came, such as "over RTMP from 192.0.2.1:50000".
     pub route: String,
+    /// `None` if the stream is from the connection's first byte.
+    pub joint: Option<Joint>,
+}
+
+/// How an encoder that has been in reserve follows the one before.
+#[derive(Clone, Copy)]
+pub(super) struct Joint {
+    /// The timestamp and the date of its first keyframe.
+    pub first: (MediaTime, Instant),
+    /// The date of the last picture of the one before.
+    pub aired_until: Instant,
+    /// Its first keyframe is known to come after that picture. If not, it may have any more delay.
+    pub is_measured: bool,
+}
+
+impl Joint {
+    /// The earliest date of a keyframe that viewers may be sent, if no encoder has over `max_lag`
+    /// more delay than another. What comes before is only recorded.
+    pub fn live_from(&self, max_lag: TimeDelta) -> Instant {
+        /// An encoder with less delay may have its dates moved on by this much, so that none goes back.
+        const OVERLAP: TimeDelta = TimeDelta::millis(500);
+        if self.is_measured { self.aired_until - OVERLAP } else { self.aired_until + max_lag }
+    }
 }
 
 /// Where a listener hands over the encoders that it has let in.
@@ -23,7 +51,7 @@ pub(super) struct SessionQueue {
 
 impl SessionQueue {
     /// Waits for the encoder before to be finished with. Returns `false` if the input has ended.
-    pub fn admit(&self, stream: impl Source, route: String) -> bool {
-        self.sender.send(Session { stream: Box::new(stream), route }).is_ok()
+    pub fn admit(&self, stream: impl Source, route: String, joint: Option<Joint>) -> bool {
+        self.sender.send(Session { stream: Box::new(stream), route, joint }).is_ok()
     }
 }

@@ -73,11 +73,9 @@ impl Subtitles {
         Ok(())
     }
 
-    /// The video goes on now from this `position` in its file, unless that is its start.
-    pub fn resume(&self, position: TimeDelta) {
-        if position > TimeDelta::ZERO {
-            self.0.lock().began = Some(clock::now() - position);
-        }
+    /// The video's beginning was due at `start`.
+    pub fn count_from(&self, start: Instant) {
+        self.0.lock().began = Some(start);
     }
 
     pub fn is_empty(&self) -> bool {

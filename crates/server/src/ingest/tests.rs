@@ -85,7 +85,7 @@ fn an_encoder_that_connects_again_may_have_outlasted_a_freeze() {
         let (sessions, admitted) = mpsc::channel();
         for _ in 0..connections {
             let stream = Box::new(std::iter::empty());
-            sessions.send(Session { stream, route: String::new() }).unwrap();
+            sessions.send(Session { stream, route: String::new(), joint: None }).unwrap();
         }
         drop(sessions);
         builder.sender().read_sessions(&admitted, None);

@@ -68,6 +68,11 @@ impl Pipeline {
         origin: &mut Origin,
         has_partner: bool,
     ) -> Result<bool, IngestError> {
+        if let Some(ingest) = &mut self.ingest
+            && let Some((len, began)) = ingest.file()
+        {
+            ingest.move_files(origin.place_file(clock::now(), len, began))?;
+        }
         for _ in 0..CHUNKS_PER_TURN {
             let ingest = self.ingest.as_mut().filter(|_| self.recorder.has_room());
             let input = ingest.map_or(Ok(None), Ingest::poll)?;
@@ -93,6 +98,9 @@ impl Pipeline {
             self.describe_rendition(origin, part);
         }
         if let Some(ingest) = self.ingest.as_mut().filter(|_| has_partner) {
+            if ingest.take_new_source() {
+                origin.on_new_source();
+            }
             if let Some((came, picture)) = ingest.source_keyframe(part) {
                 origin.identify_keyframe(came, &picture);
             }

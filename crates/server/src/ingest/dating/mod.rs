@@ -36,7 +36,12 @@ struct Table {
     by_timestamps: Entries,
     /// Reads that came together are told apart by a microsecond each, and must still get one date.
     by_arrival: Entries,
+    last_came: Option<Instant>,
     lag: Option<TimeDelta>,
+    /// The date that had been reached when an encoder in reserve took over, and when that was.
+    floor: Option<Entry>,
+    /// When the latest source began, until that has been asked for.
+    new_source: Option<Instant>,
 }
 
 /// In the order of their arrival.
@@ -53,6 +58,18 @@ struct Entry {
 impl Dates {
     /// The date for what `came` then.
     pub fn of(&self, came: Instant) -> Instant {
+        let floor = self.0.lock().floor.filter(|it| it.came <= came);
+        let date = self.by_own_clock(came);
+        floor.map_or(date, |it| it.date.max(date))
+    }
+
+    /// Whether what `came` then is the first to be asked about since the timestamps began afresh.
+    pub fn is_of_new_source(&self, came: Instant) -> bool {
+        self.0.lock().new_source.take_if(|it| *it <= came).is_some()
+    }
+
+    /// The date by its source's clock alone, which may be before the last of the source before.
+    pub fn by_own_clock(&self, came: Instant) -> Instant {
         let table = self.0.lock();
         table.by_timestamps.date(came).min(table.by_arrival.date(came))
     }
@@ -64,6 +81,13 @@ impl Dates {
 
     fn note(&self, entry: Entry) {
         self.0.lock().by_timestamps.push(entry);
+    }
+}
+
+impl Table {
+    fn next_arrival(&mut self, came: Instant) -> Instant {
+        let came = self.last_came.map_or(came, |last| came.max(last + TimeDelta::micros(1)));
+        *self.last_came.insert(came)
     }
 }
 
@@ -92,14 +116,16 @@ impl Entries {
 }
 
 /// One connection's or pipe's `input`, whose `dates` are noted as it is read. It ends early if
-/// `hang_up` says so.
+/// `hang_up` says so. If it is taken up in its middle, the date of one of its `first` timestamps is known.
 pub fn follow(
     input: impl Source,
+    first: Option<(MediaTime, Instant)>,
     dates: Dates,
     mut hang_up: Option<HangUp>,
     operator: Operator,
 ) -> impl Source {
     let (mut input, mut dater) = (Some(input), Dater::new(dates, hang_up.is_some()));
+    dater.first = first;
     std::iter::from_fn(move || {
         Some(input.as_mut()?.next()?.map(|(came, bytes)| {
             let now = clock::now();
@@ -121,6 +147,11 @@ pub fn follow(
     })
 }
 
+/// How long after the `earlier` of two timestamps the `later` is.
+pub fn time_between(earlier: MediaTime, later: MediaTime) -> TimeDelta {
+    TimeDelta::micros(later.ticks_after(earlier) * 100 / 9)
+}
+
 /// Follows the timestamps of one connection or pipe.
 struct Dater {
     dates: Dates,
@@ -128,10 +159,12 @@ struct Dater {
     splitter: Option<Splitter>,
     /// A lag outlasts timestamps that begin again. Where we cannot hang up, that is its only cure.
     keeps_lag: bool,
+    /// A timestamp and its date, which the first picture goes by.
+    first: Option<(MediaTime, Instant)>,
     picture: Option<Track>,
     /// Sound dates the input while the picture is still. Each track may jump at its own moment.
     sounds: BTreeMap<u32, Track>,
-    last_came: Option<Instant>,
+    has_begun: bool,
     /// The latest date that any timestamp has given.
     latest: Instant,
     /// When that was set. Its allowance for jitter may reach beyond then, and must not hide a lag that follows.
@@ -144,14 +177,15 @@ struct Dater {
 impl Dater {
     fn new(dates: Dates, keeps_lag: bool) -> Self {
         let (splitter, latest) = (Some(Splitter::default()), Instant::LONG_AGO);
-        let (picture, sounds, last_came, lag, has_leapt) = Default::default();
+        let (picture, sounds, has_begun, lag, has_leapt) = Default::default();
         Self {
             dates,
             splitter,
             keeps_lag,
+            first: None,
             picture,
             sounds,
-            last_came,
+            has_begun,
             latest,
             latest_came: latest,
             lag,
@@ -163,11 +197,13 @@ impl Dater {
     /// that no other read has, by which [`Dates`] knows them.
     fn read(&mut self, now: Instant, came: Instant, bytes: &[u8]) -> Instant {
         let date = came;
-        let came = self.last_came.map_or(came, |last| came.max(last + TimeDelta::micros(1)));
+        let came = self.dates.0.lock().next_arrival(came);
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.begin(now, came);
+        }
         self.dates.0.lock().by_arrival.push_if_new(Entry { came, date });
-        let is_first = self.last_came.replace(came).is_none();
         let split = self.split(came, bytes);
-        if is_first || split.is_none() {
+        if split.is_none() {
             self.dates.note(Entry { came, date: Instant::NEVER });
         }
         let (pieces, sounds) = split.unwrap_or_default();
@@ -179,6 +215,15 @@ impl Dater {
             self.note(now, first.came, date, lag);
         }
         came
+    }
+
+    fn begin(&mut self, now: Instant, came: Instant) {
+        let reached = self.dates.of(came - TimeDelta::micros(1));
+        let date = self.first.map(|(_, date)| date);
+        self.lag = date.map_or(TimeDelta::ZERO, |it| now - it);
+        self.dates.note(Entry { came, date: date.unwrap_or(Instant::NEVER) });
+        let table = &mut *self.dates.0.lock();
+        (table.floor, table.new_source) = (date.map(|_| Entry { came, date: reached }), Some(came));
     }
 
     /// The pieces that `bytes` complete, and how far each track of sound has got.
@@ -193,8 +238,14 @@ impl Dater {
     fn on_pictures(&mut self, now: Instant, piece: &Piece) {
         for (nth, &time) in piece.decode_times.iter().enumerate() {
             let has_restarted = |it: &mut Track| time.ticks_after(it.latest) < 0;
-            if self.picture.take_if(has_restarted).is_some() && !self.keeps_lag {
-                (self.lag, self.sounds) = Default::default();
+            if self.picture.take_if(has_restarted).is_some() {
+                self.dates.0.lock().new_source = Some(piece.came);
+                if !self.keeps_lag {
+                    (self.lag, self.sounds) = Default::default();
+                }
+            }
+            if let Some((known, date)) = self.first.take() {
+                self.lag = (now - date - time_between(known, time)).max(TimeDelta::ZERO);
             }
             let track = self.picture.get_or_insert_with(|| Track::new(now, time, self.lag));
             let is_moving = track.last_step.is_some_and(|it| it < LONGEST_FRAME);

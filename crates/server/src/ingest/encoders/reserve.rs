@@ -1,95 +1,172 @@
-//! Follows an encoder's stream, so that it can go on air at any keyframe.
+//! Follows an encoder's stream, so that it can go on air at any keyframe, and off air at any picture.
 
 use std::collections::VecDeque;
 
-use swarmcast_media::{HeaderKeeper, InputError, InputReader, TsHandling};
+use swarmcast_media::{HeaderKeeper, MediaTime, PictureReader, Piece, Splitter, ts};
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::timeline::Timeline;
 use crate::ingest::source::TimestampedBytes;
 
-/// Older video would not be played.
-const KEPT: TimeDelta = TimeDelta::secs(6);
+/// Enough for the recording to go on from an encoder that was hung up on for its lag.
+const KEPT: TimeDelta = TimeDelta::secs(20);
 const MAX_BYTES: usize = 32 << 20;
-/// A keyframe's tables, and its first bytes, come at most this long before its date.
+/// The keyframes of further video tracks come at most this long before the first's.
 const LEAD: TimeDelta = TimeDelta::millis(100);
 
 struct Read {
+    /// No other has the same.
     came: Instant,
     bytes: Vec<u8>,
     /// A place in `bytes` at which a reader can begin, and the headers that it needs first.
     entry: Option<(usize, Vec<u8>)>,
+    /// Of the latest frame that is known to begin in it.
+    position: Option<Instant>,
 }
 
-/// The last seconds of an encoder that is not on air.
+#[derive(Clone, Copy)]
+pub struct Keyframe {
+    /// That of the read in which it begins.
+    came: Instant,
+    pub time: MediaTime,
+    pub position: Instant,
+}
+
+/// A keyframe, and the first read that is needed for it.
+#[derive(Clone, Copy)]
+pub struct Start {
+    pub keyframe: Keyframe,
+    read: usize,
+}
+
+/// What an encoder has lately sent that has not gone on air.
 #[derive(Default)]
 pub struct Reserve {
+    pub timeline: Timeline,
+    /// The furthest position that has come.
+    pub reached: Option<Instant>,
+    /// And that has been given out, or dropped.
+    pub released: Option<Instant>,
     headers: HeaderKeeper,
-    has_begun: bool,
+    splitter: Splitter,
+    pictures: PictureReader,
+    last_came: Option<Instant>,
     reads: VecDeque<Read>,
     bytes: usize,
-    reader: Option<InputReader>,
-    keyframes: VecDeque<Instant>,
+    keyframes: VecDeque<Keyframe>,
 }
 
 impl Reserve {
-    /// Takes note of `bytes` that have gone on air, and forgets all that was held.
-    pub fn pass(&mut self, bytes: &[u8]) {
-        let headers = std::mem::take(&mut self.headers);
-        *self = Self { headers, has_begun: true, ..Self::default() };
-        self.headers.push(bytes);
-    }
-
-    /// Keeps a read that has not.
-    pub fn hold(&mut self, (came, bytes): TimestampedBytes) {
+    /// Keeps a read. Returns whether it has completed a picture.
+    pub fn hold(&mut self, now: Instant, (came, bytes): TimestampedBytes) -> bool {
         let place = self.headers.push(&bytes);
-        let entry = match std::mem::replace(&mut self.has_begun, true) {
-            false => Some((0, Vec::new())),
-            true => place.map(|place| (place, self.headers.headers())),
+        let (came, entry) = match self.last_came {
+            None => (came, Some((0, Vec::new()))),
+            Some(last) => {
+                let entry = place.map(|place| (place, self.headers.headers()));
+                (came.max(last + TimeDelta::micros(1)), entry)
+            }
         };
-        let read = Read { came, bytes, entry };
-        self.find_keyframes(&read);
+        self.last_came = Some(came);
+        // Whoever reads it on air says what is wrong with it.
+        let pieces = self.splitter.push(came, &bytes).unwrap_or_default();
+        self.splitter.take_events();
+        let pictures = self.pictures.push(&bytes);
+        let read = Read { came, bytes, entry, position: None };
+        while self.reads.front().is_some_and(|it| came - it.came > KEPT) || self.bytes > MAX_BYTES {
+            self.release(1);
+        }
         self.bytes += read.size();
         self.reads.push_back(read);
-        while self.reads.front().is_some_and(|it| came - it.came > KEPT) || self.bytes > MAX_BYTES {
-            self.bytes -= self.reads.pop_front().map_or(0, |it| it.size());
-        }
-        self.keyframes.retain(|&it| came - it < KEPT - LEAD);
+        pieces.iter().for_each(|piece| self.follow(now, piece));
+        let has_picture = !pictures.is_empty();
+        self.timeline.remember(pictures);
+        has_picture
     }
 
-    fn find_keyframes(&mut self, read: &Read) {
-        let parts = match (&mut self.reader, read.as_first()) {
-            (Some(reader), _) => reader.push(read.came, &read.bytes),
-            (None, Some(first)) => {
-                self.reader.insert(InputReader::new(TsHandling::Carry)).push(read.came, &first)
+    fn follow(&mut self, now: Instant, piece: &Piece) {
+        let mut latest = None;
+        for &time in &piece.decode_times {
+            let position = self.timeline.advance(now, time);
+            if latest.replace(position).is_none() && piece.start.is_some() {
+                self.keyframes.push_back(Keyframe { came: piece.came, time, position });
             }
-            (None, None) => return,
+        }
+        let latest = latest.or_else(|| self.timeline.position_of_lone_sound(now, piece.heard?));
+        self.reached = self.reached.max(latest);
+        let label = match self.reads.binary_search_by_key(&piece.came, |it| it.came) {
+            Ok(nth) => &mut self.reads[nth].position,
+            Err(_) => &mut self.released,
         };
-        match parts {
-            Ok(parts) => {
-                self.keyframes.extend(parts.iter().filter(|it| it.keyframe).map(|it| it.came))
-            }
-            // Only ffmpeg can read it, and that finds a keyframe for itself.
-            Err(InputError::UnsupportedCodec) => {
-                self.keyframes.push_back(read.came);
-                self.reader = None;
-            }
-            Err(_) => self.reader = None,
+        *label = latest.max(*label);
+    }
+
+    /// Gives out all that it holds.
+    pub fn release_all(&mut self) -> Vec<TimestampedBytes> {
+        self.release(self.reads.len())
+    }
+
+    /// Gives out what is sure to come before `position`, whatever follows.
+    pub fn release_before(&mut self, position: Instant) -> Vec<TimestampedBytes> {
+        let is_before = |read: &Read| read.position.is_some_and(|it| it < position);
+        self.release(self.reads.iter().rposition(is_before).unwrap_or(0))
+    }
+
+    /// Gives out all the rest that comes before `position`, as the end of a stream.
+    pub fn end_at(&mut self, position: Instant) -> Vec<TimestampedBytes> {
+        let all = Vec::from_iter(self.reads.iter().flat_map(|it| &it.bytes).copied());
+        let is_beyond = |it: &ts::FrameStart| {
+            it.is_video && self.timeline.position_of(it.time) >= Some(position)
+        };
+        // A reader drops half a tag of FLV, but would take half a picture of MPEG-TS for a whole one.
+        let mut left =
+            ts::frame_starts(&all).find(is_beyond).map(|it| it.place).unwrap_or_else(|| {
+                let before = self.reads.iter().take_while(|it| it.position < Some(position));
+                before.map(|it| it.bytes.len()).sum()
+            });
+        let mut reads = self.release_all();
+        reads.retain_mut(|(_, bytes)| {
+            bytes.truncate(left);
+            left -= bytes.len();
+            !bytes.is_empty()
+        });
+        reads
+    }
+
+    fn release(&mut self, count: usize) -> Vec<TimestampedBytes> {
+        let mut released = Vec::new();
+        for read in self.reads.drain(..count) {
+            self.bytes -= read.size();
+            self.released = self.released.max(read.position);
+            released.push((read.came, read.bytes));
         }
+        let oldest = self.reads.front().map_or(Instant::NEVER, |it| it.came);
+        self.keyframes.retain(|it| it.came >= oldest);
+        released
     }
 
-    /// The first keyframe that it holds from `moment` on.
-    pub fn keyframe_from(&self, moment: Instant) -> Option<Instant> {
-        self.keyframes.iter().copied().find(|&it| it >= moment)
+    /// The first place at which it can begin with no picture at or before this `position`.
+    pub fn start_after(&self, position: Option<Instant>) -> Option<Start> {
+        let passed = self.keyframes.partition_point(|it| Some(it.position) <= position);
+        let last_passed = passed.checked_sub(1).map(|it| self.keyframes[it].came);
+        let entries = self.reads.iter().enumerate();
+        let entries = entries.filter(|(_, it)| it.entry.is_some() && Some(it.came) > last_passed);
+        self.keyframes.range(passed..).find_map(|&keyframe| {
+            let mut before = entries.clone().take_while(|(_, read)| {
+                let is_at_start = read.entry.as_ref().is_some_and(|&(place, _)| place == 0);
+                read.came < keyframe.came || (read.came == keyframe.came && is_at_start)
+            });
+            let well_before = before.clone().filter(|(_, it)| it.came <= keyframe.came - LEAD);
+            Some(Start { keyframe, read: well_before.last().or(before.next())?.0 })
+        })
     }
 
-    /// A whole stream, headers and all, that begins just before this `keyframe`.
-    pub fn take_from(&mut self, keyframe: Instant) -> Vec<TimestampedBytes> {
-        let is_before = |it: &Read| it.entry.is_some() && it.came <= keyframe - LEAD;
-        let start = self.reads.iter().rposition(is_before).unwrap_or(0);
-        let mut reads = self.reads.drain(..).skip(start);
-        let first = reads.find_map(|it| Some((it.came, it.as_first()?)));
-        let stream = first.into_iter().chain(reads.map(|it| (it.came, it.bytes))).collect();
-        self.pass(&[]);
+    /// A whole stream, headers and all, that begins there.
+    pub fn take_from(&mut self, start: Start) -> Vec<TimestampedBytes> {
+        self.release(start.read);
+        let (place, headers) = self.reads[0].entry.clone().expect("a start has an entry");
+        let mut stream = self.release_all();
+        stream[0].1.splice(..place, headers);
         stream
     }
 }
@@ -97,9 +174,5 @@ impl Reserve {
 impl Read {
     fn size(&self) -> usize {
         size_of::<Self>() + self.bytes.len() + self.entry.as_ref().map_or(0, |it| it.1.len())
-    }
-
-    fn as_first(&self) -> Option<Vec<u8>> {
-        self.entry.as_ref().map(|(place, headers)| [headers, &self.bytes[*place..]].concat())
     }
 }

@@ -1,0 +1,221 @@
+//! Chooses the encoder that is on air, and where one ends and the next begins. It has no clock or
+//! threads of its own. See journals 1232 and 1780.
+//!
+//! The one on air keeps its place while it delivers, except that a backup yields to a main encoder that
+//! has been steady for a while. The next begins after the last picture that went out, whatever its delay.
+
+use std::collections::BTreeMap;
+
+use swarmcast_media::WORRYING_LAG;
+use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
+
+use super::pace::Pace;
+use super::reserve::Reserve;
+use super::timeline::Offset;
+use crate::ingest::sessions::Joint;
+use crate::ingest::source::TimestampedBytes;
+
+/// A main and a backup, each with a connection that has died.
+const MAX_CONNECTIONS: usize = 4;
+/// A main encoder takes over from a backup once it has delivered for this long without a break.
+const STEADY: TimeDelta = TimeDelta::secs(10);
+/// Lining two encoders up takes about a millisecond, and is done this often while one waits to go on air.
+const MEASURING_INTERVAL: TimeDelta = TimeDelta::millis(100);
+
+#[derive(Default)]
+pub struct Switcher {
+    /// By number. One that finds itself missing hangs up.
+    feeds: BTreeMap<u64, Feed>,
+    last_number: u64,
+    on_air: Option<OnAir>,
+    /// The last that was on air, if it has gone and none has followed it.
+    gone: Option<Feed>,
+}
+
+/// One encoder's connection.
+struct Feed {
+    connected: Instant,
+    is_backup: bool,
+    bytes: Pace,
+    /// `None` until it has sent one.
+    pictures: Option<Pace>,
+    reserve: Reserve,
+    /// When it was last lined up with the one on air, and what that showed.
+    measured: Option<(Instant, Option<Offset>)>,
+}
+
+struct OnAir {
+    number: u64,
+    /// When it last delivered anything, and a picture. Time in which it has waited for us is added.
+    delivered: Instant,
+    shown: Instant,
+    is_waiting: bool,
+    /// Another is about to take over, and may begin at this position. That holds until this time.
+    held: Option<(Instant, Instant)>,
+}
+
+/// What is to be done after a read.
+#[derive(Default)]
+pub struct Turn {
+    /// Its encoder goes on air. These reads end the one before.
+    pub takeover: Option<(Vec<TimestampedBytes>, Joint)>,
+    /// Its own that go on air. If there are any, call [`Switcher::on_sent`] once they have.
+    pub reads: Vec<TimestampedBytes>,
+}
+
+impl Switcher {
+    /// Returns the number of the new connection.
+    pub fn connect(&mut self, now: Instant, is_backup: bool) -> u64 {
+        let oldest = self.feeds.keys().copied().find(|&it| !self.is_on_air(it));
+        if let Some(oldest) = oldest.filter(|_| self.feeds.len() == MAX_CONNECTIONS) {
+            self.feeds.remove(&oldest);
+        }
+        let (bytes, (pictures, reserve, measured)) = (Pace::since(now), Default::default());
+        self.last_number += 1;
+        let feed = Feed { connected: now, is_backup, bytes, pictures, reserve, measured };
+        self.feeds.insert(self.last_number, feed);
+        self.last_number
+    }
+
+    /// When each connection came, oldest first.
+    pub fn connections(&self) -> impl ExactSizeIterator<Item = Instant> {
+        self.feeds.values().map(|it| it.connected)
+    }
+
+    /// Forgets them all, and returns what the one on air still had to send.
+    pub fn hang_up(&mut self) -> Vec<TimestampedBytes> {
+        let rest = self.on_air.as_ref().map(|it| it.number).and_then(|it| self.disconnect(it));
+        *self = Self { last_number: self.last_number, ..Self::default() };
+        rest.unwrap_or_default()
+    }
+
+    /// If it was on air, returns what it still had to send.
+    pub fn disconnect(&mut self, number: u64) -> Option<Vec<TimestampedBytes>> {
+        let feed = self.feeds.remove(&number)?;
+        self.on_air.take_if(|it| it.number == number)?;
+        Some(self.gone.insert(feed).reserve.release_all())
+    }
+
+    /// Call it before a connection's first read. Returns whether it goes on air at once, if it is still wanted.
+    pub fn begin(&mut self, now: Instant, number: u64) -> Option<bool> {
+        self.feeds.get(&number)?;
+        let is_first = self.on_air.is_none();
+        if is_first {
+            self.put_on_air(now, number, false);
+        }
+        Some(is_first)
+    }
+
+    /// Returns `None` if the connection is no longer wanted.
+    pub fn on_read(&mut self, now: Instant, number: u64, read: TimestampedBytes) -> Option<Turn> {
+        let mut feed = self.feeds.remove(&number)?;
+        feed.bytes.on_delivery(now);
+        let has_picture = feed.reserve.hold(now, read);
+        if has_picture {
+            feed.pictures.get_or_insert(Pace::since(now)).on_delivery(now);
+        }
+        let turn = match self.on_air.as_mut().filter(|it| it.number == number) {
+            Some(on_air) => {
+                let reads = match on_air.held.filter(|&(_, until)| now <= until) {
+                    Some((position, _)) => feed.reserve.release_before(position),
+                    None => feed.reserve.release_all(),
+                };
+                (on_air.delivered, on_air.is_waiting) = (now, !reads.is_empty());
+                on_air.shown = if has_picture { now } else { on_air.shown };
+                Turn { takeover: None, reads }
+            }
+            None => self.take_over(now, number, &mut feed).unwrap_or_default(),
+        };
+        self.feeds.insert(number, feed);
+        Some(turn)
+    }
+
+    pub fn on_sent(&mut self, now: Instant, number: u64) {
+        if let Some(on_air) = self.on_air.as_mut().filter(|it| it.number == number) {
+            on_air.shown += now - on_air.delivered;
+            (on_air.delivered, on_air.is_waiting) = (now, false);
+        }
+    }
+
+    fn is_on_air(&self, number: u64) -> bool {
+        self.on_air.as_ref().is_some_and(|it| it.number == number)
+    }
+
+    fn put_on_air(&mut self, now: Instant, number: u64, is_waiting: bool) {
+        self.on_air = Some(OnAir { number, delivered: now, shown: now, is_waiting, held: None });
+        self.gone = None;
+        self.feeds.values_mut().for_each(|it| it.measured = None);
+    }
+
+    /// Puts the `next` on air, if it is time to and it has a keyframe to begin at.
+    fn take_over(&mut self, now: Instant, number: u64, next: &mut Feed) -> Option<Turn> {
+        let (last, has_stopped) = match &self.on_air {
+            None => (self.gone.as_mut()?, true),
+            Some(on_air) => {
+                let last = self.feeds.get_mut(&on_air.number)?;
+                let is_overdue =
+                    |since, pace: Pace| !on_air.is_waiting && pace.last - since > pace.patience();
+                let is_silent = is_overdue(on_air.delivered, next.bytes);
+                let is_blind = next.pictures.is_some_and(|it| is_overdue(on_air.shown, it));
+                (is_silent || is_blind || next.is_preferred_to(now, last)).then_some(())?;
+                (last, is_silent)
+            }
+        };
+        let level = next.reserve.timeline.offset_if_level(&last.reserve.timeline);
+        let measured = next.offset_from(now, last);
+        let offset = measured.map_or(level, |it| it.likeliest + it.error);
+        // It would take viewers further back than they may be, for no need.
+        if !has_stopped && last.has_pictures(now) && offset - level > UNKNOWN_FEED_LAG {
+            return None;
+        }
+        let aired = if has_stopped { last.reserve.reached } else { last.reserve.released };
+        let start = next.reserve.start_after(aired.map(|it| it + offset));
+        let end = start.map(|it| it.keyframe.position).or(next.reserve.reached)? - offset;
+        if let Some(on_air) = &mut self.on_air {
+            on_air.held = (!has_stopped).then_some((end, now + next.bytes.patience()));
+        }
+        let start =
+            start.filter(|_| has_stopped || last.reserve.reached.is_none_or(|it| it >= end))?;
+        let aired = last.reserve.reached.map(|it| last.reserve.timeline.date(it.min(end)));
+        let joint = Joint {
+            first: (start.keyframe.time, next.reserve.timeline.date(start.keyframe.position)),
+            aired_until: aired.unwrap_or(Instant::LONG_AGO),
+            is_measured: measured.is_some() || aired.is_none(),
+        };
+        let takeover = Some((last.reserve.end_at(end), joint));
+        next.measured = None;
+        self.put_on_air(now, number, true);
+        Some(Turn { takeover, reads: next.reserve.take_from(start) })
+    }
+}
+
+impl Feed {
+    fn has_pictures(&self, now: Instant) -> bool {
+        self.pictures.is_some_and(|it| it.is_flowing(now))
+    }
+
+    /// Whether it should displace an `other` that is delivering.
+    fn is_preferred_to(&self, now: Instant, other: &Self) -> bool {
+        let is_steady = |pace: Pace| pace.is_flowing(now) && now - pace.steady_since >= STEADY;
+        // Slides would soon be taken for a lost picture, and displaced in their turn.
+        let matches = |others: Pace| {
+            let usual = others.patience().max(self.bytes.patience());
+            self.pictures.is_some_and(|it| is_steady(it) && it.last_pause <= usual)
+        };
+        other.is_backup
+            && !self.is_backup
+            && is_steady(self.bytes)
+            && other.pictures.filter(|it| it.is_flowing(now)).is_none_or(matches)
+            && self.reserve.timeline.lag() <= WORRYING_LAG.max(other.reserve.timeline.lag())
+    }
+
+    fn offset_from(&mut self, now: Instant, other: &Self) -> Option<Offset> {
+        let (own, others) = (&self.reserve.timeline, &other.reserve.timeline);
+        // It has come back beside its own dead connection, and goes on from the present.
+        if self.connected >= other.bytes.last {
+            return Some(Offset { likeliest: own.offset_if_level(others), error: TimeDelta::ZERO });
+        }
+        self.measured.take_if(|(at, _)| now - *at >= MEASURING_INTERVAL);
+        self.measured.get_or_insert_with(|| (now, own.offset_from(others))).1
+    }
+}

@@ -1,0 +1,232 @@
+//! Two encoders of one camera whose pictures are numbered, under drawn delays and faults.
+
+use swarmcast_media::ts::samples::{AAC, AUDIO_PID, H264, VIDEO_PID, pes, tables};
+use swarmcast_media::ts::{self, PACKET_BYTES};
+use swarmcast_media::{InputReader, MediaTime, TsHandling};
+use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
+
+use super::switcher::Switcher;
+use crate::ingest::dating::time_between;
+use crate::ingest::sessions::Joint;
+
+const FRAME_MS: i64 = 40;
+const GROUP: i64 = 50;
+const END_MS: i64 = 70_000;
+const SETS: &[u8] = b"\0\0\0\x01\x67\x42\xc0\x1e\xda\x02\x80\xf6\x40\0\0\0\x01\x68\xce\x0f\xc8";
+const MAIN: usize = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Backup {
+    /// The main encoder's stream, by another path.
+    Copy,
+    /// Its frames follow the picture in size, as the main one's do.
+    Like,
+    Unlike,
+}
+
+/// What befalls the main encoder.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Leaves,
+    Hangs,
+    /// For 4 s, and then it catches up at once.
+    Stalls,
+    /// By 10 s, for good.
+    FallsBehind,
+    LosesPicture,
+}
+
+#[derive(Debug)]
+struct Case {
+    backup: Backup,
+    fault: Fault,
+    fault_ms: i64,
+    delays_ms: [i64; 2],
+    phases: [i64; 2],
+}
+
+/// One encoder's time on air.
+struct Take {
+    encoder: usize,
+    joint: Option<Joint>,
+    bytes: Vec<u8>,
+}
+
+fn at(ms: i64) -> Instant {
+    Instant::ZERO + TimeDelta::millis(ms)
+}
+
+fn draw(seed: i64, nth: i64, below: i64) -> i64 {
+    let hash = blake3::hash(&[seed, nth].map(i64::to_be_bytes).concat());
+    i64::from(u32::from_be_bytes(*hash.as_bytes().first_chunk().unwrap())) % below
+}
+
+/// Each encoder's timestamps count from a start of their own.
+fn ticks(encoder: usize, number: i64) -> i64 {
+    (number + 1_000 + 77_777 * encoder as i64) * FRAME_MS * 90
+}
+
+impl Case {
+    fn drawn(fault: Fault) -> impl Iterator<Item = Self> {
+        let backups = [Backup::Copy, Backup::Like, Backup::Unlike].into_iter().cycle();
+        (0..18).zip(backups).map(move |(seed, backup)| Self {
+            backup,
+            fault,
+            fault_ms: 20_000 + draw(seed, 0, 4_000),
+            delays_ms: [1, 2].map(|nth| draw(seed, nth, if seed % 2 == 0 { 100 } else { 5_000 })),
+            phases: [0, if backup == Backup::Copy { 0 } else { draw(seed, 3, GROUP) }],
+        })
+    }
+
+    /// The picture of this `number`, and its sound.
+    fn frame(&self, encoder: usize, number: i64) -> Vec<u8> {
+        let times = Some(ticks(encoder, number) as u64).map(|it| (it, it));
+        let mut sound = pes(AUDIO_PID, false, times, &[]);
+        sound[PACKET_BYTES - 16] = 0xc0;
+        if (encoder, self.fault) == (MAIN, Fault::LosesPicture) && number * FRAME_MS > self.fault_ms
+        {
+            return sound;
+        }
+        let is_keyframe = (number - self.phases[encoder]) % GROUP == 0;
+        let coding = if self.backup == Backup::Copy { MAIN } else { encoder } as i64;
+        let scene = if self.backup == Backup::Unlike { -coding } else { 0 };
+        let sets = if number == self.phases[encoder] { SETS } else { &[] };
+        let unit = [0, 0, 0, 1, if is_keyframe { 0x65 } else { 0x41 }, 0x88];
+        let mut coded = [sets, &unit, format!("{coding} {number}").as_bytes()].concat();
+        coded.resize((300 + draw(scene, number, 900) + draw(9 + coding, number, 99)) as usize, 7);
+        let tables =
+            if is_keyframe { tables(&[(H264, VIDEO_PID), (AAC, AUDIO_PID)]) } else { vec![] };
+        [tables, pes(VIDEO_PID, is_keyframe, times, &coded), sound].concat()
+    }
+
+    fn arrival_ms(&self, encoder: usize, number: i64) -> Option<i64> {
+        let made = number * FRAME_MS;
+        let sent = match self.fault {
+            _ if encoder != MAIN || made < self.fault_ms => made,
+            Fault::Leaves | Fault::Hangs => return None,
+            Fault::Stalls => made.max(self.fault_ms + 4_000),
+            Fault::FallsBehind => made + (4_000 + 2 * (made - self.fault_ms)).min(10_000),
+            Fault::LosesPicture => made,
+        };
+        Some(sent + self.delays_ms[encoder]).filter(|&it| it < END_MS)
+    }
+
+    /// In datagrams of seven packets, which take no account of frames. An empty one is a hang-up.
+    fn reads(&self, encoder: usize) -> Vec<(i64, usize, Vec<u8>)> {
+        let (mut reads, mut unsent) = (Vec::new(), Vec::new());
+        let arrivals =
+            (self.phases[encoder]..).map_while(|it| Some((it, self.arrival_ms(encoder, it)?)));
+        for (number, ms) in arrivals {
+            unsent.extend(self.frame(encoder, number));
+            while unsent.len() >= 7 * PACKET_BYTES {
+                reads.push((ms, encoder, unsent.drain(..7 * PACKET_BYTES).collect()));
+            }
+        }
+        if (encoder, self.fault) == (MAIN, Fault::Leaves) {
+            reads.push((self.fault_ms + self.delays_ms[MAIN], MAIN, Vec::new()));
+        }
+        reads
+    }
+
+    fn takes(&self) -> Vec<Take> {
+        let mut switcher = Switcher::default();
+        let first_ms = [MAIN, 1].map(|it| self.arrival_ms(it, self.phases[it]).unwrap());
+        let numbers = [MAIN, 1].map(|it| switcher.connect(at(first_ms[it]), it != MAIN));
+        assert_eq!(
+            numbers.map(|it| switcher.begin(at(first_ms[MAIN]), it)),
+            [Some(true), Some(false)]
+        );
+        let mut takes = vec![Take { encoder: MAIN, joint: None, bytes: Vec::new() }];
+        let send = |takes: &mut [Take], reads: Vec<(Instant, Vec<u8>)>| {
+            takes.last_mut().unwrap().bytes.extend(reads.into_iter().flat_map(|(_, bytes)| bytes));
+        };
+        let mut reads = [self.reads(0), self.reads(1)].concat();
+        reads.sort_by_key(|&(ms, ..)| ms);
+        for (ms, encoder, bytes) in reads {
+            if bytes.is_empty() {
+                send(&mut takes, switcher.disconnect(numbers[encoder]).unwrap());
+                continue;
+            }
+            let turn = switcher.on_read(at(ms), numbers[encoder], (at(ms), bytes)).unwrap();
+            if let Some((rest, joint)) = turn.takeover {
+                send(&mut takes, rest);
+                takes.push(Take { encoder, joint: Some(joint), bytes: Vec::new() });
+            }
+            send(&mut takes, turn.reads);
+            switcher.on_sent(at(ms), numbers[encoder]);
+        }
+        takes
+    }
+
+    /// Checks what is recorded and what is played, and returns the encoders in the order of their takes.
+    fn run(&self) -> Vec<usize> {
+        let (takes, mut recorded, mut played) = (self.takes(), Vec::new(), Vec::new());
+        for take in &takes {
+            let times = take.pictures(self);
+            let number = |it: &MediaTime| (it.ticks() - ticks(take.encoder, 0)) / (FRAME_MS * 90);
+            let mut live = &times[..];
+            if let Some(joint @ Joint { first: (known, date), is_measured, .. }) = take.joint {
+                assert_eq!(is_measured, self.backup != Backup::Unlike, "{self:?}");
+                let sent = at(number(&known) * FRAME_MS + self.delays_ms[take.encoder]);
+                assert!(date - sent < TimeDelta::millis(100), "dated too young: {self:?}");
+                let left_out = number(&times[0]) - recorded.last().unwrap() - 1;
+                match self.backup {
+                    Backup::Copy if take.encoder == MAIN => assert_eq!(left_out, 0, "{self:?}"),
+                    _ => assert!(left_out >= 0 || !is_measured, "recorded twice: {self:?}"),
+                }
+                let is_live =
+                    |it| date + time_between(known, it) >= joint.live_from(UNKNOWN_FEED_LAG);
+                let groups = times.chunks(GROUP as usize).take_while(|it| !is_live(it[0]));
+                live = &times[groups.flatten().count()..];
+            }
+            recorded.extend(times.iter().map(number));
+            played.extend(live.iter().map(number));
+        }
+        assert!(played.is_sorted_by(|earlier, later| earlier < later), "played twice: {self:?}");
+        assert!(played.last() > Some(&((END_MS - 6_000) / FRAME_MS)), "it stopped: {self:?}");
+        takes.iter().map(|it| it.encoder).collect()
+    }
+}
+
+impl Take {
+    /// From its first keyframe on, which must have its parameter sets.
+    fn pictures(&self, case: &Case) -> Vec<MediaTime> {
+        let mut reader = InputReader::new(TsHandling::Carry);
+        let parts = [reader.push(at(0), &self.bytes).unwrap(), reader.finish().unwrap()].concat();
+        let bytes =
+            Vec::from_iter(parts.into_iter().skip_while(|it| !it.keyframe).map(|it| it.bytes));
+        assert!(bytes[0].windows(5).any(|it| it == &SETS[..5]), "no parameter sets: {case:?}");
+        ts::frame_starts(&bytes.concat()).filter(|it| it.is_video).map(|it| it.time).collect()
+    }
+}
+
+#[test]
+fn a_backup_repeats_nothing_that_a_lost_encoder_had_sent_whatever_its_delay() {
+    for case in [Fault::Leaves, Fault::Hangs].into_iter().flat_map(Case::drawn) {
+        assert_eq!(case.run(), [MAIN, 1], "{case:?}");
+    }
+}
+
+#[test]
+fn a_main_encoder_that_returns_repeats_nothing_of_its_backup() {
+    let runs = Vec::from_iter(Case::drawn(Fault::Stalls).map(|it| it.run()));
+    // A backup that is further behind than the stall is long has nothing to add.
+    assert!(runs.iter().all(|it| it == &[MAIN, 1, MAIN] || it == &[MAIN]), "{runs:?}");
+    assert!(runs.iter().filter(|it| it.len() == 3).count() > runs.len() / 2, "{runs:?}");
+}
+
+#[test]
+fn a_main_encoder_that_has_fallen_behind_does_not_return() {
+    for case in
+        Case::drawn(Fault::FallsBehind).filter(|it| it.delays_ms[1] < it.delays_ms[0] + 1_000)
+    {
+        assert_eq!(case.run(), [MAIN, 1], "{case:?}");
+    }
+}
+
+#[test]
+fn a_main_encoder_that_sends_only_sound_gives_way_for_good() {
+    for case in Case::drawn(Fault::LosesPicture) {
+        assert_eq!(case.run(), [MAIN, 1], "{case:?}");
+    }
+}
