@@ -100,6 +100,7 @@ impl Stream {
         if self.record.stage == Stage::Open && record.stage > Stage::Open {
             host.encoders.remove(&id.name);
             self.order(Order::End);
+            self.shown = None;
             tracing::info!("{}: It is over.", record.label(id));
         }
         if record.stage >= Stage::Removed {
@@ -157,6 +158,9 @@ impl Stream {
         }
         if let Some(rewind) = self.rewind().filter(|_| self.shown.is_none()) {
             rewind.require_tickets(self.record.settings.tickets);
+            if self.record.stage > Stage::Open && self.running.is_none() {
+                rewind.archive().end();
+            }
             changes
                 .iter()
                 .chain(&host.changes_for(&self.record.settings))

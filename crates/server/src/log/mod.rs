@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use swarmcast_proto::{Epoch, Generation, StreamKey};
 
 pub use archive::{Archive, Group};
-pub(crate) use archive::{Copies, Index};
+pub(crate) use archive::{Copies, Index, SAME_KEYFRAME};
 use disk::{Disk, Folder};
 use ends::EndsFile;
 pub use error::LogError;

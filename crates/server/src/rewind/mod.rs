@@ -183,6 +183,11 @@ impl Rewind {
         self.0.archive.is_loaded() && self.0.mirror.as_ref().is_none_or(Mirror::has_asked)
     }
 
+    /// Whether the other origin has video that has yet to be copied here.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.0.mirror.as_ref().is_some_and(Mirror::is_behind)
+    }
+
     /// Whether `path` is one that a lease may have named.
     pub(crate) fn knows(&self, path: &str) -> bool {
         self.0.namer.object_at(path, clock::calendar_s()).is_some()

@@ -173,7 +173,7 @@ impl Pipeline {
     /// See [`Server::survey`](crate::Server::survey).
     pub(super) fn survey(&mut self, origin: &mut Origin) {
         self.disk.set_idle(!origin.is_active());
-        self.hls.iter().for_each(|hls| hls.survey(origin));
+        self.hls.iter_mut().for_each(|hls| hls.survey(origin));
         for (rendition, declared) in (0..).zip(&mut self.declared_rates) {
             if let Some(declared) = declared {
                 declared.is_outrun = origin.outruns_declared_rate(rendition);

@@ -26,6 +26,14 @@ pub(super) struct Cutter {
 }
 
 impl Cutter {
+    /// One whose first piece begins at `id`, which is in the group of that `keyframe`.
+    pub fn resume(id: GenerationId, keyframe: u32, date: Duration, follows_break: bool) -> Self {
+        let mut cutter = Self { keyframe: (keyframe, date), ..Self::default() };
+        cutter.begin(id, date, follows_break);
+        cutter.open.iter_mut().for_each(|it| it.follows_break = follows_break);
+        cutter
+    }
+
     /// Takes the next generation, which came at this `date`. Returns the piece that ends before it, if any does.
     pub fn push(
         &mut self,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use swarmcast_node::http_client::probe::{self, Call};
-use swarmcast_proto::{Generation, Instant, MAX_RENDITIONS, TimeDelta};
+use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
 use tokio::time::timeout;
 
 use super::index::{Cursor, Index, Piece, Record};
@@ -38,6 +38,9 @@ struct News {
     records: Vec<Record>,
     is_watched: [bool; MAX_RENDITIONS],
     date: Duration,
+    /// It was only read from the disk, and may be older than the copy.
+    #[serde(default)]
+    is_stale: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -75,24 +78,39 @@ impl Follower {
             .is_some_and(|ago| (is_failing || ago > PROMPT) && ago < STALE)
     }
 
-    /// Whether the other origin may have listed much that the copy lacks.
-    pub fn is_behind(&self) -> bool {
+    /// Whether the other origin, which was last `heard` then, may have listed much that the copy lacks.
+    pub fn is_behind(&self, heard: Instant) -> bool {
         let Contact { began, answered, .. } = *self.0.lock();
-        clock::now() - answered.unwrap_or(began) > STALE
+        heard - answered.unwrap_or(began) > STALE
     }
 }
 
-/// Takes the other origin's index if that goes further, as when it broadcast the end alone. It blocks.
-pub(super) fn catch_up(site: String, state: Arc<State>, egress: Egress) {
-    let mut caller = Caller { site, schemes: ["http", "https"], state, egress };
-    while let Some(news) = caller.ask_for_news()
-        && news.date > caller.state.index.borrow().end()
-    {
-        caller
-            .state
-            .index
-            .send_modify(|index| news.records.into_iter().for_each(|it| index.apply(it)));
-    }
+/// Takes the other origin's index where that goes further than one that was only read from the disk,
+/// as when this origin has come back during a break. It blocks, at most until this one lists a piece.
+pub(super) fn catch_up((site, egress): (String, Egress), state: &Arc<State>) {
+    let mut caller = Caller { site, schemes: ["http", "https"], state: state.clone(), egress };
+    while let Some(news) = caller.ask_for_news().or_else(|| caller.ask_for_news())
+        && state.index.send_if_modified(|index| {
+            let goes_further = !index.is_current && news.date > index.end();
+            news.records.into_iter().filter(|_| goes_further).for_each(|it| index.apply(it));
+            goes_further
+        })
+    {}
+}
+
+/// Adds to our pieces those that the other origin has of an epoch, from `first` on. It blocks.
+pub(super) fn merge_pieces(
+    (site, egress): (String, Egress),
+    state: &Arc<State>,
+    GenerationId { epoch, seq }: GenerationId,
+) -> Option<()> {
+    let mut caller = Caller { site, schemes: ["http", "https"], state: state.clone(), egress };
+    let name = format!("pieces-{}-{}-{}-{seq}", epoch.rendition, epoch.count, epoch.nonce);
+    let pieces: Vec<Piece> = serde_json::from_slice(&caller.call(&name)?).ok()?;
+    state
+        .index
+        .send_modify(|index| pieces.into_iter().for_each(|it| index.apply(Record::Unlisted(it))));
+    Some(())
 }
 
 #[derive(Clone)]
@@ -113,14 +131,18 @@ impl Caller {
     ) -> Option<()> {
         let (news, contact) = (self.ask_for_news(), owner.upgrade()?);
         contact.lock().is_failing = news.is_none();
-        let Some(News { records, is_watched, date }) = news else {
+        let Some(News { records, is_watched, date, is_stale }) = news else {
             drop(contact);
             thread::sleep(RETRY);
             return Some(());
         };
         contact.lock().answered = Some(clock::now());
+        if is_stale && date <= self.state.index.borrow().end() {
+            drop(contact);
+            thread::sleep(RETRY);
+            return Some(());
+        }
         self.state.index.send_modify(|index| {
-            index.is_current = true;
             for record in records {
                 if let Record::Piece(piece) = &record
                     && is_watched.get(usize::from(piece.rendition)) == Some(&true)
@@ -130,6 +152,7 @@ impl Caller {
                 }
                 index.apply(record);
             }
+            index.is_current = index.end() >= date;
         });
         Some(())
     }
@@ -193,11 +216,21 @@ pub(super) async fn answer(name: &str, state: &State) -> Option<Vec<u8>> {
             let is_watched = state.demand.lock().map(|it| it.is_watched());
             let news = News {
                 records: index.records_after(&cursor, MOST_PIECES),
+                is_stale: !index.is_current,
                 is_watched,
                 date: index.end(),
             };
             drop(index);
             serde_json::to_writer(&mut answer, &news).ok()?;
+        }
+        "pieces" => {
+            let mut next = || words.next()?.parse::<u64>().ok();
+            let epoch =
+                Epoch { rendition: next()?.try_into().ok()?, count: next()?, nonce: next()? };
+            let first = GenerationId { epoch, seq: next()?.try_into().ok()? };
+            let pieces =
+                Vec::from_iter(state.index.borrow().pieces.since(first).take(MOST_PIECES).cloned());
+            serde_json::to_writer(&mut answer, &pieces).ok()?;
         }
         "video" => {
             let (rendition, number): (usize, _) =

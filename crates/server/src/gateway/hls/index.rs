@@ -9,66 +9,19 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmcast_media::hls::Description;
-use swarmcast_proto::{Epoch, MAX_RENDITIONS};
+use swarmcast_proto::MAX_RENDITIONS;
 
-/// The target durations that a playlist can have, in seconds. A playlist's must never change (RFC 8216,
-/// section 6.2.1), so when keyframes grow rarer, those who join are given another playlist.
-pub(super) const TARGETS: [u64; 5] = [2, 3, 4, 6, 10];
-/// A segment that is this much longer than the target still rounds to it.
-const ROUNDING: Duration = Duration::from_millis(499);
+use super::pieces::Pieces;
+pub(super) use super::pieces::{Piece, TARGETS, longest};
+
 /// A first piece is numbered by the seconds since this, the start of 2020, times [`PIECES_PER_SECOND`].
 /// So numbers rise even if the index is lost, and fit in 31 bits until 2042.
 const NUMBERED_SINCE: Duration = Duration::from_secs(1_577_836_800);
 const PIECES_PER_SECOND: u64 = 3;
 /// Pieces are kept for this long beyond the window, for players that hold an older playlist.
 pub(super) const KEPT: Duration = Duration::from_secs(60);
-
-/// The longest segment for the target at this place in [`TARGETS`].
-pub(super) fn longest(target: usize) -> Duration {
-    Duration::from_secs(TARGETS[target]) + ROUNDING
-}
-
-/// Some generations in a row: from one keyframe to the next, or as much of that as fits the least target.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Piece {
-    pub rendition: u8,
-    /// Its epoch's count and nonce.
-    pub run: (u64, u64),
-    /// The last keyframe that is no later than its start.
-    pub keyframe: u32,
-    pub seqs: Range<u32>,
-    /// Since 1970.
-    pub date: Duration,
-    pub duration: Duration,
-    pub bytes: usize,
-    pub frames: usize,
-    /// The next piece goes on from the same keyframe.
-    pub is_continued: bool,
-    /// How many discontinuities come before its first byte.
-    pub breaks: u64,
-    /// The number of its segment, for each of the [`TARGETS`]. The first is its own.
-    pub numbers: [u64; TARGETS.len()],
-}
-
-impl Piece {
-    pub fn number(&self) -> u64 {
-        self.numbers[0]
-    }
-
-    pub fn epoch(&self) -> Epoch {
-        Epoch { count: self.run.0, nonce: self.run.1, rendition: self.rendition }
-    }
-
-    pub fn end(&self) -> Duration {
-        self.date + self.duration
-    }
-
-    /// Whether it could have been cut from a stream. The file of pieces has no checksums.
-    pub fn is_plausible(&self) -> bool {
-        [self.keyframe, self.seqs.start, self.seqs.end].is_sorted()
-            && self.date.saturating_add(self.duration).as_secs() < 1 << 37
-    }
-}
+/// Numbers that were only read from the disk go on if they are this fresh, as after a restart.
+const RESTART: Duration = Duration::from_secs(15);
 
 /// What is known of a rendition besides its pieces.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +37,8 @@ pub(super) struct Heading {
 pub(super) enum Record {
     Piece(Piece),
     Heading(u8, Heading),
+    /// A piece that is not in its rendition's timeline.
+    Unlisted(Piece),
 }
 
 /// How far a copy of an index has got: the number and the run's nonce of each rendition's last piece.
@@ -121,14 +76,6 @@ impl Timeline {
             || self.duration_of(segment).as_secs() >= TARGETS[target]
     }
 
-    /// Whether these `places` are a segment in some playlist.
-    pub fn is_segment(&self, places: &Range<usize>) -> bool {
-        (0..TARGETS.len()).any(|target| {
-            self.segment_at(places.start, target) == *places
-                && self.is_whole(places.clone(), target)
-        })
-    }
-
     /// The whole segments for a `target`, newest first.
     pub fn segments(&self, target: usize) -> impl Iterator<Item = Range<usize>> {
         let before = move |end: usize| Some(self.segment_at(end.checked_sub(1)?, target));
@@ -163,6 +110,23 @@ impl Timeline {
         most
     }
 
+    /// Gives `piece` the numbers and the date that come next, if any do.
+    pub fn place_next(&self, piece: &mut Piece) -> Option<()> {
+        piece.numbers = self.next_numbers(piece.duration, piece.follows_break)?;
+        piece.breaks = self.pieces.back()?.breaks + u64::from(piece.follows_break);
+        piece.date = if piece.follows_break { piece.date.max(self.end()) } else { self.end() };
+        Some(())
+    }
+
+    /// The place of `piece`, unless its number is now another run's.
+    pub fn find(&self, piece: &Piece) -> Option<usize> {
+        self.place_of(piece.number()).filter(|&it| self.pieces[it].run == piece.run)
+    }
+
+    pub fn forget_before(&mut self, date: Duration) {
+        self.pieces.drain(..self.pieces.partition_point(|it| it.end() < date));
+    }
+
     /// The numbers of a next piece of this `duration`.
     fn next_numbers(
         &self,
@@ -182,7 +146,11 @@ impl Timeline {
 
 #[derive(Default)]
 pub(super) struct Index {
+    /// What is listed, as it was broadcast.
     pub timelines: [Timeline; MAX_RENDITIONS],
+    pub pieces: Pieces,
+    /// Its playlists have the replay's names.
+    pub is_replay: bool,
     /// How far back players may go.
     pub window: Duration,
     /// This process has made the newest pieces, or has had them from the origin that did.
@@ -194,23 +162,28 @@ impl Index {
         self.timelines.iter().map(Timeline::end).max().unwrap_or_default()
     }
 
-    pub fn clear(&mut self) {
-        self.timelines = Default::default();
+    /// Has numbers begin afresh, by the clock, which is beyond any that have been given. No piece is forgotten.
+    pub fn renumber(&mut self) {
+        self.timelines.iter_mut().for_each(|it| it.pieces.clear());
+    }
+
+    /// What ended before this is of no more use, once there is a piece of that `date`.
+    pub fn kept_since(&self, date: Duration) -> Duration {
+        date.saturating_sub(self.window + KEPT)
     }
 
     /// Dates and numbers a `piece` that has just been cut. Its own date counts only after a break.
     pub fn add(&mut self, mut piece: Piece, follows_break: bool) {
-        // After so long nobody is waiting for the next number, and the other origin may have used it.
-        if self.end() + self.window + KEPT < piece.date && follows_break {
-            self.clear();
+        // The next number may have been used since, by the other origin or before this disk was put back.
+        // But to begin afresh would cost players their window for rewinding.
+        let trusted =
+            if self.is_current || !self.window.is_zero() { self.window + KEPT } else { RESTART };
+        if self.end() + trusted < piece.date && follows_break {
+            self.renumber();
         }
+        piece.follows_break = follows_break;
         let own = &self.timelines[usize::from(piece.rendition)];
-        if let Some((last, numbers)) =
-            own.pieces.back().zip(own.next_numbers(piece.duration, follows_break))
-        {
-            piece.date = if follows_break { piece.date.max(last.end()) } else { last.end() };
-            (piece.numbers, piece.breaks) = (numbers, last.breaks + u64::from(follows_break));
-        } else {
+        if own.place_next(&mut piece).is_none() {
             (piece.numbers, piece.breaks) = self.first_numbers(&piece);
         }
         self.is_current = true;
@@ -230,20 +203,40 @@ impl Index {
         same.map(|it| (it.numbers, it.breaks)).or_else(next).unwrap_or(by_date)
     }
 
-    /// A piece replaces any with its number, and all after that.
+    /// In its timeline, a piece replaces any with its number, and all after that.
     pub fn apply(&mut self, record: Record) {
-        let (Record::Piece(Piece { rendition, .. }) | Record::Heading(rendition, _)) = record;
-        let Some(timeline) = self.timelines.get_mut(usize::from(rendition)) else { return };
+        let (Record::Piece(Piece { rendition, .. })
+        | Record::Unlisted(Piece { rendition, .. })
+        | Record::Heading(rendition, _)) = record;
+        let rendition = usize::from(rendition);
         match record {
-            Record::Heading(_, heading) => timeline.heading = heading,
-            Record::Piece(piece) => {
+            _ if rendition >= MAX_RENDITIONS => {}
+            // A run that ends the broadcast before it has any video knows nothing of the tracks.
+            Record::Heading(_, Heading { is_ended: true, is_unsupported: true, .. }) => {
+                self.timelines[rendition].heading.is_ended = true;
+            }
+            Record::Heading(_, heading) => self.timelines[rendition].heading = heading,
+            Record::Unlisted(piece) => self.pieces.insert(piece),
+            Record::Piece(mut piece) => {
+                let (since, timeline) =
+                    (self.kept_since(piece.date), &mut self.timelines[rendition]);
                 let before = piece.number().checked_sub(1).and_then(|it| timeline.place_of(it));
+                // Release 0.5 saved only the count.
+                piece.follows_break |=
+                    before.is_some_and(|it| timeline.pieces[it].breaks != piece.breaks);
                 timeline.pieces.truncate(before.map_or(0, |it| it + 1));
-                let is_old = |it: &Piece| it.end() + self.window + KEPT < piece.date;
-                timeline.pieces.drain(..timeline.pieces.partition_point(is_old));
-                timeline.pieces.push_back(piece);
+                timeline.forget_before(since);
+                timeline.pieces.push_back(piece.clone());
+                self.pieces.forget_before(since);
+                self.pieces.insert(piece);
             }
         }
+    }
+
+    pub fn unlisted(&self) -> impl Iterator<Item = Record> {
+        let is_unlisted =
+            |it: &&Piece| self.timelines[usize::from(it.rendition)].find(it).is_none();
+        self.pieces.iter().filter(is_unlisted).cloned().map(Record::Unlisted)
     }
 
     pub fn cursor(&self) -> Cursor {
@@ -259,9 +252,13 @@ impl Index {
                 timeline.place_of(number).filter(|&it| timeline.pieces[it].run.1 == nonce)
             });
             let lacking = timeline.pieces.range(shared.map_or(0, |it| it + 1)..);
+            let is_ended = timeline.heading.is_ended && lacking.len() <= most;
             records.extend(lacking.take(most).cloned().map(Record::Piece));
             if !timeline.pieces.is_empty() {
-                records.push(Record::Heading(rendition, timeline.heading.clone()));
+                records.push(Record::Heading(
+                    rendition,
+                    Heading { is_ended, ..timeline.heading.clone() },
+                ));
             }
         }
         records

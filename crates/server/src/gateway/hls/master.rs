@@ -27,8 +27,11 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
     }
     // Every rendition has all the sound and subtitles, so players take those from the first.
     let (first, description) = (listed[0].0, &listed[0].1.heading.description);
-    let playlist =
-        |rendition, content| File::Playlist { track: Track { rendition, content }, target };
+    let playlist = |rendition, content| File::Playlist {
+        track: Track { rendition, content },
+        target,
+        is_replay: index.is_replay,
+    };
     let mut text = String::from("#EXTM3U\n#EXT-X-VERSION:3\n");
     if listed.iter().all(|(_, it)| it.keyframe_interval() <= longest(target)) {
         text += "#EXT-X-INDEPENDENT-SEGMENTS\n";

@@ -3,6 +3,7 @@
 //! ```text
 //! generations ─▶ packager ─▶ cutter ─▶ index ─▶ master, playlist      player ─▶ admission ─▶ the role
 //!                   └─▶ segments ◀───────┴─▶ saver, follower
+//! the log's storyline ─▶ recut ─▶ replay ─▶ master, playlist
 //! ```
 
 mod admission;
@@ -15,7 +16,10 @@ mod master;
 mod names;
 mod newcomers;
 mod packager;
+mod pieces;
 mod playlist;
+mod recut;
+mod replay;
 mod reply;
 mod saver;
 mod segments;
@@ -27,34 +31,38 @@ mod tests;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::thread;
 use std::time::Duration;
 
 use hyper::{StatusCode, Uri};
 use parking_lot::Mutex;
 use swarmcast_node::Class;
-use swarmcast_proto::{PlayerRefusal, SigningKey, StreamUrl};
+use swarmcast_proto::{Epoch, PlayerRefusal, SigningKey, StreamUrl};
 use tokio::time::timeout;
 
 pub(super) use self::admission::Caller;
 pub use self::admission::{AdmissionSecret, HlsAdmission};
 use self::first_looks::{FirstLooks, WITHHELD_SEGMENTS};
 use self::follower::Follower;
-use self::index::{Cursor, Index};
+use self::index::{Cursor, Index, Timeline};
 use self::low_latency::LowLatency;
-use self::names::{Content, File, Secret, Track, is_same};
+use self::names::{Content, File, Secret, Track, generations_in, is_same};
 pub(crate) use self::packager::HlsPackager;
+use self::replay::Replay;
 use self::reply::{HOLD, Playlist, Refusal, SEGMENT_LIFETIME};
 use self::segments::Recipe;
 pub(super) use self::signpost::Signpost;
 use self::state::State;
 use super::Response;
 use super::refusal::{NEVER_KEEP, refusal};
+use super::slow_work::once;
 use crate::clock;
 use crate::rewind::{self, Rewind};
 
 /// Playlists that are kept once written.
 const MOST_PLAYLISTS: usize = 64;
+
+/// For each step towards a whole replay. An edge gives up on us after 4 s.
+const REPLAY_WAIT: Duration = Duration::from_secs(1);
 
 /// For a segment that players can go back to.
 const OLD_SEGMENT_LIFETIME: &str = "public, max-age=0, s-maxage=21600";
@@ -72,6 +80,7 @@ struct Shared {
     index_path: PathBuf,
     is_loaded: OnceLock<()>,
     is_finished: OnceLock<()>,
+    replay: Replay,
     first_looks: Mutex<FirstLooks>,
     /// By their names, and by how many segments they withhold.
     playlists: Mutex<BTreeMap<(File, usize), (Version, Playlist)>>,
@@ -82,8 +91,9 @@ struct Shared {
     broadcaster: Mutex<Option<(String, Follower)>>,
 }
 
-/// It differs whenever a rendition's playlists do: its last piece, how many it has, and whether it has ended.
-type Version = (<Cursor as IntoIterator>::Item, usize, bool);
+/// It differs whenever a rendition's playlists do: its last piece, how many it has, whether it has ended,
+/// the replay's revision, and where the log begins.
+type Version = (<Cursor as IntoIterator>::Item, usize, bool, u64, Option<u32>);
 
 /// A request for anything under `/hls/`.
 pub(super) struct Request<'a> {
@@ -134,27 +144,17 @@ impl Hls {
         let _ = self.0.state.rewind.set(rewind);
     }
 
-    /// Ends the playlists, once they have all that either origin listed.
-    fn finish(&self, replay: &Rewind) {
-        let state = &self.0.state;
-        let has_end = state.index.borrow().timelines[0].heading.is_ended;
-        if let Some((site, egress)) = replay.partner().filter(|_| !has_end) {
-            follower::catch_up(site, state.clone(), egress);
-        }
-        state.index.send_modify(|index| {
-            index.timelines.iter_mut().for_each(|it| it.heading.is_ended = true)
-        });
-    }
-
     async fn prepare_replay(&self, replay: Rewind, is_over: bool) {
         // That also has the other origin's video copied.
         replay.is_ready();
-        let (to_load, to_finish) = (self.clone(), self.clone());
+        let to_load = self.clone();
         if self.0.is_loaded.get().is_none() {
             let _ = tokio::task::spawn_blocking(move || to_load.load()).await;
         }
         if is_over && self.0.is_finished.set(()).is_ok() {
-            thread::spawn(move || to_finish.finish(&replay));
+            self.0.state.index.send_modify(|index| {
+                index.timelines.iter_mut().for_each(|it| it.heading.is_ended = true)
+            });
         }
     }
 
@@ -265,7 +265,8 @@ impl Hls {
         let mut index = self.0.state.index.subscribe();
         let made = async {
             loop {
-                match self.playlist(file, withheld)? {
+                let is_over = self.update_replay(file, request.caller).await?;
+                match self.playlist(file, withheld, is_over)? {
                     Some(playlist) => return Ok::<_, Refusal>(playlist),
                     None => index.changed().await.map_err(|_| Refusal::NOT_FOUND)?,
                 }
@@ -280,8 +281,42 @@ impl Hls {
         is_chromiums && self.0.first_looks.lock().note(clock::now(), caller.address, uri.path())
     }
 
-    fn playlist(&self, file: File, withheld: usize) -> Result<Option<Playlist>, Refusal> {
-        let (mut made, index) = (self.0.playlists.lock(), self.0.state.index.borrow());
+    /// Returns whether `file` may be of the replay, once that has all that the log holds.
+    async fn update_replay(&self, file: File, caller: Caller) -> Result<bool, Refusal> {
+        let is_wanted =
+            matches!(file, File::Master { .. } | File::Playlist { is_replay: true, .. });
+        let Some(rewind) =
+            self.0.state.rewind.get().filter(|it| is_wanted && it.archive().is_over())
+        else {
+            return Ok(false);
+        };
+        // A player fetches a finished playlist only once, so it must not be given a part.
+        let _ = timeout(REPLAY_WAIT, once(|| rewind.is_ready())).await;
+        let is_held = || rewind.archive().is_loaded() && !rewind.is_behind();
+        let update = self.0.replay.update(&self.0.state, rewind.archive(), rewind.partner());
+        let is_whole = timeout(REPLAY_WAIT, once(is_held)).await.is_ok()
+            && timeout(REPLAY_WAIT, update).await == Ok(true);
+        match rewind.partner() {
+            _ if is_whole => Ok(true),
+            Some(_) if caller.is_edge => Err(Refusal::NOT_FOUND),
+            _ => Err(PlayerRefusal::Busy.into()),
+        }
+    }
+
+    fn playlist(
+        &self,
+        file: File,
+        withheld: usize,
+        is_over: bool,
+    ) -> Result<Option<Playlist>, Refusal> {
+        let (state, mut made) = (&self.0.state, self.0.playlists.lock());
+        let (replay, live) = (self.0.replay.listing.lock(), state.index.borrow());
+        let index = match file {
+            File::Master { .. } if is_over && replay.is_offered => &replay.index,
+            File::Playlist { is_replay: true, .. } if is_over => &replay.index,
+            File::Playlist { is_replay: true, .. } => return Err(Refusal::NOT_FOUND),
+            _ => &*live,
+        };
         if index.timelines[0].heading.is_unsupported {
             let why =
                 "there is no HLS of fragmented MP4 that is encrypted, or is not H.264 and AAC";
@@ -292,25 +327,28 @@ impl Hls {
             return Ok(None);
         }
         let (track, target) = match file {
-            File::Playlist { track, target } => (track, target),
+            File::Playlist { track, target, .. } => (track, target),
             File::Master { left_out } => {
-                return Ok(master::write(&index, left_out).map(Playlist::new));
+                return Ok(master::write(index, left_out).map(Playlist::new));
             }
             File::Segment { .. } => return Err(Refusal::NOT_FOUND),
         };
         let rendition = usize::from(track.rendition);
-        let timeline = &index.timelines[rendition];
-        let version = (index.cursor()[rendition], timeline.pieces.len(), timeline.heading.is_ended);
+        let Timeline { pieces, heading } = &index.timelines[rendition];
+        let begins_s =
+            state.rewind.get().filter(|_| heading.is_ended).map(|it| it.archive().begins_s());
+        let version =
+            (index.cursor()[rendition], pieces.len(), heading.is_ended, replay.revision, begins_s);
         if made.get(&(file, withheld)).is_none_or(|(its, _)| *its != version) {
             let Some(text) = playlist::write(
-                &index,
-                (&self.0.state.secret, |it| self.0.state.holds(it)),
+                index,
+                (&state.secret, |it| state.holds(it)),
                 track,
                 (target, withheld),
             ) else {
                 return Ok(None);
             };
-            drop(index);
+            drop((live, replay));
             if made.len() >= MOST_PLAYLISTS {
                 made.clear();
             }
@@ -327,8 +365,11 @@ impl Hls {
         &Request { uri, caller, .. }: &Request<'_>,
     ) -> Result<(Response, bool), Refusal> {
         let (state, track) = (&self.0.state, name.0);
-        let (recipe, rewind) =
-            (self.recipe(folder, name).ok_or(Refusal::NOT_FOUND)?, state.rewind.get());
+        let rewind = state.rewind.get();
+        if let (Some(rewind), (.., 0)) = (rewind, name) {
+            once(|| rewind.archive().is_loaded()).await.map_err(|_| PlayerRefusal::Busy)?;
+        }
+        let recipe = self.recipe(folder, name).ok_or(Refusal::NOT_FOUND)?;
         // Our nginx then asks on other connections, where waiting for the log holds up no live segment.
         if uri.query() == Some("live") && rewind.is_some() && !state.segments.is_live(&recipe) {
             return Ok((refusal(StatusCode::GONE), false));
@@ -349,23 +390,31 @@ impl Hls {
     }
 
     fn recipe(&self, folder: &str, (track, first, count): (Track, u64, u8)) -> Option<Recipe> {
-        let timeline = &self.0.state.index.borrow().timelines[usize::from(track.rendition)];
-        let places = timeline.place_of(first).map(|it| it..it + usize::from(count))?;
-        let piece = &timeline.pieces[places.start];
-        if !is_same(folder, &self.0.state.secret.segment_folder(piece))
-            || !timeline.is_segment(&places)
-        {
-            return None;
-        }
-        let language = match track.content {
+        let (state, Track { rendition, content }) = (&self.0.state, track);
+        let is_its = |epoch: &Epoch| {
+            let numbers = Secret::folder_numbers(*epoch, (first, count));
+            epoch.rendition == rendition && is_same(folder, &state.secret.segment_folder(numbers))
+        };
+        let (epoch, (keyframe, seqs)) = if count == 0 {
+            let archive = state.rewind.get()?.archive();
+            let epoch = archive.index().epochs().find(is_its)?;
+            (epoch, generations_in(first)?)
+        } else {
+            let index = state.index.borrow();
+            let mut segments = index.pieces.segments(rendition, (first, count.into()));
+            let [piece, last] = segments.find(|[it, _]| is_its(&it.epoch()))?;
+            (piece.epoch(), (piece.keyframe, piece.seqs.start..last.seqs.end))
+        };
+        let timeline = &state.index.borrow().timelines[usize::from(rendition)];
+        let language = match content {
             Content::Subtitles(nth) => timeline.heading.description.subtitles.get(usize::from(nth)),
             _ => None,
         };
         Some(Recipe {
-            epoch: piece.epoch(),
-            keyframe: piece.keyframe,
-            seqs: piece.seqs.start..timeline.pieces[places.end - 1].seqs.end,
-            content: track.content,
+            epoch,
+            keyframe,
+            seqs,
+            content,
             language: language.cloned().unwrap_or_default(),
         })
     }

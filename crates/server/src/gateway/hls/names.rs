@@ -1,11 +1,12 @@
 //! The names of playlists and segments, and the secrets in their paths. See `docs/spec/hls-output.md`.
 
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
-use swarmcast_proto::{MAX_RENDITIONS, SigningKey};
+use swarmcast_proto::{Epoch, MAX_RENDITIONS, SigningKey};
 
-use super::index::{Piece, TARGETS};
+use super::pieces::{Address, Piece, TARGETS};
 use crate::Seal;
 
 /// So many pieces share a folder, which lets a long playlist compress. It is about a minute.
@@ -66,8 +67,8 @@ pub(super) enum File {
     /// It leaves out the renditions whose bits are set.
     Master { left_out: u8 },
     /// Its target is at this place in [`TARGETS`].
-    Playlist { track: Track, target: usize },
-    /// So many pieces, from the one with the number `first`.
+    Playlist { track: Track, target: usize, is_replay: bool },
+    /// So many pieces, from the one with the number `first`. With none, see [`generations_in`].
     Segment { track: Track, first: u64, count: u8 },
 }
 
@@ -75,7 +76,9 @@ impl fmt::Display for File {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Master { left_out } => write!(f, "master-{left_out}.m3u8"),
-            Self::Playlist { track, target } => write!(f, "{track}-{}.m3u8", TARGETS[target]),
+            Self::Playlist { track, target, is_replay } => {
+                write!(f, "{}{track}-{}.m3u8", if is_replay { "r" } else { "" }, TARGETS[target])
+            }
             Self::Segment { track, first, count } => {
                 let is_text = matches!(track.content, Content::Subtitles(_));
                 write!(f, "{track}-{count}-{first}.{}", if is_text { "vtt" } else { "ts" })
@@ -92,8 +95,9 @@ impl FromStr for File {
         let read = || match text.split(['-', '.']).collect::<Vec<_>>()[..] {
             ["master", left_out, _] => Some(Self::Master { left_out: left_out.parse().ok()? }),
             [track, target, _] => {
+                let (track, is_replay) = (track.trim_start_matches('r'), track.starts_with('r'));
                 let target = TARGETS.iter().position(|&it| target.parse() == Ok(it))?;
-                Some(Self::Playlist { track: Track::parse(track)?, target })
+                Some(Self::Playlist { track: Track::parse(track)?, target, is_replay })
             }
             [track, count, first, _] => {
                 let (first, count) = (first.parse().ok()?, count.parse().ok()?);
@@ -103,6 +107,28 @@ impl FromStr for File {
         };
         read().filter(|it| it.to_string() == text).ok_or(())
     }
+}
+
+/// The `first` and the `count` in the name of the segment of so many pieces.
+pub(super) fn segment_name<'a>(pieces: impl Iterator<Item = &'a Piece> + Clone) -> (u64, u8) {
+    let (first, last) = pieces.clone().next().zip(pieces.clone().last()).expect("it has a piece");
+    let is_rebuilt = pieces.clone().any(|it| it.address == Address::Rebuilt);
+    match (first.address, pieces.count() as u8) {
+        (Address::Listed, count) => (first.number(), count),
+        (Address::Renumbered(number), count) if !is_rebuilt => (number, count),
+        _ => {
+            let Range { start, end } = first.seqs.start..last.seqs.end;
+            let [lead_in, len] =
+                [start - first.keyframe, end - start].map(|it| u64::from(it as u16));
+            (u64::from(start) << 32 | lead_in << 16 | len, 0)
+        }
+    }
+}
+
+/// The keyframe and the generations of the segment whose name has this `first`, and a `count` of 0.
+pub(super) fn generations_in(first: u64) -> Option<(u32, Range<u32>)> {
+    let (start, lead_in, len) = ((first >> 32) as u32, (first >> 16) as u16, first as u16);
+    Some((start.checked_sub(lead_in.into())?, start..start.checked_add(len.into())?))
 }
 
 /// Both origins derive the same from the stream's key.
@@ -126,14 +152,19 @@ impl Secret {
         hex::encode(&self.tag(purpose, &bytes).as_bytes()[..10])
     }
 
-    /// The folder of the segments that begin with `piece`.
-    pub fn segment_folder(&self, piece: &Piece) -> String {
-        self.folder("segments", &Self::folder_numbers(piece))
+    /// The folder of the segments with these [`Self::folder_numbers`].
+    pub fn segment_folder(&self, numbers: [u64; 3]) -> String {
+        self.folder("segments", &numbers)
     }
 
-    /// Pieces share a folder if they have the same of these.
-    pub fn folder_numbers(piece: &Piece) -> [u64; 3] {
-        [piece.run.1, piece.rendition.into(), piece.number() / PIECES_PER_FOLDER]
+    /// Segments share a folder if they have the same of these. One that names its own generations
+    /// shares none, so that no player can ask for other generations.
+    pub fn folder_numbers(epoch: Epoch, (first, count): (u64, u8)) -> [u64; 3] {
+        [
+            epoch.nonce,
+            epoch.rendition.into(),
+            if count == 0 { !first } else { first / PIECES_PER_FOLDER },
+        ]
     }
 
     /// The folder in which the other origin asks for its copy.

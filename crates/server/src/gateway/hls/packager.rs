@@ -4,10 +4,10 @@ use std::sync::mpsc::SyncSender;
 
 use swarmcast_media::hls::Probe;
 use swarmcast_node::{Driver, WebRtc};
-use swarmcast_proto::{Epoch, Generation, MAX_RENDITIONS, Manifest, Origin, Rate};
+use swarmcast_proto::{Epoch, Generation, Instant, MAX_RENDITIONS, Manifest, Origin, Rate};
 
 use super::cutter::{Cut, Cutter};
-use super::follower::Follower;
+use super::follower::{Follower, catch_up};
 use super::index::{Heading, Index, Record};
 use super::{Hls, saver};
 use crate::{Egress, clock};
@@ -30,6 +30,8 @@ pub(crate) struct HlsPackager {
     saver: SyncSender<()>,
     egress: Egress,
     is_following: bool,
+    /// When the other origin's heartbeats were last arriving.
+    heard: Instant,
 }
 
 impl HlsPackager {
@@ -37,10 +39,21 @@ impl HlsPackager {
         let socket = driver.socket_mut();
         let (waker, egress) = (socket.beneath().waker(), socket.egress().clone());
         hls.load();
+        let state = hls.0.state.clone();
+        if let Some(partner) = state.rewind.get().and_then(|it| it.partner()) {
+            std::thread::spawn(move || catch_up(partner, &state));
+        }
         driver.role_mut().set_hls_secret(Some(hls.0.admission_secret.0));
         hls.0.admission.open(hls.0.admission_secret, waker);
         let saver = saver::start(hls.0.index_path.clone(), hls.0.state.index.subscribe());
-        Self { hls, renditions: Default::default(), saver, egress, is_following: false }
+        Self {
+            hls,
+            renditions: Default::default(),
+            saver,
+            egress,
+            is_following: false,
+            heard: Instant::LONG_AGO,
+        }
     }
 
     /// Takes every generation, once it is durable.
@@ -94,9 +107,11 @@ impl HlsPackager {
             (site.clone(), Follower::start(site, shared.state.clone(), self.egress.clone()))
         };
         let before = std::mem::replace(&mut *shared.broadcaster.lock(), site.map(follow));
-        // Numbers that players have had must not come again, so the playlists begin afresh.
-        if before.is_some_and(|(_, follower)| follower.is_behind()) {
-            shared.state.index.send_modify(Index::clear);
+        // Numbers that players have had must not come again. An origin that is not heard may list more,
+        // but has more likely died, and to begin afresh would cost players their window for rewinding.
+        let heard = if shared.state.rewind.get().is_some() { self.heard } else { clock::now() };
+        if before.is_some_and(|(_, follower)| follower.is_behind(heard)) {
+            shared.state.index.send_modify(Index::renumber);
         }
     }
 
@@ -105,7 +120,10 @@ impl HlsPackager {
     }
 
     /// Call it about once a second.
-    pub fn survey(&self, origin: &mut Origin) {
+    pub fn survey(&mut self, origin: &mut Origin) {
+        if origin.hears_partner(clock::now()) {
+            self.heard = clock::now();
+        }
         let wanted = self
             .renditions
             .iter()

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use super::index::{Index, Piece, TARGETS};
-use super::names::{File, Secret, Track};
+use super::names::{File, Secret, Track, segment_name};
 
 /// Without a window for rewinding, a playlist has this much, and at least six targets.
 const LISTED: Duration = Duration::from_secs(24);
@@ -45,20 +45,23 @@ pub(super) fn write(
          #EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
         TARGETS[target], first.numbers[target], first.breaks,
     );
-    let (mut last, mut folder) = (None::<&Piece>, String::new());
+    let (mut last, mut folder, mut folder_numbers) = (None::<&Piece>, String::new(), None);
     for segment in segments.into_iter().rev() {
         let piece = &timeline.pieces[segment.start];
-        if last.is_none_or(|it| it.breaks != piece.breaks) {
+        if last.replace(piece).is_none_or(|it| it.breaks != piece.breaks) {
             let mark = if last.is_some() { "#EXT-X-DISCONTINUITY\n" } else { "" };
             let date = humantime::format_rfc3339_millis(UNIX_EPOCH + piece.date);
             let _ = writeln!(text, "{mark}#EXT-X-PROGRAM-DATE-TIME:{date}");
         }
-        if last.replace(piece).map(Secret::folder_numbers) != Some(Secret::folder_numbers(piece)) {
-            folder = secret.segment_folder(piece);
+        let name @ (first, count) = segment_name(timeline.pieces.range(segment.clone()));
+        let numbers = Secret::folder_numbers(piece.epoch(), name);
+        if folder_numbers.replace(numbers) != Some(numbers) {
+            folder = secret.segment_folder(numbers);
         }
         // Each end is rounded, and not the length, so that hours of them add up to the true time.
         let ms = timeline.pieces[segment.end - 1].end().as_millis() - piece.date.as_millis();
-        let file = File::Segment { track, first: piece.number(), count: segment.len() as u8 };
+        let file =
+            File::Segment { track: Track { rendition: piece.rendition, ..track }, first, count };
         let _ = writeln!(text, "#EXTINF:{}.{:03},\n../{folder}/{file}", ms / 1_000, ms % 1_000);
     }
     Some(text + if timeline.heading.is_ended { "#EXT-X-ENDLIST\n" } else { "" })

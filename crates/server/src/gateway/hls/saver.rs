@@ -1,6 +1,7 @@
 //! Keeps the index in a file, one line of JSON for each record, so that it outlasts a restart.
 //!
-//! Nothing is synced, and a failure is only logged: without the file, playlists begin afresh.
+//! Nothing is synced, and a failure is only logged: without the file, numbers begin afresh, and the
+//! window is cut again from the log.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
@@ -17,12 +18,12 @@ pub(super) const FILE: &str = "hls-index";
 /// The file is written anew once it has this many lines more than twice those that are needed.
 const SLACK_LINES: usize = 1_000;
 
-/// Reads what it can of the file. A torn or damaged line ends it.
+/// Reads what it can of the file, and passes over torn or damaged lines.
 pub(super) fn load(path: &Path) -> impl Iterator<Item = Record> + use<> {
-    let lines = File::open(path).into_iter().flat_map(|it| BufReader::new(it).lines());
-    lines
-        .map_while(|line| serde_json::from_str(&line.ok()?).ok())
-        .take_while(|it| !matches!(it, Record::Piece(piece) if !piece.is_plausible()))
+    let lines = File::open(path).into_iter().flat_map(|it| BufReader::new(it).split(b'\n'));
+    let records = lines.map_while(Result::ok).filter_map(|line| serde_json::from_slice(&line).ok());
+    records
+        .filter(|it| !matches!(it, Record::Piece(it) | Record::Unlisted(it) if !it.is_plausible()))
 }
 
 /// Starts a thread, which saves what is new whenever it is sent anything, until the sender is dropped.
@@ -56,10 +57,11 @@ struct Saved {
 
 fn save(path: &Path, index: &watch::Receiver<Index>, saved: Option<Saved>) -> io::Result<Saved> {
     let index = index.borrow();
-    let needed: usize = index.timelines.iter().map(|it| it.pieces.len()).sum();
+    let needed = index.pieces.iter().count();
     let before = saved.as_ref().filter(|it| it.lines < 2 * needed + SLACK_LINES);
-    let mut records =
-        index.records_after(&before.map(|it| it.cursor).unwrap_or_default(), usize::MAX);
+    let mut records = if before.is_some() { Vec::new() } else { index.unlisted().collect() };
+    records
+        .extend(index.records_after(&before.map(|it| it.cursor).unwrap_or_default(), usize::MAX));
     let cursor = index.cursor();
     // The origin's loop must never wait for the disk.
     drop(index);
@@ -69,7 +71,7 @@ fn save(path: &Path, index: &watch::Receiver<Index>, saved: Option<Saved>) -> io
         Record::Heading(id, new) => {
             std::mem::replace(&mut headings[usize::from(*id)], new.clone()) != *new
         }
-        Record::Piece(_) => true,
+        Record::Piece(_) | Record::Unlisted(_) => true,
     });
     let mut text = Vec::new();
     for record in &records {
@@ -96,7 +98,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_file_ends_at_a_piece_that_no_stream_could_have() {
+    fn a_piece_that_no_stream_could_have_is_passed_over() {
         let (folder, good) =
             (tempfile::tempdir().unwrap(), Piece { seqs: 5..9, ..Piece::default() });
         let line = |piece: &Piece| serde_json::to_string(&Record::Piece(piece.clone())).unwrap();
@@ -104,7 +106,7 @@ mod tests {
             [Piece { keyframe: 70, ..good.clone() }, Piece { date: Duration::MAX, ..good.clone() }]
         {
             fs::write(folder.path().join(FILE), [&good, &bad, &good].map(line).join("\n")).unwrap();
-            assert_eq!(load(&folder.path().join(FILE)).count(), 1);
+            assert_eq!(load(&folder.path().join(FILE)).count(), 2);
         }
     }
 }

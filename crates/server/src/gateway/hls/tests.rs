@@ -159,6 +159,58 @@ fn numbers_rise_after_the_index_is_lost_and_a_late_rendition_has_the_others() {
 }
 
 #[test]
+fn pieces_outlast_the_playlist_that_had_them_and_a_restart() {
+    let (mut first, mut second, mut restarted) =
+        (Index::default(), Index::default(), Index::default());
+    Run::new(1, 0, 0).send(&mut first, &[20; 4]);
+    copy(&first, &mut second);
+    Run::new(2, 0, 8).send(&mut second, &[20; 6]);
+    Run::new(3, 0, 20).send(&mut first, &[20; 3]);
+    copy(&first, &mut second);
+    second.unlisted().for_each(|it| restarted.apply(it));
+    copy(&second, &mut restarted);
+    assert!(restarted.pieces.iter().map(|it| it.run.1).eq([1, 1, 1, 2, 2, 2, 2, 2, 3, 3]));
+}
+
+#[test]
+fn an_end_with_no_video_keeps_the_tracks_and_reaches_a_copy_only_with_the_last_piece() {
+    let mut index = Index::default();
+    Run::new(1, 0, 0).send(&mut index, &[20; 6]);
+    let description = Description { size: Some((16, 9)), ..Description::default() };
+    let heading = Heading { description, ..Heading::default() };
+    index.apply(Record::Heading(0, heading.clone()));
+    index.apply(Record::Heading(
+        0,
+        Heading { is_ended: true, is_unsupported: true, ..Heading::default() },
+    ));
+    assert_eq!(index.timelines[0].heading, Heading { is_ended: true, ..heading });
+    let ends = |most| matches!(index.records_after(&Default::default(), most).pop(), Some(Record::Heading(_, it)) if it.is_ended);
+    assert_eq!([4, 5].map(ends), [false, true]);
+}
+
+/// Whether an origin that comes back on a disk 30 s old numbers on beyond all that it had listed.
+fn numbers_rise_from_an_old_disk(window: Duration) -> bool {
+    let [mut index, mut old] = [(); 2].map(|()| Index { window, ..Index::default() });
+    let mut run = Run::new(1, 0, 0);
+    run.send(&mut index, &[20; 5]);
+    copy(&index, &mut old);
+    run.send(&mut index, &[20; 15]);
+    Run::new(2, 0, 42).send(&mut old, &[20; 2]);
+    old.cursor()[0] > index.cursor()[0]
+}
+
+#[test]
+fn an_origin_on_an_old_disk_gives_no_number_again() {
+    assert!(numbers_rise_from_an_old_disk(Duration::ZERO));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn an_origin_on_an_old_disk_gives_no_number_of_its_window_again() {
+    assert!(numbers_rise_from_an_old_disk(Duration::from_secs(3_600)), "known issue");
+}
+
+#[test]
 fn a_window_of_three_hours_is_listed_whole_and_no_more() {
     let mut index = Index { window: Duration::from_secs(3 * 3_600), ..Index::default() };
     Run::new(1, 0, 0).send(&mut index, &[20; 6_000]);

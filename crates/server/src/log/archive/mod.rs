@@ -7,8 +7,13 @@ mod copies;
 mod cursor;
 mod folders;
 mod index;
+mod runs;
+mod storyline;
+#[cfg(test)]
+mod storyline_tests;
 #[cfg(test)]
 mod tests;
+mod track;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -24,9 +29,10 @@ use swarmcast_proto::{Generation, GenerationId, Manifest, StreamKey, TimeDelta};
 pub(crate) use self::copies::Copies;
 use self::cursor::Cursor;
 use self::folders::{folder_of, has_spare_room};
-pub use self::index::Group;
 pub(crate) use self::index::Index;
 use self::index::{Entry, Source};
+pub(crate) use self::storyline::SAME_KEYFRAME;
+pub use self::track::Group;
 use super::frame::{Piece, pieces};
 use crate::on_demand::OnDemand;
 
@@ -83,14 +89,21 @@ impl Archive {
         self.0.begins_s.load(SeqCst)
     }
 
-    /// Whether the newest run ended the broadcast.
+    /// Says that the broadcast is over. One that is ended while no origin runs has no generation to say so.
+    pub fn end(&self) {
+        self.0.index.write().end();
+    }
+
+    /// Whether the broadcast is over.
     pub fn is_over(&self) -> bool {
         self.index().is_over()
     }
 
     /// A rendition's groups that can grow no more, in the order in which they were broadcast.
     pub fn groups(&self, rendition: u8) -> Vec<Group> {
-        self.index().groups(rendition)
+        let index = self.index();
+        let groups = index.storyline(rendition).groups();
+        groups.filter(|it| it.first.epoch.rendition == rendition).copied().collect()
     }
 
     /// So many generations in a row, verified. One that cannot be read is in no group from then on.
@@ -149,7 +162,7 @@ fn follow(shared: &Weak<Shared>) {
     while let Some(shared) = shared.upgrade() {
         if !shared.follower.is_wanted() {
             shared.is_loaded.store(false, SeqCst);
-            *shared.index.write() = Index::default();
+            shared.index.write().unload();
             return shared.follower.note_end();
         }
         for cursor in &mut cursors {
