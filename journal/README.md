@@ -752,5 +752,31 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1661. A lost viewer keeps the call that would save it](1661-a-call-that-was-under-way.md)
 - [1662. Two faults from the check on seed 18](1662-two-faults-from-seed-18.md)
 - [1670. The check on seed 18](1670-the-check-on-seed-18.md)
+- [1740. Every match has an id of its own](1740-every-match-has-an-id-of-its-own.md)
+- [1741. A request reaches only the match that it meant](1741-a-request-reaches-only-the-match-that-it-meant.md)
+- [1742. A deletion's answer is true](1742-a-deletions-answer-is-true.md)
+- [1743. The survivor's copy goes only when it is spare](1743-the-survivors-copy-goes-only-when-it-is-spare.md)
+- [1744. A setting that is put back while apart](1744-a-setting-that-is-put-back.md)
+- [1745. Requests that race](1745-racing-requests.md)
+- [1746. Unreadable is not empty, and damaged is not sound](1746-unreadable-is-not-empty.md)
+- [1747. Tickets wait for no disk](1747-tickets-wait-for-no-disk.md)
+- [1748. The reverse proxy refused every body](1748-the-reverse-proxy-refused-every-body.md)
+- [1749. A withdrawal that the server cannot read](1749-a-withdrawal-that-the-server-cannot-read.md)
+- [1780. A change of encoder repeated video](1780-lining-up-two-encoders.md)
+- [1781. An encoder in reserve went on air with old video](1781-a-reserve-has-a-clock.md)
+- [1782. Sound alone kept a backup off air](1782-an-encoder-with-no-picture.md)
+- [1783. A paused UDP encoder's backlog played as live](1783-a-paused-udp-encoder.md)
+- [1784. A measured lag outlived its encoder](1784-a-lag-outlived-its-encoder.md)
+- [1785. Files started apart, and went on between keyframes](1785-files-start-together.md)
+- [1786. A takeover repeated part of a file](1786-positions-in-a-file.md)
+- [1820. One storyline for every reader of several runs](1820-one-storyline.md)
+- [1821. The HLS replay follows the log](1821-the-hls-replay-follows-the-log.md)
+- [1822. A cut between the origins ended the replay](1822-a-cut-ended-the-replay.md)
+- [1823. A dead rendition ended the replay](1823-a-dead-rendition-ended-the-replay.md)
+- [1824. What two encoders sent was played twice](1824-two-encoders-played-twice.md)
+- [1825. Ending a quiet match broke its replay](1825-the-end-is-a-flag.md)
+- [1826. A returning server erased the other's HLS](1826-a-server-erased-hls.md)
+- [1827. The HLS replay lacked what the log had](1827-hls-lacked-what-the-log-had.md)
+- [1860. Parameter sets that come only once](1860-parameter-sets-that-come-once.md)
 
 <!-- End of the list. -->

@@ -18,7 +18,8 @@ import known_issues
 
 START, END = "<!-- Made by `make lists`. -->\n", "<!-- End of the list. -->"
 ISSUE_SECTIONS = {
-    "wrong-video": "Wrong or old video (promises 1 and 2)",
+    "lost-data": "Lost data",
+    "wrong-video": "Wrong answers, and wrong or old video",
     "damaged-input": "Damaged input",
     "attacks": "What an attacker can do",
     "no-picture": "A picture that stops, or never starts",
@@ -26,7 +27,7 @@ ISSUE_SECTIONS = {
     "tests": "The tests",
 }
 CHANGE_SECTIONS = {"upgrade": "To upgrade", "added": "Added", "fixed": "Fixed"}
-MAX_IN_README = 10
+UNFOLDED_IN_README = {"lost-data", "wrong-video"}
 
 
 def bullets(items: list[str]) -> str:
@@ -57,11 +58,17 @@ def all_issues() -> str:
     return re.sub(r"(?<=\]\()(?!\w+:)[^)#]+", lambda link: os.path.relpath(link[0], "docs"), text)
 
 
-def worst_issues() -> str:
-    summaries = [issue["summary"] for issue in known_issues.ISSUES if "summary" in issue]
-    if len(summaries) > MAX_IN_README:
-        sys.exit(f"audit/known-issues: {len(summaries)} have a `summary`, and the README takes {MAX_IN_README}")
-    return bullets(summaries)
+def readme_issues() -> str:
+    """One line for each open bug: its summary, or else its first sentence."""
+    parts = []
+    for section, heading in ISSUE_SECTIONS.items():
+        issues = [issue for issue in known_issues.ISSUES if issue["section"] == section]
+        lines = bullets([issue.get("summary") or re.split(r"(?<=\.)\s", issue["says"])[0] for issue in issues])
+        if issues and section in UNFOLDED_IN_README:
+            parts.append(f"### {heading}\n\n{lines}")
+        elif issues:
+            parts.append(f"<details><summary>{heading}: {len(issues)}</summary>\n\n{lines}\n</details>\n")
+    return "\n".join(parts)
 
 
 def changes() -> str:
@@ -84,7 +91,7 @@ def journal_entries() -> str:
 def main() -> None:
     lists = {
         "docs/known-issues.md": all_issues(),
-        "README.md": worst_issues(),
+        "README.md": readme_issues(),
         "CHANGELOG.md": changes(),
         "journal/README.md": journal_entries(),
     }
