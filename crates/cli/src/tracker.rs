@@ -316,6 +316,7 @@ fn explain(refusal: TrackerRefusal) -> &'static str {
         Withdrawn => "its key has been withdrawn; make a new one with swarmcast tracker-key",
         NameTaken => "another tracker has its name; check --advertise",
         TooMany => "the origin has 32 trackers already",
+        CatchingUp => "the origin has yet to learn from the other which keys are withdrawn",
     }
 }
 

@@ -84,7 +84,7 @@ impl<'w> Configs<'w> {
         let addresses = self.world.trackers().map(|it| self.world.server_address(it));
         TrackerPolicy {
             named: addresses.map(|it| (it.to_string(), vec![it])).collect(),
-            withdrawn: Vec::new(),
+            ..TrackerPolicy::default()
         }
     }
 

@@ -61,7 +61,8 @@ impl TrackerWatch {
         let named = names.iter().map(at_once).collect();
         let at_start = withdrawn();
         at_start.trouble.map_or(Ok(()), Err)?;
-        let policy = TrackerPolicy { named, withdrawn: Vec::from_iter(at_start.ids) };
+        let policy =
+            TrackerPolicy { named, withdrawn: Vec::from_iter(at_start.ids), is_catching_up: false };
         let (sender, news) = mpsc::channel();
         for (index, (name, addresses)) in policy.named.iter().cloned().enumerate() {
             if addresses.is_empty() {

@@ -41,7 +41,7 @@ fn servers(trackers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
     }
     (0..trackers).for_each(|_| _ = swarm.start_tracker(TRACKER_CAP));
     let named = swarm.trackers.iter().map(|&it| (it.to_string(), vec![it])).collect();
-    swarm.origin().0.role.set_tracker_policy(TrackerPolicy { named, withdrawn: Vec::new() });
+    swarm.origin().0.role.set_tracker_policy(TrackerPolicy { named, ..Default::default() });
     swarm.run(secs(3));
     swarm
 }
@@ -209,7 +209,11 @@ fn whoever_cannot_prove_that_it_is_a_tracker_is_told_why_and_nothing_else() {
         let mut swarm = servers(0, |it| it.paid = is_paid);
         let named = if is_named { ADDED } else { STRANGER };
         let named = vec![(named.to_string(), vec![named])];
-        swarm.origin().0.role.set_tracker_policy(TrackerPolicy { named, withdrawn: vec![13] });
+        swarm.origin().0.role.set_tracker_policy(TrackerPolicy {
+            named,
+            withdrawn: vec![13],
+            ..Default::default()
+        });
         swarm.run_tracker(ADDED, TRACKER_CAP, its_key);
         swarm.run(secs(1));
         assert_eq!(tracker(&swarm, ADDED).refusal(false), refusal);
@@ -224,7 +228,11 @@ fn a_tracker_whose_key_is_withdrawn_or_expires_is_dropped_at_once_and_its_viewer
     let brief = TrackerKey::mint(&key(), "*", 2, WALL_CLOCK + 18);
     swarm.run_tracker(ADDED, TRACKER_CAP, Some(brief));
     gather(&mut swarm, 6);
-    swarm.origin().0.role.set_tracker_policy(TrackerPolicy { named: vec![], withdrawn: vec![1] });
+    swarm
+        .origin()
+        .0
+        .role
+        .set_tracker_policy(TrackerPolicy { withdrawn: vec![1], ..Default::default() });
     swarm.run(TimeDelta::millis(200));
     assert_eq!(listed(&mut swarm, ORIGIN), [(ADDED, 1)]);
     swarm.run(secs(7));

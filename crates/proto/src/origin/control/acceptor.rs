@@ -26,6 +26,8 @@ pub struct TrackerPolicy {
     pub named: Vec<(String, Vec<SocketAddr>)>,
     /// The [ids](TrackerKey::id) of keys that are no longer good.
     pub withdrawn: Vec<u32>,
+    /// Others may have been withdrawn too, so no key is accepted.
+    pub is_catching_up: bool,
 }
 
 pub(super) struct Acceptor {
@@ -75,6 +77,7 @@ impl Acceptor {
             0 => Err(TrackerRefusal::Unknown),
             id if self.policy.withdrawn.contains(&id) => Err(TrackerRefusal::Withdrawn),
             _ if claims.expires_s <= unix_s => Err(TrackerRefusal::Expired),
+            _ if self.policy.is_catching_up => Err(TrackerRefusal::CatchingUp),
             _ => Ok(()),
         }
     }

@@ -30,6 +30,8 @@ pub enum TrackerRefusal {
     NameTaken,
     /// The list of trackers is full.
     TooMany,
+    /// The origin has yet to learn which keys are withdrawn.
+    CatchingUp,
 }
 
 /// The body of a `TrackerHello`: the public part of a key, and its proof for the nonce.

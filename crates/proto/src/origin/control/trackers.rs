@@ -605,7 +605,8 @@ mod tests {
             hear(&mut trackers, start, 0, &lie);
         }
         let mut held = |withdrawn: &[u32], seconds| {
-            trackers.set_policy(TrackerPolicy { named: Vec::new(), withdrawn: withdrawn.into() });
+            trackers
+                .set_policy(TrackerPolicy { withdrawn: withdrawn.into(), ..Default::default() });
             trackers.review((start + TimeDelta::secs(seconds), 0), 0.0, (budget, budget), &mut net);
             let LeaseUse { fill, taken, places, .. } = trackers.sums().leases_with_lost(budget);
             ([fill, trackers.sums().own_leases().map(|it| it.1).sum()], [taken, places])
