@@ -6,4 +6,6 @@
 
 **Fix.** The command gives the file mode 644. A key's id is no secret.
 
-**Test.** `a_withdrawal_can_be_read_by_the_servers_user`, `withdrawal_by_root_is_confirmed_and_unread.py` and `withdrawal_under_a_strict_umask_fails_and_bars_a_restart.py`.
+**Test.** `a_withdrawal_can_be_read_by_the_servers_user_and_a_mistyped_id_is_pointed_out`, `withdrawal_by_root_is_confirmed_and_unread.py` and `withdrawal_under_a_strict_umask_fails_and_bars_a_restart.py`.
+
+The same check saw that a mistyped id is accepted in silence. No server knows every key that has been made, so new ids are multiples of 251, and any other gets a warning. It cannot be refused, since release 0.5 drew ids freely.

@@ -4,18 +4,21 @@
 //! certificate, and gives away no unlisted stream.
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use swarmcast_node::fresh_seed;
 use swarmcast_node::http_client::probe::{self, Call, Reply};
+use swarmcast_node::{Egress, clock, fresh_seed};
 use swarmcast_proto::StreamKey;
 use swarmcast_server::Seal;
 
 pub const PATH: &str = "/api/directory";
 const TIMEOUT: Duration = Duration::from_secs(3);
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// A call's HTTP head and its bare TCP segments, about.
+const CALL_OVERHEAD_BYTES: usize = 600;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Entry {
@@ -80,9 +83,21 @@ impl Directory {
     }
 }
 
+/// Carries a sealed call to the other server, with an `Authorization` and a timeout, and returns its answer.
+pub type Line = Box<dyn Fn(&str, &[u8], Duration) -> Result<Vec<u8>> + Send + Sync>;
+
+/// The line to a `path` of the server at this `HOST:PORT`.
+pub fn line_to((server, path): (String, &'static str), egress: Egress) -> Line {
+    Box::new(move |authorization, request, timeout| {
+        let (nowhere, bytes) = ((Ipv4Addr::UNSPECIFIED, 0), request.len() + CALL_OVERHEAD_BYTES);
+        egress.charge_datagram(clock::now(), nowhere.into(), bytes);
+        post_sealed((&server, path), authorization, request, timeout)
+    })
+}
+
 /// Calls another of the broadcaster's servers. What is sealed need not wait for a certificate, so
 /// TLS is used only if a proxy insists on it.
-pub fn post_sealed(
+fn post_sealed(
     (server, path): (&str, &str),
     authorization: &str,
     body: &[u8],

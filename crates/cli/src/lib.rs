@@ -36,6 +36,8 @@ mod serve;
 mod signals;
 mod status;
 mod stream;
+#[cfg(unix)]
+mod survivor;
 mod text_file;
 #[cfg(unix)]
 mod ticket;

@@ -21,6 +21,12 @@ Examples:
 
 const WITHDRAWN: &str = "withdrawn-trackers";
 const READABLE: u32 = 0o644;
+/// In a data folder, it is the operator's word that the other origin is lost. The origin deletes it.
+pub const CARRY_ON: &str = "carry-on";
+/// An origin that runs takes that word within this many tenths of a second.
+const CARRY_ON_TENTHS: usize = 100;
+/// Every id is a multiple of this prime, so a wrong digit or two swapped ones show.
+const ID_STEP: u32 = 251;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,6 +46,9 @@ pub struct Args {
     /// Make no key, and have the origin refuse the one with this id, which is the second word in its file
     #[arg(long, value_name = "ID", value_parser = parse_id)]
     withdraw: Option<u32>,
+    /// Make no key, and have an origin that waits for the other's withdrawn keys go on with its own
+    #[arg(long, conflicts_with = "withdraw")]
+    carry_on: bool,
 }
 
 fn parse_names(text: &str) -> Result<String, &'static str> {
@@ -65,15 +74,39 @@ pub fn run(args: &Args) -> Result<()> {
         args.data.display()
     );
     if let Some(id) = args.withdraw {
-        return withdraw(&args.data, id);
+        withdraw(&args.data, id)?;
+        if !id.is_multiple_of(ID_STEP) {
+            eprintln!(
+                "Warning: {id:08x} is mistyped, unless release 0.5 made the key. Compare it with the second word in the key's file."
+            );
+        }
+        return Ok(());
+    }
+    if args.carry_on {
+        return carry_on(&args.data);
     }
     let key = ticket::stream_key(&args.data, args.key.as_deref(), &link)?;
     let id = u32::from_be_bytes(*fresh_seed()?.first_chunk().expect("a seed has 32 bytes"));
+    let id = (id - id % ID_STEP).max(ID_STEP);
     let expires_s = clock::wall().saturating_add(args.valid).as_secs();
     Ok(writeln!(io::stdout(), "{}", TrackerKey::mint(&key, &args.names, id, expires_s))?)
 }
 
-fn withdraw(data: &Path, id: u32) -> Result<()> {
+fn carry_on(data: &Path) -> Result<()> {
+    let path = data.join(CARRY_ON);
+    fs::write(&path, "").map_err(|error| anyhow!("cannot write {}: {error}", path.display()))?;
+    for _ in (0..CARRY_ON_TENTHS).take_while(|_| path.exists()) {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    ensure!(
+        fs::remove_file(&path).is_err(),
+        "no origin of a pair is running on {}; for `swarmcast serve`, run: swarmcast stream carry-on",
+        data.display()
+    );
+    Ok(())
+}
+
+pub fn withdraw(data: &Path, id: u32) -> Result<()> {
     let path = data.join(WITHDRAWN);
     let append = || {
         let mut file = OpenOptions::new().create(true).append(true).open(&path)?;

@@ -18,6 +18,7 @@ mod standby;
 pub mod summary;
 pub mod trackers;
 mod when_full;
+mod withdrawals;
 
 use std::ffi::OsString;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
@@ -179,7 +180,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         bail!("{} belongs to `swarmcast serve`; choose another --data", args.data.display());
     }
     let folder = DataFolder::lock(&args.data)?;
-    let key = obtain_key(args, &folder)?;
+    let (key, is_new) = obtain_key(args, &folder)?;
     let stream = key.stream();
     let mut log = open_log(args, folder, &key)?;
     let cap_file = cap_file::CapFile::start(&args.data, args.cap);
@@ -187,9 +188,14 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let name = own_name(args, socket.local_addr()?);
     let status = Status::start_as(args.log.log_format);
     let link = make_link(args, (stream, tickets.required), name.clone(), &status)?;
-    let data = args.data.clone();
+    let shared = args
+        .standby
+        .other()
+        .map(|other| withdrawals::Withdrawals::new(&args.data, other, &key, is_new))
+        .transpose()?;
+    let (data, withdrawals) = (args.data.clone(), shared.clone());
     let trackers = trackers::TrackerWatch::start(&link.trackers, move || {
-        trackers::Withdrawn::in_folder(&data)
+        shared.as_ref().map_or_else(|| trackers::Withdrawn::in_folder(&data), |it| it.gather())
     })?;
     link_file::write(&args.data, &link)?;
     let host = args.advertised_host(&name);
@@ -235,6 +241,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     }
     let served = (&link, Some(objects.clone()));
     let renewals = args.browsers.open(&mut socket, &name, served, certificate, &status)?;
+    if let Some(withdrawals) = withdrawals {
+        withdrawals.keep_in_touch(renewals.gateway().as_deref(), socket.egress());
+    }
     let reloader = Reloader::start(settings, nginx, kernel_limit);
     let public_status = objects.status.clone();
     let (server_key, folder, bitrates) =
@@ -331,7 +340,8 @@ pub fn assemble(
 }
 
 /// A folder keeps to one stream. Beside a log or a link, a key that is missing or new is a mistake.
-fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
+/// It also returns whether the key has just been made.
+fn obtain_key(args: &Args, folder: &DataFolder) -> Result<(SigningKey, bool)> {
     let path = args.key.clone().unwrap_or_else(|| args.data.join("key"));
     let (data, link) = (args.data.display(), link_file::path(&args.data));
     let linked = link_file::read(&args.data).ok().map(|link| link.stream);
@@ -342,7 +352,7 @@ fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
             link.display(),
             path.display()
         ),
-        Some(key) => Ok(key),
+        Some(key) => Ok((key, false)),
         None if folder.has_log() || link.exists() => bail!(
             "{data} belongs to a stream, but there is no key at {}; \
              name it with --key, or choose another --data",
@@ -351,7 +361,7 @@ fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
         None if args.standby.is_standby() => {
             bail!("a standby needs the origin's key; copy DIR/key from there to {}", path.display())
         }
-        None => Ok(key_file::create(&path)?),
+        None => Ok((key_file::create(&path)?, true)),
     }
 }
 

@@ -33,6 +33,10 @@ pub struct Withdrawn {
     pub ids: BTreeSet<u32>,
     /// Why those in the data folder cannot be read.
     pub trouble: Option<anyhow::Error>,
+    /// The other origin may know of more.
+    pub is_catching_up: bool,
+    /// Why the last call to it failed.
+    pub unheard: Option<String>,
 }
 
 impl Withdrawn {
@@ -49,6 +53,8 @@ pub struct TrackerWatch {
     news: Receiver<News>,
     /// Why the list of withdrawn keys cannot be read.
     trouble: Option<String>,
+    /// Why no key is accepted.
+    unheard: Option<String>,
 }
 
 impl TrackerWatch {
@@ -61,8 +67,11 @@ impl TrackerWatch {
         let named = names.iter().map(at_once).collect();
         let at_start = withdrawn();
         at_start.trouble.map_or(Ok(()), Err)?;
-        let policy =
-            TrackerPolicy { named, withdrawn: Vec::from_iter(at_start.ids), is_catching_up: false };
+        let policy = TrackerPolicy {
+            named,
+            withdrawn: Vec::from_iter(at_start.ids),
+            is_catching_up: at_start.is_catching_up,
+        };
         let (sender, news) = mpsc::channel();
         for (index, (name, addresses)) in policy.named.iter().cloned().enumerate() {
             if addresses.is_empty() {
@@ -71,11 +80,15 @@ impl TrackerWatch {
             }
         }
         thread::spawn(move || {
-            while sender.send(News::Withdrawn(withdrawn())).is_ok() {
-                thread::sleep(READ_INTERVAL);
+            loop {
+                let news = withdrawn();
+                // Trackers are kept waiting until the first call's outcome is known.
+                let is_urgent = news.is_catching_up && news.unheard.is_none();
+                let Ok(()) = sender.send(News::Withdrawn(news)) else { return };
+                thread::sleep(if is_urgent { READ_INTERVAL / 10 } else { READ_INTERVAL });
             }
         });
-        Ok(Self { policy, news, trouble: None })
+        Ok(Self { policy, news, trouble: None, unheard: None })
     }
 
     pub fn policy(&self) -> TrackerPolicy {
@@ -86,7 +99,9 @@ impl TrackerWatch {
         let Ok(news) = self.news.try_recv() else { return };
         match news {
             News::Found(index, addresses) => self.policy.named[index].1 = addresses,
-            News::Withdrawn(Withdrawn { mut ids, trouble }) => {
+            News::Withdrawn(Withdrawn { mut ids, trouble, is_catching_up, unheard }) => {
+                self.policy.is_catching_up = is_catching_up;
+                self.unheard = unheard.filter(|_| is_catching_up);
                 ids.extend(&self.policy.withdrawn);
                 self.policy.withdrawn = Vec::from_iter(ids);
                 self.trouble = trouble.map(|it| it.to_string());
@@ -99,6 +114,13 @@ impl TrackerWatch {
         reading.warnings.extend(self.trouble.iter().map(|trouble| Warning {
             code: "withdrawn_trackers_unread",
             text: format!("No further tracker's key can be withdrawn: {trouble}."),
+        }));
+        reading.warnings.extend(self.unheard.iter().map(|why| Warning {
+            code: "withdrawn_trackers_unknown",
+            text: format!(
+                "No tracker's key is accepted until the other origin says which are withdrawn ({why}). \
+                 If it is lost, run: swarmcast tracker-key --data DIR --carry-on."
+            ),
         }));
     }
 }

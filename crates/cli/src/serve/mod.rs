@@ -26,7 +26,6 @@ mod settings;
 mod state;
 mod store;
 mod streams;
-mod survivor;
 mod tickets;
 mod token;
 mod withdrawals;
@@ -52,9 +51,8 @@ use self::host::Host;
 use self::pair::Pair;
 use self::store::Store;
 use self::streams::Streams;
-use self::survivor::SurvivorCopy;
 use crate::browsers::Renewals;
-use crate::directory::Directory;
+use crate::directory::{Directory, line_to};
 use crate::origin::cap_file::CapFile;
 use crate::origin::input::{EncoderArgs, Scheme};
 use crate::origin::kernel_limit::KernelLimit;
@@ -64,6 +62,7 @@ use crate::origin::{self, ServerArgs, dashboard, edge};
 use crate::reporter::Reporter;
 use crate::signals::Stop;
 use crate::status::Status;
+use crate::survivor::SurvivorCopy;
 use crate::ticket;
 
 /// For the fuzz targets.
@@ -203,7 +202,7 @@ impl Front {
         // The other server may catch up from this one before this one serves.
         withdrawals::gather(&args.data, &store).trouble.map_or(Ok(()), Err)?;
         let pair = args.standby.other().map(|other| {
-            let line = pair::line_to(other.clone(), egress.clone());
+            let line = line_to((other.clone(), pair::PATH), egress.clone());
             let copies = (store.clone(), SurvivorCopy::of(&args.data, &token));
             Pair::new((other, is_standby), copies, &token, line, inlets.clone()).map(Arc::new)
         });

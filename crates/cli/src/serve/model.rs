@@ -11,12 +11,13 @@ use tempfile::TempDir;
 
 use super::catalogue::{Catalogue, Stage, StreamId};
 use super::edits::Author;
-use super::pair::{Line, Pair};
+use super::pair::Pair;
 use super::requests::{Target, advance, put};
 use super::settings::Settings;
 use super::store::Store;
-use super::survivor::SurvivorCopy;
 use super::withdrawals;
+use crate::directory::Line;
+use crate::survivor::SurvivorCopy;
 
 const NAMES: [&str; 3] = ["derby", "cup", "final"];
 

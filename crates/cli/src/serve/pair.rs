@@ -2,7 +2,6 @@
 //! All that they share at first is the API's token, so one with an empty disk can catch up. See journal 1231.
 
 use std::collections::BTreeSet;
-use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -11,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
-use swarmcast_node::{Egress, clock};
+use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
 use swarmcast_server::Seal;
 use swarmcast_server::gateway::ApiCaller;
@@ -21,8 +20,8 @@ use super::catalogue::Catalogue;
 use super::challenge::{Challenge, Challenger};
 use super::inputs::Inlet;
 use super::store::Store;
-use super::survivor::SurvivorCopy;
-use crate::directory::post_sealed;
+use crate::directory::Line;
+use crate::survivor::SurvivorCopy;
 
 pub const PATH: &str = "/api/pair";
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -31,8 +30,6 @@ const API_TIMEOUT: Duration = Duration::from_secs(3);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(24);
 /// After this long unheard, the other server is taken to be gone.
 const SILENCE: TimeDelta = TimeDelta::secs(2);
-/// A call's HTTP head and its bare TCP segments, about.
-const CALL_OVERHEAD_BYTES: usize = 600;
 /// How often a server asks whether the other is still adding a stream.
 const ADDING_PAUSE: Duration = Duration::from_millis(50);
 
@@ -52,18 +49,6 @@ struct Message {
     /// This answer does not let the caller catch up, but the next may.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     call_again: bool,
-}
-
-/// Carries a sealed call to the other server, with an `Authorization` and a timeout, and returns its answer.
-pub type Line = Box<dyn Fn(&str, &[u8], Duration) -> Result<Vec<u8>> + Send + Sync>;
-
-/// The line to the server at this `HOST:PORT`.
-pub fn line_to(server: String, egress: Egress) -> Line {
-    Box::new(move |authorization, request, timeout| {
-        let (nowhere, bytes) = ((Ipv4Addr::UNSPECIFIED, 0), request.len() + CALL_OVERHEAD_BYTES);
-        egress.charge_datagram(clock::now(), nowhere.into(), bytes);
-        post_sealed((&server, PATH), authorization, request, timeout)
-    })
 }
 
 /// While it is held, the other server adds no stream of this name.
@@ -105,14 +90,14 @@ pub struct Pair {
     wanted: Mutex<BTreeSet<String>>,
     has_news: Condvar,
     other: Mutex<Other>,
-    survivor: Mutex<SurvivorCopy>,
+    survivor: Mutex<SurvivorCopy<Catalogue>>,
     has_caught_up: AtomicBool,
 }
 
 impl Pair {
     pub fn new(
         (name, is_standby): (String, bool),
-        (store, survivor): (Arc<Store>, SurvivorCopy),
+        (store, survivor): (Arc<Store>, SurvivorCopy<Catalogue>),
         token: &str,
         line: Line,
         inlets: Vec<Inlet>,

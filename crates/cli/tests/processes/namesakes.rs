@@ -72,13 +72,19 @@ fn a_deletion_is_refused_or_carried_out_and_never_guesses_among_removed_matches(
 }
 
 #[test]
-fn a_withdrawal_can_be_read_by_the_servers_user() {
+fn a_withdrawal_can_be_read_by_the_servers_user_and_a_mistyped_id_is_pointed_out() {
     let rig = Rig::new();
     Served::start(&rig, "data", "").states();
     let file = rig.path("data/withdrawn-trackers");
     fs::write(&file, "").unwrap();
     fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
-    rig.output_of("tracker-key --data data --withdraw 00000abc");
+    let key = String::from_utf8(rig.output_of("tracker-key --data data")).unwrap();
+    let id = u32::from_str_radix(key.split(' ').nth(1).unwrap(), 16).unwrap();
+    let withdraw = |id: u32| rig.spawn(&format!("tracker-key --data data --withdraw {id:08x}"));
+    withdraw(id ^ 0x10).wait_to_say("mistyped");
+    let mut right = withdraw(id);
+    right.succeeds();
+    assert!(!right.said().contains("mistyped"));
     assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o644);
 }
 

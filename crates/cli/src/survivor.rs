@@ -1,5 +1,5 @@
-//! The copy of its catalogue that a server keeps while it has outlived the other one. After a crash it
-//! catches up from that, and need not wait.
+//! A copy of what two servers share, for one that may outlive the other. After a crash it catches up
+//! from that, and need not wait.
 //!
 //! No disk can show that it has not been rolled back. So the copy is in the machine's memory, which
 //! no backup or snapshot of a disk holds, and which a reboot empties. See journal 1400.
@@ -8,22 +8,22 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{env, fs, io};
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use swarmcast_server::Seal;
 use swarmcast_server::durable::{self, LoadError, Readers};
-
-use super::catalogue::Catalogue;
 
 /// systemd empties `/dev/shm` of a service's files when it stops, and gives it this folder instead.
 const FOLDER_VARIABLE: &str = "RUNTIME_DIRECTORY";
 const SHARED_MEMORY: &str = "/dev/shm";
 
-pub struct SurvivorCopy {
+pub struct SurvivorCopy<T> {
     path: PathBuf,
     seal: Seal,
-    written: Option<Arc<Catalogue>>,
+    written: Option<Arc<T>>,
 }
 
-impl SurvivorCopy {
+impl<T: Serialize + DeserializeOwned> SurvivorCopy<T> {
     /// For the server that has this `data` folder and this `token`.
     pub fn of(data: &Path, token: &str) -> Self {
         let memory = env::var_os(FOLDER_VARIABLE).unwrap_or(SHARED_MEMORY.into());
@@ -39,7 +39,7 @@ impl SurvivorCopy {
     }
 
     /// It fails if there may be a copy, which cannot be read just now.
-    pub fn read(&self) -> io::Result<Option<Catalogue>> {
+    pub fn read(&self) -> io::Result<Option<T>> {
         let open = |sealed: &[u8]| serde_json::from_slice(&self.seal.open(sealed, &[])?).ok();
         match durable::load(&self.path, open) {
             Err(LoadError::Failing(_, error))
@@ -52,15 +52,15 @@ impl SurvivorCopy {
         }
     }
 
-    /// Afterwards there is a copy of `catalogue`, or none at all: then a restart only has to wait.
-    pub fn keep(&mut self, catalogue: Arc<Catalogue>) {
-        if self.written.as_ref().is_some_and(|it| Arc::ptr_eq(it, &catalogue)) && self.path.exists()
-        {
+    /// Afterwards there is a copy of `shared`, or none at all: then a restart only has to wait.
+    pub fn keep(&mut self, shared: Arc<T>) {
+        if self.written.as_ref().is_some_and(|it| Arc::ptr_eq(it, &shared)) && self.path.exists() {
             return;
         }
-        let sealed = self.seal.close(catalogue.to_json(), &[]);
+        let json = serde_json::to_vec(&*shared).map_err(io::Error::from);
+        let sealed = json.and_then(|it| self.seal.close(it, &[]));
         match sealed.is_ok_and(|it| durable::replace(&self.path, &it, Readers::Owner).is_ok()) {
-            true => self.written = Some(catalogue),
+            true => self.written = Some(shared),
             false => _ = self.clear(),
         }
     }
