@@ -20,7 +20,7 @@ for name, player in players.items():
         failed(f"a buyer was told {player.answer}")
     player.step(100)
 api("POST", "streams/ended/end")
-api("DELETE", "streams/deleted?recording=delete")
+api("DELETE", f"streams/{api('GET', 'streams/deleted')['id']}?recording=delete")
 stop(*feeds)
 for _ in range(21):
     time.sleep(5)

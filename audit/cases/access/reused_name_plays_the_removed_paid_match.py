@@ -25,7 +25,7 @@ def trial(old, new, network):
     for _ in range(8):
         time.sleep(2)
         buyer.step(100)
-    api("DELETE", f"streams/{old}?recording=delete")
+    api("DELETE", f"streams/{paid['id']}?recording=delete")
     stop(feed)
     time.sleep(15)
     BOX.watch(new, api("PUT", f"streams/{new}", {})["link"], output="/dev/null")

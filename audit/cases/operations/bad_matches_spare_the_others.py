@@ -75,7 +75,8 @@ faults += [] if wait_for(lambda: "The cap is now 20.0" in said("serve"), 20) els
 publish(idle)
 late = Viewer("late", idle["link"])
 faults += [] if wait_for(lambda: len(late.plays()) > 10, 30) else ["the idle match did not wake"]
-faults += [] if get("11.1.0.1:7350", "/good/hls/stream.m3u8")[0] == 200 else ["there is no HLS"]
+playlist = f"/{good['id'].split('.')[0]}/hls/stream.m3u8"
+faults += [] if get("11.1.0.1:7350", playlist)[0] == 200 else ["there is no HLS"]
 skips = sum(event["event"] != "played" for it in viewers for event in it.events() if event["unix_ms"] > began * 1000)
 wait = max(it.longest_wait(began) for it in viewers)
 if skips or wait > 3:

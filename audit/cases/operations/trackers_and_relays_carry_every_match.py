@@ -33,7 +33,7 @@ def kick_off(server, name, *flags):
         failed(f"{name} never went on air: {said(server)}")
     links = [stream(server, "ticket", name)["link"] if flags else match["link"] for _ in range(AUDIENCE)]
     first = 10 * (len(viewers) + 1)
-    viewers[match["id"].split(".")[0]] = [
+    viewers[match["page"].split("/")[-2]] = [
         Viewer(f"{name}-{nth}", link, "--listen", f"11.{first + nth}.0.1:0") for nth, link in enumerate(links)
     ]
 

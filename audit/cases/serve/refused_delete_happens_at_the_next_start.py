@@ -32,7 +32,7 @@ def trial(tag, nth):
     server.stream("end", "derby")
     time.sleep(5)
     Path(path(tag + ".fails")).touch()
-    status = server.call("DELETE", "streams/derby?recording=delete")[0]
+    status = server.call("DELETE", f"streams/{match['id']}?recording=delete")[0]
     time.sleep(2)
     before = pictures_in(match["recording"])
     server.terminate(), server.start().ready()

@@ -19,6 +19,8 @@ pub struct Folder {
     id: StreamId,
     by_id: PathBuf,
     by_name: Option<PathBuf>,
+    /// An empty folder, which says that this server has carried out the deletion.
+    receipt: PathBuf,
 }
 
 impl Folder {
@@ -27,6 +29,7 @@ impl Folder {
         let plain = StreamId { name: record.name(id).into(), number: id.number };
         Self {
             id: id.clone(),
+            receipt: streams.with_file_name("deleted").join(id.in_full()),
             by_id: streams.join(id.to_string()),
             by_name: record.owns_name.then(|| streams.join(plain.to_string())),
         }
@@ -65,6 +68,12 @@ impl Folder {
     /// Fails if it holds another stream's recording, or may do so.
     pub fn check_owner(&self, secret: &ServerSecret) -> Result<()> {
         let (folder, stream) = (self.path(), secret.stream_key(&self.id).stream());
+        let is_restored = folder.try_exists()? && self.receipt.try_exists()?;
+        ensure!(
+            !is_restored,
+            "{} was put back after it was deleted; delete it by hand",
+            folder.display()
+        );
         let has_our_link = link_file::read(folder).is_ok_and(|it| it.stream == stream);
         let key = text_file::read(folder.join("key"));
         let is_ours = match key.map(<[u8; 32] as hex::FromHex>::from_hex) {
@@ -77,7 +86,11 @@ impl Folder {
         Ok(())
     }
 
+    /// It is done only once, since whatever is there later has been restored.
     pub fn delete(&self, secret: &ServerSecret) -> Result<()> {
+        if self.receipt.try_exists()? {
+            return Ok(());
+        }
         let folder = self.path();
         if folder.try_exists()? {
             self.check_owner(secret)?;
@@ -86,6 +99,7 @@ impl Folder {
             fs::remove_dir_all(&self.by_id)?;
             tracing::info!("Deleted {}.", folder.display());
         }
-        Ok(())
+        File::open(self.by_id.with_file_name("."))?.sync_all()?;
+        Ok(create_durably(&self.receipt)?)
     }
 }

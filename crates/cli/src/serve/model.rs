@@ -11,6 +11,8 @@ use tempfile::TempDir;
 
 use super::catalogue::{Catalogue, Stage, StreamId};
 use super::edits::Author;
+use super::folders::Folder;
+use super::keys::ServerSecret;
 use super::pair::Pair;
 use super::requests::{Target, advance, put};
 use super::settings::Settings;
@@ -302,4 +304,17 @@ fn a_server_with_no_keys_cannot_carry_on_and_still_joins_the_other() {
     assert!(first.carry_on().is_err() && !first.has_caught_up());
     servers.start(1);
     assert!(first.replicate() && first.has_caught_up());
+}
+
+#[test]
+fn a_recording_that_is_restored_is_not_deleted_again() {
+    let data = TempDir::new().unwrap();
+    let (id, secret) = (StreamId { name: "cup".into(), number: 1 }, ServerSecret([1; 32]));
+    let folder = Folder::new(&data.path().join("streams"), &id, &Default::default());
+    for is_restored in [false, true] {
+        folder.create().unwrap();
+        folder.delete(&secret).unwrap();
+        assert_eq!(folder.path().exists(), is_restored);
+    }
+    assert!(folder.check_owner(&secret).is_err(), "the API would confirm another deletion");
 }
