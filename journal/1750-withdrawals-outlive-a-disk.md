@@ -17,3 +17,5 @@ Heartbeats could not carry the set: a 0.5 partner rejects one with a field that 
 **Test.** `an_origin_on_an_empty_disk_accepts_no_key_until_it_has_caught_up`, the seeded model in `serve/model.rs`, `withdrawn_tracker_returns_with_an_empty_disk.py` and `withdrawn_tracker_returns_with_a_rebuilt_origin.py`.
 
 **Cost.** Two origins with keyed trackers need TCP to each other. After a restart, trackers wait for one call, which takes up to 2 s if the other's machine has gone.
+
+The core gained only the flag that refuses keys. Against the commit before, `make paired` passed all 53 sets, with no difference in any figure.
