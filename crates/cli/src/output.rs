@@ -1,6 +1,6 @@
 //! Opening the files that a command is told to write.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, IsTerminal, Write};
 #[cfg(unix)]
 use std::os::fd::AsFd;
@@ -34,7 +34,7 @@ pub fn create(path: &Path, flag: &str) -> Result<File> {
         // Linux opens it anew, and would empty a file that the caller had opened with `>>`.
         File::options().create(true).append(true).open(path)
     } else {
-        set_aside(path).and_then(|()| File::create(path)).inspect(mark_in_use)
+        claim(path)
     };
     file.map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
 }
@@ -46,13 +46,50 @@ fn standard_output() -> io::Result<File> {
     return Ok(io::stdout().as_handle().try_clone_to_owned()?.into());
 }
 
-/// Keeps `export` from replacing a file that is still being written. On Windows, which has no
-/// `export`, a lock would also keep players from reading it.
-fn mark_in_use(file: &File) {
-    if cfg!(unix) && file.metadata().is_ok_and(|it| it.is_file()) {
-        // Some disks have no locks.
-        let _ = file.try_lock();
+/// Opens `path` as an empty file that no other viewer is writing. It never truncates one.
+fn claim(path: &Path) -> io::Result<File> {
+    let mut permissions = None;
+    loop {
+        // A file that has been made read-only is refused.
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        if !file.metadata()?.is_file() {
+            return Ok(file);
+        }
+        if mark_in_use(&file) && file.metadata()?.len() == 0 {
+            // Some disks have no modes.
+            let _ = permissions.map(|it| file.set_permissions(it));
+            return Ok(file);
+        }
+        permissions = Some(file.metadata()?.permissions());
+        drop(file);
+        match set_aside(path) {
+            // Another viewer has just done so.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            outcome => outcome?,
+        }
     }
+}
+
+/// Keeps `export` and other viewers from a file that is being written. Returns `false` if one of
+/// them has it. On Windows, which has no `export`, a lock would also keep players from reading it.
+fn mark_in_use(file: &File) -> bool {
+    // Some disks have no locks.
+    cfg!(windows) || !matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+}
+
+/// Whether two names lead to one file or pipe. Unless they are equal, it must exist.
+pub fn is_same_place(one: &Path, other: &Path) -> bool {
+    #[cfg(unix)]
+    let identity = |path: &Path| {
+        use std::os::unix::fs::{FileTypeExt, MetadataExt};
+        let is_stdout = path == Path::new("-");
+        let file = if is_stdout { standard_output().ok()?.metadata() } else { path.metadata() };
+        file.ok().filter(|it| !it.file_type().is_char_device()).map(|it| (it.dev(), it.ino()))
+    };
+    #[cfg(windows)]
+    let identity = |path: &Path| path.canonicalize().ok();
+    one != Path::new(NOWHERE)
+        && (one == other || identity(one).is_some_and(|it| Some(it) == identity(other)))
 }
 
 /// Whether `path` stands for something that the program's caller has opened.
@@ -77,17 +114,12 @@ pub fn follow_links(path: &Path) -> impl Iterator<Item = PathBuf> {
 /// Renames `match.ts` to the first of `match.ts.1`, `match.ts.2` and so on that is free, since
 /// what a viewer recorded before it was restarted cannot be fetched again.
 fn set_aside(path: &Path) -> io::Result<()> {
-    if !path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
-        return Ok(());
-    }
     let old = if path.is_symlink() { path.canonicalize()? } else { path.into() };
     let numbered = |number: u32| {
         let mut name = old.clone().into_os_string();
         name.push(format!(".{number}"));
         PathBuf::from(name)
     };
-    // A file that has been made read-only is refused.
-    let permissions = File::options().write(true).open(&old)?.metadata()?.permissions();
     // The name is taken first, since a rename would replace what another viewer has just put there.
     let take = |name: PathBuf| match File::create_new(&name) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => None,
@@ -98,11 +130,12 @@ fn set_aside(path: &Path) -> io::Result<()> {
     };
     let free = (1..).map(numbered).find_map(take).expect("the numbers do not end");
     let free = free.and_then(rename).map_err(|error| {
-        io::Error::new(error.kind(), format!("it is not empty, and cannot be renamed: {error}"))
+        io::Error::new(
+            error.kind(),
+            format!("it is in use or not empty, and cannot be renamed: {error}"),
+        )
     })?;
     let _ = writeln!(io::stderr(), "What was in {} is now in {}.", path.display(), free.display());
-    // Some disks have no modes.
-    let _ = File::create(&old)?.set_permissions(permissions);
     Ok(())
 }
 
@@ -121,5 +154,22 @@ pub fn format(choice: Option<FormatChoice>, path: &Path) -> Format {
         Some(FormatChoice::Mp4) => Format::Mp4,
         None if path.extension().is_some_and(|it| it == "mp4") => Format::Mp4,
         _ => Format::Ts,
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_viewers_never_share_a_file_though_neither_has_written_yet() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, aside] = ["match.ts", "match.ts.1"].map(|it| folder.path().join(it));
+        let [mut first, mut second] = [(); 2].map(|()| open(&path).unwrap());
+        first.write_all(b"first").and_then(|()| second.write_all(b"second")).unwrap();
+        assert_eq!([&aside, &path].map(|it| fs::read_to_string(it).unwrap()), ["first", "second"]);
+        let link = folder.path().join("link");
+        fs::hard_link(&path, &link).unwrap();
+        assert!(is_same_place(&path, &link) && !is_same_place(&path, &aside));
     }
 }

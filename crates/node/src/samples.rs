@@ -8,9 +8,8 @@ pub fn key() -> SigningKey {
     SigningKey::from_bytes(&[1; 32])
 }
 
-/// An origin that has cut one generation for each letter, and more: `K` for a keyframe.
-pub fn origin_with(script: &str) -> Origin {
-    let config = OriginConfig {
+pub fn config() -> OriginConfig {
+    OriginConfig {
         partner: None,
         key: key(),
         cap: Rate::kbps(10_000),
@@ -20,8 +19,12 @@ pub fn origin_with(script: &str) -> Origin {
         tickets: Default::default(),
         seed: [2; 32],
         params: &Params::DEFAULT,
-    };
-    let (mut origin, mut now) = (Origin::new(config, Instant::ZERO), Instant::ZERO);
+    }
+}
+
+/// An origin that has cut one generation for each letter, and more: `K` for a keyframe.
+pub fn origin_with(script: &str) -> Origin {
+    let (mut origin, mut now) = (Origin::new(config(), Instant::ZERO), Instant::ZERO);
     for letter in script.chars() {
         origin.ingest(now, &[0x47; 180 * 188], letter == 'K');
         now += TimeDelta::millis(150);

@@ -28,6 +28,7 @@ mod seal;
 mod server;
 mod tls;
 mod validity;
+pub mod vital;
 
 pub use certificate_files::CertificateFiles;
 pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};

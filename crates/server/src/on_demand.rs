@@ -5,7 +5,7 @@ use std::thread;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
-use crate::clock;
+use crate::{clock, vital};
 
 /// The thread goes on for this long after it was last wanted.
 const LINGER: TimeDelta = TimeDelta::secs(1_800);
@@ -21,7 +21,7 @@ impl OnDemand {
     pub fn want(&self, name: &str, work: impl FnOnce() + Send + 'static) {
         self.wanted_us.store(clock::now().as_micros(), SeqCst);
         if !self.is_running.swap(true, SeqCst)
-            && thread::Builder::new().name(name.into()).spawn(work).is_err()
+            && thread::Builder::new().name(name.into()).spawn(|| vital::run(work)).is_err()
         {
             self.note_end();
         }

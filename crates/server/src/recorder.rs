@@ -14,6 +14,8 @@ use crate::log::{Log, LogError};
 const BACKLOG: usize = 256;
 /// A generation that has waited this long for the disk has lost much of its time to reach viewers.
 const SLOW: TimeDelta = TimeDelta::secs(3);
+/// A disk that has confirmed nothing for this long is not merely slower than a pipe with no pacing.
+const STALLED: TimeDelta = TimeDelta::secs(1);
 
 /// A step on a generation's way to being published.
 #[derive(Clone, Copy, Debug)]
@@ -76,15 +78,23 @@ impl Recorder {
         Ok(())
     }
 
-    /// Whether the disk is keeping up. While it is not, leave the input unread.
+    /// Whether the disk is keeping up. While it is not, give the origin no input.
     pub fn has_room(&self) -> bool {
         self.unconfirmed.len() < BACKLOG
     }
 
     /// Whether the disk is holding the broadcast up.
     pub fn is_slow(&self) -> bool {
-        !self.has_room()
-            || self.unconfirmed.front().is_some_and(|&(_, cut)| clock::now() - cut > SLOW)
+        !self.has_room() || self.has_waited(SLOW)
+    }
+
+    /// Whether the disk has stopped, and no more may await it.
+    pub(crate) fn is_stalled(&self) -> bool {
+        !self.has_room() && self.has_waited(STALLED)
+    }
+
+    fn has_waited(&self, time: TimeDelta) -> bool {
+        self.unconfirmed.front().is_some_and(|&(_, cut)| clock::now() - cut > time)
     }
 
     fn poll_durable(&self) -> Result<Option<GenerationId>, LogError> {

@@ -129,6 +129,11 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
             *known = until.max(*known);
         }
         let mut uncovered = self.uncovered(&segments);
+        let older = Cover::runs_before_input_in(self.data);
+        let is_older = |it: &&(u64, Option<Epoch>)| it.1.is_some_and(|run| older.contains(&run));
+        if let Some(&(last, _)) = segments.iter().rfind(is_older) {
+            self.read_log_below(last + 1, &mut uncovered, input)?;
+        }
         // Where the log stood at the last start that saved this input, and at the first since that saved only others.
         let (mut own_start, mut others_start) = (None, None);
         replay_input(self.data, |finding| {

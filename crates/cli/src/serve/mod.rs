@@ -234,7 +234,7 @@ impl Front {
         });
         gateway.set_api(api.clone());
         token::note_address(&args.data, bound)?;
-        pair.into_iter().for_each(|pair| _ = thread::spawn(move || pair.run()));
+        pair.into_iter().for_each(|pair| _ = swarmcast_server::vital::spawn(move || pair.run()));
         let (reader, port) = (Some(port.start_sharing()?), Arc::new(port.into()));
         Ok((
             Self {

@@ -153,6 +153,7 @@ impl Worker {
         origin::describe_log(&log, status);
         let renditions = self.settings.renditions().map_err(|it| anyhow!(it))?;
         let mut ingest = Ingest::builder(renditions, socket.beneath().waker())?;
+        log.share_disk();
         ingest.save_through(log.save_input());
         encoder_args.configure(&mut ingest, args.max_delay());
         ingest.take_from(&self.encoders);

@@ -17,6 +17,8 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, SyncSender, TrySendError};
+use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -26,10 +28,15 @@ use swarmcast_proto::{Generation, GenerationId, SkipReason};
 
 /// A longer gap, such as a night asleep, takes one line instead of one for each generation.
 const LONGEST_LISTED_GAP: u32 = 10_000;
+/// Outcomes that may await a reader who has paused: about an hour's, or 10 MB.
+const QUEUE: usize = 32_768;
 
 /// Counts what players got, and writes it down if asked to.
 pub struct Events {
-    file: Mutex<Option<File>>,
+    /// To the thread that writes the file, so that the video never waits for it.
+    queue: Mutex<Option<SyncSender<String>>>,
+    /// The lines that found the queue full.
+    unwritten: AtomicU64,
     played: AtomicU64,
     skipped: AtomicU64,
     http_skipped: AtomicU64,
@@ -63,12 +70,20 @@ struct Line {
 }
 
 impl Events {
-    pub fn new(file: Option<File>) -> Self {
-        let (played, skipped, http_skipped, late) = Default::default();
-        Self { file: Mutex::new(file), played, skipped, http_skipped, late }
+    /// Also returns the thread that writes the `file`. It ends after [`Self::close`], or if it fails.
+    pub fn start(file: Option<File>) -> (Self, Option<JoinHandle<io::Result<()>>>) {
+        let (queue, thread) = file.map(start_writing).unzip();
+        let (unwritten, played, skipped, http_skipped, late) = Default::default();
+        (Self { queue: Mutex::new(queue), unwritten, played, skipped, http_skipped, late }, thread)
     }
 
-    /// Notes what happened at the output, or at the HTTP player with this address. It may block.
+    /// No more are to be written. Returns how many were left out because their reader was too slow.
+    pub fn close(&self) -> u64 {
+        *self.queue.lock() = None;
+        self.unwritten.load(Ordering::Relaxed)
+    }
+
+    /// Notes what happened at the output, or at the HTTP player with this address. It never blocks.
     pub fn record(&self, outcome: &Outcome, player: Option<SocketAddr>) {
         let (event, count) = match (outcome, player) {
             (Outcome::Played { .. }, _) => ("played", &self.played),
@@ -81,18 +96,16 @@ impl Events {
             _ => clock::wall().as_millis(),
         };
         let lines = lines(outcome);
-        count.fetch_add(lines.len() as u64, Ordering::Relaxed);
+        let line_count = lines.len() as u64;
+        count.fetch_add(line_count, Ordering::Relaxed);
 
-        let mut file = self.file.lock();
-        let Some(open) = file.as_mut() else { return };
-        let written = lines.into_iter().try_for_each(|line| {
-            let json = serde_json::to_string(&Line { event, unix_ms, player, ..line })?;
-            open.write_all((json + "\n").as_bytes())
+        let Some(queue) = &*self.queue.lock() else { return };
+        let text = lines.into_iter().map(|line| {
+            serde_json::to_string(&Line { event, unix_ms, player, ..line }).expect("it has no map")
+                + "\n"
         });
-        // The picture matters more than the record of it.
-        if let Err(error) = written {
-            *file = None;
-            let _ = writeln!(io::stderr(), "No more events will be written: {error}");
+        if let Err(TrySendError::Full(_)) = queue.try_send(text.collect()) {
+            self.unwritten.fetch_add(line_count, Ordering::Relaxed);
         }
     }
 
@@ -115,6 +128,17 @@ impl fmt::Display for Tally {
         }
         Ok(())
     }
+}
+
+fn start_writing(mut file: File) -> (SyncSender<String>, JoinHandle<io::Result<()>>) {
+    let (queue, texts) = mpsc::sync_channel::<String>(QUEUE);
+    let thread = thread::spawn(move || {
+        // The picture matters more than the record of it, so it plays on.
+        texts.iter().try_for_each(|text| file.write_all(text.as_bytes())).inspect_err(|error| {
+            let _ = writeln!(io::stderr(), "No more events will be written: {error}");
+        })
+    });
+    (queue, thread)
 }
 
 fn lines(outcome: &Outcome) -> Vec<Line> {
@@ -214,9 +238,24 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let played =
             Outcome::Played { generation, ingest_time: written - TimeDelta::secs(2), written };
-        Events::new(file.reopen().ok()).record(&played, None);
+        let (events, writer) = Events::start(file.reopen().ok());
+        events.record(&played, None);
+        events.close();
+        writer.unwrap().join().unwrap().unwrap();
         let line: serde_json::Value = serde_json::from_reader(file).unwrap();
         assert!(line["unix_ms"].as_u64().unwrap() < latest_ms && line["delay_ms"] == 2_000);
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn a_reader_that_pauses_holds_nothing_up_and_every_event_is_written_or_counted() {
+        let (reader, pipe) = io::pipe().unwrap();
+        let (events, _) = Events::start(Some(std::os::fd::OwnedFd::from(pipe).into()));
+        let outcome = Outcome::Dropped(any_generation());
+        (0..2 * QUEUE).for_each(|_| events.record(&outcome, None));
+        let unwritten = events.close() as usize;
+        assert!((1..=QUEUE).contains(&unwritten), "{unwritten}");
+        assert_eq!(io::read_to_string(reader).unwrap().lines().count() + unwritten, 2 * QUEUE);
     }
 
     #[test]

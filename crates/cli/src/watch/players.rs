@@ -18,6 +18,8 @@ use crate::signals::Stop;
 use crate::{address, output};
 
 const USUAL_HTTP_PORT: u16 = 7380;
+/// At the end, a file or the reader of events gets this much longer than players do.
+const RECORDS_GRACE: TimeDelta = TimeDelta::secs(3);
 
 #[derive(clap::Args)]
 #[group(id = "players")]
@@ -49,28 +51,30 @@ pub struct Args {
 pub struct Players {
     output: Queue,
     output_thread: JoinHandle<io::Result<()>>,
+    /// The output is a file, and no player.
+    is_recording: bool,
     http: HttpServer,
     http_address: SocketAddr,
     launched: Option<Launched>,
     events: Arc<Events>,
+    events_thread: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl Players {
     pub fn start(args: &Args) -> Result<Self> {
-        ensure!(
-            args.events.is_none()
-                || args.events != args.output
-                || args.events == Some(output::NOWHERE.into()),
-            "--events and --output name the same place, which would spoil the video; change one"
-        );
+        ensure_apart(args)?;
         let listener = listen(args)?;
         let http_address = listener.local_addr()?;
         // With no `--output`, generations are still played, so that they are reported alike.
         let path = args.output.as_deref().unwrap_or(output::NOWHERE.as_ref());
         let (mut sink, format) = (output::open(path)?, output::format(args.format, path));
+        // Now that the output exists, another name for it can be told.
+        ensure_apart(args)?;
+        let is_recording = sink.metadata().is_ok_and(|it| it.is_file());
         let file =
             args.events.as_deref().map(|path| output::create(path, "--events")).transpose()?;
-        let events = Arc::new(Events::new(file));
+        let (events, events_thread) = Events::start(file);
+        let events = Arc::new(events);
 
         player::cut_off_late_writes()?;
         let (for_output, for_http) = (events.clone(), events.clone());
@@ -90,7 +94,16 @@ impl Players {
         }
         let url = format!("http://{nearest}/stream.ts");
         let launched = args.player.map(|choice| Launched::start(choice, &url)).transpose()?;
-        Ok(Self { output, output_thread, http, http_address, launched, events })
+        Ok(Self {
+            output,
+            output_thread,
+            is_recording,
+            http,
+            http_address,
+            launched,
+            events,
+            events_thread,
+        })
     }
 
     /// Where to point a player.
@@ -131,6 +144,7 @@ impl Players {
     }
 
     /// Gives players up to `grace` to take what is queued. A signal cuts the wait short.
+    /// Fails if a recording or the events are left incomplete.
     pub fn finish(mut self, grace: TimeDelta, stop: &Stop) -> Result<Tally> {
         drop(self.output);
         self.http.close();
@@ -144,16 +158,52 @@ impl Players {
         {
             thread::sleep(Duration::from_millis(10));
         }
+        let patience = if self.is_recording { RECORDS_GRACE } else { TimeDelta::ZERO };
+        let output = outcome_of(self.output_thread, patience);
+        let unwritten = self.events.close();
+        let events = self.events_thread.map_or(Some(Ok(())), |it| outcome_of(it, RECORDS_GRACE));
         self.launched.as_mut().map_or(Ok(()), Launched::check)?;
-        match self.output_thread.is_finished().then(|| self.output_thread.join()) {
-            // A broken pipe is only the player being closed.
-            Some(Ok(Err(error))) if error.kind() != ErrorKind::BrokenPipe => {
+        match (output, events) {
+            (Some(Err(error)), _) => {
                 bail!("cannot write the stream: {error}; free some space, or change --output")
             }
-            Some(Err(panic)) => std::panic::resume_unwind(panic),
-            _ => Ok(self.events.tally()),
+            (None, _) if self.is_recording => {
+                bail!("the end of the stream was not written, as the disk for --output has stalled")
+            }
+            (_, Some(Err(error))) => {
+                bail!("cannot write the events: {error}; free some space, or change --events")
+            }
+            (_, Some(Ok(()))) if unwritten == 0 => Ok(self.events.tally()),
+            _ => bail!(
+                "some events were not written, as whatever takes --events has stalled; \
+                 the video was not held up ({})",
+                self.events.tally()
+            ),
         }
     }
+}
+
+fn ensure_apart(args: &Args) -> Result<()> {
+    let both = args.events.as_ref().zip(args.output.as_ref());
+    ensure!(
+        !both.is_some_and(|(events, video)| output::is_same_place(events, video)),
+        "--events and --output name the same place, which would spoil the video; change one"
+    );
+    Ok(())
+}
+
+/// How a writing thread has ended, unless it still runs after `patience`.
+fn outcome_of(writer: JoinHandle<io::Result<()>>, patience: TimeDelta) -> Option<io::Result<()>> {
+    let give_up = clock::now() + patience;
+    while !writer.is_finished() && clock::now() < give_up {
+        thread::sleep(Duration::from_millis(1));
+    }
+    writer.is_finished().then(|| match writer.join() {
+        // A broken pipe is only its reader being closed.
+        Ok(Err(error)) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        Ok(outcome) => outcome,
+        Err(panic) => std::panic::resume_unwind(panic),
+    })
 }
 
 /// Browsers name a page's origin by its scheme, host and port alone.

@@ -56,13 +56,15 @@ fn the_log_is_not_trimmed_where_the_saved_input_has_been_damaged() {
         let half = clip.repeat(10_000_000 / clip.len());
         record(rig, &half, "");
         let (log, damaged) = (rig.segments(), input_files(&rig.path("data")).remove(0));
+        let next = rig.path(&format!("data/log/{:012}.seg", log.len()));
         let written = damaged.metadata().unwrap().modified().unwrap();
         let mut bytes = fs::read(&damaged).unwrap();
         bytes[1_000] ^= 1;
         fs::write(&damaged, bytes).unwrap();
         fs::File::open(&damaged).unwrap().set_modified(written).unwrap();
         record(rig, &half, "");
-        assert!(log.iter().any(|it| !it.exists()), "nothing was trimmed");
+        assert!(!next.exists(), "nothing was trimmed");
+        assert!(log.iter().all(|it| it.exists()));
         assert!(rig.output_of("export data --rendition 0").starts_with(&clip[..100_000]));
     });
 }
@@ -144,4 +146,19 @@ fn retain_bounds_the_input_and_the_log_together_and_says_what_it_deletes() {
     let of_log = rig.command("export data --rendition 0").output().unwrap();
     assert!(String::from_utf8_lossy(&of_log.stderr).contains("with no --rendition"));
     rig.output_of("verify data");
+}
+
+#[test]
+fn under_retain_a_lost_cover_repeats_no_video() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin(&format!("{FLAGS} --retain 1MB"));
+    let encoder = Encoder::start(&mut origin);
+    wait_until("the first input has gone", || rig.path("data/input/oldest.trimmed").exists());
+    encoder.finish();
+    origin.succeeds();
+    let whole = rig.output_of("export data");
+    let files = fs::read_dir(rig.path("data/input")).unwrap().map(|it| it.unwrap().path());
+    let covers = files.filter(|it| it.extension().unwrap() == "cover");
+    assert_eq!(covers.filter(|it| fs::remove_file(it).is_ok()).count(), 1);
+    assert!(rig.output_of("export data") == whole);
 }

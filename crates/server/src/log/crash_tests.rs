@@ -10,9 +10,7 @@ use super::ends::Ends;
 use super::frame::{Piece, frame, pieces};
 use super::segments::Segments;
 
-const AMPLE: u64 = 4_000;
-/// Holds a third of sixty records, so retention has to act.
-const TIGHT: u64 = 800;
+const SEGMENT_BYTES: u64 = 500;
 
 /// A disk that knows what has been synced. Clones share it.
 #[derive(Clone, Default)]
@@ -167,8 +165,10 @@ fn record(number: u8) -> Vec<u8> {
 }
 
 /// One run of an origin: commits `numbers` in batches, and returns those that were confirmed.
-fn run(disk: &Model, retention: u64, numbers: std::ops::Range<u8>) -> Vec<u8> {
-    let Ok((mut log, _)) = Segments::recover(disk.clone(), retention) else { return Vec::new() };
+fn run(disk: &Model, numbers: std::ops::Range<u8>) -> Vec<u8> {
+    let Ok((mut log, _)) = Segments::recover(disk.clone(), SEGMENT_BYTES) else {
+        return Vec::new();
+    };
     let numbers: Vec<_> = numbers.collect();
     let confirmed = |batch: &&[u8]| log.commit(batch.iter().copied().map(record)).is_ok();
     numbers.chunks(3).filter(confirmed).flatten().copied().collect()
@@ -192,11 +192,11 @@ fn each_crash(
 
 #[test]
 fn what_was_confirmed_survives_two_crashes_in_a_row_at_any_steps() {
-    let first = |disk: &Model| run(disk, AMPLE, 0..20);
-    let second = |disk: &Model| run(disk, AMPLE, 100..115);
+    let first = |disk: &Model| run(disk, 0..20);
+    let second = |disk: &Model| run(disk, 100..115);
     each_crash(&Model::default(), first, |disk, earlier| {
         each_crash(&disk, second, |disk, later| {
-            let (_, recovered) = Segments::recover(disk.clone(), AMPLE).unwrap();
+            let (_, recovered) = Segments::recover(disk.clone(), SEGMENT_BYTES).unwrap();
             let (numbers, _) = disk.contents();
             assert!(earlier.iter().chain(later).all(|number| numbers.contains(number)));
             assert!(numbers.is_sorted_by(|a, b| a < b), "{numbers:?}");
@@ -211,23 +211,9 @@ fn what_was_confirmed_survives_two_crashes_in_a_row_at_any_steps() {
 }
 
 #[test]
-fn the_newest_confirmed_record_survives_a_crash_while_retention_deletes() {
-    let before = Model::default();
-    run(&before, AMPLE, 0..10);
-    // The second retention has been lowered to less than the old segment alone.
-    for retention in [TIGHT, 400] {
-        let next = |disk: &Model| run(disk, retention, 10..60);
-        each_crash(&before, next, |disk, confirmed| {
-            let (_, recovered) = Segments::recover(disk, retention).unwrap();
-            assert!(recovered.last.unwrap()[0] >= *confirmed.last().unwrap_or(&9));
-        });
-    }
-}
-
-#[test]
 fn after_one_failure_nothing_is_confirmed_though_the_disk_works_again() {
     for steps in 1..25 {
-        let confirmed = run(&Model::default().failing_after(steps), AMPLE, 0..60);
+        let confirmed = run(&Model::default().failing_after(steps), 0..60);
         assert!(confirmed.len() < 60);
         assert!(confirmed.iter().copied().eq(0..confirmed.len() as u8), "{confirmed:?}");
     }
@@ -236,16 +222,16 @@ fn after_one_failure_nothing_is_confirmed_though_the_disk_works_again() {
 #[test]
 fn a_last_record_torn_at_any_byte_is_cut_off() {
     let whole = Model::default();
-    run(&whole, AMPLE, 0..3);
+    run(&whole, 0..3);
     let last_len = frame(&record(2)).len();
     for lost in 1..last_len {
         let mut disk = whole.after_crash(Fate::Kept);
         // A write that never finished was never noted.
         disk.0.borrow_mut().ends.clear();
         disk.truncate(0, whole.list().unwrap()[0].1 - lost as u64).unwrap();
-        let (_, recovered) = Segments::recover(disk.clone(), AMPLE).unwrap();
+        let (_, recovered) = Segments::recover(disk.clone(), SEGMENT_BYTES).unwrap();
         assert_eq!(recovered.discarded_bytes, (last_len - lost) as u64);
-        run(&disk, AMPLE, 9..10);
+        run(&disk, 9..10);
         assert_eq!(disk.contents(), (vec![0, 1, 9], 0));
     }
 }
@@ -253,25 +239,25 @@ fn a_last_record_torn_at_any_byte_is_cut_off() {
 #[test]
 fn a_start_does_not_hide_that_confirmed_records_were_cut_off() {
     let mut disk = Model::default();
-    run(&disk, AMPLE, 0..3);
+    run(&disk, 0..3);
     disk.truncate(0, disk.list().unwrap()[0].1 - 1).unwrap();
-    run(&disk, AMPLE, 9..10);
+    run(&disk, 9..10);
     assert_eq!(disk.contents(), (vec![0, 1, 9], 1));
     disk.remove(1).unwrap();
-    run(&disk, AMPLE, 10..11);
+    run(&disk, 10..11);
     assert!(disk.0.borrow().files.keys().eq(&[0, 2]));
 }
 
 #[test]
 fn any_flipped_bit_is_noticed_and_costs_only_its_own_record() {
     let whole = Model::default();
-    run(&whole, AMPLE, 0..3);
+    run(&whole, 0..3);
     let owners = (0..3).flat_map(|number| vec![number; frame(&record(number)).len() * 8]);
     for (bit, owner) in owners.enumerate() {
         let disk = whole.after_crash(Fate::Kept);
         disk.0.borrow_mut().open_file().0[bit / 8] ^= 1 << (bit % 8);
         assert!(pieces(&disk.read(0).unwrap()).any(|piece| matches!(piece, Piece::Damaged(_))));
-        run(&disk, AMPLE, 9..10);
+        run(&disk, 9..10);
         let others = [0, 1, 2, 9].into_iter().filter(|&number| number != owner).collect();
         assert_eq!(disk.contents(), (others, 1), "bit {bit}");
     }
@@ -280,7 +266,7 @@ fn any_flipped_bit_is_noticed_and_costs_only_its_own_record() {
 #[test]
 fn a_start_leaves_every_byte_that_it_cannot_read() {
     let disk = Model::default();
-    run(&disk, AMPLE, 0..40);
+    run(&disk, 0..40);
     // As if a later release had framed them.
     for (bytes, _) in disk.0.borrow_mut().files.values_mut() {
         let magics =
@@ -288,36 +274,8 @@ fn a_start_leaves_every_byte_that_it_cannot_read() {
         magics.into_iter().for_each(|at| bytes[at + 3] = b'2');
     }
     let before = disk.0.borrow().files.clone();
-    let (_, recovered) = Segments::recover(disk.clone(), AMPLE).unwrap();
+    let (_, recovered) = Segments::recover(disk.clone(), SEGMENT_BYTES).unwrap();
     assert_eq!(recovered.damaged_bytes, before.values().map(|it| it.0.len() as u64).sum::<u64>());
-    assert_eq!(run(&disk, AMPLE, 50..53), [50, 51, 52]);
+    assert_eq!(run(&disk, 50..53), [50, 51, 52]);
     assert!(before.len() > 2 && disk.0.borrow().files.iter().take(before.len()).eq(&before));
-}
-
-#[test]
-fn retention_spares_the_newest_intact_record_though_damage_follows_it() {
-    let disk = Model::default();
-    run(&disk, AMPLE, 0..10);
-    run(&disk, AMPLE, 10..20);
-    disk.0.borrow_mut().open_file().0.fill(0);
-    each_crash(
-        &disk,
-        |disk| run(disk, 400, 20..30),
-        |disk, _| assert!(Segments::recover(disk, 400).unwrap().1.last.unwrap()[0] >= 9),
-    );
-}
-
-#[test]
-fn the_log_keeps_the_newest_records_and_stays_within_its_retention() {
-    let disk = Model::default();
-    for start in (0..250).step_by(10) {
-        let (mut log, _) = Segments::recover(disk.clone(), TIGHT).unwrap();
-        for number in start..start + 10 {
-            log.commit([record(number)].into_iter()).unwrap();
-            let size: u64 = disk.list().unwrap().iter().map(|&(_, len)| len).sum();
-            assert!(size <= TIGHT && (number < 20 || size > TIGHT * 3 / 4), "{size} bytes");
-            let (numbers, _) = disk.contents();
-            assert!(numbers.iter().copied().eq(numbers[0]..=number));
-        }
-    }
 }

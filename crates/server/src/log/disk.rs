@@ -1,20 +1,23 @@
 //! The file operations that the log rests on, few enough for tests to fail each one.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::ends::{Ends, EndsFile};
+use super::frame::{Piece, pieces};
 
 /// The least that a failing disk loses at once, since Linux reads by pages.
 const BLOCK_BYTES: usize = 4_096;
+/// Stands for bytes that cannot be read, and is found as damage. Zeros could pass for an unfinished write.
+const UNREADABLE: u8 = 0xff;
 
 /// A folder of numbered segments. No change is durable before the matching sync.
 pub trait Disk {
     /// Every segment's number and length, in order.
     fn list(&self) -> io::Result<Vec<(u64, u64)>>;
-    /// A whole segment, with zeros for what the disk cannot read.
+    /// A whole segment, with [`UNREADABLE`] for what the disk cannot read.
     fn read(&self, segment: u64) -> io::Result<Vec<u8>>;
     /// Makes an empty segment, and opens it.
     fn create(&mut self, segment: u64) -> io::Result<()>;
@@ -80,6 +83,18 @@ impl Folder {
     /// When a segment was last written to.
     pub fn written_at(&self, number: u64) -> Option<std::time::SystemTime> {
         self.path_of(number).metadata().ok()?.modified().ok()
+    }
+
+    /// The first intact record near the start of a segment that `parse` accepts.
+    pub fn first_in<T>(&self, segment: u64, parse: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
+        /// Two of the largest generations.
+        const START_BYTES: u64 = 132 << 10;
+        let mut start = Vec::new();
+        File::open(self.path_of(segment)).ok()?.take(START_BYTES).read_to_end(&mut start).ok()?;
+        pieces(&start).find_map(|piece| match piece {
+            Piece::Record(record) => parse(record),
+            _ => None,
+        })
     }
 
     /// The file that holds a segment.
@@ -182,12 +197,12 @@ fn is_missing_or_forbidden(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied)
 }
 
-/// `len` bytes, with zeros for each block that `read_at` fails on. Zeros are found as damage.
+/// `len` bytes, with [`UNREADABLE`] for each block that `read_at` fails on.
 fn read_by_blocks(len: usize, read_at: impl Fn(&mut [u8], u64) -> Option<()>) -> Vec<u8> {
     let mut bytes = vec![0; len];
     for (block, at) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
         if read_at(block, at).is_none() {
-            block.fill(0);
+            block.fill(UNREADABLE);
         }
     }
     bytes
@@ -216,7 +231,7 @@ mod tests {
             block.fill(7);
             (at != BLOCK_BYTES as u64).then_some(())
         };
-        let expected = [vec![7; BLOCK_BYTES], vec![0; BLOCK_BYTES], vec![7; 5]].concat();
+        let expected = [vec![7; BLOCK_BYTES], vec![UNREADABLE; BLOCK_BYTES], vec![7; 5]].concat();
         assert_eq!(read_by_blocks(expected.len(), read_at), expected);
     }
 

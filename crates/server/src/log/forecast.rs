@@ -40,7 +40,7 @@ impl Forecaster {
     }
 
     /// What can be said before any video has come.
-    pub fn at_start(space: &Space) -> Option<String> {
+    pub fn at_start(space: &mut Space) -> Option<String> {
         Some(describe(&space.room()?, USUAL_BYTES_PER_S))
     }
 
@@ -51,7 +51,7 @@ impl Forecaster {
     }
 
     /// Returns a sentence when the rate is first known.
-    pub fn update(&mut self, now: Instant, space: &Space) -> Option<String> {
+    pub fn update(&mut self, now: Instant, space: &mut Space) -> Option<String> {
         let all = ALL_BYTES.load(Ordering::Relaxed);
         if self.bytes == 0 && self.rates.is_empty() {
             (self.began, self.all_before) = (now, all);

@@ -44,6 +44,26 @@ pub fn pieces(mut segment: &[u8]) -> impl Iterator<Item = Piece<'_>> {
     })
 }
 
+/// The length of the unfinished write that a segment ends in: part of a record, or the zeros that
+/// a power cut leaves where a file's length reached the disk before its bytes.
+pub fn unfinished_bytes(segment: &[u8]) -> usize {
+    /// A disk writes no less than this at once.
+    const SECTOR_BYTES: usize = 512;
+    let (mut offset, mut intact_end) = (0, 0);
+    for piece in pieces(segment) {
+        offset += piece.span();
+        if let Piece::Record(_) = piece {
+            intact_end = offset;
+        }
+    }
+    let zeros_from = segment.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+    // A record that is damaged may itself end in some zeros.
+    let written = zeros_from.next_multiple_of(SECTOR_BYTES).min(segment.len());
+    let is_unfinished = zeros_from <= intact_end
+        || matches!(first_piece(&segment[intact_end..written]), Piece::Torn(_));
+    if is_unfinished { segment.len() - intact_end } else { 0 }
+}
+
 fn first_piece(bytes: &[u8]) -> Piece<'_> {
     let Some((len, sum)) = header(bytes) else {
         if bytes.len() < HEADER_BYTES && bytes.iter().zip(MAGIC).all(|(a, b)| a == b) {

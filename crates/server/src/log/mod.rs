@@ -20,6 +20,7 @@ mod trim;
 mod walk;
 mod watch;
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -47,6 +48,9 @@ pub const DEFAULT_RETENTION_BYTES: u64 = u64::MAX;
 /// With less, a segment could not hold the largest generation.
 pub const LEAST_RETENTION_BYTES: u64 = 1_000_000;
 
+/// The data folders that this process has locked. To try a lock instead could make its owner's start fail.
+static HELD: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
 /// A data folder that no other origin can use while this exists, or its process lives.
 pub struct DataFolder {
     path: PathBuf,
@@ -61,10 +65,17 @@ impl DataFolder {
         keep_private(&segments_in(path)).map_err(unusable)?;
         let lock = File::create(path.join("lock")).map_err(unusable)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), lock }),
+            Ok(()) => {
+                HELD.lock().insert(path.to_owned());
+                Ok(Self { path: path.to_owned(), lock })
+            }
             Err(TryLockError::WouldBlock) => Err(LogError::InUse(path.to_owned())),
             Err(TryLockError::Error(error)) => Err(unusable(error)),
         }
+    }
+
+    fn is_held(path: &Path) -> bool {
+        HELD.lock().contains(path)
     }
 
     /// Whether anything has been recorded here.
@@ -76,6 +87,7 @@ impl DataFolder {
 impl Drop for DataFolder {
     /// Closing the file is not enough. A child that another thread is starting has a copy of it.
     fn drop(&mut self) {
+        HELD.lock().remove(&self.path);
         let _ = self.lock.unlock();
     }
 }
@@ -87,6 +99,7 @@ pub struct Log {
     stream: StreamKey,
     retention_bytes: u64,
     rewind_window: Option<Duration>,
+    is_one_of_many: bool,
     saved_input: Option<WriterThread>,
     last_epoch: Option<Epoch>,
     damaged_bytes: u64,
@@ -94,7 +107,7 @@ pub struct Log {
 }
 
 impl Log {
-    /// Recovers from however the last run ended. The log will stay within `retention_bytes`.
+    /// Recovers from however the last run ended. `retention_bytes` counts from [`Self::save_input`] on.
     pub fn open(
         folder: DataFolder,
         stream: &StreamKey,
@@ -103,7 +116,7 @@ impl Log {
         // It is there already, or else `verify` will say that it is not. Neither stops a broadcast.
         let _ = EndsFile::beside(&segments_in(&folder.path)).create();
         let disk = Folder::new(&segments_in(&folder.path));
-        let (segments, found) = Segments::recover(disk, retention_bytes.max(LEAST_RETENTION_BYTES))
+        let (segments, found) = Segments::recover(disk, u64::MAX)
             .map_err(|error| LogError::Unusable(folder.path.clone(), error))?;
         let epoch_of = |record: Vec<u8>| {
             Generation::from_record(&record, stream)
@@ -118,6 +131,7 @@ impl Log {
             stream: *stream,
             retention_bytes,
             rewind_window: None,
+            is_one_of_many: false,
             saved_input: None,
             last_epoch,
             damaged_bytes,
@@ -131,13 +145,25 @@ impl Log {
         self.rewind_window = Some(window);
     }
 
+    /// Says that the server has many streams on this disk, so that one with no video must take none
+    /// of its room. Call it before [`Self::save_input`].
+    pub fn share_disk(&mut self) {
+        self.is_one_of_many = true;
+    }
+
     /// Begins to save, beside the log, whatever passes the tap, and to look after the disk's room.
     /// From here on the retention is that of the two together.
     pub fn save_input(&mut self) -> InputTap {
-        let data = self.folder.path.clone();
         let limit = Some(self.retention_bytes).filter(|&it| it != DEFAULT_RETENTION_BYTES);
-        let mut space = Space::new(&data, self.stream, limit, self.segments.open_number());
-        space.rewind_window = self.rewind_window;
+        let mut space = Space::new(&self.folder.path, self.stream, limit, self.rewind_window);
+        if self.is_one_of_many {
+            space.share_disk();
+        }
+        self.save_input_within(space)
+    }
+
+    fn save_input_within(&mut self, space: Space) -> InputTap {
+        let data = self.folder.path.clone();
         self.segments.set_segment_bytes(space.segment_bytes());
         let space = Arc::new(Mutex::new(space));
         let (writer, tap) = WriterThread::start(data, space.clone(), self.segments.open_number());

@@ -1,15 +1,12 @@
 //! Reads a log from end to end, checking everything. It is safe beside a running origin.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Read;
 use std::ops::Range;
 use std::path::Path;
 
 use swarmcast_proto::{Epoch, Generation, GenerationId, MAX_RENDITIONS, StreamKey};
 
 use super::disk::{Disk, Folder};
-use super::frame::{Piece, pieces};
 use super::walk::{Step, walk};
 use super::{Finding, Flaw, LogError, segments_in};
 
@@ -65,14 +62,7 @@ pub fn runs_by_segment(data: &Path, stream: &StreamKey) -> Vec<(u64, Option<Epoc
 
 /// The run of a segment's first intact generation. It reads only the start of the file.
 pub(super) fn first_run_in(disk: &Folder, segment: u64, stream: &StreamKey) -> Option<Epoch> {
-    /// Two of the largest generations.
-    const START_BYTES: u64 = 132 << 10;
-    let mut start = Vec::new();
-    File::open(disk.path_of(segment)).ok()?.take(START_BYTES).read_to_end(&mut start).ok()?;
-    pieces(&start).find_map(|piece| match piece {
-        Piece::Record(record) => Some(Generation::from_record(record, stream)?.id().epoch.run()),
-        _ => None,
-    })
+    disk.first_in(segment, |record| Some(Generation::from_record(record, stream)?.id().epoch.run()))
 }
 
 fn follows(previous: GenerationId, id: GenerationId) -> bool {

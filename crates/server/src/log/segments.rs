@@ -1,15 +1,13 @@
-//! An append-only sequence of opaque records, in segments, of which the oldest are deleted.
+//! An append-only sequence of opaque records, in segments. It deletes no record.
 
-use std::collections::VecDeque;
 use std::io;
 
 use super::disk::Disk;
-use super::frame::{Piece, frame, pieces};
+use super::ends::Ends;
+use super::frame::{Piece, frame, pieces, unfinished_bytes};
 
 /// Recovery and export read a segment whole, so none may be large.
 pub const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
-/// Retention lets go of one segment at a time, so of at most this fraction of the log.
-const FEWEST_SEGMENTS: u64 = 8;
 
 /// What an earlier run left behind.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -25,12 +23,9 @@ pub struct Recovered {
 /// The writing end.
 pub struct Segments<D> {
     disk: D,
-    retention_bytes: u64,
     segment_bytes: u64,
-    /// Each segment's number and length, oldest first.
-    held: VecDeque<(u64, u64)>,
-    /// The segment with the newest intact record, which tells the next run which epoch to exceed.
-    spared: u64,
+    /// The newest segment's number and length.
+    newest: Option<(u64, u64)>,
     /// The least number for a new segment. To use that of a lost one again would hide the loss.
     least_number: u64,
     state: State,
@@ -48,16 +43,15 @@ enum State {
 impl<D: Disk> Segments<D> {
     /// Cuts off a last write that never finished. Whatever else cannot be read is left as it is:
     /// it may have been confirmed, and a repaired disk or another release may read it.
-    pub fn recover(mut disk: D, retention_bytes: u64) -> io::Result<(Self, Recovered)> {
-        let mut held = VecDeque::from(disk.list()?);
-        let (mut recovered, ends) = (Recovered::default(), disk.ends().unwrap_or_default());
-        let least_number = ends.last_key_value().map_or(0, |(number, _)| number.saturating_add(1));
-        if let Some((number, _)) = held.pop_back() {
+    /// New segments will have up to `segment_bytes`, or [`LARGEST_SEGMENT_BYTES`] if that is less.
+    pub fn recover(mut disk: D, segment_bytes: u64) -> io::Result<(Self, Recovered)> {
+        let mut held = disk.list()?;
+        let (mut recovered, ends) = (Recovered::default(), disk.ends());
+        let last_end = ends.as_ref().and_then(Ends::last_key_value);
+        let least_number = last_end.map_or(0, |(number, _)| number.saturating_add(1));
+        if let Some((number, _)) = held.pop() {
             let bytes = disk.read(number)?;
-            // Part of a record that was confirmed is no unfinished write.
-            if ends.get(&number).is_none_or(|&end| end <= bytes.len() as u64) {
-                recovered.discarded_bytes = torn_bytes(&bytes);
-            }
+            recovered.discarded_bytes = torn_bytes(&bytes, number, ends.as_ref()) as u64;
             let kept = bytes.len() as u64 - recovered.discarded_bytes;
             if last_record(&bytes).0.is_some() {
                 // Synced even if whole: the last run may have been killed between write and sync.
@@ -66,25 +60,21 @@ impl<D: Disk> Segments<D> {
             }
             match kept {
                 0 => disk.remove(number)?,
-                _ => held.push_back((number, kept)),
+                _ => held.push((number, kept)),
             }
         }
-        let mut spared = held.back().map_or(0, |&(number, _)| number);
         for &(number, _) in held.iter().rev() {
             let bytes = disk.read(number)?;
             let (record, bytes_after) = last_record(&bytes);
             recovered.damaged_bytes += bytes_after;
             if let Some(record) = record {
-                (recovered.last, spared) = (Some(record.to_vec()), number);
+                recovered.last = Some(record.to_vec());
                 break;
             }
         }
-        let segment_bytes = (retention_bytes / FEWEST_SEGMENTS).min(LARGEST_SEGMENT_BYTES);
-        let state = State::Fresh;
-        Ok((
-            Self { disk, retention_bytes, segment_bytes, held, spared, least_number, state },
-            recovered,
-        ))
+        let segment_bytes = segment_bytes.min(LARGEST_SEGMENT_BYTES);
+        let (newest, state) = (held.pop(), State::Fresh);
+        Ok((Self { disk, segment_bytes, newest, least_number, state }, recovered))
     }
 
     pub fn set_segment_bytes(&mut self, bytes: u64) {
@@ -97,7 +87,7 @@ impl<D: Disk> Segments<D> {
 
     /// The number that the next new segment will have.
     pub fn next_number(&self) -> u64 {
-        let number = self.held.back().map_or(0, |&(number, _)| number.saturating_add(1));
+        let number = self.newest.map_or(0, |(number, _)| number.saturating_add(1));
         number.max(self.least_number)
     }
 
@@ -118,7 +108,7 @@ impl<D: Disk> Segments<D> {
     pub fn commit(&mut self, records: impl Iterator<Item = Vec<u8>>) -> io::Result<()> {
         self.append(records)?;
         self.sync().inspect_err(|_| self.state = State::Failed)?;
-        if let (State::Writing, Some(&(number, len))) = (self.state, self.held.back()) {
+        if let (State::Writing, Some((number, len))) = (self.state, self.newest) {
             self.disk.note_end(number, len);
         }
         Ok(())
@@ -127,14 +117,13 @@ impl<D: Disk> Segments<D> {
     fn write(&mut self, records: impl Iterator<Item = Vec<u8>>) -> io::Result<()> {
         for record in records {
             let framed = frame(&record);
-            let filled = self.held.back().map_or(0, |&(_, len)| len) + framed.len() as u64;
+            let filled = self.newest.map_or(0, |(_, len)| len) + framed.len() as u64;
             if self.state == State::Fresh || filled > self.segment_bytes {
                 self.start_segment()?;
             }
             self.disk.append(&framed)?;
-            let (number, len) = self.held.back_mut().expect("a segment was started");
+            let (_, len) = self.newest.as_mut().expect("a segment was started");
             *len += framed.len() as u64;
-            self.spared = *number;
         }
         Ok(())
     }
@@ -143,34 +132,27 @@ impl<D: Disk> Segments<D> {
         if self.state == State::Writing { self.disk.sync() } else { Ok(()) }
     }
 
-    /// Room is made first, so that the log never outgrows its retention.
     fn start_segment(&mut self) -> io::Result<()> {
         self.sync()?;
-        let mut needed = self.held.iter().map(|&(_, len)| len).sum::<u64>() + self.segment_bytes;
-        while let Some(&(oldest, len)) = self.held.front()
-            && needed > self.retention_bytes
-            && oldest < self.spared
-        {
-            self.held.pop_front();
-            self.disk.remove(oldest)?;
-            needed -= len;
-        }
         let number = self.next_number();
         self.disk.create(number)?;
         self.disk.sync_names()?;
-        self.held.push_back((number, 0));
+        self.newest = Some((number, 0));
         self.state = State::Writing;
         Ok(())
     }
 }
 
-/// The length of the unfinished write that a segment ends in. After damage, what looks like one
-/// may be any bytes at all.
-fn torn_bytes(segment: &[u8]) -> u64 {
-    match Vec::from_iter(pieces(segment))[..] {
-        [Piece::Torn(len)] | [.., Piece::Record(_), Piece::Torn(len)] => len as u64,
-        _ => 0,
-    }
+/// The length of the unfinished write at the end of the newest `segment`, which has this `number`.
+/// Nothing that `ends` show to have been confirmed is one. Without them, zeros may have been.
+pub fn torn_bytes(segment: &[u8], number: u64, ends: Option<&Ends>) -> usize {
+    let len = unfinished_bytes(segment);
+    let (kept, rest) = segment.split_at(segment.len() - len);
+    let is_unconfirmed = match ends {
+        Some(ends) => ends.get(&number).is_none_or(|&end| end <= kept.len() as u64),
+        None => matches!(pieces(rest).next(), Some(Piece::Torn(_))),
+    };
+    if is_unconfirmed { len } else { 0 }
 }
 
 /// The last intact record of a segment, and how many bytes follow it.

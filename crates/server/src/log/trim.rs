@@ -1,6 +1,6 @@
-//! Deletes segments from the middle of the log, and leaves a note, so that nobody takes that for damage.
+//! Deletes segments, and leaves a note, so that nobody takes that for damage.
 //!
-//! A note is an empty file named `START-END.trimmed`, which takes no block of a full disk.
+//! A note is an empty file, which takes no block of a full disk. `START-END.trimmed` is for a hole.
 
 use std::fs::{self, File};
 use std::io;
@@ -8,6 +8,24 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use super::disk::{Disk, Folder};
+
+/// The note that the oldest segments were deleted. It never changes, so a live copy cannot miss it.
+const OLDEST: &str = "oldest.trimmed";
+
+/// Deletes the oldest segment. The note is durable first.
+pub fn remove_oldest(disk: &mut Folder, segment: u64) -> io::Result<()> {
+    let note =
+        |disk: &mut Folder| File::create(disk.path().join(OLDEST)).and_then(|_| disk.sync_names());
+    let is_noted = explains_beginning(disk) || note(disk).is_ok();
+    disk.remove(segment)?;
+    // A disk may be too full even for a name, until something has gone.
+    if is_noted { Ok(()) } else { note(disk) }
+}
+
+/// Whether the oldest segments were deleted on purpose.
+pub fn explains_beginning(disk: &Folder) -> bool {
+    disk.path().join(OLDEST).exists()
+}
 
 /// Deletes a segment. The note is durable first.
 pub fn remove(disk: &mut Folder, segment: u64) -> io::Result<()> {

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::path::Path;
 
 use super::disk::{Disk, Folder};
+use super::ends::EndsFile;
 use super::frame::{Piece, pieces};
+use super::segments::torn_bytes;
 use super::{Finding, Flaw, LogError, trim};
 
 /// The next thing in the folder.
@@ -46,7 +48,10 @@ pub fn walk<E: From<LogError>>(
     if ends.is_none() {
         visit(Step::Found(Finding::EndUnknown))?;
     }
-    let (ends, newest) = (ends.unwrap_or_default(), segments.last().map(|&(number, _)| number));
+    let ends_file = EndsFile::beside(disk.path());
+    ends_file.damage().into_iter().try_for_each(|it| visit(Step::Found(it)))?;
+    let (known_ends, ends) = (ends.as_ref(), ends.clone().unwrap_or_default());
+    let newest = segments.last().map(|&(number, _)| number);
     let mut previous = None;
     for &(number, _) in segments.iter().filter(|(number, _)| wanted.contains(number)) {
         let bytes = match disk.read(number) {
@@ -57,7 +62,15 @@ pub fn walk<E: From<LogError>>(
         let flawed_at = |offset, flaw| Step::Found(Place { file, offset }.flawed(flaw));
         // Records' own numbers cannot show that the end of a run has gone, or a whole run.
         match previous.replace(number) {
-            None if number > wanted.start => visit(Step::Found(Finding::BeginningGone))?,
+            None if number > wanted.start => {
+                let is_explained = trim::explains_beginning(disk)
+                    || trim::explains(disk, wanted.start..number)
+                    || !ends_file.notes_deletions();
+                visit(match is_explained {
+                    true => Step::Found(Finding::BeginningGone),
+                    false => flawed_at(0, Flaw::MissingSegments(number - wanted.start)),
+                })?;
+            }
             Some(previous) if previous + 1 < number => {
                 visit(if trim::explains(disk, previous + 1..number) {
                     Step::Found(Finding::Trimmed)
@@ -76,13 +89,17 @@ pub fn walk<E: From<LogError>>(
             visit(flawed_at(0, Flaw::Emptied))?;
         }
         let mut offset = 0;
-        for piece in pieces(&bytes) {
+        let torn = if is_newest { torn_bytes(&bytes, number, known_ends) } else { 0 };
+        for piece in pieces(&bytes[..bytes.len() - torn]) {
             visit(match piece {
                 Piece::Torn(_) if is_newest => Step::Found(Finding::Unfinished),
                 Piece::Torn(len) | Piece::Damaged(len) => flawed_at(offset, Flaw::Damaged(len)),
                 Piece::Record(record) => Step::Record(record, Place { file, offset }),
             })?;
             offset += piece.span();
+        }
+        if torn > 0 {
+            visit(Step::Found(Finding::Unfinished))?;
         }
         if !is_emptied && ends.get(&number).is_some_and(|&end| end > offset as u64) {
             visit(flawed_at(offset, Flaw::CutShort))?;

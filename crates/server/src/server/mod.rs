@@ -3,6 +3,7 @@
 //! Whoever runs it gives it [`Change`]s, and takes [`Event`]s and [`Snapshot`]s. It prints nothing
 //! and reads no settings.
 
+mod backlog;
 mod change;
 mod clock_file;
 mod partner;

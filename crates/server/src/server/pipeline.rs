@@ -5,6 +5,7 @@ use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::wire::manifest_fields::REWIND_FROM_S;
 use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
 
+use super::backlog::{Backlog, Polled};
 use super::snapshot::{DeclaredRate, PipelineSnapshot};
 use crate::gateway::{HlsPackager, Objects};
 use crate::ingest::Schedule;
@@ -21,6 +22,7 @@ pub struct Pipeline {
     ingest: Option<Ingest>,
     /// Held from then on. See [`Schedule::end`].
     ended_schedule: Option<Schedule>,
+    backlog: Backlog,
     recorder: Recorder,
     disk: DiskWatch,
     objects: Objects,
@@ -45,6 +47,7 @@ impl Pipeline {
         Self {
             ingest: Some(ingest),
             ended_schedule: None,
+            backlog: Backlog::default(),
             recorder,
             disk,
             objects,
@@ -74,13 +77,15 @@ impl Pipeline {
             ingest.move_files(origin.place_file(clock::now(), len, began))?;
         }
         for _ in 0..CHUNKS_PER_TURN {
-            let ingest = self.ingest.as_mut().filter(|_| self.recorder.has_room());
-            let input = ingest.map_or(Ok(None), Ingest::poll)?;
+            if !self.recorder.has_room() {
+                return Ok(self.hold_input());
+            }
+            let Polled { input, has_leapt } = self.backlog.pop().unwrap_or_else(|| self.poll());
             // The origin must know of a leap before it signs what has shown that.
-            if self.ingest.as_ref().is_some_and(Ingest::take_leap) {
+            if has_leapt {
                 origin.on_time_lost();
             }
-            let Some(input) = input else { return Ok(false) };
+            let Some(input) = input? else { return Ok(false) };
             self.damage = self.ingest.as_ref().map_or(self.damage, Ingest::damage);
             match input {
                 Input::Media(part) => self.take_part(origin, &part, has_partner),
@@ -91,6 +96,36 @@ impl Pipeline {
             }
         }
         Ok(true)
+    }
+
+    fn poll(&mut self) -> Polled {
+        let input = self.ingest.as_mut().map_or(Ok(None), Ingest::poll);
+        let has_input = matches!(input, Ok(Some(_)));
+        // A leap by itself would take a place in the backlog, so there it waits for the next part.
+        let ingest = self.ingest.as_ref().filter(|_| has_input || self.recorder.has_room());
+        Polled { input, has_leapt: ingest.is_some_and(Ingest::take_leap) }
+    }
+
+    /// Goes on reading while the disk has stalled. Returns whether it stopped with input perhaps left over.
+    fn hold_input(&mut self) -> bool {
+        for _ in 0..CHUNKS_PER_TURN {
+            // A file can wait, and has no other recording than the log.
+            let is_live = self.ingest.as_ref().is_some_and(|it| it.lag().is_some());
+            let may_wait = !self.recorder.is_stalled() || (self.backlog.is_full() && !is_live);
+            if may_wait || self.backlog.has_end() {
+                return false;
+            }
+            let polled = self.poll();
+            if matches!(polled.input, Ok(None)) {
+                return false;
+            }
+            if self.backlog.push(polled) {
+                tracing::warn!(
+                    "The disk has stalled for so long that video is left out of the log."
+                );
+            }
+        }
+        true
     }
 
     fn take_part(&mut self, origin: &mut Origin, part: &Part, has_partner: bool) {

@@ -10,7 +10,6 @@ mod tls;
 
 use std::io;
 use std::net::SocketAddr;
-use std::thread;
 use std::time::{Duration, Instant};
 
 pub use self::error::Error;
@@ -39,7 +38,7 @@ pub fn listen(
         (if tls.is_some() { "RTMPS" } else { "RTMP" }, streams.operator.clone());
     let (bound, mut listener) = Listener::bind(address, streams, tls, egress)
         .map_err(|error| IngestError::Listen(address, error))?;
-    thread::spawn(move || {
+    crate::vital::spawn(move || {
         loop {
             let connection = listener.accept(|peer, why| operator.refuse(protocol, peer, why));
             let claim = connection.session.claim().expect("it has shown a key");

@@ -12,7 +12,6 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{self, SyncSender, TrySendError};
-use std::thread;
 
 pub use self::keys::Cipher;
 pub use self::listener::{Event, Listener};
@@ -41,7 +40,7 @@ pub fn listen(
     let mut listener = Listener::among((streams, suffix), used, fresh_seed()?, egress);
     listener.cipher = cipher;
     let mut port = Port { socket, timestamper, listener, operator, outputs: HashMap::new() };
-    thread::spawn(move || {
+    crate::vital::spawn(move || {
         let Err(error) = port.serve();
         port.operator.notify(format!("The SRT input has failed: {error}"));
     });

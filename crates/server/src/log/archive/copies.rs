@@ -1,8 +1,8 @@
-//! The folder `rewind`, with what the other origin signed. It can be fetched again or done without,
-//! so it gives way to the recording long before that is short of room.
+//! The folder `rewind`, with what the other origin signed. That origin may be lost, so nothing inside
+//! the window is deleted. No more is copied once the recording is anywhere near short of room.
 
 use std::fs::{DirBuilder, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -27,21 +27,19 @@ impl Copies {
         folder_of(&self.archive.0.data, Source::Copies)
     }
 
-    /// Deletes what is outside the window, and the oldest while the disk is short. Returns whether there is room for more.
+    /// Deletes what is outside the window. Returns whether there is room for more.
     pub fn make_room(&mut self) -> bool {
-        let has_room = || has_spare_room(&self.archive.0.data);
         let unread = self.archive.0.copies_read.load(SeqCst);
         let oldest_used = self.archive.index().oldest_copy().map_or(unread, |it| it.min(unread));
         let mut folder = self.folder();
         let segments = folder.list().unwrap_or_default();
         for &(number, _) in segments.iter().take_while(|&&(number, _)| number < oldest_used) {
-            let _ = folder.remove(number);
+            // The index also lacks a segment that it could not read.
+            if File::open(folder.path_of(number)).and_then(|mut it| it.read(&mut [0])).is_ok() {
+                let _ = folder.remove(number);
+            }
         }
-        for &(number, _) in segments.iter().take_while(|_| !has_room()) {
-            self.open = None;
-            let _ = folder.remove(number);
-        }
-        has_room()
+        has_spare_room(&self.archive.0.data)
     }
 
     pub fn append(&mut self, records: &[&[u8]]) -> io::Result<()> {

@@ -55,6 +55,13 @@ impl Cover {
         covers
     }
 
+    /// The runs that were made from input which is older than all that is left.
+    pub fn runs_before_input_in(data: &Path) -> Vec<Epoch> {
+        let first = segments_of(data).list().ok().and_then(|it| Some(it.first()?.0));
+        let older = Self::all_in(data).into_iter().filter(|it| Some(it.input.end) <= first);
+        older.map(|it| it.run).collect()
+    }
+
     /// Overwrites its last version. Only the first is synced, since an older one is still true.
     pub(super) fn write(&self, data: &Path) -> io::Result<()> {
         let Self { run, log, input, until, is_partial } = self;

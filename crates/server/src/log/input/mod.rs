@@ -22,8 +22,9 @@ use std::path::{Path, PathBuf};
 pub use cover::Cover;
 pub(super) use queue::Sent;
 pub use record::{Content, Record, SentAs, Session};
+pub(super) use replay::first_record_from;
 pub use replay::{InputFinding, replay_input};
-pub(super) use soundness::Soundness;
+pub(super) use soundness::{Soundness, Verdict};
 pub use tap::InputTap;
 pub(super) use writer::WriterThread;
 

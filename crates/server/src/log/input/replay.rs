@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::record::{Content, Record, SentAs};
 use super::{folder_in, segments_of};
+use crate::log::disk::Folder;
 use crate::log::walk::{Step, walk};
 use crate::log::{Finding, Flaw, LogError};
 
@@ -20,6 +21,12 @@ pub enum InputFinding {
     Unsaved(Duration),
     /// Something about the files, as a log's might show. It is never a generation.
     Other(Finding),
+}
+
+/// The first record that can be read at the start of this `segment`, or of those that follow it.
+pub fn first_record_from(input: &Folder, segment: u64) -> Option<Record> {
+    let mut segments = (segment..).take_while(|&it| input.path_of(it).exists());
+    segments.find_map(|it| input.first_in(it, Record::decode))
 }
 
 /// Shows `visit` all the input that is saved in the folder `data`, oldest first, until it fails.

@@ -1,58 +1,75 @@
 //! Checks that saved input can still be read, before the log that it stands in for is deleted.
+//!
+//! Nothing says exactly which input a segment of the log was made from, so all of its cover's must
+//! be sound. See journal 1702.
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::ops::{Range, RangeInclusive};
-use std::time::SystemTime;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 
 use crate::log::disk::{Disk, Folder};
 use crate::log::frame::{Piece, pieces};
 
-/// Each segment is read once, so trimming the log reads about as much as it deletes.
+/// What is known of some input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Sound,
+    Unsound,
+    /// More of it has to be read.
+    Pending,
+}
+
+/// A segment is read again only if its file has changed.
 #[derive(Default)]
 pub struct Soundness {
-    /// By number: the segment's length when it was read, and its [`Self::whole_bytes`].
-    verdicts: BTreeMap<u64, (u64, Option<u64>)>,
+    readings: BTreeMap<u64, Reading>,
+}
+
+struct Reading {
+    /// The file's length, and the seconds and nanoseconds of its last change.
+    version: (u64, i64, i64),
+    /// The bytes of its whole records, unless it is damaged.
+    whole_bytes: Option<u64>,
 }
 
 impl Soundness {
-    /// Whether those of the `segments` of `input` that were written `during` this time are
-    /// undamaged. The log lags or leads the input a little, so one on each side counts too.
-    pub fn holds(
-        &mut self,
-        input: &Folder,
-        segments: Range<u64>,
-        during: RangeInclusive<SystemTime>,
-    ) -> bool {
-        let segments = Vec::from_iter(segments);
-        let finished_before =
-            |time| segments.partition_point(|&it| input.written_at(it) < Some(time));
-        let first = finished_before(*during.start()).saturating_sub(1);
-        let end = segments.len().min(finished_before(*during.end()) + 2);
+    /// Judges these `segments` of `input`. It takes what it reads from `allowance`, and stops when
+    /// that is spent.
+    pub fn check(&mut self, input: &Folder, segments: Range<u64>, allowance: &mut u64) -> Verdict {
         let synced = input.ends().unwrap_or_default();
-        segments[first.min(end)..end].iter().all(|number| {
-            // Only `--retain` can have taken it, or its cover would not count.
-            let Ok(len) = input.path_of(*number).metadata().map(|it| it.len()) else { return true };
+        for number in segments.clone() {
+            let Ok(file) = input.path_of(number).metadata() else { return Verdict::Unsound };
+            let version = (file.len(), file.ctime(), file.ctime_nsec());
+            if self.readings.get(&number).is_none_or(|it| it.version != version) {
+                if *allowance == 0 {
+                    return Verdict::Pending;
+                }
+                *allowance = allowance.saturating_sub(file.len());
+                // A failure may pass, as a lack of descriptors does, so it is not remembered.
+                let Ok(bytes) = fs::read(input.path_of(number)) else { return Verdict::Unsound };
+                self.readings.insert(number, Reading { version, whole_bytes: whole_bytes(&bytes) });
+            }
             // A full disk leaves part of a record at the end of the last, which no cover counts on.
-            let needed = if Some(number) == segments.last() { 0 } else { len };
-            let needed = needed.max(synced.get(number).copied().unwrap_or(0));
-            self.whole_bytes(input, *number, len).is_some_and(|whole| whole >= needed)
-        })
+            let needed = if number + 1 == segments.end { 1 } else { file.len().max(1) };
+            let needed = needed.max(synced.get(&number).copied().unwrap_or(0));
+            if self.readings[&number].whole_bytes < Some(needed) {
+                return Verdict::Unsound;
+            }
+        }
+        Verdict::Sound
     }
 
-    /// The bytes of whole records in a segment of this `len`, unless it is damaged.
-    fn whole_bytes(&mut self, input: &Folder, number: u64, len: u64) -> Option<u64> {
-        if let Some(&(_, whole)) = self.verdicts.get(&number).filter(|it| it.0 == len) {
-            return whole;
-        }
-        let add = |sum, piece: Piece| match piece {
-            Piece::Record(_) => Some(sum + piece.span() as u64),
-            Piece::Torn(_) => Some(sum),
-            Piece::Damaged(_) => None,
-        };
-        let bytes = fs::read(input.path_of(number)).ok();
-        let whole = bytes.and_then(|bytes| pieces(&bytes).try_fold(0, add));
-        self.verdicts.insert(number, (len, whole));
-        whole
+    /// The segments below this one have been deleted.
+    pub fn forget_below(&mut self, segment: u64) {
+        self.readings = self.readings.split_off(&segment);
     }
+}
+
+fn whole_bytes(segment: &[u8]) -> Option<u64> {
+    pieces(segment).try_fold(0, |sum, piece| match piece {
+        Piece::Record(_) => Some(sum + piece.span() as u64),
+        Piece::Torn(_) => Some(sum),
+        Piece::Damaged(_) => None,
+    })
 }

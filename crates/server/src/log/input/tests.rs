@@ -1,7 +1,7 @@
 //! The queue's limits, with no writer behind it, and torn files. The program's tests do the rest.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use std::{fs, io, iter, thread};
 
 use swarmcast_media::TsHandling;
@@ -100,7 +100,7 @@ fn input_that_was_cut_short_after_it_was_synced_does_not_stand_in_for_the_log() 
         if !has_ends {
             fs::remove_file(data.path().join("input.ends")).unwrap();
         }
-        Soundness::default().holds(&input, 0..2, SystemTime::UNIX_EPOCH..=SystemTime::now())
+        Soundness::default().check(&input, 0..2, &mut { u64::MAX }) == Verdict::Sound
     };
     assert!(holds(0, usize::MAX, true));
     assert!(holds(1, 45_000, false), "a full disk tears the last record");

@@ -19,6 +19,7 @@ use crate::log::forecast::Forecaster;
 use crate::log::segments::Segments;
 use crate::log::space::{Capacity, Space};
 use crate::log::{create_durably, keep_private};
+use crate::vital;
 
 /// A power cut loses no more. Syncing oftener would hold up the log's syncs on a slow disk.
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,7 +36,7 @@ impl WriterThread {
     pub fn start(data: PathBuf, space: Arc<Mutex<Space>>, log_segment: u64) -> (Self, InputTap) {
         let disk_bytes = Capacity::of(&data).ok().flatten().map(|it| it.total);
         let shared = Arc::new(Shared { disk_bytes, ..Shared::default() });
-        shared.news.lock().notices.extend(Forecaster::at_start(&space.lock()));
+        shared.news.lock().notices.extend(Forecaster::at_start(&mut space.lock()));
         let segment_bytes = space.lock().segment_bytes();
         let writer = Writer {
             data,
@@ -53,7 +54,7 @@ impl WriterThread {
             unsynced_bytes: 0,
         };
         let tap = InputTap { shared: shared.clone(), log_segment };
-        (Self { shared, thread: thread::spawn(|| writer.run()), last_sent: None }, tap)
+        (Self { shared, thread: vital::spawn(|| writer.run()), last_sent: None }, tap)
     }
 
     pub fn note(&mut self, sent: Sent) {
@@ -101,8 +102,9 @@ struct Stretch {
     first_segment: u64,
     /// The last record, less its bytes.
     last: Option<Record>,
-    /// The last run that a record has named.
-    run: Option<Epoch>,
+    /// The last run that a record has named, and the number of the segment after that record's.
+    /// Each segment names it again, since the first may be deleted.
+    named: Option<(Epoch, u64)>,
     is_dirty: bool,
     /// Those that have changed since the last sync, which will be true after the next.
     covers: Vec<Cover>,
@@ -196,16 +198,19 @@ impl Writer {
             self.forecaster.count(bytes);
         }
         if let Some(stretch) = stretch {
-            if stretch.run.replace(run) != Some(run) {
+            // The log's closing adds no bytes, and the input since the run's last was not sent.
+            let is_closing = bytes == 0 && stretch.named.is_some_and(|it| it.0 == run);
+            if !is_closing && stretch.named != Some((run, stretch.segments.next_number())) {
                 stretch.is_dirty = true;
                 if let Err(error) =
                     stretch.segments.append([SentAs { run, is_partial: keeps_log }.encode()])
                 {
                     return self.fail(&error);
                 }
+                stretch.named = Some((run, stretch.segments.next_number()));
             }
             let log = if keeps_log { 0..0 } else { self.uncovered_below..open_segment };
-            let input = stretch.first_segment..stretch.segments.next_number();
+            let input = stretch.first_segment..stretch.named.map_or(0, |(_, end)| end);
             stretch.covers.retain(|it| it.run != run);
             stretch.covers.push(Cover { run, log, input, until: time, is_partial: keeps_log });
         }
@@ -218,7 +223,8 @@ impl Writer {
         }
         let mut space = self.space.lock();
         let notices = space.tidy(mem::take(&mut self.unsynced_bytes));
-        let (is_full, forecast) = (space.is_full(), self.forecaster.update(Instant::now(), &space));
+        let (is_full, forecast) =
+            (space.is_full(), self.forecaster.update(Instant::now(), &mut space));
         drop(space);
         if is_full {
             self.stop("is full".into());
@@ -241,9 +247,7 @@ impl Writer {
         let folder = folder_in(&self.data);
         create_durably(&folder).and_then(|()| keep_private(&folder))?;
         let _ = EndsFile::beside(&folder).create();
-        let (mut segments, _) = Segments::recover(segments_of(&self.data), u64::MAX)?;
-        segments.set_segment_bytes(self.segment_bytes);
-        Ok(segments)
+        Ok(Segments::recover(segments_of(&self.data), self.segment_bytes)?.0)
     }
 
     fn resume(&mut self) -> io::Result<()> {
@@ -255,7 +259,7 @@ impl Writer {
             segments,
             first_segment,
             last: None,
-            run: None,
+            named: None,
             is_dirty: false,
             covers: vec![],
         });

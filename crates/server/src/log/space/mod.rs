@@ -1,0 +1,292 @@
+//! What may be deleted from a data folder, and when. See journal 1011.
+//!
+//! The only copy of anything goes only for `--retain`. As the disk fills, the log is trimmed where
+//! saved input covers it. After that nothing more is kept: no input is saved, and each new segment
+//! of the log is deleted once two others follow it.
+
+mod dates;
+mod neighbours;
+mod recording;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
+use swarmcast_proto::StreamKey;
+
+use self::neighbours::Neighbours;
+use self::recording::{Recording, Sweep};
+use super::disk::Disk;
+use super::segments::LARGEST_SEGMENT_BYTES;
+use super::{segments_in, trim};
+
+/// The newest record tells the next run which epoch to exceed, and the newest segment may be empty.
+const SHORT_LOG_SEGMENTS: usize = 2;
+/// Room to finish one segment, and for a short log after it.
+const RESERVED_SEGMENTS: u64 = SHORT_LOG_SEGMENTS as u64 + 2;
+
+const TRIMMING: &str = "The disk is nearly full, so the log of what was sent is being trimmed \
+    where the saved input has the same video.";
+const TRIMMING_OTHERS: &str = "The disk is full, so the logs of matches that are not on air are being \
+    trimmed where their saved input has the same video. That shortens their replays.";
+const RETAINING: &str = "The recording has reached --retain, so its oldest video is being deleted.";
+
+/// The size and free space of a disk, in bytes.
+#[derive(Clone, Copy)]
+pub struct Capacity {
+    pub total: u64,
+    pub free: u64,
+}
+
+impl Capacity {
+    /// Some file systems give no figures at all. They are taken to have room.
+    pub fn of(data: &Path) -> io::Result<Option<Self>> {
+        let space = rustix::fs::statvfs(data)?;
+        let [total, free] =
+            [space.f_blocks, space.f_bavail].map(|it| it.saturating_mul(space.f_frsize));
+        Ok((total > 0).then_some(Self { total, free }))
+    }
+
+    /// Recording stops with this much free, which is left for the machine's other programs.
+    pub fn floor(self) -> u64 {
+        (self.total / 8).min(500_000_000)
+    }
+}
+
+/// How much more can be recorded.
+pub enum Room {
+    /// This many bytes, and then recording stops.
+    Until(u64),
+    /// Any amount, of which this many bytes are kept.
+    Retained(u64),
+}
+
+/// A segment's number and length.
+type Segment = (u64, u64);
+
+/// The disk of one running origin.
+pub struct Space {
+    data: PathBuf,
+    recording: Recording,
+    retention_bytes: Option<u64>,
+    segment_bytes: u64,
+    /// While the disk is full: the first segment of the log that is not kept.
+    short_from: Option<u64>,
+    /// Input could not be saved for want of room, since the disk was last measured.
+    has_run_out: bool,
+    /// A file with no name, which is let go if another program fills the disk.
+    reserve: Option<File>,
+    has_had_reserve: bool,
+    /// No reserve is taken until something has been written.
+    defers_reserve: bool,
+    /// If it is one stream of many.
+    neighbours: Option<Neighbours>,
+    /// Something has been deleted since the log last found no room.
+    has_deleted: bool,
+    /// Written since the folder was last held against `--retain`.
+    uncounted_bytes: u64,
+    said: Vec<&'static str>,
+    /// How many of those have been handed on.
+    told: usize,
+}
+
+impl Space {
+    pub fn new(
+        data: &Path,
+        stream: StreamKey,
+        retention_bytes: Option<u64>,
+        rewind_window: Option<Duration>,
+    ) -> Self {
+        let total = Capacity::of(data).ok().flatten().map_or(u64::MAX, |it| it.total);
+        let share = (total / 64).min(retention_bytes.unwrap_or(u64::MAX) / 16);
+        let names = fs::read_dir(segments_in(data)).into_iter().flatten().flatten();
+        let mut names = names.map(|entry| entry.file_name());
+        let mut recording = Recording::new(data, stream);
+        recording.rewind_window = rewind_window;
+        Self {
+            data: data.into(),
+            recording,
+            retention_bytes,
+            segment_bytes: share.min(LARGEST_SEGMENT_BYTES),
+            short_from: names.find_map(|it| it.to_str()?.strip_suffix(".short")?.parse().ok()),
+            has_run_out: false,
+            reserve: None,
+            has_had_reserve: false,
+            defers_reserve: false,
+            neighbours: None,
+            has_deleted: false,
+            uncounted_bytes: 0,
+            said: Vec::new(),
+            told: 0,
+        }
+    }
+
+    /// The folders beside this one are other streams of the same server.
+    pub fn share_disk(&mut self) {
+        (self.defers_reserve, self.neighbours) = (true, Some(Neighbours::default()));
+    }
+
+    /// Small enough that deleting one takes little of a small disk, or of a small `--retain`.
+    pub fn segment_bytes(&self) -> u64 {
+        self.segment_bytes
+    }
+
+    /// Whether nothing more may be added to the recording.
+    pub fn is_full(&self) -> bool {
+        self.short_from.is_some()
+    }
+
+    /// Input has found no room at all. What we then free ourselves may put the disk just above its
+    /// floor, and saving would resume only to stop again.
+    pub fn note_no_room(&mut self) {
+        self.has_run_out = true;
+    }
+
+    /// Deletes what it should, now that so many more bytes are `written`. Returns any news.
+    pub fn tidy(&mut self, written: u64) -> Vec<String> {
+        self.tidy_on(|data| Capacity::of(data).ok().flatten(), written)
+    }
+
+    /// The same, on a disk that is as `measure` says.
+    fn tidy_on(
+        &mut self,
+        measure: impl Fn(&Path) -> Option<Capacity>,
+        written: u64,
+    ) -> Vec<String> {
+        let mut sweep = Sweep::new();
+        self.uncounted_bytes += written;
+        self.defers_reserve &= written == 0;
+        // A disk that fails at these fails its writers too, who report it.
+        if let Some(limit) = self.retention_bytes
+            && self.uncounted_bytes >= self.segment_bytes / 2
+        {
+            let _ = self.recording.keep_within(limit, 2 * self.segment_bytes, &mut sweep);
+            self.has_deleted |= sweep.has_retired || sweep.trimmed_bytes > 0;
+            if !sweep.is_pending {
+                self.uncounted_bytes = 0;
+            }
+            if sweep.has_retired {
+                self.say(RETAINING);
+            }
+        }
+        let _ = measure(&self.data).map(|capacity| self.keep_room(capacity));
+        let told = std::mem::replace(&mut self.told, self.said.len());
+        self.said[told..].iter().map(|&it| it.into()).collect()
+    }
+
+    /// The log has found no room at all. Returns whether it may now have some, which the input's
+    /// writer may have made while the log waited for its turn here.
+    pub fn make_room(&mut self) -> bool {
+        let had_reserve = self.reserve.take().is_some();
+        let _ = Capacity::of(&self.data).ok().flatten().map(|it| self.keep_room(it));
+        std::mem::take(&mut self.has_deleted) || had_reserve
+    }
+
+    /// `None` if the disk does not say.
+    pub fn room(&mut self) -> Option<Room> {
+        let (capacity, log) = (Capacity::of(&self.data).ok()??, self.recording.log.list().ok()?);
+        let input = self.recording.input.list().unwrap_or_default();
+        let spare = capacity.free.saturating_sub(capacity.floor());
+        let held = bytes_in(&log) + bytes_in(&input);
+        Some(match self.retention_bytes.filter(|&limit| limit <= spare + held) {
+            Some(limit) if !input.is_empty() => Room::Retained(
+                limit - self.recording.log_share(limit, &log) - 2 * self.segment_bytes,
+            ),
+            Some(limit) => Room::Retained(limit - 2 * self.segment_bytes),
+            None => Room::Until(spare + self.recording.covered_bytes()),
+        })
+    }
+
+    /// Trims the log until twice the floor is free. Returns how much is.
+    fn trim(&mut self, capacity: Capacity) -> u64 {
+        let (mut sweep, goal) = (Sweep::new(), 2 * capacity.floor());
+        // If nothing can be deleted, recording must still stop at the floor.
+        let _ = self.recording.trim(goal.saturating_sub(capacity.free), &mut sweep);
+        if sweep.trimmed_bytes > 0 {
+            self.say(TRIMMING);
+        }
+        // Input is read back many times faster than it comes, so this is early enough.
+        let lead = || bytes_in(&self.recording.input.list().unwrap_or_default()) / 32;
+        if (goal..capacity.total / 32 + goal).contains(&capacity.free)
+            && capacity.free < goal + lead()
+        {
+            let _ = self.recording.prepare_to_trim(&mut sweep);
+        }
+        // Enough for recording to go on, or to resume.
+        let needed = capacity.floor() * 3 / 2 + RESERVED_SEGMENTS * self.segment_bytes;
+        let own_bytes = sweep.trimmed_bytes;
+        if let Some(neighbours) = self.neighbours.as_mut().filter(|_| !self.defers_reserve) {
+            let wanted = needed.saturating_sub(capacity.free + own_bytes);
+            neighbours.trim(&self.data, wanted, &mut sweep);
+        }
+        if sweep.trimmed_bytes > own_bytes {
+            self.say(TRIMMING_OTHERS);
+        }
+        self.has_deleted |= sweep.trimmed_bytes > 0;
+        capacity.free + sweep.trimmed_bytes
+    }
+
+    fn keep_room(&mut self, capacity: Capacity) -> io::Result<()> {
+        let (floor, free) = (capacity.floor(), self.trim(capacity));
+        let reserve_bytes = RESERVED_SEGMENTS * self.segment_bytes;
+        // Our own reserve and short log must not pass for room that somebody has made.
+        let has_room = free >= floor + floor / 4 + reserve_bytes;
+        let has_run_out = std::mem::take(&mut self.has_run_out);
+        match self.short_from {
+            None if free < floor || (has_run_out && !has_room) => {
+                let next = self.recording.log.list()?.last().map_or(0, |&(number, _)| number + 1);
+                self.short_from = Some(next);
+                File::create(self.short_note(next))?;
+            }
+            Some(from) if has_room => {
+                // If it stayed, a later run would delete what is recorded from here on.
+                if self.short_note(from).exists() {
+                    fs::remove_file(self.short_note(from))?;
+                }
+                self.recording.log.sync_names()?;
+                self.short_from = None;
+            }
+            Some(from) => {
+                let log = self.recording.log.list()?;
+                for &(number, _) in all_but_newest(&log).iter().filter(|it| it.0 >= from) {
+                    trim::remove(&mut self.recording.log, number)?;
+                    self.has_deleted = true;
+                }
+            }
+            None => {}
+        }
+        // To ask for more than `ulimit -f` allows is fatal.
+        let is_allowed = getrlimit(Resource::Fsize).current.is_none_or(|it| it >= reserve_bytes);
+        // A run that starts on a nearly full disk needs its reserve most.
+        let is_due = has_room || (!self.has_had_reserve && free >= reserve_bytes);
+        if is_due && is_allowed && !self.defers_reserve && self.reserve.is_none() {
+            self.has_had_reserve = true;
+            let file = self.reserve.insert(tempfile::tempfile_in(self.recording.log.path())?);
+            rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, reserve_bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Tells the next run that the log is short from this segment on.
+    fn short_note(&self, segment: u64) -> PathBuf {
+        self.recording.log.path_of(segment).with_extension("short")
+    }
+
+    fn say(&mut self, news: &'static str) {
+        if !self.said.contains(&news) {
+            self.said.push(news);
+        }
+    }
+}
+
+fn all_but_newest(segments: &[Segment]) -> &[Segment] {
+    &segments[..segments.len().saturating_sub(SHORT_LOG_SEGMENTS)]
+}
+
+fn bytes_in<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> u64 {
+    segments.into_iter().map(|&(_, len)| len).sum()
+}

@@ -1,0 +1,219 @@
+//! The video in one data folder. Only this deletes any that is part of the recording: either log
+//! whose input reads back sound, or the oldest under `--retain`. See journal 1702.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use swarmcast_proto::{Epoch, StreamKey};
+
+use super::dates::LogDates;
+use super::{Segment, all_but_newest, bytes_in};
+use crate::log::disk::{Disk, Folder};
+use crate::log::input::{self, Cover, Soundness, Verdict};
+use crate::log::replay::first_run_in;
+use crate::log::{segments_in, trim};
+
+/// Under `--retain` the log keeps at least this much, so that recent renditions export.
+const LEAST_LOG_BYTES: u64 = 128_000_000;
+
+/// One round of deleting.
+pub struct Sweep {
+    /// How much more input may be read back. No input is saved meanwhile.
+    allowance: u64,
+    /// More of the log may turn out to be covered, once more has been read.
+    pub is_pending: bool,
+    pub trimmed_bytes: u64,
+    /// Some of the oldest video has gone.
+    pub has_retired: bool,
+}
+
+impl Sweep {
+    pub fn new() -> Self {
+        Self { allowance: 128_000_000, is_pending: false, trimmed_bytes: 0, has_retired: false }
+    }
+}
+
+pub struct Recording {
+    data: PathBuf,
+    pub stream: StreamKey,
+    pub log: Folder,
+    pub input: Folder,
+    /// Viewers may play this much of the log again, so retention spares it.
+    pub rewind_window: Option<Duration>,
+    soundness: Soundness,
+    dates: LogDates,
+}
+
+impl Recording {
+    pub fn new(data: &Path, stream: StreamKey) -> Self {
+        Self {
+            data: data.into(),
+            stream,
+            log: Folder::new(&segments_in(data)),
+            input: input::segments_of(data),
+            rewind_window: None,
+            soundness: Soundness::default(),
+            dates: LogDates::default(),
+        }
+    }
+
+    /// The log keeps this much of `--retain` though input covers it.
+    pub fn log_share(&mut self, limit: u64, log: &[Segment]) -> u64 {
+        (limit / 16 * 7).min(bytes_in(self.window_of(log)).max(LEAST_LOG_BYTES))
+    }
+
+    /// The oldest run in the log.
+    pub fn first_run(&self) -> Option<Epoch> {
+        first_run_in(&self.log, self.log.list().ok()?.first()?.0, &self.stream)
+    }
+
+    /// What trimming would free, if all input is sound.
+    pub fn covered_bytes(&self) -> u64 {
+        let (log, covers) = (self.log.list().unwrap_or_default(), self.covers_from(0));
+        let is_covered = |it: &&Segment| covers.iter().any(|by| by.log.contains(&it.0));
+        bytes_in(all_but_newest(&log).iter().filter(is_covered))
+    }
+
+    /// Leaves `slack` bytes of `limit` free. Covered log goes first, down to its share, and then
+    /// whatever is oldest.
+    pub fn keep_within(&mut self, limit: u64, slack: u64, sweep: &mut Sweep) -> io::Result<()> {
+        let (log, input) = (self.log.list()?, self.input.list().unwrap_or_default());
+        self.dates.keep_only(&log);
+        let excess_of = |log| (bytes_in(log) + bytes_in(&input) + slack).saturating_sub(limit);
+        let log_share = self.log_share(limit, &log);
+        let over_share = bytes_in(&log).saturating_sub(log_share);
+        // Log that is older than all of its input is the oldest video, which is due to go anyway.
+        let covers = self.covers_from(input.first().map_or(0, |it| it.0));
+        self.trim_under(&covers, excess_of(&log).min(over_share), sweep)?;
+        if sweep.is_pending {
+            return Ok(());
+        }
+        let (log, covers) = (self.log.list()?, Cover::all_in(&self.data));
+        let (mut excess, mut log_bytes) = (excess_of(&log), bytes_in(&log));
+        let window_from = self.window_of(&log).first().map_or(u64::MAX, |it| it.0);
+        let (mut log, mut input) = (&log[..], &input[..]);
+        while excess > 0 {
+            let is_logs_turn = self.expendable(log).first().is_some_and(|&(oldest, _)| {
+                let is_in_share = log_bytes <= log_share;
+                all_but_newest(input).first().is_none_or(|it| {
+                    !(is_in_share && oldest >= window_from)
+                        && self.goes_before(log, it.0, &covers, is_in_share)
+                })
+            });
+            let (folder, segments) = match is_logs_turn {
+                true => (&mut self.log, &mut log),
+                false => (&mut self.input, &mut input),
+            };
+            let Some(&(number, len)) = all_but_newest(segments).first() else { break };
+            trim::remove_oldest(folder, number)?;
+            *segments = &segments[1..];
+            sweep.has_retired = true;
+            excess = excess.saturating_sub(len);
+            log_bytes -= if is_logs_turn { len } else { 0 };
+        }
+        let [first_log, first_input] = [log, input].map(|it| it.first().map_or(0, |it| it.0));
+        self.soundness.forget_below(first_input);
+        let first_run = first_run_in(&self.log, first_log, &self.stream);
+        let is_spent = |it: &&Cover| {
+            it.input.end <= first_input && it.log.end <= first_log && Some(it.run) < first_run
+        };
+        covers.iter().filter(is_spent).try_for_each(|it| fs::remove_file(it.path(&self.data)))
+    }
+
+    /// Deletes about `wanted` bytes of the log whose input is all here and sound, oldest first.
+    pub fn trim(&mut self, wanted: u64, sweep: &mut Sweep) -> io::Result<()> {
+        if wanted == 0 { Ok(()) } else { self.trim_under(&self.covers_from(0), wanted, sweep) }
+    }
+
+    /// Reads back the input that the next trimming will depend on.
+    pub fn prepare_to_trim(&mut self, sweep: &mut Sweep) -> io::Result<()> {
+        self.trim_under(&self.covers_from(0), 0, sweep)
+    }
+
+    fn trim_under(&mut self, covers: &[Cover], wanted: u64, sweep: &mut Sweep) -> io::Result<()> {
+        let (log, mut freed) = (self.log.list()?, 0);
+        let mut verdicts = vec![None; covers.len()];
+        for (nth, &(number, len)) in self.expendable(&log).iter().enumerate() {
+            // Numbers are used again if the log is deleted by hand, so the run must match too.
+            let found = covers.iter().zip(&mut verdicts).find(|(cover, verdict)| {
+                **verdict != Some(Verdict::Unsound)
+                    && cover.log.contains(&number)
+                    && first_run_in(&self.log, number, &self.stream) == Some(cover.run)
+            });
+            let Some((cover, verdict)) = found else { continue };
+            let check =
+                || self.soundness.check(&self.input, cover.input.clone(), &mut sweep.allowance);
+            match *verdict.get_or_insert_with(check) {
+                Verdict::Unsound => continue,
+                _ if wanted == 0 => break,
+                Verdict::Pending => sweep.is_pending = true,
+                Verdict::Sound => {
+                    match freed == bytes_in(&log[..nth]) {
+                        true => trim::remove_oldest(&mut self.log, number)?,
+                        false => trim::remove(&mut self.log, number)?,
+                    }
+                    freed += len;
+                    sweep.trimmed_bytes += len;
+                }
+            }
+            if sweep.is_pending || freed >= wanted {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the first segment of `log` is to be deleted before this segment of `input`. Dates
+    /// decide only where the folder does not show which was written first.
+    fn goes_before(
+        &mut self,
+        log: &[Segment],
+        input: u64,
+        covers: &[Cover],
+        is_in_share: bool,
+    ) -> bool {
+        let (oldest, record) = (log[0].0, input::first_record_from(&self.input, input));
+        let run = first_run_in(&self.log, oldest, &self.stream);
+        // A cover lags behind its run, whose share must be spared all the same.
+        let is_of_same_start = record.as_ref().is_some_and(|it| oldest >= it.session.log_segment);
+        let newest_run =
+            || log.iter().rev().find_map(|it| first_run_in(&self.log, it.0, &self.stream));
+        if is_in_share && is_of_same_start && run == newest_run() {
+            return false;
+        }
+        let mut sources = covers.iter().filter(|it| Some(it.run) == run).map(|it| &it.input);
+        if sources.clone().any(|it| it.contains(&input)) {
+            if is_in_share {
+                return false;
+            }
+        } else if sources.clone().next().is_some() {
+            return sources.any(|it| it.end <= input);
+        }
+        let Some(record) = record else { return false };
+        let is_earlier = |date| date + Duration::from_secs(1) <= record.time;
+        oldest < record.session.log_segment
+            || self.dates.first_in(&self.log, log).is_none_or(is_earlier)
+    }
+
+    /// All of `log` but its end. The newest intact record tells the next run which epoch to exceed.
+    fn expendable<'a>(&self, log: &'a [Segment]) -> &'a [Segment] {
+        let is_readable = |it: &Segment| first_run_in(&self.log, it.0, &self.stream).is_some();
+        let older = all_but_newest(log);
+        &older[..log.iter().rposition(is_readable).unwrap_or(0).min(older.len())]
+    }
+
+    fn window_of<'a>(&mut self, log: &'a [Segment]) -> &'a [Segment] {
+        self.rewind_window.map_or(&[], |window| self.dates.within(&self.log, log, window))
+    }
+
+    /// The covers, less their input before the segment `first`, that have all the rest here.
+    fn covers_from(&self, first: u64) -> Vec<Cover> {
+        let input = self.input.list().unwrap_or_default();
+        let is_here = |number| input.binary_search_by_key(&number, |it| it.0).is_ok();
+        let mut covers = Cover::all_in(&self.data);
+        covers.iter_mut().for_each(|it| it.input.start = it.input.start.max(first));
+        covers.retain(|it| !it.input.is_empty() && it.input.clone().all(is_here));
+        covers
+    }
+}
