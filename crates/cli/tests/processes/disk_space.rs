@@ -56,7 +56,7 @@ fn the_log_is_not_trimmed_where_the_saved_input_has_been_damaged() {
         let half = clip.repeat(10_000_000 / clip.len());
         record(rig, &half, "");
         let (log, damaged) = (rig.segments(), input_files(&rig.path("data")).remove(0));
-        let next = rig.path(&format!("data/log/{:012}.seg", log.len()));
+        let next = rig.path(format!("data/log/{:012}.seg", log.len()));
         let written = damaged.metadata().unwrap().modified().unwrap();
         let mut bytes = fs::read(&damaged).unwrap();
         bytes[1_000] ^= 1;

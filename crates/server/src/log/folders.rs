@@ -1,9 +1,15 @@
 //! Makes the folders that hold segments.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+
+/// The data folders that this process has locked. To try a lock instead could make its owner's start fail.
+pub(super) static HELD: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 pub(super) fn segments_in(data: &Path) -> PathBuf {
     data.join("log")

@@ -20,7 +20,6 @@ mod trim;
 mod walk;
 mod watch;
 
-use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -36,7 +35,7 @@ use ends::EndsFile;
 pub use error::LogError;
 pub use finding::{Finding, Flaw};
 pub use folders::create_durably;
-use folders::{keep_private, segments_in};
+use folders::{HELD, keep_private, segments_in};
 use input::{InputTap, Sent, WriterThread};
 pub use replay::{replay, replay_segments, runs_by_segment};
 use segments::{Recovered, Segments};
@@ -47,9 +46,6 @@ pub use watch::DiskWatch;
 pub const DEFAULT_RETENTION_BYTES: u64 = u64::MAX;
 /// With less, a segment could not hold the largest generation.
 pub const LEAST_RETENTION_BYTES: u64 = 1_000_000;
-
-/// The data folders that this process has locked. To try a lock instead could make its owner's start fail.
-static HELD: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 /// A data folder that no other origin can use while this exists, or its process lives.
 pub struct DataFolder {
@@ -72,10 +68,6 @@ impl DataFolder {
             Err(TryLockError::WouldBlock) => Err(LogError::InUse(path.to_owned())),
             Err(TryLockError::Error(error)) => Err(unusable(error)),
         }
-    }
-
-    fn is_held(path: &Path) -> bool {
-        HELD.lock().contains(path)
     }
 
     /// Whether anything has been recorded here.

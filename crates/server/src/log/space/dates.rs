@@ -8,7 +8,7 @@ use std::time::Duration;
 use swarmcast_proto::Manifest;
 use swarmcast_proto::wire::manifest_fields::CLOCK_ZERO_S;
 
-use super::Segment;
+use super::listing::Segment;
 use crate::log::disk::Folder;
 use crate::log::frame::{HEADER_BYTES, Piece, pieces, record_len};
 

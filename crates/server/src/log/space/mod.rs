@@ -5,6 +5,7 @@
 //! of the log is deleted once two others follow it.
 
 mod dates;
+mod listing;
 mod neighbours;
 mod recording;
 #[cfg(test)]
@@ -18,14 +19,13 @@ use std::time::Duration;
 use rustix::process::{Resource, getrlimit};
 use swarmcast_proto::StreamKey;
 
+use self::listing::{SHORT_LOG_SEGMENTS, all_but_newest, bytes_in};
 use self::neighbours::Neighbours;
 use self::recording::{Recording, Sweep};
 use super::disk::Disk;
 use super::segments::LARGEST_SEGMENT_BYTES;
 use super::{segments_in, trim};
 
-/// The newest record tells the next run which epoch to exceed, and the newest segment may be empty.
-const SHORT_LOG_SEGMENTS: usize = 2;
 /// Room to finish one segment, and for a short log after it.
 const RESERVED_SEGMENTS: u64 = SHORT_LOG_SEGMENTS as u64 + 2;
 
@@ -64,9 +64,6 @@ pub enum Room {
     /// Any amount, of which this many bytes are kept.
     Retained(u64),
 }
-
-/// A segment's number and length.
-type Segment = (u64, u64);
 
 /// The disk of one running origin.
 pub struct Space {
@@ -281,12 +278,4 @@ impl Space {
             self.said.push(news);
         }
     }
-}
-
-fn all_but_newest(segments: &[Segment]) -> &[Segment] {
-    &segments[..segments.len().saturating_sub(SHORT_LOG_SEGMENTS)]
-}
-
-fn bytes_in<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> u64 {
-    segments.into_iter().map(|&(_, len)| len).sum()
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use swarmcast_proto::StreamUrl;
 
 use super::recording::{Recording, Sweep};
-use crate::log::DataFolder;
+use crate::log::folders::HELD;
 
 /// After a search that has freed too little, so many calls are passed over: about 10 s.
 const RESTING_CALLS: u32 = 20;
@@ -32,7 +32,7 @@ impl Neighbours {
         recordings.retain(|(_, recording)| recording.covered_bytes() > 0);
         recordings.sort_by_cached_key(|(_, recording)| recording.first_run());
         for (_, recording) in
-            recordings.into_iter().filter(|(folder, _)| !DataFolder::is_held(folder))
+            recordings.into_iter().filter(|(folder, _)| !HELD.lock().contains(*folder))
         {
             // One folder's fault must not keep the others from being trimmed.
             let _ = recording.trim(goal - sweep.trimmed_bytes, sweep);

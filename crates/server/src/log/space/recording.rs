@@ -8,7 +8,7 @@ use std::{fs, io};
 use swarmcast_proto::{Epoch, StreamKey};
 
 use super::dates::LogDates;
-use super::{Segment, all_but_newest, bytes_in};
+use super::listing::{Segment, all_but_newest, bytes_in};
 use crate::log::disk::{Disk, Folder};
 use crate::log::input::{self, Cover, Soundness, Verdict};
 use crate::log::replay::first_run_in;
