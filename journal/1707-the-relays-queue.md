@@ -4,7 +4,7 @@ Found by the outside check of 0.5.0, ingest 7. Four pauses of an encoder cost bo
 
 **Cause.** ffmpeg's queue holds 60 packets, and drops on overflow.
 
-**Fix.** The guide sets `queue_size=10000`, about two minutes.
+**Fix.** The guide sets `queue_size=10000`, by arithmetic about two minutes.
 
 **Test.** `guides_relay_loses_a_burst.py`.
 

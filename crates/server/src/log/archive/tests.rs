@@ -150,3 +150,18 @@ fn a_record_that_has_taken_anothers_place_is_not_given_under_that_name() {
     write(&made[..2]);
     assert!(archive.read_records(made[2].id(), 1).is_err());
 }
+
+#[test]
+fn a_copy_that_cannot_be_read_is_not_taken_to_be_outside_the_window() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKK"));
+    let folder = folder_of(data.path(), Source::Copies);
+    fs::create_dir(folder.path()).unwrap();
+    // Not even root can read this.
+    std::os::unix::fs::symlink(data.path(), folder.path_of(0)).unwrap();
+    let framed = Vec::from_iter(made[2..].iter().flat_map(|it| frame(&it.to_record())));
+    fs::write(folder.path_of(1), framed).unwrap();
+    let archive = Archive::open(data.path(), key().stream(), HOUR);
+    await_groups(&archive, &[(2, 1)]);
+    Copies::of(&archive).make_room();
+    assert!(folder.path_of(0).exists());
+}
