@@ -33,7 +33,8 @@ LAYERS = {
         "bootstrap http_client player",
     ],
     "server": [
-        "durable edge_certificate key_file on_demand vital samples seal validity",
+        "vital",
+        "durable edge_certificate key_file on_demand samples seal validity",
         "monitor",
         "log tls",
         "rewind",
