@@ -176,6 +176,10 @@ impl Args {
     }
 
     fn load_page(&self, link: &StreamUrl) -> Result<Option<Page>> {
+        // A server's own link lists its unlisted streams, and plays none.
+        if link.is_of_server() {
+            return Ok(None);
+        }
         // Whoever opens the page must bring their own ticket.
         let link = StreamUrl { ticket: None, ..link.clone() }.to_string();
         let Some(folder) = &self.page else {

@@ -50,6 +50,11 @@ pub fn write(data: &Path, link: &StreamUrl) -> Result<()> {
     let (path, draft) = (path(data), data.join("link.new"));
     let replace = || -> io::Result<()> {
         let mut file = File::create(&draft)?;
+        // A server's own link lists its unlisted streams.
+        #[cfg(unix)]
+        if link.is_of_server() {
+            file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
+        }
         writeln!(file, "{link}")?;
         file.sync_all()?;
         fs::rename(&draft, &path)?;

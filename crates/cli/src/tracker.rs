@@ -12,14 +12,15 @@ use swarmcast_node::{Driver, StreamTag, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::wire::ServerName;
 use swarmcast_proto::{
-    Instant, Params, PlayerRefusal, Rate, SeparateTracker, StreamUrl, TRACKER_CONNECTIONS,
-    TrackerConfig, TrackerKey, TrackerRefusal,
+    HlsTerms, Instant, Params, PlayerRefusal, Rate, SeparateTracker, StreamUrl,
+    TRACKER_CONNECTIONS, TrackerConfig, TrackerKey, TrackerRefusal,
 };
 use swarmcast_server::gateway::{AdmissionSecret, Gateway, HlsAdmission, PublicStatus, Site};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use crate::browsers::Renewals;
 use crate::follower::{self, Task};
+use crate::origin::kernel_limit::KernelLimit;
 use crate::quantity::{megabits, parse_rate};
 use crate::reporter::Reporter;
 use crate::signals::Stop;
@@ -78,12 +79,13 @@ pub fn run(args: &Args) -> Result<()> {
     let certificate = args.browsers.certificate(None);
     let mut renewals =
         args.browsers.open(&mut socket, &name, (&args.link, None), certificate, &status)?;
+    let kernel_limit = KernelLimit::start(vec![bound], args.cap, None);
 
     if args.link.is_of_server() {
         return track_all(
             args,
             (name, key),
-            (socket, renewals),
+            (socket, renewals, &kernel_limit),
             (&mut reporter, &mut status),
             &stop,
         );
@@ -95,7 +97,10 @@ pub fn run(args: &Args) -> Result<()> {
         tracker.turn(&status)?;
         tracker.admit_players(gateway.as_deref(), &args.link)?;
         renewals.update(tracker.driver.socket_mut(), &status);
-        tracker.report((&mut reporter, &mut status), args.cap, |reading| renewals.read(reading));
+        tracker.report((&mut reporter, &mut status), args.cap, |reading| {
+            renewals.read(reading);
+            reading.warnings.extend(kernel_limit.warning());
+        });
         status.update(|elapsed| {
             let (stats, out) = (
                 tracker.driver.role().stats(),
@@ -114,7 +119,7 @@ pub fn run(args: &Args) -> Result<()> {
 fn track_all(
     args: &Args,
     identity: (String, Option<TrackerKey>),
-    (mut port, mut renewals): (WebRtc, Renewals),
+    (mut port, mut renewals, kernel_limit): (WebRtc, Renewals, &KernelLimit),
     (reporter, status): (&mut Reporter, &mut Status),
     stop: &Stop,
 ) -> Result<()> {
@@ -163,6 +168,7 @@ fn track_all(
                 reporter.update(status, (egress.sent(), args.cap), &Default::default(), |_| {
                     let mut reading = read();
                     renewals.read(&mut reading);
+                    reading.warnings.extend(kernel_limit.warning());
                     reading
                 });
             if let Some(reading) = reading {
@@ -180,7 +186,7 @@ struct Tracking {
     origins: Receiver<(bool, Vec<SocketAddr>)>,
     public_status: PublicStatus,
     is_paid: bool,
-    hls: Option<HlsAdmission>,
+    hls: Option<(HlsAdmission, HlsTerms)>,
     name: String,
 }
 
@@ -234,8 +240,19 @@ impl Tracking {
 
     /// Answers the edge's questions about HLS players, once an origin has said that there may be any.
     fn admit_players(&mut self, gateway: Option<&Gateway>, link: &StreamUrl) -> Result<()> {
+        let terms = self.driver.role().hls_terms();
+        let new_terms = terms.filter(|&it| self.hls.as_ref().is_none_or(|(_, old)| old != it));
+        if let Some((terms, gateway)) = new_terms.cloned().zip(gateway) {
+            let admission = self.hls.take().map(|(it, _)| it).unwrap_or_default();
+            let waker = self.driver.socket_mut().beneath().waker();
+            admission.open(AdmissionSecret(terms.secret), waker);
+            gateway.show_to_edge(&terms.certificate)?;
+            let name = link.name.as_deref().unwrap_or_default();
+            gateway.sites().update(name, |site| site.hls_admission = Some(admission.clone()));
+            self.hls = Some((admission, terms));
+        }
         let tracker = self.driver.role_mut();
-        if let Some(admission) = &self.hls {
+        if let Some((admission, _)) = &self.hls {
             admission.answer(|request| {
                 let mut listed = tracker.tracker_list().into_iter().flat_map(|it| &it.trackers);
                 let is_open = listed.any(|it| it.weight > 0 && it.name.as_str() == self.name);
@@ -246,15 +263,6 @@ impl Tracking {
                     Err(PlayerRefusal::OffAir)
                 }
             });
-        } else if let Some((secret, gateway)) =
-            tracker.hls_secret().map(AdmissionSecret).zip(gateway)
-        {
-            self.hls
-                .insert(HlsAdmission::default())
-                .open(secret, self.driver.socket_mut().beneath().waker());
-            gateway.show_to_edge(&secret.certificate()?)?;
-            let name = link.name.as_deref().unwrap_or_default();
-            gateway.sites().update(name, |site| site.hls_admission.clone_from(&self.hls));
         }
         Ok(())
     }

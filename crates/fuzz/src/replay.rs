@@ -8,7 +8,7 @@ use std::{fs, thread};
 
 use swarmcast_node::{Egress, WebRtc};
 use swarmcast_proto::{Instant, Rate, SigningKey, StreamUrl, TicketPolicy, TimeDelta};
-use swarmcast_server::gateway::{AdmissionSecret, Gateway, Hls, Objects, Site};
+use swarmcast_server::gateway::{Gateway, Hls, HlsAuthority, Objects, Site};
 use swarmcast_server::log::Archive;
 use swarmcast_server::rewind::{Rewind, RewindBudget, RewindConfig};
 use tempfile::TempDir;
@@ -68,7 +68,7 @@ impl Server {
 
     /// Has both matches read their playlists' `index` from disk anew.
     fn restart(&self, index: &str) {
-        let (admission, data) = (AdmissionSecret::of(&crate::key()), self.data.path());
+        let (admission, data) = (HlsAuthority::of(&crate::key()), self.data.path());
         fs::write(data.join("hls-index"), index).unwrap();
         for (name, rewind) in ["free", "paid"].into_iter().zip(&self.rewinds) {
             let key = key_of(name == "paid");

@@ -1,6 +1,7 @@
 //! The certificate that an origin shows to its edge, and to nobody else. See journal 315.
 
 use std::io;
+use std::time::Duration;
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
@@ -25,19 +26,33 @@ impl EdgeCertificate {
 
     /// The one that `secret` defines.
     pub fn derive(secret: &[u8; 32]) -> io::Result<Self> {
-        let derive = || {
-            let der = PrivatePkcs8KeyDer::from([&PKCS8_PREFIX[..], secret].concat());
-            let key = KeyPair::try_from(&der)?;
+        Self::issue(secret, secret, None)
+    }
+
+    /// The certificate of the key with this `seed`, from the authority that `secret` defines.
+    pub(crate) fn issue(
+        secret: &[u8; 32],
+        seed: &[u8; 32],
+        expires_s: Option<u64>,
+    ) -> io::Result<Self> {
+        let key_of = |seed: &[u8]| {
+            KeyPair::try_from(&PrivatePkcs8KeyDer::from([&PKCS8_PREFIX[..], seed].concat()))
+        };
+        let issue = || {
+            let (signer, key) = (key_of(secret)?, key_of(seed)?);
             let mut authority = CertificateParams::default();
             authority.distinguished_name.push(DnType::CommonName, "Swarmcast stream");
             authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             let mut own = CertificateParams::new([Self::NAME.to_owned()])?;
             own.distinguished_name.push(DnType::CommonName, Self::NAME);
-            own.serial_number = Some(1.into());
-            let own = own.signed_by(&key, &Issuer::from_params(&authority, &key))?;
-            let authority = authority.self_signed(&key)?.pem();
+            own.serial_number = Some(expires_s.unwrap_or(1).into());
+            if let Some(expires_s) = expires_s {
+                own.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(expires_s);
+            }
+            let own = own.signed_by(&key, &Issuer::from_params(&authority, &signer))?;
+            let authority = authority.self_signed(&signer)?.pem();
             Ok(Self { authority, pair: own.pem() + &key.serialize_pem() })
         };
-        derive().map_err(|error: rcgen::Error| io::Error::other(error))
+        issue().map_err(|error: rcgen::Error| io::Error::other(error))
     }
 }

@@ -87,8 +87,8 @@ impl Tls {
         Ok(())
     }
 
-    pub(crate) fn install_for_edge(&self, certificate: &EdgeCertificate) -> io::Result<()> {
-        let pair = certificate.pair.as_bytes();
+    pub(crate) fn install_for_edge(&self, pair: &str) -> io::Result<()> {
+        let pair = pair.as_bytes();
         *self.certificates.for_edge.lock() = Some(parse(pair, pair)?.into());
         Ok(())
     }

@@ -41,10 +41,13 @@ pub struct Args {
     /// Count a warning as a failure
     #[arg(long)]
     strict: bool,
+    /// Call only the broadcaster's servers, so that no other viewer sees your IP address
+    #[arg(long)]
+    no_peers: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let findings = examine(&args.link);
+    let findings = examine(&args.link, !args.no_peers);
     let least = if args.strict { Outcome::Warning } else { Outcome::Failed };
     let failures = findings.iter().filter(|it| it.outcome >= least).count();
     let mut out = io::stdout().lock();
@@ -58,12 +61,12 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 /// All at once, so that a broadcast with nothing running takes one timeout and not a dozen.
-fn examine(link: &StreamUrl) -> Vec<Finding> {
+fn examine(link: &StreamUrl, uses_peers: bool) -> Vec<Finding> {
     let servers = (std::iter::once((Role::Origin, &link.origin)))
         .chain(link.standby.iter().map(|name| (Role::Standby, name)))
         .chain(link.trackers.iter().map(|name| (Role::Tracker, name)));
     let viewed = OnceLock::new();
-    let viewing = || viewed.get_or_init(|| viewing::check(link));
+    let viewing = || viewed.get_or_init(|| viewing::check(link, uses_peers));
     thread::scope(|scope| {
         let mut parts: Vec<_> = servers
             .map(|(role, name)| scope.spawn(move || servers::check(link, role, name)))

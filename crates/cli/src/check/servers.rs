@@ -143,15 +143,21 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
             Err(why) => check("version").fail("no protocol version in common", why.to_string()),
         });
     }
+    if status.as_ref().is_some_and(|it| it.no_kernel_limit) {
+        findings.push(check("cap").warn(
+            "its kernel has no limit on replies, so a flood can take it over its cap",
+            "Install nftables there, and run it as root or as the packaged service.",
+        ));
+    }
     if role == Role::Tracker {
         findings.extend(reply.is_ok().then(|| check_link(check("link"), link, status)));
         return findings;
     }
     findings.extend(status.iter().map(|it| check_state(check("state"), it)));
-    if status.as_ref().is_some_and(|it| it.no_kernel_limit) {
-        findings.push(check("cap").warn(
-            "its kernel has no limit on replies, so a flood can take it over its cap",
-            "Install nftables there, and run it as root or as the packaged service.",
+    if status.as_ref().is_some_and(|it| it.paid == Some(!link.paid)) {
+        findings.push(check("tickets").fail(
+            "it and this link disagree on whether tickets are needed",
+            "Give --require-tickets to both origins or to neither, and check the current link.",
         ));
     }
     if let Some(status) = status.filter(|_| link.standby.is_some()) {

@@ -30,8 +30,8 @@ pub struct Trial {
     error: Option<Error>,
 }
 
-pub fn check(link: &StreamUrl) -> Vec<Finding> {
-    let Trial { pace, stats, error } = match watch(viewer(link)) {
+pub fn check(link: &StreamUrl, uses_peers: bool) -> Vec<Finding> {
+    let Trial { pace, stats, error } = match watch(viewer(link).peers(uses_peers)) {
         Ok(trial) => trial,
         Err(error) => return vec![STREAM.fail(error.to_string(), SEE_ABOVE)],
     };
@@ -45,7 +45,7 @@ pub fn check(link: &StreamUrl) -> Vec<Finding> {
         ),
         (None, _) => explain_silence(stats.state),
     };
-    vec![describe_nat(stats.reach), stream]
+    vec![if uses_peers { describe_nat(stats.reach) } else { NAT.skip("no peers are used") }, stream]
 }
 
 pub fn viewer(link: &StreamUrl) -> Builder {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use swarmcast_proto::edge::{EdgeStats, Purpose, UNLIMITED, object_key_prefix};
 use swarmcast_proto::{Rate, SigningKey, StreamUrl, TimeDelta};
 use swarmcast_server::Snapshot;
-use swarmcast_server::gateway::{AdmissionSecret, EdgeCertificate, Hls, Objects, PublicStatus};
+use swarmcast_server::gateway::{EdgeCertificate, Hls, HlsAuthority, Objects, PublicStatus};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use super::nginx_limits::Limits;
@@ -57,7 +57,7 @@ fn parse_budget(text: &str) -> Result<Rate, String> {
 
 /// Writes what a cache needs to know, if an edge is named.
 pub fn prepare(
-    super::ServerArgs { edge: args, rewind, .. }: &super::ServerArgs,
+    server @ super::ServerArgs { edge: args, rewind, .. }: &super::ServerArgs,
     key: &SigningKey,
     (folder, link): (&Path, &StreamUrl),
     (paths, bitrates): (Paths, &[Rate]),
@@ -68,7 +68,7 @@ pub fn prepare(
     let secret = hex::encode(&derive("swarmcast edge key 2")[..16]);
     let certificate = EdgeCertificate::derive(&derive("swarmcast edge certificate"))?;
     let authority = std::path::absolute(folder.join(AUTHORITY_FILE))?;
-    let admission = AdmissionSecret::of(key);
+    let admission = HlsAuthority::of(key);
     let nginx = args.edge.clone().map(|url| NginxFile {
         path: folder.join(NGINX_FILE),
         url,
@@ -78,7 +78,7 @@ pub fn prepare(
         key_prefix: object_key_prefix(key),
         serves_hls: args.hls,
         bitrate: bitrates.iter().max().copied(),
-        admission,
+        hls_key: admission.admission.password(),
         serves_rewind: rewind.is_some(),
         authority: authority.clone(),
     });
@@ -88,10 +88,7 @@ pub fn prepare(
         write_secret(&authority, &certificate.authority)?;
         write_secret(&folder.join(CERTIFICATE_FILE), &certificate.pair)?;
         if nginx.asks_trackers() {
-            write_secret(
-                &folder.join(TRACKERS_AUTHORITY_FILE),
-                &admission.certificate()?.authority,
-            )?;
+            write_secret(&folder.join(TRACKERS_AUTHORITY_FILE), &admission.certificate()?)?;
         }
         objects.edge_certificate = Some(certificate);
         status.note(nginx.write(budget)?);
@@ -100,7 +97,7 @@ pub fn prepare(
     objects.status.serves_hls = args.hls;
     if args.hls && paths == Paths::Unnamed {
         objects.hls = Some(Hls::new(link, key, admission, folder));
-        let server = args.edge.clone().unwrap_or(format!("http://{}", link.origin));
+        let server = args.edge.clone().unwrap_or_else(|| server.address_of(link));
         let (path, query) = (Hls::MASTER, if link.paid { "?ticket=TICKET" } else { "" });
         status.note(format!("Watch on a screen that can run no peer: {server}{path}{query}"));
     }
@@ -119,7 +116,7 @@ pub struct NginxFile {
     serves_hls: bool,
     /// That of the best rendition, if it was declared.
     bitrate: Option<Rate>,
-    admission: AdmissionSecret,
+    hls_key: String,
     serves_rewind: bool,
     /// The file by which nginx knows the origin.
     authority: PathBuf,
@@ -199,13 +196,14 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("trusted_trackers", quoted(&trusted_trackers)),
         ("trackers", Vec::from_iter(trackers).join("\n    ")),
         ("asks_trackers", file.asks_trackers().to_string()),
-        ("hls_key", file.admission.password()),
+        ("hls_key", file.hls_key.clone()),
         ("origin_name", EdgeCertificate::NAME.into()),
         ("hls_servers", hls_servers(&link.origin, link.standby.as_deref(), 32)),
         ("player_servers", hls_servers(&link.origin, link.standby.as_deref(), 256)),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("unless_rewind", if file.serves_rewind { "" } else { "#" }.into()),
+        ("unless_trackers", if file.asks_trackers() { "" } else { "#" }.into()),
         ("host", host.into()),
         ("origin", link.origin.clone()),
         ("standby", standby.clone()),

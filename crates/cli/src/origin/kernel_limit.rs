@@ -1,4 +1,4 @@
-//! Has the kernel limit its own replies on the origin's TCP ports, since it answers a flood before
+//! Has the kernel limit its own replies on a server's TCP ports, since it answers a flood before
 //! we can notice that. See journal 286 and 1043.
 //!
 //! The rules are in a table that one `nft` process owns. That process ends when its input closes,
@@ -20,9 +20,9 @@ use swarmcast_server::monitor::Warning;
 
 use super::cap_file::CapFile;
 
-/// Where `swarmcast-limit-replies` notes the process that it has set a limit for. An origin with
-/// no privilege cannot read the kernel's rules.
-const SCRIPTS_NOTE: &str = "/run/swarmcast-limit-origin";
+/// Where `swarmcast-limit-replies` notes the process that it has set a limit for, less the role.
+/// A server with no privilege cannot read the kernel's rules.
+const SCRIPTS_NOTE: &str = "/run/swarmcast-limit-";
 /// A service runs that script only once we have started.
 const PATIENCE: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,14 +32,16 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 const REPLY_BYTES: u64 = 60;
 
 pub struct KernelLimit {
-    for_script: CapFile,
+    for_script: Option<CapFile>,
     caps: Sender<Rate>,
     is_missing: Arc<AtomicBool>,
 }
 
 impl KernelLimit {
-    /// Limits those of the `listeners` that another machine can reach.
-    pub fn start(mut listeners: Vec<SocketAddr>, cap: Rate, for_script: CapFile) -> Self {
+    /// Limits those of the `listeners` that another machine can reach. A tracker has no file
+    /// `for_script`, since its cap never changes.
+    pub fn start(mut listeners: Vec<SocketAddr>, cap: Rate, for_script: Option<CapFile>) -> Self {
+        let role = if for_script.is_some() { "origin" } else { "tracker" };
         listeners.retain(|it| !it.ip().to_canonical().is_loopback());
         let ((caps, new_caps), is_missing) = (mpsc::channel(), Arc::<AtomicBool>::default());
         let limit = Self { for_script, caps, is_missing: is_missing.clone() };
@@ -58,7 +60,7 @@ impl KernelLimit {
                 if began.elapsed() >= PATIENCE {
                     let is_overdue = began.elapsed() >= SETUP_TIMEOUT;
                     table.take_if(|it| !is_set && (is_overdue || it.has_failed()));
-                    is_missing.store(!is_set && !is_set_by_script(), Ordering::Relaxed);
+                    is_missing.store(!is_set && !is_set_by_script(role), Ordering::Relaxed);
                 }
             }
         });
@@ -66,22 +68,24 @@ impl KernelLimit {
     }
 
     pub fn set(&self, cap: Rate) {
-        self.for_script.set(cap);
+        self.for_script.iter().for_each(|it| it.set(cap));
         let _ = self.caps.send(cap);
     }
 
     pub fn warning(&self) -> Option<Warning> {
         self.is_missing.load(Ordering::Relaxed).then(|| Warning {
             code: PublicStatus::NO_KERNEL_LIMIT,
-            text: "A flood of TCP connections can take the origin over its cap. Install nftables, \
-                and run the origin as root or as the packaged service."
-                .into(),
+            text:
+                "A flood of TCP connections can take this server over its cap. Install nftables, \
+                and run it as root or as the packaged service."
+                    .into(),
         })
     }
 }
 
-fn is_set_by_script() -> bool {
-    fs::read_to_string(SCRIPTS_NOTE).is_ok_and(|it| it.trim().parse() == Ok(process::id()))
+fn is_set_by_script(role: &str) -> bool {
+    fs::read_to_string(format!("{SCRIPTS_NOTE}{role}"))
+        .is_ok_and(|it| it.trim().parse() == Ok(process::id()))
 }
 
 /// Our table of nftables.

@@ -132,6 +132,14 @@ pub struct ServerArgs {
 }
 
 impl ServerArgs {
+    /// Where browsers and players find the first server of `link`, with the stream's path.
+    pub fn address_of(&self, link: &StreamUrl) -> String {
+        match self.has_certificate() {
+            true => format!("https://{}{}", link.origin.trim_end_matches(":443"), link.path()),
+            false => format!("http://{}{}", link.origin, link.path()),
+        }
+    }
+
     /// The host in our own `name`, if the operator has chosen it.
     pub fn advertised_host<'a>(&self, name: &'a str) -> Option<&'a str> {
         self.advertised().and(name.rsplit_once(':')).map(|(host, _port)| host)
@@ -216,7 +224,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let (ingest, mut listeners) =
         input::start(&args.input, context, stdin, log.save_input(), &mut socket, &status)?;
     listeners.insert(0, socket.beneath().local_addr()?);
-    let kernel_limit = kernel_limit::KernelLimit::start(listeners, args.cap, cap_file);
+    let kernel_limit = kernel_limit::KernelLimit::start(listeners, args.cap, Some(cap_file));
 
     let (mut objects, nginx) = edge::prepare(
         args,

@@ -13,10 +13,7 @@ use super::streams::Stream;
 
 /// Where browsers find the first server of `link`, with the stream's path.
 pub fn address_of(link: &StreamUrl, host: &Host) -> String {
-    match host.args.server.has_certificate() {
-        true => format!("https://{}{}", link.origin.trim_end_matches(":443"), link.path()),
-        false => format!("http://{}{}", link.origin, link.path()),
-    }
+    host.args.server.address_of(link)
 }
 
 /// With no `stream`, it has only what the `record` says.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use swarmcast_node::{StreamTag, WebRtc};
 use swarmcast_proto::connection::ORIGIN_CONNECTIONS;
 use swarmcast_proto::{StreamUrl, TicketPolicy};
-use swarmcast_server::gateway::{AdmissionSecret, Gateway, Hls, Objects, Page, Site};
+use swarmcast_server::gateway::{Gateway, Hls, HlsAuthority, Objects, Page, Site};
 use swarmcast_server::log::create_durably;
 use swarmcast_server::{Change, EncoderDirectory, Encoders, SharedBudget, key_file};
 
@@ -90,7 +90,7 @@ impl Host {
         site.status.serves_hls = self.args.server.edge.hls;
         let objects = site.objects.insert(self.objects.sibling(site.status.clone()));
         objects.hls = site.status.serves_hls.then(|| {
-            let admission = AdmissionSecret::of(&self.secret.server_key());
+            let admission = HlsAuthority::of(&self.secret.server_key());
             Hls::new(link, &self.secret.stream_key(id), admission, &self.store.folder_of(id))
         });
         if let Some(setup) = &self.rewind {

@@ -197,7 +197,7 @@ impl Front {
         let (inlets, mut listeners) =
             inputs::listen(&all.input, &all.encoders, context, &encoders)?;
         listeners.insert(0, bound);
-        let kernel_limit = KernelLimit::start(listeners, args.cap, cap_file);
+        let kernel_limit = KernelLimit::start(listeners, args.cap, Some(cap_file));
 
         // The other server may catch up from this one before this one serves.
         withdrawals::gather(&args.data, &store).trouble.map_or(Ok(()), Err)?;
@@ -273,7 +273,7 @@ impl Front {
             (edge::Paths::Named, &[]),
             &self.status,
         )?;
-        objects.edge_certificate.iter().try_for_each(|it| self.gateway.show_to_edge(it))?;
+        objects.edge_certificate.iter().try_for_each(|it| self.gateway.show_to_edge(&it.pair))?;
         objects.status = self.public_status.clone();
         self.gateway.sites().update("", |root| root.objects = Some(objects.clone()));
         let host = Host {

@@ -83,7 +83,7 @@ pub fn run(args: &Args) -> Result<()> {
     })?;
     status.note(players.lock().directions());
 
-    let mut progress = Progress::new(&args.link);
+    let mut progress = Progress::new(&args.link, args.peers != Peers::None);
     while !client.wait_timeout(POLL_INTERVAL) && !stop.is_asked() && players.lock().is_open() {
         let renditions = client.renditions();
         let players_choice = players.lock().offer_renditions(&renditions);

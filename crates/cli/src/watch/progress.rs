@@ -15,6 +15,7 @@ const USUAL_CONNECT: TimeDelta = TimeDelta::secs(10);
 
 pub struct Progress {
     old_link: OldLink,
+    uses_peers: bool,
     /// For how long it has been connecting.
     connecting: TimeDelta,
     played: u64,
@@ -23,9 +24,9 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn new(link: &StreamUrl) -> Self {
+    pub fn new(link: &StreamUrl, uses_peers: bool) -> Self {
         let (connecting, played, received, sent) = Default::default();
-        Self { old_link: OldLink::new(link), connecting, played, received, sent }
+        Self { old_link: OldLink::new(link), uses_peers, connecting, played, received, sent }
     }
 
     pub fn describe(
@@ -67,7 +68,8 @@ impl Progress {
         }
         match (stats.state, stats.delay.filter(|_| has_played)) {
             (State::Connecting, _) if self.connecting > USUAL_CONNECT => {
-                "still connecting (`swarmcast check LINK` says why)".into()
+                let flag = if self.uses_peers { "" } else { " --no-peers" };
+                format!("still connecting (`swarmcast check LINK{flag}` says why)")
             }
             (State::Connecting, _) => "connecting".into(),
             (State::Queued { estimate: Some(wait) }, _) => {

@@ -156,8 +156,17 @@ pub(super) struct FrontendSettings {
     pub softens: bool,
     pub edge_budget: Option<Rate>,
     pub edge_request_limit: Option<u32>,
-    /// See [`Origin::set_hls_secret`](crate::Origin::set_hls_secret).
-    pub hls_secret: Option<[u8; 32]>,
+    /// Only for a tracker with a key, since an edge believes it about every stream of the server.
+    pub hls: Option<HlsTerms>,
+}
+
+/// What a separate tracker's gateway needs to admit HLS players.
+#[derive(Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct HlsTerms {
+    /// By this it knows the edge, and players whom another server let in.
+    pub secret: [u8; 32],
+    /// By this the edge knows it, for a few minutes. It is a certificate and its key, in PEM.
+    pub certificate: String,
 }
 
 /// From a separate tracker to both origins, in each tick, for each rendition.

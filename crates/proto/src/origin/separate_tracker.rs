@@ -141,9 +141,9 @@ impl SeparateTracker {
         }
     }
 
-    /// See [`Origin::set_hls_secret`](crate::Origin::set_hls_secret).
-    pub fn hls_secret(&self) -> Option<[u8; 32]> {
-        self.frontend.hls_secret
+    /// See [`Origin::set_hls_terms`](crate::Origin::set_hls_terms).
+    pub fn hls_terms(&self) -> Option<&super::exchange::HlsTerms> {
+        self.frontend.hls_terms.as_ref()
     }
 
     /// Whether it has an origin's terms, and takes newcomers.

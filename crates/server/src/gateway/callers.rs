@@ -27,6 +27,9 @@ pub struct Callers {
     /// Viewers know this server by a public address. A connection from a private one is then
     /// likely to be a proxy's, even if it does not say so. It changes as the server's name does.
     pub is_public: Arc<AtomicBool>,
+    /// A trusted proxy has asked for the edge, and named only one other caller. So the edge itself
+    /// is among the trusted, and is not the last caller that they name. See journal 1902.
+    pub is_edge_trusted: Arc<AtomicBool>,
 }
 
 impl Callers {
@@ -49,10 +52,18 @@ impl Callers {
 
     /// Whom the edge is asking for. Our own nginx `says_only` that, and a CDN adds it to the caller's own word.
     pub(super) fn behind_edge(&self, peer: IpAddr, headers: &HeaderMap, says_only: bool) -> IpAddr {
-        let mut hops = hops(headers);
-        let caller =
-            if says_only { hops.next() } else { hops.nth_back(self.is_trusted(peer).into()) };
-        caller.flatten().unwrap_or(peer)
+        let first = hops(headers).next();
+        if says_only {
+            return first.flatten().unwrap_or(peer);
+        }
+        let mut others =
+            hops(headers).rev().filter(|hop| hop.is_none_or(|ip| !self.is_trusted(ip)));
+        let (last, before) = (others.next(), others.next());
+        if self.is_trusted(peer) && last.is_some() && before.is_none() {
+            self.is_edge_trusted.store(true, Ordering::Relaxed);
+        }
+        let last_is_edge = self.is_trusted(peer) && !self.is_edge_trusted.load(Ordering::Relaxed);
+        (if last_is_edge { before } else { last }).or(first).flatten().unwrap_or(peer)
     }
 
     pub(super) fn is_trusted(&self, ip: IpAddr) -> bool {
@@ -89,7 +100,7 @@ mod tests {
         let trusted_proxies = ["127.0.0.1/32", "65.0.0.0/8"].map(|it| it.parse().unwrap()).into();
         let mut headers = HeaderMap::new();
         lines.iter().for_each(|line| _ = headers.append(FORWARDED_FOR, line.parse().unwrap()));
-        Callers { trusted_proxies, is_public: Arc::new(is_public.into()) }
+        Callers { trusted_proxies, is_public: Arc::new(is_public.into()), ..Callers::default() }
             .of_request(ip(peer), &headers)
     }
 
@@ -101,6 +112,21 @@ mod tests {
             }
         }
         assert_eq!(caller(true, "127.0.0.1", &["2001:db8::1"]), ip("2001:db8::1"));
+    }
+
+    #[test]
+    fn a_player_is_known_whether_a_trusted_proxy_is_the_edge_or_behind_it() {
+        // What comes after the player's address: nothing, a CDN, or a trusted cache.
+        for rest in ["", ", 66.0.0.1", ", 65.0.0.2"] {
+            let trusted_proxies = vec!["65.0.0.0/8".parse().unwrap()];
+            let callers = Callers { trusted_proxies, ..Callers::default() };
+            for own_word in ["", "9.9.9.9, ", "65.0.0.9, ", "junk, "] {
+                let mut headers = HeaderMap::new();
+                headers.insert(FORWARDED_FOR, format!("{own_word}64.0.0.1{rest}").parse().unwrap());
+                let player = callers.behind_edge(ip("65.0.0.1"), &headers, false);
+                assert_eq!(player, ip("64.0.0.1"), "{headers:?}");
+            }
+        }
     }
 
     #[test]

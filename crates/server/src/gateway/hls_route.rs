@@ -4,7 +4,7 @@ use hyper::{HeaderMap, StatusCode, Uri, header};
 use swarmcast_node::Class;
 use swarmcast_proto::edge::HLS_MASTER;
 
-use super::hls::{Caller, Request};
+use super::hls::{Caller, Hls, Request};
 use super::{Callers, Response, Site};
 use crate::tcp::Connection;
 
@@ -43,7 +43,7 @@ impl Site {
             }
             response
         };
-        let Some((hls, objects)) = hls.zip(self.objects.as_ref()) else {
+        let Some(hls) = hls else {
             let admission = admission.filter(|_| is_edge).ok_or(StatusCode::NOT_FOUND)?;
             return admission.get(uri, caller).await.map(finish).ok_or(StatusCode::NOT_FOUND);
         };
@@ -54,7 +54,7 @@ impl Site {
             caller,
             takes_gzip: accepts("gzip"),
             is_chromiums: accepts("identity;q=1"),
-            is_in_edge_folder: is_edge && uri.path().split('/').any(|it| objects.is_edge_key(it)),
+            is_in_edge_folder: is_edge && is_our_nginx && uri.path().starts_with(Hls::EDGE_FOLDER),
         };
         let (response, class) = hls.get(&request).await;
         class.inspect(|&it| connection.set_class(it));

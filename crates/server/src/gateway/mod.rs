@@ -36,7 +36,7 @@ use tokio::time::timeout;
 pub use self::api::{Api, ApiCaller, ApiRequest, ApiResponse};
 pub use self::callers::Callers;
 pub(crate) use self::hls::HlsPackager;
-pub use self::hls::{AdmissionSecret, Hls, HlsAdmission};
+pub use self::hls::{AdmissionSecret, Hls, HlsAdmission, HlsAuthority};
 use self::http::{READ_TIMEOUT, Response};
 pub use self::objects::Objects;
 pub use self::page::Page;
@@ -89,7 +89,7 @@ impl Gateway {
         sites.insert("", site);
         let routes = Routes { egress: egress.clone(), callers, sites, api: api::Slot::new() };
         let gateway = Arc::new(Self { tls: tls.map(OnceLock::from).unwrap_or_default(), routes });
-        for_edge.iter().try_for_each(|it| gateway.show_to_edge(it))?;
+        for_edge.iter().try_for_each(|it| gateway.show_to_edge(&it.pair))?;
         let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
         let wanted = (cap / BYTES_PER_CONNECTION).max(MIN_CONNECTIONS);
         let max_connections = tcp::affordable_connections(wanted as usize);
@@ -106,8 +106,9 @@ impl Gateway {
     }
 
     /// Lets an edge fetch by HTTPS, whether or not there is a certificate for viewers.
-    pub fn show_to_edge(&self, certificate: &EdgeCertificate) -> io::Result<()> {
-        self.tls.get_or_init(Tls::without_certificate).install_for_edge(certificate)
+    /// See [`EdgeCertificate::pair`].
+    pub fn show_to_edge(&self, pair: &str) -> io::Result<()> {
+        self.tls.get_or_init(Tls::without_certificate).install_for_edge(pair)
     }
 
     /// What it serves. At first that is one site, which has no name.

@@ -22,7 +22,10 @@ const STREAM_BYTES: usize = 4;
 /// The latest status. Clones share it.
 #[derive(Clone, Default)]
 pub struct PublicStatus {
-    body: Arc<Mutex<Bytes>>,
+    body: Arc<Mutex<Option<serde_json::Value>>>,
+    /// It is the whole server's, so a [sibling](Self::sibling) only reads it.
+    lacks_kernel_limit: Arc<AtomicBool>,
+    is_sibling: bool,
     candidates: Arc<Mutex<Vec<SocketAddr>>>,
     stream: String,
     is_over: Arc<AtomicBool>,
@@ -53,7 +56,13 @@ impl PublicStatus {
 
     /// For another stream on the same server.
     pub fn sibling(&self, link: &StreamUrl) -> Self {
-        Self { candidates: self.candidates.clone(), is_standby: self.is_standby, ..Self::of(link) }
+        Self {
+            lacks_kernel_limit: self.lacks_kernel_limit.clone(),
+            is_sibling: true,
+            candidates: self.candidates.clone(),
+            is_standby: self.is_standby,
+            ..Self::of(link)
+        }
     }
 
     /// Gives the next status a `title`, and says whether the stream `has_begun` in some earlier run,
@@ -72,6 +81,10 @@ impl PublicStatus {
     /// Takes the state from `reading`, and whether the other origin is heard if there is one.
     pub fn set(&self, reading: &Reading, hears_partner: bool) {
         self.has_begun.fetch_or(reading.ready, Ordering::Relaxed);
+        if !self.is_sibling {
+            let lacks_it = reading.warnings.iter().any(|it| it.code == Self::NO_KERNEL_LIMIT);
+            self.lacks_kernel_limit.store(lacks_it, Ordering::Relaxed);
+        }
         let input_lag = reading.figures.iter().find(|it| it.name == "input_lag_seconds");
         let status = serde_json::json!({
             "state": if self.is_over.load(Ordering::Relaxed) { "over" } else { reading.state },
@@ -82,13 +95,12 @@ impl PublicStatus {
             "ready": reading.ready,
             "has_begun": self.has_begun.load(Ordering::Relaxed),
             "hears_partner": hears_partner,
-            Self::NO_KERNEL_LIMIT: reading.warnings.iter().any(|it| it.code == Self::NO_KERNEL_LIMIT),
             "hls": self.serves_hls,
             "rewind": self.offers_rewind.load(Ordering::Relaxed),
             "candidates": *self.candidates.lock(),
             "version": env!("CARGO_PKG_VERSION"),
         });
-        *self.body.lock() = status.to_string().into();
+        *self.body.lock() = Some(status);
     }
 
     /// Has the next status say that the stream is over.
@@ -143,8 +155,9 @@ impl PublicStatus {
     }
 
     pub(super) fn get(&self) -> Result<Response, StatusCode> {
-        let body = Some(self.body.lock().clone()).filter(|it| !it.is_empty());
-        json(StatusCode::OK, body.ok_or(StatusCode::SERVICE_UNAVAILABLE)?)
+        let mut body = self.body.lock().clone().ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+        body[Self::NO_KERNEL_LIMIT] = self.lacks_kernel_limit.load(Ordering::Relaxed).into();
+        json(StatusCode::OK, body.to_string().into())
     }
 }
 

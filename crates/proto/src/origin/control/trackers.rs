@@ -460,6 +460,7 @@ impl Trackers {
         if !stream.is_active {
             self.edge_pool.on_passive(now);
         }
+        let hls = settings.hls.clone();
         let mut terms = Terms {
             settings,
             number: 0,
@@ -478,6 +479,7 @@ impl Trackers {
                 remote.orders = (serial, now);
                 remote.liability.on_sent(serial, edge.for_anyone);
                 terms.number = remote.number;
+                terms.settings.hls = hls.clone().filter(|_| remote.claims.id != 0);
                 terms.passes = self.delegator.as_ref().zip(keepers.clone()).map(|(it, keepers)| {
                     let keepers = KeeperGroup { own: Some(keeper_name(&remote.name)), ..keepers };
                     it.terms(&mut remote.delegation, keepers, unix_s)

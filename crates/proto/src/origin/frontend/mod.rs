@@ -42,7 +42,7 @@ pub(super) struct Frontend {
     /// What the edge takes to fill its cache with HLS.
     pub hls_fill: Rate,
     /// It is only carried, to separate trackers' gateways.
-    pub hls_secret: Option<[u8; 32]>,
+    pub hls_terms: Option<super::exchange::HlsTerms>,
     /// The latest [`FrontendShare::joins`].
     joins: Rate,
     /// Who was last granted a lease on the origin's own port.
@@ -93,7 +93,7 @@ impl Frontend {
             lease_queue: LeaseQueue::default(),
             players: Players::default(),
             hls_fill: Rate::ZERO,
-            hls_secret: None,
+            hls_terms: None,
             joins: Rate::ZERO,
             own_grant: None,
         }
@@ -106,7 +106,7 @@ impl Frontend {
             softens: self.edge.softens(),
             edge_budget: self.edge.budget,
             edge_request_limit: self.edge.request_limit,
-            hls_secret: self.hls_secret,
+            hls: self.hls_terms.clone(),
         }
     }
 
@@ -117,7 +117,7 @@ impl Frontend {
     pub fn follow_settings(&mut self, settings: FrontendSettings) {
         (self.edge.max_delay, self.has_partner) = (settings.max_delay, settings.has_partner);
         self.edge.set_softens(settings.softens);
-        self.hls_secret = settings.hls_secret;
+        self.hls_terms = settings.hls;
         self.set_edge_budget(settings.edge_budget);
         self.set_edge_request_limit(settings.edge_request_limit);
     }

@@ -10,12 +10,12 @@ use hyper::{HeaderMap, StatusCode, Uri};
 use parking_lot::Mutex;
 use swarmcast_node::clock;
 use swarmcast_proto::edge::Server;
-use swarmcast_proto::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, SigningKey, Ticket};
+use swarmcast_proto::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, Ticket};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::super::Response;
 use super::super::slow_work::{CHECKERS, apart, once};
-use super::super::{EdgeCertificate, Response};
 use super::names::{File, is_same};
 use super::newcomers::{Answer, FULL, Newcomers};
 use super::reply::{self, Refusal};
@@ -38,19 +38,9 @@ const PASSWORD_HEADER: &str = "swarmcast-hls-key";
 pub struct AdmissionSecret(pub [u8; 32]);
 
 impl AdmissionSecret {
-    /// That of the server with this `key`.
-    pub fn of(key: &SigningKey) -> Self {
-        Self(blake3::derive_key("swarmcast hls admission", &key.sign(b"hls")))
-    }
-
     /// By this a tracker knows the broadcaster's cache, and so believes it about a player's address.
     pub fn password(&self) -> String {
         hex::encode(&blake3::derive_key("swarmcast hls password", &self.0)[..16])
-    }
-
-    /// By this the cache knows a tracker, before it shows it anyone's ticket.
-    pub fn certificate(&self) -> std::io::Result<EdgeCertificate> {
-        EdgeCertificate::derive(&blake3::derive_key("swarmcast hls certificate", &self.0))
     }
 
     /// The folder of a player's own playlists, less its ticket.

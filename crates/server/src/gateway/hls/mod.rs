@@ -7,6 +7,7 @@
 //! ```
 
 mod admission;
+mod authority;
 mod cutter;
 mod first_looks;
 mod follower;
@@ -41,6 +42,7 @@ use tokio::time::timeout;
 
 pub(super) use self::admission::Caller;
 pub use self::admission::{AdmissionSecret, HlsAdmission};
+pub use self::authority::HlsAuthority;
 use self::first_looks::{FirstLooks, WITHHELD_SEGMENTS};
 use self::follower::Follower;
 use self::index::{Cursor, Index, Timeline};
@@ -74,7 +76,7 @@ pub struct Hls(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     state: Arc<State>,
-    admission_secret: AdmissionSecret,
+    authority: HlsAuthority,
     /// What comes before `/hls/` in its paths.
     path: String,
     index_path: PathBuf,
@@ -102,7 +104,7 @@ pub(super) struct Request<'a> {
     pub takes_gzip: bool,
     /// It comes from Chromium's own player.
     pub is_chromiums: bool,
-    /// Its folder is named by the edge's key. Our nginx asks so, once it has been told that a player may.
+    /// Our nginx wants a playlist for all players, having been told that one may have it.
     pub is_in_edge_folder: bool,
 }
 
@@ -112,21 +114,18 @@ impl Hls {
     /// The path at which players join.
     pub const MASTER: &str = swarmcast_proto::edge::HLS_MASTER;
     pub(super) const PREFIX: &str = "/hls/";
+    /// See [`Request::is_in_edge_folder`].
+    pub(super) const EDGE_FOLDER: &str = "/hls/shared/";
 
     /// For the stream with this `link` and `key`, whose log is in `folder`.
-    pub fn new(
-        link: &StreamUrl,
-        key: &SigningKey,
-        admission_secret: AdmissionSecret,
-        folder: &Path,
-    ) -> Self {
+    pub fn new(link: &StreamUrl, key: &SigningKey, authority: HlsAuthority, folder: &Path) -> Self {
         Self(Arc::new(Shared {
             state: Arc::new(State {
                 stream: Some(link.stream),
                 secret: Secret::new(key, link.paid),
                 ..State::default()
             }),
-            admission_secret,
+            authority,
             path: link.name.as_ref().map_or(String::new(), |it| format!("/{it}")),
             index_path: folder.join(saver::FILE),
             low_latency: (!link.paid).then(LowLatency::default),
@@ -140,7 +139,7 @@ impl Hls {
 
     /// Gives players the window of `rewind`, and the replay. Call it before any origin runs.
     pub(super) fn set_rewind(&self, rewind: Rewind) {
-        self.0.admission.offer_replay(self.0.admission_secret, rewind.clone());
+        self.0.admission.offer_replay(self.0.authority.admission, rewind.clone());
         let _ = self.0.state.rewind.set(rewind);
     }
 

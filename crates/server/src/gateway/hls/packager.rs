@@ -6,6 +6,7 @@ use swarmcast_media::hls::Probe;
 use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::{Epoch, Generation, Instant, MAX_RENDITIONS, Manifest, Origin, Rate};
 
+use super::authority::HlsAuthority;
 use super::cutter::{Cut, Cutter};
 use super::follower::{Follower, catch_up};
 use super::index::{Heading, Index, Record};
@@ -32,6 +33,8 @@ pub(crate) struct HlsPackager {
     is_following: bool,
     /// When the other origin's heartbeats were last arriving.
     heard: Instant,
+    /// When the terms that trackers have been given expire.
+    terms_expire_s: u64,
 }
 
 impl HlsPackager {
@@ -43,8 +46,7 @@ impl HlsPackager {
         if let Some(partner) = state.rewind.get().and_then(|it| it.partner()) {
             std::thread::spawn(move || catch_up(partner, &state));
         }
-        driver.role_mut().set_hls_secret(Some(hls.0.admission_secret.0));
-        hls.0.admission.open(hls.0.admission_secret, waker);
+        hls.0.admission.open(hls.0.authority.admission, waker);
         let saver = saver::start(hls.0.index_path.clone(), hls.0.state.index.subscribe());
         Self {
             hls,
@@ -53,6 +55,7 @@ impl HlsPackager {
             egress,
             is_following: false,
             heard: Instant::LONG_AGO,
+            terms_expire_s: 0,
         }
     }
 
@@ -121,6 +124,10 @@ impl HlsPackager {
 
     /// Call it about once a second.
     pub fn survey(&mut self, origin: &mut Origin) {
+        let expires_s = HlsAuthority::expiry_s(clock::calendar_s());
+        if std::mem::replace(&mut self.terms_expire_s, expires_s) != expires_s {
+            origin.set_hls_terms(self.hls.0.authority.terms(expires_s).ok());
+        }
         if origin.hears_partner(clock::now()) {
             self.heard = clock::now();
         }
