@@ -64,6 +64,7 @@ mod tests {
         let read = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
         let mut roots = RootCertStore::empty();
         roots.add(read(&authority.certificate().unwrap())).unwrap();
+        #[allow(deprecated, reason = "no keys are exchanged")]
         let provider = crypto::ring::default_provider().into();
         let edge = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
         let (edge, name) = (edge.unwrap(), EdgeCertificate::NAME.try_into().unwrap());
