@@ -5,6 +5,7 @@
 import { EDGE_OPTIONS, fetchObject, openConnection } from "./edge.js";
 import { OpeningFetch } from "./opening-fetch.js";
 import { isHttps } from "./page-address.js";
+import { lacksTicket } from "./ticket.js";
 import { TrackerSocket } from "./tracker-socket.js";
 
 /** The most bytes and milliseconds that the list of trackers may take. */
@@ -35,7 +36,7 @@ export class HeadStart {
     this.isSeparate = authority !== origin;
     const [, edge] = /[?&]edge=(https?:[^&]+?)\/?(&|$)/.exec(link) ?? [];
     const hasTicket = /[?&]ticket=/.test(link);
-    const mayAsk = (edge || mayUseOrigin) && (hasTicket || !/[?&]paid/.test(link));
+    const mayAsk = (edge || mayUseOrigin) && !lacksTicket(link);
     this.expectsLease = Boolean(edge && mayAsk);
     const path = /[?&]name=([\w-]+)/.exec(link)?.[1].replace(/^/, "/") ?? "";
     const urlOf = (server) => server && `${isHttps() ? "https" : "http"}://${server}${path}`;

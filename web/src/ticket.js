@@ -6,3 +6,6 @@ export function withTicket(link, ticket) {
   if (!ticket) return link;
   return `${link}${link.includes("?") ? "&" : "?"}ticket=${encodeURIComponent(ticket.trim())}`;
 }
+
+/** Whether the `link` says that its stream needs a ticket, and has none. */
+export const lacksTicket = (link) => /[?&]paid/.test(link) && !/[?&]ticket=/.test(link);

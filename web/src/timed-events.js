@@ -6,6 +6,8 @@ const LOOK_MS = 50;
 const MOST = 256;
 /** The same cue for a time this many seconds later is no repeat: an encoder may send one "splice now" for every break. */
 const REPEAT_S = 10;
+/** An event that was jumped over is still told for this many seconds after its end. */
+const LATE_S = 2;
 
 export class TimedEvents {
   #listener;
@@ -16,7 +18,7 @@ export class TimedEvents {
   /** `listener` has `eventLoaded(event)` and `eventReached(event)`. */
   constructor(video, listener, signal) {
     this.#listener = listener;
-    const looker = setInterval(() => this.#reach(video.currentTime), LOOK_MS);
+    const looker = setInterval(() => this.#reach(video), LOOK_MS);
     signal.addEventListener("abort", () => clearInterval(looker));
   }
 
@@ -36,7 +38,13 @@ export class TimedEvents {
     [this.#seen, this.#waiting] = [new Map(), []];
   }
 
-  #reach(time) {
-    while (this.#waiting[0]?.time <= time) this.#listener.eventReached(this.#waiting.shift());
+  #reach({ currentTime, played }) {
+    while (this.#waiting[0]?.time <= currentTime) {
+      const event = this.#waiting.shift();
+      const end = event.time + (event.duration ?? Infinity) + LATE_S;
+      // A hidden page may look only once a minute, long after it has played an event.
+      const isIn = (_, nth) => played.start(nth) <= end && event.time <= played.end(nth);
+      if (currentTime <= end || Array.from(played).some(isIn)) this.#listener.eventReached(event);
+    }
   }
 }

@@ -73,12 +73,20 @@ export class Playback {
   step() {
     const { video, player } = this.#session;
     if (!this.#hasStarted) this.#start();
-    else if (player.bufferLevel < FEED_AHEAD_S && this.#stage.isIdle && !player.isFailing)
+    else if (this.#needsMore && this.#stage.isIdle && !player.isFailing)
       this.#feed(this.#queue[0]?.date + BATCH.seconds, BATCH.generations);
     else this.#stage.feed();
     if (this.#hasStarted && video.readyState >= video.HAVE_CURRENT_DATA)
       this.#date = player.timeAt(video.currentTime) ?? this.#date;
     this.#wakeReader();
+  }
+
+  get #needsMore() {
+    const { video, player } = this.#session;
+    // A paused player drops whatever follows a break in the timestamps.
+    if (player.isPaused) return false;
+    // The frame before a gap lasts as long as the gap, so a stalled element may seem to have plenty.
+    return player.bufferLevel < FEED_AHEAD_S || (this.#isDrained && !video.seeking);
   }
 
   get #isDrained() {

@@ -42,6 +42,8 @@ export class Reader {
   /** The best rendition that the connection has been able to carry. */
   #rendition = 0;
   #timelyLeases = 0;
+  /** The last lease ran out before its video had come. The log has more, so nothing may be left out. */
+  #wasLate = false;
 
   /**
    * @param {{memory: import("./memory.js").Memory, log: import("./log.js").Log, viewer: Viewer}} sources
@@ -65,7 +67,8 @@ export class Reader {
       if (held) yield* this.#fromMemory(held);
       const [place, failures] = [this.#place, this.#failures];
       held = yield* this.#fromLog();
-      if (held || this.#place !== place || (this.#failures === 1 && failures === 0)) {
+      const isFirstFailure = this.#failures === 1 && failures === 0;
+      if (held || this.#place !== place || this.#wasLate || isFirstFailure) {
         pause = PAUSE_MS.least;
         continue;
       }
@@ -97,6 +100,7 @@ export class Reader {
 
   /** One lease's worth. Returns the keyframe in memory that it has come to, if any. */
   async *#fromLog() {
+    this.#wasLate = false;
     const lease = await this.#lease();
     if (!lease || lease.objects.length === 0) return;
     this.isFromLog = true;
@@ -145,7 +149,7 @@ export class Reader {
     const playing = this.#last ? renditionOf(this.#last) : 0;
     const lowest = this.#log.window?.levels.at(-1)?.id ?? 0;
     this.#rendition = Math.min(lowest, 1 + Math.max(this.#rendition, playing));
-    this.#timelyLeases = 0;
+    [this.#timelyLeases, this.#wasLate] = [0, true];
     if (!this.#signal.aborted && playing >= lowest) this.#viewer.onTooSlow();
   }
 

@@ -83,8 +83,20 @@ export class Rewinder {
   #useful = { at: 0, forwarded: 0 };
   #hasLeftSwarm = false;
   #isOver = false;
+  /** The live stream has ended. It goes on saying so, even if the link has since resumed. */
+  #hasEnded = false;
+  /**
+   * The broadcast's last date, when it was first found to be over.
+   * @type {number | undefined}
+   */
+  #overAt;
   /** @type {string | undefined} */
   #denial;
+  /**
+   * Where the viewer was at the denial, unless they were live.
+   * @type {number | undefined}
+   */
+  #deniedAt;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
 
@@ -124,7 +136,7 @@ export class Rewinder {
     if ((!oldest && !known) || (this.#isWithdrawn && !this.#isAway)) return undefined;
     const ofLog = known && known.heardAt > this.#keptAt ? known.start : this.#from;
     const [start, end] = [Math.min(ofLog, oldest?.date ?? Infinity), this.#end];
-    const chosen = this.#playback?.date ?? this.#pause?.date;
+    const chosen = this.#chosenDate;
     const [isLive, isOver] = [chosen === undefined && !this.#isOver, this.#isOver];
     const position = chosen ?? end;
     return {
@@ -222,7 +234,7 @@ export class Rewinder {
    */
   stateBeside([live]) {
     const [playback, { video, player }] = [this.#playback, this.#session];
-    this.#isOver ||= live === "ended";
+    if (live === "ended" && !this.#hasEnded) this.#isOver = this.#hasEnded = true;
     if (FATAL.test(live)) return void this.#deny(live);
     if (this.#denial) return [this.#denial];
     if (this.#returningSince) return ["seeking"];
@@ -233,6 +245,11 @@ export class Rewinder {
     if (!playback.hasStarted || performance.now() - this.#movedAt > STALL_MS)
       return [playback.reader.trouble ?? "seeking"];
     return [this.#isOver ? "replay" : "behind"];
+  }
+
+  /** Where the viewer is, unless they are live. */
+  get #chosenDate() {
+    return this.#playback?.date ?? this.#pause?.date ?? this.#deniedAt;
   }
 
   /** The date of the frame that a live viewer has on screen, or of the broadcast's last. */
@@ -313,7 +330,7 @@ export class Rewinder {
   /** @param {string} state */
   #deny(state) {
     if (this.#denial) return;
-    this.#denial = state;
+    [this.#denial, this.#deniedAt] = [state, this.#chosenDate];
     this.#endSpell();
     if (this.#isAway) this.#stage.clear();
   }
@@ -334,7 +351,7 @@ export class Rewinder {
     const [now, playback, before] = [performance.now(), this.#playback, this.#playback?.date];
     if (this.#pause && now - this.#pause.since > SHORT_PAUSE_MS) this.#leaveLive();
     if (this.#returningSince) this.#return(now - this.#returningSince);
-    this.#isOver ||= this.#hasLeftSwarm && Boolean(this.#log.window?.isOver);
+    this.#followEnd();
     const wasStarting = !playback?.hasStarted;
     playback?.step();
     if (wasStarting || playback?.date !== before) this.#movedAt = now;
@@ -345,6 +362,16 @@ export class Rewinder {
     if (this.#denial || (!this.#isAway && !this.#pause)) return;
     const isSeeking = this.#returningSince || (playback && !playback.hasStarted && !trouble);
     this.#timer = setTimeout(() => this.#step(), isSeeking ? STEP_MS.seeking : STEP_MS.usual);
+  }
+
+  /** Out of the swarm, only leases tell that the broadcast is over, or that its link has resumed. */
+  #followEnd() {
+    const { window } = this.#log;
+    this.#isOver ||= this.#hasLeftSwarm && Boolean(window?.isOver);
+    this.#overAt = this.#isOver ? (this.#overAt ?? this.#end) : undefined;
+    if (!window || window.isOver || window.end <= (this.#overAt ?? Infinity) + NEAR_LIVE_S) return;
+    this.#isOver = false;
+    this.#leaveSwarm();
   }
 
   /** @param {number} elapsedMs */

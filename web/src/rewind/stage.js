@@ -3,6 +3,7 @@
 /**
  * @typedef {[name: string, details: any[]]} Call
  * @typedef {Record<string, (...details: any[]) => unknown>} Display
+ * @typedef {{video: HTMLVideoElement, player: any, signal: AbortSignal}} Screen
  */
 
 /** So many halvings find a frame in any buffer. */
@@ -18,7 +19,7 @@ export class Stage {
   #curtain;
   #hasSought = false;
 
-  /** @param {import("./rewinder.js").SessionParts} session */
+  /** @param {Screen & {display?: Display, clear?: () => void}} session */
   constructor(session) {
     this.#session = session;
     session.signal.addEventListener("abort", () => this.reveal());
@@ -42,11 +43,17 @@ export class Stage {
 
   /** Empties the element, and hides it. */
   clear() {
-    const { video, player } = this.#session;
-    this.#session.clear();
-    player.restart();
+    this.#session.clear?.();
+    this.#session.player.restart();
     [this.#calls, this.#hasSought] = [[], false];
+    this.hide();
+  }
+
+  /** Hides the element, and holds it still. */
+  hide() {
+    const { video } = this.#session;
     this.#curtain ??= video.animate({ opacity: 0 }, { fill: "forwards" });
+    if (video.playbackRate !== 0) video.playbackRate = 0;
   }
 
   /** @param {Call[]} calls They are made as fast as the browser takes the video. */
@@ -55,7 +62,7 @@ export class Stage {
     this.#calls.push(...calls);
     while (this.#calls.length > 0 && !player.isCongested) {
       const [name, details] = /** @type {Call} */ (this.#calls.shift());
-      display[name](...details);
+      display?.[name](...details);
     }
     if (!this.isHidden) return;
     video.playbackRate = 0;

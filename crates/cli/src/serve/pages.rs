@@ -49,8 +49,7 @@ pub fn playing(player: &str, title: &str) -> String {
     let title = escape(title);
     let footer = format!(
         "<nav style=\"display:flex;justify-content:space-between;gap:1em;padding:.75em\">\
-         <bdi aria-hidden=\"true\">{title}</bdi>{TO_FRONT_PAGE}</nav>\
-         <script>document.querySelector(\"nav a\").hash=location.hash</script></main>"
+         <bdi aria-hidden=\"true\">{title}</bdi>{TO_FRONT_PAGE}</nav></main>"
     );
     player
         .replacen("<head>", BASE, 1)
