@@ -1,5 +1,6 @@
 // One spell of old video, from a seek until the next. Times are dates, in seconds.
 
+import { DiscontinuityDetector } from "../discontinuity.js";
 import { follows, renditionOf } from "./generation.js";
 
 /**
@@ -19,6 +20,10 @@ const START_AHEAD_S = 1;
 const DRAINED_S = 0.3;
 /** An element has taken in what it was given within this long. */
 const SETTLING_MS = 150;
+/** An element that has neither moved nor been fed for this long can do no more with what it has. */
+const STUCK_MS = 500;
+/** Video that cannot be decoded is passed over no faster than one group of pictures in this long. */
+const RECOVERY_MS = 1000;
 
 export class Playback {
   reader;
@@ -26,13 +31,25 @@ export class Playback {
   #fed;
   /** @type {Generation[]} */
   #queue = [];
+  /**
+   * The calls for the first in the queue. The core gives them only once.
+   * @type {{calls: Call[], needsNewSource: boolean} | undefined}
+   */
+  #next;
+  /**
+   * What the element has been given and has yet to show.
+   * @type {Generation[]}
+   */
+  #unplayed = [];
+  #discontinuities = new DiscontinuityDetector();
+  #moved = { at: 0, to: NaN };
+  #recoveredAt = -Infinity;
   #session;
   #stage;
   #replayer;
   #date;
   #fedAt = 0;
   #isRead = false;
-  #isTs = false;
   #hasStarted = false;
   #wakeReader = () => {};
 
@@ -72,8 +89,12 @@ export class Playback {
   /** Call it often. */
   step() {
     const { video, player } = this.#session;
-    if (!this.#hasStarted) this.#start();
-    else if (this.#needsMore && this.#stage.isIdle && !player.isFailing)
+    if (video.currentTime !== this.#moved.to || player.isPaused)
+      this.#moved = { at: performance.now(), to: video.currentTime };
+    while (this.#unplayed[0]?.date <= this.#date) this.#unplayed.shift();
+    if (this.#fed && player.hasFailed) this.#recover();
+    else if (!this.#hasStarted) this.#start();
+    else if (this.#needsMore && this.#stage.isIdle)
       this.#feed(this.#queue[0]?.date + BATCH.seconds, BATCH.generations);
     else this.#stage.feed();
     if (this.#hasStarted && video.readyState >= video.HAVE_CURRENT_DATA)
@@ -82,16 +103,30 @@ export class Playback {
   }
 
   get #needsMore() {
-    const { video, player } = this.#session;
+    const { player } = this.#session;
     // A paused player drops whatever follows a break in the timestamps.
     if (player.isPaused) return false;
-    // The frame before a gap lasts as long as the gap, so a stalled element may seem to have plenty.
-    return player.bufferLevel < FEED_AHEAD_S || (this.#isDrained && !video.seeking);
+    return player.bufferLevel < FEED_AHEAD_S || this.#isDrained;
   }
 
+  /** The frame before a gap lasts as long as the gap, so a stuck element may seem to have plenty. */
   get #isDrained() {
-    const { video, player } = this.#session;
-    return player.bufferLevel < DRAINED_S || video.readyState < video.HAVE_FUTURE_DATA;
+    const [{ video, player }, { at, to }] = [this.#session, this.#moved];
+    const stillMs = video.currentTime === to ? performance.now() - Math.max(at, this.#fedAt) : 0;
+    return player.bufferLevel < DRAINED_S || stillMs > STUCK_MS;
+  }
+
+  /** After a picture that could not be decoded, starts again from the next keyframe. */
+  #recover() {
+    if (performance.now() - this.#recoveredAt < RECOVERY_MS) return;
+    this.#queue.unshift(...this.#unplayed.splice(0));
+    this.#recoveredAt = performance.now();
+    this.#startAgain();
+  }
+
+  #startAgain() {
+    this.#fed = this.#next = undefined;
+    [this.#hasStarted, this.#discontinuities] = [false, new DiscontinuityDetector()];
   }
 
   /** @param {AbortSignal} signal */
@@ -110,6 +145,7 @@ export class Playback {
   }
 
   #start() {
+    while (!this.#fed && this.#queue[0]?.isKeyframe === false) this.#queue.shift();
     const [first, last] = [this.#queue[0], this.#queue.at(-1)];
     if (!this.#fed) {
       if (!last) return;
@@ -120,14 +156,18 @@ export class Playback {
       this.#replayer.restart();
     }
     this.#feed(this.#date + START_AHEAD_S, Infinity);
+    // The place sought may lie beyond a break, or so near to one that the element can show nothing.
+    const isPassed =
+      (this.#fed?.date ?? 0) < this.#date || performance.now() > this.#fedAt + RECOVERY_MS;
+    if (this.#next && isPassed) return this.#startAgain();
     const isThere =
       this.#stage.bufferedUntil >=
       Math.min(this.#date + DRAINED_S, (this.#fed?.date ?? 0) - DRAINED_S);
     const isSettled = this.#stage.isIdle && performance.now() > this.#fedAt + SETTLING_MS;
     // Sound may be a second or more behind its picture in the stream, and an element needs both.
     if (isSettled && (this.#fed?.date ?? 0) < this.#date + READ_AHEAD_S) this.#feed(Infinity, 4);
-    this.#hasStarted =
-      (isThere || (isSettled && this.#queue.length === 0)) && this.#stage.seek(this.#date);
+    const hasAll = isSettled && (this.#queue.length === 0 || this.#next !== undefined);
+    this.#hasStarted = (isThere || hasAll) && this.#stage.seek(this.#date);
     if (this.#hasStarted) this.#stage.reveal();
   }
 
@@ -138,6 +178,22 @@ export class Playback {
   #feed(until, most) {
     /** @type {Call[]} */
     const calls = [];
+    for (let count = 0; count < most && this.#queue[0]?.date <= until; count++) {
+      const next = (this.#next ??= this.#prepare(this.#queue[0]));
+      // What the old source has yet to show would be lost.
+      if (next.needsNewSource && !(this.#hasStarted && count === 0 && this.#isDrained)) break;
+      calls.push(...next.calls);
+      this.#unplayed.push(this.#queue[0]);
+      [this.#fed, this.#next] = [this.#queue.shift(), undefined];
+      this.#fedAt = performance.now();
+    }
+    this.#stage.feed(calls);
+  }
+
+  /** @param {Generation} generation */
+  #prepare(generation) {
+    /** @type {Call[]} */
+    const calls = [];
     // The core's bytes are a view of its memory.
     const own = (/** @type {unknown} */ it) => (it instanceof Uint8Array ? it.slice() : it);
     /** @type {(target: object, name: string) => (...details: unknown[]) => void} */
@@ -145,17 +201,14 @@ export class Playback {
       (_, name) =>
       (...details) =>
         calls.push([name, details.map(own)]);
-    const recorder = new Proxy({}, { get });
-    for (let count = 0; count < most && this.#queue[0]?.date <= until; count++) {
-      const next = this.#queue[0];
-      // At a break, MPEG-TS needs a new source, and what the old one holds would be lost.
-      const breaks = this.#isTs && this.#hasStarted && this.#fed && !follows(next, this.#fed);
-      if (breaks && (count > 0 || !this.#isDrained)) break;
-      this.#replayer.show(next.record, this.#session.settings().audioTrack ?? 0, recorder);
-      this.#isTs = calls.at(-1)?.[0] === "appendTs";
-      calls.push(["playOld", [next.date]]);
-      [this.#fed, this.#fedAt] = [this.#queue.shift(), performance.now()];
-    }
-    this.#stage.feed(calls);
+    const { player, settings } = this.#session;
+    this.#replayer.show(generation.record, settings().audioTrack ?? 0, new Proxy({}, { get }));
+    calls.push(["playOld", [generation.date]]);
+    const isAfterGap = Boolean(this.#fed && !follows(generation, this.#fed));
+    const breaks = (/** @type {Call} */ [name, [bytes, type]]) =>
+      name === "appendTs"
+        ? this.#discontinuities.jumps(bytes) || isAfterGap
+        : name === "appendInit" && !player.accepts({ bytes, type });
+    return { calls, needsNewSource: calls.some(breaks) && this.#fed !== undefined };
   }
 }

@@ -239,7 +239,9 @@ export class Rewinder {
     if (this.#denial) return [this.#denial];
     if (this.#returningSince) return ["seeking"];
     if (playback?.hasEnded || (this.#isOver && !playback && !this.#pause)) return ["ended"];
-    if (this.#pause || (playback?.hasStarted && (player.isPaused || video.paused)))
+    // Chromium pauses an element that has failed.
+    const isPaused = player.isPaused || (video.paused && !video.error);
+    if (this.#pause || (playback?.hasStarted && isPaused))
       return ["paused", "it will go on from here"];
     if (!playback) return undefined;
     if (!playback.hasStarted || performance.now() - this.#movedAt > STALL_MS)
