@@ -37,11 +37,19 @@ export function subsamplesIn(senc) {
   return [];
 }
 
+const bytesFor = (flags, fields) => 4 * fields.filter((it) => flags & it).length;
+const field = (box, at) => box.subarray(at, at + 4);
+
+/** The field with each sample's duration in a `trun`, if it has those. */
+export function durationFields(run) {
+  const [first, step] = [8 + bytesFor(run[3], [1, 4]), bytesFor(run[2], [1, 2, 4, 8])];
+  const length = run[2] & 1 ? (run.length - first) / step : 0;
+  return Array.from({ length }, (_, sample) => field(run, first + sample * step));
+}
+
 /** The field of a `traf` with one run that has the size of this `sample` and of no other, if there is one. */
 export function sizeField(track, sample) {
   const [[header], [run]] = [boxesAt(track, ["tfhd"]), boxesAt(track, ["trun"])];
-  const bytesFor = (flags, fields) => 4 * fields.filter((it) => flags & it).length;
-  const field = (box, at) => box.subarray(at, at + 4);
   // Each flag stands for a field of four bytes. The sizes' are 2 in a run, and 16 in the header.
   if (run[2] & 2) {
     const first = 8 + bytesFor(run[3], [1, 4]) + bytesFor(run[2], [1]);

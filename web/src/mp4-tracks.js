@@ -3,7 +3,8 @@
 // A buffer that is given a new declaration drops its picture up to the next keyframe. So only sound
 // that has a buffer to itself can change its layout between keyframes.
 
-import { boxesAt, numberIn } from "./mp4-boxes.js";
+import { isChromium } from "./media-source.js";
+import { boxesAt, durationFields, numberIn, subtract } from "./mp4-boxes.js";
 
 /** The `ftyp` of the origin's own packager. An encoder's CMAF may be laid out in ways that cannot be parted. */
 const OUR_BRANDS = "iso6\0\0\0\0iso6mp41";
@@ -15,6 +16,9 @@ const TRACK_BOXES = [
   [["moof", "traf"], "tfhd", 4],
 ];
 const FREE = new TextEncoder().encode("free");
+const AAC_FRAME_SAMPLES = 1024;
+/** The origin fills any shorter gap in the sound with silence. This is a second at the lowest rate. */
+const LEAST_GAP_SAMPLES = 7350;
 
 /** A copy of a segment with only its picture or only its sound, if it has that. */
 function pick(segment, isVideo) {
@@ -30,6 +34,20 @@ function pick(segment, isVideo) {
   return hasAny ? copy : undefined;
 }
 
+/**
+ * A gap within a `chunk` of sound is written as one very long frame. Chromium would play straight on,
+ * with the sound early for good. So it is made a hole in the buffer, which `Holes` crosses.
+ * Firefox keeps in step by itself, and would not show the hole.
+ */
+function openGaps(chunk) {
+  const runs = chunk && isChromium() ? [...boxesAt(chunk, ["moof", "traf", "trun"])] : [];
+  for (const duration of runs.flatMap(durationFields)) {
+    const gap = numberIn(duration, 0, 4) - AAC_FRAME_SAMPLES;
+    if (gap >= LEAST_GAP_SAMPLES) subtract(duration, gap);
+  }
+  return chunk;
+}
+
 /** For each source buffer that a stream needs: its `type`, and how to `pick` its share of a segment. */
 export function lanesFor({ bytes, type }) {
   const [brands = []] = boxesAt(bytes, ["ftyp"]);
@@ -38,7 +56,7 @@ export function lanesFor({ bytes, type }) {
     return [{ type, pick: (segment) => segment }];
   return [
     { type: `video/mp4; codecs="${video}"`, pick: (segment) => pick(segment, true) },
-    { type: `audio/mp4; codecs="${audio}"`, pick: (segment) => pick(segment, false) },
+    { type: `audio/mp4; codecs="${audio}"`, pick: (segment) => openGaps(pick(segment, false)) },
   ];
 }
 

@@ -22,6 +22,8 @@ const DRAINED_S = 0.3;
 const SETTLING_MS = 150;
 /** An element that has neither moved nor been fed for this long can do no more with what it has. */
 const STUCK_MS = 500;
+/** It is then given up to this much, which is more than the longest frame, and after that is moved on in steps. */
+const [MOST_AHEAD_S, NUDGE_S] = [12, 1];
 /** Video that cannot be decoded is passed over no faster than one group of pictures in this long. */
 const RECOVERY_MS = 1000;
 
@@ -89,7 +91,7 @@ export class Playback {
   /** Call it often. */
   step() {
     const { video, player } = this.#session;
-    if (video.currentTime !== this.#moved.to || player.isPaused)
+    if (video.currentTime !== this.#moved.to || video.paused)
       this.#moved = { at: performance.now(), to: video.currentTime };
     while (this.#unplayed[0]?.date <= this.#date) this.#unplayed.shift();
     if (this.#fed && player.hasFailed) this.#recover();
@@ -97,8 +99,11 @@ export class Playback {
     else if (this.#needsMore && this.#stage.isIdle)
       this.#feed(this.#queue[0]?.date + BATCH.seconds, BATCH.generations);
     else this.#stage.feed();
-    if (this.#hasStarted && video.readyState >= video.HAVE_CURRENT_DATA)
-      this.#date = player.timeAt(video.currentTime) ?? this.#date;
+    if (this.#hasStarted && video.readyState >= video.HAVE_CURRENT_DATA) {
+      // A generation that spans a gap dates its first frames too early.
+      this.#date = Math.max(this.#date, player.timeAt(video.currentTime) ?? 0);
+      this.#nudge();
+    }
     this.#wakeReader();
   }
 
@@ -106,14 +111,26 @@ export class Playback {
     const { player } = this.#session;
     // A paused player drops whatever follows a break in the timestamps.
     if (player.isPaused) return false;
-    return player.bufferLevel < FEED_AHEAD_S || this.#isDrained;
+    return player.bufferLevel < (this.#isStuck ? MOST_AHEAD_S : FEED_AHEAD_S);
   }
 
-  /** The frame before a gap lasts as long as the gap, so a stuck element may seem to have plenty. */
+  /** A decoder may need more though there seems to be plenty in hand, as when one frame lasts for seconds. */
+  get #isStuck() {
+    const [{ video }, { at, to }] = [this.#session, this.#moved];
+    return video.currentTime === to && performance.now() - Math.max(at, this.#fedAt) > STUCK_MS;
+  }
+
   get #isDrained() {
-    const [{ video, player }, { at, to }] = [this.#session, this.#moved];
-    const stillMs = video.currentTime === to ? performance.now() - Math.max(at, this.#fedAt) : 0;
-    return player.bufferLevel < DRAINED_S || stillMs > STUCK_MS;
+    return this.#session.player.bufferLevel < DRAINED_S + (this.#isStuck ? NUDGE_S : 0);
+  }
+
+  /** Moves on an element that is stuck, though it has been given all that it can be. */
+  #nudge() {
+    const { video, player } = this.#session;
+    const isAllFed = this.#next || (this.#isRead && this.#queue.length === 0);
+    // An element with keys may be waiting for a licence.
+    if (!this.#isStuck || this.#isDrained || video.seeking || video.mediaKeys) return;
+    if (isAllFed || player.bufferLevel >= MOST_AHEAD_S) video.currentTime += NUDGE_S;
   }
 
   /** After a picture that could not be decoded, starts again from the next keyframe. */
