@@ -76,13 +76,16 @@ test("a queued viewer watches the site's HLS, and moves to the swarm when it has
 test("a browser that cannot run the swarm plays it natively, but a bad ticket does not", async (t) => {
   const stage = new Stage(t);
   const origin = await stage.origin("--require-tickets");
-  const site = await siteWithHls(stage, origin.link, { index: "" });
+  const [ticket] = /ticket=\S+/.exec(origin.run("ticket"));
+  const site = await siteWithHls(stage, origin.link, { index: "", paid: ticket });
   const profile = await stage.profile();
   const refused = await open(profile, `${site}/`);
   await until(refused, ({ state }) => state === "ticket-missing");
 
   await profile.addInitScript("delete window.WebAssembly");
-  const old = await open(profile, `${site}/`);
+  const unpaid = await open(profile, `${site}/`);
+  await until(unpaid, ({ state }) => state === "no-core");
+  const old = await open(profile, `${site}/paid.html`);
   await until(old, ({ state }) => state === "no-core");
   if (
     await old.locator("video.fallback").evaluate((it) => it.canPlayType("application/x-mpegurl"))
@@ -91,7 +94,7 @@ test("a browser that cannot run the swarm plays it natively, but a bad ticket do
   } else {
     t.diagnostic("this Chromium has no HLS of its own");
   }
-  assert.equal(await refused.locator("video").count(), 1);
+  for (const page of [refused, unpaid]) assert.equal(await page.locator("video").count(), 1);
 });
 
 test("a viewer who is watching when the origin dies gets the site's HLS, until it is back", async (t) => {

@@ -10,3 +10,15 @@ test("a cue is told once however often it is repeated, and again for a later bre
   viewing.abort();
   assert.deepEqual(told, [100, 400]);
 });
+
+test("a cue whose whole break was jumped over is not told", async () => {
+  const [told, viewing] = [[], new AbortController()];
+  const listener = { eventLoaded() {}, eventReached: ({ id }) => told.push(id) };
+  const played = { length: 1, start: () => 0, end: () => 12 };
+  const events = new TimedEvents({ currentTime: 60, played }, listener, viewing.signal);
+  for (const [id, time] of Object.entries({ played: 5, missed: 30, "under way": 58 }))
+    events.add({ scheme: "cue", id, time, duration: 5 });
+  await new Promise((resolve) => setTimeout(resolve, 100));
+  viewing.abort();
+  assert.deepEqual(told, ["played", "under way"]);
+});

@@ -1,0 +1,71 @@
+// What belongs to the viewer outlasts each of the element's players.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { until } from "./rig/browser.js";
+import { FRAMES_PER_S, loadClip } from "./rig/clip.js";
+import { serve } from "./rig/matches.js";
+import { act, paidBroadcast, playOn, visit } from "./rig/rewind.js";
+import { Stage } from "./rig/stage.js";
+
+const frames = loadClip(120, 4, 150);
+const set = (page, name, value) =>
+  page.locator("swarmcast-player").evaluate((it, pair) => it.setAttribute(...pair), [name, value]);
+const ask = (page, question) =>
+  page.evaluate(`(${question})(document.querySelector("swarmcast-player").player)`);
+
+describe("the element", { concurrency: true }, () => {
+  test("a new ticket repeats nothing, and keeps the language and the place", async (t) => {
+    const stage = new Stage(t);
+    const { origin, ticket, address } = await paidBroadcast(stage, {
+      frames,
+      flags: ["--repackage"],
+    });
+    const page = await visit(stage, address());
+    await playOn(page, "live");
+    for (let nth = 0; nth < 3; nth++) {
+      await page.evaluate("when(() => Math.abs((shown.at(-1).frame % 100) - 30) < 10)");
+      await set(page, "ticket", ticket());
+      await playOn(page, "live", 3 * FRAMES_PER_S);
+    }
+    const shown = await page.evaluate("shown.map((it) => it.frame)");
+    const repeats = shown.filter((frame, nth) => frame < shown[nth - 1]);
+    assert.deepEqual(repeats, []);
+
+    await act(page, (it) => it.seek(it.timeline.start), "behind");
+    await ask(page, (it) => (it.audioTrack = 1));
+    await set(page, "ticket", /ticket=([\w.-]+)/.exec(origin.run("ticket", "--valid", "10s"))[1]);
+    await until(page, ({ state }) => state === "ticket-expired");
+    const last = await page.evaluate("shown.at(-1).frame");
+    await set(page, "ticket", ticket());
+    const [{ frame }] = await playOn(page, "behind");
+    assert(Math.abs(frame - last) < 2 * FRAMES_PER_S, `from frame ${last} to ${frame}`);
+    assert.equal(await ask(page, (it) => it.audioTrack), 1);
+  });
+
+  test("a refusal of peers goes from page to page, and can be made a second time", async (t) => {
+    const stage = new Stage(t);
+    const { stream } = await serve(await stage.host(), "--cap 20Mbit");
+    const page = await stage.visit(`${(await stream("add", "cup")).page}?peers=none`);
+    await page.getByRole("link", { name: "All matches" }).click();
+    await page.getByRole("link", { name: "cup" }).click();
+    await until(page, ({ state }) => state);
+    assert.equal(await ask(page, (it) => it.peers), "none");
+    await ask(page, (it) => (it.peers = "share"));
+    await set(page, "peers", "none");
+    assert.equal(await ask(page, (it) => it.peers), "none");
+  });
+
+  test("with its server down, a paid link with no ticket gets no fallback", async (t) => {
+    const stage = new Stage(t);
+    const link = `swarmcast://${"ab".repeat(32)}@${(await stage.host()).ip}:7350?paid`;
+    const [page, asked] = [await stage.visit(`${await stage.site()}/#${link}`), []];
+    page.on("request", (it) => /m3u8|hls\.min/.test(it.url()) && asked.push(it.url()));
+    await set(page, "hls-js", "/hls.min.js");
+    await set(page, "fallback", "/live.m3u8");
+    const { state } = await until(page, (it) => it.state && it.state !== "connecting");
+    await sleep(1000);
+    assert.deepEqual([state, asked], ["ticket-missing", []]);
+  });
+});
