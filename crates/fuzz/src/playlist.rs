@@ -23,7 +23,10 @@ pub fn playlist(input: &[u8]) {
         for (name, entry) in cursor.advance(now, &playlist).entries {
             assert!(is_http(&entry.url) && entry.range.is_none_or(|range| !range.is_empty()));
             let bytes = name.clone().into_bytes();
-            pacer.push(0, Object { name, digest: [0; 8], duration: entry.duration, bytes });
+            pacer.push(
+                0,
+                Object { name, digest: [0; 8], duration: entry.duration, bytes, init: None },
+            );
         }
         assert!(cursor.advance(now, &playlist).entries.is_empty());
         now += STEP;

@@ -20,9 +20,10 @@ pub struct Exporter {
     format: Format,
     assembler: Assembler,
     muxer: ts::Muxer,
+    ts_file: TsFile,
     /// Of the file that is being written.
     container: Option<Container>,
-    /// The assembler's offset as that file began. Until it changes, chunks stay as they were signed.
+    /// Where on the assembler's timeline that file began. Players count an MP4's length from zero.
     first_offset: i64,
     /// They follow the file that is being written, which ends at the next keyframe.
     sound_files: mp4::SoundFiles,
@@ -40,6 +41,16 @@ impl Exporter {
         self.assembler.keep_clock(lead);
     }
 
+    /// The next MPEG-TS has nothing to do with the last.
+    pub(crate) fn change_clock(&mut self) {
+        self.ts_file.was_muxed.take_if(|was_muxed| !*was_muxed);
+    }
+
+    /// The next MPEG-TS is to stay as it came.
+    pub(crate) fn keep_bytes(&mut self) {
+        (self.ts_file.restamper, self.ts_file.was_muxed) = (ts::Restamper::default(), Some(false));
+    }
+
     /// The recording has ended: returns the files that were still held.
     pub fn finish(&mut self) -> Vec<Exported> {
         self.sound_files.take().map(Exported::in_own_file).collect()
@@ -53,7 +64,7 @@ impl Exporter {
 
     fn export(&mut self, carried: Option<Container>, bytes: &[u8]) -> Vec<Exported> {
         if carried == Some(Container::Ts) {
-            let packets = Exported::in_ts(bytes.to_vec(), &mut self.container);
+            let packets = self.ts_file.write(bytes.to_vec(), false, &mut self.container);
             return self.finish().into_iter().chain([packets]).collect();
         }
         let mut exported = Vec::new();
@@ -66,7 +77,7 @@ impl Exporter {
             if let Some(video) = remuxable(init).filter(|_| self.format == Format::Ts) {
                 let mut packets = Vec::new();
                 self.muxer.write(&chunk, video, init, offset, &mut packets);
-                exported.push(Exported::in_ts(packets, &mut self.container));
+                exported.push(self.ts_file.write(packets, true, &mut self.container));
                 continue;
             }
             self.container = Some(Container::Mp4);
@@ -75,8 +86,10 @@ impl Exporter {
             exported.push(match shifted.filter(|_| !needs_init) {
                 Some(bytes) => Exported { bytes, begins_file: None },
                 None => {
-                    self.first_offset = offset;
-                    let bytes = [&init.bytes[..], &signed].concat();
+                    let start = chunk.samples.iter().map(|it| it.dts).min().unwrap_or(0);
+                    self.first_offset = start + offset;
+                    let first = mp4::shifted(&signed, init, -start).unwrap_or(signed);
+                    let bytes = [&init.bytes[..], &first].concat();
                     Exported { bytes, begins_file: self.container }
                 }
             });
@@ -90,9 +103,36 @@ impl Exported {
     fn in_own_file(bytes: Vec<u8>) -> Self {
         Self { bytes, begins_file: Some(Container::Mp4) }
     }
+}
 
-    fn in_ts(bytes: Vec<u8>, container: &mut Option<Container>) -> Self {
-        let is_change = container.replace(Container::Ts) != Some(Container::Ts);
-        Self { bytes, begins_file: container.filter(|_| is_change) }
+/// Keeps MPEG-TS on one timeline, whether it came so or was muxed here.
+#[derive(Default)]
+struct TsFile {
+    restamper: ts::Restamper,
+    /// Of the last packets, unless the next are on another clock in any case.
+    was_muxed: Option<bool>,
+    /// The type and the PID of its picture, or else of its sound. Players keep to the first that they find.
+    leading: Option<(u8, u16)>,
+}
+
+impl TsFile {
+    fn write(
+        &mut self,
+        mut bytes: Vec<u8>,
+        is_muxed: bool,
+        container: &mut Option<Container>,
+    ) -> Exported {
+        let mut is_new = container.replace(Container::Ts) != Some(Container::Ts);
+        if is_new {
+            *self = Self::default();
+        }
+        if self.was_muxed.replace(is_muxed) != Some(is_muxed) {
+            self.restamper.splice();
+        }
+        self.restamper.apply(&mut bytes);
+        if let Some(leading) = ts::leading_stream(&bytes) {
+            is_new |= self.leading.replace(leading).is_some_and(|old| old != leading);
+        }
+        Exported { bytes, begins_file: container.filter(|_| is_new) }
     }
 }

@@ -9,9 +9,9 @@ use crate::{aac, h264};
 pub const SIGNATURE: &[u8] = b"FLV\x01";
 /// The file's header, which announces picture and sound, and the length of the tag before the first.
 pub const HEADER: &[u8] = b"FLV\x01\x05\0\0\0\x09\0\0\0\0";
-const TAG_HEADER_BYTES: usize = 11;
+pub const TAG_HEADER_BYTES: usize = 11;
 const AUDIO_TAG: u64 = 8;
-const VIDEO_TAG: u64 = 9;
+pub const VIDEO_TAG: u64 = 9;
 const SCRIPT_TAG: u64 = 18;
 
 const LEGACY_AVC: u8 = 7;

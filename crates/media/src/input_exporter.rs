@@ -68,6 +68,8 @@ pub struct InputExporter {
     /// The pauses between slides, in all. The retimer is told that they took that long to come.
     slide_pauses: TimeDelta,
     last: Option<LastPicture>,
+    /// The last part was of a take that need not stay as it came.
+    is_restamped: bool,
 }
 
 /// The last part that had any picture.
@@ -87,6 +89,7 @@ impl InputExporter {
             retimer: None,
             slide_pauses: TimeDelta::ZERO,
             last: None,
+            is_restamped: false,
         }
     }
 
@@ -97,6 +100,9 @@ impl InputExporter {
         if is_in_time {
             self.exporter.keep_clock(lead);
         }
+        if !matches!(joint, Joint::Follows(_)) {
+            self.set_restamped(joint == Joint::Break);
+        }
         if part.container() == Container::Ts {
             match joint {
                 Joint::Follows(lead) => self.restamper.move_back(lead),
@@ -105,7 +111,10 @@ impl InputExporter {
                     self.restamper.splice();
                     self.retimer.get_or_insert_with(Retimer::new);
                 }
-                Joint::CarriedBreak => (self.restamper, self.retimer) = Default::default(),
+                Joint::CarriedBreak => {
+                    (self.restamper, self.retimer) = Default::default();
+                    self.exporter.keep_bytes();
+                }
             }
             self.restamper.apply(&mut part.bytes);
             if let Some(retimer) = &mut self.retimer {
@@ -118,6 +127,7 @@ impl InputExporter {
     /// Takes the bytes of the next generation. After a gap, that must be a keyframe.
     pub fn push_sent(&mut self, bytes: &[u8], keyframe: bool) -> Vec<Exported> {
         self.last = None;
+        self.set_restamped(false);
         self.exporter.push_bytes(bytes, keyframe)
     }
 
@@ -135,6 +145,13 @@ impl InputExporter {
     /// The recording has ended: returns the files that were still held.
     pub fn finish(&mut self) -> Vec<Exported> {
         self.exporter.finish()
+    }
+
+    /// The restamper knows nothing of what has not passed through it.
+    fn set_restamped(&mut self, is_restamped: bool) {
+        if std::mem::replace(&mut self.is_restamped, is_restamped) != is_restamped {
+            self.exporter.change_clock();
+        }
     }
 
     fn is_in_time(&mut self, part: &Part, lead: i64, follows: bool) -> bool {

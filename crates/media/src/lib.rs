@@ -20,6 +20,7 @@ mod event;
 mod exporter;
 mod first_sound;
 mod flv;
+mod flv_tracks;
 mod frame;
 mod frame_sizes;
 mod h264;
@@ -31,10 +32,12 @@ mod input;
 mod input_exporter;
 mod jumps;
 mod keyframes;
+mod ledger;
 mod mp4;
 pub mod objects;
 mod packager;
 mod picture_reader;
+mod picture_weigher;
 mod remuxer;
 mod saved_reader;
 mod shape;
@@ -51,17 +54,21 @@ pub use enhanced_flv::{EnhancedCodec, EnhancedFlv};
 pub use event::TimedEvent;
 pub use exporter::{Exported, Exporter};
 pub use first_sound::SoundReader;
+pub use flv_tracks::{FlvTrackCutter, Stretch};
 pub use frame_sizes::FrameSizeReader;
 pub use header_keeper::HeaderKeeper;
 pub use health::{InputHealth, InputWarning, WORRYING_LAG};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use input_exporter::{InputExporter, Joint, PictureTime};
 pub use keyframes::KeyframeReader;
+pub use ledger::Omission;
 pub use mp4::Mp4Headers;
 pub use mp4::{
-    boxes::take_header as take_box_header, is_fragmented_mp4, picture_height, sound_tracks,
+    boxes::take_header as take_box_header, holds_chunks, is_fragmented_mp4, picture_height,
+    sound_tracks,
 };
 pub use picture_reader::{CodedPicture, PictureReader};
+pub use picture_weigher::PictureWeigher;
 pub use remuxer::{Format, Output, Remuxer};
 pub use saved_reader::SavedReader;
 pub use shape::PictureShape;

@@ -5,17 +5,23 @@
 //! reader is `web/src/hls/pieces.js`. See journal 203.
 
 mod pacer;
+mod reader;
+mod recording;
 #[cfg(any(test, feature = "samples"))]
 pub mod samples;
+mod segment;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
 pub use self::pacer::{Pacer, Variant};
+pub use self::reader::is_object_stream;
+pub use self::recording::RecordingReader;
 use crate::mp4::boxes;
 
 const LADDER: &boxes::FourCc = b"hlsl";
+const HEADING: &boxes::FourCc = b"hlsi";
 const PIECE: &boxes::FourCc = b"hlsp";
 
 /// A segment or a partial segment, byte for byte as its server gave it.
@@ -29,6 +35,8 @@ pub struct Object {
     pub duration: Duration,
     /// At most [`Self::MAX_BYTES`].
     pub bytes: Vec<u8>,
+    /// The digest and the bytes of its initialisation section, if it has one. Only an export needs them.
+    pub init: Option<([u8; 8], Vec<u8>)>,
 }
 
 impl Object {

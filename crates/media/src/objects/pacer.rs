@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
-use super::{Object, ladder};
+use super::{HEADING, Object, ladder};
+use crate::mp4::boxes;
 use crate::{MediaTime, Part};
 
 /// How often viewers are given a place to start reading.
@@ -18,6 +19,9 @@ const CATCH_UP_SPEED: f64 = 1.25;
 const MAX_STEP: Duration = Duration::from_millis(200);
 /// An object is spread over at least this long, whatever its playlist says.
 const MIN_DURATION: Duration = Duration::from_millis(20);
+
+/// An initialisation section is sent again after this much of its track, for a log that has lost its beginning.
+const INIT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What one rendition carries.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +49,8 @@ struct Track {
     queue: VecDeque<Object>,
     /// How many bytes of the first have been sent.
     sent: usize,
+    /// The digest of the initialisation section that was last sent, and how much has been begun since.
+    last_init: Option<([u8; 8], Duration)>,
 }
 
 impl Pacer {
@@ -140,6 +146,15 @@ impl Track {
             let bytes_per_s = object.bytes.len() as f64 / object.duration.as_secs_f64();
             let unsent = object.bytes.len() - self.sent;
             let len = unsent.min((seconds * bytes_per_s).ceil() as usize);
+            if let (0, Some((digest, init))) = (self.sent, &object.init) {
+                let since =
+                    self.last_init.filter(|(last, since)| last == digest && *since < INIT_INTERVAL);
+                pieces.extend(boxes::write(
+                    HEADING,
+                    &[digest, if since.is_some() { &[] } else { init }],
+                ));
+                self.last_init = Some((*digest, since.unwrap_or_default().1 + object.duration));
+            }
             pieces.extend(object.piece(self.sent, len));
             if len < unsent {
                 self.sent += len;

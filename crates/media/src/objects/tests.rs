@@ -13,7 +13,13 @@ fn at(millis: i64) -> Instant {
 
 fn object(name: &str, seconds: u64, len: usize) -> Object {
     let bytes = (0..len).map(|n| (n % 251 + name.len()) as u8).collect();
-    Object { name: name.into(), digest: [7; 8], duration: Duration::from_secs(seconds), bytes }
+    Object {
+        name: name.into(),
+        digest: [7; 8],
+        duration: Duration::from_secs(seconds),
+        bytes,
+        init: None,
+    }
 }
 
 fn one_track() -> Pacer {

@@ -4,6 +4,7 @@
 mod decoder;
 mod headers;
 mod health;
+mod hls_input;
 mod hls_segments;
 mod keyframes;
 mod muxers;

@@ -18,7 +18,7 @@ const MAX_ADTS_BYTES: usize = 1 << 13;
 /// A video PES packet is taken to be over once this much sound has come since any of it did.
 const PES_PAUSE_TICKS: i64 = millis(500);
 
-const UNLISTED: &str =
+pub const UNLISTED: &str =
     "an MPEG-TS track that is not H.264, AAC or SCTE-35, or is not in the program map";
 
 #[derive(Default)]

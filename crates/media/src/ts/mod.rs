@@ -15,6 +15,7 @@ mod parameter_sets;
 mod pcr;
 mod pes_end;
 mod pictures;
+mod pids;
 mod preamble;
 mod program;
 mod random_access;
@@ -30,7 +31,7 @@ mod stale;
 mod tests;
 mod timestamped;
 
-pub(crate) use demux::{Demuxer, Program};
+pub(crate) use demux::{Demuxer, Program, UNLISTED};
 pub use frame_starts::{FrameStart, frame_starts};
 use framer::Framer;
 pub use handover::SoundHandover;
@@ -39,7 +40,7 @@ pub use merge::SoundMerger;
 pub(crate) use mux::{Muxer, untimed_picture};
 use packet::Codec;
 pub(crate) use packet::count_video_frames;
-pub(crate) use packet::{H264_STREAM, H265_STREAM, NULL_PID, shift_timestamps};
+pub(crate) use packet::{AAC_STREAM, H264_STREAM, H265_STREAM, NULL_PID, shift_timestamps};
 pub use packet::{PACKET_BYTES, PAT_PID, Packet, SYNC};
 pub(crate) use parameter_sets::ParameterSetKeeper;
 pub use pcr::{PcrStep, PcrTracker};
@@ -67,6 +68,12 @@ pub(crate) fn has_further_tracks(keyframe: &[u8]) -> bool {
     let start = start.map(Packet::payload).collect::<Vec<_>>().concat();
     start.windows(captions::SIGNATURE.len()).any(|it| it == captions::SIGNATURE)
         || map.streams().count() > 2
+}
+
+/// The type and the PID of the picture, or else of the sound, by the first tables among these packets.
+pub fn leading_stream(packets: &[u8]) -> Option<(u8, u16)> {
+    let map = program_map(packets)?;
+    map.streams().find(|&(_, pid)| Some(pid) == map.leading_pid())
 }
 
 /// The first bytes of the keyframe that these packets have after their tables, if that is H.264.

@@ -7,6 +7,7 @@ use super::packet::{
     DISCONTINUITY_INDICATOR, PACKET_BYTES, Packet, TICKS_MASK, read_40_bits, read_timestamp,
     write_timestamp,
 };
+use super::pids::PidKeeper;
 use super::scte35::CueShifter;
 
 /// From one encoder's last timestamp to the next one's first. Audio may start before the video,
@@ -24,16 +25,23 @@ pub struct Restamper {
     /// The next PCR is flagged, since the codecs or tracks may have changed.
     needs_indicator: bool,
     cues: CueShifter,
+    pids: PidKeeper,
 }
 
 impl Restamper {
     /// What follows comes from another encoder.
     pub fn splice(&mut self) {
-        let latest = self.latest.drain(..).map(|(_, ticks)| ticks);
-        let is_later = |a: u64, b: u64| a.wrapping_sub(b) & TICKS_MASK < TICKS_MASK / 2;
-        let end = latest.reduce(|a, b| if is_later(a, b) { a } else { b });
-        self.splice_at = end.map(|end| end + SPLICE_TICKS).or(self.splice_at);
+        self.splice_at = self.next_start().or(self.splice_at);
+        self.latest.clear();
         self.needs_indicator = self.splice_at.is_some();
+        self.pids.is_spliced = true;
+    }
+
+    /// The timestamp at which another encoder would begin now, in ticks.
+    pub fn next_start(&self) -> Option<u64> {
+        let latest = self.latest.iter().map(|&(_, ticks)| ticks);
+        let is_later = |a: u64, b: u64| a.wrapping_sub(b) & TICKS_MASK < TICKS_MASK / 2;
+        Some(latest.reduce(|a, b| if is_later(a, b) { a } else { b })? + SPLICE_TICKS)
     }
 
     /// What follows is to be this many ticks earlier than it would have been.
@@ -43,6 +51,7 @@ impl Restamper {
 
     /// Rewrites whole packets. The first after a splice should include the start of a frame.
     pub fn apply(&mut self, packets: &mut [u8]) {
+        self.pids.apply(packets);
         let (packets, _) = packets.as_chunks_mut::<PACKET_BYTES>();
         let first_dts = |packet: &[u8; PACKET_BYTES]| {
             Packet(packet).timestamp_offsets().last().map(|at| read_timestamp(&packet[at..]))

@@ -77,7 +77,12 @@ pub struct Entry {
     pub duration: Duration,
     /// `EXT-X-DISCONTINUITY` comes before it.
     pub follows_break: bool,
+    /// The `EXT-X-MAP` that is in force.
+    pub map: Option<Map>,
 }
+
+/// Where an initialisation section is, and which bytes there, if not all.
+pub type Map = (Url, Option<Range<u64>>);
 
 impl Playlist {
     /// Reads what was fetched from `url`. Lines that make no sense are ignored, as players ignore them.
@@ -120,12 +125,22 @@ struct Parser<'a> {
     /// Where the last byte ranges of a segment and of a part ended. A range with no offset follows on.
     segment_end: u64,
     part_end: u64,
+    map: Option<Map>,
 }
 
 impl<'a> Parser<'a> {
     fn new(url: &'a Url, inherited: &'a Variables) -> Self {
         let (playlist, upcoming) = Default::default();
-        Self { url, inherited, playlist, upcoming, has_break: false, segment_end: 0, part_end: 0 }
+        Self {
+            url,
+            inherited,
+            playlist,
+            upcoming,
+            has_break: false,
+            segment_end: 0,
+            part_end: 0,
+            map: None,
+        }
     }
 
     fn on_tag(&mut self, tag: &Tag) {
@@ -138,6 +153,11 @@ impl<'a> Parser<'a> {
             Tag::Endlist(_) => playlist.has_ended = true,
             Tag::Inf(tag) => upcoming.duration = Some(seconds(tag.duration())),
             Tag::Discontinuity(_) => self.has_break = true,
+            Tag::Map(tag) => {
+                let bytes = tag.byterange().map(|it| range(&mut 0, it.length, Some(it.offset)));
+                self.map =
+                    self.resolve(tag.uri()).map(|url| (url, bytes.filter(|it| !it.is_empty())));
+            }
             Tag::Gap(_) => upcoming.is_gap = true,
             Tag::Byterange(tag) => {
                 upcoming.range = Some(range(&mut self.segment_end, tag.length(), tag.offset()));
@@ -190,7 +210,14 @@ impl<'a> Parser<'a> {
         let is_empty = range.as_ref().is_some_and(Range::is_empty);
         let Some(url) = self.resolve(uri).filter(|_| !is_empty) else { return };
         let (sequence, follows_break) = (self.playlist.next.0, std::mem::take(&mut self.has_break));
-        self.playlist.entries.push(Entry { sequence, url, range, duration, follows_break });
+        self.playlist.entries.push(Entry {
+            sequence,
+            url,
+            range,
+            duration,
+            follows_break,
+            map: self.map.clone(),
+        });
         if self.playlist.entries.len() >= 2 * KEPT_ENTRIES {
             self.forget_old_entries();
         }

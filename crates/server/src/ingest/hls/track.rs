@@ -11,7 +11,7 @@ use url::Url;
 use super::allowance::Allowance;
 use super::cursor::Cursor;
 use super::plan::Plan;
-use super::playlist::{Entry, Playlist, Variables};
+use super::playlist::{Entry, Map, Playlist, Variables};
 use super::upstream::{FetchError, Upstream};
 use super::{PLAYLIST_TIMEOUT, seconds_since};
 use crate::clock;
@@ -25,6 +25,9 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const STALE_TARGETS: f64 = 2.5;
 /// An entry is given up after twice its duration, or this long if that is longer.
 const MIN_MEDIA_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Real initialisation sections have about 1 kB, or a few with DRM.
+const MAX_INIT_BYTES: usize = 16 << 10;
 
 /// What is wrong with a track.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,6 +75,8 @@ pub struct Track {
     grew: Instant,
     /// Whether the last entry was slow or failed. It stands until the next has been tried.
     media_problem: Option<Problem>,
+    /// The last initialisation section that was fetched.
+    init: Option<(Map, Vec<u8>)>,
 }
 
 impl Track {
@@ -95,6 +100,7 @@ impl Track {
             last: None,
             grew: clock::now(),
             media_problem: None,
+            init: None,
         };
         thread::spawn(move || {
             loop {
@@ -125,6 +131,7 @@ impl Track {
         };
         let news = self.cursor.advance(clock::now(), &playlist);
         if news.has_jumped {
+            self.init = None;
             self.send(Event::Jumped);
         }
         let has_grown = !news.entries.is_empty();
@@ -182,13 +189,27 @@ impl Track {
             other => Problem::Media(other),
         })?;
         self.allowance.spend(bytes.len());
-        let digest = *blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes");
         let is_slow = seconds_since(began) > duration.as_secs_f64();
-        self.send(Event::Object(Object { name, digest, duration, bytes }));
+        let init = self.init_of(entry).map(|it| (digest_of(&it), it));
+        self.send(Event::Object(Object { name, digest: digest_of(&bytes), duration, bytes, init }));
         if is_slow { Err(Problem::Slow) } else { Ok(()) }
+    }
+
+    /// Players fetch their own, so the entry is sent even if this cannot be had.
+    fn init_of(&mut self, entry: &Entry) -> Option<Vec<u8>> {
+        let map @ (url, range) = entry.map.as_ref()?;
+        if entry.follows_break || self.init.as_ref().is_none_or(|(last, _)| last != map) {
+            let bytes = self.upstream.media(url, range.as_ref(), MAX_INIT_BYTES, MIN_MEDIA_TIMEOUT);
+            self.init = bytes.ok().map(|it| (map.clone(), it));
+        }
+        self.init.clone().map(|(_, bytes)| bytes)
     }
 
     fn send(&self, event: Event) -> bool {
         self.events.send((self.number, event)).is_ok()
     }
+}
+
+fn digest_of(bytes: &[u8]) -> [u8; 8] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

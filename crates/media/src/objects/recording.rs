@@ -1,0 +1,184 @@
+//! Makes one stream of video of a rendition's segments, for an export. See journal 1861.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use swarmcast_proto::Instant;
+
+use super::reader::ObjectReader;
+use super::segment::Segment;
+use crate::frame::{Elementary, millis};
+use crate::ledger::Ledger;
+use crate::mp4::Kind;
+use crate::packager::Packager;
+use crate::{Container, Omission, Part, SavedReader, TsHandling, ts};
+
+/// Sound that has a playlist of its own has begun by the time that the video has this many segments or parts.
+const PROBE_SEGMENTS: usize = 8;
+/// A track waits for the other until it holds this many frames and headers, which is about a minute.
+const MAX_WAITING: usize = 4_096;
+const JUMP_TICKS: u64 = millis(2_000) as u64;
+const NOT_JOINED: &str =
+    "separate sound can be joined to video only as AAC and H.264, in the clear";
+const UNREADABLE: &str = "no picture could be found in them";
+
+/// Turns the generations of one run into [`Part`]s.
+#[derive(Default)]
+pub struct RecordingReader {
+    objects: ObjectReader,
+    /// The segments that have come while it is not known how to read them.
+    held: Vec<Segment>,
+    reader: Option<Reader>,
+    /// MPEG-TS's last tables, which a partial segment need not repeat.
+    tables: Vec<u8>,
+    has_keyframe: bool,
+    /// How many segments, for each reason.
+    left_out: BTreeMap<&'static str, u64>,
+    omissions: Vec<Omission>,
+}
+
+enum Reader {
+    /// Any sound is in the video's segments. It has the initialisation section that it was last given.
+    Muxed(Box<SavedReader>, Vec<u8>),
+    Separate(Box<Interleaver>),
+}
+
+impl RecordingReader {
+    /// Takes the next generation. After a gap, that must be a keyframe.
+    pub fn push(&mut self, came: Instant, bytes: &[u8], keyframe: bool) -> Vec<Part> {
+        for mut object in self.objects.push(bytes, keyframe) {
+            let mut packets = object.bytes.chunks(ts::PACKET_BYTES);
+            if object.init.is_empty() && packets.all(|it| it[0] == ts::SYNC) {
+                match ts::program_tables(&object.bytes) {
+                    Some(tables) => self.tables = tables,
+                    None => object.init.clone_from(&self.tables),
+                }
+            }
+            match Segment::of(came, object) {
+                Ok(segment) => self.held.push(segment),
+                Err(why) => *self.left_out.entry(why).or_default() += 1,
+            }
+        }
+        let videos = self.held.iter().filter(|it| it.kind == Kind::Video).count();
+        let is_known = videos >= PROBE_SEGMENTS || self.held.len() >= 4 * PROBE_SEGMENTS;
+        if is_known { self.read_held() } else { Vec::new() }
+    }
+
+    /// The run has ended: returns what was still held, and all that was left out.
+    pub fn finish(mut self) -> (Vec<Part>, Vec<Omission>) {
+        let mut parts = self.read_held();
+        parts.extend(self.end_reader());
+        self.left_out.insert("only a part of each was recorded", self.objects.unfinished());
+        let counts = self.left_out.into_iter().filter(|&(_, count)| count > 0);
+        self.omissions.extend(counts.map(|(why, count)| Omission {
+            what: format!("{count} of the HLS input's segments"),
+            why: Some(why.into()),
+        }));
+        (parts, self.omissions)
+    }
+
+    fn read_held(&mut self) -> Vec<Part> {
+        let (held, mut parts) = (std::mem::take(&mut self.held), Vec::new());
+        let has = |kind| held.iter().any(|it| it.kind == kind && it.can_be_packaged);
+        if has(Kind::Video) && has(Kind::Audio) && !matches!(self.reader, Some(Reader::Separate(_)))
+        {
+            parts = self.end_reader();
+            self.reader = Some(Reader::Separate(Box::default()));
+        }
+        let leading = held.iter().map(|it| it.kind).min();
+        for segment in held {
+            let muxed = || Reader::Muxed(Box::new(SavedReader::new(TsHandling::Package)), vec![]);
+            let read = match self.reader.get_or_insert_with(muxed) {
+                Reader::Separate(both) if segment.can_be_packaged => Ok(both.push(&segment)),
+                Reader::Muxed(reader, init) if Some(segment.kind) == leading => {
+                    let bytes = without_repeated(init, &segment.bytes);
+                    reader.push(Some((segment.came, bytes))).or(Err(UNREADABLE))
+                }
+                _ => Err(NOT_JOINED),
+            };
+            match read {
+                Ok(read) => parts.extend(self.playable(read)),
+                Err(why) => *self.left_out.entry(why).or_default() += 1,
+            }
+        }
+        parts
+    }
+
+    fn end_reader(&mut self) -> Vec<Part> {
+        let (parts, omission) = match self.reader.take() {
+            Some(Reader::Muxed(mut it, _)) => (it.push(None).unwrap_or_default(), it.omission()),
+            Some(Reader::Separate(both)) => both.finish(),
+            None => Default::default(),
+        };
+        self.omissions.extend(omission);
+        self.playable(parts)
+    }
+
+    fn playable(&mut self, mut parts: Vec<Part>) -> Vec<Part> {
+        parts.retain(|it| it.is_playable(&mut self.has_keyframe));
+        parts
+    }
+}
+
+/// A reader awaits a keyframe after each initialisation section, and a partial segment may have none.
+fn without_repeated<'a>(last_init: &mut Vec<u8>, bytes: &'a [u8]) -> &'a [u8] {
+    let moov = crate::mp4::boxes::find(bytes, &[b"moov"]);
+    let moov = moov.filter(|_| Container::of(bytes) == Container::Mp4);
+    let len = moov.map_or(0, |it| it.as_ptr_range().end.addr() - bytes.as_ptr().addr());
+    let (init, rest) = bytes.split_at(len);
+    if std::mem::replace(last_init, init.into()) == init { rest } else { bytes }
+}
+
+/// Packages the frames of a track of video and one of sound, in the order of their timestamps.
+#[derive(Default)]
+struct Interleaver {
+    /// By kind.
+    tracks: [(ts::Demuxer, VecDeque<Elementary>); 2],
+    last_dts: i64,
+    packager: Packager,
+    ledger: Ledger,
+}
+
+impl Interleaver {
+    fn push(&mut self, segment: &Segment) -> Vec<Part> {
+        let (demuxer, waiting) = &mut self.tracks[segment.kind as usize];
+        waiting.extend(segment.frames(demuxer));
+        self.package(MAX_WAITING)
+    }
+
+    fn finish(mut self) -> (Vec<Part>, Option<Omission>) {
+        for (demuxer, waiting) in &mut self.tracks {
+            let mut rest = Vec::new();
+            demuxer.finish(&mut rest);
+            waiting.extend(rest);
+        }
+        let mut parts = self.package(0);
+        // Whatever it refuses is missed by the ledger.
+        _ = self.packager.finish();
+        parts.extend(self.package(0));
+        (parts, self.ledger.omission(&self.packager.dropped))
+    }
+
+    fn package(&mut self, most_waiting: usize) -> Vec<Part> {
+        loop {
+            let next = self.tracks.each_ref().map(|(_, waiting)| {
+                waiting.iter().find_map(|it| match it {
+                    Elementary::Video(_, frame) | Elementary::Audio(_, frame) => Some(frame.dts),
+                    _ => None,
+                })
+            });
+            // A track that has jumped waits for the other to do so.
+            let rank = |dts: i64| (dts.abs_diff(self.last_dts) > JUMP_TICKS, dts);
+            let nth = match next {
+                [Some(video), Some(sound)] => Some(usize::from(rank(sound) < rank(video))),
+                _ => self.tracks.iter().position(|(_, waiting)| waiting.len() > most_waiting),
+            };
+            let Some(nth) = nth else { break };
+            self.last_dts = next[nth].unwrap_or(self.last_dts);
+            let item = self.tracks[nth].1.pop_front().expect("it has some");
+            self.ledger.read(&item);
+            _ = self.packager.push(item);
+        }
+        self.packager.ready.iter().for_each(|it| self.ledger.write(it));
+        std::mem::take(&mut self.packager.ready)
+    }
+}

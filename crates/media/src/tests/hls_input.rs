@@ -1,0 +1,83 @@
+//! The video of a run that followed an HLS playlist.
+
+use std::time::Duration;
+
+use super::*;
+use crate::objects::{Object, Pacer, RecordingReader, Variant};
+
+/// Segments of a second each, with their initialisation section.
+fn objects(segments: Vec<Vec<u8>>, init: Option<Vec<u8>>) -> Vec<Object> {
+    let object = |(bytes, nth): (Vec<u8>, u8)| Object {
+        name: nth.to_string(),
+        digest: [nth ^ bytes[0]; 8],
+        duration: Duration::from_secs(1),
+        bytes,
+        init: init.clone().map(|it| ([1; 8], it)),
+    };
+    segments.into_iter().zip(0..).map(object).collect()
+}
+
+fn in_ts(encoder: Encoder) -> Vec<Object> {
+    let parts = encoder.parts();
+    let mut packets = as_ts(&parts).into_iter();
+    let groups = parts.chunk_by(|_, next| !next.keyframe);
+    objects(groups.map(|it| packets.by_ref().take(it.len()).flatten().collect()).collect(), None)
+}
+
+fn in_mp4(encoder: Encoder) -> Vec<Object> {
+    let parts = encoder.parts();
+    let len = parts[0].bytes.windows(4).position(|it| it == b"moof").unwrap() - 4;
+    let groups = parts.chunk_by(|_, next| !next.keyframe);
+    objects(groups.map(|it| concat(it)[len..].into()).collect(), Some(parts[0].bytes[..len].into()))
+}
+
+fn packed_sound() -> Vec<Object> {
+    let frame = aac::Config::parse(AAC_RECORD).unwrap().adts(&[7; 100]).unwrap();
+    let tag =
+        b"ID3\x04\0\0\0\0\0\x3fPRIV\0\0\0\x35\0\0com.apple.streaming.transportStreamTimestamp\0";
+    let segment = |nth: i64| {
+        [&tag[..], &(90_000 + nth * 47 * 1_920).to_be_bytes(), &frame.repeat(47)].concat()
+    };
+    objects((0..4).map(segment).collect(), None)
+}
+
+fn exported(tracks: &[Vec<Object>]) -> ([usize; 2], Vec<String>) {
+    let variant = Variant { bandwidth: 0, tracks: (0..tracks.len()).collect() };
+    let (mut pacer, mut reader) = (Pacer::new(vec![variant], at_ms(0)), RecordingReader::default());
+    let mut parts = Vec::new();
+    for tick in 0..120 {
+        for (number, track) in tracks.iter().enumerate().filter(|_| tick % 20 == 0) {
+            track.get(tick / 20).into_iter().for_each(|it| pacer.push(number, it.clone()));
+        }
+        for sent in pacer.poll(at_ms(50 * tick as i64)) {
+            for (nth, bytes) in sent.bytes.chunks(1_000).enumerate() {
+                parts.extend(reader.push(sent.came, bytes, sent.keyframe && nth == 0));
+            }
+        }
+    }
+    let (rest, omissions) = reader.finish();
+    let mp4 = concat(&[parts, rest].concat());
+    let counts = [Kind::Video, Kind::Audio].map(|kind| samples(&mp4, kind).len());
+    (counts, omissions.iter().map(ToString::to_string).collect())
+}
+
+#[test]
+fn every_frame_is_found_in_either_container_with_the_sound_in_it_or_apart() {
+    for container in [in_ts, in_mp4] {
+        let silent = container(Encoder { has_sound: false, ..ENCODER });
+        for tracks in [vec![container(ENCODER)], vec![silent, packed_sound()]] {
+            assert_eq!(exported(&tracks), ([100, 188], vec![]));
+        }
+    }
+}
+
+#[test]
+fn segments_that_cannot_be_read_are_counted() {
+    let (mut bare, mut encrypted) = (in_mp4(ENCODER), in_ts(ENCODER));
+    bare[0].init = None;
+    encrypted[0].bytes.fill(0x99);
+    for (track, why) in [(bare, "EXT-X-MAP"), (encrypted, "encrypted")] {
+        let ([pictures, _], said) = exported(&[track]);
+        assert!(pictures == 75 && said[0].starts_with("1 of") && said[0].contains(why), "{said:?}");
+    }
+}
