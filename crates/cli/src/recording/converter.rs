@@ -1,15 +1,16 @@
 //! Has ffmpeg copy saved input into MPEG-TS, as the origin does with codecs that it cannot package.
 
-use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
-use std::thread;
+use std::thread::{self, JoinHandle};
 
 use swarmcast_media::EnhancedFlv;
 use swarmcast_proto::Instant;
 
-const COPY: &str = "-v warning -i pipe:0 -map 0:V:0? -map 0:a? -c copy -f mpegts pipe:1";
+/// It looks for tracks throughout the first group of pictures, and gives each frame a packet, to be counted.
+const COPY: &str = "-v warning -probesize 40M -i pipe:0 -map 0:V:0? -map 0:a? -c copy \
+    -pes_payload_size 0 -f mpegts pipe:1";
 /// ffmpeg only warns of a codec that MPEG-TS has no type for, though no player will find that track.
 const UNPLAYABLE: &str = "muxed as a private data stream";
 
@@ -17,7 +18,8 @@ const UNPLAYABLE: &str = "muxed as a private data stream";
 pub struct Converter {
     enhanced: EnhancedFlv,
     ffmpeg: Child,
-    warnings: File,
+    /// Reads its warnings to their end.
+    has_lost_a_track: Option<JoinHandle<bool>>,
     reads: Receiver<Vec<u8>>,
 }
 
@@ -25,9 +27,13 @@ impl Converter {
     pub fn start() -> io::Result<Self> {
         let mut command = Command::new("ffmpeg");
         command.args(COPY.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let warnings = tempfile::tempfile()?;
-        command.stderr(warnings.try_clone()?);
+        command.stderr(Stdio::piped());
         let (mut ffmpeg, (sender, reads)) = (command.spawn()?, mpsc::channel());
+        let warnings = BufReader::new(ffmpeg.stderr.take().expect("it was piped")).split(b'\n');
+        let has_lost_a_track = Some(thread::spawn(move || {
+            let lines = warnings.map_while(Result::ok);
+            lines.filter(|it| String::from_utf8_lossy(it).contains(UNPLAYABLE)).count() > 0
+        }));
         let mut output = ffmpeg.stdout.take().expect("it was piped");
         thread::spawn(move || {
             loop {
@@ -39,7 +45,7 @@ impl Converter {
                 }
             }
         });
-        Ok(Self { enhanced: EnhancedFlv::default(), ffmpeg, warnings, reads })
+        Ok(Self { enhanced: EnhancedFlv::default(), ffmpeg, has_lost_a_track, reads })
     }
 
     /// Returns what has come out so far. `None` ends the input, and waits for the rest.
@@ -53,17 +59,15 @@ impl Converter {
         }
         match bytes {
             Some(_) => Ok(self.reads.try_iter().collect()),
-            None if self.ffmpeg.wait()?.success() && !self.has_lost_a_track()? => {
+            None if self.ffmpeg.wait()?.success() && !self.has_lost_a_track() => {
                 Ok(self.reads.iter().collect())
             }
             None => Err(io::Error::other("it failed")),
         }
     }
 
-    fn has_lost_a_track(&mut self) -> io::Result<bool> {
-        let mut said = Vec::new();
-        self.warnings.rewind().and_then(|()| self.warnings.read_to_end(&mut said))?;
-        Ok(String::from_utf8_lossy(&said).contains(UNPLAYABLE))
+    fn has_lost_a_track(&mut self) -> bool {
+        self.has_lost_a_track.take().is_some_and(|it| it.join().expect("it does not panic"))
     }
 }
 

@@ -3,16 +3,18 @@
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use swarmcast_media::{Container, Exported};
+use swarmcast_media::{Container, Exported, holds_chunks, take_box_header};
 use tempfile::NamedTempFile;
 
 use crate::output;
 
 const TS_SYNC_BYTE: u8 = 0x47;
+/// No initialisation segment is longer, nor is what an export that ends early packages differently.
+const MAX_ENDING_BYTES: u64 = 8 << 20;
 
 /// What `--output` names.
 pub enum Destination {
@@ -154,12 +156,15 @@ impl Draft {
     fn loses_nothing(&self) -> io::Result<bool> {
         let Some(mut old) = self.old.as_ref().map(BufReader::new) else { return Ok(true) };
         let (mut new, mut same_span) = (self.file.reopen()?, Vec::new());
+        let mut compared = 0;
         while let len @ 1.. = old.fill_buf()?.len() {
             same_span.clear();
             (&mut new).take(len as u64).read_to_end(&mut same_span)?;
             if old.buffer() != same_span {
-                return Ok(false);
+                let same = old.buffer().iter().zip(&same_span).take_while(|(old, new)| old == new);
+                return holds_ending(old.get_ref(), &new, compared + same.count() as u64);
             }
+            compared += len as u64;
             old.consume(len);
         }
         Ok(true)
@@ -178,6 +183,28 @@ impl Draft {
         File::open(folder_of(&self.place))?.sync_all()?;
         Ok(self.place)
     }
+}
+
+/// Whether two MP4s that differ from this `place` on only end their chunks differently, as when the `old`
+/// was made beside a live origin.
+fn holds_ending(old: &File, new: &File, place: u64) -> io::Result<bool> {
+    let read = |file: &File, from: u64, most: u64| {
+        let mut bytes = vec![0; file.metadata()?.len().saturating_sub(from).min(most) as usize];
+        file.read_exact_at(&mut bytes, from).map(|()| bytes)
+    };
+    let (mut at, mut chunk) = (0, 0);
+    while at <= place {
+        let header = read(old, at, 16)?;
+        let mut rest = &header[..];
+        let Some((kind, len)) = take_box_header(&mut rest) else { return Ok(false) };
+        at = len.saturating_add(at + (header.len() - rest.len()) as u64);
+        if matches!(&kind, b"moov" | b"mdat") && at <= place {
+            chunk = at;
+        }
+    }
+    let [start, ending] = [0, chunk].map(|from| read(old, from, MAX_ENDING_BYTES));
+    Ok(old.metadata()?.len() - chunk <= MAX_ENDING_BYTES
+        && holds_chunks(&start?, &ending?, &read(new, chunk, 2 * MAX_ENDING_BYTES)?))
 }
 
 fn in_use(place: &Path) -> String {

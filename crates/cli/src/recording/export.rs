@@ -1,6 +1,6 @@
 //! `swarmcast export`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, SendError, SyncSender};
@@ -9,14 +9,15 @@ use std::thread;
 use anyhow::{Result, anyhow, ensure};
 use swarmcast_media::{Container, Exported, Format, InputExporter, Joint};
 use swarmcast_proto::TimeDelta;
-use swarmcast_server::log::input::{Content, InputFinding, replay_input};
 
 use super::destination::Destination;
-use super::folder_reader::{self, Choice};
+use super::folder_reader::Choice;
 use super::index::{Group, GroupId, index};
 use super::join::join;
 use super::primer::Primer;
+use super::raw::RawWriter;
 use super::slice::{Slice, Take};
+use super::video::{self, Account};
 use super::window::{self, Window};
 use crate::{link_file, output};
 
@@ -73,15 +74,23 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         take: None,
         is_empty: true,
         has_ts: false,
+        is_short: false,
     };
     let notes = match &args.data[..] {
-        folders if args.raw => writer.write_raw(folders, input)?,
+        folders if args.raw => {
+            ensure!(folders.len() == 1, "--raw joins nothing; name one folder");
+            let mut raw = RawWriter::new(&mut writer.destination);
+            let notes = raw.write(&folders[0], input)?;
+            writer.is_empty = raw.is_empty;
+            notes
+        }
         [data] if args.window.is_everything() => {
             let mut primer = Primer::default();
-            let notes = folder_reader::read(data, choice, |mut slice| {
+            let Account { notes, short_takes } = video::read(data, choice, |mut slice| {
                 primer.push(&mut slice, true);
                 writer.push(slice, None)
             })?;
+            writer.is_short = !short_takes.is_empty();
             notes.losses.into_iter().chain(notes.breaks).collect()
         }
         _ => plan_and_write(args, choice, &mut writer)?,
@@ -99,6 +108,10 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     for path in writer.destination.finish()? {
         say(&format!("The encoder's settings changed, so it goes on in {}.", path.display()));
     }
+    ensure!(
+        !writer.is_short,
+        "the export is written, but lacks some of what was saved; keep the data folder"
+    );
     Ok(())
 }
 
@@ -109,11 +122,15 @@ fn say(note: &str) {
 
 /// Reads the folders twice: to choose groups, and to write them. Returns what the user should know.
 fn plan_and_write(args: &ExportArgs, choice: Choice, writer: &mut Writer) -> Result<Vec<String>> {
-    let (mut lists, mut notes) = (Vec::new(), Vec::new());
+    let (mut lists, mut notes, mut short_takes) = (Vec::new(), Vec::new(), Vec::new());
     for (folder, data) in args.data.iter().enumerate() {
         let (groups, own) = index(data, folder, choice)?;
-        let losses =
-            own.losses.into_iter().chain(groups.is_empty().then(|| "It has no video.".into()));
+        short_takes.extend(own.short_takes);
+        let losses = own
+            .notes
+            .losses
+            .into_iter()
+            .chain(groups.is_empty().then(|| "It has no video.".into()));
         notes.extend(losses.map(|loss| format!("{}: {loss}", data.display())));
         lists.push(groups);
     }
@@ -122,6 +139,7 @@ fn plan_and_write(args: &ExportArgs, choice: Choice, writer: &mut Writer) -> Res
     };
     let plan = args.window.select(&groups)?;
     write_plan(plan, &args.data, choice, writer)?;
+    writer.is_short = plan.iter().any(|it| short_takes.contains(&it.id.take));
     notes.extend(describe_breaks(plan));
     Ok(notes)
 }
@@ -181,7 +199,7 @@ fn send_groups(
     queue: &SyncSender<(usize, Slice)>,
 ) -> Result<()> {
     let (mut id, mut place, mut primer) = (None, None, Primer::default());
-    let outcome = folder_reader::read(data, choice, |mut slice| {
+    let outcome = video::read(data, choice, |mut slice| {
         if slice.part.keyframe {
             place = wanted.remove(id.insert(GroupId::after(id, &slice)));
         }
@@ -222,6 +240,8 @@ struct Writer {
     take: Option<Take>,
     is_empty: bool,
     has_ts: bool,
+    /// Fewer frames were written than read, for no known reason.
+    is_short: bool,
 }
 
 impl Writer {
@@ -241,30 +261,5 @@ impl Writer {
         self.has_ts |= exported.iter().any(|it| it.begins_file == Some(Container::Ts));
         self.is_empty &= exported.is_empty();
         exported.iter().try_for_each(|it| self.destination.write(it))
-    }
-
-    /// Returns what the user should know.
-    fn write_raw(&mut self, folders: &[PathBuf], input: u8) -> Result<Vec<String>> {
-        ensure!(folders.len() == 1, "--raw joins nothing; name one folder");
-        let mut losses = BTreeSet::new();
-        replay_input(&folders[0], |finding| {
-            losses.extend(folder_reader::losses_in(&finding));
-            let InputFinding::Intact(record) = finding else { return Ok(()) };
-            match record.content {
-                _ if record.session.input != input => Ok(()),
-                Content::Bytes { bytes, .. } if !self.is_empty => {
-                    self.write(|_| vec![Exported { bytes, begins_file: None }])
-                }
-                // The container only names further files, of which there are none.
-                Content::Bytes { headers: Some(headers), bytes } => self.write(|_| {
-                    vec![Exported {
-                        bytes: [headers, bytes].concat(),
-                        begins_file: Some(Container::Ts),
-                    }]
-                }),
-                _ => Ok(()),
-            }
-        })?;
-        Ok(Vec::from_iter(losses))
     }
 }

@@ -335,6 +335,6 @@ impl LogPlace {
             start,
             duration,
         };
-        Some(Slice { take: Take::Sent(id.epoch.run()), part, is_damaged: false })
+        Some(Slice::new(Take::Sent(id.epoch.run()), part))
     }
 }

@@ -4,11 +4,16 @@
 use std::path::Path;
 
 use anyhow::Result;
-use swarmcast_media::{KeyframeReader, MediaTime, Part, PictureTime, SoundReader};
+use swarmcast_media::ts::Restamper;
+use swarmcast_media::{
+    Container, KeyframeReader, MediaTime, Part, PictureTime, PictureWeigher, SoundReader,
+};
 use swarmcast_proto::{Instant, TimeDelta};
 
-use super::folder_reader::{self, Choice, Notes};
+use super::folder_reader::Choice;
+use super::holes::{Pace, open_holes};
 use super::slice::{Slice, Take};
+use super::video::{self, Account};
 
 /// Names a group in a way that holds from one reading of a folder to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +45,8 @@ pub struct Group {
     pub sound: Option<[u8; 16]>,
     /// The keyframe's timestamp.
     pub due: Option<MediaTime>,
+    /// In MPEG-TS that is restamped: where on that clock another encoder would begin after it.
+    pub splice_due: Option<MediaTime>,
     /// When it began and ended coming.
     pub start: Instant,
     pub end: Instant,
@@ -47,20 +54,36 @@ pub struct Group {
     pub length: TimeDelta,
     pub frames: u32,
     pub bytes: usize,
-    /// Its take goes on with the next group.
+    /// Those of its coded pictures alone, which no muxer changes.
+    pub picture_bytes: usize,
+    /// When the longest wait for its next bytes began, and how long that was.
+    pub longest_wait: (Instant, TimeDelta),
+    /// Its pictures' timestamps jump, in it or at its end.
+    pub has_jump: bool,
+    /// Its take goes on with the next group, and no stretch of it is missing before that.
     pub is_closed: bool,
     pub is_damaged: bool,
+    /// Its take begins with it.
+    pub is_first: bool,
     /// The take of its copy in the other folder, and how many ticks ahead the clock of that is.
     pub twin: Option<(Take, i64)>,
 }
 
-pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, Notes)> {
+pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, Account)> {
     let (mut groups, mut keyframes) = (Vec::<Group>::new(), KeyframeReader::default());
     let (mut began, mut sounds) = (TimeDelta::ZERO, SoundReader::default());
-    let notes = folder_reader::read(data, choice, |slice| {
+    let (mut pace, mut weigher) = (Pace::default(), PictureWeigher::default());
+    let mut restamper = Restamper::default();
+    let account = video::read(data, choice, |mut slice| {
         let (take, part) = (slice.take, &slice.part);
         let [start, duration] =
             [part.start, part.duration].map(|it| TimeDelta::micros(it.as_micros() as i64));
+        let last = groups.last_mut().filter(|it| it.id.take == take);
+        let has_jumped = pace.has_jumped(part);
+        if let Some(last) = last {
+            last.has_jump |= has_jumped;
+            last.note_wait(part.came);
+        }
         if part.keyframe {
             if let Some(last) = groups.last_mut().filter(|it| it.id.take == take) {
                 // In MPEG-TS, only the next picture shows that a lone keyframe has ended.
@@ -71,9 +94,11 @@ pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, 
             let id = GroupId::after(groups.last().map(|it| it.id), &slice);
             groups.push(Group {
                 due: PictureTime::first_in(part).map(|it| it.due),
+                is_first: groups.last().is_none_or(|it| it.id.take != take),
                 ..Group::new(folder, id)
             });
-            (keyframes, began) = (KeyframeReader::default(), start);
+            (keyframes, restamper, began) =
+                (KeyframeReader::default(), Restamper::default(), start);
         }
         let group = groups.last_mut().expect("a take begins with a keyframe");
         group.identify(&mut keyframes, part);
@@ -81,10 +106,18 @@ pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, 
         (group.end, group.length) = (part.came + duration, start + duration - began);
         group.frames += part.frames;
         group.bytes += part.bytes.len();
+        group.picture_bytes += weigher.bytes_in(part);
         group.is_damaged |= slice.is_damaged;
+        if part.container() == Container::Ts
+            && matches!(take, Take::Saved { is_carried: false, .. })
+        {
+            restamper.apply(&mut slice.part.bytes);
+            group.splice_due = restamper.next_start().map(|it| MediaTime::from_ticks(it as i64));
+        }
         Ok(())
     })?;
-    Ok((groups, notes))
+    open_holes(&mut groups);
+    Ok((groups, account))
 }
 
 impl Group {
@@ -95,15 +128,30 @@ impl Group {
             picture: None,
             sound: None,
             due: None,
+            splice_due: None,
             start: id.came,
             end: id.came,
             length: TimeDelta::ZERO,
             frames: 0,
             bytes: 0,
+            picture_bytes: 0,
+            longest_wait: (id.came, TimeDelta::ZERO),
+            has_jump: false,
             is_closed: false,
             is_damaged: false,
+            is_first: false,
             twin: None,
         }
+    }
+
+    /// Or else only the log has it.
+    pub fn is_saved(&self) -> bool {
+        matches!(self.id.take, Take::Saved { .. })
+    }
+
+    /// Whether both are of one connection, pipe or run, and so dated by one clock.
+    pub fn is_of_session(&self, other: &Self) -> bool {
+        self.id.take.is_of_same_source(other.id.take)
     }
 
     /// If the `next` group is known to be of the same stream: how many ticks ahead its clock is.
@@ -114,9 +162,15 @@ impl Group {
         (self.id.take == next.id.take).then_some(0).or_else(by_twins)
     }
 
+    fn note_wait(&mut self, until: Instant) {
+        if until - self.end > self.longest_wait.1 {
+            self.longest_wait = (self.end, until - self.end);
+        }
+    }
+
     fn identify(&mut self, keyframes: &mut KeyframeReader, part: &Part) {
         if self.picture.is_none()
-            && matches!(self.id.take, Take::Saved { .. })
+            && self.is_saved()
             && let Some((_, picture)) = keyframes.push(part)
         {
             self.picture = short_hash(&picture);

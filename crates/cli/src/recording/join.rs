@@ -4,19 +4,13 @@
 //! between those. Two encoders have no keyframe in common, so there the origins' clocks decide.
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::{BTreeMap, BTreeSet};
-use std::iter;
 
 use swarmcast_proto::TimeDelta;
 
 use super::index::Group;
-use super::overlap::{Overlap, next_twins};
 use super::slice::Take;
+use super::twins::{MAX_LAG, align, move_back};
 
-/// A picture that is shown again and again, such as an advert's, reaches both origins within this.
-const MAX_LAG: TimeDelta = TimeDelta::secs(10);
-/// A keyframe that comes again within this many is of a still scene. Encoders alternate between two.
-const STILL_GROUPS: usize = 2;
 /// A copy that is longer than the other by this much has lost a keyframe, and runs into the next group.
 const OVERRUN: TimeDelta = TimeDelta::millis(400);
 /// Two arrivals that are this close are not told apart.
@@ -31,18 +25,17 @@ pub fn join(mut first: Vec<Group>, mut second: Vec<Group>) -> Vec<Group> {
         runs.dedup_by_key(|it| it.id);
         return runs;
     }
-    let twins = surest_likeness(&first, &second).map_or(Vec::new(), |surest| {
-        move_back(&mut second, surest.lag);
-        twins(&first, &second, surest.overlap(&first, &second).has_same_sound())
-    });
+    let twins = align(&mut first, &mut second);
     order_sent_runs([&mut first, &mut second]);
-    let (mut joined, mut done) = (Vec::new(), (0, 0));
-    for (ours, theirs) in twins {
-        join_by_clock([&first[done.0..ours], &second[done.1..theirs]], &mut joined);
+    let (mut joined, mut done, mut unbroken) = (Vec::new(), (0, 0), [false; 2]);
+    for (nth, &(ours, theirs)) in twins.iter().enumerate() {
+        join_by_clock([&first[done.0..ours], &second[done.1..theirs]], unbroken, &mut joined);
         let mut copies = [&first[ours], &second[theirs]];
+        unbroken = copies.map(|it| it.is_closed);
+        let end_alike = twins.get(nth + 1) == Some(&(ours + 1, theirs + 1));
         // On a tie, the folder that is being read stays.
         copies.sort_by_key(|it| it.folder != joined.last().map_or(0, |last| last.folder));
-        if compare(copies[1], copies[0]).is_gt() {
+        if compare(copies[1], copies[0], end_alike).is_gt() {
             copies.reverse();
         }
         let [best, other] = copies;
@@ -50,14 +43,8 @@ pub fn join(mut first: Vec<Group>, mut second: Vec<Group>) -> Vec<Group> {
         joined.push(Group { twin: Some((other.id.take, lead)), ..best.clone() });
         done = (ours + 1, theirs + 1);
     }
-    join_by_clock([&first[done.0..], &second[done.1..]], &mut joined);
+    join_by_clock([&first[done.0..], &second[done.1..]], unbroken, &mut joined);
     joined
-}
-
-fn move_back(groups: &mut [Group], span: TimeDelta) {
-    for group in groups {
-        (group.start, group.end) = (group.start - span, group.end - span);
-    }
 }
 
 /// A log has no dates but its epochs', which a takeover makes too late by any amount. Each run is
@@ -79,165 +66,80 @@ fn order_sent_runs(mut folders: [&mut [Group]; 2]) {
     for copies in runs.chunk_by(|(one, ..), (other, ..)| one == other) {
         let after = next_run;
         for (_, side, places) in copies {
+            let saved = stretches(folders[1 - side]).filter(|it| it[0].is_saved());
+            let saved = Vec::from_iter(saved.map(|it| it[0].start..it[it.len() - 1].end));
             let groups = &mut folders[*side];
             let (end, own_next) = (groups[places.end - 1].end, groups.get(places.end));
-            let latest = after.into_iter().chain(own_next.map(|it| it.start)).fold(end, Ord::min);
+            let mut latest =
+                after.into_iter().chain(own_next.map(|it| it.start)).fold(end, Ord::min);
+            // It was not broadcast while the other origin was saving input, unless their clocks differ a little.
+            for other in saved.iter().rev() {
+                let start = latest - (end - groups[places.start].start);
+                if latest <= other.end || start + MAX_LAG < other.end {
+                    latest = latest.min(other.start);
+                }
+            }
             move_back(&mut groups[places.clone()], end - latest);
             next_run = Some(groups[places.start].start);
         }
     }
 }
 
-/// Hashes of a group's picture, and perhaps of its sound.
-type Mark = [[u8; 16]; 2];
-
-/// Where each mark is among some groups.
-struct Places {
-    mark_of: fn(&Group) -> Option<Mark>,
-    places: BTreeMap<Mark, Vec<usize>>,
+/// The runs of groups with nothing missing in them.
+fn stretches(groups: &[Group]) -> impl Iterator<Item = &[Group]> {
+    groups.split_inclusive(|it| !it.is_closed)
 }
 
-impl Places {
-    fn by_picture(groups: &[Group]) -> Self {
-        Self::new(groups, |it| Some([it.picture?, [0; 16]]))
-    }
-
-    fn by_picture_and_sound(groups: &[Group]) -> Self {
-        Self::new(groups, |it| Some([it.picture?, it.sound?]))
-    }
-
-    fn new(groups: &[Group], mark_of: fn(&Group) -> Option<Mark>) -> Self {
-        let mut places = BTreeMap::<_, Vec<_>>::new();
-        for (nth, group) in groups.iter().enumerate() {
-            mark_of(group).into_iter().for_each(|it| places.entry(it).or_default().push(nth));
-        }
-        Self { mark_of, places }
-    }
-
-    fn of(&self, group: &Group) -> &[usize] {
-        (self.mark_of)(group).and_then(|it| self.places.get(&it)).map_or(&[], Vec::as_slice)
-    }
-}
-
-/// A group of the first folder, and the nearest in time that has the same picture in the second.
-struct Likeness {
-    ours: usize,
-    theirs: usize,
-    lag: TimeDelta,
-    /// Neither folder has that picture twice.
-    is_unique: bool,
-    is_still: bool,
-    has_same_timestamp: bool,
-}
-
-impl Likeness {
-    fn overlap<'a>(&self, first: &'a [Group], second: &'a [Group]) -> Overlap<'a> {
-        Overlap::around(first, second, (self.ours, self.theirs))
-    }
-}
-
-fn likenesses(first: &[Group], second: &[Group]) -> Vec<Likeness> {
-    let places = [first, second].map(Places::by_picture);
-    let with_sound = [first, second].map(Places::by_picture_and_sound);
-    let likeness = |(ours, group): (usize, &Group)| {
-        let is_told_by_sound = with_sound.iter().all(|it| it.of(group).len() == 1);
-        let places = if is_told_by_sound { &with_sound } else { &places };
-        let [own, others] = places.each_ref().map(|it| it.of(group));
-        let has_same_timestamp = |nth: usize| group.due.is_some() && second[nth].due == group.due;
-        let lag = |nth: usize| second[nth].start - group.start;
-        let recurs = |places: &[usize], at: usize| {
-            places.iter().any(|it| (1..=STILL_GROUPS).contains(&it.abs_diff(at)))
-        };
-        let theirs = others.iter().copied().min_by_key(|&nth| size(lag(nth)))?;
-        Some(Likeness {
-            ours,
-            theirs,
-            lag: lag(theirs),
-            is_unique: own.len() == 1 && others.len() == 1,
-            is_still: recurs(own, ours) || recurs(others, theirs),
-            has_same_timestamp: has_same_timestamp(theirs),
-        })
-    };
-    first.iter().enumerate().filter_map(likeness).collect()
-}
-
-/// Its lag is how far the second origin's clock is ahead, with its feed's delay.
-/// `None` unless much of what both have after that is the same: two encoders may begin with one slate.
-fn surest_likeness(first: &[Group], second: &[Group]) -> Option<Likeness> {
-    let is_near = |it: &Likeness| size(it.lag) <= MAX_LAG;
-    let doubt =
-        |it: &Likeness| (!it.has_same_timestamp && !is_near(it), !it.is_unique, size(it.lag));
-    let mut likely = likenesses(first, second);
-    likely.retain(|it| it.is_unique || is_near(it));
-    likely.sort_by_key(doubt);
-    // Those at the same distance in the same two takes stand or fall together.
-    let mut seen = BTreeSet::new();
-    likely.retain(|it| {
-        let takes = (first[it.ours].id.take, second[it.theirs].id.take);
-        seen.insert((takes, it.ours.wrapping_sub(it.theirs)))
-            && !it.overlap(first, second).diverges()
-    });
-    let surest = likely.into_iter().min_by_key(|it| !it.overlap(first, second).has_same_sound())?;
-    let places = Places::by_picture(second);
-    let later = first[surest.ours..].iter().zip(&second[surest.theirs..]);
-    let later = later.take_while(|(ours, theirs)| ours.is_closed && theirs.is_closed);
-    let shared = later.clone().filter(|(ours, _)| !places.of(ours).is_empty()).count();
-    (4 * shared >= later.count()).then_some(surest)
-}
-
-/// The places of the groups that both folders have, in order. The clocks must agree.
-/// If the folders are known to `share_sound`, still pictures are the same only where their sound is.
-fn twins(first: &[Group], second: &[Group], share_sound: bool) -> Vec<(usize, usize)> {
-    let mut twins = Vec::<(usize, usize)>::new();
-    for it in likenesses(first, second) {
-        let longer = first[it.ours].length.max(second[it.theirs].length);
-        let is_same = match it.is_still {
-            true => size(it.lag) + size(it.lag) <= longer,
-            false => size(it.lag) <= MAX_LAG || (it.is_unique && it.has_same_timestamp),
-        };
-        if !is_same || twins.last().is_some_and(|last| last.0 >= it.ours || last.1 >= it.theirs) {
-            continue;
-        }
-        let overlap = it.overlap(first, second);
-        let needs_sound = it.is_still && share_sound;
-        if !overlap.diverges() && (!needs_sound || overlap.has_same_sound()) {
-            let next = |&places: &_| next_twins(first, second, places);
-            twins.extend(iter::successors(Some((it.ours, it.theirs)), next));
-        }
-    }
-    twins
-}
-
-/// Which of two copies has more of their group.
-fn compare(one: &Group, other: &Group) -> Ordering {
+/// Which of two copies has more of their group. They `end_alike` if the same keyframe follows both.
+fn compare(one: &Group, other: &Group, end_alike: bool) -> Ordering {
     let merit = |it: &Group, rival: &Group| {
-        let overruns = rival.is_closed && !rival.is_damaged && it.length > rival.length + OVERRUN;
-        let is_whole = it.is_closed && !it.is_damaged;
-        // Two muxers may give the same frames a different number of bytes.
-        let bytes = if is_whole && it.due != rival.due { 0 } else { it.bytes };
-        (!overruns, is_whole, it.frames, bytes)
+        let is_whole = |it: &Group| it.is_closed && !it.is_damaged;
+        let overruns = !end_alike && is_whole(rival) && it.length > rival.length + OVERRUN;
+        // Two muxers may give the same frames a different number of bytes, and a take's first group
+        // has some of the sound that is otherwise in the group before.
+        let are_unlike = it.due != rival.due || it.is_first || rival.is_first;
+        let bytes = if is_whole(it) && are_unlike { 0 } else { it.bytes };
+        (!overruns, is_whole(it), it.frames, it.picture_bytes, bytes)
     };
     merit(one, other).cmp(&merit(other, one))
 }
 
 /// Adds groups of which none is in both folders. It keeps to one folder for as long as that goes on.
-fn join_by_clock(mut sides: [&[Group]; 2], joined: &mut Vec<Group>) {
-    while let Some(side) =
-        (0..2).filter(|&it| !sides[it].is_empty()).min_by_key(|&it| sides[it][0].start)
+/// Those that are `unbroken` follow a whole copy of the last group that both have.
+fn join_by_clock(mut sides: [&[Group]; 2], unbroken: [bool; 2], joined: &mut Vec<Group>) {
+    let reaches_next_twin = |&it: &usize| unbroken[it] && sides[it].iter().all(|it| it.is_closed);
+    if let Some(side) = (0..2).filter(reaches_next_twin).max_by_key(|&it| sides[it].len()) {
+        // What the other has here, such as its backup encoder, is of the same moments.
+        return joined.extend_from_slice(sides[side]);
+    }
+    let (mut goes_on, settled) = (unbroken, joined.len());
+    while let Some(side) = (0..2)
+        .filter(|&it| !sides[it].is_empty())
+        .min_by_key(|&it| (!goes_on[it], sides[it][0].start))
     {
-        let len =
-            sides[side].iter().position(|it| !it.is_closed).map_or(sides[side].len(), |it| it + 1);
-        let take = sides[side].split_off(..len).expect("it is that long");
+        let take = stretches(sides[side]).next().expect("it has groups");
+        (sides[side], goes_on) = (&sides[side][take.len()..], [false; 2]);
+        // It takes over from its keyframe, which may be several of the other's groups back.
+        let is_replaced = |it: &mut Group| {
+            it.folder != take[0].folder
+                && it.start > take[0].start
+                && it.is_saved()
+                && take[0].is_saved()
+        };
+        while joined.len() > settled && joined.pop_if(is_replaced).is_some() {}
         joined.extend_from_slice(take);
-        let reached = take[len - 1].end + JITTER;
+        let last = &take[take.len() - 1];
+        let is_covered = |it: &&Group| match it.is_saved() {
+            true => last.is_saved() && it.end <= last.end + JITTER,
+            false => it.id.take == last.id.take && it.id <= last.id,
+        };
         let other = &mut sides[1 - side];
-        *other = &other[other.iter().take_while(|it| it.end <= reached).count()..];
+        *other = &other[other.iter().take_while(is_covered).count()..];
     }
 }
 
-fn size(span: TimeDelta) -> TimeDelta {
-    TimeDelta::micros(span.as_micros().abs())
-}
+#[cfg(test)]
+mod model;
 
 #[cfg(test)]
 mod tests {

@@ -9,14 +9,18 @@ mod converter;
 mod destination;
 mod export;
 mod folder_reader;
+mod holes;
 mod index;
 mod join;
 mod overlap;
 mod primer;
+mod raw;
 mod runs;
 mod slice;
 mod take_reader;
+mod twins;
 mod verify;
+mod video;
 mod window;
 
 pub use export::{ExportArgs, export};

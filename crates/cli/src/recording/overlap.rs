@@ -2,6 +2,7 @@
 //! One equal keyframe proves little, since a slate has the same one for minutes. See journal 1090.
 
 use std::iter;
+use std::ops::Range;
 
 use super::index::Group;
 
@@ -11,7 +12,11 @@ const ROUNDING_TICKS: u64 = 90;
 const UNLIKE_GROUPS: usize = 3;
 
 /// All the groups that are the same in both folders, if a given two are.
-pub struct Overlap<'a>(Vec<[&'a Group; 2]>);
+pub struct Overlap<'a> {
+    /// Where the first of them is in each.
+    start: [usize; 2],
+    pairs: Vec<[&'a Group; 2]>,
+}
 
 impl<'a> Overlap<'a> {
     pub fn around(first: &'a [Group], second: &'a [Group], places: (usize, usize)) -> Self {
@@ -21,7 +26,16 @@ impl<'a> Overlap<'a> {
         };
         let start = iter::successors(Some(places), before).last();
         let all = iter::successors(start, |&it| next_twins(first, second, it));
-        Self(all.map(|(ours, theirs)| [&first[ours], &second[theirs]]).collect())
+        let pairs = all.map(|(ours, theirs)| [&first[ours], &second[theirs]]).collect();
+        Self { start: start.unwrap_or(places).into(), pairs }
+    }
+
+    /// Whether all are among these places of each folder.
+    pub fn lies_within(&self, places: &[Range<usize>; 2]) -> bool {
+        places
+            .iter()
+            .zip(self.start)
+            .all(|(it, start)| it.start <= start && start + self.pairs.len() <= it.end)
     }
 
     /// Whether their pictures show that the guess is wrong.
@@ -30,12 +44,12 @@ impl<'a> Overlap<'a> {
             pair.iter().all(|it| it.is_closed && !it.is_damaged)
                 && pair[0].picture != pair[1].picture
         };
-        self.0.windows(UNLIKE_GROUPS).any(|pairs| pairs.iter().all(is_unlike))
+        self.pairs.windows(UNLIKE_GROUPS).any(|pairs| pairs.iter().all(is_unlike))
     }
 
     /// Whether their sound bears the guess out.
     pub fn has_same_sound(&self) -> bool {
-        self.0.iter().any(|[ours, theirs]| ours.sound == theirs.sound)
+        self.pairs.iter().any(|[ours, theirs]| ours.sound == theirs.sound)
     }
 }
 

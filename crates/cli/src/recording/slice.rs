@@ -1,6 +1,6 @@
 //! What a data folder is read as, whether from its saved input or from its log.
 
-use swarmcast_media::Part;
+use swarmcast_media::{Omission, Part};
 use swarmcast_proto::Epoch;
 
 /// A stretch of one stream, of which the folder lacks nothing. It begins with a keyframe.
@@ -33,4 +33,12 @@ pub struct Slice {
     pub part: Part,
     /// Some of the input was lost on its way to the origin, in this part or near it.
     pub is_damaged: bool,
+    /// If it is its take's last: what was saved of that take, and is in no slice.
+    pub omissions: Vec<Omission>,
+}
+
+impl Slice {
+    pub fn new(take: Take, part: Part) -> Self {
+        Self { take, part, is_damaged: false, omissions: Vec::new() }
+    }
 }

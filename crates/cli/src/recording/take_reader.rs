@@ -1,9 +1,11 @@
 //! Reads one take of saved input, as the origin would have with no ladder.
 
 use std::mem;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use swarmcast_media::{InputError, Part, SavedReader, TsHandling};
+use swarmcast_media::ts::Restamper;
+use swarmcast_media::{FlvTrackCutter, InputError, Omission, Part, SavedReader, TsHandling};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::converter::Converter;
@@ -15,77 +17,143 @@ const NOT_COPIED: &str = "it is not H.264 and AAC, and ffmpeg is missing or cann
 
 pub struct TakeReader {
     take: Take,
-    began: Instant,
-    reader: SavedReader,
-    unused: Vec<u8>,
-    converter: Option<Converter>,
-    has_keyframe: bool,
-    /// How many places of damage have been told of.
-    damaged_places: u64,
+    handling: TsHandling,
+    cutter: FlvTrackCutter,
+    tracks: TracksReader,
+    /// Puts what each ffmpeg makes after the last one's.
+    restamper: Restamper,
+    /// How much of the take came before the present tracks.
+    earlier: Duration,
+    /// It waits for the next, so that the last can say what was left out.
+    held: Option<Slice>,
+    omissions: Vec<Omission>,
 }
 
 impl TakeReader {
     pub fn new(take: Take, began: Instant, handling: TsHandling) -> Self {
-        let (reader, unused) = (SavedReader::new(handling), Vec::new());
-        Self {
-            take,
-            began,
-            reader,
-            unused,
-            converter: None,
-            has_keyframe: false,
-            damaged_places: 0,
-        }
+        let (cutter, restamper, earlier, held, omissions) = Default::default();
+        let tracks = TracksReader::new(began, handling);
+        Self { take, handling, cutter, tracks, restamper, earlier, held, omissions }
     }
 
     /// Takes bytes with when they came, or `None` at the end. After an error it is of no more use.
     pub fn push(&mut self, read: Option<(Instant, &[u8])>) -> Result<Vec<Slice>> {
-        let mut parts = self.read(read)?;
-        parts.retain(|part| {
-            self.has_keyframe |= part.keyframe && part.rendition == 0;
-            self.has_keyframe && part.rendition == 0
+        let mut slices = Vec::from_iter(self.held.take());
+        for stretch in self.cutter.push(read) {
+            if stretch.has_new_tracks {
+                self.end_tracks(&mut slices);
+                self.tracks = TracksReader::new(stretch.came, self.handling);
+                self.earlier =
+                    slices.last().map_or(self.earlier, |it| it.part.start + it.part.duration);
+                self.restamper.splice();
+            }
+            self.read(Some((stretch.came, &stretch.bytes)), &mut slices);
+        }
+        if read.is_some() {
+            self.held = slices.pop();
+            return Ok(slices);
+        }
+        self.end_tracks(&mut slices);
+        match (slices.last_mut(), self.tracks.failure.take()) {
+            (Some(last), _) => last.omissions = mem::take(&mut self.omissions),
+            (None, Some(error)) => return Err(error),
+            (None, None) => {}
+        }
+        Ok(slices)
+    }
+
+    fn end_tracks(&mut self, slices: &mut Vec<Slice>) {
+        self.read(None, slices);
+        self.omissions.extend(match &self.tracks.failure {
+            Some(error) if error.downcast_ref() != Some(&InputError::NoStart) => {
+                Some(Omission { what: "a part".into(), why: Some(error.to_string()) })
+            }
+            _ => self.tracks.reader.omission(),
         });
+    }
+
+    fn read(&mut self, read: Option<(Instant, &[u8])>, slices: &mut Vec<Slice>) {
+        let (parts, is_damaged) = self.tracks.push(read);
+        for mut part in parts {
+            part.start += self.earlier;
+            if self.tracks.converter.is_some() {
+                self.restamper.apply(&mut part.bytes);
+            }
+            slices.push(Slice { is_damaged, ..Slice::new(self.take, part) });
+        }
+    }
+}
+
+/// Reads as much of a take as has the same tracks.
+struct TracksReader {
+    began: Instant,
+    reader: SavedReader,
+    unused: Vec<u8>,
+    /// With the reader of its output.
+    converter: Option<(Converter, SavedReader)>,
+    has_keyframe: bool,
+    /// How many places of damage have been told of.
+    damaged_places: u64,
+    /// Nothing is read after it.
+    failure: Option<anyhow::Error>,
+}
+
+impl TracksReader {
+    fn new(began: Instant, handling: TsHandling) -> Self {
+        let (unused, converter, has_keyframe, damaged_places, failure) = Default::default();
+        let reader = SavedReader::new(handling);
+        Self { began, reader, unused, converter, has_keyframe, damaged_places, failure }
+    }
+
+    /// Returns the parts that are ready, and whether there was damage in or near them.
+    fn push(&mut self, read: Option<(Instant, &[u8])>) -> (Vec<Part>, bool) {
+        if self.failure.is_some() {
+            return Default::default();
+        }
+        let mut parts = self.read(read).map_err(|it| self.failure = Some(it)).unwrap_or_default();
+        parts.retain(|it| it.is_playable(&mut self.has_keyframe));
         let places = self.reader.damage().places;
         let is_damaged =
             !parts.is_empty() && mem::replace(&mut self.damaged_places, places) < places;
-        Ok(parts.into_iter().map(|part| Slice { take: self.take, part, is_damaged }).collect())
+        (parts, is_damaged)
     }
 
     fn read(&mut self, read: Option<(Instant, &[u8])>) -> Result<Vec<Part>> {
-        let bytes = read.map(|(_, bytes)| bytes);
         if self.converter.is_some() {
-            return self.convert(bytes).context(NOT_COPIED);
+            return self.convert(read).context(NOT_COPIED);
         }
         if !self.has_keyframe && self.unused.len() < MAX_UNUSED_BYTES {
-            self.unused.extend(bytes.unwrap_or_default());
+            self.unused.extend(read.map_or(&[][..], |(_, bytes)| bytes));
         }
         let parts = self.reader.push(read);
         if parts != Err(InputError::UnsupportedCodec) {
             return Ok(parts?);
         }
-        self.converter = Some(Converter::start().context(NOT_COPIED)?);
+        let converter = Converter::start().context(NOT_COPIED)?;
+        self.converter = Some((converter, SavedReader::new(TsHandling::Carry)));
         self.reader = SavedReader::new(TsHandling::Carry);
         let unused = mem::take(&mut self.unused);
-        let mut parts = self.read(Some((self.began, &unused)))?;
+        let mut parts = self.read(Some((read.map_or(self.began, |(came, _)| came), &unused)))?;
         if read.is_none() {
             parts.extend(self.read(None)?);
         }
         Ok(parts)
     }
 
-    fn convert(&mut self, bytes: Option<&[u8]>) -> Result<Vec<Part>> {
-        let mut parts = Vec::new();
-        let converter = self.converter.as_mut().expect("it was started");
-        for read in converter.push(bytes)? {
-            parts.extend(self.reader.push(Some((self.began, &read)))?);
+    fn convert(&mut self, read: Option<(Instant, &[u8])>) -> Result<Vec<Part>> {
+        let (converter, output) = self.converter.as_mut().expect("it was started");
+        let (bytes, mut parts) = (read.map(|(came, it)| self.reader.retimed(came, it)), Vec::new());
+        for read in converter.push(bytes.as_deref())? {
+            parts.extend(output.push(Some((self.began, &read)))?);
         }
         if bytes.is_none() {
-            parts.extend(self.reader.push(None)?);
+            parts.extend(output.push(None)?);
         }
         // ffmpeg does not say what it made each part from.
         for part in &mut parts {
             part.came = self.began + TimeDelta::micros(part.start.as_micros() as i64);
         }
+        self.reader.count_as_written(&parts);
         Ok(parts)
     }
 }

@@ -70,7 +70,10 @@ impl Window {
 pub fn starts(groups: &[Group]) -> Vec<TimeDelta> {
     let mut starts = vec![TimeDelta::ZERO];
     for (nth, pair) in groups.windows(2).enumerate() {
-        starts.push(starts[nth] + step(&pair[0], &pair[1]).unwrap_or(pair[0].length));
+        starts.push(
+            starts[nth]
+                + step(&pair[0], &pair[1]).or(splice(&pair[0], &pair[1])).unwrap_or(pair[0].length),
+        );
     }
     starts
 }
@@ -86,6 +89,13 @@ fn step(group: &Group, next: &Group) -> Option<TimeDelta> {
     let mut times = arrivals.into_iter().flatten().map(|came| PictureTime { came, due });
     (times.any(|it| it.follows_in_time(earlier, is_slide)))
         .then(|| TimeDelta::micros(due.ticks_after(earlier.due) * 100 / 9))
+}
+
+/// The same across the pause that MPEG-TS is given between two encoders.
+fn splice(group: &Group, next: &Group) -> Option<TimeDelta> {
+    let ticks = group.splice_due?.ticks_after(group.due?);
+    (group.lead_of(next).is_none() && !group.has_jump)
+        .then(|| TimeDelta::micros(ticks.max(0) * 100 / 9))
 }
 
 fn parse_start(text: &str) -> Result<Start, &'static str> {

@@ -19,6 +19,7 @@ mod domain;
 #[cfg(target_os = "linux")]
 mod edge;
 #[cfg(target_os = "linux")]
+mod exports;
 mod hls;
 mod homes;
 mod ingest;

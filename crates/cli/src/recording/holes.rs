@@ -1,0 +1,51 @@
+//! Finds where a take lacks some of the match though its connection stayed open, as when an encoder's
+//! source is lost. The other folder may have that. See journal 1864.
+
+use swarmcast_media::{MediaTime, Part, PictureTime};
+use swarmcast_proto::TimeDelta;
+
+use super::index::Group;
+
+/// A shorter wait is a network's jitter, and not worth a change of encoder.
+const LEAST_HOLE: TimeDelta = TimeDelta::secs(1);
+const LEAST_JUMP_TICKS: i64 = 90_000;
+/// Video that was only held up has made up half of its delay within this many groups.
+const GROUPS_TO_CATCH_UP: usize = 30;
+
+/// Follows the timestamps of a folder's pictures.
+#[derive(Default)]
+pub struct Pace {
+    last: Option<MediaTime>,
+    last_step: Option<i64>,
+}
+
+impl Pace {
+    /// Slides are far apart too, so a step is judged by the one before.
+    pub fn has_jumped(&mut self, part: &Part) -> bool {
+        let Some(PictureTime { due, .. }) = PictureTime::first_in(part) else { return false };
+        let Some(step) = self.last.replace(due).map(|it| due.ticks_after(it)) else { return false };
+        let usual = self.last_step.replace(step).unwrap_or(step);
+        step < 0 || step > LEAST_JUMP_TICKS.max(4 * usual)
+    }
+}
+
+/// Ends each group in which nothing came for a time, unless that time's video came later.
+pub fn open_holes(groups: &mut [Group]) {
+    for nth in 0..groups.len() {
+        let (group, later) = groups[nth..].split_first_mut().expect("it is that long");
+        let (since, wait) = group.longest_wait;
+        let same_take = later.iter().take_while(|it| it.id.take == group.id.take);
+        let mut played = group.length;
+        let mut delays = same_take.take(GROUPS_TO_CATCH_UP).map(|it| {
+            played += it.length;
+            it.end - group.start - played
+        });
+        if group.is_saved()
+            && group.is_closed
+            && wait > LEAST_HOLE
+            && (group.has_jump || delays.all(|it| it + it > wait))
+        {
+            (group.end, group.is_closed) = (since, false);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Reads a folder as video that can be exported, and gathers what had to be left out of it.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use swarmcast_media::Omission;
+use swarmcast_media::objects::{RecordingReader, is_object_stream};
+use swarmcast_proto::Instant;
+
+use super::folder_reader::{self, Choice, Notes};
+use super::slice::{Slice, Take};
+
+/// What the reader of an export should know about a folder.
+pub struct Account {
+    pub notes: Notes,
+    /// The takes that have lost something for no known reason.
+    pub short_takes: Vec<Take>,
+}
+
+/// Shows `visit` each slice in turn, until it fails. A run that followed an HLS playlist is given as
+/// the video in its segments.
+pub fn read(
+    data: &std::path::Path,
+    choice: Choice,
+    visit: impl FnMut(Slice) -> Result<()>,
+) -> Result<Account> {
+    let mut reader = VideoReader { visit, take: None, segments: None, omissions: Vec::new() };
+    let mut notes = folder_reader::read(data, choice, |slice| reader.push(slice))?;
+    reader.end_take()?;
+    let mut short_takes = Vec::new();
+    for ((take, began), omission) in reader.omissions {
+        let began = UNIX_EPOCH + Duration::from_micros((began - Instant::ZERO).as_micros() as u64);
+        let began = humantime::format_rfc3339_seconds(began);
+        let remedy =
+            if matches!(take, Take::Saved { .. }) { " --raw writes all of it." } else { "" };
+        notes.losses.insert(format!("Of the input of {began}, {omission}.{remedy}"));
+        short_takes.extend(omission.why.is_none().then_some(take));
+    }
+    Ok(Account { notes, short_takes })
+}
+
+struct VideoReader<V> {
+    visit: V,
+    /// The take that is being read, and when it began.
+    take: Option<(Take, Instant)>,
+    segments: Option<RecordingReader>,
+    omissions: Vec<((Take, Instant), Omission)>,
+}
+
+impl<V: FnMut(Slice) -> Result<()>> VideoReader<V> {
+    fn push(&mut self, mut slice: Slice) -> Result<()> {
+        let Slice { take, part, omissions, .. } = &mut slice;
+        if self.take.is_none_or(|(last, _)| last != *take) {
+            self.end_take()?;
+            self.segments = is_object_stream(&part.bytes).then(RecordingReader::default);
+        }
+        let dated = *self.take.get_or_insert((*take, part.came));
+        self.omissions.extend(omissions.drain(..).map(|it| (dated, it)));
+        let Some(segments) = &mut self.segments else { return (self.visit)(slice) };
+        let parts = segments.push(part.came, &part.bytes, part.keyframe);
+        parts.into_iter().try_for_each(|part| (self.visit)(Slice::new(*take, part)))
+    }
+
+    fn end_take(&mut self) -> Result<()> {
+        let Some((dated, segments)) = self.take.take().zip(self.segments.take()) else {
+            return Ok(());
+        };
+        let (parts, omissions) = segments.finish();
+        self.omissions.extend(omissions.into_iter().map(|it| (dated, it)));
+        parts.into_iter().try_for_each(|part| (self.visit)(Slice::new(dated.0, part)))
+    }
+}

@@ -1,0 +1,228 @@
+//! Each kind of input, exported in both containers: all of its pictures and sound, or a word of what is missing.
+
+use std::fs;
+use std::process::Command;
+
+use crate::recording::record;
+use crate::rig::*;
+
+const CAMERA: &str = "-f lavfi -i testsrc2=size=160x90:rate=25 -f lavfi -i sine=sample_rate=44100 \
+    -t 8 -g 25 -sc_threshold 0 -pix_fmt yuv420p";
+const PICTURES: usize = 200;
+const H264: &str = "-c:v libx264 -bf 2 -c:a aac";
+const H265: &str = "-c:v libx265 -x265-params log-level=none:open-gop=0:scenecut=0 -c:a aac";
+const SOUND: u8 = 8;
+const VIDEO: u8 = 9;
+
+fn encoded(options: &str) -> Vec<u8> {
+    ffmpeg(&format!("{CAMERA} {options} -")).output().unwrap().stdout
+}
+
+/// FLV with each tag replaced by what `edit` makes of its type, milliseconds and body.
+fn edited(flv: &[u8], edit: impl Fn(u8, u32, &[u8]) -> Vec<(u32, Vec<u8>)>) -> Vec<u8> {
+    let (mut out, mut rest) = (flv[..13].to_vec(), &flv[13..]);
+    while let [kind, a, b, c, d, e, f, ..] = *rest {
+        let [len, ms] = [[0, a, b, c], [0, d, e, f]].map(u32::from_be_bytes);
+        for (ms, body) in edit(kind, ms, &rest[11..][..len as usize]) {
+            let head = [u32::from(kind) << 24 | body.len() as u32, ms.rotate_left(8)];
+            out.extend([head.map(u32::to_be_bytes).as_flattened(), &[0; 3], &body].concat());
+            out.extend((11 + body.len() as u32).to_be_bytes());
+        }
+        rest = &rest[15 + len as usize..];
+    }
+    out
+}
+
+/// What is in an export, and in the files that it goes on in.
+#[derive(Debug, Default)]
+struct Export {
+    files: usize,
+    pictures: usize,
+    video_packets: usize,
+    sounds: usize,
+    seconds: f64,
+    notes: String,
+    has_failed: bool,
+}
+
+fn export(rig: &Rig, container: &str, flags: &str) -> Export {
+    fs::create_dir(rig.path("out")).unwrap();
+    let output = rig
+        .command(&format!("export data --output out/match.{container} {flags}"))
+        .output()
+        .unwrap();
+    let notes = String::from_utf8(output.stderr).unwrap();
+    let mut found = Export { notes, has_failed: !output.status.success(), ..Export::default() };
+    for file in fs::read_dir(rig.path("out")).unwrap() {
+        let probe =
+            "-v quiet -of csv -show_entries frame=media_type:packet=codec_type:format=duration";
+        let said =
+            Command::new("ffprobe").args(probe.split(' ')).arg(file.unwrap().path()).output();
+        let said = String::from_utf8(said.unwrap().stdout).unwrap();
+        found.files += 1;
+        found.pictures += said.matches("frame,video").count();
+        found.video_packets += said.matches("packet,video").count();
+        found.sounds += said.matches("packet,audio").count();
+        found.seconds += said.split_once("format,").unwrap().1.trim().parse::<f64>().unwrap();
+    }
+    fs::remove_dir_all(rig.path("out")).unwrap();
+    found
+}
+
+fn in_both_containers(input: &[u8]) -> [Export; 2] {
+    let rig = Rig::new();
+    record(&rig, input, "");
+    ["ts", "mp4"].map(|container| export(&rig, container, ""))
+}
+
+#[test]
+fn every_kind_of_input_is_exported_in_both_containers_whole_and_as_a_clip() {
+    for (options, flags) in [
+        (format!("{H264} -f flv"), ""),
+        (format!("{H264} -c:a libmp3lame -f flv"), ""),
+        (format!("{H264} -f mpegts"), ""),
+        (format!("{H264} -output_ts_offset 9000 -f mpegts"), "--repackage"),
+        (format!("{H265} -f mpegts"), "--repackage"),
+        (format!("{H264} -movflags frag_keyframe+empty_moov -f mp4"), ""),
+    ] {
+        let rig = Rig::new();
+        record(&rig, &encoded(&options), flags);
+        let sounds = 8 * 44_100 / if options.contains("mp3") { 1_152 } else { 1_024 };
+        for container in ["ts", "mp4"] {
+            let [whole, clip] = ["", "--from 4.5 --for 1s"].map(|it| export(&rig, container, it));
+            let case = format!("{options} as {container}: {whole:?}, {clip:?}");
+            assert!(
+                whole.pictures == PICTURES && whole.sounds >= sounds && !whole.has_failed,
+                "{case}"
+            );
+            assert!(!whole.notes.contains("left out"), "{case}");
+            assert!(clip.pictures == 50 && clip.seconds < 2.6, "{case}");
+        }
+    }
+}
+
+#[test]
+fn all_of_flvs_sound_is_exported_whatever_its_timestamps_do() {
+    let flv = encoded(&format!("{H264} -f flv"));
+    let shifts: [fn(u8, u32) -> u32; 3] = [
+        |kind, ms| 36_000_000 * u32::from(kind == VIDEO && [2_200, 5_200].contains(&ms)),
+        |kind, ms| 60_000 * u32::from(ms >= if kind == VIDEO { 3_000 } else { 5_000 }),
+        |kind, _| 20_000 * u32::from(kind == VIDEO),
+    ];
+    for shift in shifts {
+        let input = edited(&flv, |kind, ms, body| vec![(ms + shift(kind, ms), body.into())]);
+        for found in in_both_containers(&input) {
+            assert!(found.pictures == PICTURES && found.sounds >= 344, "{found:?}");
+        }
+    }
+}
+
+#[test]
+fn a_track_that_begins_late_is_exported() {
+    for (codec, late, pictures, sounds) in
+        [("libmp3lame", SOUND, 200, 170), ("aac", VIDEO, 100, 340)]
+    {
+        let input =
+            edited(&encoded(&format!("{H264} -c:a {codec} -f flv")), |kind, ms, body| {
+                match (kind, body[1]) {
+                    (VIDEO, 0) if late == VIDEO => vec![(ms, body.into())],
+                    _ => Vec::from_iter((kind != late || ms > 3_500).then(|| (ms, body.into()))),
+                }
+            });
+        for found in in_both_containers(&input) {
+            assert!(found.pictures == pictures && found.sounds >= sounds, "{codec}: {found:?}");
+            assert!(!found.has_failed, "{codec}: {found:?}");
+        }
+    }
+}
+
+#[test]
+fn sound_that_is_left_out_is_counted() {
+    let input = edited(&encoded(&format!("{H264} -f flv")), |kind, ms, body| {
+        let second = (kind == SOUND && (1_000..1_230).contains(&ms))
+            .then(|| b"\x95\x01mp4a\x01sound".into());
+        [Some(body.into()), second].into_iter().flatten().map(|it| (ms, it)).collect()
+    });
+    for found in in_both_containers(&input) {
+        assert!(found.notes.contains("10 frames of sound had to be left out"), "{found:?}");
+        assert!(found.notes.contains("further sound tracks") && !found.has_failed, "{found:?}");
+    }
+}
+
+#[test]
+fn a_loss_with_no_known_cause_fails_the_export_and_leaves_the_rest() {
+    let input = edited(&encoded(&format!("{H264} -f flv")), |kind, ms, body| {
+        let is_sounds_header = (kind, body[1]) == (SOUND, 0);
+        Vec::from_iter((!is_sounds_header).then(|| (ms, body.into())))
+    });
+    for found in in_both_containers(&input) {
+        assert!(found.has_failed && found.notes.contains("frames of sound"), "{found:?}");
+        assert_eq!(found.pictures, PICTURES);
+    }
+}
+
+#[test]
+fn a_message_with_no_slice_is_not_exported_as_a_picture() {
+    let input = edited(&encoded(&format!("{H264} -f flv")), |kind, ms, body| {
+        let sei = ((kind, body[1]) == (VIDEO, 1))
+            .then(|| [&body[..5], b"\0\0\0\x05\x06\xc8\x01\x07\x80"].concat());
+        [sei, Some(body.into())].into_iter().flatten().map(|it| (ms, it)).collect()
+    });
+    for found in in_both_containers(&input) {
+        assert!(
+            [found.pictures, found.video_packets] == [PICTURES; 2] && !found.has_failed,
+            "{found:?}"
+        );
+    }
+}
+
+#[test]
+fn the_next_encoder_goes_on_in_the_same_tracks_and_time_whatever_its_muxer() {
+    let other_pids = "mpegts -mpegts_start_pid 65 -mpegts_pmt_start_pid 256";
+    let [flv, ts, other] =
+        ["flv", "mpegts", other_pids].map(|it| encoded(&format!("{H264} -f {it}")));
+    for takes in [[&ts, &other], [&ts, &flv], [&flv, &ts], [&other, &flv]] {
+        let rig = Rig::new();
+        takes.iter().for_each(|it| drop(record(&rig, it, "--repackage")));
+        let found = export(&rig, "ts", "");
+        assert!(found.files == 1 && (16.0..17.0).contains(&found.seconds), "{found:?}");
+        rig.output_of("export data --output match.ts");
+        let decode = format!(
+            "-i {} -map 0:v:0 -vsync passthrough -f framemd5 -",
+            rig.path("match.ts").display()
+        );
+        let mut screen = Screen::run(ffmpeg(&decode));
+        screen.process.succeeds();
+        assert_eq!(screen.pictures().len(), 2 * PICTURES);
+    }
+}
+
+#[test]
+fn from_counts_the_pauses_between_encoders() {
+    let (rig, take) = (Rig::new(), encoded(&format!("{H264} -t 2 -f mpegts")));
+    (0..5).for_each(|_| drop(record(&rig, &take, "--repackage")));
+    let end = export(&rig, "ts", "").seconds;
+    assert_eq!(export(&rig, "ts", &format!("--from {}", end - 1.5)).pictures, 50);
+}
+
+#[test]
+fn an_export_replaces_one_that_stopped_within_a_chunk() {
+    let (rig, flv) = (Rig::new(), encoded(&format!("{H264} -f flv")));
+    for (end_ms, is_longer) in
+        [(4_050, true), (4_090, true), (4_130, true), (8_000, true), (7_950, false)]
+    {
+        let input =
+            edited(&flv, |_, ms, body| Vec::from_iter((ms < end_ms).then(|| (ms, body.into()))));
+        record(&rig, &input, "");
+        let output = rig.command("export data --output match.mp4").output().unwrap();
+        assert_eq!(output.status.success(), is_longer, "{end_ms}");
+        fs::remove_dir_all(rig.path("data")).unwrap();
+    }
+}
+
+#[test]
+fn an_export_needs_no_temporary_folder() {
+    let rig = Rig::new();
+    record(&rig, &encoded(&format!("{H264} -c:a libmp3lame -f flv")), "");
+    assert_decodes(&rig.command("export data").env("TMPDIR", "/nowhere").output().unwrap().stdout);
+}
