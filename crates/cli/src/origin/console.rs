@@ -65,7 +65,7 @@ impl Console {
         let snapshot = server.snapshot();
         self.readings.count(&snapshot, TimeDelta::ZERO);
         self.status.note(summary(&snapshot));
-        if snapshot.pipeline.rewind.is_some() && snapshot.is_active && !stop.is_asked() {
+        if snapshot.pipeline.rewind.is_some() && !stop.is_asked() {
             self.serve_replay(server, stop)?;
         }
         Ok(())

@@ -84,6 +84,14 @@ pub fn read(stats: Option<RewindStats>, last: &mut RewindStats, reading: &mut Re
         count("rewind_sent_bytes_total", "Old video that this server has sent", stats.sent_bytes),
         count("rewind_refusals_total", "Requests for old video that found no room", stats.refusals),
     ]);
+    reading.warnings.extend(stats.is_copy_failing.then(|| {
+        Warning {
+            code: "rewind_not_copied",
+            text: "The other origin's video cannot be stored here, so the window and the replay \
+               would be lost with that machine. Make room on this disk, or mend it."
+                .into(),
+        }
+    }));
     let is_short = stats.refusals > std::mem::replace(last, stats).refusals;
     reading.warnings.extend(is_short.then(|| {
         Warning {

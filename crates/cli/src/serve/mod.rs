@@ -21,6 +21,7 @@ mod model;
 mod overview;
 mod pages;
 mod pair;
+mod replay_copies;
 mod requests;
 mod settings;
 mod state;

@@ -18,6 +18,7 @@ use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::deletions::Deletions;
 use super::host::{Host, Running};
 use super::pages;
+use super::replay_copies::ReplayCopies;
 use super::state::State;
 use super::worker::{Changes, Order, Report};
 use crate::bill::{self, Bill, BillFile};
@@ -209,6 +210,7 @@ pub struct Streams {
     /// The streams of which only a status is served.
     removed: BTreeSet<StreamId>,
     deletions: Deletions,
+    replay_copies: ReplayCopies,
     front_page: String,
     saved: Instant,
     pub hears_partner: bool,
@@ -220,6 +222,7 @@ impl Streams {
         let (all, followed, changes, removed, front_page) = Default::default();
         Self {
             deletions: Deletions::start(host.store.clone(), host.secret),
+            replay_copies: ReplayCopies::default(),
             host,
             all,
             followed,
@@ -266,6 +269,10 @@ impl Streams {
             }
         }
         all.retain(|_, stream| stream.record.stage < Stage::Removed || stream.running.is_some());
+        let played = all
+            .iter()
+            .filter(|(_, it)| it.record.stage < Stage::Removed && it.summary().has_begun());
+        self.replay_copies.update(played.filter_map(|(id, it)| Some((id, it.rewind()?))));
         if has_changed || must_save {
             self.delete_recordings(&catalogue);
             self.show_removed(&catalogue);

@@ -29,7 +29,7 @@ pub(super) async fn get(
     if is_from_edge {
         connection.set_class(Class::Proxied);
     }
-    let answer = answer(rewind.clone(), uri, caller, site.status.is_over()).await;
+    let answer = answer(rewind.clone(), uri, (connection, caller), site.status.is_over()).await;
     let (status, media_type, lifetime, body) = match answer {
         Ok((Paced { body, wait }, media_type, lifetime)) => {
             connection.admission().remember_fetcher(clock::now(), connection.peer.ip());
@@ -63,7 +63,7 @@ pub(super) async fn get(
 async fn answer(
     rewind: Rewind,
     uri: &Uri,
-    caller: IpAddr,
+    (connection, caller): (&Connection, IpAddr),
     is_over: bool,
 ) -> Result<(Paced, &'static str, String), Refusal> {
     let (path, query) = (uri.path().to_owned(), uri.query().unwrap_or_default().to_owned());
@@ -83,7 +83,11 @@ async fn answer(
         }
         "copy" => {
             once(|| rewind.archive().is_loaded()).await?;
-            Ok((apart(&READERS, move || rewind.copy(&query)).await?, BYTES, NEVER_KEEP.into()))
+            let (copy, is_promised) = apart(&READERS, move || rewind.copy(&query)).await?;
+            if is_promised {
+                connection.set_class(Class::Edge);
+            }
+            Ok((copy, BYTES, NEVER_KEEP.into()))
         }
         _ if rewind.knows(&path) => {
             once(|| rewind.archive().is_loaded()).await?;

@@ -19,6 +19,9 @@ const BUDGET_WINDOW: TimeDelta = TimeDelta::secs(10);
 const SHARE_ON_AIR: f64 = 0.5;
 /// With none running, the rest is for pages, and for a broadcast that begins.
 const SHARE_OFF_AIR: f64 = 0.75;
+/// The other origin's copy of new video has room kept for it, unless that would be more than this share
+/// of the cap. Live viewers then need it all.
+const MOST_FOR_COPIES: f64 = 1.0 / 3.0;
 /// A share may be saved up for this long.
 const SAVING_TIME: TimeDelta = TimeDelta::secs(4);
 /// Someone who has just sought leaves this much of the savings to those who are playing.
@@ -41,6 +44,8 @@ pub(crate) struct LiveUse {
     pub on_edge: Rate,
     /// While the other origin is not heard: the part of the edge's budget that it may be using.
     pub for_partner: Option<Rate>,
+    /// What the other origin's copy of its new video takes.
+    pub copy: Rate,
 }
 
 /// What fetching an object will cost, in its own bytes.
@@ -94,6 +99,12 @@ impl State {
         // The origin has already taken our own replies off the room that it reports.
         let room: Rate = self.live.values().map(|it| it.room_on_cap).sum();
         (room + Rate::bytes_per_sec(self.reply_rate as u64).min(room)).scaled(SHARE_ON_AIR)
+    }
+
+    /// What the cap has kept for the other origin's copies.
+    fn kept_for_copies(&self) -> Rate {
+        let needed: Rate = self.live.values().map(|it| it.copy).sum();
+        if needed <= self.cap.scaled(MOST_FOR_COPIES) { needed } else { Rate::ZERO }
     }
 
     fn edge_share(&self) -> Rate {
@@ -151,17 +162,20 @@ impl State {
 
     fn pace(&mut self, now: Instant, bytes: u64, is_urgent: bool) -> Option<TimeDelta> {
         self.advance(now);
-        let (share, earliest) = (self.cap_share(), now - BURST_TIME);
+        let kept = if is_urgent { self.kept_for_copies() } else { Rate::ZERO };
+        let (share, earliest) = (self.cap_share() + kept, now - BURST_TIME);
         let turn = earliest.max(if is_urgent { self.next_urgent_reply } else { self.next_reply });
         if turn - now > LONGEST_WAIT || share.bytes_in(SAVING_TIME) <= bytes {
             return None;
         }
         let time = share.time_for(with_overhead(bytes));
-        self.next_reply = self.next_reply.max(earliest) + time;
         if is_urgent {
             self.next_urgent_reply = turn + time;
         }
-        self.reply_rate += bytes as f64;
+        if kept == Rate::ZERO {
+            self.next_reply = self.next_reply.max(earliest) + time;
+            self.reply_rate += bytes as f64;
+        }
         Some((turn - now).max(TimeDelta::ZERO))
     }
 
@@ -319,6 +333,10 @@ impl RewindBudget {
         state.holds.raise(holder, (rate, now + time), room)
     }
 
+    pub(super) fn keeps_room_for_copies(&self) -> bool {
+        self.0.lock().kept_for_copies() > Rate::ZERO
+    }
+
     /// How many bytes the other origin may copy at once.
     pub(super) fn copy_bytes(&self) -> u64 {
         self.0.lock().cap_share().bytes_in(BURST_TIME).clamp(MAX_OBJECT_BYTES, 4 << 20)
@@ -354,6 +372,20 @@ mod tests {
 
     fn at(tick: usize) -> Instant {
         Instant::ZERO + TimeDelta::millis(100) * tick as i64
+    }
+
+    #[test]
+    fn the_other_origins_copy_has_room_in_a_full_cap_unless_that_is_small() {
+        let keeps_up = |cap_kbps| {
+            let budget = RewindBudget::new(Rate::kbps(cap_kbps), None);
+            budget.note_live(
+                at(0),
+                &STREAM,
+                LiveUse { copy: Rate::kbps(1_000), ..LiveUse::default() },
+            );
+            (0..100).all(|tick| budget.pace_ahead(at(tick), 10_000) == Some(TimeDelta::ZERO))
+        };
+        assert_eq!([4_000, 2_000].map(keeps_up), [true, false]);
     }
 
     #[test]

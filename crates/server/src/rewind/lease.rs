@@ -70,8 +70,7 @@ impl Rewind {
 
     /// The origin that broadcasts knows what live viewers leave, and has the newest video.
     fn leaves_it_to_partner(&self) -> bool {
-        let is_behind =
-            !self.0.is_standby && self.0.mirror.as_ref().is_some_and(|it| it.is_behind());
+        let is_behind = !self.0.is_standby && self.is_behind();
         !self.0.is_active.load(Relaxed) && (self.0.is_partner_active.load(Relaxed) || is_behind)
     }
 

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use swarmcast_node::http_client::Poller;
 use swarmcast_node::http_client::probe::{self, Call};
 use swarmcast_proto::{Epoch, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
@@ -26,6 +26,9 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const QUIET_TIME: TimeDelta = TimeDelta::secs(10);
 /// A copy that is no further behind than this goes ahead of viewers, who can be served later.
 const URGENT_AGE: TimeDelta = TimeDelta::secs(30);
+/// An origin that has more is waited for this long after it last said so, since one call may fail.
+const PATIENCE: TimeDelta = TimeDelta::secs(6);
+const INDEXING_TIME: TimeDelta = TimeDelta::secs(1);
 /// Later than any date.
 const NEVER: TimeDelta = TimeDelta::secs(1 << 38);
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,9 +49,45 @@ struct Shared {
     archive: Archive,
     budget: RewindBudget,
     egress: Egress,
-    has_asked: AtomicBool,
-    is_behind: AtomicBool,
+    progress: Mutex<Progress>,
+    /// When the other origin last took new video from here, and the rate of all its renditions.
+    copied_from_here: Mutex<Option<(Instant, Rate)>>,
     thread: OnDemand,
+}
+
+/// How the copy here stands.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// The first call has ended, one way or the other.
+    pub has_asked: bool,
+    /// When the other origin last answered, it had nothing that is not stored here.
+    pub is_whole: bool,
+    /// The disk has no room for the copy, or has failed to take it.
+    pub is_failing: bool,
+    /// When the other origin was last known to have more, unless that has been copied since.
+    had_more: Option<Instant>,
+}
+
+impl Progress {
+    /// Whether the other origin seems to be there, and to have more than has been copied so far.
+    pub fn is_behind(self) -> bool {
+        self.had_more.is_some_and(|at| clock::now() - at < PATIENCE)
+    }
+
+    fn note(&mut self, outcome: &Outcome) {
+        let has_asked = std::mem::replace(&mut self.has_asked, true);
+        let has_more = match *outcome {
+            Outcome::Copied { has_more, .. } => has_more,
+            Outcome::NotStored => true,
+            Outcome::NoRoom => false,
+            // It is reading its log. A proxy may say the same for a dead origin, so this counts only once.
+            Outcome::Busy if !has_asked => true,
+            Outcome::Busy | Outcome::NoAnswer => return,
+        };
+        self.had_more = has_more.then(clock::now);
+        self.is_failing = matches!(outcome, Outcome::NotStored | Outcome::NoRoom);
+        self.is_whole = !has_more && !self.is_failing;
+    }
 }
 
 impl Mirror {
@@ -63,8 +102,17 @@ impl Mirror {
         let mut urls = Vec::from(servers.map(|server| format!("{server}{path}/rewind/copy")));
         urls.dedup();
         let seal = Seal(blake3::derive_key("swarmcast copies", &key.sign(b"copies")));
-        let (has_asked, is_behind, thread) = Default::default();
-        Self(Arc::new(Shared { urls, seal, archive, budget, egress, has_asked, is_behind, thread }))
+        let (progress, copied_from_here, thread) = Default::default();
+        Self(Arc::new(Shared {
+            urls,
+            seal,
+            archive,
+            budget,
+            egress,
+            progress,
+            copied_from_here,
+            thread,
+        }))
     }
 
     pub fn keep_running(&self) {
@@ -72,19 +120,20 @@ impl Mirror {
         self.0.thread.want("mirror", move || run(&shared));
     }
 
-    /// Whether its first call has ended, one way or the other.
-    pub fn has_asked(&self) -> bool {
-        self.0.has_asked.load(Relaxed)
+    pub fn progress(&self) -> Progress {
+        *self.0.progress.lock()
     }
 
-    /// Whether the other origin answers, and has more than has been copied so far.
-    pub fn is_behind(&self) -> bool {
-        self.0.is_behind.load(Relaxed)
+    /// The rate at which the other origin is copying new video from here.
+    pub fn outgoing_rate(&self) -> Rate {
+        let copied =
+            self.0.copied_from_here.lock().filter(|&(at, _)| clock::now() - at < QUIET_TIME);
+        copied.map_or(Rate::ZERO, |(_, rate)| rate)
     }
 
     /// The reply is a byte that says whether there is more, what old video has of the edge here in bytes a
-    /// second, and then records, each after its length.
-    pub fn answer(&self, query: &str) -> Result<Paced, Refusal> {
+    /// second, and then records, each after its length. With it comes whether the cap has room kept for it.
+    pub fn answer(&self, query: &str) -> Result<(Paced, bool), Refusal> {
         let Shared { seal, archive, budget, .. } = &*self.0;
         let sealed = hex::decode(query).map_err(|_| Refusal::Malformed)?;
         let request = seal.open(&sealed, b"request").and_then(|it| Held::parse(&it));
@@ -93,14 +142,21 @@ impl Mirror {
             return Err(Refusal::Busy);
         }
         let (wanted, bytes, has_more) = held.lacks(archive, budget.copy_bytes());
+        let is_urgent = bytes > 0 && are_recent(archive, &wanted);
+        let is_promised = is_urgent && budget.keeps_room_for_copies();
+        if is_urgent {
+            let rate = archive.index().renditions().map(|(_, rate, _)| rate).sum();
+            *self.0.copied_from_here.lock() = Some((clock::now(), rate));
+        }
         let wait = match bytes {
-            0 => TimeDelta::ZERO,
-            _ if are_recent(archive, &wanted) => {
-                budget.pace_ahead(clock::now(), bytes).ok_or(Refusal::Busy)?
-            }
-            _ => budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)?,
+            0 => Some(TimeDelta::ZERO),
+            _ if is_urgent => budget.pace_ahead(clock::now(), bytes),
+            _ => budget.pace(clock::now(), bytes),
         };
-        budget.note_copy(bytes);
+        let wait = wait.ok_or(Refusal::Busy)?;
+        if !is_promised {
+            budget.note_copy(bytes);
+        }
         let mut reply = vec![has_more.into()];
         reply.extend(budget.taken(clock::now()).as_bytes_per_sec().to_be_bytes());
         for record in wanted.into_iter().flat_map(|id| archive.read_records(id, 1)).flatten() {
@@ -108,7 +164,7 @@ impl Mirror {
             reply.extend(record);
         }
         let body = seal.close(reply, Seal::id_of(&sealed)).map_err(|_| Refusal::Busy)?;
-        Ok(Paced { body, wait })
+        Ok((Paced { body, wait }, is_promised))
     }
 }
 
@@ -177,20 +233,19 @@ fn run(shared: &Weak<Shared>) {
     let (mut caller, mut copied) = (Caller::default(), Instant::LONG_AGO);
     while let Some(shared) = shared.upgrade() {
         if !shared.thread.is_wanted() {
-            shared.has_asked.store(false, Relaxed);
+            shared.progress.lock().has_asked = false;
             return shared.thread.note_end();
         }
         let mut pause = POLL_INTERVAL / 3;
         if shared.archive.is_loaded() {
             let copies = copies.get_or_insert_with(|| Copies::of(&shared.archive));
-            let outcome = shared.copy(&mut caller, &mut held, copies);
-            shared.is_behind.store(outcome.as_ref().is_some_and(|it| it.has_more), Relaxed);
-            shared.has_asked.store(true, Relaxed);
-            if outcome.as_ref().is_some_and(|it| it.has_copied) {
+            let (Ok(outcome) | Err(outcome)) = shared.copy(&mut caller, &mut held, copies);
+            shared.progress.lock().note(&outcome);
+            if matches!(outcome, Outcome::Copied { has_any: true, .. }) {
                 copied = clock::now();
             }
             pause = match outcome {
-                Some(Outcome { has_copied: true, has_more: true }) => Duration::ZERO,
+                Outcome::Copied { has_any: true, has_more: true } => Duration::ZERO,
                 _ if clock::now() - copied < QUIET_TIME => POLL_INTERVAL,
                 _ => IDLE_INTERVAL,
             };
@@ -200,9 +255,13 @@ fn run(shared: &Weak<Shared>) {
     }
 }
 
-struct Outcome {
-    has_copied: bool,
-    has_more: bool,
+/// Of one call.
+enum Outcome {
+    Copied { has_any: bool, has_more: bool },
+    NotStored,
+    NoRoom,
+    Busy,
+    NoAnswer,
 }
 
 #[derive(Default)]
@@ -213,31 +272,60 @@ struct Caller {
 }
 
 impl Shared {
-    fn copy(&self, caller: &mut Caller, held: &mut Held, copies: &mut Copies) -> Option<Outcome> {
+    fn copy(
+        &self,
+        caller: &mut Caller,
+        held: &mut Held,
+        copies: &mut Copies,
+    ) -> Result<Outcome, Outcome> {
         let has_room = copies.make_room();
         held.follow(&self.archive);
         // With no room it asks for nothing, but must still hear what the other has granted.
         held.since = if has_room { held.since } else { NEVER };
         let reply = self.call(caller, held.write())?;
-        let (&has_more, mut rest) = reply.split_first()?;
-        let taken = u64::from_be_bytes(rest.split_off(..8)?.try_into().ok()?);
-        self.budget.note_partner(clock::now(), Rate::bytes_per_sec(taken));
+        let (&[has_more, ref taken @ ..], mut rest) =
+            reply.split_first_chunk::<9>().ok_or(Outcome::NoAnswer)?;
+        self.budget.note_partner(clock::now(), Rate::bytes_per_sec(u64::from_be_bytes(*taken)));
+        if !has_room {
+            return Err(Outcome::NoRoom);
+        }
         let records = Vec::from_iter(std::iter::from_fn(|| {
             let len = u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
             rest.split_off(..len as usize)
         }));
-        copies.append(&records).ok()?;
-        records.iter().filter_map(|it| Manifest::of_record(it)).for_each(|it| held.note(it.id));
-        Some(Outcome { has_copied: !records.is_empty(), has_more: has_more != 0 })
+        if let Err(error) = copies.append(&records) {
+            if !self.progress.lock().is_failing {
+                tracing::warn!(
+                    "The other origin's video cannot be stored in the folder rewind: {error}."
+                );
+            }
+            return Err(Outcome::NotStored);
+        }
+        let ids = Vec::from_iter(records.iter().filter_map(|it| Some(Manifest::of_record(it)?.id)));
+        ids.iter().for_each(|&id| held.note(id));
+        if let Some(&last) = ids.last().filter(|_| has_more == 0 && !self.progress.lock().is_whole)
+        {
+            self.await_index(last);
+        }
+        Ok(Outcome::Copied { has_any: !records.is_empty(), has_more: has_more != 0 })
     }
 
-    fn call(&self, caller: &mut Caller, request: Vec<u8>) -> Option<Vec<u8>> {
-        let sealed = self.seal.close(request, b"request").ok()?;
+    /// A copy has not caught up until readers can find its `last` record.
+    fn await_index(&self, last: GenerationId) {
+        let deadline = clock::now() + INDEXING_TIME;
+        while self.archive.index().entries(last, 1).is_none() && clock::now() < deadline {
+            thread::sleep(POLL_INTERVAL / 10);
+        }
+    }
+
+    fn call(&self, caller: &mut Caller, request: Vec<u8>) -> Result<Vec<u8>, Outcome> {
+        let sealed = self.seal.close(request, b"request").map_err(|_| Outcome::NoAnswer)?;
+        let mut failure = Outcome::NoAnswer;
         let charge = |bytes| {
             self.egress.charge_datagram(clock::now(), (Ipv4Addr::UNSPECIFIED, 0).into(), bytes);
         };
         let urls = self.urls.iter().enumerate().cycle().skip(caller.preferred);
-        urls.take(self.urls.len()).find_map(|(nth, url)| {
+        let reply = urls.take(self.urls.len()).find_map(|(nth, url)| {
             let url = &format!("{url}?{}", hex::encode(&sealed));
             charge(url.len() + CALL_BYTES);
             let (timeout, max_reply_bytes) = (TIMEOUT, MAX_REPLY_BYTES);
@@ -249,9 +337,13 @@ impl Shared {
                 timeout,
                 max_reply_bytes,
             };
-            let reply = caller.poller.send(call).ok()?.body;
-            charge((reply.len() as f64 * ACKS_PER_BYTE) as usize);
-            self.seal.open(&reply, Seal::id_of(&sealed)).inspect(|_| caller.preferred = nth)
-        })
+            let reply = caller.poller.send(call).ok()?;
+            if reply.status == 503 {
+                failure = Outcome::Busy;
+            }
+            charge((reply.body.len() as f64 * ACKS_PER_BYTE) as usize);
+            self.seal.open(&reply.body, Seal::id_of(&sealed)).inspect(|_| caller.preferred = nth)
+        });
+        reply.ok_or(failure)
     }
 }

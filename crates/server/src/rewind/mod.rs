@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
-use swarmcast_proto::{Instant, Rate, SigningKey, TicketPolicy, TimeDelta};
+use swarmcast_proto::{Instant, Params, Rate, SigningKey, TicketPolicy, TimeDelta};
 
 pub(crate) use self::budget::LiveUse;
 pub use self::budget::RewindBudget;
@@ -65,6 +65,8 @@ pub struct RewindStats {
     pub sent_bytes: u64,
     /// Leases that there was no room for.
     pub refusals: u64,
+    /// The other origin's video cannot be stored here.
+    pub is_copy_failing: bool,
 }
 
 /// One stream's old video. Clones share it.
@@ -151,6 +153,7 @@ impl Rewind {
             edge_requests: self.0.edge_requests.load(Relaxed),
             sent_bytes: self.0.sent_bytes.load(Relaxed),
             refusals: self.0.refusals.load(Relaxed),
+            is_copy_failing: self.0.mirror.as_ref().is_some_and(|it| it.progress().is_failing),
         }
     }
 
@@ -180,12 +183,37 @@ impl Rewind {
     /// Whether it knows what it has, and what the other origin has.
     pub(crate) fn is_ready(&self) -> bool {
         self.0.mirror.iter().for_each(Mirror::keep_running);
-        self.0.archive.is_loaded() && self.0.mirror.as_ref().is_none_or(Mirror::has_asked)
+        self.0.archive.is_loaded()
+            && self.0.mirror.as_ref().is_none_or(|it| it.progress().has_asked)
     }
 
     /// Whether the other origin has video that has yet to be copied here.
     pub(crate) fn is_behind(&self) -> bool {
-        self.0.mirror.as_ref().is_some_and(Mirror::is_behind)
+        self.0.mirror.as_ref().is_some_and(|it| it.progress().is_behind())
+    }
+
+    /// Whether it has stored all that the other origin had, when that last answered.
+    pub fn is_whole(&self) -> bool {
+        self.0.mirror.as_ref().is_none_or(|it| it.progress().is_whole)
+    }
+
+    /// Has the other origin's video copied, whether or not anybody wants it. Once no more is coming,
+    /// it returns the length of what is held.
+    pub fn catch_up(&self) -> Option<TimeDelta> {
+        let span = || self.0.archive.index().span().unwrap_or_default();
+        let is_done = self.is_ready() && (!self.is_behind() || self.stats().is_copy_failing);
+        is_done.then(span).map(|it| it.end - it.start)
+    }
+
+    /// What the other origin's copy of new video takes of the cap.
+    pub(crate) fn copy_rate(&self) -> Rate {
+        let rate = self.0.mirror.as_ref().map_or(Rate::ZERO, Mirror::outgoing_rate);
+        rate.scaled(Params::DEFAULT.edge.overhead)
+    }
+
+    /// What live viewers must leave of the cap for that copy.
+    pub(crate) fn room_for_copy(&self) -> Rate {
+        if self.0.budget.keeps_room_for_copies() { self.copy_rate() } else { Rate::ZERO }
     }
 
     /// Whether `path` is one that a lease may have named.
@@ -207,8 +235,9 @@ impl Rewind {
         Ok(Paced { body: records.concat(), wait })
     }
 
-    /// Answers the other origin's request for what it lacks. It waits for the disk.
-    pub(crate) fn copy(&self, query: &str) -> Result<Paced, Refusal> {
+    /// Answers the other origin's request for what it lacks, and says whether the cap has room kept for that.
+    /// It waits for the disk.
+    pub(crate) fn copy(&self, query: &str) -> Result<(Paced, bool), Refusal> {
         self.0.mirror.as_ref().ok_or(Refusal::NotHere)?.answer(query)
     }
 }

@@ -1,3 +1,5 @@
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::path::Path;
 use std::time::Duration;
 
@@ -49,6 +51,10 @@ fn record_run(data: &Path, wall_clock: u64, ends: bool) -> Vec<Generation> {
 }
 
 fn open(data: &Path, tickets: TicketPolicy, cap: Rate) -> Rewind {
+    open_beside(None, data, tickets, cap)
+}
+
+fn open_beside(partner: Option<String>, data: &Path, tickets: TicketPolicy, cap: Rate) -> Rewind {
     let rewind = Rewind::new(RewindConfig {
         key: key(),
         server_key: key(),
@@ -56,7 +62,7 @@ fn open(data: &Path, tickets: TicketPolicy, cap: Rate) -> Rewind {
         archive: Archive::open(data, key().stream(), TimeDelta::secs(3_600)),
         budget: RewindBudget::new(cap, None),
         egress: Egress::new(None),
-        partner: None,
+        partner: partner.map(|it| (it, String::new())),
         is_standby: false,
     });
     while !rewind.is_ready() {
@@ -195,4 +201,60 @@ fn a_paid_stream_needs_a_good_ticket_sealed_for_that_request_from_few_networks()
     assert_eq!(ask("at=0", &good, 5), Some(Refusal::Ticket(Denial::Shared)));
     rewind.tickets().issuers.push(swarmcast_proto::IssuerKey(shop.stream().0));
     assert_eq!(ask("at=0", &proof(&shop, later), 0), None);
+}
+
+/// An origin on the `empty` folder, whose partner has a finished match and fails the calls with these numbers.
+fn returning_origin(empty: &Path, failed_calls: std::ops::Range<usize>) -> Rewind {
+    let (data, listener) = (empty.join("partner"), TcpListener::bind("127.0.0.1:0").unwrap());
+    std::fs::create_dir(&data).unwrap();
+    record_run(&data, 1_000, true);
+    let address = listener.local_addr().unwrap().to_string();
+    let archive = open(&data, TicketPolicy::default(), RATE).archive();
+    let shares = (RewindBudget::new(RATE, None), Egress::new(None));
+    let partner = Mirror::new((address.clone(), String::new()), &key(), archive, shares);
+    std::thread::spawn(move || {
+        for (nth, mut stream) in listener.incoming().flatten().enumerate() {
+            let mut reader = BufReader::new(&stream);
+            if !reader.fill_buf().is_ok_and(|it| it.starts_with(b"GET"))
+                || failed_calls.contains(&nth)
+            {
+                continue;
+            }
+            let head = Vec::from_iter(
+                reader.lines().map_while(Result::ok).take_while(|it| !it.is_empty()),
+            );
+            let body = partner.answer(head[0].split(['?', ' ']).nth(2).unwrap()).unwrap().0.body;
+            let head = format!(
+                "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n",
+                body.len()
+            );
+            let _ = stream.write_all(&[head.into_bytes(), body].concat());
+        }
+    });
+    open_beside(Some(address), empty, TicketPolicy::default(), RATE)
+}
+
+#[test]
+fn a_call_that_fails_is_not_taken_for_having_caught_up() {
+    let data = tempfile::tempdir().unwrap();
+    let rewind = returning_origin(data.path(), 1..7);
+    while rewind.catch_up().is_none() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    assert_eq!(rewind.archive().groups(1).len(), 16);
+    assert!(rewind.is_whole() && rewind.archive().is_over());
+}
+
+#[test]
+fn a_copy_that_cannot_be_stored_is_reported_and_made_once_it_can_be() {
+    let data = tempfile::tempdir().unwrap();
+    std::fs::write(data.path().join("rewind"), "in the way").unwrap();
+    let rewind = returning_origin(data.path(), 0..0);
+    assert!(rewind.stats().is_copy_failing && !rewind.is_whole());
+    assert_eq!(paths(&rewind, "at=0"), Err(Refusal::NotHere));
+    std::fs::remove_file(data.path().join("rewind")).unwrap();
+    while !rewind.is_whole() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    assert!(!rewind.stats().is_copy_failing && rewind.archive().groups(1).len() == 16);
 }

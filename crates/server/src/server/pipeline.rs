@@ -208,7 +208,9 @@ impl Pipeline {
     /// See [`Server::survey`](crate::Server::survey).
     pub(super) fn survey(&mut self, origin: &mut Origin) {
         self.disk.set_idle(!origin.is_active());
-        self.hls.iter_mut().for_each(|hls| hls.survey(origin));
+        let hls_fill = self.hls.as_mut().map_or(Rate::ZERO, |hls| hls.survey(origin));
+        // The other origin fills its window as the edge does its cache.
+        origin.set_hls_fill(hls_fill + self.rewind().map_or(Rate::ZERO, Rewind::room_for_copy));
         for (rendition, declared) in (0..).zip(&mut self.declared_rates) {
             if let Some(declared) = declared {
                 declared.is_outrun = origin.outruns_declared_rate(rendition);

@@ -122,8 +122,8 @@ impl HlsPackager {
         self.hls.0.admission.answer(|request| origin.admit_player(clock::now(), request));
     }
 
-    /// Call it about once a second.
-    pub fn survey(&mut self, origin: &mut Origin) {
+    /// Call it about once a second. Returns what the edge takes to fill its cache.
+    pub fn survey(&mut self, origin: &mut Origin) -> Rate {
         let expires_s = HlsAuthority::expiry_s(clock::calendar_s());
         if std::mem::replace(&mut self.terms_expire_s, expires_s) != expires_s {
             origin.set_hls_terms(self.hls.0.authority.terms(expires_s).ok());
@@ -136,10 +136,10 @@ impl HlsPackager {
             .iter()
             .zip(*self.hls.0.state.demand.lock())
             .filter(|(_, it)| it.fills_edge());
-        origin.set_hls_fill(wanted.map(|(it, _)| it.rate).sum::<Rate>().scaled(FILL_OVERHEAD));
         if self.is_following {
             let _ = self.saver.try_send(());
         }
+        wanted.map(|(it, _)| it.rate).sum::<Rate>().scaled(FILL_OVERHEAD)
     }
 }
 

@@ -48,8 +48,9 @@ pub(super) fn write(
     let (mut last, mut folder, mut folder_numbers) = (None::<&Piece>, String::new(), None);
     for segment in segments.into_iter().rev() {
         let piece = &timeline.pieces[segment.start];
-        if last.replace(piece).is_none_or(|it| it.breaks != piece.breaks) {
-            let mark = if last.is_some() { "#EXT-X-DISCONTINUITY\n" } else { "" };
+        let before = last.replace(piece);
+        if before.is_none_or(|it| it.breaks != piece.breaks) {
+            let mark = if before.is_some() { "#EXT-X-DISCONTINUITY\n" } else { "" };
             let date = humantime::format_rfc3339_millis(UNIX_EPOCH + piece.date);
             let _ = writeln!(text, "{mark}#EXT-X-PROGRAM-DATE-TIME:{date}");
         }

@@ -86,6 +86,13 @@ proptest! {
 }
 
 #[test]
+fn unbroken_video_has_no_discontinuity() {
+    let mut index = Index::default();
+    Run::new(1, 0, 0).send(&mut index, &[20; 30]);
+    assert!(!media(&index, 0, 0).contains("#EXT-X-DISCONTINUITY\n"));
+}
+
+#[test]
 fn when_keyframes_grow_rarer_a_newcomers_segments_still_begin_at_them() {
     for (interval, target) in [(20, 0), (30, 1), (40, 2), (50, 3), (100, 4)] {
         let (mut index, mut run) = (Index::default(), Run::new(1, 0, 0));

@@ -54,6 +54,7 @@ impl Cursor {
         (stream, window): (&StreamKey, TimeDelta),
         index: &RwLock<Index>,
     ) {
+        let is_first_look = self.listed == Instant::LONG_AGO;
         self.list(folder, index);
         let Some(&newest) = self.segments.last() else { return };
         let (first, mut offset) = self.next.unwrap_or_else(|| (self.first_in(folder, window), 0));
@@ -66,6 +67,11 @@ impl Cursor {
             };
             let found = match File::open(folder.path_of(segment)) {
                 Ok(file) => {
+                    // A power cut may have undone the note of its end, and no later run writes that again.
+                    let durable = match is_first_look && segment == newest {
+                        true => durable.max(synced_len(&file).unwrap_or(0)),
+                        false => durable,
+                    };
                     let contents = Contents::beside(folder);
                     if offset == 0 {
                         self.heads.clear();
@@ -128,6 +134,12 @@ impl Cursor {
         let since = self.segments.last().and_then(|&it| folder.written_at(it)?.checked_sub(window));
         self.segments.iter().copied().find(|&it| folder.written_at(it) >= since).unwrap_or(0)
     }
+}
+
+/// Makes all that has been written to `file` durable, and returns how much that is.
+fn synced_len(file: &File) -> io::Result<u64> {
+    let len = file.metadata()?.len();
+    file.sync_data().map(|()| len)
 }
 
 /// The records from `offset` that end by `durable`.

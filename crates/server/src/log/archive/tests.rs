@@ -43,12 +43,27 @@ fn it_follows_a_growing_log_and_reads_back_what_was_signed() {
 fn what_is_written_but_not_synced_is_not_offered() {
     let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKK"));
     record(data.path(), &made[..2]);
-    let path = folder_of(data.path(), Source::Log).path_of(0);
-    let unsynced = made[2..].iter().flat_map(|it| frame(&it.to_record()));
-    fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().into_iter().chain(unsynced))).unwrap();
     let archive = Archive::open(data.path(), key().stream(), HOUR);
     await_groups(&archive, &[(0, 1)]);
+    append_unnoted(data.path(), &made[2..]);
+    thread::sleep(5 * FOLLOW_INTERVAL);
+    await_groups(&archive, &[(0, 1)]);
     assert!(archive.read(made[2].id(), 1).is_err());
+}
+
+/// Adds to the first segment, and not to `log.ends`.
+fn append_unnoted(data: &Path, generations: &[Generation]) {
+    let framed = Vec::from_iter(generations.iter().flat_map(|it| frame(&it.to_record())));
+    let file = File::options().write(true).open(folder_of(data, Source::Log).path_of(0)).unwrap();
+    file.write_all_at(&framed, file.metadata().unwrap().len()).unwrap();
+}
+
+#[test]
+fn all_that_outlasted_a_power_cut_is_offered_though_the_note_of_its_end_did_not() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKK"));
+    record(data.path(), &made[..2]);
+    append_unnoted(data.path(), &made[2..]);
+    await_groups(&Archive::open(data.path(), key().stream(), HOUR), &[(0, 1), (1, 1), (2, 1)]);
 }
 
 #[test]
