@@ -13,6 +13,7 @@ use swarmcast_server::{Event, Server, Snapshot};
 
 use super::dashboard::{self, Flow};
 use super::edge::EdgeMeter;
+use super::paid_partner::PaidPartner;
 use super::reload::Reloader;
 use super::summary::{Summary, Tally};
 use super::trackers::{Roster, TrackerWatch};
@@ -30,6 +31,7 @@ pub struct Console {
     reporter: Reporter,
     reloader: Reloader,
     trackers: TrackerWatch,
+    paid_partner: Option<PaidPartner>,
     renewals: Renewals,
     public_status: PublicStatus,
     readings: Readings,
@@ -40,7 +42,7 @@ impl Console {
         status: Status,
         (reporter, readings): (Reporter, Readings),
         reloader: Reloader,
-        trackers: TrackerWatch,
+        (trackers, paid_partner): (TrackerWatch, Option<PaidPartner>),
         renewals: Renewals,
         public_status: PublicStatus,
     ) -> Self {
@@ -50,6 +52,7 @@ impl Console {
             reporter,
             reloader,
             trackers,
+            paid_partner,
             renewals,
             public_status,
             readings,
@@ -92,6 +95,7 @@ impl Console {
         self.renewals.update(server.socket_mut(), &self.status);
         self.reloader.update(server, &self.status);
         self.trackers.update(server);
+        self.paid_partner.iter_mut().for_each(|it| it.update(server));
         tell_events(server, &self.status);
         if self.reporter.is_due() {
             self.report(server);
@@ -107,6 +111,7 @@ impl Console {
         self.reporter.update(&mut self.status, egress, &snapshot.drops, |elapsed| {
             let mut reading = self.readings.take(&snapshot, &sample, elapsed);
             self.trackers.read(&mut reading);
+            reading.warnings.extend(self.paid_partner.as_ref().and_then(PaidPartner::warning));
             self.reloader.read(&mut reading);
             self.renewals.read(&mut reading);
             let hears_partner = snapshot.partner.as_ref().is_some_and(|it| it.is_heard);

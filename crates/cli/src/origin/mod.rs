@@ -10,6 +10,7 @@ pub mod input;
 pub mod kernel_limit;
 mod nginx_limits;
 mod offload;
+mod paid_partner;
 pub mod reload;
 pub mod rewind;
 mod rtp;
@@ -234,9 +235,12 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         &status,
     )?;
     objects.status.is_standby = is_standby;
-    if let Some(setup) = args.rewind_setup(&key, socket.egress()) {
-        objects.set_rewind(setup.open(key.clone(), None, &args.data, tickets.clone()));
-    }
+    let rewind = args.rewind_setup(&key, socket.egress());
+    let rewind = rewind.map(|it| it.open(key.clone(), None, &args.data, tickets.clone()));
+    rewind.iter().for_each(|it| objects.set_rewind(it.clone()));
+    let paid_partner = (link.standby.is_some() && !link.paid)
+        .then(|| paid_partner::PaidPartner::open(&args.data, rewind))
+        .transpose()?;
     let stop = Stop::for_server()?;
     let reporter = dashboard::start(&args.dashboard, socket.egress(), &status)?;
     describe_log(&log, &status);
@@ -259,10 +263,18 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let parts = Parts { key, server_key, tickets, folder, log, ingest, objects, bitrates };
     let mut server = assemble((args, &args.input.encoders), parts, socket)?;
     server.apply(swarmcast_server::Change::TrackerPolicy(trackers.policy()))?;
+    paid_partner.iter().for_each(|it| it.guard(&mut server));
     let readings =
         Readings::after(bill::earlier_runs(&args.data), args.dashboard.prices, &args.data);
-    Console::new(status, (reporter, readings), reloader, trackers, renewals, public_status)
-        .run(&mut server, &stop)
+    Console::new(
+        status,
+        (reporter, readings),
+        reloader,
+        (trackers, paid_partner),
+        renewals,
+        public_status,
+    )
+    .run(&mut server, &stop)
 }
 
 pub fn open_log(args: &ServerArgs, folder: DataFolder, key: &SigningKey) -> Result<Log> {

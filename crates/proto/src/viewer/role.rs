@@ -43,6 +43,7 @@ impl Viewer {
         }
         // If it is genuine, the terms or the date have changed, and the signed time will say so.
         if is_denial {
+            self.host.refuser = Some(origin);
             self.host.clock.refresh(now)
         } else {
             self.host.clock.refresh_soon()

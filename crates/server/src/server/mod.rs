@@ -115,6 +115,16 @@ impl Server {
         self.last_called
     }
 
+    /// See [`Origin::defer_to_paid_partner`].
+    pub fn defer_to_paid_partner(&mut self, was_paid: bool) {
+        self.driver.role_mut().defer_to_paid_partner(was_paid);
+    }
+
+    /// See [`Origin::has_paid_partner`].
+    pub fn has_paid_partner(&self) -> bool {
+        self.driver.role().has_paid_partner()
+    }
+
     /// Closes its input and its log, and keeps its socket for another.
     pub fn into_socket(self) -> WebRtc {
         let mut socket = self.driver.into_socket();

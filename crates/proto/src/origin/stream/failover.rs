@@ -99,6 +99,8 @@ pub(super) struct Failover {
     partner_passive: Instant,
     /// What the partner's latest heartbeat said of its feed.
     partner_has_input: bool,
+    /// If our stream is free, whether the partner last said that its own is not. We then never take over.
+    pub is_barred: Option<bool>,
     /// See [`Heartbeat::places_on_edge`].
     pub partners_places: Rate,
     /// Our input has run out for good.
@@ -155,6 +157,7 @@ impl Failover {
             partner_active: now,
             partner_passive: Instant::LONG_AGO,
             partner_has_input: false,
+            is_barred: None,
             partners_places: Rate::ZERO,
             input_ended: false,
             feed: FeedHistory::new(params),
@@ -190,7 +193,9 @@ impl Failover {
             echo: self.partner_stamp,
             mac: [0; 16],
             durable_frames: frames.durable,
-            has_input: !self.input_ended && self.feed.has_input(now),
+            has_input: !self.input_ended
+                && self.is_barred != Some(true)
+                && self.feed.has_input(now),
             is_unwatched: self.is_unwatched,
             keyframe: self.lag.report(&stamp),
             sizes: self.lag.report_sizes(&stamp),
@@ -355,6 +360,9 @@ impl Failover {
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };
         *latest = sent_after.max(*latest);
         self.partner_has_input = heartbeat.has_input;
+        if let (Some(is_barred), Some(terms)) = (&mut self.is_barred, heartbeat.clock) {
+            *is_barred = terms.is_paid;
+        }
         self.partners_places = Rate::bytes_per_sec(heartbeat.places_on_edge);
         if heartbeat.is_active {
             (self.hears_partner, self.relayed) = (true, None);
@@ -413,7 +421,8 @@ impl Failover {
         has_children: bool,
     ) -> Option<(Instant, TakeoverCause)> {
         // With no children, there is nobody who should have been heard.
-        if self.is_active || (has_children && self.is_cut_off(now)) {
+        if self.is_active || self.is_barred == Some(true) || (has_children && self.is_cut_off(now))
+        {
             return None;
         }
         let FailoverParams { timeout, progress_timeout, .. } = *self.params;

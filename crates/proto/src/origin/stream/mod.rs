@@ -341,6 +341,14 @@ impl Stream {
         }
     }
 
+    pub fn defer_to_paid_partner(&mut self, was_paid: bool) {
+        self.failover.iter_mut().for_each(|it| it.is_barred = Some(was_paid));
+    }
+
+    pub fn has_paid_partner(&self) -> bool {
+        self.failover.as_ref().is_some_and(|it| it.is_barred == Some(true))
+    }
+
     /// `None` for an origin with no partner.
     pub fn partner_status(&self, now: Instant) -> Option<PartnerStatus> {
         let failover = self.failover.as_ref()?;

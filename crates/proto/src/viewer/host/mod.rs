@@ -51,6 +51,8 @@ pub(super) struct Host {
     pub calendar: Option<CredentialVerifier>,
     /// The origin's last signed time said that the stream is paid for.
     pub is_paid: bool,
+    /// A server whose refusal cannot be judged until we have the time. It may be the only one alive.
+    pub refuser: Option<SocketAddr>,
     /// What its owner said that it may upload, which is all that a relay has to go by.
     max_upload: Option<Rate>,
 }
@@ -74,6 +76,7 @@ impl Host {
             latest_epoch: LatestEpoch::default(),
             calendar: None,
             is_paid: false,
+            refuser: None,
             max_upload: config.max_upload,
         }
     }
@@ -150,7 +153,7 @@ impl Host {
     fn follow_terms(&mut self, now: Instant, time: &SignedTime, stream: &StreamKey) {
         let dated = CredentialVerifier { stream: *stream, wall_clock: (time.date(), now) };
         (self.calendar, self.is_paid) = (Some(dated), time.wall_clock().is_some());
-        self.trackers.choice.has_time = true;
+        (self.trackers.choice.has_time, self.refuser) = (true, None);
         if let Some(credentials) = &mut self.trackers.credentials {
             credentials.on_time(now, time);
             // On a free stream only a relay has a use for a pass, and no separate tracker gives any.
@@ -171,6 +174,12 @@ impl Host {
         if self.clock.needs_server(now, can_spare_server) {
             let request = TrackerMessage::time_request(nonce, self.trackers.tracker_cookie());
             net.send_unconnected(self.trackers.tracker(), &request.write());
+            let other = self.refuser.filter(|&it| !self.trackers.is_tracker(it));
+            if let Some(server) = self.trackers.servers.iter().find(|it| Some(it.address) == other)
+            {
+                let request = TrackerMessage::time_request(nonce, server.cookie);
+                net.send_unconnected(server.address, &request.write());
+            }
         }
     }
 
