@@ -15,3 +15,5 @@
 **Cost.** The control connection's version rises. The origin admits the players that a tracker with no key did. With trackers, nginx must be 1.19.10 or later, and its clock must be set.
 
 **Left.** A former tracker still knows the password that nginx shows to trackers. That opens no video, but lets it name false addresses to them.
+
+`make paired` gave the same figures before and after.

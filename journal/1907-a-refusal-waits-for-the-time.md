@@ -11,3 +11,5 @@
 **Tests.** `a_refusal_that_comes_before_the_time_keeps_nobody_from_a_free_stream`, `a_viewer_is_told_what_is_wrong_with_its_ticket_when_only_the_standby_lives`, `season_ticket_is_refused_at_a_free_match.py` and `page_misjudges_tickets_once_the_first_server_is_dead.mjs`.
 
 **Cost.** A refusal that overtakes the time is shown only at the next request.
+
+`make paired`, run once for 1907 to 1909 together, gave the same figures before and after.

@@ -13,3 +13,5 @@
 **Tests.** `a_standby_that_needs_no_ticket_takes_over_only_from_an_origin_that_needed_none`, and `check_passes_a_standby_that_needs_no_ticket.py`.
 
 **Cost.** Such a pair has no takeover until it is put right, and turning tickets off on air costs one restart's gap.
+
+`make paired`, run once for 1907 to 1909 together, gave the same figures before and after.

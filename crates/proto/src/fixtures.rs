@@ -19,6 +19,8 @@ pub struct Notepad {
     pub payloads: Vec<wire::TrackerMessage>,
     /// The same as they were sent, with any MAC, which parsing leaves out.
     pub unparsed: Vec<Vec<u8>>,
+    /// Where each of those went.
+    pub destinations: Vec<SocketAddr>,
     pub closed: Vec<ConnectionId>,
     /// Every connection leads to a tab.
     pub to_tabs: bool,
@@ -61,7 +63,8 @@ impl Net for Notepad {
         self.messages.push((conn, message.to_vec()));
     }
 
-    fn send_unconnected(&mut self, _: SocketAddr, payload: &[u8]) {
+    fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
+        self.destinations.push(to);
         self.payloads.extend(wire::TrackerMessage::parse(payload));
         self.unparsed.push(payload.to_vec());
     }

@@ -43,6 +43,7 @@ fn walk(link: &StreamUrl, edge: &str, master: &str) -> Result<(), Fault> {
         refuses("the master playlist", master)?;
         refuses("the low-latency playlist", &format!("{edge}{HLS_PLAYLIST}"))?;
         refuses("a rendition's playlist", &playlist.replace(&format!(".{ticket}"), ""))?;
+        refuses("a segment", &segment.replace(&format!(".{ticket}"), ""))?;
         refuses("a segment", &resolve(master, &format!("{:020}/{name}", 0)))?;
     }
     match get(&joining) {
@@ -118,11 +119,11 @@ fn last_address((playlist, url): (Vec<u8>, String)) -> Result<String, Fault> {
     ))
 }
 
-/// The origin's addresses are all relative, and go up one folder at most.
+/// The origin's addresses are all relative.
 fn resolve(base: &str, relative: &str) -> String {
     let parent = |url| str::rsplit_once(url, '/').unwrap_or_default().0;
     match relative.strip_prefix("../") {
-        Some(rest) => format!("{}/{rest}", parent(parent(base))),
+        Some(rest) => resolve(parent(base), rest),
         None => format!("{}/{relative}", parent(base)),
     }
 }

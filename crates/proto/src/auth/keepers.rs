@@ -58,6 +58,8 @@ struct Question {
     repeated: Instant,
     /// The keepers that have yet to answer.
     awaited: Vec<SocketAddr>,
+    /// One of those, which is asked only when the other has answered, or the question is repeated.
+    second: Option<SocketAddr>,
     held: Vec<HeldReply>,
 }
 
@@ -115,8 +117,8 @@ impl Keepers {
         self.group = group;
     }
 
-    /// The keepers of `ticket`, other than ourselves.
-    fn keepers_of(&self, ticket: [u8; 8]) -> Vec<SocketAddr> {
+    /// The keepers of `ticket`, in order.
+    fn keepers_of(&self, ticket: [u8; 8]) -> Vec<(u32, SocketAddr)> {
         let mut members = self.group.members.clone();
         members.sort_by_cached_key(|&(name, _)| {
             let mut hasher = SipHasher13::new_with_keys(name.into(), 0);
@@ -124,7 +126,12 @@ impl Keepers {
             hasher.finish()
         });
         members.truncate(KEEPERS);
-        members.into_iter().filter(|it| Some(it.0) != self.group.own).map(|it| it.1).collect()
+        members
+    }
+
+    /// Whether no keeper of `ticket` comes before us.
+    pub fn is_first(&self, ticket: [u8; 8]) -> bool {
+        self.keepers_of(ticket).first().is_none_or(|&(name, _)| Some(name) == self.group.own)
     }
 
     /// Another request is about to be answered.
@@ -142,29 +149,60 @@ impl Keepers {
     /// Tells the keepers of a sighting that our own count allows. If there is a `waiter`, and they
     /// have not allowed this lately, its replies are held until they do.
     pub fn ask(&mut self, now: Instant, sighting: Sighting, waiter: Option<Waiter>) {
+        let awaited = self.put_question(now, sighting, waiter.is_some(), false);
+        self.waiter = waiter.zip(awaited);
+    }
+
+    /// The same for a caller that will ask again. Returns whether the keepers have allowed it.
+    pub fn ask_in_turn(&mut self, now: Instant, sighting: Sighting) -> bool {
+        self.put_question(now, sighting, true, true).is_none()
+    }
+
+    /// Returns the id of the question, if a caller that `waits` must wait for it.
+    fn put_question(
+        &mut self,
+        now: Instant,
+        sighting: Sighting,
+        waits: bool,
+        is_in_turn: bool,
+    ) -> Option<u64> {
         let known = self.known.get(&sighting.subject()).copied();
         match known {
-            _ if self.group.members.is_empty() => return,
-            Some((Standing::Pending(id), _)) => return self.waiter = waiter.map(|it| (it, id)),
-            Some((Standing::Allowed, since)) if now - since < REMINDER => return,
-            _ if self.questions.len() >= MOST_PENDING || self.known.len() >= MOST_KNOWN => return,
+            _ if self.group.members.is_empty() => return None,
+            Some((Standing::Pending(id), _)) => return Some(id),
+            Some((Standing::Allowed, since)) if now - since < REMINDER => return None,
+            _ if self.questions.len() >= MOST_PENDING || self.known.len() >= MOST_KNOWN => {
+                return None;
+            }
             _ => self.last_id += 1,
         }
-        let (id, mut awaited) = (self.last_id, self.keepers_of(sighting.ticket));
-        awaited.retain(|&keeper| {
-            self.link.send(now, keeper, &Note::Ask(id, sighting));
-            now - *self.silent_since.entry(keeper).or_insert(now) < PATIENCE
-        });
+        let others =
+            self.keepers_of(sighting.ticket).into_iter().filter(|it| Some(it.0) != self.group.own);
+        let (id, mut awaited, mut second) = (self.last_id, Vec::new(), None);
+        for (_, keeper) in others {
+            let is_lost = self.silent_since.get(&keeper).is_some_and(|&it| now - it >= PATIENCE);
+            if is_in_turn && !awaited.is_empty() && !is_lost {
+                second = Some(keeper);
+            } else {
+                self.link.send(now, keeper, &Note::Ask(id, sighting));
+                self.silent_since.entry(keeper).or_insert(now);
+            }
+            awaited.extend((!is_lost).then_some(keeper));
+        }
         let is_reminder = matches!(known, Some((Standing::Allowed, _)));
-        self.waiter = waiter.filter(|_| !is_reminder && !awaited.is_empty()).map(|it| (it, id));
-        let standing =
-            if self.waiter.is_some() { Standing::Pending(id) } else { Standing::Allowed };
-        self.known.insert(sighting.subject(), (standing, now));
+        let pending = (waits && !is_reminder && !awaited.is_empty()).then_some(id);
+        self.known.insert(
+            sighting.subject(),
+            (pending.map_or(Standing::Allowed, Standing::Pending), now),
+        );
         if !awaited.is_empty() {
             let held = Vec::new();
-            self.questions
-                .insert(id, Question { sighting, asked: now, repeated: now, awaited, held });
+            self.questions.insert(
+                id,
+                Question { sighting, asked: now, repeated: now, awaited, second, held },
+            );
         }
+        pending
     }
 
     /// Keeps the `bytes` of a reply that bears `token`, if they must wait. Returns whether they must.
@@ -188,9 +226,13 @@ impl Keepers {
     ) -> Option<Sighting> {
         let &(_, keeper) = self.group.members.iter().find(|it| it.0 == name)?;
         self.silent_since.remove(&keeper);
-        let awaited = &mut self.questions.get_mut(&id)?.awaited;
+        let Question { awaited, second, sighting, .. } = self.questions.get_mut(&id)?;
         awaited.retain(|&it| it != keeper);
         if is_allowed && !awaited.is_empty() {
+            if let Some(second) = second.take() {
+                self.link.send(now, second, &Note::Ask(id, *sighting));
+                self.silent_since.entry(second).or_insert(now);
+            }
             return None;
         }
         self.settle(now, id, is_allowed, net).filter(|_| !is_allowed)

@@ -11,6 +11,7 @@ mod holder_key;
 mod issuer;
 mod keeper_link;
 mod keepers;
+mod network;
 mod peer_authorizer;
 mod seal;
 mod sealed_proof;
@@ -18,20 +19,22 @@ mod sighting;
 #[cfg(test)]
 mod tests;
 mod ticket_checker;
+mod ticket_uses;
 mod tracker_authorizer;
 mod whereabouts;
 
 pub(crate) use self::credentials::Credentials;
 pub(crate) use self::holder_key::HolderKey;
 pub(crate) use self::issuer::CredentialIssuer;
-pub use self::issuer::{NETWORKS_PER_TICKET, network_of};
 pub(crate) use self::keepers::KeeperGroup;
 pub(crate) use self::peer_authorizer::PeerAuthorizer;
 pub use self::sealed_proof::prove_ticket;
+pub use self::sighting::TicketUse;
 pub(crate) use self::ticket_checker::TicketChecker;
+pub use self::ticket_uses::TicketUses;
 pub(crate) use self::tracker_authorizer::{CheckedTicket, TrackerAuthorizer};
 use crate::wire::{Challenge, Credential, CredentialProof, Denial, pass_fields};
-use crate::{Instant, IssuerKey, PeerKey, StreamKey};
+use crate::{Claims, Instant, IssuerKey, PeerKey, StreamKey, Ticket};
 
 /// What an origin asks of viewers. By default, nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -42,6 +45,18 @@ pub struct TicketPolicy {
     pub issuers: Vec<IssuerKey>,
     /// The keys of the groups that the stream is in. A ticket for one of those is good too.
     pub groups: Vec<crate::StreamKey>,
+}
+
+impl TicketPolicy {
+    /// What `ticket` says, if it is good for `stream` at `unix_s`.
+    pub fn check(
+        &self,
+        ticket: &Ticket,
+        stream: &StreamKey,
+        unix_s: u64,
+    ) -> Result<Claims, Denial> {
+        ticket.check_any(&[&[*stream], &self.groups[..]].concat(), &self.issuers, unix_s)
+    }
 }
 
 /// Whether `shown` proves that the node with this connection `key` is a relay.

@@ -1,5 +1,8 @@
 //! A ticket that is shown over HTTP, with one request, where there may be no tracker to give a pass.
 
+use std::net::IpAddr;
+
+use super::sighting::TicketUse;
 use super::{HolderKey, TicketPolicy, seal};
 use crate::wire::{Denial, SealedRequest, SealedTicket};
 use crate::{SigningKey, StreamKey, Ticket};
@@ -22,13 +25,14 @@ pub fn prove_ticket(
 }
 
 impl TicketPolicy {
-    /// A hash of the ticket, if `proof` was made for this `request` from one that is good at `unix_s`.
+    /// What to count, if `proof` was made for this `request` from a ticket that is good at `unix_s`.
     pub fn check_proof(
         &self,
         key: &SigningKey,
         (proof, request): (&[u8], &str),
+        from: IpAddr,
         unix_s: u64,
-    ) -> Result<[u8; 32], Denial> {
+    ) -> Result<TicketUse, Denial> {
         let open = || {
             let (&holder, ticket) = proof.split_first_chunk()?;
             let (_, secret) = HolderKey::agree_with_ticket_key(key, &StreamKey(holder), &holder)?;
@@ -37,7 +41,7 @@ impl TicketPolicy {
         };
         let why = if proof.is_empty() { Denial::Missing } else { Denial::Invalid };
         let ticket = open().ok_or(why)?.ticket;
-        ticket.check_any(&[&[key.stream()], &self.groups[..]].concat(), &self.issuers, unix_s)?;
-        Ok(blake3::hash(ticket.as_str().as_bytes()).into())
+        let claims = self.check(&ticket, &key.stream(), unix_s)?;
+        Ok(TicketUse::new(&ticket, claims.expires_s, from))
     }
 }

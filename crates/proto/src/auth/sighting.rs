@@ -1,6 +1,40 @@
 //! One use of a ticket, as it counts towards the ticket's five networks.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
+
+use super::network::network_of;
+use crate::Ticket;
+
+/// A good ticket that has been shown over HTTP, by an HLS player or for old video.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TicketUse {
+    pub(super) ticket: [u8; 8],
+    pub(super) expires_s: u64,
+    pub(super) network: u64,
+}
+
+impl TicketUse {
+    /// A `ticket` that `expires_s` then has come `from` there.
+    pub fn new(ticket: &Ticket, expires_s: u64, from: IpAddr) -> Self {
+        let hash = blake3::hash(ticket.as_str().as_bytes());
+        let ticket = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        Self { ticket, expires_s, network: network_of(from) }
+    }
+
+    /// It has no key by which to know it at another network, so each network is a holder.
+    pub(super) fn holder(self) -> [u8; 8] {
+        self.network.to_be_bytes()
+    }
+
+    /// It counts both as an exchange, and as a pass that is shown.
+    pub(super) fn sightings(self) -> [Sighting; 2] {
+        let (Self { ticket, expires_s, network }, holder) = (self, self.holder());
+        [Act::Exchange { expires_s }, Act::Show { pass: holder, is_home: true }]
+            .map(|act| Sighting { ticket, network, holder, act })
+    }
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Sighting {

@@ -1,5 +1,7 @@
 //! Tickets and passes on their own. `tests/hostile/tickets.rs` tries them on a whole swarm.
 
+mod sharing;
+
 use std::net::SocketAddr;
 
 use base64::Engine;

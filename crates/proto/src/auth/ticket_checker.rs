@@ -4,7 +4,7 @@
 
 use super::{HolderKey, TicketPolicy, seal};
 use crate::wire::{Credential, Delegation, Denial, SealedRequest, SignedExtensions, pass_fields};
-use crate::{Claims, SigningKey, StreamKey, Ticket};
+use crate::{Claims, SigningKey, StreamKey};
 
 /// A ticket that has been opened.
 pub(super) struct Opened {
@@ -36,17 +36,7 @@ impl TicketChecker {
         let ticket = seal::open(sealed, &ticket_key, cookie)?.ticket;
         let hash = blake3::hash(ticket.as_str().as_bytes());
         let id = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-        Some(Opened { key, id, claims: self.check(&ticket, stream, unix_s) })
-    }
-
-    pub(super) fn check(
-        &self,
-        ticket: &Ticket,
-        stream: &StreamKey,
-        unix_s: u64,
-    ) -> Result<Claims, Denial> {
-        let own = [&[*stream], &self.policy.groups[..]].concat();
-        ticket.check_any(&own, &self.policy.issuers, unix_s)
+        Some(Opened { key, id, claims: self.policy.check(&ticket, stream, unix_s) })
     }
 
     pub(super) fn key_with(&self, holder: &[u8; 32]) -> Option<HolderKey> {

@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use super::check_budget::CheckBudget;
 use super::early_checks::EarlyChecks;
-use super::issuer::{MEMORY, beginning_of, network_of};
+use super::issuer::beginning_of;
 use super::keeper_link::Note;
 use super::keepers::{KeeperGroup, Keepers, Waiter};
-use super::sighting::{Act, Sighting};
+use super::network::network_of;
+use super::sighting::{Act, Sighting, TicketUse};
+use super::ticket_uses::MEMORY;
 use super::whereabouts::{Place, Whereabouts};
 use super::{CredentialIssuer, CredentialVerifier, HolderKey, TicketChecker};
 use crate::wire::{
@@ -65,7 +67,7 @@ fn id_of(pass: &Credential) -> [u8; 32] {
 #[derive(Clone, Copy)]
 pub(crate) struct CheckedTicket {
     hash: blake3::Hash,
-    expires_s: u64,
+    pub used: TicketUse,
     /// How long it had left when it was last shown.
     pub left: TimeDelta,
 }
@@ -264,9 +266,9 @@ impl TrackerAuthorizer {
         Some(Ok(pass))
     }
 
-    /// Checks the ticket of an HLS player, unless it is the one that is `known`, and counts its address.
+    /// Checks the ticket of an HLS player, unless it is the one that is `known`.
     /// There is none to return on a free stream. `None` means that it cannot be checked now.
-    pub fn admit_player(
+    pub fn check_player(
         &mut self,
         now: Instant,
         from: IpAddr,
@@ -276,26 +278,44 @@ impl TrackerAuthorizer {
         let Some(shown) = shown.filter(|_| self.paid) else {
             return Some(if self.paid { Err(Denial::Missing) } else { Ok(None) });
         };
-        self.keepers.end_request();
         let (hash, unix_s) = (blake3::hash(shown.as_str().as_bytes()), self.verifier.unix_s(now));
-        let ticket = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
         let expiry = match known.filter(|it| it.hash == hash) {
-            Some(known) => Some(known.expires_s).filter(|&it| it > unix_s).ok_or(Denial::Expired),
+            Some(known) => {
+                Some(known.used.expires_s).filter(|&it| it > unix_s).ok_or(Denial::Expired)
+            }
             None => {
                 self.checks.take(now, (from, 0).into())?;
-                let claims =
-                    self.issuer.as_ref()?.checker.check(shown, &self.verifier.stream, unix_s);
+                let claims = self.issuer.as_ref()?.checker.policy.check(
+                    shown,
+                    &self.verifier.stream,
+                    unix_s,
+                );
                 claims
                     .map(|it| it.expires_s)
-                    .inspect(|_| self.checks.note_good((from, 0).into(), &ticket))
+                    .inspect(|_| self.checks.note_good((from, 0).into(), hash.as_bytes()))
             }
         };
-        Some(expiry.and_then(|expires_s| {
-            let (network, act) = (network_of(from), Act::Show { pass: ticket, is_home: true });
-            self.count_everywhere(now, Sighting { ticket, network, holder: ticket, act }, None)?;
+        Some(expiry.map(|expires_s| {
             let left = TimeDelta::secs((expires_s - unix_s).min(u32::MAX.into()) as i64);
-            Ok(Some(CheckedTicket { hash, expires_s, left }))
+            Some(CheckedTicket { hash, used: TicketUse::new(shown, expires_s, from), left })
         }))
+    }
+
+    /// Counts a ticket that is shown over HTTP. `None` means that its keepers have yet to answer.
+    ///
+    /// The first keeper counts it before anyone else, so that all allow the same five. See journal 1909.
+    pub fn count_use(&mut self, now: Instant, used: TicketUse) -> Option<Result<(), Denial>> {
+        let [exchange, show] = used.sightings();
+        let goes_first = self.keepers.is_first(exchange.ticket);
+        if self.keepers.has_refused(now, &exchange)
+            || (goes_first && self.count(now, exchange).is_err())
+        {
+            return Some(Err(Denial::Shared));
+        }
+        self.keepers.ask_in_turn(now, exchange).then(|| {
+            self.count(now, exchange)?;
+            self.count_everywhere(now, show, None)
+        })
     }
 
     /// Counts a use of a ticket here, and then has its keepers count it.
@@ -316,14 +336,14 @@ impl TrackerAuthorizer {
         match (act, &mut self.issuer) {
             (Act::Exchange { .. }, None) => Ok(()),
             (Act::Exchange { expires_s }, Some(issuer)) => {
-                issuer.note_exchange(now, (ticket, expires_s), holder, network)
+                issuer.uses.note_exchange(now, (ticket, expires_s), holder, network)
             }
             (Act::Show { pass, is_home }, issuer) => {
                 let home_seen = if is_home { now } else { Instant::LONG_AGO };
                 let place = Place { network, seen: now, pass, home_seen };
                 self.whereabouts.note(ticket, place, now - MEMORY)?;
                 let home = is_home.then_some(network);
-                issuer.iter_mut().for_each(|it| it.note_use(now, ticket, holder, home));
+                issuer.iter_mut().for_each(|it| it.uses.note_use(now, ticket, holder, home));
                 Ok(())
             }
         }
@@ -375,7 +395,7 @@ impl TrackerAuthorizer {
     fn uncount(&mut self, &Sighting { ticket, network, act, .. }: &Sighting) {
         match act {
             Act::Exchange { .. } => {
-                self.issuer.iter_mut().for_each(|it| it.forget(ticket, network))
+                self.issuer.iter_mut().for_each(|it| it.uses.forget(ticket, network))
             }
             Act::Show { .. } => self.whereabouts.forget(ticket, network),
         }
@@ -402,7 +422,7 @@ impl TrackerAuthorizer {
             self.authorized.retain(|_, peer| now - peer.seen < MEMORY);
             self.whereabouts.forget_before(now - MEMORY);
             if let Some(issuer) = &mut self.issuer {
-                issuer.forget_expired(self.verifier.unix_s(now));
+                issuer.uses.forget_expired(self.verifier.unix_s(now));
             }
         }
     }

@@ -3,7 +3,8 @@
 
 use std::collections::HashMap;
 
-use super::issuer::NETWORKS_PER_TICKET;
+use super::network;
+use super::ticket_uses::NETWORKS_PER_TICKET;
 use crate::wire::Denial;
 use crate::{Instant, TimeDelta};
 
@@ -39,8 +40,9 @@ impl Whereabouts {
         }
         let places = self.places.entry(ticket).or_default();
         places.retain(|it| it.seen > since);
-        let same = places.iter().position(|it| it.network == place.network);
-        let home_seen = same.map_or(Instant::LONG_AGO, |index| places.remove(index).home_seen);
+        let same = network::find(places.iter().map(|it| it.network), place.network);
+        let place = Place { network: same.map_or(place.network, |(_, exact)| exact), ..place };
+        let home_seen = same.map_or(Instant::LONG_AGO, |(index, _)| places.remove(index).home_seen);
         if places.len() == NETWORKS_PER_TICKET {
             let is_left = |it: &Place| it.pass == place.pass && place.seen - it.seen > MOVING_TIME;
             let is_home = |it: &Place| it.home_seen > since;

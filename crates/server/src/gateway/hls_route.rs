@@ -36,7 +36,9 @@ impl Site {
             is_after_end: self.status.is_over(),
         };
         // After a 404 our nginx asks another server, and would hold the first one's `no-store` against that answer.
-        let is_passed_on = is_our_nginx && uri.path().contains(".m3u8") && uri.path() != HLS_MASTER;
+        let is_passed_on = is_our_nginx
+            && (uri.path().contains(".m3u8") || uri.path().ends_with(".allowed"))
+            && uri.path() != HLS_MASTER;
         let finish = |mut response: Response| {
             if is_passed_on && response.status() == StatusCode::NOT_FOUND {
                 response.headers_mut().remove(header::CACHE_CONTROL);
@@ -45,7 +47,11 @@ impl Site {
         };
         let Some(hls) = hls else {
             let admission = admission.filter(|_| is_edge).ok_or(StatusCode::NOT_FOUND)?;
-            return admission.get(uri, caller).await.map(finish).ok_or(StatusCode::NOT_FOUND);
+            return admission
+                .get(uri, caller)
+                .await
+                .map(|(it, _)| finish(it))
+                .ok_or(StatusCode::NOT_FOUND);
         };
         let encodings = headers.get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
         let accepts = |word| encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == word));
@@ -54,6 +60,7 @@ impl Site {
             caller,
             takes_gzip: accepts("gzip"),
             is_chromiums: accepts("identity;q=1"),
+            is_from_plain_cache: is_edge && !is_our_nginx,
             is_in_edge_folder: is_edge && is_our_nginx && uri.path().starts_with(Hls::EDGE_FOLDER),
         };
         let (response, class) = hls.get(&request).await;

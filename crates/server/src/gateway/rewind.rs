@@ -10,7 +10,7 @@ use swarmcast_proto::wire::Denial;
 use tokio::time::sleep;
 
 use super::refusal::NEVER_KEEP;
-use super::slow_work::{CHECKERS, READERS, apart, once};
+use super::slow_work::{CHECKERS, READERS, apart, once, once_counted};
 use super::{Objects, Response, Site};
 use crate::rewind::{KEY_PERIOD_S, Paced, Refusal, Rewind};
 use crate::tcp::Connection;
@@ -49,7 +49,7 @@ pub(super) async fn get(
         }
         Err(Refusal::Malformed) => return Err(StatusCode::BAD_REQUEST),
         Err(Refusal::NotHere) => return Err(StatusCode::NOT_FOUND),
-        Err(Refusal::Busy) => return Err(StatusCode::SERVICE_UNAVAILABLE),
+        Err(Refusal::Busy | Refusal::Uncounted) => return Err(StatusCode::SERVICE_UNAVAILABLE),
     };
     hyper::Response::builder()
         .status(status)
@@ -74,7 +74,11 @@ async fn answer(
             if is_over && rewind.partner().is_some() && rewind.archive().index().span().is_none() {
                 return Err(Refusal::NotHere);
             }
-            let lease = apart(&CHECKERS, move || rewind.lease(&query, caller)).await?;
+            let lease = once_counted(Refusal::Uncounted, || {
+                let (rewind, query) = (rewind.clone(), query.clone());
+                apart(&CHECKERS, move || rewind.lease(&query, caller))
+            })
+            .await?;
             Ok((
                 Paced { body: lease.to_string().into(), wait: TimeDelta::ZERO },
                 JSON,

@@ -32,3 +32,17 @@ pub(super) async fn once(is_ready: impl Fn() -> bool) -> Result<(), Refusal> {
     };
     timeout(LONGEST_WAIT, wait).await.map_err(|_| Refusal::Busy)
 }
+
+/// Repeats an `attempt` while its ticket is `uncounted`, for longer than a keeper is waited for.
+pub(super) async fn once_counted<T, E: PartialEq, F: Future<Output = Result<T, E>>>(
+    uncounted: E,
+    attempt: impl Fn() -> F,
+) -> Result<T, E> {
+    for pause_ms in [20, 40, 80, 160, 320, 640] {
+        match attempt().await {
+            Err(why) if why == uncounted => sleep(Duration::from_millis(pause_ms)).await,
+            answer => return answer,
+        }
+    }
+    attempt().await
+}

@@ -315,14 +315,8 @@ impl RewindBudget {
         count
     }
 
-    /// Sets a `rate` aside for an HLS player for some `time`, if there is room. Returns how much of it is new.
-    pub(super) fn hold(
-        &self,
-        now: Instant,
-        holder: Holder,
-        rate: Rate,
-        time: TimeDelta,
-    ) -> Option<Rate> {
+    /// Sets a `rate` aside for an HLS player for some `time`, if there is room.
+    pub(super) fn hold(&self, now: Instant, holder: Holder, rate: Rate, time: TimeDelta) -> bool {
         let mut state = self.0.lock();
         state.advance(now);
         let room = if holder.is_direct {
@@ -330,7 +324,11 @@ impl RewindBudget {
         } else {
             state.edge_share()
         };
-        state.holds.raise(holder, (rate, now + time), room)
+        state.holds.renew(holder, (rate, now + time), room)
+    }
+
+    pub(super) fn release(&self, holder: Holder) {
+        self.0.lock().holds.release(holder);
     }
 
     pub(super) fn keeps_room_for_copies(&self) -> bool {

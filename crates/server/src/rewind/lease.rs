@@ -80,9 +80,9 @@ impl Rewind {
             return Ok(());
         }
         let proof = hex::decode(proof).map_err(|_| Refusal::Malformed)?;
-        (policy.check_proof(&self.0.key, (&proof, asked), clock::calendar_s()))
-            .and_then(|ticket| self.0.ticket_uses.lock().note(clock::now(), ticket, caller))
-            .map_err(Refusal::Ticket)
+        let used = policy.check_proof(&self.0.key, (&proof, asked), caller, clock::calendar_s());
+        let answer = self.ticket_counter().count(clock::now(), used.map_err(Refusal::Ticket)?);
+        answer.ok_or(Refusal::Uncounted)?.map_err(Refusal::Ticket)
     }
 
     /// The best rendition, up to the one `wanted`, that there is room for. Of the lowest, a part will do.

@@ -27,7 +27,7 @@ use self::mirror::Mirror;
 pub(crate) use self::name::KEY_PERIOD_S;
 use self::name::{Namer, OldObject};
 pub(crate) use self::reply::{Paced, Refusal};
-use self::tickets::TicketUses;
+use self::tickets::TicketCounter;
 use crate::log::Archive;
 use crate::{Egress, clock};
 
@@ -85,7 +85,7 @@ struct Shared {
     is_active: AtomicBool,
     is_partner_active: AtomicBool,
     tickets: Mutex<TicketPolicy>,
-    ticket_uses: Mutex<TicketUses>,
+    ticket_uses: Mutex<TicketCounter>,
     /// When each object was last leased on the edge.
     cached: Mutex<HashMap<OldObject, Instant>>,
     edge_bytes: AtomicU64,
@@ -134,6 +134,10 @@ impl Rewind {
 
     pub(crate) fn tickets(&self) -> MutexGuard<'_, TicketPolicy> {
         self.0.tickets.lock()
+    }
+
+    pub(crate) fn ticket_counter(&self) -> MutexGuard<'_, TicketCounter> {
+        self.0.ticket_uses.lock()
     }
 
     /// Says whether the stream is paid for.

@@ -1,23 +1,22 @@
-//! Lets HLS players in to a replay, when no origin runs to hold leases for them. See journal 1424.
+//! Lets HLS players in to a replay, when no origin runs to hold leases for them. See journal 1910.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use swarmcast_proto::edge::Server;
 use swarmcast_proto::wire::Denial;
-use swarmcast_proto::{GenerationId, PlayerGrant, PlayerRefusal, PlayerRequest, TimeDelta};
+use swarmcast_proto::{
+    GenerationId, PlayerGrant, PlayerRefusal, PlayerRequest, TS_OVERHEAD, TicketUse, TimeDelta,
+};
 
 use super::holds::Holder;
 use super::mirror::Mirror;
 use super::{Refusal, Rewind};
 use crate::clock;
 
-/// A player fetches a finished playlist only once, so nothing says when it leaves. It is taken to
-/// watch the whole replay, or this much of it.
-const LONGEST_VISIT: TimeDelta = TimeDelta::secs(900);
+/// A player keeps its place for this long after it last asked.
+const SILENCE: TimeDelta = TimeDelta::secs(30);
 /// What MPEG-TS and HTTP add.
 const OVERHEAD: f64 = 1.2;
-const ANSWER_LIFE: TimeDelta = TimeDelta::secs(10);
-const SEGMENT_TIME: TimeDelta = TimeDelta::secs(2);
 
 impl Rewind {
     /// The log must have been indexed.
@@ -28,7 +27,7 @@ impl Rewind {
         let ticket = self.check_players_ticket(request).map_err(PlayerRefusal::Ticket)?;
         self.0.mirror.iter().for_each(Mirror::keep_running);
         let index = self.0.archive.index();
-        let span = index.span().ok_or(PlayerRefusal::OffAir)?;
+        index.span().ok_or(PlayerRefusal::OffAir)?;
         let mut ladder =
             Vec::from_iter(index.renditions().map(|(id, rate, _)| (rate.scaled(OVERHEAD), id)));
         drop(index);
@@ -36,16 +35,27 @@ impl Rewind {
 
         let server = if self.0.budget.has_edge() { request.server } else { Server::Origin };
         let is_direct = server == Server::Origin;
-        let holder =
-            Holder { stream: self.0.key.stream().0, address: request.address, ticket, is_direct };
-        let (visit, mut too_dear) = ((span.end - span.start).min(LONGEST_VISIT), 0);
+        let PlayerRequest { address, session, .. } = *request;
+        let holder = Holder { stream: self.0.key.stream().0, address, session, is_direct };
+        let (now, mut too_dear) = (clock::now(), 0);
         for (rate, rendition) in ladder {
-            if let Some(added) = self.0.budget.hold(clock::now(), holder, rate, visit) {
-                let share = if is_direct { 0.0 } else { added.ratio(rate) };
-                self.0.edge_bytes.fetch_add(rate.scaled(share / OVERHEAD).bytes_in(visit), Relaxed);
-                let requests = share * visit.as_secs_f64() / SEGMENT_TIME.as_secs_f64();
-                self.0.edge_requests.fetch_add(requests as u64, Relaxed);
-                return Ok(PlayerGrant { rendition, too_dear, lasts: ANSWER_LIFE });
+            if self.0.budget.hold(now, holder, rate, SILENCE) {
+                // Only one that there is room for takes any of its ticket's addresses.
+                return match ticket.map_or(Some(Ok(())), |it| self.ticket_counter().count(now, it))
+                {
+                    // No answer may be repeated, since each segment is billed as it is asked about.
+                    Some(Ok(())) => Ok(PlayerGrant {
+                        rendition,
+                        too_dear,
+                        lasts: TimeDelta::ZERO,
+                        is_billed: false,
+                    }),
+                    Some(Err(why)) => {
+                        self.0.budget.release(holder);
+                        Err(PlayerRefusal::Ticket(why))
+                    }
+                    None => Err(PlayerRefusal::Uncounted),
+                };
             }
             if request.rendition == Some(rendition) {
                 break;
@@ -56,17 +66,25 @@ impl Rewind {
         Err(PlayerRefusal::Full(server))
     }
 
-    /// Returns the ticket's hash, or zeros on a free stream.
-    fn check_players_ticket(&self, request: &PlayerRequest) -> Result<[u8; 32], Denial> {
+    /// There is nothing to count on a free stream.
+    fn check_players_ticket(&self, request: &PlayerRequest) -> Result<Option<TicketUse>, Denial> {
         let policy = self.0.tickets.lock().clone();
         if !policy.required {
-            return Ok([0; 32]);
+            return Ok(None);
         }
         let ticket = request.ticket.as_ref().ok_or(Denial::Missing)?;
-        let own = [&[self.0.key.stream()], &policy.groups[..]].concat();
-        ticket.check_any(&own, &policy.issuers, clock::calendar_s())?;
-        let hash = blake3::hash(ticket.as_str().as_bytes()).into();
-        self.0.ticket_uses.lock().note(clock::now(), hash, request.address).map(|()| hash)
+        let claims = policy.check(ticket, &self.0.key.stream(), clock::calendar_s())?;
+        Ok(Some(TicketUse::new(ticket, claims.expires_s, request.address)))
+    }
+
+    /// A player has been let fetch a segment of so many generations from the edge.
+    pub(crate) fn bill_segment(&self, first: GenerationId, count: u32) {
+        let entries = self.0.archive.index().entries(first, count).unwrap_or_default();
+        let bytes = entries.iter().map(|it| f64::from(it.len)).sum::<f64>() * TS_OVERHEAD.0;
+        let ends = entries.first().zip(entries.last());
+        let time = ends.map_or(TimeDelta::ZERO, |(first, last)| last.time - first.time);
+        self.0.edge_bytes.fetch_add(bytes as u64 + TS_OVERHEAD.1.bytes_in(time), Relaxed);
+        self.0.edge_requests.fetch_add(1, Relaxed);
     }
 
     /// How long a segment of so many generations must wait for its turn.

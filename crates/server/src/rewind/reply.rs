@@ -12,6 +12,8 @@ pub(crate) enum Refusal {
     NotHere,
     /// There is no room, or the log has yet to be read.
     Busy,
+    /// Its ticket has yet to be counted, so it should be made again in a moment.
+    Uncounted,
 }
 
 /// Bytes that may be sent once they have waited for their turn.

@@ -84,7 +84,7 @@ impl Server {
     ) -> Self {
         pipeline.start_hls(&mut driver);
         Self {
-            rewind: pipeline.rewind().cloned().map(RewindShare::new),
+            rewind: pipeline.rewind().map(|it| RewindShare::new(it.clone(), driver.role_mut())),
             driver,
             pipeline,
             partner,
@@ -140,7 +140,9 @@ impl Server {
     ) -> Result<(), ServerError> {
         let outcome = self.serve(control);
         self.driver.shut_down();
-        self.rewind = None;
+        if let Some(rewind) = self.rewind.take() {
+            rewind.end(self.driver.role_mut());
+        }
         self.pipeline.stop_hls();
         outcome
     }

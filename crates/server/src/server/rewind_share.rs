@@ -19,8 +19,13 @@ pub(super) struct RewindShare {
 }
 
 impl RewindShare {
-    pub fn new(rewind: Rewind) -> Self {
+    pub fn new(rewind: Rewind, origin: &mut Origin) -> Self {
+        rewind.ticket_counter().hand_over(origin, true);
         Self { rewind, next_update: Instant::LONG_AGO }
+    }
+
+    pub fn end(self, origin: &mut Origin) {
+        self.rewind.ticket_counter().hand_over(origin, false);
     }
 
     /// So many live viewers are `waiting` for a lease.
@@ -31,6 +36,7 @@ impl RewindShare {
         member: Option<&mut Member>,
         waiting: usize,
     ) {
+        self.rewind.ticket_counter().ask(now, origin);
         if now < self.next_update {
             return;
         }

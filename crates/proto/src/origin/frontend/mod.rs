@@ -10,7 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use self::lease_queue::LeaseQueue;
 use self::players::Players;
-pub use self::players::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage};
+pub use self::players::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, TS_OVERHEAD};
 use self::time_requests::TimeRequests;
 use super::config::{OriginConfig, WhenFull};
 use super::exchange::{
@@ -317,6 +317,10 @@ impl Frontend {
         request: &PlayerRequest,
     ) -> Result<PlayerGrant, PlayerRefusal> {
         self.players.admit(now, request, &mut self.tracker.authorizer, &mut self.edge)
+    }
+
+    pub fn authorizer(&mut self) -> &mut crate::auth::TrackerAuthorizer {
+        &mut self.tracker.authorizer
     }
 
     pub fn hls_players(&self) -> usize {

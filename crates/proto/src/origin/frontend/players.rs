@@ -22,7 +22,7 @@ const REQUESTS_PER_S: f64 = 1.0;
 /// A player begins with three segments, and then takes each about a second after it is listed.
 const BACKLOG: TimeDelta = TimeDelta::secs(5);
 /// What MPEG-TS adds: a share for its headers, and a rate for tables and the stuffing after each frame.
-const TS_OVERHEAD: (f64, Rate) = (1.02, Rate::kbps(90));
+pub const TS_OVERHEAD: (f64, Rate) = (1.02, Rate::kbps(90));
 const MAX_PLAYERS: usize = 1 << 20;
 
 /// An HLS player wants a playlist.
@@ -60,6 +60,8 @@ pub struct PlayerGrant {
     pub too_dear: u8,
     /// For how long it need not ask again.
     pub lasts: TimeDelta,
+    /// Its lease is billed by the time. Otherwise each segment must be.
+    pub is_billed: bool,
 }
 
 /// Why a player may not.
@@ -73,6 +75,8 @@ pub enum PlayerRefusal {
     OffAir,
     /// Too many tickets are waiting to be checked.
     Busy,
+    /// Its ticket's keepers have yet to answer, so it should ask again in a moment.
+    Uncounted,
 }
 
 struct Player {
@@ -121,15 +125,32 @@ impl Players {
     ) -> Result<PlayerGrant, PlayerRefusal> {
         let key = (request.address, request.session);
         let known = self.all.get(&key).and_then(|it| it.ticket);
-        let ticket = authorizer.admit_player(now, request.address, request.ticket.as_ref(), known);
+        let ticket = authorizer.check_player(now, request.address, request.ticket.as_ref(), known);
         let ticket = ticket.ok_or(PlayerRefusal::Busy)?.map_err(PlayerRefusal::Ticket)?;
         let ladder = edge.live_renditions(now);
         let mut player = match self.all.remove(&key) {
             Some(player) => player,
             None => self.let_in(now, request, edge, &ladder)?,
         };
+        // Only one that there is room for takes any of its ticket's addresses.
+        match ticket.map_or(Some(Ok(())), |it| authorizer.count_use(now, it.used)) {
+            Some(Ok(())) => {}
+            Some(Err(why)) => {
+                player.leave(now, edge);
+                return Err(PlayerRefusal::Ticket(why));
+            }
+            None => {
+                self.all.insert(key, Player { ticket, ..player });
+                return Err(PlayerRefusal::Uncounted);
+            }
+        }
         if let Some(ends) = player.grace_ends.take().filter(|_| !player.renew(now, edge)) {
-            let grant = PlayerGrant { rendition: player.leased, too_dear: 0, lasts: ends - now };
+            let grant = PlayerGrant {
+                rendition: player.leased,
+                too_dear: 0,
+                lasts: ends - now,
+                is_billed: true,
+            };
             let refusal = PlayerRefusal::Full(player.server);
             self.all.insert(key, Player { ticket, seen: now, grace_ends: Some(ends), ..player });
             return if now < ends { Ok(grant) } else { Err(refusal) };
@@ -154,6 +175,7 @@ impl Players {
             rendition,
             too_dear: too_dear.map(|it| 1 << it.id).sum(),
             lasts: ticket.map_or(ANSWER_LIFE, |it| it.left.min(ANSWER_LIFE)),
+            is_billed: true,
         })
     }
 
@@ -229,9 +251,7 @@ impl Players {
             let stays =
                 now - player.seen < silence && (now < player.term.0 || player.renew(now, edge));
             if !stays {
-                player.ask(now, None, player.leased, edge);
-                let (bytes, time) = player.doubtful;
-                edge.refund(player.server, Usage { bytes, requests: requests_in(time).into() });
+                player.leave(now, edge);
             }
             stays
         });
@@ -239,6 +259,12 @@ impl Players {
 }
 
 impl Player {
+    fn leave(&self, now: Instant, edge: &mut EdgeServer) {
+        self.ask(now, None, self.leased, edge);
+        let (bytes, time) = self.doubtful;
+        edge.refund(self.server, Usage { bytes, requests: requests_in(time).into() });
+    }
+
     /// Only the cache knows what it fetches. It is taken to play for as long as its last answer holds,
     /// and then until it would ask again. If it never does, it is taken to have left half way.
     fn count(&mut self, now: Instant, rate: Rate) {

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::super::Response;
-use super::super::slow_work::{CHECKERS, apart, once};
+use super::super::slow_work::{CHECKERS, apart, once, once_counted};
 use super::names::{File, is_same};
 use super::newcomers::{Answer, FULL, Newcomers};
 use super::reply::{self, Refusal};
@@ -120,13 +120,17 @@ impl HlsAdmission {
         self.0.lock().secret.ok_or(PlayerRefusal::OffAir.into())
     }
 
-    /// Answers what needs no video, or returns `None`.
-    pub(in crate::gateway) async fn get(&self, uri: &Uri, caller: Caller) -> Option<Response> {
+    /// Answers what needs no video, or returns `None`. A yes to a question comes with its grant.
+    pub(in crate::gateway) async fn get(
+        &self,
+        uri: &Uri,
+        caller: Caller,
+    ) -> Option<(Response, Option<PlayerGrant>)> {
         let off_air = Refusal::from(PlayerRefusal::OffAir);
         if uri.path() == swarmcast_proto::edge::HLS_MASTER {
             return match self.join(uri.query(), caller).await {
                 Err(refusal) if caller.is_at_tracker && refusal == off_air => None,
-                answer => Some(answer.unwrap_or_else(Refusal::into_response)),
+                answer => Some((answer.unwrap_or_else(Refusal::into_response), None)),
             };
         }
         // If a tracker dies, the cache can ask an origin.
@@ -134,8 +138,10 @@ impl HlsAdmission {
         let full = Refusal::from(PlayerRefusal::Full(Server::Edge));
         let (folder, file) =
             uri.path().strip_prefix("/hls/")?.strip_suffix(QUESTION)?.split_once('/')?;
-        Some(match self.admit(folder, file.parse().ok()?, caller).await {
-            Ok(grant) => reply::allowed(grant.lasts, grace_s),
+        // A segment has a folder of its own inside the player's.
+        let file = file.rsplit('/').next()?;
+        let refusal = match self.admit(folder, file.parse().ok()?, caller).await {
+            Ok(grant) => return Some((reply::allowed(grant.lasts, grace_s), Some(grant))),
             // The cache then asks another server, or keeps to its last answer.
             Err(refusal) if refusal == off_air => Refusal::NOT_FOUND.into_response(),
             // Its lease may be with the server that was asked while this one was a spare, or was down.
@@ -143,7 +149,8 @@ impl HlsAdmission {
                 Refusal::NOT_FOUND.into_response()
             }
             Err(refusal) => refusal.into_verdict(),
-        })
+        };
+        Some((refusal, None))
     }
 
     /// Sends a new player to a master playlist in a folder of its own.
@@ -175,8 +182,9 @@ impl HlsAdmission {
         }
         let rendition = match file {
             File::Master { .. } => None,
-            File::Playlist { track, .. } => track.has_picture().then_some(track.rendition),
-            File::Segment { .. } => return Err(Refusal::NOT_FOUND),
+            File::Playlist { track, .. } | File::Segment { track, .. } => {
+                track.has_picture().then_some(track.rendition)
+            }
         };
         self.ask(caller, (session, PlayerStage::Admitted(leased as u8)), rendition, ticket).await
     }
@@ -198,16 +206,21 @@ impl HlsAdmission {
         let replay = if is_for_replay { self.0.lock().replay.clone() } else { self.replay() };
         if let Some(replay) = replay {
             once(|| replay.archive().is_loaded()).await.map_err(|_| PlayerRefusal::Busy)?;
-            let answer = apart(&CHECKERS, move || Ok(replay.admit_player(&request))).await;
-            return Ok(answer.unwrap_or(Err(PlayerRefusal::Busy))?);
+            let ask_replay = || async {
+                let (replay, request) = (replay.clone(), request.clone());
+                let answer = apart(&CHECKERS, move || Ok(replay.admit_player(&request))).await;
+                answer.unwrap_or(Err(PlayerRefusal::Busy))
+            };
+            return Ok(once_counted(PlayerRefusal::Uncounted, ask_replay).await?);
         }
+        let ask_role = || once_counted(PlayerRefusal::Uncounted, || self.ask_role(request.clone()));
         for _ in 0..if is_at_tracker || stage == PlayerStage::Joining { 0 } else { RETRIES.0 } {
-            match self.ask_role(request.clone()).await {
+            match ask_role().await {
                 FULL => tokio::time::sleep(RETRIES.1).await,
                 answer => return Ok(answer?),
             }
         }
-        Ok(self.ask_role(request).await?)
+        Ok(ask_role().await?)
     }
 
     async fn ask_role(&self, request: PlayerRequest) -> Answer {

@@ -37,7 +37,8 @@ use std::time::Duration;
 use hyper::{StatusCode, Uri};
 use parking_lot::Mutex;
 use swarmcast_node::Class;
-use swarmcast_proto::{Epoch, PlayerRefusal, SigningKey, StreamUrl};
+use swarmcast_proto::wire::Denial;
+use swarmcast_proto::{Epoch, GenerationId, PlayerGrant, PlayerRefusal, SigningKey, StreamUrl};
 use tokio::time::timeout;
 
 pub(super) use self::admission::Caller;
@@ -47,7 +48,7 @@ use self::first_looks::{FirstLooks, WITHHELD_SEGMENTS};
 use self::follower::Follower;
 use self::index::{Cursor, Index, Timeline};
 use self::low_latency::LowLatency;
-use self::names::{Content, File, Secret, Track, generations_in, is_same};
+use self::names::{Content, File, Secret, SegmentPath, Track, generations_in, is_same};
 pub(crate) use self::packager::HlsPackager;
 use self::replay::Replay;
 use self::reply::{HOLD, Playlist, Refusal, SEGMENT_LIFETIME};
@@ -77,6 +78,7 @@ pub struct Hls(Arc<Shared>);
 struct Shared {
     state: Arc<State>,
     authority: HlsAuthority,
+    is_paid: bool,
     /// What comes before `/hls/` in its paths.
     path: String,
     index_path: PathBuf,
@@ -104,7 +106,9 @@ pub(super) struct Request<'a> {
     pub takes_gzip: bool,
     /// It comes from Chromium's own player.
     pub is_chromiums: bool,
-    /// Our nginx wants a playlist for all players, having been told that one may have it.
+    /// It comes from an edge that is not our nginx, and so cannot ask about a player and keep one copy for all.
+    pub is_from_plain_cache: bool,
+    /// Our nginx wants a file for all players, having been told that one may have it.
     pub is_in_edge_folder: bool,
 }
 
@@ -126,6 +130,7 @@ impl Hls {
                 ..State::default()
             }),
             authority,
+            is_paid: link.paid,
             path: link.name.as_ref().map_or(String::new(), |it| format!("/{it}")),
             index_path: folder.join(saver::FILE),
             low_latency: (!link.paid).then(LowLatency::default),
@@ -176,17 +181,17 @@ impl Hls {
         let path = request.uri.path().strip_prefix(Self::PREFIX).unwrap_or_default();
         let (folder, name) = path.split_once('/').unwrap_or(("", path));
         let promised = Some(if request.caller.is_edge { Class::Edge } else { Class::Leased });
-        let answer = match name.parse() {
-            Ok(File::Segment { track, first, count }) => self
-                .segment(folder, (track, first, count), request)
+        let answer = match (SegmentPath::parse(path), name.parse()) {
+            (Some(path), _) => self
+                .guarded_segment(path, request)
                 .await
                 .map(|(it, is_live)| (it, promised.filter(|_| is_live))),
-            Ok(file) => self.playlist_in(folder, file, request).await.map(|it| {
+            (None, Ok(file)) => self.playlist_in(folder, file, request).await.map(|it| {
                 // A cache that asks for each player's own must not use up what segments need.
                 let is_promised = request.is_in_edge_folder || !request.caller.is_edge;
                 (it, promised.filter(|_| is_promised))
             }),
-            Err(()) => self.other((folder, name), request).await.map(|it| (it, None)),
+            (None, Err(())) => self.other((folder, name), request).await.map(|it| (it, None)),
         };
         answer.unwrap_or_else(|refusal| (refusal.into_response(), None))
     }
@@ -206,10 +211,14 @@ impl Hls {
             ));
         }
         if uri.path() == Self::MASTER || folder.starts_with('p') {
-            return match self.refer(request) {
-                Some(referral) => referral,
-                None => shared.admission.get(uri, caller).await.ok_or(Refusal::NOT_FOUND),
-            };
+            if let Some(referral) = self.refer(request) {
+                return referral;
+            }
+            let (answer, grant) =
+                shared.admission.get(uri, caller).await.ok_or(Refusal::NOT_FOUND)?;
+            let segment = name.strip_suffix(admission::QUESTION).and_then(SegmentPath::parse);
+            segment.zip(grant).inspect(|&(path, grant)| self.bill(path, grant, caller));
+            return Ok(answer);
         }
         match &shared.low_latency {
             Some(it) => {
@@ -344,6 +353,7 @@ impl Hls {
                 (&state.secret, |it| state.holds(it)),
                 track,
                 (target, withheld),
+                self.0.is_paid,
             ) else {
                 return Ok(None);
             };
@@ -354,6 +364,43 @@ impl Hls {
             made.insert((file, withheld), (version, Playlist::new(text)));
         }
         Ok(Some(made[&(file, withheld)].1.clone()))
+    }
+
+    /// The same as [`Self::segment`], if the caller may have it at this `path`. See journal 1910.
+    async fn guarded_segment(
+        &self,
+        path: SegmentPath<'_>,
+        request: &Request<'_>,
+    ) -> Result<(Response, bool), Refusal> {
+        match path.player {
+            _ if request.is_in_edge_folder => {}
+            None if !self.0.is_paid || request.is_from_plain_cache => {}
+            None => return Err(PlayerRefusal::Ticket(Denial::Missing).into()),
+            Some(player) => {
+                if let Some(referral) = self.refer(request) {
+                    return Ok((referral?, false));
+                }
+                let grant = self.0.admission.admit(player, path.file(), request.caller).await?;
+                self.bill(path, grant, request.caller);
+                if request.is_from_plain_cache {
+                    let shared = format!("../../{}/{}", path.folder, path.file());
+                    return Ok((reply::redirect(&shared), false));
+                }
+            }
+        }
+        self.segment(path.folder, path.name, request).await
+    }
+
+    /// A segment with the picture stands for the other tracks too.
+    fn bill(&self, path: SegmentPath<'_>, grant: PlayerGrant, caller: Caller) {
+        if caller.is_edge
+            && !grant.is_billed
+            && let Some(rewind) = self.0.state.rewind.get()
+            && let Some(Recipe { epoch, seqs, .. }) = self.recipe(path.folder, path.name)
+        {
+            let count = if path.name.0.has_picture() { seqs.end - seqs.start } else { 0 };
+            rewind.bill_segment(GenerationId { epoch, seq: seqs.start }, count);
+        }
     }
 
     /// The response, and whether it is live video.

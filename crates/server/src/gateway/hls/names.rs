@@ -109,6 +109,31 @@ impl FromStr for File {
     }
 }
 
+/// What follows `/hls/` in a segment's address.
+#[derive(Clone, Copy)]
+pub(super) struct SegmentPath<'a> {
+    /// The folder that its own is in, if any.
+    pub player: Option<&'a str>,
+    pub folder: &'a str,
+    /// The fields of its [`File::Segment`].
+    pub name: (Track, u64, u8),
+}
+
+impl<'a> SegmentPath<'a> {
+    pub fn parse(path: &'a str) -> Option<Self> {
+        let mut parts = path.rsplitn(3, '/');
+        let File::Segment { track, first, count } = parts.next()?.parse().ok()? else {
+            return None;
+        };
+        Some(Self { name: (track, first, count), folder: parts.next()?, player: parts.next() })
+    }
+
+    pub fn file(self) -> File {
+        let (track, first, count) = self.name;
+        File::Segment { track, first, count }
+    }
+}
+
 /// The `first` and the `count` in the name of the segment of so many pieces.
 pub(super) fn segment_name<'a>(pieces: impl Iterator<Item = &'a Piece> + Clone) -> (u64, u8) {
     let (first, last) = pieces.clone().next().zip(pieces.clone().last()).expect("it has a piece");

@@ -59,7 +59,8 @@ mod tests {
 
     #[test]
     fn room_that_comes_a_moment_later_goes_to_those_who_asked_first() {
-        const GRANT: Answer = Ok(PlayerGrant { rendition: 0, too_dear: 0, lasts: TimeDelta::ZERO });
+        const GRANT: Answer =
+            Ok(PlayerGrant { rendition: 0, too_dear: 0, lasts: TimeDelta::ZERO, is_billed: true });
         let (mut newcomers, mut room, mut replies) = (Newcomers::default(), 0, Vec::new());
         for turn in 0..100 {
             room += if turn == 13 { 3 } else { 0 };

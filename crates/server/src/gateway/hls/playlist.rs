@@ -18,7 +18,10 @@ pub(super) fn write(
     (secret, holds): (&Secret, impl Fn(&Piece) -> bool),
     track: Track,
     (target, withheld): (usize, usize),
+    is_paid: bool,
 ) -> Option<String> {
+    // Inside a player's own folder, each segment needs a grant. See journal 1910.
+    let up = if is_paid || index.is_replay { "" } else { "../" };
     let timeline = &index.timelines[usize::from(track.rendition)];
     let mut room = index.window.max(LISTED).max(Duration::from_secs(6 * TARGETS[target]));
     let spare = timeline.segments(target).skip(1).take(withheld).count();
@@ -63,7 +66,7 @@ pub(super) fn write(
         let ms = timeline.pieces[segment.end - 1].end().as_millis() - piece.date.as_millis();
         let file =
             File::Segment { track: Track { rendition: piece.rendition, ..track }, first, count };
-        let _ = writeln!(text, "#EXTINF:{}.{:03},\n../{folder}/{file}", ms / 1_000, ms % 1_000);
+        let _ = writeln!(text, "#EXTINF:{}.{:03},\n{up}{folder}/{file}", ms / 1_000, ms % 1_000);
     }
     Some(text + if timeline.heading.is_ended { "#EXT-X-ENDLIST\n" } else { "" })
 }

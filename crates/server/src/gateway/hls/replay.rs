@@ -24,7 +24,7 @@ type Story = [Vec<Piece>; MAX_RENDITIONS];
 #[derive(Default)]
 pub(super) struct Listing {
     pub index: Index,
-    /// Newcomers are sent to it, since the live playlists do not have just the same.
+    /// Newcomers are sent to it, unless it is empty.
     pub is_offered: bool,
     /// It changes whenever `index` does.
     pub revision: u64,
@@ -101,22 +101,10 @@ impl Work {
             (listing.revision, self.groups) = (listing.revision + 1, groups);
         }
         let listing = &mut *listing.lock();
-        listing.is_offered = !ends_with(&state.index.borrow(), &listing.index);
+        listing.is_offered = listing.index.timelines.iter().any(|it| !it.pieces.is_empty());
         self.done = Some(clock::now());
         Some(())
     }
-}
-
-/// Whether the `live` playlists have ended, with just the video of the `replay`.
-fn ends_with(live: &Index, replay: &Index) -> bool {
-    let video = |it: &Piece| (it.epoch(), it.seqs.clone());
-    live.timelines.iter().zip(&replay.timelines).filter(|(_, it)| !it.pieces.is_empty()).all(
-        |(live, replay)| {
-            let last = live.pieces.iter().rev().take(replay.pieces.len());
-            live.heading == replay.heading
-                && last.map(video).eq(replay.pieces.iter().rev().map(video))
-        },
-    )
 }
 
 /// Marks the discontinuities. Players match renditions by counting those, so one rendition's is in all.

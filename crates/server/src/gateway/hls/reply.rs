@@ -73,7 +73,9 @@ impl From<PlayerRefusal> for Refusal {
                 ("full", "the origin's cap has no room; try again soon")
             }
             PlayerRefusal::OffAir => ("off-air", "nothing is being broadcast yet, or any more"),
-            PlayerRefusal::Busy => ("busy", "the server cannot answer now; try again in a moment"),
+            PlayerRefusal::Busy | PlayerRefusal::Uncounted => {
+                ("busy", "the server cannot answer now; try again in a moment")
+            }
         };
         Self::new(StatusCode::SERVICE_UNAVAILABLE, code, why)
     }

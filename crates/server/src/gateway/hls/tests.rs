@@ -39,7 +39,8 @@ impl Run {
 
 fn media(index: &Index, rendition: u8, target: usize) -> String {
     let track = Track { rendition, content: Content::Muxed };
-    playlist::write(index, (&Secret::default(), |_| true), track, (target, 0)).unwrap_or_default()
+    playlist::write(index, (&Secret::default(), |_| true), track, (target, 0), false)
+        .unwrap_or_default()
 }
 
 /// By its number, each segment's count of breaks, its duration and its address.
@@ -135,7 +136,8 @@ fn a_segment_that_died_with_its_origin_is_soon_no_longer_listed() {
     run.send(&mut index, &[20; 4]);
     let holds = |piece: &super::index::Piece| piece.date != lost;
     let track = Track { rendition: 0, content: Content::Muxed };
-    let listed = playlist::write(&index, (&Secret::default(), holds), track, (0, 0)).unwrap();
+    let listed =
+        playlist::write(&index, (&Secret::default(), holds), track, (0, 0), false).unwrap();
     let mut since = segments(&media(&index, 0, 0));
     let breaks = since.values().last().unwrap().0;
     since.retain(|_, it| it.0 == breaks);
