@@ -6,4 +6,6 @@
 
 **The fix.** `PidKeeper` gives each stream the PID of the earlier one of its type and language. Where the bytes must stay as they came, an export goes on in another file.
 
-**Tests.** `the_next_encoder_goes_on_in_the_same_tracks_and_time_whatever_its_muxer`, `change_of_muxer_ends_the_picture.py`.
+With H.265, viewers still lacked 100 pictures. The two muxers put different units before the slices, so their keyframes had different names, and the change skipped 8 s. A name now covers only the slices.
+
+**Tests.** `a_picture_has_one_name_whatever_a_muxer_puts_before_it`, `the_next_encoder_goes_on_in_the_same_tracks_and_time_whatever_its_muxer`, `change_of_muxer_ends_the_picture.py`.

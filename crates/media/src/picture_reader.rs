@@ -30,6 +30,8 @@ pub struct PictureReader {
     container: Option<Container>,
     quantisers: Option<QuantiserReader>,
     open: Option<OpenPicture>,
+    /// In MPEG-TS, the video's.
+    stream_type: Option<u8>,
 }
 
 enum Container {
@@ -72,6 +74,9 @@ impl PictureReader {
 
     fn read_packets(&mut self, chunk: &ts::Chunk, pictures: &mut Vec<CodedPicture>) {
         let mut has_keyframe = chunk.keyframe;
+        if has_keyframe {
+            self.stream_type = ts::leading_stream(&chunk.packets).map(|(kind, _)| kind);
+        }
         for packet in chunk.packets.as_chunks().0.iter().map(Packet) {
             let (pid, payload) = (packet.pid(), packet.payload());
             if self.open.as_ref().is_some_and(|it| it.pid != pid) {
@@ -101,7 +106,15 @@ impl PictureReader {
             Some(it) => size_at_usual_quality(&h264::length_prefixed(&units), Some(it)),
             None => bytes.len(),
         };
-        Some(picture(dts, &bytes, (!is_keyframe).then(size)))
+        // Muxers differ in the delimiters and the parameter sets that they put before the slices.
+        let slices = units.iter().filter(|unit| match self.stream_type {
+            Some(ts::H264_STREAM) => h264::is_slice(unit[0]),
+            Some(ts::H265_STREAM) => unit[0] >> 1 < 32,
+            _ => false,
+        });
+        let slices = Vec::from_iter(slices.copied()).concat();
+        let named = if slices.is_empty() { &bytes } else { &slices };
+        Some(picture(dts, named, (!is_keyframe).then(size)))
     }
 }
 

@@ -29,6 +29,8 @@ pub struct SavedReader {
     ledger: Ledger,
     /// It finds the frames for the ledger, until any of the MPEG-TS is carried as it came.
     counter: Option<ts::Demuxer>,
+    /// Its last picture is not known to be whole.
+    is_cut: bool,
 }
 
 impl SavedReader {
@@ -46,6 +48,7 @@ impl SavedReader {
             flv_clock: FlvClock { jumps: JumpCloser::with_leaps(), picture: None, skew: None },
             ledger: Ledger::default(),
             counter: Some(ts::Demuxer::default()),
+            is_cut: false,
         }
     }
 
@@ -80,7 +83,7 @@ impl SavedReader {
         }
         if read.is_none() {
             packaged.extend(packager.finish()?);
-            self.counter.iter_mut().for_each(|it| it.finish(&mut frames));
+            self.is_cut = self.counter.as_mut().is_some_and(|it| it.break_off(&mut frames));
         }
         frames.iter().for_each(|it| self.ledger.read(it));
         self.counter.take_if(|_| packaged.iter().any(|it| it.container() == Container::Ts));
@@ -117,7 +120,11 @@ impl SavedReader {
             what: ts::UNLISTED.into(),
             why: Some("only an export as MPEG-TS can hold it".into()),
         });
-        self.counter.as_ref().and_then(|_| self.ledger.omission(dropped)).or(unlisted)
+        let cut = (self.is_cut && self.counter.is_some()).then(|| Omission {
+            what: "the last picture".into(),
+            why: Some("the input seems to stop in the middle of it".into()),
+        });
+        self.counter.as_ref().and_then(|_| self.ledger.omission(dropped)).or(unlisted).or(cut)
     }
 
     /// The damage so far.

@@ -7,6 +7,7 @@ use super::mux::BARE_HEADER;
 use super::packet::{
     AAC_STREAM, H264_STREAM, Packet, SCTE35_STREAM, TICKS_MASK, may_be_sound, read_timestamp,
 };
+use super::pes_end::PesEnd;
 use super::pictures::{Heading, MAX_HELD_BYTES, PictureReader, Times};
 use super::program::{MapFinder, program_map};
 use crate::aac;
@@ -52,6 +53,9 @@ struct Track {
 struct Stream {
     track: Track,
     open: Option<Pes>,
+    end: PesEnd,
+    /// Its muxer has been seen to mark the end of a PES packet, by its length or by stuffing.
+    marks_ends: bool,
     pictures: PictureReader,
     /// The start of an audio frame, whose rest is in the next PES packet.
     partial_audio: Vec<u8>,
@@ -134,7 +138,11 @@ impl Demuxer {
                 self.streams[index].open =
                     Some(Pes { came, random_access, bytes, paused_at: None });
             }
-            let open = &mut self.streams[index].open;
+            let Stream { open, end, marks_ends, .. } = &mut self.streams[index];
+            if !packet.payload().is_empty() {
+                end.push(packet);
+                *marks_ends |= end.is_reached() == Some(true);
+            }
             open.take_if(|pes| pes.bytes.len() > MAX_HELD_BYTES);
             let Some(Pes { bytes, paused_at, .. }) = open else { continue };
             paused_at.take_if(|_| !packet.payload().is_empty());
@@ -150,6 +158,27 @@ impl Demuxer {
 
     pub fn finish(&mut self, out: &mut Vec<Elementary>) {
         self.follow(Vec::new(), out);
+    }
+
+    /// The same for input that may have been cut off. A browser stops for good at half a picture, so a
+    /// last one that is not known to be whole is dropped. Returns whether one was. See journal 1882.
+    pub fn break_off(&mut self, out: &mut Vec<Elementary>) -> bool {
+        let is_cut = |it: &&Stream| {
+            it.track.is_video
+                && it.open.as_ref().is_some_and(|it| it.bytes != BARE_HEADER)
+                && !it.end.is_reached().unwrap_or(!it.marks_ends)
+        };
+        let cut = Vec::from_iter(self.streams.iter().filter(is_cut).map(|it| it.track.number));
+        let mut rest = Vec::new();
+        self.finish(&mut rest);
+        for number in &cut {
+            let is_own = |it: &_| matches!(it, Elementary::Video(track, _) if track == number);
+            if let Some(last) = rest.iter().rposition(is_own) {
+                rest.remove(last);
+            }
+        }
+        out.append(&mut rest);
+        !cut.is_empty()
     }
 
     /// Reads these tracks from now on. One that is as it was goes on without a break.
@@ -233,7 +262,8 @@ impl Demuxer {
 impl Stream {
     fn new(track: Track) -> Self {
         let pictures = PictureReader::new(track.number);
-        Self { track, open: None, pictures, partial_audio: Vec::new(), next_audio: None }
+        let (open, end, marks_ends, partial_audio, next_audio) = Default::default();
+        Self { track, open, end, marks_ends, pictures, partial_audio, next_audio }
     }
 
     /// `pts` is that of the first frame that begins in the payload.

@@ -26,6 +26,7 @@ mod retimer;
 pub mod samples;
 mod scte35;
 mod select;
+mod sound_places;
 mod stale;
 #[cfg(test)]
 mod tests;

@@ -5,6 +5,7 @@ use super::packet::{
     RANDOM_ACCESS, SCTE35_STREAM, SYNC, TICKS_MASK, write_timestamp,
 };
 use super::scte35;
+use super::sound_places::{Sound, SoundPlaces};
 use crate::frame::{Language, MAX_AUDIO_TRACKS, millis};
 use crate::mp4::{Chunk, Codec, Init, Kind, Sample, Track};
 use crate::{TimedEvent, h264};
@@ -64,8 +65,7 @@ pub struct Muxer {
     dts_lead: i64,
     /// The last keyframe was shown no later than it was decoded.
     has_no_delay: bool,
-    /// The id of the track on each PID of sound, and its language if that tells it from the others.
-    places: Vec<(u32, Option<Language>)>,
+    places: SoundPlaces,
     /// The ids of the sound tracks that have begun since the last keyframe, and so are not declared yet.
     late_tracks: Vec<u32>,
 }
@@ -183,29 +183,19 @@ impl Muxer {
         self.late_tracks.len() > known
     }
 
-    /// A track keeps its PID when another begins that is listed before it. That may change its id, so it
-    /// is known by its language where it can be. See journals 824 and 970.
     fn note_places(&mut self, audio: &[Track]) {
         let is_declared = |track: &&Track| !self.late_tracks.contains(&track.id);
         let count = |language| {
             audio.iter().filter(is_declared).filter(|it| it.language == language).count()
         };
-        let mut places = Vec::from_iter(audio.iter().map(|track| {
+        self.places.assign(Vec::from_iter(audio.iter().map(|track| {
             let is_unique = is_declared(&track) && count(track.language) == 1;
-            (track.id, is_unique.then_some(track.language))
-        }));
-        let languages = Vec::from_iter(places.iter().map(|it| it.1).filter(Option::is_some));
-        places.sort_by_key(|&(id, language)| {
-            let is_same = |old: &(u32, _)| {
-                if languages.contains(&old.1) { old.1 == language } else { old.0 == id }
-            };
-            self.places.iter().position(is_same).unwrap_or(usize::MAX)
-        });
-        self.places = places;
+            Sound { id: track.id, language: is_unique.then_some(track.language) }
+        })));
     }
 
     fn stream_of(&self, audio: &[Track], nth: usize) -> Stream {
-        Stream::Audio(self.places.iter().position(|it| it.0 == audio[nth].id).unwrap_or(nth))
+        Stream::Audio(self.places.of(audio[nth].id).unwrap_or(nth))
     }
 
     fn write_boxed_sound(
