@@ -9,7 +9,7 @@ use std::os::windows::io::AsHandle;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
-use swarmcast_media::Format;
+use swarmcast_media::{Container, Format};
 
 /// A file that discards what is written to it.
 pub const NOWHERE: &str = if cfg!(windows) { "NUL" } else { "/dev/null" };
@@ -37,6 +37,13 @@ pub fn create(path: &Path, flag: &str) -> Result<File> {
         claim(path)
     };
     file.map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
+}
+
+/// The name of a recording's `nth` file, counting from 1. After `match.mp4` comes `match-2.mp4`.
+pub fn numbered(asked: &Path, nth: usize, container: Container) -> PathBuf {
+    let mut name = asked.file_stem().unwrap_or_default().to_owned();
+    name.push(format!("-{nth}.{}", if container == Container::Mp4 { "mp4" } else { "ts" }));
+    if nth == 1 { asked.into() } else { asked.with_file_name(name) }
 }
 
 fn standard_output() -> io::Result<File> {

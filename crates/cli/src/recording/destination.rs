@@ -91,15 +91,8 @@ impl Destination {
 }
 
 impl Files {
-    /// After `match.mp4` comes `match-2.mp4`.
     fn begin(&mut self, container: Container) -> Result<()> {
-        let mut path = self.asked.clone();
-        if !self.drafts.is_empty() {
-            let mut name = path.file_stem().unwrap_or_default().to_owned();
-            let extension = if container == Container::Mp4 { "mp4" } else { "ts" };
-            name.push(format!("-{}.{extension}", self.drafts.len() + 1));
-            path.set_file_name(name);
-        }
+        let path = output::numbered(&self.asked, self.drafts.len() + 1, container);
         let draft = Draft::new(&path, &self.data)
             .map_err(|error| anyhow!("cannot write {}: {error}; check --output", path.display()))?;
         self.drafts.push(draft);

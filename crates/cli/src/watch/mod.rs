@@ -2,6 +2,7 @@
 
 mod events;
 mod launch;
+mod mp4_recording;
 mod players;
 mod progress;
 

@@ -8,12 +8,14 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use swarmcast_media::Format;
 use swarmcast_node::clock;
 use swarmcast_node::player::{self, Access, HttpServer, PlayerCommand, Queue};
 use swarmcast_proto::{Rendition, TimeDelta};
 
 use super::events::{Events, Tally};
 use super::launch::{self, Launched};
+use super::mp4_recording::Mp4Recording;
 use crate::signals::Stop;
 use crate::{address, output};
 
@@ -79,8 +81,14 @@ impl Players {
         player::cut_off_late_writes()?;
         let (for_output, for_http) = (events.clone(), events.clone());
         let (output, writer) = player::queue();
+        // `--format mp4` asks for the chunks as they were signed.
+        let mp4 = (is_recording && format == Format::Mp4 && args.format.is_none())
+            .then(|| path.to_owned());
         let output_thread = thread::spawn(move || {
-            writer.run(format, &mut sink, |outcome| for_output.record(&outcome, None))
+            let report = |outcome| for_output.record(&outcome, None);
+            let Some(path) = mp4 else { return writer.run(format, &mut sink, report) };
+            let mut recording = Mp4Recording::new(&path, sink);
+            writer.run(format, &mut recording, report).and_then(|()| recording.finish())
         });
         let admits: fn(IpAddr) -> bool = if args.lan { address::is_private } else { |_| true };
         let access = Access { admits, origins: args.allowed_origins.clone() };

@@ -3,6 +3,9 @@
 use std::fs;
 use std::process::Command;
 
+use swarmcast_media::PictureReader;
+
+use crate::ingest::{go_live, listening};
 use crate::recording::record;
 use crate::rig::*;
 
@@ -225,4 +228,73 @@ fn an_export_needs_no_temporary_folder() {
     let rig = Rig::new();
     record(&rig, &encoded(&format!("{H264} -c:a libmp3lame -f flv")), "");
     assert_decodes(&rig.command("export data").env("TMPDIR", "/nowhere").output().unwrap().stdout);
+}
+
+/// The values that ffprobe shows of these `entries` in one `stream` of a file.
+fn probed(rig: &Rig, file: &str, stream: &str, entries: &str) -> Vec<f64> {
+    let probe =
+        format!("-v quiet -select_streams {stream} -show_entries {entries} -of default=nk=1:nw=1");
+    let said = Command::new("ffprobe").args(probe.split(' ')).arg(rig.path(file)).output().unwrap();
+    String::from_utf8(said.stdout).unwrap().lines().filter_map(|it| it.parse().ok()).collect()
+}
+
+#[test]
+fn half_a_picture_at_an_encoders_end_is_neither_sent_nor_put_in_an_mp4() {
+    let (rig, ts) = (Rig::new(), encoded(&format!("{H264} -bf 0 -b:v 1M -f mpegts")));
+    let mut starts = (0..ts.len()).step_by(188).filter(|&at| ts[at + 1..at + 3] == [0x41, 0]);
+    record(&rig, &ts[..starts.nth(110).unwrap() + 2 * 188], "--repackage");
+    let [saved, sent] = ["", "--rendition 0"].map(|it| export(&rig, "mp4", it));
+    assert_eq!([saved.video_packets, sent.video_packets], [110; 2]);
+    assert!(saved.notes.contains("the last picture had to be left out") && !saved.has_failed);
+}
+
+#[test]
+fn each_language_is_back_on_its_pid_after_an_encoder_that_lacked_the_first() {
+    let labels = "-metadata:s:a:0 language=eng -metadata:s:a:1 language=fra";
+    let both = encoded(&format!("-map 0 -map 1 -map 1 {H264} -ac:a:1 2 {labels} -f mpegts"));
+    let french = encoded(&format!("{H264} -ac 2 -metadata:s:a:0 language=fra -f mpegts"));
+    let rig = Rig::new();
+    [&both, &french, &both].iter().for_each(|it| drop(record(&rig, it, "--repackage")));
+    for (file, flags) in [("saved.ts", ""), ("sent.ts", "--rendition 0")] {
+        rig.output_of(&format!("export data --output {file} {flags}"));
+        let mut channels = probed(&rig, file, "i:257", "frame=channels");
+        channels.dedup();
+        assert_eq!(channels, [1.0, 2.0, 1.0], "{file}");
+    }
+}
+
+#[test]
+fn a_picture_has_one_name_whatever_a_muxer_puts_before_it() {
+    for codec in [H264, H265] {
+        let rig = Rig::new();
+        fs::write(rig.path("in.mkv"), encoded(&format!("{codec} -t 2 -f matroska"))).unwrap();
+        let [plain, padded] = ["", "-bsf:v filter_units=remove_types=6|39"].map(|filter| {
+            let remux = format!("-i {} -c copy {filter} -f mpegts -", rig.path("in.mkv").display());
+            ffmpeg(&remux).output().unwrap().stdout
+        });
+        let names =
+            |ts: &[u8]| Vec::from_iter(PictureReader::default().push(ts).iter().map(|it| it.name));
+        assert!(plain != padded && names(&plain).len() > 40);
+        assert_eq!(names(&plain), names(&padded));
+    }
+}
+
+#[test]
+fn a_viewers_mp4_runs_on_through_a_reconnection_and_ends_where_the_settings_change() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (origin, url) = listening(&rig, "--input rtmp://127.0.0.1:0 --input-key the-stream-key");
+    let url = url.replace("KEY", "the-stream-key");
+    let viewer = rig.spawn(&format!("watch {} --no-port-mapping --output match.mp4", rig.link()));
+    let times = |file| probed(&rig, file, "v", "packet=dts_time");
+    for (size, file) in [("160x90", "match.mp4"), ("160x90", "match.mp4"), ("96x54", "match-2.mp4")]
+    {
+        let had = times(file).len();
+        let publisher = format!("-re {CAMERA} {H264} -s {size} -t 300 -f flv {url}");
+        let _encoder = go_live(&origin, || ffmpeg(&publisher));
+        wait_until("more is recorded", || times(file).len() > had + 75);
+    }
+    viewer.wait_to_say("goes on in match-2.mp4");
+    for times in ["match.mp4", "match-2.mp4"].map(times) {
+        assert!(times[0] < 0.2 && times.is_sorted(), "{times:?}");
+    }
 }
