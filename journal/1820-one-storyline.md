@@ -15,4 +15,4 @@ With one encoder and no shared keyframe there is no overlap, so such a run is no
 We also kept each run after all earlier ones of its origin, so that lags would not add up. Seed 111 then repeated 0.6 s, so a run is placed only by the one that it is tied to.
 
 **The cost.** With two encoders a joint skips what is in doubt, as it does live: 1.7 s in `replay_repeats_what_parted_origins_both_sent.py`, and up to the bound on an unmeasured lag. The logs keep both sides.
-Overlapping runs with neither a tie nor a shared keyframe are still both played. `export` does not use the storyline.
+Overlapping runs with neither a tie nor a shared keyframe are still both played.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::mpsc::{self, SendError, SyncSender};
 use std::thread;
 
@@ -12,10 +12,11 @@ use swarmcast_proto::TimeDelta;
 
 use super::destination::Destination;
 use super::folder_reader::Choice;
-use super::index::{Group, GroupId, index};
-use super::join::join;
+use super::index::{Group, GroupId};
+use super::plan::Plan;
 use super::primer::Primer;
 use super::raw::RawWriter;
+use super::sequels::{Folder, lend};
 use super::slice::{Slice, Take};
 use super::video::{self, Account};
 use super::window::{self, Window};
@@ -23,6 +24,8 @@ use crate::{link_file, output};
 
 /// Slices that a folder's reader may be ahead by.
 const QUEUE: usize = 64;
+/// Two encoders' pictures that are dated this close are of one moment.
+const SAME_PICTURE: TimeDelta = TimeDelta::millis(15);
 
 #[derive(clap::Args)]
 pub struct ExportArgs {
@@ -86,10 +89,11 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         }
         [data] if args.window.is_everything() => {
             let mut primer = Primer::default();
-            let Account { notes, short_takes } = video::read(data, choice, |mut slice| {
-                primer.push(&mut slice, true);
-                writer.push(slice, None)
-            })?;
+            let Account { notes, short_takes } =
+                video::read(&Folder::new(data), choice, |mut slice| {
+                    primer.push(&mut slice, true);
+                    writer.push(slice, None)
+                })?;
             writer.is_short = !short_takes.is_empty();
             notes.losses.into_iter().chain(notes.breaks).collect()
         }
@@ -122,23 +126,17 @@ fn say(note: &str) {
 
 /// Reads the folders twice: to choose groups, and to write them. Returns what the user should know.
 fn plan_and_write(args: &ExportArgs, choice: Choice, writer: &mut Writer) -> Result<Vec<String>> {
-    let (mut lists, mut notes, mut short_takes) = (Vec::new(), Vec::new(), Vec::new());
-    for (folder, data) in args.data.iter().enumerate() {
-        let (groups, own) = index(data, folder, choice)?;
-        short_takes.extend(own.short_takes);
-        let losses = own
-            .notes
-            .losses
-            .into_iter()
-            .chain(groups.is_empty().then(|| "It has no video.".into()));
-        notes.extend(losses.map(|loss| format!("{}: {loss}", data.display())));
-        lists.push(groups);
+    let mut folders = Vec::from_iter(args.data.iter().map(|it| Folder::new(it)));
+    let mut whole = Plan::of(&folders, choice)?;
+    if lend(&mut folders, &whole.groups, &whole.ends)? {
+        whole = Plan::of(&folders, choice)?;
     }
-    let Some(groups) = lists.into_iter().reduce(join).filter(|it| !it.is_empty()) else {
+    let Plan { groups, mut notes, short_takes, .. } = whole;
+    if groups.is_empty() {
         return Ok(notes);
-    };
+    }
     let plan = args.window.select(&groups)?;
-    write_plan(plan, &args.data, choice, writer)?;
+    write_plan(plan, &folders, choice, writer)?;
     writer.is_short = plan.iter().any(|it| short_takes.contains(&it.id.take));
     notes.extend(describe_breaks(plan));
     Ok(notes)
@@ -146,7 +144,7 @@ fn plan_and_write(args: &ExportArgs, choice: Choice, writer: &mut Writer) -> Res
 
 fn write_plan(
     plan: &[Group],
-    folders: &[PathBuf],
+    folders: &[Folder],
     choice: Choice,
     writer: &mut Writer,
 ) -> Result<()> {
@@ -163,13 +161,13 @@ fn write_plan(
         for (place, group) in plan.iter().enumerate() {
             let lead = plan[..place].last().and_then(|last| last.lead_of(group));
             // Another encoder's group takes over from the moment at which it came.
-            let next = plan.get(place + 1).filter(|it| is_other_encoder(group, it));
+            let next =
+                plan.get(place + 1).filter(|it| group.is_saved() && is_other_encoder(group, it));
             let until = next.map(|next| group.id.came + (next.start - group.start));
             let (mut is_found, mut is_over) = (false, false);
             while let Some((_, slice)) = queues[group.folder].next_if(|it| it.0 == place) {
-                if is_found
-                    && slice.part.frames > 0
-                    && until.is_some_and(|it| slice.part.came >= it)
+                if slice.part.frames > 0
+                    && until.is_some_and(|it| slice.part.came + SAME_PICTURE >= it)
                 {
                     if !std::mem::replace(&mut is_over, true) {
                         writer.write(|exporter| exporter.end_picture(slice.part))?;
@@ -193,7 +191,7 @@ fn write_plan(
 
 /// Sends the slices of the `wanted` groups, each with its group's place in the plan.
 fn send_groups(
-    data: &Path,
+    data: &Folder,
     choice: Choice,
     mut wanted: BTreeMap<GroupId, usize>,
     queue: &SyncSender<(usize, Slice)>,

@@ -14,6 +14,7 @@ use swarmcast_server::log::input::{Content, Cover, InputFinding, Record, SentAs,
 use swarmcast_server::log::{Finding, replay_segments, runs_by_segment};
 
 use super::runs::{Runs, Sessions, deletion, unsaved};
+use super::sequels::Folder;
 use super::slice::{Slice, Take};
 use super::take_reader::TakeReader;
 use crate::link_file;
@@ -46,8 +47,14 @@ pub struct Notes {
 }
 
 /// Shows `visit` each slice in turn, until it fails.
-pub fn read(data: &Path, choice: Choice, visit: impl FnMut(Slice) -> Result<()>) -> Result<Notes> {
+pub fn read(
+    folder: &Folder,
+    choice: Choice,
+    visit: impl FnMut(Slice) -> Result<()>,
+) -> Result<Notes> {
+    let data = &folder.path;
     let mut reader = FolderReader {
+        folder,
         data,
         stream: link_file::read(data)?.stream,
         visit,
@@ -86,6 +93,7 @@ pub fn losses_in(finding: &InputFinding) -> Vec<String> {
 }
 
 struct FolderReader<'a, V> {
+    folder: &'a Folder,
     data: &'a Path,
     stream: StreamKey,
     visit: V,
@@ -157,7 +165,8 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
                 self.uncover(from..start, &segments, &mut uncovered);
             }
             self.read_log_below(start, &mut uncovered, input)?;
-            self.read_record(&record, format)
+            self.read_record(&record, format)?;
+            self.folder.sequel_of(&record).iter().try_for_each(|it| self.read_record(it, format))
         })?;
         self.end_take()?;
         if let Some(from) = others_start {
@@ -335,6 +344,9 @@ impl LogPlace {
             start,
             duration,
         };
-        Some(Slice::new(Take::Sent(id.epoch.run()), part))
+        Some(Slice {
+            manifest: Some(manifest.clone()),
+            ..Slice::new(Take::Sent(id.epoch.run()), part)
+        })
     }
 }

@@ -1,17 +1,18 @@
 //! Lists a folder's groups of pictures. An export is planned in those, since a player can change
 //! from one copy of a stream to another only at a keyframe.
 
-use std::path::Path;
-
 use anyhow::Result;
 use swarmcast_media::ts::Restamper;
 use swarmcast_media::{
     Container, KeyframeReader, MediaTime, Part, PictureTime, PictureWeigher, SoundReader,
 };
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{GenerationId, Instant, TimeDelta};
+use swarmcast_server::log::Logs;
 
+use super::encoder_lag::SizeReader;
 use super::folder_reader::Choice;
 use super::holes::{Pace, open_holes};
+use super::sequels::Folder;
 use super::slice::{Slice, Take};
 use super::video::{self, Account};
 
@@ -56,6 +57,12 @@ pub struct Group {
     pub bytes: usize,
     /// Those of its coded pictures alone, which no muxer changes.
     pub picture_bytes: usize,
+    /// How long after its start each picture came, and its size unless it is a keyframe.
+    pub sizes: Vec<(TimeDelta, Option<usize>)>,
+    /// In the log, the one that it begins with.
+    pub generation: Option<GenerationId>,
+    /// Where it comes among the groups that two folders have only in their logs.
+    pub place: usize,
     /// When the longest wait for its next bytes began, and how long that was.
     pub longest_wait: (Instant, TimeDelta),
     /// Its pictures' timestamps jump, in it or at its end.
@@ -69,11 +76,17 @@ pub struct Group {
     pub twin: Option<(Take, i64)>,
 }
 
-pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, Account)> {
+/// What it reads of the log is added to `logs`.
+pub fn index(
+    data: &Folder,
+    folder: usize,
+    choice: Choice,
+    logs: &mut Logs,
+) -> Result<(Vec<Group>, Account)> {
     let (mut groups, mut keyframes) = (Vec::<Group>::new(), KeyframeReader::default());
     let (mut began, mut sounds) = (TimeDelta::ZERO, SoundReader::default());
     let (mut pace, mut weigher) = (Pace::default(), PictureWeigher::default());
-    let mut restamper = Restamper::default();
+    let (mut restamper, mut sizes) = (Restamper::default(), SizeReader::default());
     let account = video::read(data, choice, |mut slice| {
         let (take, part) = (slice.take, &slice.part);
         let [start, duration] =
@@ -83,7 +96,10 @@ pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, 
         if let Some(last) = last {
             last.has_jump |= has_jumped;
             last.note_wait(part.came);
+        } else {
+            sizes = SizeReader::default();
         }
+        slice.manifest.iter().for_each(|it| logs.add(it));
         if part.keyframe {
             if let Some(last) = groups.last_mut().filter(|it| it.id.take == take) {
                 // In MPEG-TS, only the next picture shows that a lone keyframe has ended.
@@ -94,6 +110,7 @@ pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, 
             let id = GroupId::after(groups.last().map(|it| it.id), &slice);
             groups.push(Group {
                 due: PictureTime::first_in(part).map(|it| it.due),
+                generation: slice.manifest.as_ref().map(|it| it.id),
                 is_first: groups.last().is_none_or(|it| it.id.take != take),
                 ..Group::new(folder, id)
             });
@@ -108,6 +125,11 @@ pub fn index(data: &Path, folder: usize, choice: Choice) -> Result<(Vec<Group>, 
         group.bytes += part.bytes.len();
         group.picture_bytes += weigher.bytes_in(part);
         group.is_damaged |= slice.is_damaged;
+        if group.is_saved() {
+            group
+                .sizes
+                .extend(sizes.push(part).into_iter().map(|it| (part.came - group.start, it)));
+        }
         if part.container() == Container::Ts
             && matches!(take, Take::Saved { is_carried: false, .. })
         {
@@ -135,6 +157,9 @@ impl Group {
             frames: 0,
             bytes: 0,
             picture_bytes: 0,
+            sizes: Vec::new(),
+            generation: None,
+            place: 0,
             longest_wait: (id.came, TimeDelta::ZERO),
             has_jump: false,
             is_closed: false,
@@ -154,6 +179,11 @@ impl Group {
         self.id.take.is_of_same_source(other.id.take)
     }
 
+    /// Whether the `next` in its folder is of the same take, with no other run's group between them.
+    pub fn is_next_in_story(&self, next: &Self) -> bool {
+        self.id.take == next.id.take && next.place <= self.place + 1
+    }
+
     /// If the `next` group is known to be of the same stream: how many ticks ahead its clock is.
     pub fn lead_of(&self, next: &Self) -> Option<i64> {
         let towards =
@@ -170,7 +200,7 @@ impl Group {
 
     fn identify(&mut self, keyframes: &mut KeyframeReader, part: &Part) {
         if self.picture.is_none()
-            && self.is_saved()
+            && self.generation.is_none()
             && let Some((_, picture)) = keyframes.push(part)
         {
             self.picture = short_hash(&picture);

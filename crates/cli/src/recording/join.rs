@@ -1,14 +1,15 @@
 //! Makes one match of what two origins recorded. See journal 1012.
 //!
 //! Where both have the same keyframe, the better copy of its group is taken. What only one has goes
-//! between those. Two encoders have no keyframe in common, so there the origins' clocks decide.
+//! between those. Two encoders have no keyframe in common, so there the sizes of their pictures
+//! decide, or else the origins' clocks.
 
 use std::cmp::{Ordering, Reverse};
 
 use swarmcast_proto::TimeDelta;
 
+use super::encoder_lag::lag_at_end;
 use super::index::Group;
-use super::slice::Take;
 use super::twins::{MAX_LAG, align, move_back};
 
 /// A copy that is longer than the other by this much has lost a keyframe, and runs into the next group.
@@ -18,11 +19,9 @@ const JITTER: TimeDelta = TimeDelta::millis(100);
 
 /// The groups to export, in order, with their times on the first origin's clock.
 pub fn join(mut first: Vec<Group>, mut second: Vec<Group>) -> Vec<Group> {
-    if first.iter().chain(&second).all(|it| matches!(it.id.take, Take::Sent(_))) {
-        // One origin broadcast at a time, and each takeover began a higher epoch.
+    if first.iter().chain(&second).all(|it| !it.is_saved()) {
         let mut runs = [first, second].concat();
-        runs.sort_by_key(|it| it.id);
-        runs.dedup_by_key(|it| it.id);
+        runs.sort_by_key(|it| (it.place, it.id));
         return runs;
     }
     let twins = align(&mut first, &mut second);
@@ -53,35 +52,31 @@ fn order_sent_runs(mut folders: [&mut [Group]; 2]) {
     let mut runs = Vec::new();
     for (side, groups) in folders.iter().enumerate() {
         let mut start = 0;
-        for take in groups.chunk_by(|one, next| one.id.take == next.id.take) {
-            if let Take::Sent(epoch) = take[0].id.take {
-                runs.push((epoch, side, start..start + take.len()));
+        for run in groups.chunk_by(Group::is_next_in_story) {
+            if !run[0].is_saved() {
+                runs.push(((run[0].place, run[0].id), side, start..start + run.len()));
             }
-            start += take.len();
+            start += run.len();
         }
     }
-    runs.sort_by_key(|&(epoch, ..)| Reverse(epoch));
+    runs.sort_by_key(|&(order, ..)| Reverse(order));
     let mut next_run = None;
-    // One folder may have begun as a copy of the other.
-    for copies in runs.chunk_by(|(one, ..), (other, ..)| one == other) {
-        let after = next_run;
-        for (_, side, places) in copies {
-            let saved = stretches(folders[1 - side]).filter(|it| it[0].is_saved());
-            let saved = Vec::from_iter(saved.map(|it| it[0].start..it[it.len() - 1].end));
-            let groups = &mut folders[*side];
-            let (end, own_next) = (groups[places.end - 1].end, groups.get(places.end));
-            let mut latest =
-                after.into_iter().chain(own_next.map(|it| it.start)).fold(end, Ord::min);
-            // It was not broadcast while the other origin was saving input, unless their clocks differ a little.
-            for other in saved.iter().rev() {
-                let start = latest - (end - groups[places.start].start);
-                if latest <= other.end || start + MAX_LAG < other.end {
-                    latest = latest.min(other.start);
-                }
+    for (_, side, places) in runs {
+        let saved = stretches(folders[1 - side]).filter(|it| it[0].is_saved());
+        let saved = Vec::from_iter(saved.map(|it| it[0].start..it[it.len() - 1].end));
+        let groups = &mut folders[side];
+        let (end, own_next) = (groups[places.end - 1].end, groups.get(places.end));
+        let mut latest =
+            next_run.into_iter().chain(own_next.map(|it| it.start)).fold(end, Ord::min);
+        // It was not broadcast while the other origin was saving input, unless their clocks differ a little.
+        for other in saved.iter().rev() {
+            let start = latest - (end - groups[places.start].start);
+            if latest <= other.end || start + MAX_LAG < other.end {
+                latest = latest.min(other.start);
             }
-            move_back(&mut groups[places.clone()], end - latest);
-            next_run = Some(groups[places.start].start);
         }
+        move_back(&mut groups[places.clone()], end - latest);
+        next_run = Some(groups[places.start].start);
     }
 }
 
@@ -106,35 +101,39 @@ fn compare(one: &Group, other: &Group, end_alike: bool) -> Ordering {
 
 /// Adds groups of which none is in both folders. It keeps to one folder for as long as that goes on.
 /// Those that are `unbroken` follow a whole copy of the last group that both have.
-fn join_by_clock(mut sides: [&[Group]; 2], unbroken: [bool; 2], joined: &mut Vec<Group>) {
+fn join_by_clock(sides: [&[Group]; 2], unbroken: [bool; 2], joined: &mut Vec<Group>) {
     let reaches_next_twin = |&it: &usize| unbroken[it] && sides[it].iter().all(|it| it.is_closed);
     if let Some(side) = (0..2).filter(reaches_next_twin).max_by_key(|&it| sides[it].len()) {
         // What the other has here, such as its backup encoder, is of the same moments.
         return joined.extend_from_slice(sides[side]);
     }
-    let (mut goes_on, settled) = (unbroken, joined.len());
+    let (mut sides, mut goes_on, settled) = (sides.map(<[Group]>::to_vec), unbroken, joined.len());
     while let Some(side) = (0..2)
         .filter(|&it| !sides[it].is_empty())
         .min_by_key(|&it| (!goes_on[it], sides[it][0].start))
     {
-        let take = stretches(sides[side]).next().expect("it has groups");
-        (sides[side], goes_on) = (&sides[side][take.len()..], [false; 2]);
+        let len = stretches(&sides[side]).next().expect("it has groups").len();
+        let (first, other) = (&sides[side][0], 1 - side);
+        goes_on = [false; 2];
         // It takes over from its keyframe, which may be several of the other's groups back.
         let is_replaced = |it: &mut Group| {
-            it.folder != take[0].folder
-                && it.start > take[0].start
-                && it.is_saved()
-                && take[0].is_saved()
+            it.folder != first.folder && it.start > first.start && it.is_saved() && first.is_saved()
         };
         while joined.len() > settled && joined.pop_if(is_replaced).is_some() {}
-        joined.extend_from_slice(take);
-        let last = &take[take.len() - 1];
-        let is_covered = |it: &&Group| match it.is_saved() {
-            true => last.is_saved() && it.end <= last.end + JITTER,
-            false => it.id.take == last.id.take && it.id <= last.id,
-        };
-        let other = &mut sides[1 - side];
-        *other = &other[other.iter().take_while(is_covered).count()..];
+        let lag = lag_at_end(&sides[side][..len], &sides[other]).unwrap_or_default();
+        joined.extend(sides[side].drain(..len));
+        // The first folder's dates stay as they are.
+        if side == 0 {
+            move_back(&mut sides[1], lag);
+        } else {
+            move_back(&mut sides[1], TimeDelta::ZERO - lag);
+            move_back(&mut joined[settled..], TimeDelta::ZERO - lag);
+        }
+        let last = &joined[joined.len() - 1];
+        let is_covered =
+            |it: &&Group| it.is_saved() && last.is_saved() && it.end <= last.end + JITTER;
+        let covered = sides[other].iter().take_while(is_covered).count();
+        sides[other].drain(..covered);
     }
 }
 
@@ -149,6 +148,7 @@ mod tests {
     use swarmcast_proto::{Epoch, Instant};
 
     use super::super::index::GroupId;
+    use super::super::slice::Take;
     use super::*;
 
     /// One connection's copy of these groups, of 2 s each. It breaks off in the last. Each has its
@@ -258,6 +258,34 @@ mod tests {
         let second = take(1, 20..60, 0, |it| if it == 20 { 0 } else { it + 100 });
         let joined = join(take(0, 0..40, 0, |it| it), second);
         assert!(joined.iter().map(|it| it.id.nth).eq((0..40).chain(39..60)));
+    }
+
+    #[test]
+    fn two_encoders_are_lined_up_by_the_sizes_of_their_pictures() {
+        let noise = |seed: u32, frame: u32| {
+            usize::from(
+                blake3::hash([seed, frame].map(u32::to_le_bytes).as_flattened()).as_bytes()[0],
+            )
+        };
+        for (lag_ms, dying) in
+            [-7_000, -3_000, 3_000, 9_000].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+        {
+            let mut folders =
+                [take(dying, 0..15, 0, |it| it), take(1 - dying, 5..30, lag_ms, |it| it + 100)];
+            folders.rotate_left(dying);
+            for group in folders.iter_mut().flatten() {
+                group.sizes = Vec::from_iter((1..group.frames).map(|nth| {
+                    let frame = 50 * group.id.nth + nth;
+                    let size =
+                        2_000 + 20 * noise(9, frame) + 10 * noise(group.folder as u32, frame);
+                    (TimeDelta::millis(40 * i64::from(nth)), Some(size))
+                }));
+            }
+            let [first, second] = folders;
+            let joined = join(first, second);
+            assert!(joined.iter().map(|it| it.id.nth).eq((0..15).chain(14..30)), "{lag_ms}");
+            assert_eq!(joined[14].start, joined[15].start);
+        }
     }
 
     #[test]

@@ -7,16 +7,20 @@
 
 mod converter;
 mod destination;
+mod encoder_lag;
 mod export;
 mod folder_reader;
 mod holes;
 mod index;
 mod join;
 mod overlap;
+mod plan;
 mod primer;
 mod raw;
 mod runs;
+mod sequels;
 mod slice;
+mod story;
 mod take_reader;
 mod twins;
 mod verify;

@@ -1,7 +1,7 @@
 //! What a data folder is read as, whether from its saved input or from its log.
 
 use swarmcast_media::{Omission, Part};
-use swarmcast_proto::Epoch;
+use swarmcast_proto::{Epoch, Manifest};
 
 /// A stretch of one stream, of which the folder lacks nothing. It begins with a keyframe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,10 +35,12 @@ pub struct Slice {
     pub is_damaged: bool,
     /// If it is its take's last: what was saved of that take, and is in no slice.
     pub omissions: Vec<Omission>,
+    /// If it is a generation of the log.
+    pub manifest: Option<Manifest>,
 }
 
 impl Slice {
     pub fn new(take: Take, part: Part) -> Self {
-        Self { take, part, is_damaged: false, omissions: Vec::new() }
+        Self { take, part, is_damaged: false, omissions: Vec::new(), manifest: None }
     }
 }

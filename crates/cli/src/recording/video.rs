@@ -8,6 +8,7 @@ use swarmcast_media::objects::{RecordingReader, is_object_stream};
 use swarmcast_proto::Instant;
 
 use super::folder_reader::{self, Choice, Notes};
+use super::sequels::Folder;
 use super::slice::{Slice, Take};
 
 /// What the reader of an export should know about a folder.
@@ -20,12 +21,12 @@ pub struct Account {
 /// Shows `visit` each slice in turn, until it fails. A run that followed an HLS playlist is given as
 /// the video in its segments.
 pub fn read(
-    data: &std::path::Path,
+    folder: &Folder,
     choice: Choice,
     visit: impl FnMut(Slice) -> Result<()>,
 ) -> Result<Account> {
     let mut reader = VideoReader { visit, take: None, segments: None, omissions: Vec::new() };
-    let mut notes = folder_reader::read(data, choice, |slice| reader.push(slice))?;
+    let mut notes = folder_reader::read(folder, choice, |slice| reader.push(slice))?;
     reader.end_take()?;
     let mut short_takes = Vec::new();
     for ((take, began), omission) in reader.omissions {

@@ -377,3 +377,33 @@ fn a_folder_of_release_0_4_exports_whole_before_and_after_more_is_recorded_in_it
     assert_eq!(exported_pictures(&rig, "data --rendition 1").len(), 50);
     assert!(rig.logged().into_iter().take(logged.len()).eq(logged));
 }
+
+#[test]
+fn a_group_that_each_origin_has_a_part_of_is_joined_whole() {
+    let (rig, clip) = (Rig::new(), clip(6));
+    let is_keyframe = |it: &[u8]| it[1..3] == [0x41, 0] && it[3] & 0x20 != 0 && it[5] & 0x40 != 0;
+    let keyframes =
+        Vec::from_iter((0..clip.len()).step_by(188).filter(|&at| is_keyframe(&clip[at..])));
+    let at = |quarters: usize| keyframes[1] + (keyframes[2] - keyframes[1]) * quarters / 4;
+    record_pair(&rig, &[&clip[..at(3)]], &[&clip[at(2)..]]);
+    for folders in ["a b", "b a"] {
+        assert!(rig.output_of(&format!("export {folders}")) == clip, "{folders}");
+        assert_eq!(export_notes(&rig, folders), "");
+    }
+}
+
+#[test]
+fn what_two_parted_origins_both_broadcast_from_a_file_is_exported_once() {
+    let (rig, clip) = (Rig::new(), clip(15));
+    fs::write(rig.path("file.ts"), &clip).unwrap();
+    let flags = "--listen 127.0.0.1:0 --cap 12Mbit --key key";
+    drop(rig.origin(flags));
+    let deaf = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let origins = [("a", "--standby"), ("b", "--standby-for")].map(|(name, role)| {
+        let other = deaf.local_addr().unwrap();
+        rig.spawn(&format!("origin --data {name} {flags} {role} {other} --input file.ts"))
+    });
+    origins.into_iter().for_each(|mut it| it.succeeds());
+    assert_eq!(exported_steps(&rig, "a b", "v"), exported_steps(&rig, "a", "v"));
+    assert!(export_notes(&rig, "a b").contains("of the logs was left out"));
+}

@@ -28,7 +28,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use swarmcast_proto::{Epoch, Generation, StreamKey};
 
-pub use archive::{Archive, Group};
+pub use archive::{Archive, Group, Logs};
 pub(crate) use archive::{Copies, Index, SAME_KEYFRAME};
 use disk::{Disk, Folder};
 use ends::EndsFile;

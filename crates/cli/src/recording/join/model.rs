@@ -9,6 +9,7 @@ use swarmcast_proto::{Epoch, Instant};
 
 use super::super::holes::open_holes;
 use super::super::index::GroupId;
+use super::super::slice::Take;
 use super::*;
 
 const SEEDS: u64 = 400;

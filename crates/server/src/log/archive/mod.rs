@@ -7,6 +7,7 @@ mod copies;
 mod cursor;
 mod folders;
 mod index;
+mod logs;
 mod runs;
 mod storyline;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use self::cursor::Cursor;
 use self::folders::{folder_of, has_spare_room};
 pub(crate) use self::index::Index;
 use self::index::{Entry, Source};
+pub use self::logs::Logs;
 pub(crate) use self::storyline::SAME_KEYFRAME;
 pub use self::track::Group;
 use super::frame::{Piece, pieces};

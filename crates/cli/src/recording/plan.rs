@@ -1,0 +1,42 @@
+//! Chooses the groups that a whole export of one folder or two would have.
+
+use anyhow::Result;
+use swarmcast_server::log::Logs;
+
+use super::folder_reader::Choice;
+use super::index::{Group, index};
+use super::join::join;
+use super::sequels::Folder;
+use super::slice::Take;
+use super::story::keep_storyline;
+
+#[derive(Default)]
+pub struct Plan {
+    pub groups: Vec<Group>,
+    /// The last group of each take, chosen or not.
+    pub ends: Vec<Group>,
+    /// What the user should know.
+    pub notes: Vec<String>,
+    /// The takes that have lost something for no known reason.
+    pub short_takes: Vec<Take>,
+}
+
+impl Plan {
+    pub fn of(folders: &[Folder], choice: Choice) -> Result<Self> {
+        let (mut plan, mut lists, mut logs) = (Self::default(), Vec::new(), Logs::default());
+        for (nth, folder) in folders.iter().enumerate() {
+            let (groups, own) = index(folder, nth, choice, &mut logs)?;
+            plan.short_takes.extend(own.short_takes);
+            let emptiness = groups.is_empty().then(|| "It has no video.".into());
+            let losses = own.notes.losses.into_iter().chain(emptiness);
+            plan.notes.extend(losses.map(|loss| format!("{}: {loss}", folder.path.display())));
+            let takes = groups.chunk_by(|one, next| one.id.take == next.id.take);
+            plan.ends.extend(takes.filter_map(<[Group]>::last).cloned());
+            lists.push(groups);
+        }
+        if folders.len() > 1 {
+            plan.notes.extend(keep_storyline(&mut lists, logs));
+        }
+        Ok(Self { groups: lists.into_iter().reduce(join).unwrap_or_default(), ..plan })
+    }
+}

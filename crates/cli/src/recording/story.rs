@@ -1,0 +1,64 @@
+//! Chooses and orders what two folders have only in their logs, as a replay does. See journal 1877.
+
+use std::collections::BTreeMap;
+
+use swarmcast_proto::TimeDelta;
+use swarmcast_server::log::Logs;
+
+use super::index::Group;
+use super::slice::Take;
+
+/// Two origins that follow one playlist fetch a segment within this of each other, by their own clocks.
+const SAME_FETCH: TimeDelta = TimeDelta::secs(60);
+
+/// Gives each logged group its place, or removes it. Returns a note if that may have cost any video.
+pub fn keep_storyline(folders: &mut [Vec<Group>], logs: Logs) -> Option<String> {
+    let rendition = folders.iter().flatten().find_map(|it| it.generation);
+    let story = logs.storyline(rendition.map_or(0, |it| it.epoch.rendition));
+    let places = BTreeMap::from_iter(story.iter().map(|it| it.first).zip(1..));
+    let ends = BTreeMap::from_iter(story.iter().map(|it| it.first.epoch.run()).zip(1..));
+    // One folder may have begun as a copy of the other.
+    keep_best_copies(folders, |it| it.generation);
+    // The storyline knows the keyframes of a stream of HLS segments, but not those of the video in them.
+    keep_best_copies(folders, |it| Some((it.picture?, it.due?.ticks())).filter(|_| !it.is_saved()));
+    let mut left_out = TimeDelta::ZERO;
+    for groups in folders {
+        groups.retain_mut(|group| {
+            let Take::Sent(run) = group.id.take else { return true };
+            let place = match group.generation {
+                Some(first) => places.get(&first).copied(),
+                None => Some(ends.range(..run).map(|(_, &end)| end).max().unwrap_or(0)),
+            };
+            left_out += if place.is_some() { TimeDelta::ZERO } else { group.length };
+            place.map(|it| group.place = it).is_some()
+        });
+        for stretch in groups.chunk_by_mut(Group::is_next_in_story) {
+            stretch[stretch.len() - 1].is_closed = false;
+        }
+    }
+    (left_out > TimeDelta::ZERO).then(|| {
+        format!(
+            "{:.1} s of the logs was left out, as the other origin may have broadcast the same. \
+             An export of one folder has all of its own.",
+            left_out.as_secs_f64()
+        )
+    })
+}
+
+/// Of groups with the same `name` and about the same date, keeps the longest, or else the earliest run's.
+fn keep_best_copies<N: Ord>(folders: &mut [Vec<Group>], name: impl Fn(&Group) -> Option<N>) {
+    let mut copies = BTreeMap::<N, Vec<_>>::new();
+    let flaw = |it: &Group| (std::cmp::Reverse(it.length), it.id, it.folder);
+    for group in folders.iter().flatten() {
+        if let Some(name) = name(group) {
+            copies.entry(name).or_default().push((group.start, flaw(group)));
+        }
+    }
+    for groups in folders {
+        groups.retain(|group| {
+            let near = group.start - SAME_FETCH..group.start + SAME_FETCH;
+            let mut rivals = name(group).into_iter().flat_map(|it| &copies[&it]);
+            !rivals.any(|(start, rival)| near.contains(start) && *rival < flaw(group))
+        });
+    }
+}
