@@ -2,7 +2,6 @@
 
 mod builder;
 mod client;
-mod continuity;
 mod error;
 mod local_server;
 mod off_air;

@@ -12,7 +12,7 @@ use swarmcast_node::{
     local_ip_towards,
 };
 use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
-use swarmcast_proto::{Event, Instant, Manifest, StreamUrl, TimeDelta, Viewer, ViewerStats};
+use swarmcast_proto::{Event, Instant, Played, StreamUrl, TimeDelta, Viewer, ViewerStats};
 
 use crate::{BootstrapError, Quality, Rate, Rendition, State, Stats, Upload};
 
@@ -142,9 +142,9 @@ impl Session {
         })
     }
 
-    /// See [`Viewer::resume_after`].
-    pub fn resume_after(&mut self, manifest: &Manifest) {
-        self.driver.role_mut().resume_after(manifest);
+    /// See [`Viewer::resume`].
+    pub fn resume(&mut self, played: Played) {
+        self.driver.role_mut().resume(played);
     }
 
     /// Cuts a [`Self::turn`] short.
@@ -277,9 +277,11 @@ impl Session {
         }
     }
 
-    /// Says goodbye to every peer.
-    pub fn close(mut self) {
+    /// Says goodbye to every peer, and returns what the next session must know.
+    pub fn close(mut self) -> Played {
+        let played = self.driver.role().played();
         self.driver.shut_down();
         self.driver.socket_mut().beneath().beneath().drain();
+        played
     }
 }

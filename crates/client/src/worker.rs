@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use swarmcast_node::clock;
-use swarmcast_proto::{Event, Instant, StreamUrl, TimeDelta};
+use swarmcast_proto::{Event, Instant, Played, StreamUrl, TimeDelta};
 
-use crate::continuity::Continuity;
 use crate::local_server::LocalServer;
 use crate::off_air::OffAirWatch;
 use crate::outputs::{Ending, Outputs};
@@ -57,7 +56,8 @@ pub(crate) struct Worker {
 /// What outlasts a session.
 struct Playback {
     outputs: Outputs,
-    continuity: Continuity,
+    /// It is here only between sessions.
+    played: Played,
     /// Its byte counts are those of the sessions that have ended.
     stats: Stats,
 }
@@ -87,11 +87,7 @@ impl Worker {
             settings,
             session: Some(session),
             is_suspended: false,
-            playback: Playback {
-                outputs,
-                continuity: Continuity::default(),
-                stats: Stats::default(),
-            },
+            playback: Playback { outputs, played: Played::default(), stats: Stats::default() },
             shared: Finishing(shared),
             next_network_check: clock::now() + NETWORK_CHECK_INTERVAL,
             next_stats: clock::now(),
@@ -186,11 +182,11 @@ impl Worker {
         }
         match Session::open(&self.link, self.settings) {
             Ok(mut session) => {
-                self.playback.continuity.last_played.iter().for_each(|it| session.resume_after(it));
                 if self.session.is_some() {
                     tracing::info!("The network has changed; joining again.");
                     self.interrupt();
                 }
+                session.resume(std::mem::take(&mut self.playback.played));
                 *self.shared.0.waker.lock() = Some(session.waker());
                 self.session = Some(session);
             }
@@ -201,7 +197,6 @@ impl Worker {
     /// Ends the session, when another is to follow.
     fn interrupt(&mut self) {
         self.playback.handle(Event::State(State::Connecting), clock::now());
-        self.playback.continuity.interrupt();
         self.close_session();
     }
 
@@ -211,7 +206,7 @@ impl Worker {
         self.playback.stats = Stats { parents: 0, children: 0, reach: None, delay: None, ..totals };
         *self.shared.0.stats.lock() = self.playback.outputs.correct(self.playback.stats);
         *self.shared.0.waker.lock() = None;
-        session.close();
+        self.playback.played = session.close();
     }
 }
 
@@ -228,14 +223,7 @@ impl Playback {
                 self.outputs.notify(state);
             }
             Event::Banned(peer) => tracing::info!("Dropped {peer}: it sent bad data."),
-            event => {
-                let Some(command) = PlayerCommand::of(event, now) else { return };
-                self.continuity
-                    .admit(command)
-                    .into_iter()
-                    .flatten()
-                    .for_each(|it| self.play(it, now));
-            }
+            event => PlayerCommand::of(event, now).into_iter().for_each(|it| self.play(it, now)),
         }
     }
 

@@ -24,6 +24,10 @@ impl LatestEpoch {
         }
     }
 
+    pub fn proof(&self) -> Option<&Manifest> {
+        self.proof.as_deref()
+    }
+
     /// An origin is broadcasting in `epoch`. If that is not the latest, it is shown the proof.
     pub fn on_live(
         &mut self,

@@ -48,6 +48,8 @@ struct Cut {
     at: Option<Position>,
     /// Positions do not compare across a change of origin, so then a keyframe must be dated after this.
     frontier: Instant,
+    /// The last play was an earlier viewer's.
+    is_resumption: bool,
 }
 
 #[derive(Default)]
@@ -63,27 +65,43 @@ pub(crate) struct Splicer {
 }
 
 impl Splicer {
+    /// One for a new viewer that feeds the same player. See [`Self::cut`] for the `frontier`.
+    pub fn successor(&self, frontier: Instant) -> Self {
+        let frontier = self.cut.map_or(frontier, |cut| cut.frontier.max(frontier));
+        let cut = self.last.map(|_| Cut { at: None, frontier, is_resumption: true });
+        Self { cut, names: self.names.clone(), remainder: None, ..*self }
+    }
+
+    fn is_resuming(&self) -> bool {
+        self.cut.is_some_and(|cut| cut.is_resumption)
+    }
+
+    /// An earlier viewer's play says what may follow, and nothing of how this one is doing.
+    fn own_last(&self) -> Option<LastPlay> {
+        self.last.filter(|_| !self.is_resuming())
+    }
+
     /// When something was last played, and how far behind the origin.
     pub fn last_play(&self) -> Option<(Instant, TimeDelta)> {
-        self.last.map(|last| (last.at, last.delay))
+        self.own_last().map(|last| (last.at, last.delay))
     }
 
     /// From when on another rendition's keyframes are wanted. One that has just been played is not,
     /// though its date there may seem a little later.
     pub fn wanted_since(&self) -> Option<Instant> {
-        let last = self.last?;
+        let last = self.own_last()?;
         let since_keyframe = self.keyframe.map_or(CLEAR, |keyframe| last.position.1 - keyframe.1);
         Some(last.at - last.delay + CLEAR - since_keyframe.clamp(TimeDelta::ZERO, CLEAR))
     }
 
     /// Whether what was played last was of this `rendition`.
     pub fn has_played(&self, rendition: u8) -> bool {
-        self.last.is_some_and(|last| last.expected.epoch.rendition == rendition)
+        self.own_last().is_some_and(|last| last.expected.epoch.rendition == rendition)
     }
 
     /// How far it has played.
     pub fn position(&self) -> Option<Position> {
-        self.last.map(|last| last.position)
+        self.own_last().map(|last| last.position)
     }
 
     /// Whether another rendition could begin with this event, if dates were `skew` apart.
@@ -116,7 +134,7 @@ impl Splicer {
         // If nothing has been passed on since the last cut, the player is still where that left it.
         self.cut = Some(match self.cut {
             Some(first) => Cut { frontier: first.frontier.max(frontier), ..first },
-            None => Cut { at, frontier },
+            None => Cut { at, frontier, is_resumption: false },
         });
     }
 
@@ -180,6 +198,12 @@ impl Splicer {
         {
             self.cut(None, Instant::LONG_AGO);
         }
+        if let Event::Play { generation, .. } = &event
+            && self.is_resuming()
+            && self.last.is_some_and(|last| last.expected == generation.id())
+        {
+            self.cut = None;
+        }
         // Only at the very keyframe that the old rendition reached is an earlier date known to be skew.
         let reached = self.cut.and_then(|cut| cut.at);
         let skew = |it: &Generation| {
@@ -213,8 +237,9 @@ impl Splicer {
                     && (cut.at.is_none_or(|at| position > at.plus(SKEW))
                         || generation.manifest().is_date_shared())
                 {
-                    let (from, reason) = (last.expected, SkipReason::Switch);
-                    out.push_back(Event::Skip { from, until: id, reason });
+                    let reason =
+                        if cut.is_resumption { SkipReason::Outage } else { SkipReason::Switch };
+                    out.push_back(Event::Skip { from: last.expected, until: id, reason });
                 }
                 if generation.manifest().keyframe {
                     self.keyframe = Some(position);
@@ -249,6 +274,36 @@ mod tests {
         splicer.cut(Some(Position::of(later.manifest())), Instant::LONG_AGO);
         splicer.pass(at(0), play(later), &mut out);
         assert!(matches!(out[1], Event::Skip { from, .. } if from == first.id().next()));
+    }
+
+    /// What a successor passes on of `offered`, after generations 0 to 24 of [`EPOCH`]: the first
+    /// generation played, and whether a gap came before it.
+    fn resumed(offered: Epoch, from: u32, frontier: Instant) -> Option<(u32, bool)> {
+        let (mut splicer, mut out) = (Splicer::default(), VecDeque::new());
+        (0..25).for_each(|seq| splicer.pass(at(0), play(generation(EPOCH, seq, 100)), &mut out));
+        // A session that plays nothing forgets nothing.
+        let mut splicer = splicer.successor(frontier).successor(Instant::LONG_AGO);
+        assert!(splicer.last_play().is_none());
+        out.clear();
+        for seq in from..70 {
+            let now = at(0) + TimeDelta::millis(100 * i64::from(seq));
+            splicer.pass(now, play(generation(offered, seq, 100)), &mut out);
+        }
+        let has_gap = matches!(out.front()?, Event::Skip { reason: SkipReason::Outage, .. });
+        let Event::Play { generation, .. } = &out[usize::from(has_gap)] else { panic!() };
+        Some((generation.id().seq, has_gap))
+    }
+
+    #[test]
+    fn a_successor_repeats_nothing_of_any_rendition_or_origin_and_reports_every_gap() {
+        let (lower, never) = (Epoch { rendition: 1, ..EPOCH }, Instant::LONG_AGO);
+        assert_eq!(resumed(EPOCH, 20, never), Some((25, false)));
+        assert_eq!(resumed(EPOCH, 40, never), Some((40, true)));
+        assert_eq!(resumed(lower, 20, never), Some((40, true)));
+        let (earlier, later) =
+            (Epoch { count: EPOCH.count - 1, ..EPOCH }, Epoch { count: EPOCH.count + 1, ..EPOCH });
+        assert_eq!(resumed(later, 0, at(0) + TimeDelta::millis(2_500)), Some((40, true)));
+        assert_eq!(resumed(earlier, 0, never), None);
     }
 
     /// A second step down, or a rough reading of the clock, lets the new rendition start before `since`.
