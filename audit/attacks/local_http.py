@@ -7,11 +7,11 @@ from . import attack, require, understood
 ALLOWED = "https://club.example"
 
 
-def get(path, **headers):
+def get(path, size=188, **headers):
     connection = http.client.HTTPConnection("127.0.0.1", 7380, timeout=10)
     connection.request("GET", path, headers=headers)
     response = connection.getresponse()
-    seen = response.status, response.getheader("Access-Control-Allow-Origin"), response.read(188)
+    seen = response.status, response.getheader("Access-Control-Allow-Origin"), response.read(size)
     connection.close()
     return seen
 
@@ -19,7 +19,8 @@ def get(path, **headers):
 @attack(on_viewer=True, viewer_flags=("--allow-origin", ALLOWED))
 def local_http(target):
     "A page that has pointed its own name at loopback, and one that asks across origins."
-    for path, start in ("/stream.ts", b"G"), ("/stream.m3u8", b"#EXTM3U"), ("/hls/1.ts", b"G"):
+    segment = "/" + get("/stream.m3u8", None)[2].decode().split()[-1]
+    for path, start in ("/stream.ts", b"G"), ("/stream.m3u8", b"#EXTM3U"), (segment, b"G"):
         status, reader, body = get(path, Origin=ALLOWED)
         understood((status, reader) == (200, ALLOWED) and body.startswith(start), f"the allowed site cannot read {path}")
         for headers in {"Host": "evil.test:7380"}, {"Origin": "http://evil.test"}, {"Origin": "null"}:

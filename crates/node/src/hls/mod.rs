@@ -8,7 +8,7 @@ mod parts;
 use std::collections::VecDeque;
 use std::fmt::Write;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use swarmcast_proto::{Generation, GenerationId};
 
@@ -23,6 +23,8 @@ use self::parts::Parts;
 const MAX_BYTES: usize = 16 << 20;
 /// Segments in the playlist. Twice as many are kept, for players that hold an older playlist.
 const LISTED: usize = 12;
+/// Some players keep a segment's number in 31 bits.
+const FIRST_NUMBERS: u64 = 1 << 30;
 /// A player adds up rounded durations, and may take a segment's very start to be in the one before.
 const START_MARGIN: Duration = Duration::from_millis(50);
 /// hls.js takes a time within 250 ms of a segment's end to mean the next segment.
@@ -57,6 +59,8 @@ pub struct Segmenter {
     first: u64,
     /// How many breaks are taken to come before it.
     first_breaks: u64,
+    /// Segments with lower numbers are too old to be listed.
+    first_fresh: u64,
     lengths: Lengths,
     done: VecDeque<Segment>,
     open: Vec<u8>,
@@ -79,6 +83,20 @@ pub struct Segmenter {
 }
 
 impl Segmenter {
+    /// One whose numbers are above those of any that began well before `now`, so that a player
+    /// which outlasts a restart never finds other video at an address that it knows.
+    pub fn starting(now: SystemTime) -> Self {
+        let elapsed = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let first = (elapsed.as_millis() / MIN_DURATION.as_millis()) as u64 % FIRST_NUMBERS;
+        Self { first, ..Self::default() }
+    }
+
+    /// Stops listing all that it holds. Players begin a few segments from the end, whatever their age.
+    pub fn expire(&mut self) {
+        self.cut();
+        (self.first_fresh, self.has_started) = (self.next_number(), false);
+    }
+
     /// Takes the next generation that is played.
     pub fn push(&mut self, generation: &Generation) {
         let keyframe = generation.manifest().keyframe;
@@ -119,7 +137,8 @@ impl Segmenter {
             self.open_begins_at_keyframe = keyframe;
         }
         for (packet, step) in packets.zip(steps) {
-            let enough = self.lengths.enough(self.broken);
+            // Newcomers begin at the first fresh segment, and cannot at a very short one.
+            let enough = self.lengths.enough(self.broken && self.next_number() > self.first_fresh);
             if self.open.len() >= MAX_BYTES
                 || (packet.pid() == PAT_PID && self.open_duration >= enough)
             {
@@ -195,8 +214,11 @@ impl Segmenter {
         version: u8,
         latest_start: Duration,
     ) -> Option<(impl Iterator<Item = &Segment>, String)> {
-        let listed = self.done.range(self.done.len().saturating_sub(LISTED)..);
-        let is_ready = self.ended || self.lengths.is_enough_to_start(listed.len());
+        let expired = self.done.partition_point(|it| it.number < self.first_fresh);
+        // Players give up on an empty playlist.
+        let expired = expired.min(self.done.len().saturating_sub(1));
+        let listed = self.done.range(self.done.len().saturating_sub(LISTED).max(expired)..);
+        let is_ready = self.ended || self.lengths.is_enough_to_start(self.done.len());
         let first = listed.clone().next().filter(|_| is_ready)?;
         let mut text = format!(
             "#EXTM3U\n#EXT-X-VERSION:{version}\n#EXT-X-TARGETDURATION:{}\n\
@@ -299,6 +321,31 @@ mod tests {
         assert!(playlist.contains("MEDIA-SEQUENCE:30\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
         assert!(playlist.ends_with("hls/41.ts\n#EXT-X-ENDLIST\n"));
         assert!(segmenter.segment(17).is_none() && segmenter.segment(18).is_some());
+    }
+
+    #[test]
+    fn what_has_expired_is_not_listed_and_the_numbers_go_on_after_a_break() {
+        let mut segmenter = segmented(&"Kp".repeat(8));
+        segmenter.expire();
+        assert_eq!(outline(&segmenter), "0.500,");
+        for seq in 200..210 {
+            let id = GenerationId { epoch: Epoch::default(), seq };
+            segmenter.push_bytes(id, seq % 2 == 0, &clock_reading(u64::from(seq) * 250 * 90));
+        }
+        assert_eq!(outline(&segmenter), "|0.500,0.500,0.500,0.500,");
+        assert!(segmenter.playlist().unwrap().contains("MEDIA-SEQUENCE:8\n"));
+    }
+
+    #[test]
+    fn one_that_starts_later_gives_no_number_again() {
+        let began = UNIX_EPOCH + Duration::from_secs(1_800_000_000);
+        let mut first = Segmenter::starting(began);
+        for seq in 0..240 {
+            let id = GenerationId { epoch: Epoch::default(), seq };
+            first.push_bytes(id, true, &clock_reading(u64::from(seq) * 250 * 90));
+        }
+        let second = Segmenter::starting(began + Duration::from_secs(60));
+        assert!(second.next_number() >= first.next_number());
     }
 
     #[test]

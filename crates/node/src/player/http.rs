@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rustix::fd::AsFd;
@@ -37,6 +37,8 @@ const PLAYLIST_PATIENCE: TimeDelta = TimeDelta::secs(30);
 const RELOAD_PATIENCE: TimeDelta = TimeDelta::millis(1_000);
 /// With no video for this long, the stream has stalled.
 const STALL: TimeDelta = TimeDelta::secs(3);
+/// Players begin this many segments from the end.
+const HELD_BACK: u64 = 3;
 /// An HLS player that has asked for nothing for this long has gone.
 const HLS_ABSENCE: TimeDelta = TimeDelta::secs(8);
 const MPEG_TS: &str = "video/mp2t";
@@ -63,7 +65,9 @@ struct Audience {
     /// When an HLS player was last heard from.
     hls_heard: Option<Instant>,
     last_video: Option<Instant>,
-    /// The first segment that is all from after the last stall.
+    /// When the newest video becomes too old to give to a player.
+    fresh_until: Option<Instant>,
+    /// After a stall, playlists wait for the end of this segment.
     resumes_with: u64,
     /// How many segments there were when each host was last given each playlist.
     listed_to: BTreeMap<(IpAddr, Option<u8>), u64>,
@@ -74,6 +78,7 @@ struct Audience {
 
 impl Audience {
     fn playlist(&mut self, now: Instant, host: IpAddr, variant: Option<u8>) -> Option<String> {
+        self.expire(now);
         let segments = self.segments.playlist()?;
         if variant.is_none() {
             let must_be_single =
@@ -87,6 +92,15 @@ impl Audience {
         self.listed_to.retain(|_, earlier| *earlier == listed);
         self.listed_to.insert((host, variant), listed);
         Some(segments)
+    }
+
+    /// Stops listing the segments if even the newest is too old. Returns whether it is.
+    fn expire(&mut self, now: Instant) -> bool {
+        let is_old = self.is_silent(now) && self.fresh_until.is_some_and(|until| now > until);
+        if is_old && !self.closed {
+            self.segments.expire();
+        }
+        is_old
     }
 
     fn is_silent(&self, now: Instant) -> bool {
@@ -105,9 +119,10 @@ impl HttpServer {
         access: Access,
         report: impl Fn(SocketAddr, Outcome) + Send + Sync + 'static,
     ) -> Self {
+        let segments = Segmenter::starting(SystemTime::now());
         let shared = Arc::new(Shared {
             access,
-            audience: Mutex::default(),
+            audience: Mutex::new(Audience { segments, ..Audience::default() }),
             connections: AtomicUsize::new(0),
             is_dropped: AtomicBool::new(false),
             report: Box::new(report),
@@ -119,12 +134,13 @@ impl HttpServer {
 
     /// Passes a command to every player, without blocking.
     pub fn push(&self, command: &PlayerCommand) {
-        let PlayerCommand::Play { generation, .. } = command else { return };
+        let PlayerCommand::Play { generation, deadline, .. } = command else { return };
         let (now, audience) = (clock::now(), &mut *self.0.audience.lock());
         if audience.is_silent(now) {
-            audience.resumes_with = audience.segments.next_number() + 1;
+            let wanted = if audience.expire(now) { HELD_BACK - 1 } else { 1 };
+            audience.resumes_with = audience.segments.next_number() + wanted;
         }
-        audience.last_video = Some(now);
+        (audience.last_video, audience.fresh_until) = (Some(now), Some(*deadline));
         let Audience { players, recent, segments, .. } = audience;
         segments.push(generation);
         let keyframe = generation.manifest().keyframe;
@@ -330,6 +346,13 @@ impl Sink for Response {
         }
         Ok(true)
     }
+
+    fn has_left(&mut self) -> io::Result<bool> {
+        self.stream.set_nonblocking(true)?;
+        let peeked = self.stream.peek(&mut [0]);
+        self.stream.set_nonblocking(false)?;
+        Ok(peeked.map_or_else(|error| error.kind() != io::ErrorKind::WouldBlock, |len| len == 0))
+    }
 }
 
 #[cfg(test)]
@@ -368,6 +391,18 @@ mod tests {
         ] {
             assert_eq!(ask(address, request).1, status, "{request:.40}");
         }
+    }
+
+    #[test]
+    fn players_that_leave_while_there_is_no_video_give_their_places_back() {
+        let (server, address) = start();
+        let (_staying, _) = ask(address, "GET / HTTP/1.1\r\n\r\n");
+        (1..MAX_CONNECTIONS).for_each(|_| drop(ask(address, "GET / HTTP/1.1\r\n\r\n")));
+        let give_up = clock::now() + TimeDelta::secs(30);
+        while server.0.connections.load(Ordering::Relaxed) > 1 && clock::now() < give_up {
+            thread::sleep(Duration::from_millis(50));
+        }
+        assert_eq!(server.0.connections.load(Ordering::Relaxed), 1);
     }
 
     #[test]

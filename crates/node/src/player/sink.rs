@@ -46,6 +46,11 @@ pub trait Sink {
     /// Writes all of `bytes` by `deadline` and returns `true`, or writes none of them.
     /// Of MPEG-TS that is longer than any generation, it may have written the first packets.
     fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool>;
+
+    /// Whether the player is known to have gone. It is asked while there is nothing to write.
+    fn has_left(&mut self) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// Windows has no simple way to ask a pipe for its room. There a write begins in time, but a player that

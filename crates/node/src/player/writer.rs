@@ -3,7 +3,8 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::Duration;
 
 use swarmcast_media::{Format, Remuxer};
 use swarmcast_proto::{GenerationId, Instant, TimeDelta, WRITE_SLACK};
@@ -16,6 +17,8 @@ const BACKLOG: usize = 256;
 /// A player that has missed something rejoins at a keyframe no older than this, and so at the live
 /// edge. From the head of its queue it would run along the deadline, and soon miss again.
 const REJOIN_WITHIN: TimeDelta = TimeDelta::millis(1_000);
+/// With nothing to write for this long, the writer looks whether its player is still there.
+const IDLE_CHECK: Duration = Duration::from_secs(2);
 
 /// A new player's two ends.
 pub fn queue() -> (Queue, PlayerWriter) {
@@ -81,7 +84,7 @@ impl PlayerWriter {
     ) -> io::Result<()> {
         let (mut needs_keyframe, mut fell_behind) = (true, false);
         let mut remuxer = Remuxer::new(format);
-        for Entry { command, queued, .. } in self.0 {
+        while let Some(Entry { command, queued, .. }) = self.next(sink)? {
             let outcome = match command {
                 PlayerCommand::Skip(range, cause) => Outcome::Skipped(range, cause),
                 PlayerCommand::Play { generation, ingest_time, deadline } => {
@@ -111,6 +114,15 @@ impl PlayerWriter {
             report(outcome);
         }
         Ok(())
+    }
+
+    fn next(&self, sink: &mut impl Sink) -> io::Result<Option<Entry>> {
+        loop {
+            match self.0.recv_timeout(IDLE_CHECK) {
+                Err(RecvTimeoutError::Timeout) if !sink.has_left()? => {}
+                received => return Ok(received.ok()),
+            }
+        }
     }
 }
 
