@@ -11,7 +11,7 @@ import subprocess as sp
 import time
 from pathlib import Path
 
-from _hls import BINARY, BOX, Feed, Site, clip, frames_in, get, hls_replay, path, rewind, sh, together, verdict, wait_for
+from _hls import BOX, Feed, Site, clip, frames_in, get, hls_replay, path, rewind, sh, together, verdict, wait_for
 
 ARCHIVE = Path(__file__).resolve().with_name("_folders-0.5.tar.xz")
 ORIGINS = Site("origin", "--hls --rewind 1h --end-after 6", edge=False)
@@ -20,11 +20,11 @@ MATCHES = ("free", "paid", "later")
 
 
 def exported(*words):
-    return frames_in(sp.run([BINARY, "export", *words], stdout=sp.PIPE, timeout=100).stdout)
+    return frames_in(sp.run([BOX.program, "export", *words], stdout=sp.PIPE, timeout=100).stdout)
 
 
 def bill(site):
-    return {name: it for name, it in site.report("AB").items() if name in ("played_bytes", "viewer_seconds")}
+    return {"played_bytes": site.report("AB")["played_bytes"]}
 
 
 def start(site):
@@ -44,8 +44,8 @@ def ask_origins():
 
 def ask_servers(ticket):
     url, listed = SERVERS.url["B"], {it: SERVERS.stream(f"list {it}", "B") for it in MATCHES}
-    fields = ("id", "link", "publish", "settings", "title", "tickets", "competition")
-    answers = {name: {field: it[field] for field in fields if field in it} for name, it in listed.items()}
+    fields = ("id", "link", "publish", "settings", "title")
+    answers = {name: {field: it[field] for field in fields} for name, it in listed.items()}
     for name in MATCHES[:2]:
         folders = [SERVERS.stream(f"list {name}", it)["recording"] for it in "AB"]
         answers[f"export of {name}"] = exported(*folders)

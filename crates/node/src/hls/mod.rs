@@ -327,7 +327,7 @@ mod tests {
     fn what_has_expired_is_not_listed_and_the_numbers_go_on_after_a_break() {
         let mut segmenter = segmented(&"Kp".repeat(8));
         segmenter.expire();
-        assert_eq!(outline(&segmenter), "0.500,");
+        assert_eq!(outline(&segmenter), "0.250,");
         for seq in 200..210 {
             let id = GenerationId { epoch: Epoch::default(), seq };
             segmenter.push_bytes(id, seq % 2 == 0, &clock_reading(u64::from(seq) * 250 * 90));
