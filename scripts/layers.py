@@ -25,7 +25,7 @@ LAYERS = {
         "origin viewer simulation",
     ],
     "node": [
-        "clock socket socket_options stream_tag samples",
+        "clock socket socket_options stream_tag samples text_file",
         "bpf egress throttle",
         "admission udp",
         "driver tcp port_map hls",

@@ -102,7 +102,7 @@ impl Args {
         status: &Status,
     ) -> Result<Renewals> {
         let bound = socket.beneath().local_addr()?;
-        let (files, page) = (self.load_certificate(&tls)?, self.load_page(link)?);
+        let (files, page) = (self.load_certificate(name, &tls)?, self.load_page(link)?);
         let page = match page {
             Some(page) if objects.as_ref().is_some_and(|it| it.status.serves_hls) => {
                 Some(page.using_hls()?)
@@ -168,10 +168,15 @@ impl Args {
         })
     }
 
-    fn load_certificate(&self, tls: &Option<Tls>) -> Result<Option<CertificateFiles>> {
+    fn load_certificate(&self, name: &str, tls: &Option<Tls>) -> Result<Option<CertificateFiles>> {
         let (Some(chain), Some(tls)) = (&self.tls_cert, tls) else { return Ok(None) };
-        let files =
-            CertificateFiles::load(chain, self.tls_key.as_ref().unwrap_or(chain), tls.clone());
+        let host = name.rsplit_once(':').map_or(name, |(host, _)| host).trim_matches(['[', ']']);
+        let files = CertificateFiles::load(
+            chain,
+            self.tls_key.as_ref().unwrap_or(chain),
+            host,
+            tls.clone(),
+        );
         files.map(Some).map_err(|error| anyhow!("check --tls-cert and --tls-key: {error}"))
     }
 

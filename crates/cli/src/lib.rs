@@ -38,7 +38,6 @@ mod status;
 mod stream;
 #[cfg(unix)]
 mod survivor;
-mod text_file;
 #[cfg(unix)]
 mod ticket;
 #[cfg(unix)]
@@ -54,6 +53,7 @@ use std::process::ExitCode;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use clap_complete::Shell;
+use swarmcast_node::text_file;
 use swarmcast_proto::TimeDelta;
 
 #[cfg(unix)]

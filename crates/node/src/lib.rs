@@ -26,6 +26,7 @@ mod socket;
 mod socket_options;
 mod stream_tag;
 pub mod tcp;
+pub mod text_file;
 mod throttle;
 mod udp;
 mod webrtc;

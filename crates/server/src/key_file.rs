@@ -36,8 +36,7 @@ pub fn load(path: &Path) -> Result<Option<SigningKey>, KeyError> {
     };
     let mut text = Vec::new();
     (&file).take(1024).read_to_end(&mut text).map_err(io)?;
-    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
-    let secret = hex::FromHex::from_hex(text.trim_ascii())
+    let secret = hex::FromHex::from_hex(swarmcast_node::text_file::decode(&text).map_err(io)?)
         .map_err(|_| KeyError::Malformed(path.to_owned()))?;
     if file.metadata().map_err(io)?.permissions().mode() & 0o077 != 0 {
         return Err(KeyError::Exposed(path.to_owned()));

@@ -3,12 +3,28 @@
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::server::ParsedCertificate;
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
 const SHORTEST_RETRY: Duration = Duration::from_secs(1);
+
+/// Fails if a viewer would refuse the first certificate in `pem` for its dates, or as not of `host`.
+pub(crate) fn check_use(pem: &[u8], host: &str) -> io::Result<()> {
+    let Validity { from, until } = Validity::of(pem)?;
+    if !(from..=until).contains(&SystemTime::now()) {
+        let [from, until] = [from, until].map(humantime::format_rfc3339_seconds);
+        return Err(io::Error::other(format!("the file's is valid only from {from} to {until}")));
+    }
+    let der = CertificateDer::from_pem_slice(pem).map_err(io::Error::other)?;
+    let name = ServerName::try_from(host).map_err(io::Error::other)?;
+    ParsedCertificate::try_from(&der)
+        .and_then(|it| verify_server_name(&it, &name))
+        .map_err(|_| io::Error::other(format!("the file's is not for {host}")))
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Validity {
