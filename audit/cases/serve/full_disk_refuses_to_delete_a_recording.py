@@ -20,7 +20,7 @@ def is_deleted(tag, nth, is_filled):
     server.start().ready()
     if is_filled:
         sh(f"head -c 30000000 /dev/zero > {tag}/other || true")
-    print(tag, server.call("DELETE", "streams/derby?recording=delete"))
+    print(tag, server.call("DELETE", f"streams/{match['id']}?recording=delete"))
     return wait_for(lambda: not os.path.exists(path(match["recording"])), 8)
 
 

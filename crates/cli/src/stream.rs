@@ -147,9 +147,11 @@ pub fn parse_server(text: &str) -> Result<String, &'static str> {
 /// What an answer of the API says is wrong.
 pub fn error_in(status: u16, body: &[u8]) -> String {
     let answer: Value = serde_json::from_slice(body).unwrap_or_default();
-    answer["error"]
-        .as_str()
-        .map_or(format!("it answers {status}, and may not be `swarmcast serve`"), String::from)
+    match (answer["error"].as_str(), status) {
+        (Some(error), _) => error.into(),
+        (_, 413) => "a proxy before it answers 413; give that the `location /api/` of deploy/nginx/proxy.conf".into(),
+        _ => format!("it answers {status}, and may not be `swarmcast serve`"),
+    }
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -159,17 +161,24 @@ pub fn run(args: &Args) -> Result<()> {
         }
         Action::List { name: None } => args.call("GET", "streams", None),
         Action::List { name: Some(name) } => args.call("GET", &format!("streams/{name}"), None),
-        Action::End { name } => args.call_each("POST", &args.look_up(name)?, "/end"),
+        Action::End { name } => args.call_each("POST", &args.look_up(name)?.0, "/end"),
         Action::Remove { name, delete_recording: false } => {
-            args.call_each("DELETE", &args.look_up(name)?, "")
+            args.call_each("DELETE", &args.look_up(name)?.0, "")
         }
         Action::Remove { name, delete_recording: true } => {
-            let ids = args.look_up(name)?;
+            let (ids, is_alone) = args.look_up(name)?;
             ensure!(
                 ids.len() == 1,
                 "more than one stream is called {name}; give one of the ids {}",
                 ids.join(", ")
             );
+            if is_alone && ids[0] != *name {
+                args.call_each("DELETE", &ids, "")?;
+                bail!(
+                    "{name} is removed, but its recording is kept: the other server does not answer, and may have given that name to another match; to delete it, run: swarmcast stream remove {} --delete-recording",
+                    ids[0]
+                );
+            }
             args.call_each("DELETE", &ids, "?recording=delete")
         }
         Action::Ticket(ticket) => args.call("POST", "tickets", Some(json!(ticket))),
@@ -195,11 +204,20 @@ pub fn run(args: &Args) -> Result<()> {
 impl Args {
     /// The ids of the streams that are listed under `name`, so that a request which is held up can
     /// reach no other. With none it is the name, by which the server deletes nothing.
-    fn look_up(&self, name: &str) -> Result<Vec<String>> {
+    /// It also says whether the server could not ask the other one.
+    fn look_up(&self, name: &str) -> Result<(Vec<String>, bool)> {
         let all = self.call("GET", "streams", None)?;
         let streams = all["streams"].as_array().into_iter().flatten();
-        let ids = Vec::from_iter(streams.filter(|it| it["name"] == name).map(|it| text(&it["id"])));
-        Ok(if ids.is_empty() { vec![name.into()] } else { ids })
+        let streams = streams.filter(|it| it["name"] == name);
+        let new_ids = all["added_meanwhile"].as_array().cloned().unwrap_or_default();
+        if let Some(new) = streams.clone().find(|it| new_ids.contains(&it["id"])) {
+            bail!(
+                "while this waited, the name {name} passed to another stream; if you mean that one, give its id, {}",
+                text(&new["id"])
+            );
+        }
+        let ids = Vec::from_iter(streams.map(|it| text(&it["id"])));
+        Ok((if ids.is_empty() { vec![name.into()] } else { ids }, all["on_standby"] == false))
     }
 
     /// Returns the last answer.

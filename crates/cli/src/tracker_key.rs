@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use swarmcast_node::{clock, fresh_seed};
 use swarmcast_proto::TrackerKey;
 use swarmcast_proto::wire::ServerName;
+use swarmcast_server::durable::{self, Readers};
 
 use crate::{link_file, text_file, ticket};
 
@@ -20,6 +21,7 @@ Examples:
   swarmcast tracker-key --data match --withdraw 5f3a09c1      and the same at the standby";
 
 const WITHDRAWN: &str = "withdrawn-trackers";
+const LEARNT: &str = "withdrawn-trackers.learnt";
 const READABLE: u32 = 0o644;
 /// In a data folder, it is the operator's word that the other origin is lost. The origin deletes it.
 pub const CARRY_ON: &str = "carry-on";
@@ -125,8 +127,17 @@ pub fn withdraw(data: &Path, id: u32) -> Result<()> {
 
 /// The ids of the keys that have been withdrawn in an origin's data folder.
 pub fn withdrawn(data: &Path) -> Result<BTreeSet<u32>> {
-    let path = data.join(WITHDRAWN);
-    let text = match text_file::read(&path) {
+    Ok(&ids_in(&data.join(WITHDRAWN))? | &ids_in(&data.join(LEARNT))?)
+}
+
+/// Keeps all the `ids` that an origin knows. They have a file of their own, since the other may be root's.
+pub fn save_learnt(data: &Path, ids: &BTreeSet<u32>) -> io::Result<()> {
+    let lines = Vec::from_iter(ids.iter().map(|id| format!("{id:08x}\n")));
+    durable::replace(&data.join(LEARNT), lines.concat().as_bytes(), Readers::Anyone)
+}
+
+fn ids_in(path: &Path) -> Result<BTreeSet<u32>> {
+    let text = match text_file::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
         text => text.map_err(|error| anyhow!("cannot read {}: {error}", path.display()))?,
     };

@@ -90,7 +90,7 @@ impl Withdrawals {
 
     /// All that are known. It also saves them, so it may wait for the disk.
     pub fn gather(&self) -> Withdrawn {
-        let Withdrawn { ids: saved, mut trouble, .. } = Withdrawn::in_folder(&self.data);
+        let Withdrawn { ids: saved, trouble, .. } = Withdrawn::in_folder(&self.data);
         self.learn(&saved);
         let is_told = fs::remove_file(self.data.join(CARRY_ON)).is_ok();
         let mut state = self.state.lock();
@@ -101,11 +101,9 @@ impl Withdrawals {
         if is_whole {
             self.memory.lock().keep(ids.clone());
         }
-        if trouble.is_none() {
-            trouble = ids
-                .difference(&saved)
-                .try_for_each(|&id| tracker_key::withdraw(&self.data, id))
-                .err();
+        if trouble.is_none() && !ids.is_subset(&saved) {
+            // If the disk fails they hold here all the same, and the next call tries again.
+            let _ = tracker_key::save_learnt(&self.data, &ids);
         }
         Withdrawn { ids: Ids::clone(&ids), trouble, is_catching_up: !is_whole, unheard: fault }
     }
@@ -197,6 +195,7 @@ mod tests {
         assert_eq!(refused(&origin, None), None);
         assert_eq!(refused(&origin, Some(other)), Some(vec![7]));
         assert_eq!(tracker_key::withdrawn(a).unwrap(), [7].into());
+        assert!(!a.join("withdrawn-trackers").exists(), "that file is the operator's");
 
         lose_disk();
         assert_eq!(refused(&start(a), None), Some(vec![7]));

@@ -13,6 +13,7 @@ use swarmcast_node::clock;
 use swarmcast_server::Ingest;
 use swarmcast_server::gateway::{self, ApiCaller, ApiRequest, ApiResponse};
 
+use super::arrivals::Arrivals;
 use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::edits::Author;
 use super::host::Host;
@@ -22,7 +23,7 @@ use super::requests::{self, Answer, Target, no_such_stream};
 use super::settings::Settings;
 use super::store::Store;
 use super::streams::{Stream, Streams};
-use super::{description, tickets};
+use super::{deletions, description, tickets};
 use crate::directory::{self, Directory};
 
 const OPENAPI: &str = include_str!("openapi.json");
@@ -36,6 +37,7 @@ pub struct Api {
     /// Callers from here are on this machine.
     pub own_ip: IpAddr,
     pub store: Arc<Store>,
+    pub arrivals: Mutex<Arrivals>,
     pub pair: Option<Arc<Pair>>,
     pub inlets: Vec<Inlet>,
     /// These are empty until the server has caught up.
@@ -107,6 +109,22 @@ impl gateway::Api for Api {
 }
 
 impl Api {
+    pub fn watch_for_pauses(self: Arc<Self>) {
+        swarmcast_server::vital::spawn(move || {
+            loop {
+                self.on_arrival();
+                thread::sleep(Duration::from_millis(100));
+            }
+        });
+    }
+
+    fn on_arrival(&self) -> Arc<Catalogue> {
+        let mut arrivals = self.arrivals.lock();
+        // In this order, a pause between the two is seen.
+        let current = self.store.read();
+        arrivals.look(clock::now(), current)
+    }
+
     fn route(&self, request: &ApiRequest, body: &[u8]) -> Answer {
         let caller = &request.caller;
         let sealed =
@@ -134,7 +152,7 @@ impl Api {
                 ));
             }
         };
-        let target = |name| Target::new(name, &self.store.read());
+        let target = |name| Target::new(name, &self.on_arrival());
         match (&request.method[..], &path[..]) {
             ("DELETE", _) | ("POST", ["streams", _, "end"])
                 if !matches!(body.trim_ascii(), b"" | b"{}") =>
@@ -247,11 +265,17 @@ impl Api {
     }
 
     fn list(&self, caller: &ApiCaller) -> Answer {
-        let (host, streams) = (self.catch_up()?, self.streams(caller)?);
+        let before = self.on_arrival();
+        let on_standby = self.pair.as_ref().map(|pair| pair.refresh().is_some());
+        let (host, streams) = (self.host()?, self.streams(caller)?);
         let mut all = Vec::from_iter(streams.listed());
         all.sort_by_key(|&(id, it)| it.record.name(id));
+        let new = all.iter().filter(|(id, _)| !before.streams.contains_key(id));
+        let new = Vec::from_iter(new.map(|(id, _)| id.in_full()));
         let all = all.into_iter().map(|(id, it)| self.describe(host, (id, &it.record, Some(it))));
-        Ok(ApiResponse::json(200, &json!({ "streams": Vec::from_iter(all) })))
+        let all = Vec::from_iter(all);
+        let answer = json!({ "streams": all, "added_meanwhile": new, "on_standby": on_standby });
+        Ok(ApiResponse::json(200, &answer))
     }
 
     /// A ticket changes nothing, so it waits for no disk.
@@ -279,7 +303,21 @@ impl Api {
         let side = self.pair.as_ref().is_some_and(|it| it.is_standby).into();
         let is_alone = matches!(reservation, Some(None));
         let author = Author { side, unix_ms: clock::wall().as_millis() as u64, is_alone };
-        let change = self.commit(caller, |it| requests::put(it, target, settings, author))?;
+        let change = self.commit(caller, |catalogue| {
+            let (id, status) = requests::put(catalogue, target, settings, author)?;
+            let record = &catalogue.streams[&id];
+            if status == 201
+                && !record.settings.tickets
+                && self.store.folder_for(&id, record).is_paid()
+            {
+                let why = "tickets: its recording is of a paid match; give it as before";
+                return Err(ApiResponse::error(409, why));
+            }
+            Ok((id, status))
+        })?;
+        if change.status == 201 {
+            self.arrivals.lock().note_added(&change.id, &change.record);
+        }
         Ok(self.confirm_stream(host, &change, caller))
     }
 
@@ -297,7 +335,7 @@ impl Api {
         let change = self.commit(caller, |catalogue| {
             let id = requests::advance(catalogue, target, stage)?;
             if stage == Stage::Deleted {
-                let owned = self.store.folder(&id).check_owner(&host.secret);
+                let owned = deletions::check(&self.store, &id, &host.secret, host.side());
                 owned.map_err(|error| ApiResponse::error(409, error))?;
             }
             Ok((id, 200))

@@ -86,6 +86,9 @@ pub struct Record {
     /// What the first server has counted, and what the standby has.
     #[serde(default, skip_serializing_if = "is_default")]
     pub summaries: [Summary; 2],
+    /// Whether each has deleted its recording. Whatever is there afterwards has been restored.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub deleted_by: [bool; 2],
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -121,8 +124,8 @@ impl Record {
     pub fn advance(&mut self, stage: Stage) {
         self.stage = self.stage.max(stage);
         if self.stage >= Stage::Removed {
-            let Self { stage, alias, owns_name, .. } = std::mem::take(self);
-            *self = Self { stage, alias, owns_name, ..Self::default() };
+            let Self { stage, alias, owns_name, deleted_by, .. } = std::mem::take(self);
+            *self = Self { stage, alias, owns_name, deleted_by, ..Self::default() };
         }
     }
 
@@ -139,6 +142,7 @@ impl Record {
         self.edits.merge(other.edits);
         self.restated.merge(other.restated);
         self.owns_name |= other.owns_name;
+        self.deleted_by = [0, 1].map(|nth| self.deleted_by[nth] || other.deleted_by[nth]);
         self.settings = self.edits.applied_to((&self.settings).max(&other.settings))?;
         self.summaries = [0, 1].map(|nth| self.summaries[nth].latest(other.summaries[nth]));
         self.alias = self.alias.take().max(other.alias);
@@ -303,6 +307,7 @@ mod tests {
         for (requests, holds, gives_way) in [
             (&[(0, "new", true), (1, "old", true)][..], "old", "new"),
             (&[(0, "new", true), (1, "old", false)], "new", "old"),
+            (&[(0, "new", true), (1, "old", false), (1, "old", false)], "new", "old"),
             (&[(1, "a", true), (0, "b", true), (0, "c", true)], "c", "a"),
         ] {
             assert_eq!(after_parting(requests), (holds.into(), vec![gives_way.into()]));

@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
 use super::catalogue::StreamId;
@@ -13,6 +14,31 @@ use super::keys::ServerSecret;
 use super::store::Store;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Fails if the server on this `side` would not delete the stream's recording.
+pub fn check(store: &Store, id: &StreamId, secret: &ServerSecret, side: usize) -> Result<()> {
+    // In this order, a deletion that ends meanwhile is not taken for a restored recording.
+    let (is_done, folder) = (store.read().streams[id].deleted_by[side], store.folder(id));
+    ensure!(
+        !is_done || !folder.path().try_exists()?,
+        "{} was put back after it was deleted; delete it by hand",
+        folder.path().display()
+    );
+    folder.check_owner(secret)
+}
+
+/// The catalogue notes it, so the other server remembers even if this one's whole folder is restored.
+pub fn delete_once(store: &Store, id: &StreamId, secret: &ServerSecret, side: usize) -> Result<()> {
+    if store.read().streams[id].deleted_by[side] {
+        check(store, id, secret, side).unwrap_or_else(|why| tracing::warn!("{why}."));
+        return Ok(());
+    }
+    store.folder(id).delete(secret)?;
+    store.change(|catalogue| {
+        catalogue.streams.get_mut(id).expect("no record is ever dropped").deleted_by[side] = true;
+        Ok(())
+    })?
+}
 
 pub struct Deletions {
     ordered: BTreeSet<StreamId>,
@@ -23,7 +49,7 @@ pub struct Deletions {
 
 impl Deletions {
     /// It has a thread, since a disk can stall.
-    pub fn start(store: Arc<Store>, secret: ServerSecret) -> Self {
+    pub fn start(store: Arc<Store>, secret: ServerSecret, side: usize) -> Self {
         let (orders, to_obey) = mpsc::channel();
         let this = Self { ordered: BTreeSet::new(), orders, faults: Arc::default() };
         let faults = this.faults.clone();
@@ -35,7 +61,7 @@ impl Deletions {
                     Err(RecvTimeoutError::Disconnected) => return,
                 };
                 for id in due {
-                    let Err(error) = store.folder(&id).delete(&secret) else {
+                    let Err(error) = delete_once(&store, &id, &secret, side) else {
                         faults.lock().remove(&id);
                         continue;
                     };

@@ -44,9 +44,13 @@ impl Edits {
     /// Notes what differs between two sets of settings. It also settles every conflict.
     ///
     /// A lone server cannot tell whether a value that it has already is meant to undo the other's
-    /// change. It is, if the request changes nothing else. Otherwise it is only `restated`.
+    /// change. It is, if the request changes nothing else, and is no repeat of one that did.
+    /// Otherwise it is only `restated`.
     pub fn note(&mut self, restated: &mut Self, [before, after]: [&Settings; 2], author: Author) {
-        let insists = author.is_alone && before == after;
+        let is_repeat = restated.latest_ms(author.side).is_some_and(|at_ms| {
+            [0, 1].into_iter().all(|side| self.latest_ms(side) <= Some(at_ms))
+        });
+        let insists = author.is_alone && before == after && !is_repeat;
         let disputed = Vec::from_iter(self.conflicts(restated).map(|(field, _)| field.to_owned()));
         let before = fields_of(before);
         for (field, value) in fields_of(after) {
@@ -65,6 +69,10 @@ impl Edits {
                 restated.0.entry(field).or_default()[author.side] = Some(edit);
             }
         }
+    }
+
+    fn latest_ms(&self, side: usize) -> Option<u64> {
+        self.0.values().filter_map(|edits| Some(edits[side].as_ref()?.at_ms)).max()
     }
 
     fn last(&self, field: &str, side: usize) -> Option<&Edit> {

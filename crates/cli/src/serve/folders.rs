@@ -1,7 +1,7 @@
 //! Which folder is each stream's. See journal 1740.
 //!
 //! People look for a recording by its stream's name, so that is what its folder is called if it is
-//! free. A file in it then says whose it is. Any other folder is called by its stream's id.
+//! free. A file in it, or its link, then says whose it is. Any other folder is called by its stream's id.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -18,9 +18,8 @@ use crate::{link_file, text_file};
 pub struct Folder {
     id: StreamId,
     by_id: PathBuf,
-    by_name: Option<PathBuf>,
-    /// An empty folder, which says that this server has carried out the deletion.
-    receipt: PathBuf,
+    by_name: PathBuf,
+    owns_name: bool,
 }
 
 impl Folder {
@@ -29,9 +28,9 @@ impl Folder {
         let plain = StreamId { name: record.name(id).into(), number: id.number };
         Self {
             id: id.clone(),
-            receipt: streams.with_file_name("deleted").join(id.in_full()),
             by_id: streams.join(id.to_string()),
-            by_name: record.owns_name.then(|| streams.join(plain.to_string())),
+            by_name: streams.join(plain.to_string()),
+            owns_name: record.owns_name,
         }
     }
 
@@ -40,13 +39,18 @@ impl Folder {
     }
 
     pub fn path(&self) -> &Path {
+        let named = &self.by_name;
         // One that cannot be looked into may be ours, and must not pass for absent.
-        let may_be_ours = |it: &&PathBuf| self.label_in(it).try_exists().unwrap_or(it.is_dir());
-        self.by_name
-            .as_ref()
-            .filter(|_| !self.by_id.exists())
-            .filter(may_be_ours)
-            .unwrap_or(&self.by_id)
+        let may_be_ours = || {
+            self.label_in(named).try_exists().unwrap_or(self.owns_name && named.is_dir())
+                || link_file::read(named).is_ok_and(|it| it.name.as_ref() == Some(&self.id.name))
+        };
+        if !self.by_id.exists() && may_be_ours() { named } else { &self.by_id }
+    }
+
+    /// Whether it holds a recording that needed a ticket.
+    pub fn is_paid(&self) -> bool {
+        link_file::read(self.path()).is_ok_and(|it| it.paid)
     }
 
     /// Makes it, if there is none. It never takes over a folder that exists.
@@ -55,10 +59,10 @@ impl Folder {
             return Ok(());
         }
         create_durably(&self.by_id)?;
-        let Some(by_name) = self.by_name.as_ref().filter(|it| it.symlink_metadata().is_err())
-        else {
+        let by_name = &self.by_name;
+        if !self.owns_name || by_name.symlink_metadata().is_ok() {
             return Ok(());
-        };
+        }
         File::create(self.label_in(&self.by_id))?;
         File::open(&self.by_id)?.sync_all()?;
         fs::rename(&self.by_id, by_name)?;
@@ -68,12 +72,6 @@ impl Folder {
     /// Fails if it holds another stream's recording, or may do so.
     pub fn check_owner(&self, secret: &ServerSecret) -> Result<()> {
         let (folder, stream) = (self.path(), secret.stream_key(&self.id).stream());
-        let is_restored = folder.try_exists()? && self.receipt.try_exists()?;
-        ensure!(
-            !is_restored,
-            "{} was put back after it was deleted; delete it by hand",
-            folder.display()
-        );
         let has_our_link = link_file::read(folder).is_ok_and(|it| it.stream == stream);
         let key = text_file::read(folder.join("key"));
         let is_ours = match key.map(<[u8; 32] as hex::FromHex>::from_hex) {
@@ -86,11 +84,7 @@ impl Folder {
         Ok(())
     }
 
-    /// It is done only once, since whatever is there later has been restored.
     pub fn delete(&self, secret: &ServerSecret) -> Result<()> {
-        if self.receipt.try_exists()? {
-            return Ok(());
-        }
         let folder = self.path();
         if folder.try_exists()? {
             self.check_owner(secret)?;
@@ -99,7 +93,6 @@ impl Folder {
             fs::remove_dir_all(&self.by_id)?;
             tracing::info!("Deleted {}.", folder.display());
         }
-        File::open(self.by_id.with_file_name("."))?.sync_all()?;
-        Ok(create_durably(&self.receipt)?)
+        Ok(File::open(self.by_id.with_file_name("."))?.sync_all()?)
     }
 }

@@ -6,6 +6,7 @@
 //! ```
 
 mod api;
+mod arrivals;
 mod body;
 mod catalogue;
 mod challenge;
@@ -23,6 +24,7 @@ mod pages;
 mod pair;
 mod replay_copies;
 mod requests;
+mod room;
 mod settings;
 mod state;
 mod store;
@@ -226,6 +228,7 @@ impl Front {
         let api = Arc::new(Api {
             token,
             own_ip: bound.ip(),
+            arrivals: arrivals::Arrivals::new(swarmcast_node::clock::now(), store.read()).into(),
             store,
             pair: pair.clone(),
             inlets,
@@ -234,6 +237,7 @@ impl Front {
             directory: OnceLock::new(),
         });
         gateway.set_api(api.clone());
+        api.clone().watch_for_pauses();
         token::note_address(&args.data, bound)?;
         pair.into_iter().for_each(|pair| _ = swarmcast_server::vital::spawn(move || pair.run()));
         let (reader, port) = (Some(port.start_sharing()?), Arc::new(port.into()));

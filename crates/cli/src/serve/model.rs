@@ -11,13 +11,11 @@ use tempfile::TempDir;
 
 use super::catalogue::{Catalogue, Stage, StreamId};
 use super::edits::Author;
-use super::folders::Folder;
-use super::keys::ServerSecret;
 use super::pair::Pair;
 use super::requests::{Target, advance, put};
 use super::settings::Settings;
 use super::store::Store;
-use super::withdrawals;
+use super::{deletions, withdrawals};
 use crate::directory::Line;
 use crate::survivor::SurvivorCopy;
 
@@ -306,15 +304,83 @@ fn a_server_with_no_keys_cannot_carry_on_and_still_joins_the_other() {
     assert!(first.replicate() && first.has_caught_up());
 }
 
+fn add(store: &Store, name: &str) -> Option<StreamId> {
+    let (target, author) =
+        (Target::new(name, &store.read()), Author { side: 0, unix_ms: 0, is_alone: false });
+    let (id, _) = store.change(|it| put(it, &target, Settings::default(), author)).unwrap().ok()?;
+    store.folder(&id).create().unwrap();
+    Some(id)
+}
+
+fn delete(store: &Store, id: &StreamId) {
+    let name = id.in_full();
+    let target = Target::new(&name, &store.read());
+    store.change(|it| advance(it, &target, Stage::Deleted)).unwrap().unwrap();
+}
+
 #[test]
 fn a_recording_that_is_restored_is_not_deleted_again() {
-    let data = TempDir::new().unwrap();
-    let (id, secret) = (StreamId { name: "cup".into(), number: 1 }, ServerSecret([1; 32]));
-    let folder = Folder::new(&data.path().join("streams"), &id, &Default::default());
-    for is_restored in [false, true] {
-        folder.create().unwrap();
-        folder.delete(&secret).unwrap();
-        assert_eq!(folder.path().exists(), is_restored);
+    for restores_list in [false, true] {
+        let servers = Servers::new();
+        let (pair, store) = servers.get(0).unwrap();
+        let (id, secret) = (add(&store, "cup").unwrap(), store.read().secret.unwrap());
+        let file = servers.data(0).join("streams.json");
+        let backup = fs::read(&file).unwrap();
+        delete(&store, &id);
+        deletions::delete_once(&store, &id, &secret, 0).unwrap();
+        assert!(!store.folder_of(&id).exists() && pair.replicate());
+        store.folder(&id).create().unwrap();
+        restores_list.then(|| fs::write(&file, backup).unwrap());
+        drop((pair, store));
+
+        servers.start(0);
+        let (pair, store) = servers.get(0).unwrap();
+        assert!(pair.replicate());
+        deletions::delete_once(&store, &id, &secret, 0).unwrap();
+        assert!(store.folder_of(&id).exists());
+        let would_delete = deletions::check(&store, &id, &secret, 0);
+        assert!(would_delete.is_err(), "the API would confirm another deletion");
     }
-    assert!(folder.check_owner(&secret).is_err(), "the API would confirm another deletion");
+}
+
+#[test]
+fn a_match_that_a_restored_list_lacks_comes_back_by_its_id_with_its_folder() {
+    let data = TempDir::new().unwrap();
+    let open = || Store::open(data.path()).unwrap();
+    open().begin().unwrap();
+    let backup = fs::read(data.path().join("streams.json")).unwrap();
+    let id = add(&open(), "cup").unwrap();
+    fs::write(data.path().join("streams.json"), backup).unwrap();
+    let store = open();
+    assert_eq!(add(&store, "cup.1"), None);
+    assert_eq!(add(&store, &id.in_full()).as_ref(), Some(&id));
+    assert!(store.folder_of(&id).ends_with("streams/cup"));
+    delete(&store, &id);
+    assert_eq!(add(&store, &id.in_full()), None);
+}
+
+#[test]
+fn a_folder_that_was_copied_without_its_label_is_known_by_its_link() {
+    let data = TempDir::new().unwrap();
+    let store = Store::open(data.path()).unwrap();
+    let id = add(&store, "cup").unwrap();
+    let folder = store.folder_of(&id);
+    fs::remove_file(folder.join(format!("id-{}", id.in_full()))).unwrap();
+    for (name, is_ours) in [("cup", false), (&id.name[..], true)] {
+        let link = format!("swarmcast://{}@a.test:1?name={name}", "ab".repeat(32));
+        fs::write(folder.join("link"), link).unwrap();
+        assert_eq!(store.folder_of(&id) == folder, is_ours);
+    }
+}
+
+#[test]
+fn a_server_that_cannot_save_goes_by_the_others_list_and_does_not_claim_to_have_it() {
+    let servers = Servers::new();
+    let [(_, failing), (pair, store)] = [0, 1].map(|side| servers.get(side).unwrap());
+    let draft = servers.data(0).join("streams.json.new");
+    fs::create_dir(&draft).unwrap();
+    add(&store, "cup").unwrap();
+    assert!(!pair.replicate() && !pair.replicate() && failing.read() == store.read());
+    fs::remove_dir(&draft).unwrap();
+    assert!(pair.replicate() && failing.saved() == store.read());
 }

@@ -159,15 +159,11 @@ impl Pair {
     fn recall(&self) -> Result<Memory> {
         let Some(copy) = self.survivor.lock().read()? else { return Ok(Memory::Empty) };
         Ok(match copy.secret.map_or(Some(false), |it| self.store.has_secret(it)) {
-            Some(true) => self.merge(copy).map(|()| Memory::Merged)?,
+            Some(true) => self.store.merge(copy).map(|()| Memory::Merged)?,
             Some(false) => Memory::Empty,
             // A folder that was emptied may be meant as a new start.
             None => Memory::InDoubt(copy),
         })
-    }
-
-    fn merge(&self, theirs: Catalogue) -> Result<()> {
-        self.store.change(|ours| ours.merge(theirs))?
     }
 
     /// Takes the operator's word that the other server is lost.
@@ -176,7 +172,7 @@ impl Pair {
             return Ok(());
         }
         if let Memory::InDoubt(copy) = self.recall()? {
-            self.merge(copy)?;
+            self.store.merge(copy)?;
         }
         ensure!(
             self.store.read().secret.is_some(),
@@ -321,7 +317,7 @@ impl Pair {
             message.context("one of the two needs --standby, and the other --standby-for")?;
         let theirs = message.digest.clone();
         // An old catalogue undoes nothing. All else in a call counts only if that is fresh.
-        message.catalogue.take().map_or(Ok(()), |it| self.merge(it))?;
+        message.catalogue.take().map_or(Ok(()), |it| self.store.merge(it))?;
         let is_fresh =
             self.challenger.lock().accept(clock::now(), Seal::id_of(request), message.challenge);
         let call_again = !(is_fresh && self.take_in(message)?);
@@ -338,7 +334,7 @@ impl Pair {
     ) -> Message {
         // In this order, a stream that is being added is in one or the other.
         let adding = self.names_being_added();
-        let catalogue = self.store.read();
+        let catalogue = self.store.saved();
         let digest = catalogue.digest();
         let catalogue = sends_all(&digest).then(|| Catalogue::clone(&catalogue));
         Message {
@@ -364,7 +360,7 @@ impl Pair {
 
     /// Takes a fresh message. Returns whether our disk now has all that our memory had.
     fn take_in(&self, Message { digest, catalogue, wanted, inlets, .. }: Message) -> Result<bool> {
-        catalogue.map_or(Ok(()), |it| self.merge(it))?;
+        catalogue.map_or(Ok(()), |it| self.store.merge(it))?;
         // Our memory may have what neither disk has, and is about to be cleared.
         let is_in_doubt = !self.has_caught_up() && matches!(self.recall()?, Memory::InDoubt(_));
         if !self.is_standby && digest == Catalogue::default().digest() {

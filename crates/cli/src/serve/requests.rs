@@ -78,12 +78,28 @@ pub fn put(
 
 /// Keys and paths follow from an id. No list is sure to have every id that has been used, so it is
 /// drawn. See journal 1740.
-fn add(catalogue: &mut Catalogue, name: &str, is_alone: bool) -> Answer<StreamId> {
+fn draw_id(catalogue: &Catalogue, name: &str) -> Answer<(StreamId, String)> {
     let name = StreamUrl::parse_name(name).map_err(|error| ApiResponse::error(400, error))?;
     let number = catalogue.called(&name).iter().map(|(id, _)| id.number).max().unwrap_or(0) + 1;
     let seed = fresh_seed().map_err(|error| ApiResponse::error(500, error))?;
     let ending = hex::encode(&seed[..SUFFIX_BYTES]);
-    let id = StreamId { name: format!("{name:.STEM_CHARS$}-{ending}"), number };
+    Ok((StreamId { name: format!("{name:.STEM_CHARS$}-{ending}"), number }, name))
+}
+
+/// The same from an id that was drawn before, and that a restored list lacks.
+fn recall_id(text: &str) -> Option<(StreamId, String)> {
+    let id = StreamId::try_from(text.to_owned()).ok().filter(|it| it.in_full() == text)?;
+    let (name, ending) = id.name.rsplit_once('-')?;
+    hex::decode_to_slice(ending, &mut [0; SUFFIX_BYTES]).ok()?;
+    let name = StreamUrl::parse_name(name).ok()?;
+    (1..u32::MAX).contains(&id.number).then_some((id, name))
+}
+
+fn add(catalogue: &mut Catalogue, name: &str, is_alone: bool) -> Answer<StreamId> {
+    let (id, name) = recall_id(name).map_or_else(|| draw_id(catalogue, name), Ok)?;
+    if catalogue.streams.contains_key(&id) {
+        return Err(ApiResponse::error(409, "that stream has been removed for good"));
+    }
     let tag = |id| catalogue.secret.map(|secret| StreamTag::of(&secret.stream_key(id).stream()));
     let new_tag = tag(&id);
     if catalogue.last_named(&id.name).is_some()
@@ -96,7 +112,8 @@ fn add(catalogue: &mut Catalogue, name: &str, is_alone: bool) -> Answer<StreamId
             "by a rare chance its key begins as another stream's does; choose another name",
         ));
     }
-    let record = Record { alias: Some(name), owns_name: !is_alone, ..Record::default() };
+    let owns_name = !is_alone && catalogue.listed_as(&name).is_empty();
+    let record = Record { alias: Some(name), owns_name, ..Record::default() };
     catalogue.streams.insert(id.clone(), record);
     Ok(id)
 }

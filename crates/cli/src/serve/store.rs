@@ -6,15 +6,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use swarmcast_node::fresh_seed;
 use swarmcast_server::durable::{self, LoadError, Readers};
 use swarmcast_server::gateway::ApiCaller;
 use swarmcast_server::log::create_durably;
 
-use super::catalogue::{Catalogue, StreamId};
+use super::catalogue::{Catalogue, Record, StreamId};
 use super::folders::Folder;
 use super::keys::ServerSecret;
+use super::room;
 use crate::link_file;
 
 const FILE: &str = "streams.json";
@@ -27,6 +28,8 @@ pub struct Store {
     /// The folder's lock. Writers hold it in turn, so readers never wait for the disk.
     lock: Mutex<File>,
     durable: Mutex<Arc<Catalogue>>,
+    /// That and what only the other server's disk has, while ours cannot be written.
+    unsaved: Mutex<Option<Arc<Catalogue>>>,
 }
 
 impl Store {
@@ -52,11 +55,44 @@ impl Store {
                 LoadError::Failing(..) => anyhow!("{error}; check --data"),
             })?
             .unwrap_or_default();
-        Ok(Self { data: data.into(), lock: lock.into(), durable: Arc::new(catalogue).into() })
+        room::keep(data, encode(&catalogue).len());
+        let (lock, durable) = (lock.into(), Arc::new(catalogue).into());
+        Ok(Self { data: data.into(), lock, durable, unsaved: Mutex::default() })
     }
 
     pub fn read(&self) -> Arc<Catalogue> {
+        self.unsaved.lock().clone().unwrap_or_else(|| self.saved())
+    }
+
+    /// As much of it as this server's own disk has.
+    pub fn saved(&self) -> Arc<Catalogue> {
         self.durable.lock().clone()
+    }
+
+    /// Takes in a copy that is durable elsewhere, and so holds here even if it cannot be saved.
+    pub fn merge(&self, theirs: Catalogue) -> Result<()> {
+        let _turn = self.take_turn()?;
+        let mut both = Catalogue::clone(&self.read());
+        both.merge(theirs)?;
+        let both = Arc::new(both);
+        let outcome = self.save(both.clone(), || Ok(()));
+        Ok(outcome.inspect_err(|_| *self.unsaved.lock() = Some(both))?)
+    }
+
+    fn take_turn(&self) -> io::Result<MutexGuard<'_, File>> {
+        Ok(self.lock.try_lock_for(ApiCaller::PATIENCE).ok_or(ErrorKind::TimedOut)?)
+    }
+
+    fn save(&self, draft: Arc<Catalogue>, check: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        if draft != self.saved() {
+            let (path, bytes) = (self.data.join(FILE), encode(&draft));
+            let write = || durable::replace_if(&path, &bytes, Readers::Owner, &check);
+            room::spend_if_full(&self.data, write)?;
+            *self.durable.lock() = draft;
+            *self.unsaved.lock() = None;
+            room::keep(&self.data, bytes.len());
+        }
+        Ok(())
     }
 
     /// Applies all of `change`, or none of it. The outer error is the disk's.
@@ -75,13 +111,11 @@ impl Store {
     ) -> io::Result<Result<T, E>> {
         let check = || is_wanted().then_some(()).ok_or(io::Error::from(ErrorKind::TimedOut));
         check()?;
-        let _turn = self.lock.try_lock_for(ApiCaller::PATIENCE).ok_or(ErrorKind::TimedOut)?;
-        let before = self.read();
-        let mut draft = Catalogue::clone(&before);
+        let _turn = self.take_turn()?;
+        let mut draft = Catalogue::clone(&self.read());
         let outcome = change(&mut draft);
-        if outcome.is_ok() && draft != *before {
-            durable::replace_if(&self.data.join(FILE), &encode(&draft), Readers::Owner, check)?;
-            *self.durable.lock() = draft.into();
+        if outcome.is_ok() {
+            self.save(draft.into(), check)?;
         }
         Ok(outcome)
     }
@@ -109,7 +143,12 @@ impl Store {
     }
 
     pub fn folder(&self, stream: &StreamId) -> Folder {
-        Folder::new(&self.data.join(STREAMS), stream, &self.read().streams[stream])
+        self.folder_for(stream, &self.read().streams[stream])
+    }
+
+    /// The same for a stream that is still being added.
+    pub fn folder_for(&self, stream: &StreamId, record: &Record) -> Folder {
+        Folder::new(&self.data.join(STREAMS), stream, record)
     }
 
     /// It is laid out as an origin's data folder is.

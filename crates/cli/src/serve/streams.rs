@@ -221,7 +221,7 @@ impl Streams {
     pub fn new(host: Arc<Host>) -> Self {
         let (all, followed, changes, removed, front_page) = Default::default();
         Self {
-            deletions: Deletions::start(host.store.clone(), host.secret),
+            deletions: Deletions::start(host.store.clone(), host.secret, host.side()),
             replay_copies: ReplayCopies::default(),
             host,
             all,

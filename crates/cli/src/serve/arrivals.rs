@@ -1,0 +1,64 @@
+//! What the catalogue was when a request arrived. See journal 1752.
+//!
+//! A request that reaches a paused process is read only afterwards, and by then another thread may
+//! have taken in all that the other server did meanwhile.
+
+use std::sync::Arc;
+
+use swarmcast_proto::{Instant, TimeDelta};
+
+use super::catalogue::{Catalogue, Record, StreamId};
+
+/// This long between two looks is a pause.
+const PAUSE: TimeDelta = TimeDelta::millis(500);
+/// The requests that waited through a pause have all been read after this long.
+const BACKLOG: TimeDelta = TimeDelta::secs(2);
+
+pub struct Arrivals {
+    looked: Instant,
+    catalogue: Arc<Catalogue>,
+    held_until: Instant,
+}
+
+impl Arrivals {
+    pub fn new(now: Instant, catalogue: Arc<Catalogue>) -> Self {
+        Self { looked: now, catalogue, held_until: Instant::LONG_AGO }
+    }
+
+    /// What a request that is read `now` can have meant. Call it ten times a second too.
+    pub fn look(&mut self, now: Instant, current: Arc<Catalogue>) -> Arc<Catalogue> {
+        if now - std::mem::replace(&mut self.looked, now) > PAUSE {
+            self.held_until = now + BACKLOG;
+        }
+        if now >= self.held_until {
+            self.catalogue = current;
+        }
+        self.catalogue.clone()
+    }
+
+    /// This server has added a stream, so its caller may name it at once.
+    pub fn note_added(&mut self, id: &StreamId, record: &Record) {
+        Arc::make_mut(&mut self.catalogue).streams.insert(id.clone(), record.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_learnt_just_after_a_pause_is_not_what_a_waiting_request_meant() {
+        let at = |ms| Instant::ZERO + TimeDelta::millis(ms);
+        let id = StreamId { name: "cup".into(), number: 1 };
+        let later =
+            Arc::new(Catalogue { streams: [(id, Record::default())].into(), ..Default::default() });
+        let known = |looks: &[i64]| {
+            let mut arrivals = Arrivals::new(at(0), Arc::default());
+            Vec::from_iter(
+                looks.iter().map(|&ms| arrivals.look(at(ms), later.clone()).streams.len()),
+            )
+        };
+        assert_eq!(known(&[100]), [1]);
+        assert_eq!(known(&[9_000, 9_500, 10_000, 10_500, 11_000]), [0, 0, 0, 0, 1]);
+    }
+}
