@@ -46,9 +46,9 @@ def verdict(is_there, text):
 
 def wait_for(condition, seconds):
     end = time.time() + seconds
-    while time.time() < end and not condition():
+    while not (found := condition()) and time.time() < end:
         time.sleep(0.01)
-    return condition()
+    return found
 
 
 # Programs run in sessions of their own, which a timeout's signal does not reach.

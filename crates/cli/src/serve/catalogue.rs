@@ -280,6 +280,23 @@ mod tests {
         assert_eq!((b.conflicts().count(), b.settings), (0, titled("last")));
     }
 
+    #[test]
+    fn an_old_conflict_does_not_let_a_lone_server_undo_a_field_that_it_left_alone() {
+        let set = |record: &mut Record, side, unix_ms, title: &str, public| {
+            let settings = Settings { title: Some(title.into()), public, ..Settings::default() };
+            record.set(settings, Author { side, unix_ms, is_alone: true });
+        };
+        let [mut a, mut b]: [Record; 2] = Default::default();
+        set(&mut a, 0, 1, "a", true);
+        set(&mut b, 1, 2, "b", true);
+        a.merge(b).unwrap();
+        let mut b = a.clone();
+        set(&mut a, 0, 3, "new", true);
+        set(&mut b, 1, 4, "b", false);
+        a.merge(b).unwrap();
+        assert_eq!((a.settings.title.as_deref(), a.settings.public), (Some("new"), false));
+    }
+
     /// Both servers have the title "old" when they part. Each of `requests` is a side, a title, and `public`.
     fn after_parting(requests: &[(usize, &str, bool)]) -> (String, Vec<String>) {
         let settings = |title: &str, public| Settings {

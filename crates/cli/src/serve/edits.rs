@@ -41,7 +41,7 @@ fn overruled([a, b]: &[Option<Edit>; 2]) -> Option<&Edit> {
 }
 
 impl Edits {
-    /// Notes what differs between two sets of settings. It also settles every conflict.
+    /// Notes what differs between two sets of settings. With both servers there, it settles every conflict.
     ///
     /// A lone server cannot tell whether a value that it has already is meant to undo the other's
     /// change. It is, if the request changes nothing else, and is no repeat of one that did.
@@ -63,7 +63,8 @@ impl Edits {
                 value: value.to_string(),
                 replaced_ms: last_ms[1 - author.side],
             };
-            if insists || before[&field] != value || disputed.contains(&field) {
+            let settles = !author.is_alone && disputed.contains(&field);
+            if insists || before[&field] != value || settles {
                 self.0.entry(field).or_default()[author.side] = Some(edit);
             } else if author.is_alone {
                 restated.0.entry(field).or_default()[author.side] = Some(edit);

@@ -63,9 +63,14 @@ fn it_passes_a_sound_broadcast_and_names_a_closed_port_or_a_bad_certificate() {
         let home = internet.home("20mbit", "masquerade");
         internet.set_names("11.1.0.2 live.test\n2001:db8:1::2 live.test");
         issue(&rig, "live.test", 60);
-        let mut origin = origin_on(&server, &rig, &format!("--cap 20Mbit --listen [::]:443 {TLS}"));
-        let _encoder = Encoder::start(&mut origin);
-        origin.wait_to_say("live:");
+        let go_live = || {
+            let mut origin =
+                origin_on(&server, &rig, &format!("--cap 20Mbit --listen [::]:443 {TLS}"));
+            let encoder = Encoder::start(&mut origin);
+            origin.wait_to_say("live:");
+            (origin, encoder)
+        };
+        let (origin, encoder) = go_live();
         let check = || problems(&home.computer, &rig, "data/link");
         assert_only(check(), &[]);
 
@@ -78,14 +83,15 @@ fn it_passes_a_sound_broadcast_and_names_a_closed_port_or_a_bad_certificate() {
             assert_only(check(), expected);
             server.sh("nft flush chain inet wall in");
         }
-        for (renewals, (name, days, expected)) in (1..).zip([
-            ("live.test", 3, &[("origin certificate", "warning: it expires")][..]),
-            ("other.test", 60, &[("origin certificate", "another name"), NO_VIDEO_BY_HTTPS]),
-        ]) {
-            issue(&rig, name, days);
-            wait_until("it is in use", || origin.said().matches("renewed TLS").count() >= renewals);
-            assert_only(check(), expected);
-        }
+        issue(&rig, "live.test", 3);
+        origin.wait_to_say("renewed TLS");
+        assert_only(check(), &[("origin certificate", "warning: it expires")]);
+        // One for another name is taken only at a start.
+        issue(&rig, "other.test", 60);
+        origin.wait_to_say("Keeping the old TLS certificate: the file's is not for live.test");
+        drop((origin, encoder));
+        let _on_air = go_live();
+        assert_only(check(), &[("origin certificate", "another name"), NO_VIDEO_BY_HTTPS]);
         server.sh("nft add rule inet wall in udp dport 443 drop");
         assert!(check()["origin udp"].starts_with("failed"));
     });
