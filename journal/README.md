@@ -752,6 +752,21 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1661. A lost viewer keeps the call that would save it](1661-a-call-that-was-under-way.md)
 - [1662. Two faults from the check on seed 18](1662-two-faults-from-seed-18.md)
 - [1670. The check on seed 18](1670-the-check-on-seed-18.md)
+- [1700. A second retention deleted an only copy](1700-a-second-retention.md)
+- [1701. Waiting viewers filled the disk](1701-a-reserve-for-each-fixture.md)
+- [1702. The evidence for trimming the log](1702-evidence-for-trimming.md)
+- [1703. Retention went by files' dates](1703-retention-went-by-files-dates.md)
+- [1704. A stalled disk stopped the reading of input](1704-a-stalled-disk-stopped-the-reading.md)
+- [1705. Unread events cut a recording](1705-unread-events-cut-a-recording.md)
+- [1706. Two viewers wrote over each other](1706-two-viewers-shared-a-file.md)
+- [1707. The guide's relay dropped bursts](1707-the-relays-queue.md)
+- [1708. Old video was exported after new](1708-old-video-after-new.md)
+- [1709. A lost cover repeated video under retention](1709-a-lost-cover-under-retain.md)
+- [1710. `verify` passed missing video](1710-verify-passed-missing-video.md)
+- [1711. A power cut made `verify` fail for good](1711-zeros-after-a-power-cut.md)
+- [1712. Ended matches were never trimmed](1712-ended-matches-are-trimmed.md)
+- [1713. A filling disk deleted the other origin's video](1713-copies-may-be-the-only-ones.md)
+- [1714. A dead thread left a server half alive](1714-vital-threads.md)
 - [1740. Every match has an id of its own](1740-every-match-has-an-id-of-its-own.md)
 - [1741. A request reaches only the match that it meant](1741-a-request-reaches-only-the-match-that-it-meant.md)
 - [1742. A deletion's answer is true](1742-a-deletions-answer-is-true.md)
@@ -762,6 +777,17 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1747. Tickets wait for no disk](1747-tickets-wait-for-no-disk.md)
 - [1748. The reverse proxy refused every body](1748-the-reverse-proxy-refused-every-body.md)
 - [1749. A withdrawal that the server cannot read](1749-a-withdrawal-that-the-server-cannot-read.md)
+- [1750. Withdrawals outlive a disk](1750-withdrawals-outlive-a-disk.md)
+- [1751. A deletion is done once](1751-a-deletion-is-done-once.md)
+- [1752. A request that waited through a pause took the next match](1752-requests-that-wait-through-a-pause.md)
+- [1753. The command, repeated at a parted server, deleted a kept recording](1753-a-lone-server-deletes-only-by-id.md)
+- [1754. A repeated `PUT` undid the other server's changes](1754-a-repeated-edit.md)
+- [1755. A restored recording was not its match's](1755-a-folder-is-known-by-its-link.md)
+- [1756. A server with a full disk answered from a list that it knew to be old](1756-a-server-that-cannot-save.md)
+- [1757. A copy of `streams.json` no longer restored later matches](1757-a-match-comes-back-by-its-id.md)
+- [1758. A recording that came back with the whole data folder was deleted again](1758-a-deletion-is-noted-in-the-list.md)
+- [1759. A full disk refused the deletion that would free it](1759-room-for-the-list.md)
+- [1760. An origin that could not save a withdrawal could not start](1760-learnt-withdrawals.md)
 - [1780. A change of encoder repeated video](1780-lining-up-two-encoders.md)
 - [1781. An encoder in reserve went on air with old video](1781-a-reserve-has-a-clock.md)
 - [1782. Sound alone kept a backup off air](1782-an-encoder-with-no-picture.md)
@@ -777,6 +803,54 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1825. Ending a quiet match broke its replay](1825-the-end-is-a-flag.md)
 - [1826. A returning server erased the other's HLS](1826-a-server-erased-hls.md)
 - [1827. The HLS replay lacked what the log had](1827-hls-lacked-what-the-log-had.md)
+- [1828. A returning server copied no replay](1828-a-returning-server-copied-no-replay.md)
+- [1829. The standby left with the replay](1829-the-standby-left-with-the-replay.md)
+- [1830. A power cut hid the end of a replay](1830-a-power-cut-hid-the-end.md)
+- [1831. A busy origin took the window with it](1831-room-for-the-copy.md)
+- [1832. Every playlist began with a discontinuity](1832-a-false-discontinuity.md)
 - [1860. Parameter sets that come only once](1860-parameter-sets-that-come-once.md)
+- [1861. The export of an HLS input was garbage](1861-export-of-hls-input.md)
+- [1862. A track that began late was not exported](1862-a-track-that-began-late.md)
+- [1863. Saved sound was left out without a word](1863-counting-what-is-exported.md)
+- [1864. A join dropped what the standby broadcast](1864-a-join-followed-a-take-across-its-hole.md)
+- [1865. A backup with another muxer ended the picture](1865-a-change-of-muxer.md)
+- [1866. An export as MPEG-TS went back in time between RTMP and SRT](1866-an-export-folded-back.md)
+- [1867. A join dropped the standby's run of release 0.4](1867-a-join-dropped-a-run-of-0-4.md)
+- [1868. A join preferred the damaged copy](1868-a-join-preferred-the-damaged-copy.md)
+- [1869. One step of a clock scrambled a join](1869-a-clocks-step-scrambled-a-join.md)
+- [1870. A join left a whole folder for the other's backup encoder](1870-a-join-left-a-whole-folder.md)
+- [1871. A rehearsal was mixed into the match](1871-a-rehearsal-in-the-match.md)
+- [1872. `--from` missed its moment after reconnections](1872-from-missed-its-moment.md)
+- [1873. A second export as MP4 was refused falsely](1873-a-second-export-was-refused.md)
+- [1874. An SEI in its own RTMP message gave Chromium no picture](1874-an-sei-in-its-own-message.md)
+- [1875. An MP4 clip claimed all the time before it](1875-a-clip-claimed-the-time-before-it.md)
+- [1876. `export` failed with a read-only temporary folder](1876-export-needed-a-temporary-folder.md)
+- [1900. An edge trusts a tracker only for minutes, and only one with a key](1900-an-edge-trusts-a-tracker-for-minutes.md)
+- [1901. The edge's key was in nginx's error log](1901-the-edges-key-in-a-log.md)
+- [1902. A player's address behind a cache](1902-who-is-behind-the-edge.md)
+- [1903. A server's link was served by a starting tracker](1903-the-servers-link-stays-private.md)
+- [1904. The address for televisions uses HTTPS](1904-the-printed-address-uses-https.md)
+- [1905. The kernel's limit was missing, and nothing said so](1905-the-kernels-limit-was-missing-unseen.md)
+- [1906. `check` showed a private viewer to others](1906-a-check-without-peers.md)
+- [1930. Links dropped a refusal of peers](1930-links-dropped-a-refusal-of-peers.md)
+- [1931. A second withdrawal of consent was ignored](1931-a-second-withdrawal-of-consent.md)
+- [1932. The fallback played with no ticket](1932-the-fallback-played-with-no-ticket.md)
+- [1933. A new ticket repeated video](1933-a-new-ticket-repeated-video.md)
+- [1934. An expired ticket lost the viewer's place](1934-an-expired-ticket-lost-the-place.md)
+- [1935. A new ticket changed the language](1935-a-new-ticket-changed-the-language.md)
+- [1936. "Go live" showed an old picture](1936-go-live-showed-an-old-picture.md)
+- [1937. A frozen page woke up paused](1937-a-frozen-page-woke-paused.md)
+- [1938. Old cues fired after a pause](1938-old-cues-fired-after-a-pause.md)
+- [1939. A slow spell ended the replay](1939-a-slow-spell-ended-the-replay.md)
+- [1940. Old video hung at a gap in the feed](1940-old-video-hung-at-a-gap.md)
+- [1941. Old video was lost at a break in the timestamps](1941-old-video-was-lost-at-a-break.md)
+- [1942. A bad picture stopped the page's replay](1942-a-bad-picture-stopped-the-replay.md)
+- [1943. There was no way back to a broadcast that had resumed](1943-no-way-back-to-a-resumed-broadcast.md)
+- [1970. A change of network played video twice](1970-the-splicer-outlasts-a-session.md)
+- [1971. The viewer's own HLS started players on old video](1971-local-hls-after-a-pause.md)
+- [1972. A restarted `watch` gave its segments' numbers again](1972-local-hls-after-a-restart.md)
+- [1973. Players that had left kept their places at `watch`](1973-departed-players-kept-their-places.md)
+- [1974. A pasted certificate chain lost its intermediate](1974-pasted-certificates.md)
+- [1975. A certificate for another name replaced a good one](1975-a-useless-renewal.md)
 
 <!-- End of the list. -->
