@@ -25,6 +25,7 @@ const ACKNOWLEDGEMENT: u8 = 3;
 const WINDOW_SIZE: u8 = 5;
 const AMF3_COMMAND: u8 = 17;
 const AMF0_COMMAND: u8 = 20;
+const AGGREGATE: u8 = 22;
 const CONTROL_CHUNK_STREAM: u8 = 2;
 const COMMAND_CHUNK_STREAM: u8 = 3;
 /// The one message stream that we create.
@@ -158,19 +159,27 @@ impl Session {
     fn on_message(&mut self, message: &Message) -> Result<(), Error> {
         let mut body = &message.body[..];
         match message.type_id {
-            flv::AUDIO | flv::VIDEO | flv::SCRIPT if self.is_publishing() => {
-                if message.type_id == flv::SCRIPT {
-                    self.declared_rate = rate_in_metadata(body).or(self.declared_rate);
-                }
-                flv::write_tag(&mut self.flv, message)
-            }
             WINDOW_SIZE => self.window = take_uint(&mut body, 4).ok_or(Error::Malformed)?.into(),
             AMF0_COMMAND => self.on_command(body)?,
             // In practice, AMF0 after a zero.
             AMF3_COMMAND => self.on_command(body.strip_prefix(&[0]).unwrap_or(body))?,
-            _ => {}
+            _ if !self.is_publishing() => {}
+            AGGREGATE => {
+                let messages = flv::split_aggregate(message).ok_or(Error::Malformed)?;
+                messages.iter().for_each(|it| self.on_media(it));
+            }
+            _ => self.on_media(message),
         }
         Ok(())
+    }
+
+    fn on_media(&mut self, message: &Message) {
+        if message.type_id == flv::SCRIPT {
+            self.declared_rate = rate_in_metadata(&message.body).or(self.declared_rate);
+        }
+        if matches!(message.type_id, flv::AUDIO | flv::VIDEO | flv::SCRIPT) {
+            flv::write_tag(&mut self.flv, message);
+        }
     }
 
     fn on_command(&mut self, mut body: &[u8]) -> Result<(), Error> {
@@ -303,5 +312,24 @@ mod tests {
             flv::write_tag(&mut expected, &Message { type_id, timestamp_ms, body: body.to_vec() });
         }
         assert_eq!(session.take_flv(), expected);
+    }
+
+    #[test]
+    fn the_messages_in_an_aggregate_are_published_from_its_own_time_on() {
+        let tags = |first_ms: u32| {
+            let mut tags = Vec::new();
+            for (type_id, after_ms) in [(flv::VIDEO, 0), (flv::AUDIO, 21), (flv::VIDEO, 40)] {
+                let (timestamp_ms, body) = (first_ms + after_ms, vec![type_id; 9]);
+                flv::write_tag(&mut tags, &Message { type_id, timestamp_ms, body });
+            }
+            tags
+        };
+        let published = |body: &[u8]| {
+            let (mut session, mut input) = (after_handshake(), publish("key"));
+            chunk::write(&mut input, 6, AGGREGATE, 1, body);
+            session.handle_input(&input).map(|()| session.take_flv())
+        };
+        assert_eq!(published(&tags(0x1ff_fff0)), Ok([flv::HEADER, &tags(0)].concat()));
+        assert_eq!(published(&tags(0)[..40]), Err(Error::Malformed));
     }
 }
