@@ -97,3 +97,13 @@ fn sound_that_is_declared_but_has_stopped_is_named() {
         assert_eq!(codes(&parts), ["no_sound"]);
     }
 }
+
+#[test]
+fn a_busy_scene_whose_frames_come_on_time_is_no_burst() {
+    let busy = changed(twice(LONG), |part| {
+        if (at_ms(8_000)..at_ms(13_000)).contains(&part.came) {
+            part.bytes.extend(mp4::boxes::write(b"free", &[&vec![0; 20 * part.bytes.len()]]));
+        }
+    });
+    assert_eq!(codes(&busy), [""; 0]);
+}

@@ -1,6 +1,7 @@
 //! Finds packet boundaries in a stream of bytes, and finds them again after damage.
 
 use super::continuity::Continuity;
+use super::duplicates::Duplicates;
 use super::packet::{PACKET_BYTES, Packet, SYNC};
 use super::{Damage, InputError};
 
@@ -17,6 +18,7 @@ pub(super) struct Framer {
     pub passed: u64,
     state: State,
     continuity: Continuity,
+    duplicates: Duplicates,
     pub damage: Damage,
 }
 
@@ -66,8 +68,11 @@ impl Framer {
                 Step::Wait => break,
                 Step::Emit => {
                     let packet = rest.first_chunk().expect("only whole packets are emitted");
-                    self.damage.places += u64::from(self.continuity.follows_a_loss(Packet(packet)));
-                    emit(Packet(packet), self.passed + at as u64);
+                    let packet = Packet(packet);
+                    if !self.duplicates.has_had(packet) {
+                        self.damage.places += u64::from(self.continuity.follows_a_loss(packet));
+                        emit(packet, self.passed + at as u64);
+                    }
                     self.state = State::Aligned;
                     at += PACKET_BYTES;
                 }

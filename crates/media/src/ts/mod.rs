@@ -3,6 +3,7 @@
 
 mod continuity;
 mod demux;
+mod duplicates;
 mod frame_starts;
 mod framer;
 mod handover;

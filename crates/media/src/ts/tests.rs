@@ -148,3 +148,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_packet_or_a_datagram_that_comes_twice_is_read_once_and_filler_is_kept() {
+    let payload = Vec::from_iter((0..4_000).map(|it| (it % 251) as u8).chain([0xff; 8_000]));
+    let mut picture = pes(VIDEO_PID, true, Some((0, 0)), &payload);
+    (0..).zip(picture.chunks_mut(PACKET_BYTES)).for_each(|(nth, it)| it[3] |= nth % 16);
+    let whole = [stream("T"), picture].concat();
+    for (first, count, after) in [(9, 0, 0), (9, 1, 0), (9, 7, 0), (9, 7, 7), (45, 7, 0)] {
+        let [start, end, again] =
+            [first, first + count, first + count + after].map(|it| it * PACKET_BYTES);
+        let outcome =
+            read(&[&whole[..again], &whole[start..end], &whole[again..]].concat(), 1_316).unwrap();
+        assert!(outcome.bytes == whole, "{count} from {first}");
+        assert_eq!(outcome.damage, Damage::default());
+    }
+}
