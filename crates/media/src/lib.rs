@@ -64,8 +64,8 @@ pub use keyframes::KeyframeReader;
 pub use ledger::Omission;
 pub use mp4::Mp4Headers;
 pub use mp4::{
-    boxes::take_header as take_box_header, holds_chunks, is_fragmented_mp4, picture_height,
-    sound_tracks,
+    boxes::take_header as take_box_header, holds_chunks, is_fragmented_mp4, longest_fragment,
+    picture_height, sound_tracks,
 };
 pub use picture_reader::{CodedPicture, PictureReader};
 pub use picture_weigher::PictureWeigher;

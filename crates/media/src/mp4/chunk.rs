@@ -105,12 +105,27 @@ impl Chunk {
     }
 }
 
-fn read_samples(chunk: &[u8], tracks: &[Track]) -> Option<Vec<Sample>> {
+/// How long the longest of these `moofs` takes to play, in a file that has this `start`.
+pub fn longest_fragment(start: &[u8], moofs: impl Iterator<Item = Vec<u8>>) -> Option<Duration> {
+    let init = Init::parse(start.to_vec(), 0)?;
+    let lengths = moofs.filter_map(|mut bytes| {
+        make_offsets_relative(&mut bytes);
+        let samples = list_samples(&bytes, &init.tracks)?;
+        Some(Chunk { bytes, event_boxes: Vec::new(), samples, keyframe: false }.duration(&init))
+    });
+    lengths.max()
+}
+
+fn list_samples(chunk: &[u8], tracks: &[Track]) -> Option<Vec<Sample>> {
     let mut reader = SampleReader { samples: Vec::new(), data_end: 0 };
     for traf in boxes::all(boxes::find(chunk, &[b"moof"])?, b"traf") {
         reader.read_traf(traf, tracks)?;
     }
-    let (samples, mdat) = (reader.samples, boxes::find(chunk, &[b"mdat"])?);
+    Some(reader.samples)
+}
+
+fn read_samples(chunk: &[u8], tracks: &[Track]) -> Option<Vec<Sample>> {
+    let (samples, mdat) = (list_samples(chunk, tracks)?, boxes::find(chunk, &[b"mdat"])?);
     // Samples that overlapped could make a small chunk into any amount of video.
     let fits = samples.iter().all(|sample| sample.data.end <= chunk.len())
         && samples.iter().map(|it| it.data.len() as u64).sum::<u64>() <= mdat.len() as u64;

@@ -13,7 +13,7 @@ mod write;
 
 use std::time::Duration;
 
-pub use chunk::{Chunk, Sample};
+pub use chunk::{Chunk, Sample, longest_fragment};
 pub use framer::{Framer, Unit};
 pub use heard::{HeardTracks, Mp4Headers};
 pub use holds::holds_chunks;

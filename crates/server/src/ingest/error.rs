@@ -23,6 +23,9 @@ pub enum IngestError {
     /// ffmpeg was stopped for being too slow.
     #[error("ffmpeg cannot keep up; give the origin more processor, or make --ladder smaller")]
     Backlog,
+    /// The ffmpeg that reads a file put out nothing, and was killed.
+    #[error("ffmpeg hung")]
+    FfmpegHung,
     /// This track cannot be broadcast without being encoded again.
     #[error(
         "the input's {0} cannot be carried; encode H.264 and AAC, or add --ladder to have that done"

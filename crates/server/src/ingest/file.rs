@@ -2,13 +2,17 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Stdio;
 use std::thread;
+use std::time::Duration;
 
+use swarmcast_media::ts::StalePictures;
 use swarmcast_media::{
-    InputError, InputReader, Part, TsHandling, is_fragmented_mp4, take_box_header, ts,
+    InputError, InputReader, Part, TsHandling, is_fragmented_mp4, longest_fragment,
+    take_box_header, ts,
 };
 use swarmcast_proto::TimeDelta;
 
@@ -22,15 +26,19 @@ use crate::clock;
 
 /// More than a [`ts::Reader`] searches before it gives up.
 const SAMPLE_BYTES: u64 = 128 << 10;
+/// Newcomers cannot start on longer fragments, so ffmpeg takes those apart.
+const LONGEST_FRAGMENT: Duration = Duration::from_millis(4_500);
+/// So many are looked at: over an hour, unless the muxer cuts them short anyway.
+const SAMPLE_FRAGMENTS: usize = 2_000;
 
-/// Its bytes as they are, if it is MPEG-TS or fragmented MP4.
+/// Its bytes as they are, if it is MPEG-TS or MP4 in short fragments.
 pub fn open_as_it_is(path: &Path) -> io::Result<Option<impl Source + use<>>> {
     let (mut sample, mut reader) = (Vec::new(), ts::Reader::default());
     File::open(path)?.take(SAMPLE_BYTES).read_to_end(&mut sample)?;
     let verdict = reader.push(&sample).and_then(|_| reader.finish());
     let is_usable = verdict != Err(InputError::UnknownFormat) || is_fragmented_mp4(&sample);
     let (input, timestamper) = (File::open(path)?, IngestTimestamper::since(clock::now()));
-    Ok(is_usable.then_some(PipeReader { input, timestamper }))
+    Ok((is_usable && !has_long_fragments(&input)).then_some(PipeReader { input, timestamper }))
 }
 
 /// A file that ffmpeg reads for itself.
@@ -90,11 +98,14 @@ impl Recording {
                 Err(error) => vec![Err(error)],
             }
         });
-        let mut sets = ParameterSets::default();
+        let (mut sets, mut first_keyframe) = (ParameterSets::default(), None);
         let mut pace = move |mut part: Part| {
             sets.add_to(&mut part);
             seeks |= std::mem::replace(&mut began, start.begin()) != began;
-            let due = began + TimeDelta::micros(part.start.as_micros() as i64);
+            // Nothing before the first keyframe is played, so the schedule counts from there.
+            first_keyframe = first_keyframe.or(part.keyframe.then_some(part.start));
+            let position = part.start.saturating_sub(first_keyframe.unwrap_or(part.start));
+            let due = began + TimeDelta::micros(position.as_micros() as i64);
             seeks &= !part.keyframe || due < clock::now();
             (!seeks).then(|| {
                 thread::sleep(clock::until(due));
@@ -123,23 +134,41 @@ impl Recording {
         };
         let (_, mut ffmpeg) =
             Ffmpeg::spawn(seek.chain(["-i", &url]), stdin, ladder, Default::default(), operator)?;
+        ffmpeg.reads_file = true;
+        ffmpeg.repeats = (!ladder.is_empty()).then(|| StalePictures::new(ladder.len()));
         ffmpeg.unlisted_loss = has_events.then_some("a file's emsg cues, unless you pipe it in");
         Ok(ffmpeg)
     }
 }
 
-/// Whether it is MP4 with an `emsg` box. It reads only the boxes' headers.
+/// Whether it is MP4 with an `emsg` box.
 fn has_event_boxes(file: &File) -> bool {
+    boxes_in(file).any(|(kind, _)| &kind == b"emsg")
+}
+
+/// Whether it is MP4 with fragments that would be too old by the time that they were whole.
+pub fn has_long_fragments(file: &File) -> bool {
+    let read = |place: Range<u64>| {
+        let mut bytes = vec![0; (place.end - place.start).min(SAMPLE_BYTES) as usize];
+        file.read_exact_at(&mut bytes, place.start).ok().map(|()| bytes)
+    };
+    let all = |wanted| {
+        boxes_in(file).filter(move |(kind, _)| kind == wanted).filter_map(|(_, place)| read(place))
+    };
+    let longest = |moov: Vec<u8>| longest_fragment(&moov, all(b"moof").take(SAMPLE_FRAGMENTS));
+    all(b"moov").next().and_then(longest) > Some(LONGEST_FRAGMENT)
+}
+
+/// The type and the place of each box, if it is MP4. It reads only their headers.
+fn boxes_in(file: &File) -> impl Iterator<Item = ([u8; 4], Range<u64>)> {
     let (mut at, mut header) = (0, [0; 16]);
-    while file.read_exact_at(&mut header, at).is_ok() {
+    std::iter::from_fn(move || {
+        file.read_exact_at(&mut header, at).ok()?;
         let mut rest = &header[..];
-        match take_box_header(&mut rest) {
-            Some((kind, _)) if &kind == b"emsg" => return true,
-            Some((kind, body_len)) if kind.iter().all(u8::is_ascii_alphanumeric) => {
-                at = body_len.saturating_add(at + (header.len() - rest.len()) as u64);
-            }
-            _ => break,
-        }
-    }
-    false
+        let (kind, body_len) = take_box_header(&mut rest)?;
+        let end = body_len.saturating_add(at + (header.len() - rest.len()) as u64);
+        kind.iter()
+            .all(u8::is_ascii_alphanumeric)
+            .then(|| (kind, std::mem::replace(&mut at, end)..end))
+    })
 }

@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod dating;
+mod encoder_delays;
 mod encoders;
 mod error;
 mod ffmpeg;
@@ -22,6 +23,7 @@ mod sound_encoder;
 mod source;
 mod source_keyframes;
 mod srt;
+mod stretches;
 mod subtitles;
 mod timestamper;
 mod transcoder;
@@ -42,6 +44,7 @@ use swarmcast_media::{
 use swarmcast_proto::{Instant, Rate, TimeDelta, UNKNOWN_FEED_LAG};
 
 use self::dating::{Dates, HangUp};
+use self::encoder_delays::EncoderDelays;
 pub use self::encoders::{EncoderDirectory, Encoders};
 pub use self::error::IngestError;
 use self::file::Recording;
@@ -49,6 +52,7 @@ use self::file_start::FileStart;
 pub use self::ladder::Rung;
 use self::operator::Operator;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
+use self::schedule::SUBTITLES;
 pub(crate) use self::schedule::Schedule;
 use self::sender::{IngestSender, Pacing, Report};
 use self::sessions::{Session, SessionQueue};
@@ -134,6 +138,8 @@ pub struct IngestBuilder {
     repackages: bool,
     max_feed_lag: TimeDelta,
     hang_up: Option<HangUp>,
+    /// The first, if there is any.
+    subtitles_file: Option<Metadata>,
     reports: SyncSender<Report>,
     source_keyframes: SyncSender<TimestampedBytes>,
     waker: Waker,
@@ -197,6 +203,8 @@ impl IngestBuilder {
     /// Adds a track of WebVTT, from a file or a named pipe. Call it before opening any input.
     pub fn add_subtitles(&mut self, language: &str, path: &Path) -> io::Result<()> {
         self.keep_log();
+        let file = Some(path.metadata()?).filter(Metadata::is_file);
+        self.subtitles_file = self.subtitles_file.take().or(file);
         self.ingest.subtitles.add(language, path)
     }
 
@@ -216,7 +224,9 @@ impl IngestBuilder {
             (false, _) => {
                 sender.read_live(sender.saved(PipeReader { input, timestamper }, ts, true), ts)
             }
-            (true, []) => sender.read(PipeReader { input, timestamper }, ts, Pacing::file(from)),
+            (true, []) if !file::has_long_fragments(&input) => {
+                sender.read(PipeReader { input, timestamper }, ts, Pacing::file(from))
+            }
             (true, _) => {
                 let recording = Recording::Open(input);
                 if let Some(live) = sender.for_late_sound(&recording, from)? {
@@ -256,9 +266,7 @@ impl IngestBuilder {
         address: SocketAddr,
         end_after: Option<Duration>,
     ) -> Result<SocketAddr, IngestError> {
-        // A sender of datagrams would never know, and its backlog would pass for a new encoder's.
-        let hang_up = self.hang_up.filter(|_| !matches!(protocol, Protocol::Udp(_)));
-        let sessions = self.read_sessions(hang_up, end_after);
+        let sessions = self.read_sessions(matches!(protocol, Protocol::Udp(_)), end_after);
         match protocol {
             Protocol::Udp(senders) => {
                 udp::listen(address, senders, end_after, sessions).map_err(explain)
@@ -274,21 +282,19 @@ impl IngestBuilder {
 
     /// Reads `encoders`, which come by listeners that other streams share, until they are hung up on.
     pub fn take_from(&mut self, encoders: &Encoders) {
-        let first_came = encoders.open(self.read_sessions(self.hang_up, None));
+        let first_came = encoders.open(self.read_sessions(false, None));
         // Input is dated by when its socket was last seen empty.
         let earliest = first_came.map_or(Instant::NEVER, |it| it - TimeDelta::millis(200));
         self.ingest.earliest = self.ingest.earliest.min(earliest);
         self.ingest.encoders.push(encoders.clone());
     }
 
-    fn read_sessions(
-        &mut self,
-        hang_up: Option<HangUp>,
-        end_after: Option<Duration>,
-    ) -> SessionQueue {
+    fn read_sessions(&mut self, is_datagrams: bool, end_after: Option<Duration>) -> SessionQueue {
+        // A sender of datagrams would never know, and its backlog would pass for a new encoder's.
+        let hang_up = self.hang_up.filter(|_| !is_datagrams);
         let (sender, admitted) = mpsc::sync_channel(0);
         let (operator, rendition) = (self.ingest.operator.clone(), self.ingest.open);
-        IngestSender { hang_up, ..self.sender() }.run(move |sender| {
+        IngestSender { hang_up, is_datagrams, ..self.sender() }.run(move |sender| {
             sender.read_sessions(&admitted, end_after);
             Ok(())
         });
@@ -305,7 +311,10 @@ impl IngestBuilder {
     }
 
     /// There are no more inputs.
-    pub fn build(self) -> Ingest {
+    pub fn build(mut self) -> Ingest {
+        if let Some(file) = self.subtitles_file.filter(|_| self.ingest.file_len.is_none()) {
+            self.ingest.resume_subtitles(&file);
+        }
         self.ingest
     }
 
@@ -330,10 +339,12 @@ impl IngestBuilder {
             restamper: Default::default(),
             dates,
             hang_up: None,
+            is_datagrams: false,
             failed_starts: 0,
             subtitles: self.ingest.subtitles.clone(),
             file_start: self.ingest.file_start.clone(),
             joint: None,
+            has_reserve: None,
             max_feed_lag: self.max_feed_lag,
             tap: self.ingest.tap.clone(),
             repackages: self.repackages,
@@ -356,6 +367,7 @@ pub struct Ingest {
     open: usize,
     damage: Vec<Damage>,
     dates: Vec<Dates>,
+    delays: EncoderDelays,
     schedule: Schedule,
     file_start: FileStart,
     /// Of the first input that is a file.
@@ -388,6 +400,7 @@ impl Ingest {
             open: 0,
             damage: Vec::new(),
             dates: Vec::new(),
+            delays: EncoderDelays::default(),
             schedule: Schedule::default(),
             file_start: FileStart::default(),
             file_len: None,
@@ -403,6 +416,7 @@ impl Ingest {
             max_feed_lag: UNKNOWN_FEED_LAG,
             repackages: false,
             hang_up: None,
+            subtitles_file: None,
             reports,
             source_keyframes,
             waker,
@@ -418,6 +432,13 @@ impl Ingest {
     /// is only logged, while there are others.
     pub fn poll(&mut self) -> Result<Option<Input>, IngestError> {
         loop {
+            let until = if self.open == 0 { Instant::NEVER } else { clock::now() };
+            if let Some(part) = self.delays.pop(until) {
+                return Ok(Some(Input::Media(part)));
+            } else if self.open == 0 {
+                self.schedule.end();
+                return Ok(Some(Input::End));
+            }
             let (index, outcome) = match self.reports.try_recv() {
                 Ok(report) => report,
                 Err(TryRecvError::Empty) => return Ok(None),
@@ -426,12 +447,8 @@ impl Ingest {
             match outcome {
                 Ok((part, damage)) => {
                     self.damage[index] = damage;
-                    if let Some(mut part) = part {
-                        self.health.observe(&part);
-                        self.has_new_source |=
-                            part.rendition == 0 && self.dates[index].is_of_new_source(part.came);
-                        part.came = self.dates[index].of(part.came);
-                        self.schedule.on_air(index, part.came).map_err(IngestError::Schedule)?;
+                    if let Some(part) = part {
+                        let Some(part) = self.date(index, part)? else { continue };
                         return Ok(Some(Input::Media(part)));
                     }
                 }
@@ -439,11 +456,27 @@ impl Ingest {
                 Err(error) => tracing::warn!("Rendition {index} has failed: {error}"),
             }
             self.open -= 1;
-            if self.open == 0 {
-                self.schedule.end();
-                return Ok(Some(Input::End));
-            }
         }
+    }
+
+    /// Exchanges the time at which a `part` came from this `input` for its date. Returns it, unless it
+    /// has to keep step with other encoders'.
+    fn date(&mut self, input: usize, mut part: Part) -> Result<Option<Part>, IngestError> {
+        self.health.observe(&part);
+        let dates = &self.dates[input];
+        let is_of_new_source =
+            usize::from(part.rendition) == input && dates.is_of_new_source(part.came);
+        self.has_new_source |= is_of_new_source && input == 0;
+        part.came = dates.of(part.came);
+        for input in [input, SUBTITLES] {
+            self.schedule.on_air(input, part.came).map_err(IngestError::Schedule)?;
+        }
+        // Files keep to one schedule.
+        if self.renditions != Renditions::Inputs || self.file_len.is_some() {
+            return Ok(Some(part));
+        }
+        self.delays.push(clock::now(), part, is_of_new_source);
+        Ok(None)
     }
 
     /// Whether the last part is the first of another encoder or connection.
@@ -467,6 +500,19 @@ impl Ingest {
         ));
         self.start_files_at(start);
         self.schedule.move_to(start).map_err(IngestError::Schedule)
+    }
+
+    fn resume_subtitles(&mut self, file: &Metadata) {
+        let position = self.schedule.add_subtitles(file);
+        if let Some(path) = self.schedule.path().filter(|_| position > TimeDelta::ZERO) {
+            self.subtitles.count_from(clock::now() - position);
+            self.operator.notify(format!(
+                "The subtitles went on air {:.0} s ago, so they go on from there. For another \
+                 broadcast, stop the origin and delete {}.",
+                position.as_secs_f64(),
+                path.display()
+            ));
+        }
     }
 
     fn start_files_at(&self, start: Instant) {

@@ -1,14 +1,23 @@
-//! When each input file went on air, kept on disk so that a restart does not play it again. See journal 1022.
+//! When each input file went on air, kept on disk so that a restart does not play it again. See journals 1022 and 1790.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind, Write};
+use std::fs::{self, Metadata};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
 
 use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::clock;
+use crate::durable::{self, Readers};
+
+/// The position on disk is this far ahead when it is written, and is renewed in half that time. A reboot takes longer.
+const LEAD: TimeDelta = TimeDelta::secs(10);
+/// Stands for the number of an input, for files of subtitles that go with live video.
+pub const SUBTITLES: usize = usize::MAX;
+/// Those begin again after this long off air. Nothing else tells a restart from another broadcast.
+const LONGEST_OUTAGE: TimeDelta = TimeDelta::secs(300);
 
 /// When a file began, by two clocks, since the wall clock may be set back.
 #[derive(Clone)]
@@ -16,28 +25,44 @@ struct Start {
     unix_ms: i64,
     uptime_ms: i64,
     boot: String,
+    /// Nothing beyond this much of it has been played. That holds whatever becomes of both clocks.
+    limit_ms: i64,
 }
 
 impl Start {
     fn at(date: Instant) -> Self {
         let unix_ms = clock::wall_at(date).as_millis() as i64;
-        Self { unix_ms, uptime_ms: (date - Instant::ZERO).as_millis(), boot: clock::boot_id() }
+        Self {
+            unix_ms,
+            uptime_ms: (date - Instant::ZERO).as_millis(),
+            boot: clock::boot_id(),
+            limit_ms: 0,
+        }
     }
 
     fn parse(text: &str) -> Option<Self> {
-        let [unix_ms, uptime_ms, boot] = Vec::from_iter(text.split(','))[..] else { return None };
+        // Release 0.5 wrote no limit.
+        let fields = Vec::from_iter(text.split(',').chain(["0"]));
+        let [unix_ms, uptime_ms, boot, limit_ms, ..] = fields[..] else { return None };
         Some(Self {
             unix_ms: unix_ms.parse().ok()?,
             uptime_ms: uptime_ms.parse().ok()?,
             boot: boot.into(),
+            limit_ms: limit_ms.parse().ok()?,
         })
     }
 
     fn elapsed(&self) -> TimeDelta {
         let now = Self::at(clock::now());
         let is_same_boot = !self.boot.is_empty() && self.boot == now.boot;
-        let by_uptime = if is_same_boot { now.uptime_ms.saturating_sub(self.uptime_ms) } else { 0 };
+        let by_uptime =
+            if is_same_boot { now.uptime_ms.saturating_sub(self.uptime_ms) } else { self.limit_ms };
         TimeDelta::millis(by_uptime.max(now.unix_ms.saturating_sub(self.unix_ms)).max(0))
+    }
+
+    /// The same moment by the clocks as they now stand.
+    fn restated(&self) -> Self {
+        Self::at(clock::now() - self.elapsed())
     }
 }
 
@@ -51,6 +76,8 @@ pub struct Schedule {
     /// By the number of its input: each file's identity, and when it began if it has.
     files: BTreeMap<usize, (String, Option<Start>)>,
     has_ended: bool,
+    /// The write that may be under way.
+    saving: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl Schedule {
@@ -65,7 +92,13 @@ impl Schedule {
         };
         let earlier = text.lines().map(entry).collect::<Option<_>>();
         let earlier = earlier.ok_or_else(|| io::Error::other("it is damaged"))?;
-        Ok(Self { path: Some(path.into()), earlier, files: BTreeMap::new(), has_ended: false })
+        Ok(Self {
+            path: Some(path.into()),
+            earlier,
+            files: BTreeMap::new(),
+            has_ended: false,
+            saving: None,
+        })
     }
 
     /// Renditions must show the same moment, so a new one among these `files` joins those that resume.
@@ -84,17 +117,32 @@ impl Schedule {
     /// Notes that `input` is this `file`. Returns how far in its schedule has got.
     pub fn add(&mut self, input: usize, file: &Metadata) -> TimeDelta {
         let identity = identity(file);
-        let began = self.earlier.get(&identity).cloned();
+        let began = self.earlier.get(&identity).map(Start::restated);
         let position = began.as_ref().map_or(TimeDelta::ZERO, Start::elapsed);
         self.files.insert(input, (identity, began));
         position
     }
 
+    /// Notes a `file` of subtitles for live video. Returns how far in it is, if a broadcast was cut short just now.
+    pub fn add_subtitles(&mut self, file: &Metadata) -> TimeDelta {
+        self.earlier.retain(|_, it| it.elapsed() - TimeDelta::millis(it.limit_ms) < LONGEST_OUTAGE);
+        self.add(SUBTITLES, file)
+    }
+
     /// Call it before any of an `input` is broadcast, with the `date` of that part.
     pub fn on_air(&mut self, input: usize, date: Instant) -> io::Result<()> {
-        let Some((_, began @ None)) = self.files.get_mut(&input) else { return Ok(()) };
-        *began = Some(Start::at(date));
-        self.save()
+        let Some((_, began)) = self.files.get_mut(&input) else { return Ok(()) };
+        let is_new = began.is_none();
+        let began = began.get_or_insert_with(|| Start::at(date));
+        let left =
+            TimeDelta::millis(began.uptime_ms + began.limit_ms) - (clock::now() - Instant::ZERO);
+        if is_new && input != SUBTITLES {
+            return self.save();
+        } else if left < LEAD / 2 && self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
+            // Only a wrong clock would make its failure matter, so that does not stop a broadcast.
+            self.start_saving();
+        }
+        Ok(())
     }
 
     /// Every file is now played as if it had gone on air at `date`.
@@ -103,18 +151,27 @@ impl Schedule {
         self.save()
     }
 
-    fn save(&self) -> io::Result<()> {
-        let Some(path) = &self.path else { return Ok(()) };
-        let draft = path.with_extension("new");
-        let mut file = File::create(&draft)?;
-        for (identity, began) in self.files.values() {
-            if let Some(Start { unix_ms, uptime_ms, boot }) = began {
-                writeln!(file, "{identity} {unix_ms},{uptime_ms},{boot}")?;
+    fn save(&mut self) -> io::Result<()> {
+        self.start_saving();
+        self.finish_saving()
+    }
+
+    fn start_saving(&mut self) {
+        let _ = self.finish_saving();
+        let mut text = String::new();
+        for (identity, began) in self.files.values_mut() {
+            if let Some(Start { unix_ms, uptime_ms, boot, limit_ms }) = began {
+                *limit_ms = (clock::now() + LEAD - Instant::ZERO).as_millis() - *uptime_ms;
+                text += &format!("{identity} {unix_ms},{uptime_ms},{boot},{limit_ms}\n");
             }
         }
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+        let write =
+            |path: PathBuf| move || durable::replace(&path, text.as_bytes(), Readers::Anyone);
+        self.saving = self.path.clone().map(write).map(thread::spawn);
+    }
+
+    fn finish_saving(&mut self) -> io::Result<()> {
+        self.saving.take().map_or(Ok(()), |it| it.join().expect("writing a file does not panic"))
     }
 
     /// Every input has ended. Once this is dropped, the next run is a new broadcast. An origin that
@@ -126,6 +183,7 @@ impl Schedule {
 
 impl Drop for Schedule {
     fn drop(&mut self) {
+        let _ = self.finish_saving();
         if let Some(path) = self.path.as_ref().filter(|_| self.has_ended && !self.files.is_empty())
             && let Err(error) = fs::remove_file(path)
             && error.kind() != ErrorKind::NotFound
@@ -195,5 +253,43 @@ mod tests {
 
         fs::write(&path, "nonsense").unwrap();
         assert!(Schedule::open(&path).is_err());
+    }
+
+    /// One that has been on air for 10 minutes, with its line as `change` leaves that, and the file.
+    fn reopened(input: usize, change: impl Fn(&mut Start)) -> (Schedule, Metadata) {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, file) = (folder.path().join("schedule"), folder.path().metadata().unwrap());
+        let mut first = Schedule::open(&path).unwrap();
+        first.add(input, &file);
+        first.on_air(input, clock::now()).unwrap();
+        first.finish_saving().unwrap();
+        let began = first.files.get_mut(&input).unwrap().1.as_mut().unwrap();
+        (began.unix_ms, began.uptime_ms) = (began.unix_ms - 601_000, began.uptime_ms - 601_000);
+        first.on_air(input, clock::now()).unwrap();
+        drop(first);
+        let mut next = Schedule::open(&path).unwrap();
+        next.earlier.values_mut().for_each(change);
+        (next, file)
+    }
+
+    #[test]
+    fn a_reboot_with_the_clock_set_back_repeats_nothing() {
+        let reboot =
+            |it: &mut Start| (it.unix_ms, it.boot) = (it.unix_ms + 3_600_000, "other".into());
+        let (mut schedule, film) = reopened(0, reboot);
+        assert_eq!(schedule.add(0, &film).as_millis() / 60_000, 10);
+    }
+
+    #[test]
+    fn subtitles_for_live_video_go_on_after_a_restart_and_begin_again_an_hour_later() {
+        for (outage_ms, minutes) in [(60_000, 11), (3_600_000, 0)] {
+            let (mut schedule, cues) = reopened(SUBTITLES, |it| it.unix_ms -= outage_ms);
+            assert_eq!(schedule.add_subtitles(&cues).as_millis() / 60_000, minutes);
+        }
+    }
+
+    #[test]
+    fn a_line_of_release_0_5_is_read() {
+        assert_eq!(Start::parse("7,5,boot").map(|it| (it.unix_ms, it.limit_ms)), Some((7, 0)));
     }
 }

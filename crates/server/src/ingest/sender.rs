@@ -11,15 +11,16 @@ use swarmcast_media::{
 };
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
-use super::dating::{self, Dates, HangUp};
+use super::dating::{self, Dates, HangUp, PauseWatch, Remedies};
 use super::file::Recording;
 use super::file_start::FileStart;
 use super::operator::Operator;
 use super::parameter_sets::ParameterSets;
 use super::rung_dates::RungDates;
-use super::sessions::{GONE_NOTICE, Joint};
+use super::sessions::{GONE_NOTICE, HasReserve, Joint};
 use super::source::{Source, TimestampedBytes};
 use super::source_keyframes::tap_keyframes;
+use super::stretches::stretches;
 use super::subtitles::Subtitles;
 use super::{IngestError, Rung, Session, transcoder};
 use crate::clock;
@@ -70,10 +71,13 @@ pub struct IngestSender {
     pub file_start: FileStart,
     /// How the encoder that is being read follows the one before.
     pub joint: Option<Joint>,
+    pub has_reserve: Option<HasReserve>,
     /// The most that one encoder's delay can exceed another's.
     pub max_feed_lag: TimeDelta,
     /// `None` if its source cannot be hung up on, or the operator would rather keep it.
     pub hang_up: Option<HangUp>,
+    /// Its source sends plain UDP.
+    pub is_datagrams: bool,
     /// How often ffmpeg has failed since the last part was sent.
     pub failed_starts: u8,
     pub subtitles: Subtitles,
@@ -114,9 +118,11 @@ impl IngestSender {
     /// An encoder's mistake is its own: the broadcast waits for the next one.
     pub fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
         let (mut patience, mut is_first) = (Duration::MAX, true);
-        while let Ok(Session { stream, route, joint }) = admitted.recv_timeout(patience) {
+        while let Ok(Session { stream, route, joint, has_reserve }) =
+            admitted.recv_timeout(patience)
+        {
             self.operator.notify(format!("An encoder connected {route}."));
-            self.joint = joint;
+            (self.joint, self.has_reserve) = (joint, has_reserve);
             if joint.is_some_and(|it| !it.is_measured) && self.max_feed_lag > TimeDelta::ZERO {
                 self.operator.notify(format!(
                     "Nothing shows how much more delay this encoder has than the last, so viewers skip \
@@ -140,11 +146,30 @@ impl IngestSender {
         }
     }
 
-    /// ffmpeg comes between for a ladder, and for codecs that only MPEG-TS can carry for us.
+    /// Reads one pipe or encoder, which is dated by its timestamps.
     pub fn read_live(&mut self, input: Box<dyn Source>, ts: TsHandling) -> Result<(), IngestError> {
         let first = self.joint.map(|it| it.first);
-        let mut input =
-            dating::follow(input, first, self.dates.clone(), self.hang_up, self.operator.clone());
+        let pause = self.is_datagrams.then(PauseWatch::default);
+        let remedies =
+            Remedies { hang_up: self.hang_up, has_reserve: self.has_reserve.take(), pause };
+        let input =
+            dating::follow(input, first, self.dates.clone(), remedies, self.operator.clone());
+        if !self.is_datagrams {
+            return self.read_dated(input, ts);
+        }
+        for (nth, stretch) in stretches(input).enumerate() {
+            match self.read_dated(stretch, ts) {
+                // It was too short to have a keyframe, which is no reason to forget its clock.
+                Err(IngestError::Format(InputError::NoStart)) if nth > 0 => {}
+                outcome => outcome?,
+            }
+            self.restamper.splice();
+        }
+        Ok(())
+    }
+
+    /// ffmpeg comes between for a ladder, and for codecs that only MPEG-TS can carry for us.
+    fn read_dated(&mut self, mut input: impl Source, ts: TsHandling) -> Result<(), IngestError> {
         let (mut replay, mut len) = (Vec::new(), 0);
         if self.ladder.is_empty() {
             let kept = input.by_ref().inspect(|read| {
@@ -266,6 +291,8 @@ impl IngestSender {
     fn survive(&mut self, error: IngestError) -> Result<IngestError, IngestError> {
         match &error {
             IngestError::Backlog => self.operator.warn_of_backlog(),
+            // Its disk may have stalled, which passes.
+            IngestError::FfmpegHung => self.operator.warn_of_restart(&error.to_string()),
             IngestError::Ffmpeg(_) | IngestError::Format(_) => {
                 self.failed_starts += 1;
                 if self.failed_starts >= MAX_FAILED_STARTS {

@@ -17,7 +17,11 @@ pub(super) struct Session {
     pub route: String,
     /// `None` if the stream is from the connection's first byte.
     pub joint: Option<Joint>,
+    pub has_reserve: Option<HasReserve>,
 }
+
+/// Tells whether another encoder is connected, which could take over.
+pub(super) type HasReserve = Box<dyn Fn() -> bool + Send>;
 
 /// How an encoder that has been in reserve follows the one before.
 #[derive(Clone, Copy)]
@@ -51,7 +55,13 @@ pub(super) struct SessionQueue {
 
 impl SessionQueue {
     /// Waits for the encoder before to be finished with. Returns `false` if the input has ended.
-    pub fn admit(&self, stream: impl Source, route: String, joint: Option<Joint>) -> bool {
-        self.sender.send(Session { stream: Box::new(stream), route, joint }).is_ok()
+    pub fn admit(
+        &self,
+        stream: impl Source,
+        route: String,
+        joint: Option<Joint>,
+        has_reserve: Option<HasReserve>,
+    ) -> bool {
+        self.sender.send(Session { stream: Box::new(stream), route, joint, has_reserve }).is_ok()
     }
 }

@@ -3,9 +3,10 @@
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::AsFd;
 
-use swarmcast_proto::Instant;
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::IngestTimestamper;
+use crate::clock;
 
 /// Small enough to pace a file smoothly.
 pub const READ_BYTES: usize = 8 << 10;
@@ -27,6 +28,19 @@ pub struct PipeReader<R> {
 }
 
 impl<R: Read + AsFd> PipeReader<R> {
+    /// Whether it can be read within `patience`. Time in which we stood still does not count.
+    pub fn is_ready_within(&mut self, mut patience: TimeDelta) -> io::Result<bool> {
+        const LONGEST_LOOK: TimeDelta = TimeDelta::millis(200);
+        while patience > TimeDelta::ZERO {
+            let before = clock::now();
+            if self.timestamper.look(&self.input)? {
+                return Ok(true);
+            }
+            patience = patience - (clock::now() - before).min(LONGEST_LOOK);
+        }
+        Ok(false)
+    }
+
     fn read(&mut self) -> io::Result<Option<TimestampedBytes>> {
         let mut bytes = vec![0; READ_BYTES];
         loop {

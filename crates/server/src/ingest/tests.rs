@@ -11,7 +11,7 @@ use std::thread;
 use swarmcast_proto::TimeDelta;
 
 use super::*;
-use swarmcast_media::ts::samples::clock_reading;
+use swarmcast_media::ts::{self, samples::clock_reading};
 
 /// Holds the input thread, which calls it after each chunk, until its sender is dropped.
 struct Brake(Mutex<Receiver<()>>);
@@ -85,11 +85,95 @@ fn an_encoder_that_connects_again_may_have_outlasted_a_freeze() {
         let (sessions, admitted) = mpsc::channel();
         for _ in 0..connections {
             let stream = Box::new(std::iter::empty());
-            sessions.send(Session { stream, route: String::new(), joint: None }).unwrap();
+            sessions
+                .send(Session { stream, route: String::new(), joint: None, has_reserve: None })
+                .unwrap();
         }
         drop(sessions);
         builder.sender().read_sessions(&admitted, None);
         builder.build().take_leap()
     };
     assert_eq!([1, 2].map(has_leapt), [false, true]);
+}
+
+/// A file of 12 s with keyframes 6 s apart, which ffmpeg writes with these `options`.
+fn film(options: &str) -> tempfile::NamedTempFile {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let words = format!(
+        "-v error -y -f lavfi -i testsrc2=size=320x180 -t 12 -c:v libx264 -preset ultrafast \
+         -pix_fmt yuv420p -threads 1 -g 150 {options}"
+    );
+    let ffmpeg =
+        std::process::Command::new("ffmpeg").args(words.split(' ')).arg(file.path()).status();
+    assert!(ffmpeg.unwrap().success());
+    file
+}
+
+#[test]
+fn a_file_in_long_fragments_is_sent_in_short_parts_whether_it_is_named_or_open() {
+    let file = film("-movflags frag_keyframe+empty_moov -f mp4");
+    for is_named in [true, false] {
+        let mut builder = Ingest::builder(Renditions::Tracks, Waker::noop().clone()).unwrap();
+        match is_named {
+            true => builder.play(file.path()).unwrap(),
+            false => builder.read(file.reopen().unwrap(), IngestTimestamper::since(clock::now())),
+        }
+        let (part, _) = builder.build().reports.recv().unwrap().1.unwrap();
+        assert!(part.unwrap().duration < Duration::from_secs(1));
+    }
+    let short = film("-movflags frag_keyframe+empty_moov -frag_duration 2000000 -f mp4");
+    assert!(!file::has_long_fragments(short.as_file()));
+}
+
+#[test]
+fn an_ffmpeg_that_hangs_while_it_reads_a_file_is_given_up_on() {
+    // A pipe that stays open stands for a file whose reader is stuck.
+    let (bytes, (reader, mut writer)) =
+        (std::fs::read(film("-f flv")).unwrap(), io::pipe().unwrap());
+    let recording = Recording::Open(OwnedFd::from(reader).into());
+    let mut ffmpeg = recording.convert(TimeDelta::ZERO, &[], &Operator::default()).unwrap();
+    let (sender, failure) = mpsc::channel();
+    thread::spawn(move || sender.send(ffmpeg.find_map(Result::err)));
+    writer.write_all(&bytes).unwrap();
+    let failure = failure.recv_timeout(Duration::from_secs(120));
+    assert!(matches!(failure, Ok(Some(IngestError::FfmpegHung))), "{failure:?}");
+}
+
+#[test]
+fn a_capture_that_begins_between_keyframes_is_resumed_by_what_has_been_played() {
+    let file = film("-g 100 -f mpegts");
+    let whole = std::fs::read(&file).unwrap();
+    let pictures = Vec::from_iter(ts::frame_starts(&whole));
+    std::fs::write(&file, &whole[pictures[5].place..]).unwrap();
+    let start = FileStart::default();
+    start.set(clock::now() - TimeDelta::millis(100));
+    let mut live = Recording::at(file.path()).unwrap().as_live(&start, true).unwrap().unwrap();
+    let (due, bytes) = live.next().unwrap().unwrap();
+    assert_eq!(ts::frame_starts(&bytes).next().unwrap().time, pictures[200].time);
+    assert!((3_700..4_300).contains(&(due - start.begin()).as_millis()));
+}
+
+#[test]
+fn a_ladder_gives_each_picture_of_a_file_once() {
+    let (file, ladder) = (film("-t 1 -f mp4"), [Rung::at(Rate::kbps(300))]);
+    let ffmpeg =
+        Recording::at(file.path()).unwrap().convert(TimeDelta::ZERO, &ladder, &Operator::default());
+    let encoded = Vec::from_iter(ffmpeg.unwrap().flat_map(|read| read.unwrap().1));
+    assert_eq!(ts::frame_starts(&encoded).count(), 25);
+}
+
+#[test]
+fn a_ladder_puts_out_the_last_pictures_of_a_udp_sender_that_has_fallen_silent() {
+    let ladder = Renditions::Ladder(vec![Rung::at(Rate::kbps(300))]);
+    let mut builder = Ingest::builder(ladder, Waker::noop().clone()).unwrap();
+    let bytes = std::fs::read(film("-t 1.6 -s 64x36 -f mpegts")).unwrap();
+    let port = builder.listen(Protocol::Udp(vec![]), ([127, 0, 0, 1], 0).into(), None).unwrap();
+    let (ingest, encoder) = (builder.build(), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    bytes.chunks(1_316).for_each(|datagram| _ = encoder.send_to(datagram, port).unwrap());
+    let mut pictures = 0;
+    while pictures < 40 {
+        let (_, report) =
+            ingest.reports.recv_timeout(Duration::from_secs(60)).expect("all 40 come");
+        pictures += report.unwrap().0.unwrap().frames;
+    }
 }

@@ -2,8 +2,9 @@
 //! stranger. The first sender that is allowed holds the input until it falls silent.
 //!
 //! One that goes on from where it paused is still the same source, so its backlog is dated as such.
+//! An empty read marks its silence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::mpsc::{self, SyncSender};
@@ -26,6 +27,9 @@ const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 const SILENCE: TimeDelta = TimeDelta::secs(3);
 /// Another sender may take over after this much silence, as an encoder does that has been restarted.
 const TAKEOVER_SILENCE: TimeDelta = TimeDelta::millis(500);
+/// What other senders may send in that silence and lose nothing: 80 Mbit/s in the usual datagrams.
+const MAX_WAITING: usize = 4_096;
+const MAX_WAITING_BYTES: usize = 8 << 20;
 const READ_TIMEOUT: Duration = Duration::from_millis(300);
 /// A sender has paused if its timestamps have fallen this far short of its silence.
 const LEAST_BACKLOG: TimeDelta = TimeDelta::secs(1);
@@ -49,10 +53,15 @@ pub fn listen(
     Ok(bound)
 }
 
-pub fn bind(address: SocketAddr) -> io::Result<(SocketAddr, UdpSocket)> {
+pub fn refuse_multicast(address: SocketAddr) -> io::Result<()> {
     if address.ip().is_multicast() {
         return Err(io::Error::other("multicast groups are not joined"));
     }
+    Ok(())
+}
+
+fn bind(address: SocketAddr) -> io::Result<(SocketAddr, UdpSocket)> {
+    refuse_multicast(address)?;
     let socket = UdpSocket::bind(address)?;
     let _ = SockRef::from(&socket).set_recv_buffer_size(KERNEL_BUFFER_BYTES);
     socket.set_read_timeout(Some(READ_TIMEOUT))?;
@@ -67,7 +76,7 @@ fn receive(
     sessions: &SessionQueue,
 ) -> io::Result<()> {
     use ErrorKind::{Interrupted, TimedOut, WouldBlock};
-    let (mut datagram, mut input) = (vec![0; 1 << 16], UdpInput { sessions, holder: None });
+    let (mut datagram, mut input) = (vec![0; 1 << 16], UdpInput::new(sessions));
     let is_open = senders.is_empty() && !socket.local_addr()?.ip().is_loopback();
     let patience = end_after.map(|it| SILENCE + TimeDelta::micros(it.as_micros() as i64));
     loop {
@@ -99,6 +108,9 @@ fn receive(
 struct UdpInput<'a> {
     sessions: &'a SessionQueue,
     holder: Option<Holder>,
+    /// What others have sent since the holder was last heard. One of them may be its successor.
+    waiting: VecDeque<(SocketAddr, TimestampedBytes)>,
+    waiting_bytes: usize,
 }
 
 /// The sender that holds the input.
@@ -113,12 +125,17 @@ struct Holder {
     undecided: Option<Vec<TimestampedBytes>>,
 }
 
-impl UdpInput<'_> {
+impl<'a> UdpInput<'a> {
+    fn new(sessions: &'a SessionQueue) -> Self {
+        Self { sessions, holder: None, waiting: VecDeque::new(), waiting_bytes: 0 }
+    }
+
     /// Returns how long the holder has been silent.
     fn note_silence(&mut self, now: Instant) -> TimeDelta {
         let Some(holder) = &mut self.holder else { return TimeDelta::ZERO };
         if now - holder.heard > SILENCE && holder.undecided.is_none() {
             holder.undecided = Some(Vec::new());
+            let _ = holder.session.send((holder.heard, Vec::new()));
             self.sessions.operator.notify(GONE_NOTICE.into());
         }
         now - holder.heard
@@ -127,23 +144,27 @@ impl UdpInput<'_> {
     /// Returns `false` if the input has ended.
     fn take(&mut self, now: Instant, from: SocketAddr, read: TimestampedBytes) -> bool {
         self.holder.take_if(|it| it.address != from && now - it.heard > TAKEOVER_SILENCE);
-        let mut reads = vec![read];
-        if let Some(holder) = &mut self.holder {
-            if holder.address != from {
-                return true;
-            }
-            if let Some(earlier) = holder.undecided.take() {
-                reads.splice(..0, earlier);
-                match holder.goes_on(now, &reads) {
-                    None if reads.len() < QUEUE => {
-                        holder.undecided = Some(reads);
-                        return true;
-                    }
-                    Some(true) => {
-                        self.sessions.operator.notify("The encoder has come back.".into())
-                    }
-                    _ => self.holder = None,
+        if self.holder.as_ref().is_some_and(|it| it.address != from) {
+            self.keep_waiting(from, read);
+            return true;
+        }
+        let waited = self
+            .waiting
+            .drain(..)
+            .filter(|(sender, (came, _))| *sender == from && now - *came < SILENCE);
+        let mut reads = Vec::from_iter(waited.map(|(_, read)| read).chain([read]));
+        self.waiting_bytes = 0;
+        if let Some(holder) = &mut self.holder
+            && let Some(earlier) = holder.undecided.take()
+        {
+            reads.splice(..0, earlier);
+            match holder.goes_on(now, &reads) {
+                None if reads.len() < QUEUE => {
+                    holder.undecided = Some(reads);
+                    return true;
                 }
+                Some(true) => self.sessions.operator.notify("The encoder has come back.".into()),
+                _ => self.holder = None,
             }
         }
         if self.holder.is_none() {
@@ -151,6 +172,7 @@ impl UdpInput<'_> {
             if !self.sessions.admit(
                 stream.into_iter().map(Ok),
                 format!("over UDP from {from}"),
+                None,
                 None,
             ) {
                 return false;
@@ -160,6 +182,16 @@ impl UdpInput<'_> {
         }
         self.holder.take_if(|holder| !reads.into_iter().all(|read| holder.pass(now, read)));
         true
+    }
+
+    fn keep_waiting(&mut self, from: SocketAddr, read: TimestampedBytes) {
+        self.waiting_bytes += read.1.len();
+        self.waiting.push_back((from, read));
+        while (self.waiting.len() > MAX_WAITING || self.waiting_bytes > MAX_WAITING_BYTES)
+            && let Some((_, (_, oldest))) = self.waiting.pop_front()
+        {
+            self.waiting_bytes -= oldest.len();
+        }
     }
 }
 
@@ -192,7 +224,7 @@ mod tests {
     fn sessions_around_a_silence(step_ms: i64) -> Vec<usize> {
         let (sender, admitted) = mpsc::sync_channel(2);
         let sessions = SessionQueue { sender, operator: Default::default(), rendition: 0 };
-        let mut input = UdpInput { sessions: &sessions, holder: None };
+        let mut input = UdpInput::new(&sessions);
         let frame = |ms: i64| timed_frame(90 * ms as u64, 90 * ms as u64);
         for (second, bytes) in
             [(0, frame(9_000)), (14, clock_reading(0)), (14, frame(9_000 + step_ms))]
@@ -202,7 +234,10 @@ mod tests {
             assert!(input.take(now, ([127, 0, 0, 1], 5_000).into(), (now, bytes)));
         }
         drop(input);
-        admitted.try_iter().map(|it| it.stream.count()).collect()
+        admitted
+            .try_iter()
+            .map(|it| it.stream.flatten().filter(|(_, bytes)| !bytes.is_empty()).count())
+            .collect()
     }
 
     #[test]
@@ -213,5 +248,20 @@ mod tests {
     #[test]
     fn one_that_has_restarted_or_lost_what_it_sent_meanwhile_begins_another_session() {
         assert_eq!([-8_000, 14_000].map(sessions_around_a_silence), [[1, 2], [1, 2]]);
+    }
+
+    #[test]
+    fn a_sender_that_takes_over_loses_nothing_that_it_sent_after_the_last_ones_end() {
+        let (sender, admitted) = mpsc::sync_channel(2);
+        let sessions = SessionQueue { sender, operator: Default::default(), rendition: 0 };
+        let mut input = UdpInput::new(&sessions);
+        for (tenth, port) in [(0, 1), (1, 2), (2, 1), (3, 2), (4, 3), (5, 2), (8, 2)] {
+            let now = Instant::ZERO + TimeDelta::millis(100 * i64::from(tenth));
+            assert!(input.take(now, ([127, 0, 0, 1], port).into(), (now, vec![tenth])));
+        }
+        drop(input);
+        let tenths =
+            admitted.try_iter().map(|it| Vec::from_iter(it.stream.flat_map(|it| it.unwrap().1)));
+        assert_eq!(Vec::from_iter(tenths), [vec![0, 2], vec![3, 5, 8]]);
     }
 }

@@ -3,7 +3,7 @@
 use swarmcast_proto::{Instant, TimeDelta};
 
 /// It has hung once it has owed some output for this long.
-const HANG_TIME: TimeDelta = TimeDelta::secs(6);
+pub const HANG_TIME: TimeDelta = TimeDelta::secs(6);
 
 pub struct Watchdog {
     /// It owes some output once it has been given this many frames since its last.

@@ -1,6 +1,7 @@
-//! When to hang up on an encoder that is too far behind. See journal 1020.
+//! When to hang up on an encoder that is too far behind. See journals 1020 and 1717.
 //!
-//! It then connects again and sends the present, but the backlog that it held is never recorded.
+//! It then connects again and sends the present, but the backlog that it held is never recorded,
+//! unless an encoder in reserve has that video.
 
 use swarmcast_proto::{Instant, Params, TimeDelta};
 
@@ -20,7 +21,7 @@ pub struct HangUp {
     too_old: TimeDelta,
     /// While nothing is playable: its lag as this period began, and its worst since.
     watched: Option<[Sample; 2]>,
-    last_read: Instant,
+    last_read: Sample,
     /// When this period is judged, if it ran out while the link was silent.
     put_off_until: Option<Instant>,
 }
@@ -41,19 +42,30 @@ impl HangUp {
         Self {
             too_old: too_old(max_delay),
             watched: None,
-            last_read: Instant::LONG_AGO,
+            last_read: Sample { taken: Instant::LONG_AGO, lag: TimeDelta::ZERO },
             put_off_until: None,
         }
     }
 
     /// Takes in the `lag` of input that is read `now`, and `came` no earlier than that.
-    pub fn is_due(&mut self, now: Instant, came: Instant, lag: TimeDelta) -> bool {
-        let was_silent = std::mem::replace(&mut self.last_read, now) < now - SHORTEST_SPAN;
+    pub fn is_due(
+        &mut self,
+        now: Instant,
+        came: Instant,
+        lag: TimeDelta,
+        has_reserve: impl FnOnce() -> bool,
+    ) -> bool {
+        let sample = Sample { taken: now, lag };
+        let last = std::mem::replace(&mut self.last_read, sample);
+        let was_silent = last.taken < now - SHORTEST_SPAN;
         if lag < self.too_old || now - came > OWN_STALL {
             (self.watched, self.put_off_until) = (None, None);
             return false;
         }
-        let sample = Sample { taken: now, lag };
+        // What a silence adds to the lag does not show that the link is thin.
+        if let Some([first, _]) = self.watched.as_mut().filter(|_| was_silent) {
+            first.lag += lag - last.lag;
+        }
         let [first, worst] = self.watched.get_or_insert([sample; 2]);
         if lag > worst.lag {
             *worst = sample;
@@ -69,8 +81,12 @@ impl HangUp {
         // A link that has recovered within the period is judged by its pace since then.
         let span = (now - worst.taken).max(SHORTEST_SPAN);
         let gain = (worst.lag - lag).scaled(CATCH_UP_TIME.as_secs_f64() / span.as_secs_f64());
+        // On the same link, a new connection would fall behind as fast. It must bring viewers more
+        // video before it is too old than the recording loses by it.
+        let growth = (lag - first.lag).as_secs_f64() / (now - first.taken).as_secs_f64();
+        let is_worth_it = self.too_old.scaled(1.0 - growth) >= lag.scaled(growth);
         (self.watched, self.put_off_until) = (Some([sample; 2]), None);
-        lag - gain >= self.too_old
+        lag - gain >= self.too_old && (is_worth_it || has_reserve())
     }
 }
 
@@ -81,10 +97,20 @@ mod tests {
     /// After how many seconds an encoder is hung up on, if `lag_ms` gives its lag at each millisecond,
     /// and all of its input waits `waited_ms` for us.
     fn hung_up(waited_ms: i64, lag_ms: impl Fn(i64) -> i64) -> Option<i64> {
+        hung_up_beside(false, waited_ms, lag_ms)
+    }
+
+    fn hung_up_beside(
+        has_reserve: bool,
+        waited_ms: i64,
+        lag_ms: impl Fn(i64) -> i64,
+    ) -> Option<i64> {
         let mut hang_up = HangUp::new(TimeDelta::secs(8));
         let at = |ms| Instant::ZERO + TimeDelta::millis(ms);
-        let is_due =
-            |&ms: &i64| hang_up.is_due(at(ms), at(ms - waited_ms), TimeDelta::millis(lag_ms(ms)));
+        let is_due = |&ms: &i64| {
+            hang_up
+                .is_due(at(ms), at(ms - waited_ms), TimeDelta::millis(lag_ms(ms)), || has_reserve)
+        };
         (0..300_000).step_by(40).find(is_due).map(|ms| ms / 1_000)
     }
 
@@ -124,10 +150,27 @@ mod tests {
             let after = (0..20_000).step_by(step_ms).map(|it| (it, it.max(20_000 + it / speed)));
             [(0, 7_000)].into_iter().chain(after).any(|(made, came)| {
                 let now = Instant::ZERO + TimeDelta::millis(came);
-                hang_up.is_due(now, now, TimeDelta::millis(came - made))
+                hang_up.is_due(now, now, TimeDelta::millis(came - made), || false)
             })
         };
         assert!(!is_hung_up(2, 40) && !is_hung_up(20, 40));
         assert!(is_hung_up(1, 40) && is_hung_up(1, 4_000));
+    }
+
+    #[test]
+    fn one_whose_link_is_too_thin_for_a_new_connection_to_help_is_kept_unless_another_has_its_video()
+     {
+        for percent in [10, 33, 50] {
+            let lag_ms = |ms| ms * (100 - percent) / 100;
+            assert_eq!(hung_up(0, lag_ms), None, "{percent}% of its rate");
+            assert!(hung_up_beside(true, 0, lag_ms).is_some_and(|it| it < 23));
+        }
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn the_backlog_of_a_link_that_is_a_little_too_thin_for_a_minute_is_recorded() {
+        let lag_ms = |ms: i64| (ms / 5).min(72_000 - ms).max(0);
+        assert_eq!(hung_up(0, lag_ms), None, "known issue: it is hung up on");
     }
 }

@@ -5,6 +5,7 @@
 //! too long for *them*. Only on its way to the origin is that exchanged for a date, in [`Dates`].
 
 mod hang_up;
+mod pause;
 #[cfg(test)]
 mod tests;
 
@@ -16,7 +17,9 @@ use swarmcast_media::{MediaTime, Piece, Splitter};
 use swarmcast_proto::{Instant, OtherClock, TimeDelta};
 
 pub use self::hang_up::{HangUp, too_old};
+pub use self::pause::PauseWatch;
 use super::operator::Operator;
+use super::sessions::HasReserve;
 use super::source::Source;
 use crate::clock;
 
@@ -26,6 +29,8 @@ const KEPT: TimeDelta = TimeDelta::secs(30);
 const LONGEST_FRAME: TimeDelta = TimeDelta::millis(300);
 /// A timestamp that would cut a lag by more than this counts only once the next agrees.
 const DOUBTFUL_LEAP: TimeDelta = TimeDelta::secs(1);
+/// A pipe that has been silent for this long may have another writer.
+const CHANGE_OF_WRITER: TimeDelta = TimeDelta::millis(500);
 
 /// The dates of one input's recent reads. Clones share them.
 #[derive(Clone, Default)]
@@ -115,13 +120,21 @@ impl Entries {
     }
 }
 
+/// What can end a lag that one source does not make up.
+pub struct Remedies {
+    pub hang_up: Option<HangUp>,
+    pub has_reserve: Option<HasReserve>,
+    /// Only for datagrams.
+    pub pause: Option<PauseWatch>,
+}
+
 /// One connection's or pipe's `input`, whose `dates` are noted as it is read. It ends early if
 /// `hang_up` says so. If it is taken up in its middle, the date of one of its `first` timestamps is known.
 pub fn follow(
     input: impl Source,
     first: Option<(MediaTime, Instant)>,
     dates: Dates,
-    mut hang_up: Option<HangUp>,
+    Remedies { mut hang_up, has_reserve, mut pause }: Remedies,
     operator: Operator,
 ) -> impl Source {
     let (mut input, mut dater) = (Some(input), Dater::new(dates, hang_up.is_some()));
@@ -130,11 +143,16 @@ pub fn follow(
         Some(input.as_mut()?.next()?.map(|(came, bytes)| {
             let now = clock::now();
             let came = dater.read(now, came, &bytes);
+            // Only a read with a new timestamp shows the lag.
+            if dater.latest_came == now && pause.as_mut().is_some_and(|it| it.was_pause(now, dater.lag)) {
+                dater.forget_lag(came);
+            }
             if std::mem::take(&mut dater.has_leapt) {
                 operator.note_leap();
             }
             operator.warn_of_lag(dater.dates.lag().unwrap_or_default());
-            if hang_up.as_mut().is_some_and(|it| it.is_due(now, came, dater.lag)) {
+            let has_reserve = || has_reserve.as_ref().is_some_and(|ask| ask());
+            if hang_up.as_mut().is_some_and(|it| it.is_due(now, came, dater.lag, has_reserve)) {
                 operator.notify(format!(
                     "Hung up on the encoder, which was {:.0} s behind and not catching up, so that it \
                      can return at the present. --keep-late-encoder turns that off.",
@@ -226,6 +244,13 @@ impl Dater {
         (table.floor, table.new_source) = (date.map(|_| Entry { came, date: reached }), Some(came));
     }
 
+    /// What comes after this is dated as a new source's would be.
+    fn forget_lag(&mut self, came: Instant) {
+        (self.picture, self.sounds, self.lag) = Default::default();
+        self.has_leapt = true;
+        self.dates.0.lock().new_source = Some(came);
+    }
+
     /// The pieces that `bytes` complete, and how far each track of sound has got.
     fn split(&mut self, came: Instant, bytes: &[u8]) -> Option<(Vec<Piece>, SoundTimes)> {
         let mut splitter = self.splitter.take()?;
@@ -249,7 +274,7 @@ impl Dater {
             }
             let track = self.picture.get_or_insert_with(|| Track::new(now, time, self.lag));
             let is_moving = track.last_step.is_some_and(|it| it < LONGEST_FRAME);
-            self.has_leapt |= track.advance(now, time) == Some(true) && is_moving;
+            self.has_leapt |= track.advance(now, time, self.keeps_lag) == Some(true) && is_moving;
             let (date, lag) = (track.clock.date(), track.clock.lag());
             if nth == 0 {
                 self.note(now, piece.came, date, lag);
@@ -264,7 +289,7 @@ impl Dater {
             self.sounds.insert(id, Track::new(now, time, self.lag));
             return Some((self.sounds[&id].clock.date(), self.lag));
         };
-        track.advance(now, time).map(|_| (track.clock.date(), track.clock.lag()))
+        track.advance(now, time, self.keeps_lag).map(|_| (track.clock.date(), track.clock.lag()))
     }
 
     fn note(&mut self, now: Instant, came: Instant, date: Instant, lag: TimeDelta) {
@@ -293,6 +318,7 @@ type SoundTimes = Vec<(u32, MediaTime)>;
 struct Track {
     clock: OtherClock,
     latest: MediaTime,
+    latest_came: Instant,
     /// From the first to the latest, at 90 kHz.
     ticks: i64,
     last_step: Option<TimeDelta>,
@@ -305,6 +331,7 @@ impl Track {
         Self {
             clock: OtherClock::lagging(now, 0, lag),
             latest: first,
+            latest_came: now,
             ticks: 0,
             last_step: None,
             has_doubted: false,
@@ -312,7 +339,7 @@ impl Track {
     }
 
     /// If `time` is the latest so far, returns what [`OtherClock::read`] makes of it.
-    fn advance(&mut self, now: Instant, time: MediaTime) -> Option<bool> {
+    fn advance(&mut self, now: Instant, time: MediaTime, keeps_lag: bool) -> Option<bool> {
         let micros = |ticks: i64| ticks.wrapping_mul(100) / 9;
         let step = Some(time.ticks_after(self.latest)).filter(|&it| it > 0)?;
         // One stray timestamp must not make all the rest of a backlog pass for new.
@@ -324,7 +351,16 @@ impl Track {
             return None;
         }
         (self.latest, self.ticks) = (time, self.ticks.wrapping_add(step));
-        self.last_step = Some(TimeDelta::micros(micros(step)));
+        let (step, lag) = (TimeDelta::micros(micros(step)), self.clock.lag());
+        let waited = now - std::mem::replace(&mut self.latest_came, now);
+        let is_same_writer =
+            |usual| usual < DOUBTFUL_LEAP && (keeps_lag || waited < usual + CHANGE_OF_WRITER);
+        // An encoder that drops its backlog skips to the present. A jump beyond that shows nothing of the lag.
+        let has_jumped = lag.min(step - waited - lag) > DOUBTFUL_LEAP;
+        if self.last_step.replace(step).is_some_and(is_same_writer) && has_jumped {
+            self.clock = OtherClock::lagging(now, micros(self.ticks), lag);
+            return Some(true);
+        }
         Some(self.clock.read(now, micros(self.ticks)))
     }
 }

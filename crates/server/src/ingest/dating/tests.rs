@@ -221,3 +221,48 @@ fn what_came_in_a_race_is_dated_from_its_start_though_another_has_begun_since() 
     let dates = [8_000, 10_800, 15_000, 18_800, 24_000].map(|ms| dater.dates.of(at(ms)));
     assert_eq!(dates, [8_000, 9_000, 15_000, 17_000, 24_000].map(at));
 }
+
+/// The age in seconds of a feed that was 12 s behind, after a pause of `pause_ms` and a jump of `jump_ms`.
+fn age_after_a_jump(keeps_lag: bool, pause_ms: i64, jump_ms: i64) -> i64 {
+    let (mut dater, mut last) = (lagging(Dater::new(Dates::default(), keeps_lag)), 0);
+    for ms in (40..4_000).step_by(40) {
+        let (pause_ms, jump_ms) = if ms < 2_000 { (0, 0) } else { (pause_ms, jump_ms) };
+        let (now_ms, stamp_ms) = (13_000 + ms + pause_ms, 6_000 + ms + jump_ms);
+        age(&mut dater, now_ms, &frame(SOUND_PID, stamp_ms));
+        last = age(&mut dater, now_ms, &picture(stamp_ms));
+    }
+    (last + 200) / 1_000
+}
+
+#[test]
+fn timestamps_that_jump_beyond_the_present_keep_a_lag_unless_a_pipe_may_have_a_new_writer() {
+    for jump_ms in [14_000, 100_000, 36_000_000] {
+        let cases = [(true, 0), (true, 900), (false, 0), (false, 900)];
+        let ages =
+            cases.map(|(keeps_lag, pause_ms)| age_after_a_jump(keeps_lag, pause_ms, jump_ms));
+        assert_eq!(ages, [12, 12, 12, 0], "{jump_ms}");
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_jump_that_is_no_longer_than_the_lag_keeps_it_too() {
+    assert_eq!(age_after_a_jump(true, 0, 10_000), 12, "known issue: it passes for dropped frames");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_pipe_that_has_paused_and_then_keeps_level_is_played_again() {
+    let mut dater = lagging(Dater::new(Dates::default(), false));
+    let ages =
+        (40..120_000).step_by(40).map(|ms| age(&mut dater, 13_000 + ms, &picture(6_000 + ms)));
+    assert!(ages.min() < Some(6_400), "known issue: it passes for one behind a full link");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_pipe_whose_clock_is_slow_is_still_played_after_an_hour() {
+    let mut dater = Dater::new(Dates::default(), false);
+    let ages = (0..3_600_000).step_by(200).map(|ms| age(&mut dater, ms + ms / 200, &picture(ms)));
+    assert!(ages.max() < Some(6_400), "known issue: it passes for one behind a thin link");
+}

@@ -182,7 +182,11 @@ impl Connection {
         drop(state);
         let stream = stream.into_iter().chain(rest.into_iter().flatten()).map(Ok);
         let role = if self.claim.is_backup { ", as the backup" } else { "" };
-        sessions.admit(stream, format!("{}{role}", self.route), joint).then_some(reads)
+        let encoders = self.claim.encoders.clone();
+        let has_reserve = Box::new(move || encoders.count() > 1);
+        sessions
+            .admit(stream, format!("{}{role}", self.route), joint, Some(has_reserve))
+            .then_some(reads)
     }
 }
 

@@ -21,6 +21,8 @@ const MAX_CONNECTIONS: usize = 4;
 const STEADY: TimeDelta = TimeDelta::secs(10);
 /// Lining two encoders up takes about a millisecond, and is done this often while one waits to go on air.
 const MEASURING_INTERVAL: TimeDelta = TimeDelta::millis(100);
+/// No encoder has this much more delay than another, whatever `--max-feed-lag` says.
+const LONGEST_FEED_LAG: TimeDelta = TimeDelta::secs(30);
 
 #[derive(Default)]
 pub struct Switcher {
@@ -98,8 +100,13 @@ impl Switcher {
 
     /// Call it before a connection's first read. Returns whether it goes on air at once, if it is still wanted.
     pub fn begin(&mut self, now: Instant, number: u64) -> Option<bool> {
-        self.feeds.get(&number)?;
-        let is_first = self.on_air.is_none();
+        let feed = self.feeds.get(&number)?;
+        let may_repeat = |last: &Feed| {
+            last.reserve.reached.is_some()
+                && !feed.is_return_of(last)
+                && now - last.bytes.last < LONGEST_FEED_LAG
+        };
+        let is_first = self.on_air.is_none() && !self.gone.as_ref().is_some_and(may_repeat);
         if is_first {
             self.put_on_air(now, number, false);
         }
@@ -209,10 +216,14 @@ impl Feed {
             && self.reserve.timeline.lag() <= WORRYING_LAG.max(other.reserve.timeline.lag())
     }
 
+    /// Whether it is taken for the `other`, which has connected again and goes on from the present.
+    fn is_return_of(&self, other: &Self) -> bool {
+        self.is_backup == other.is_backup && self.connected >= other.bytes.last
+    }
+
     fn offset_from(&mut self, now: Instant, other: &Self) -> Option<Offset> {
         let (own, others) = (&self.reserve.timeline, &other.reserve.timeline);
-        // It has come back beside its own dead connection, and goes on from the present.
-        if self.connected >= other.bytes.last {
+        if self.is_return_of(other) {
             return Some(Offset { likeliest: own.offset_if_level(others), error: TimeDelta::ZERO });
         }
         self.measured.take_if(|(at, _)| now - *at >= MEASURING_INTERVAL);

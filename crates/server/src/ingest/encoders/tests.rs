@@ -132,10 +132,8 @@ impl Case {
         let mut switcher = Switcher::default();
         let first_ms = [MAIN, 1].map(|it| self.arrival_ms(it, self.phases[it]).unwrap());
         let numbers = [MAIN, 1].map(|it| switcher.connect(at(first_ms[it]), it != MAIN));
-        assert_eq!(
-            numbers.map(|it| switcher.begin(at(first_ms[MAIN]), it)),
-            [Some(true), Some(false)]
-        );
+        assert_eq!(switcher.begin(at(first_ms[MAIN]), numbers[MAIN]), Some(true));
+        let mut has_backup = false;
         let mut takes = vec![Take { encoder: MAIN, joint: None, bytes: Vec::new() }];
         let send = |takes: &mut [Take], reads: Vec<(Instant, Vec<u8>)>| {
             takes.last_mut().unwrap().bytes.extend(reads.into_iter().flat_map(|(_, bytes)| bytes));
@@ -146,6 +144,9 @@ impl Case {
             if bytes.is_empty() {
                 send(&mut takes, switcher.disconnect(numbers[encoder]).unwrap());
                 continue;
+            }
+            if encoder != MAIN && !std::mem::replace(&mut has_backup, true) {
+                assert_eq!(switcher.begin(at(ms), numbers[encoder]), Some(false), "{self:?}");
             }
             let turn = switcher.on_read(at(ms), numbers[encoder], (at(ms), bytes)).unwrap();
             if let Some((rest, joint)) = turn.takeover {
@@ -166,7 +167,10 @@ impl Case {
             let number = |it: &MediaTime| (it.ticks() - ticks(take.encoder, 0)) / (FRAME_MS * 90);
             let mut live = &times[..];
             if let Some(joint @ Joint { first: (known, date), is_measured, .. }) = take.joint {
-                assert_eq!(is_measured, self.backup != Backup::Unlike, "{self:?}");
+                // One that begins late has sent too little to be lined up by.
+                if self.phases[1] < GROUP {
+                    assert_eq!(is_measured, self.backup != Backup::Unlike, "{self:?}");
+                }
                 let sent = at(number(&known) * FRAME_MS + self.delays_ms[take.encoder]);
                 assert!(date - sent < TimeDelta::millis(100), "dated too young: {self:?}");
                 let left_out = number(&times[0]) - recorded.last().unwrap() - 1;
@@ -229,4 +233,42 @@ fn a_main_encoder_that_sends_only_sound_gives_way_for_good() {
     for case in Case::drawn(Fault::LosesPicture) {
         assert_eq!(case.run(), [MAIN, 1], "{case:?}");
     }
+}
+
+#[test]
+fn a_delayed_backup_that_connects_only_after_the_main_encoder_is_lost_repeats_nothing() {
+    for mut case in [Fault::Leaves, Fault::Hangs].into_iter().flat_map(Case::drawn) {
+        case.delays_ms = [0, 5_000];
+        case.phases[1] += (case.fault_ms / FRAME_MS / GROUP - 1) * GROUP;
+        assert_eq!(case.run(), [MAIN, 1], "{case:?}");
+    }
+}
+
+#[test]
+fn nothing_that_a_lost_encoder_had_sent_is_sent_again() {
+    let case = Case::drawn(Fault::Hangs).next().unwrap();
+    // Whether the backup has taken over `after_ms` from the main encoder's last picture, and at which.
+    let first_picture = |after_ms: i64, has_left: bool| {
+        let (mut switcher, last) = (Switcher::default(), 12 * GROUP - 1);
+        let [main, backup] = [false, true].map(|it| switcher.connect(at(0), it));
+        assert_eq!([main, backup].map(|it| switcher.begin(at(0), it)), [Some(true), Some(false)]);
+        let read = |switcher: &mut Switcher, connection, ms, number| {
+            let turn = switcher.on_read(at(ms), connection, (at(ms), case.frame(MAIN, number)));
+            switcher.on_sent(at(ms), connection);
+            turn.unwrap().takeover.map(|(_, joint)| joint.first.0.ticks())
+        };
+        for (number, connection) in (0..=last).flat_map(|it| [(it, main), (it, backup)]) {
+            assert_eq!(read(&mut switcher, connection, number * FRAME_MS, number), None);
+        }
+        if has_left {
+            switcher.disconnect(main);
+        }
+        let mut later =
+            (FRAME_MS..after_ms).step_by(FRAME_MS as usize).chain([after_ms]).zip(last + 1..);
+        later.find_map(|(ms, number)| read(&mut switcher, backup, last * FRAME_MS + ms, number))
+    };
+    let next = Some(ticks(MAIN, 12 * GROUP));
+    assert_eq!(first_picture(1_400, false), None);
+    assert_eq!(first_picture(1_600, false), next);
+    assert_eq!(first_picture(10, true), next);
 }

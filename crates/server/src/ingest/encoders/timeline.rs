@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use swarmcast_media::{CodedPicture, MediaTime};
-use swarmcast_proto::{Instant, OtherClock, TimeDelta, lag_by_sizes};
+use swarmcast_proto::{Instant, OtherClock, TimeDelta, UNKNOWN_FEED_LAG, lag_by_sizes};
 
 use crate::ingest::dating::time_between;
 
@@ -109,16 +109,25 @@ impl Timeline {
         self.pictures.iter().map(|(position, picture)| (*position, picture.size))
     }
 
-    /// If the two are copies of one stream, by the latest keyframe that each has had once. Where all
-    /// recur, as in a loop, it is the least delay that fits.
+    /// If the two are copies of one stream, by the latest keyframe that both have had. If that
+    /// recurs, as in a loop, it is the least delay that fits, unless a feed could as well have a greater.
     fn offset_by_names(&self, other: &Self) -> Option<TimeDelta> {
         let (own, others, level) =
             (self.keyframes(), other.keyframes(), self.offset_if_level(other));
         let shared = own.iter().filter_map(|(name, own)| Some((own, others.get(name)?)));
-        let (own, others) =
-            shared.max_by_key(|&(own, others)| (own.len() + others.len() == 2, own.last()))?;
+        let (own, others) = shared.max_by_key(|&(own, _)| own.last())?;
+        // Two encoders that are started on one slate begin alike. Copies go on so, but for a damaged picture.
+        if self.keyframes_after(*own.last()?).min(other.keyframes_after(*others.last()?)) > 1 {
+            return None;
+        }
         let offsets = own.iter().flat_map(|&own| others.iter().map(move |&it| own - it));
-        offsets.min_by_key(|&it| (it - level).as_micros().abs())
+        let nearest = offsets.clone().min_by_key(|&it| (it - level).as_micros().abs())?;
+        let mut greater = offsets.filter(|&it| it > nearest + ROUNDING);
+        greater.all(|it| it - level > UNKNOWN_FEED_LAG).then_some(nearest)
+    }
+
+    fn keyframes_after(&self, position: Instant) -> usize {
+        self.pictures.iter().filter(|(at, it)| *at > position && it.size.is_none()).count()
     }
 
     /// The positions of its keyframes, by their names.
@@ -128,5 +137,38 @@ impl Timeline {
             positions.entry(picture.name).or_default().push(*position);
         }
         positions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A keyframe in each second from `start_s` to the minute's end, named by how many came before it.
+    fn timeline(start_s: i64, name: impl Fn(i64) -> i64) -> Timeline {
+        let mut timeline = Timeline::default();
+        for second in 0..60 - start_s {
+            let (time, name) = (MediaTime::from_ticks(90_000 * second), name(second) as u64);
+            timeline.advance(Instant::ZERO + TimeDelta::secs(start_s + second), time);
+            timeline.remember(vec![CodedPicture { time, name, size: None }]);
+        }
+        timeline
+    }
+
+    #[test]
+    fn a_picture_that_recurs_within_any_feeds_delay_does_not_line_two_encoders_up() {
+        let offset_ms = |loop_s: i64| {
+            let [main, backup] = [0, 3].map(|delay_s| timeline(delay_s, |nth| nth % loop_s));
+            backup.offset_from(&main).map(|it| it.likeliest.as_millis())
+        };
+        assert_eq!([1, 2, 20, 99].map(offset_ms), [None, None, Some(3_000), Some(3_000)]);
+    }
+
+    #[test]
+    fn two_encoders_that_only_began_alike_are_not_taken_for_copies() {
+        let [main, backup] = [0, 5].map(|start_s| {
+            timeline(start_s, |nth| if nth < 4 { nth } else { nth + 100 * start_s })
+        });
+        assert!(backup.offset_from(&main).is_none());
     }
 }

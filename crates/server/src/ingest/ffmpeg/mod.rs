@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use swarmcast_media::EnhancedCodec;
+use swarmcast_media::ts::{PACKET_BYTES, StalePictures};
 use swarmcast_proto::TimeDelta;
 
 use self::log::{Kind, Log, Track};
 use super::operator::Operator;
 use super::source::{PipeReader, TimestampedBytes};
+use super::watchdog::HANG_TIME;
 use super::{IngestError, IngestTimestamper, Rung, ladder};
 use crate::clock;
 
@@ -28,6 +30,8 @@ const WRITE_TS: &str =
 const CARRIED: &str = "h264 hevc mpeg1video mpeg2video mpeg4 aac aac_latm ac3 eac3 mp2 mp3 opus";
 /// How long one that has no more to do may take to exit.
 const EXIT_TIMEOUT: TimeDelta = TimeDelta::secs(8);
+/// How long one may take to open a file, seek in it and put out its first bytes.
+const START_TIMEOUT: TimeDelta = TimeDelta::secs(30);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Checks that ffmpeg is installed and has `feature`, which is a protocol or an encoder.
@@ -82,6 +86,12 @@ pub struct Ffmpeg {
     pub process: Process,
     /// Its input's SCTE-35 reaches viewers by another way, and sound that begins late by another ffmpeg.
     pub is_live: bool,
+    /// It never waits for input, so it has hung if it falls silent.
+    pub reads_file: bool,
+    /// Takes out the slides that a ladder repeats, unless the reader does that.
+    pub repeats: Option<StalePictures>,
+    /// For that, the start of a packet that is not yet whole.
+    partial: Vec<u8>,
     /// What else of the input it loses, without listing that as a track.
     pub unlisted_loss: Option<&'static str>,
     output: PipeReader<ChildStdout>,
@@ -145,6 +155,9 @@ impl Ffmpeg {
             Self {
                 process,
                 is_live: false,
+                reads_file: false,
+                repeats: None,
+                partial: Vec::new(),
                 unlisted_loss: None,
                 output,
                 log,
@@ -167,7 +180,12 @@ impl Ffmpeg {
     }
 
     fn read(&mut self) -> Result<Option<TimestampedBytes>, IngestError> {
-        let Some(bytes) = self.output.next().transpose()? else {
+        let patience = if self.dropped.is_some() { HANG_TIME } else { START_TIMEOUT };
+        if self.reads_file && !self.output.is_ready_within(patience)? {
+            self.process.kill();
+            return Err(IngestError::FfmpegHung);
+        }
+        let Some((came, mut bytes)) = self.output.next().transpose()? else {
             return match self.process.wait() {
                 Some(status) if status.success() => Ok(None),
                 Some(status) if status.code().is_some() => {
@@ -183,7 +201,12 @@ impl Ffmpeg {
         }
         let tracks = self.dropped.iter().flatten().map(String::as_str);
         tracks.chain(self.unlisted_loss).for_each(|it| self.operator.warn_of_dropped(it));
-        Ok(Some(bytes))
+        if let Some(repeats) = &mut self.repeats {
+            bytes.splice(..0, self.partial.drain(..));
+            self.partial = bytes.split_off(bytes.len() - bytes.len() % PACKET_BYTES);
+            bytes = repeats.apply(&bytes);
+        }
+        Ok(Some((came, bytes)))
     }
 
     /// Returns the tracks that are left out. Fails if the first picture or sound would be lost on the way.

@@ -10,8 +10,11 @@ mod used;
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::mpsc::{self, SyncSender, TrySendError};
+
+use swarmcast_node::{Socket, Udp};
+use swarmcast_proto::connection::Transmit;
 
 pub use self::keys::Cipher;
 pub use self::listener::{Event, Listener};
@@ -33,9 +36,7 @@ pub fn listen(
     streams: EncoderDirectory,
 ) -> Result<SocketAddr, IngestError> {
     let timestamper = IngestTimestamper::since(clock::now());
-    let (bound, socket) =
-        udp::bind(address).map_err(|error| IngestError::Listen(address, error))?;
-    socket.set_nonblocking(true)?;
+    let (bound, socket) = bind(address).map_err(|error| IngestError::Listen(address, error))?;
     let operator = streams.operator.clone();
     let mut listener = Listener::among((streams, suffix), used, fresh_seed()?, egress);
     listener.cipher = cipher;
@@ -47,9 +48,17 @@ pub fn listen(
     Ok(bound)
 }
 
+/// An encoder drops a reply that is not from the address that it called.
+fn bind(address: SocketAddr) -> io::Result<(SocketAddr, Udp)> {
+    udp::refuse_multicast(address)?;
+    let mut socket = Udp::bind(address)?;
+    socket.answer_from_called_address()?;
+    Ok((socket.local_addr()?, socket))
+}
+
 /// Drives a [`Listener`] from a socket.
 struct Port {
-    socket: UdpSocket,
+    socket: Udp,
     timestamper: IngestTimestamper,
     listener: Listener,
     operator: Operator,
@@ -59,19 +68,30 @@ struct Port {
 
 impl Port {
     fn serve(&mut self) -> io::Result<std::convert::Infallible> {
-        let mut buffer = [0; listener::MAX_MTU as usize];
         loop {
             // Read first, or a pause of ours just after the look would pass for the encoder's silence.
             let before = clock::now();
             if !self.timestamper.look(&self.socket)? {
                 self.listener.handle_idle(before);
-            } else if let Ok((len, from)) = self.socket.recv_from(&mut buffer) {
-                let came = self.timestamper.earliest();
-                self.listener.handle_datagram(clock::now(), came, from, &buffer[..len]);
+                self.take_events();
+                continue;
             }
-            while let Some(event) = self.listener.poll_event() {
-                self.on_event(event);
+            let (came, mut batch) = (self.timestamper.earliest(), Vec::new());
+            // What could not be read is asked for again.
+            let _ = self.socket.receive(|from, datagram| {
+                let len = datagram.len().min(listener::MAX_MTU as usize);
+                batch.push((from, datagram[..len].to_vec()));
+            });
+            for (from, datagram) in batch {
+                self.listener.handle_datagram(clock::now(), came, from, &datagram);
+                self.take_events();
             }
+        }
+    }
+
+    fn take_events(&mut self) {
+        while let Some(event) = self.listener.poll_event() {
+            self.on_event(event);
         }
     }
 
@@ -87,7 +107,9 @@ impl Port {
     fn on_event(&mut self, event: Event) {
         match event {
             // What is lost is asked for again.
-            Event::Send(to, datagram) => _ = self.socket.send_to(&datagram, to),
+            Event::Send(to, datagram) => {
+                self.socket.send([Transmit::new(to, &datagram)].into_iter())
+            }
             Event::Connected(from) => {
                 let Some(claim) = self.listener.claim_of(from) else { return };
                 let (sender, stream) = mpsc::sync_channel(QUEUE);

@@ -444,3 +444,19 @@ mod gcm {
         assert_eq!(published(&mut after, &recorded), [0_u8; 0]);
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_port_on_every_address_answers_from_the_one_that_was_called() {
+    let streams = EncoderDirectory::of_one(PASSPHRASE, Default::default());
+    let (any, keys) = (([0, 0, 0, 0], 0).into(), ("", Rig::new().listener.cipher));
+    let bound = listen(any, keys, UsedHandshakes::default(), Egress::new(None), streams).unwrap();
+    let called = SocketAddr::from(([127, 0, 0, 2], bound.port()));
+    let caller = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    caller.set_read_timeout(Some(std::time::Duration::from_millis(250))).unwrap();
+    let reply = (0..120).find_map(|_| {
+        caller.send_to(&handshake(4, packet::INDUCTION, 0, &[]), called).unwrap();
+        caller.recv_from(&mut [0; 1_500]).ok()
+    });
+    assert_eq!(reply.map(|(_, from)| from), Some(called));
+}

@@ -83,6 +83,9 @@ struct Tapped<I> {
 
 impl<I> Tapped<I> {
     fn save(&mut self, bytes: &[u8]) {
+        if bytes.is_empty() {
+            return;
+        }
         match self.keeper.push(bytes).filter(|_| self.offset >= self.next_headers) {
             Some(place) => {
                 let (before, after) = bytes.split_at(place);
