@@ -6,7 +6,7 @@
 
 **The fix.** `Arrivals` looks at the catalogue ten times a second. For 2 s after a gap, names mean what they meant before it. The list marks streams that are newer than the request, and the command refuses those.
 
-**The cost.** For those 2 s, a match that the other server has just added can be changed only by its id.
+**The cost.** Lists and changes wait for those 2 s, and one that names a match which the other server has just added is refused with its id. Without the wait, a caller's next requests were refused too, which failed `parted_servers_lose_nothing.py` in 3 runs of 6.
 
 **Not fixed.** `/NAME/status` still answers from the old list for a moment after a pause.
 

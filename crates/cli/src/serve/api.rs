@@ -112,13 +112,21 @@ impl Api {
     pub fn watch_for_pauses(self: Arc<Self>) {
         swarmcast_server::vital::spawn(move || {
             loop {
-                self.on_arrival();
+                self.look();
                 thread::sleep(Duration::from_millis(100));
             }
         });
     }
 
+    /// It waits out a pause's backlog, so that the caller's next request is not taken for part of that.
     fn on_arrival(&self) -> Arc<Catalogue> {
+        let catalogue = self.look();
+        let backlog_end = self.arrivals.lock().held_until;
+        thread::sleep(clock::until(backlog_end));
+        catalogue
+    }
+
+    fn look(&self) -> Arc<Catalogue> {
         let mut arrivals = self.arrivals.lock();
         // In this order, a pause between the two is seen.
         let current = self.store.read();

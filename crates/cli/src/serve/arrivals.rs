@@ -17,12 +17,13 @@ const BACKLOG: TimeDelta = TimeDelta::secs(2);
 pub struct Arrivals {
     looked: Instant,
     catalogue: Arc<Catalogue>,
-    held_until: Instant,
+    /// Until then, a request may have waited through a pause.
+    pub held_until: Instant,
 }
 
 impl Arrivals {
     pub fn new(now: Instant, catalogue: Arc<Catalogue>) -> Self {
-        Self { looked: now, catalogue, held_until: Instant::LONG_AGO }
+        Self { looked: now, catalogue, held_until: now }
     }
 
     /// What a request that is read `now` can have meant. Call it ten times a second too.
