@@ -47,6 +47,10 @@ test("a paid stream's page casts the origin's HLS, and falls back on it", async 
 
   await profile.addInitScript("delete window.WebAssembly");
   const old = await open(profile, url);
+  await until(old, ({ state }) => state === "no-core");
+  assert.equal(await old.locator("video.fallback").count(), 0, "nothing unverified plays unasked");
+  if (await old.evaluate(() => new Audio().canPlayType("application/x-mpegurl")))
+    await old.getByRole("button", { name: "Watch an unverified copy" }).click();
   await old.waitForFunction(() => {
     const root = document.querySelector("swarmcast-player")?.shadowRoot;
     const video = root?.querySelector("video.fallback");

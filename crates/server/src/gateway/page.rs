@@ -66,11 +66,11 @@ impl Page {
         FILES.into_iter().filter(is_there).map(load).collect::<io::Result<_>>().map(Self)
     }
 
-    /// The same bundle, set to use the origin's HLS as its fallback and for casting.
+    /// The same bundle, set to offer the origin's HLS as its fallback and for casting.
     pub fn using_hls(mut self) -> io::Result<Self> {
         let html = self.html()?.replacen(
             "></swarmcast-player>",
-            " fallback=\"auto\" cast></swarmcast-player>",
+            " fallback=\"ask\" cast></swarmcast-player>",
             1,
         );
         self.0[0] = File::new(FILES[0].0, FILES[0].1, html.as_bytes())?;
