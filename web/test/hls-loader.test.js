@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { loaderClass } from "../src/hls/loader.js";
 import { Scheduler } from "../src/hls/scheduler.js";
 import { Store } from "../src/hls/store.js";
+import { knownIssue } from "./rig/known-issue.js";
 
 const SEGMENT = randomBytes(100_000);
 
@@ -23,6 +24,8 @@ function request({
   rangesFrom = 0,
   rangeError,
   ignoreQuery,
+  isUnproven,
+  cameMsAgo = 0,
 }) {
   const [store, asked] = [new Store(), []];
   const bring = (offset, until) => {
@@ -32,7 +35,7 @@ function request({
       total: SEGMENT.length,
       offset,
     };
-    store.add({ ...piece, bytes: swarm.subarray(offset, until) }, performance.now());
+    store.add({ ...piece, bytes: swarm.subarray(offset, until) }, performance.now() - cameMsAgo);
   };
   class Cdn {
     stats = { loading: {} };
@@ -47,9 +50,11 @@ function request({
   }
   const media = { currentTime: 0, playbackRate: 1 };
   const hls = { media, levels: [], bandwidthEstimate: 8e6 };
+  hls.latestLevelDetails = { edge: ahead + 4, targetduration: 4 };
   const scheduler = new Scheduler(hls, store, { ignoreQuery });
   const shared = {
     ...{ scheduler, store, totals: { swarm: 0, cdn: 0 }, downloads: new Map(), rangesFrom },
+    isUnproven,
     describe: (_, context) => scheduler.describe(context, performance.now()),
     onMismatch: () => asked.push("mismatch"),
   };
@@ -98,6 +103,21 @@ test("a CDN that ignores ranges, or has other bytes, is never spliced with the s
   const cdn = randomBytes(SEGMENT.length);
   const other = request({ start: 0, end: 60_000, cdn });
   assert.deepEqual([await other.outcome, other.asked.slice(1)], [cdn, ["mismatch", "whole"]]);
+});
+
+test("nothing of the swarm's is played unchecked until a segment has agreed with the CDN's", async () => {
+  for (const rangesFrom of [0, Infinity]) {
+    const first = { start: 0, end: SEGMENT.length, isUnproven: true, rangesFrom };
+    const [same, other] = [request(first), request({ ...first, swarm: randomBytes(100_000) })];
+    assert((await same.outcome).equals(SEGMENT) && (await other.outcome).equals(SEGMENT));
+    assert.deepEqual([same.shared.isUnproven, other.asked.includes("mismatch")], [false, true]);
+  }
+});
+
+test("an earlier segment of the same name is not played, and is no reason to leave", async () => {
+  const swarm = randomBytes(100_000);
+  const { outcome, asked } = request({ start: 0, end: swarm.length, swarm, cameMsAgo: 20_000 });
+  assert((await outcome).equals(SEGMENT) && !asked.includes("mismatch"));
 });
 
 const DOUBTFUL = { start: 0, end: SEGMENT.length, name: "1.ts?", ignoreQuery: true };
@@ -158,6 +178,12 @@ test("an advertisement that copies the compared bytes is not played either", asy
       assert.deepEqual(asked, ["whole"]);
     }
   }
+});
+
+test("with ignoreQuery, an advertisement that copies the compared bytes is not played", async () => {
+  const swarm = Buffer.concat([randomBytes(98_000), SEGMENT.subarray(98_000)]);
+  const played = await request({ ...DOUBTFUL, swarm }).outcome;
+  knownIssue(() => assert.ok(played.equals(SEGMENT)));
 });
 
 test("padding just before the missing end does not cost a whole download at the last moment", async () => {

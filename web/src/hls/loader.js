@@ -100,25 +100,65 @@ export function loaderClass(SiteLoader, shared) {
     #review() {
       // Time spent waiting is not the line's, and hls.js would step down for it.
       const now = (this.stats.loading.start = performance.now());
-      const hasRanges = now >= shared.rangesFrom;
+      const hasRanges = now >= shared.rangesFrom && !shared.isUnproven;
       if (scheduler.shouldWait(this.#request, now, hasRanges)) {
         this.#timer = setTimeout(() => this.#review(), REVIEW_MS);
         return;
       }
       const object = scheduler.find(this.#request);
+      if (shared.isUnproven) return this.#loadWhole(object);
       const missing = object?.missing;
       const held = object ? object.total - (missing.end - missing.start) : 0;
       const isWhole = object && held === object.total;
-      const isDoubtful = object && mayBeOtherVideo(object.name, this.context.url);
+      const isDoubtful = object && this.#isDoubtful(object);
       if (isWhole && !isDoubtful) this.#deliver(object.take(), held);
       else if ((isWhole || held >= LEAST_USEFUL_BYTES) && hasRanges)
         this.#loadRest(object, held, isDoubtful);
       else this.#loadWhole();
     }
 
-    #loadWhole() {
-      const measure = this.#beginDownload();
+    #isDoubtful(object) {
+      return (
+        mayBeOtherVideo(object.name, this.context.url) ||
+        scheduler.mayBeEarlier(object, this.#request)
+      );
+    }
+
+    /** One advertisement, or one old segment, is no reason to leave the swarm for good. */
+    #onDifferent(object) {
+      if (!hidesQuery(object.name) && !scheduler.mayBeEarlier(object, this.#request))
+        shared.onMismatch();
+    }
+
+    /**
+     * Returns what to call with each piece of the CDN's copy of `object`. No sample would prove the
+     * swarm, since two streams may have much in common, such as their sound.
+     */
+    #comparer(object) {
+      let offset = 0;
+      let agrees = true;
+      const { start, end, total, bytes } = object;
+      return (data) => {
+        const isSame = (byte, nth) =>
+          offset + nth < start || offset + nth >= end || byte === bytes[offset + nth];
+        agrees &&= new Uint8Array(data).every(isSame);
+        offset += data.byteLength;
+        if (!agrees) this.#onDifferent(object);
+        else if (offset === total && end - start > total / 2 && this.#request.isMain)
+          shared.isUnproven = false;
+      };
+    }
+
+    #loadWhole(compared) {
+      const [measure, callbacks] = [this.#beginDownload(), { ...this.#callbacks }];
+      const onData = compared ? this.#comparer(compared) : () => {};
+      // A progressive player takes the bytes away before success.
+      callbacks.onProgress &&= (stats, context, data, ...details) => {
+        onData(data);
+        this.#callbacks?.onProgress(stats, context, data, ...details);
+      };
       const onSuccess = (response, stats, ...details) => {
+        if (!callbacks.onProgress) onData(response.data);
         const rate = measure(stats, stats.loaded);
         const { start, first } = stats.loading;
         if (rate) backdate(stats.loading, first - start, meter.transferMs(stats.loaded, rate));
@@ -126,7 +166,7 @@ export function loaderClass(SiteLoader, shared) {
         this.#callbacks.onSuccess(response, stats, ...details);
       };
       [this.#hasAskedForWhole, this.stats.loading.start] = [true, 0];
-      this.#whole.load(this.context, this.#policy, { ...this.#callbacks, onSuccess });
+      this.#whole.load(this.context, this.#policy, { ...callbacks, onSuccess });
     }
 
     #loadRest(object, held, isDoubtful) {
@@ -151,9 +191,8 @@ export function loaderClass(SiteLoader, shared) {
         shared.rangesFrom = performance.now() + restMs;
         loadWhole();
       };
-      // One advertisement is no reason to leave the swarm for good.
       const refuse = () => {
-        if (!hidesQuery(object.name)) shared.onMismatch();
+        this.#onDifferent(object);
         loadWhole();
       };
       const onSuccess = ({ data }, stats) => {

@@ -67,6 +67,13 @@ export class Scheduler {
     return object?.bytes && object;
   }
 
+  /** Whether `object` may be an earlier one of that name, as when it came well before the playlist listed this. */
+  mayBeEarlier(object, { media, askedAt }) {
+    const { edge, targetduration } = this.#hls.latestLevelDetails ?? {};
+    const listedAt = askedAt - 1000 * (edge - media.start - media.duration);
+    return this.#store.hasReusedName || object.beganAt < listedAt - 1000 * targetduration;
+  }
+
   /** Unless the CDN `hasRanges`, it must have time to send the whole. */
   shouldWait(request, now, hasRanges) {
     const object = this.find(request);

@@ -18,6 +18,7 @@ export class StoredObject {
     if (offset < this.start || offset > this.end) this.start = this.end = offset;
     this.end = Math.max(this.end, offset + bytes.length);
     this.bytes?.set(bytes, offset);
+    this.beganAt ??= now;
     this.grewAt = now;
   }
 
@@ -46,6 +47,8 @@ export class Store {
   /** When a piece last came, and how many bytes have come in all. */
   heardAt = -Infinity;
   receivedBytes = 0;
+  /** Whether it has ever had two objects of one name. */
+  hasReusedName = false;
 
   constructor(mirrors) {
     /** What an origin is called in the names by which objects are found. */
@@ -56,7 +59,7 @@ export class Store {
     const name = piece.name.replace(/^\S+(?= )/, this.hostOf);
     let object = this.#objects.get(name);
     if (object?.digest !== piece.digest || object.total !== piece.total) {
-      this.#objects.delete(name);
+      if (this.#objects.delete(name)) this.hasReusedName = true;
       this.#forgetOld(now, piece.total);
       this.#objects.set(name, (object = new StoredObject(piece)));
     }
