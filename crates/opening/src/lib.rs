@@ -5,6 +5,7 @@
 //! the core's [`Screen`] goes on from the very frame at which the other left off.
 
 mod display;
+mod gaps;
 mod opener;
 mod screen;
 

@@ -8,19 +8,26 @@ use swarmcast_proto::{
 };
 
 use crate::Display;
+use crate::gaps::Gaps;
 
 /// Outlives any one viewer, so that play stays in order when a tab starts afresh.
 pub struct Screen {
     /// That of the last generation played.
     pub last: Option<Manifest>,
     assembler: Assembler,
+    gaps: Gaps,
     /// As of the last one played.
     pub heights: Heights,
 }
 
 impl Default for Screen {
     fn default() -> Self {
-        Self { last: None, assembler: Assembler::for_browser(), heights: Default::default() }
+        Self {
+            last: None,
+            assembler: Assembler::for_browser(),
+            gaps: Gaps::default(),
+            heights: Default::default(),
+        }
     }
 }
 
@@ -35,15 +42,20 @@ impl Screen {
         match event {
             Event::Play { generation, delay, deadline } => {
                 let (id, time) = (generation.id(), generation.manifest().time);
-                if !self.is_in_order(id, time) || now > deadline {
+                if !self.is_in_order(id, time) {
                     return;
+                }
+                if now > deadline {
+                    return self.gaps.on_skip();
                 }
                 if generation.manifest().extensions.has(REWIND_FROM_S) {
                     keep(&generation, host);
                 }
-                self.present(&generation, host);
+                let missed = self.gaps.on_play(now - delay);
+                self.present(&generation, missed, host);
                 host.play(delay.as_secs_f64(), max_delay.as_secs_f64());
             }
+            Event::Skip { .. } => self.gaps.on_skip(),
             Event::State(state @ State::Queued { estimate }) => {
                 host.set_state(name(state), estimate.map(|wait| wait.as_secs_f64()));
             }
@@ -52,11 +64,11 @@ impl Screen {
         }
     }
 
-    /// Appends `generation`, whatever its age.
-    pub fn present(&mut self, generation: &Generation, host: &Display) {
+    /// Appends `generation`, whatever its age. If it is of another epoch, about so many were `missed` before it.
+    pub fn present(&mut self, generation: &Generation, missed: u32, host: &Display) {
         let id = generation.id();
         let skipped = match self.last.replace(generation.manifest().clone()).map(|it| it.id) {
-            Some(last) if last.epoch != id.epoch => Some(0),
+            Some(last) if last.epoch != id.epoch => Some(missed),
             Some(last) if last.seq + 1 < id.seq => Some(id.seq - last.seq - 1),
             _ => None,
         };

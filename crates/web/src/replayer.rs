@@ -52,7 +52,7 @@ impl Replayer {
     pub fn show(&mut self, record: &[u8], audio: usize, display: &Display) {
         if let Some(generation) = Generation::from_record(record, &self.link.stream) {
             self.screen.choose_audio(audio);
-            self.screen.present(&generation, display);
+            self.screen.present(&generation, 0, display);
         }
     }
 }
