@@ -5,7 +5,7 @@ export type PassingState =
   | "connecting"
   /** The origin has had no video since it was started. */
   | "not-started"
-  /** The origin's input stopped before this viewer came. */
+  /** The origin's input has stopped. Under `origin`, only a viewer who came after that is told. */
   | "interrupted"
   | "live"
   /** The viewer has paused the element, or has yet to start it. Forwarding goes on. */
@@ -137,7 +137,7 @@ export interface Stats {
   children: number;
   /** How many generations, each a fraction of a second of video, were verified and played. */
   played: number;
-  /** How many were late, and left out. */
+  /** How many were left out. Across a change of origin or of rendition, that is reckoned from the time. */
   skipped: number;
   /** How many seconds the picture is behind the origin. */
   delay: number;

@@ -14,8 +14,6 @@ const MOST_EARLY_CALLS = 5000;
 /** The first picture has the connection to itself. */
 const LOAD_DELAY_MS = 1000;
 const RETRY_MS = 10_000;
-/** With no video to say whether the stream can be rewound, its origins are asked. */
-const OFF_AIR = /^(unreachable|not-started|interrupted|ended)$/;
 
 /** @type {Promise<any> | undefined} */
 let importing;
@@ -65,7 +63,6 @@ export class RewindGate {
   showState(live = this.#live) {
     this.#live = live;
     if (this.#sought !== undefined) this.seek(this.#sought);
-    if (OFF_AIR.test(live[0])) this.lookForReplay();
     const [state, detail] = this.rewinder?.stateBeside(live) ?? live;
     this.#session.showState(state, detail);
   }

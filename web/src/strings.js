@@ -3,6 +3,7 @@
 const ASK = "Ask the broadcaster for a new link.";
 export const WRONG_KEY = "its server now has another broadcast. Ask the broadcaster for a new link";
 export const NOT_OVER = "keep this page open, and it will carry on when the video returns";
+export const REMOVED = "the broadcaster has taken it down";
 export const DAMAGED_LINK = "part of it is missing or mistyped. Copy the whole link again";
 const WILL_GO_ON = "It will carry on from here by itself.";
 const ticket = (heading) => ["stopped", "No entry", heading, ASK];

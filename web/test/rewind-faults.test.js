@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { read } from "./rig/browser.js";
-import { FRAMES_PER_S, clipPath, splitFrames } from "./rig/clip.js";
+import { FRAMES_PER_S, LADDER_HEIGHTS, clipPath, ladderPath, splitFrames } from "./rig/clip.js";
 import { eventually } from "./rig/polling.js";
 import { act, paidBroadcast, playOn, timelineOf, visit } from "./rig/rewind.js";
 import { Stage } from "./rig/stage.js";
@@ -16,6 +17,7 @@ const [frames, later] = [0, 1000].map((offset) => {
     -pes_payload_size 0 -f mpegts -`;
   return splitFrames(execFileSync("ffmpeg", copying.split(/\s+/), { maxBuffer: 1e8 }));
 });
+const ladder = splitFrames(readFileSync(ladderPath()));
 const at = (seconds) => seconds * FRAMES_PER_S;
 
 /** The frame, with slices that name a parameter set which does not exist. */
@@ -89,6 +91,15 @@ describe("old video", { concurrency: 4 }, () => {
       return [it.state, it.shadowRoot.querySelector("canvas").hidden];
     });
     assert.deepEqual(seen, ["waiting", true]);
+  });
+
+  test("follows the menu of qualities, though it is in memory", async (t) => {
+    const { page } = await watch(t, ladder, ["--repackage"]);
+    await act(page, (it) => (it.pinnedLevel = 0), "live", at(40));
+    const { before } = await act(page, (it) => it.seek(it.timeline.position - 30), "behind");
+    await act(page, (it) => (it.pinnedLevel = 1), "behind");
+    await page.evaluate(`when(() => shown.at(-1).height === ${LADDER_HEIGHTS[1]})`);
+    assert((await page.evaluate("shown.at(-1).frame")) < before - at(10));
   });
 
   test("is not where a frozen page wakes", async (t) => {

@@ -16,6 +16,8 @@ const FEED_AHEAD_S = 2;
 const BATCH = { generations: 60, seconds: 1.5 };
 /** It starts with this much beyond the place sought. */
 const START_AHEAD_S = 1;
+/** A place that has no video for this long after it is in a gap. */
+const LEAST_GAP_S = 2;
 /** With no more than this in hand, an element has played all that it will. */
 const DRAINED_S = 0.3;
 /** An element has taken in what it was given within this long. */
@@ -50,6 +52,7 @@ export class Playback {
   #stage;
   #replayer;
   #date;
+  #stepBack;
   #fedAt = 0;
   #isRead = false;
   #hasStarted = false;
@@ -58,15 +61,16 @@ export class Playback {
   /**
    * @param {{session: import("./rewinder.js").SessionParts, stage: import("./stage.js").Stage, replayer: any}} parts
    * @param {import("./reader.js").Reader} reader
-   * @param {number} date
+   * @param {import("./reader.js").Target} target
    * @param {AbortSignal} signal
    */
-  constructor({ session, stage, replayer }, reader, date, signal) {
+  constructor({ session, stage, replayer }, reader, { date, stepBack }, signal) {
     this.#session = session;
     this.#stage = stage;
     this.#replayer = replayer;
     this.reader = reader;
     this.#date = date;
+    this.#stepBack = stepBack;
     this.#read(signal);
   }
 
@@ -169,6 +173,13 @@ export class Playback {
       // What was sought may lie in a gap.
       this.#date = Math.max(this.#date, first.date);
       if (last.date < this.#date + START_AHEAD_S && !this.#isRead) return;
+      const next = this.#queue.find((it) => it.date >= this.#date)?.date ?? this.#date;
+      if (next - this.#date > LEAST_GAP_S) {
+        const before = this.#queue.findLast((it) => it.date < this.#date);
+        if (before && this.#stepBack?.(before.date, next)) return;
+        this.#date = next;
+      }
+      this.#stepBack = undefined;
       this.#stage.clear();
       this.#replayer.restart();
     }

@@ -5,7 +5,11 @@ import { Refused, sleep } from "./log.js";
 
 /**
  * @typedef {import("./generation.js").Generation} Generation
+ * @typedef {object} Target
+ * @property {number} date
+ * @property {(start: number, end: number) => boolean} [stepBack] A seek back hears of a gap that `date` is in, and returns whether it has gone elsewhere.
  * @typedef {object} Viewer
+ * @property {() => number | undefined} pinned The rendition that the viewer has picked.
  * @property {() => number} bestRendition
  * @property {() => boolean} expectsLive Whether more is likely to reach the memory soon.
  * @property {() => boolean} isOver
@@ -44,19 +48,24 @@ export class Reader {
   #timelyLeases = 0;
   /** The last lease ran out before its video had come. The log has more, so nothing may be left out. */
   #wasLate = false;
+  /**
+   * A picked rendition that the log could not give, so that the memory's must do.
+   * @type {number | undefined}
+   */
+  #unavailable;
 
   /**
    * @param {{memory: import("./memory.js").Memory, log: import("./log.js").Log, viewer: Viewer}} sources
-   * @param {number} date
+   * @param {Target} target
    * @param {AbortSignal} signal
    */
-  constructor({ memory, log, viewer }, date, signal) {
+  constructor({ memory, log, viewer }, { date, stepBack }, signal) {
     this.#memory = memory;
     this.#log = log;
     this.#viewer = viewer;
     this.#signal = signal;
     this.#date = date;
-    this.#place = `at=${Math.round(1000 * date)}`;
+    this.#place = `at=${Math.round(1000 * date)}${stepBack ? "&gap=before" : ""}`;
   }
 
   /** Begins with a keyframe, and ends with the broadcast. */
@@ -76,6 +85,7 @@ export class Reader {
         this.#memory.keyframeAfter(this.#date),
         this.trouble || this.#failures,
       ];
+      if (isStuck) this.#unavailable = this.#viewer.pinned();
       if (next && (!isStuck || next.date - this.#date < LONGEST_JUMP_S)) held = next;
       else if (!isStuck && this.#viewer.isOver()) return;
       else {
@@ -91,11 +101,17 @@ export class Reader {
   async *#fromMemory(first) {
     [this.isFromLog, this.trouble] = [false, undefined];
     for (let /** @type {Generation | undefined} */ it = first; it; it = this.#memory.after(it)) {
+      if (it !== first && it.isKeyframe && !this.#suits(it)) return;
       yield this.#note(it);
       while (this.#memory.newest === it && this.#viewer.expectsLive() && !this.#signal.aborted) {
         await sleep(LOOK_MS);
       }
     }
+  }
+
+  /** @param {Generation} generation */
+  #suits(generation) {
+    return [undefined, this.#unavailable, renditionOf(generation)].includes(this.#viewer.pinned());
   }
 
   /** One lease's worth. Returns the keyframe in memory that it has come to, if any. */
@@ -111,7 +127,7 @@ export class Reader {
         const twin = it.isKeyframe && this.#last && this.#memory.twinOf(it);
         const isRepeat = it.epoch === this.#last?.epoch && it.seq <= this.#last.seq;
         if (isRepeat || Number.isNaN(it.date)) continue;
-        if (twin) return twin;
+        if (twin && (this.#suits(twin) || twin.epoch === it.epoch)) return twin;
         yield this.#note(it);
       }
       if (outcome === "late") return void this.#slowDown();

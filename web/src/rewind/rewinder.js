@@ -37,6 +37,8 @@ const SHORT_PAUSE_MS = 1000;
 const OVERLAP_S = 0.2;
 /** To seek this near to live is to go live. */
 const NEAR_LIVE_S = 1;
+/** A seek back into a gap that ended under this many seconds ago goes as far before the gap. */
+const LEAST_STEP_S = 5;
 /** What a live player has in hand, in seconds. */
 const IN_HAND_S = { least: 0.6, most: 2 };
 /** If the backlog has given no picture by then, the live player is left to recover by itself. */
@@ -69,6 +71,7 @@ export class Rewinder {
   /** The last live generation was not to be kept, so the origin no longer offers rewinding. */
   #isWithdrawn = false;
   #isKept = false;
+  #isRemoved = false;
   /** @type {{date: number, since: number} | undefined} */
   #pause;
   /** @type {Playback | undefined} */
@@ -133,7 +136,8 @@ export class Rewinder {
   get timeline() {
     const [{ window }, { oldest }] = [this.#log, this.#memory];
     const known = window && window.end > window.start ? window : undefined;
-    if ((!oldest && !known) || (this.#isWithdrawn && !this.#isAway)) return undefined;
+    if (this.#isRemoved || (!oldest && !known) || (this.#isWithdrawn && !this.#isAway))
+      return undefined;
     const ofLog = known && known.heardAt > this.#keptAt ? known.start : this.#from;
     const [start, end] = [Math.min(ofLog, oldest?.date ?? Infinity), this.#end];
     const chosen = this.#chosenDate;
@@ -209,7 +213,19 @@ export class Rewinder {
     const { timeline } = this;
     if (!timeline || this.#denial) return;
     if (date > timeline.end - NEAR_LIVE_S && !this.#isOver) return this.goLive();
-    this.#playFrom(Math.max(timeline.start, Math.min(date, timeline.end - NEAR_LIVE_S)));
+    const sought = Math.max(timeline.start, Math.min(date, timeline.end - NEAR_LIVE_S));
+    const stepBack = (/** @type {number} */ start, /** @type {number} */ end) => {
+      const crosses = end > timeline.position - LEAST_STEP_S;
+      if (crosses) this.#playFrom(Math.max(timeline.start, start - LEAST_STEP_S));
+      return crosses;
+    };
+    this.#playFrom(sought, sought < timeline.position ? stepBack : undefined);
+  }
+
+  /** No server has the stream any more. */
+  onRemoved() {
+    this.#isRemoved = true;
+    this.#deny("ended");
   }
 
   goLive() {
@@ -305,21 +321,26 @@ export class Rewinder {
     this.#session.player.setMaxDelay(Infinity);
   }
 
-  /** @param {number} date */
-  #playFrom(date) {
+  /**
+   * @param {number} date
+   * @param {import("./reader.js").Target["stepBack"]} [stepBack]
+   */
+  #playFrom(date, stepBack) {
     this.#leaveLive();
     this.#endSpell();
     const [session, { signal }] = [this.#session, this.#spell];
     session.video.playbackRate = 0;
     const viewer = {
       bestRendition: () => this.#bestRendition,
+      pinned: () => session.settings().pinned,
       expectsLive: () => !this.#isOver && performance.now() - this.#keptAt < LIVE_PATIENCE_MS,
       isOver: () => this.#isOver,
       onTooSlow: () => this.#leaveSwarm(),
     };
-    const reader = new Reader({ memory: this.#memory, log: this.#log, viewer }, date, signal);
+    const target = { date, stepBack };
+    const reader = new Reader({ memory: this.#memory, log: this.#log, viewer }, target, signal);
     const parts = { session, stage: this.#stage, replayer: this.#replayer };
-    this.#playback = new Playback(parts, reader, date, signal);
+    this.#playback = new Playback(parts, reader, target, signal);
     this.#step();
   }
 
@@ -363,6 +384,7 @@ export class Rewinder {
     this.#onChange();
     if (this.#denial || (!this.#isAway && !this.#pause)) return;
     const isSeeking = this.#returningSince || (playback && !playback.hasStarted && !trouble);
+    clearTimeout(this.#timer);
     this.#timer = setTimeout(() => this.#step(), isSeeking ? STEP_MS.seeking : STEP_MS.usual);
   }
 

@@ -27,7 +27,9 @@ impl Request {
             match name {
                 "at" => {
                     let ms = value.parse().ok().filter(|ms| (0..1 << 48).contains(ms))?;
-                    request.place = Some(Place::At(TimeDelta::millis(ms)));
+                    let goes_back = query.split('&').any(|it| it == "gap=before");
+                    let place = if goes_back { Place::AtOrBefore } else { Place::At };
+                    request.place = Some(place(TimeDelta::millis(ms)));
                 }
                 "after" => request.place = Some(Place::After(parse_id(value)?)),
                 "rendition" => request.rendition = value.parse().ok()?,

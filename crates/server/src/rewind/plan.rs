@@ -18,6 +18,8 @@ const LATER_LENGTH: TimeDelta = TimeDelta::millis(5_500);
 pub enum Place {
     /// The last keyframe by this date, or if that is in a gap the first after it.
     At(TimeDelta),
+    /// The same, but in a gap the last before it.
+    AtOrBefore(TimeDelta),
     /// Whatever follows this generation, which may be the next run.
     After(GenerationId),
 }
@@ -70,10 +72,13 @@ fn start_of(index: &Index, place: Place, rendition: u8) -> Option<Start> {
     let story = index.storyline(rendition);
     let last = match place {
         Place::After(last) => last,
-        Place::At(date) => {
+        Place::At(date) | Place::AtOrBefore(date) => {
             let at = story.groups().rposition(|it| (it.date..it.date + it.length).contains(&date));
+            let goes_back = matches!(place, Place::AtOrBefore(_));
+            let at = at.or_else(|| story.groups().rposition(|it| goes_back && it.date <= date));
             let at = at.or_else(|| story.groups().position(|it| it.date >= date))?;
-            let before = (date - story.groups().nth(at)?.date).max(TimeDelta::ZERO);
+            let group = story.groups().nth(at)?;
+            let before = (date - group.date).max(TimeDelta::ZERO).min(group.length);
             return Some(Start { within: None, at, length: before + FIRST_LENGTH });
         }
     };

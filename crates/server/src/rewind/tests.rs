@@ -141,6 +141,8 @@ fn a_seek_begins_at_the_keyframe_before_it_or_after_a_gap_at_the_next() {
         assert_eq!(first.clock_zero_s().unwrap() as i64 * 1_000 + first.time.as_millis(), begins);
         assert_eq!(first.id.epoch.rendition, 1);
     }
+    let before_gap = leased(&rewind, "at=1050000&gap=before")[0].manifest().clone();
+    assert_eq!((before_gap.clock_zero_s(), before_gap.time.as_millis()), (Some(1_000), 22_500));
     assert_eq!(paths(&rewind, "at=2000000"), Ok(Vec::new()));
     for query in ["at=-1", "at=99999999999999999", "after=1", "after=1-0/0/0", "rendition=256"] {
         assert_eq!(paths(&rewind, query), Err(Refusal::Malformed), "{query}");
