@@ -249,15 +249,22 @@ fn the_bill_agrees_with_the_edges_log_and_outlasts_a_restart() {
 
 #[test]
 fn a_few_addresses_that_flood_an_edge_leave_room_for_one_that_asks_little() {
+    // nginx's limit has one part at this rate, and four at the default. Requests draw theirs at
+    // random, so the first to fill does so early.
+    flood_an_edge("--bitrate 2Mbit", 400);
+    flood_an_edge("", 300);
+}
+
+fn flood_an_edge(flags: &str, least: usize) {
     let (rig, edge) = (Rig::new(), Rig::new());
-    let _origin = rig.origin(&format!("{FLAGS} --bitrate 2Mbit"));
+    let _origin = rig.origin(&format!("{FLAGS} {flags}"));
     wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
     let (_nginx, passes) = limiter(&rig, &edge);
     let passes = |from| passes(from, 1);
     let lent = (0..5_000).take_while(|_| passes(0)).count();
     let thirds = (0..5_000).take_while(|nth| passes(1 + nth % 3)).count();
     assert!(
-        lent > 400 && (400..5_000).contains(&thirds),
+        lent > least && (least..5_000).contains(&thirds),
         "{lent} and {thirds} of a burst of about 900"
     );
     assert!((0..10).all(|_| passes(4)));

@@ -124,3 +124,24 @@ impl Drop for OpenMailbox<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::Instant;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_spends_no_other_tabs_quota_and_a_new_socket_does_not_renew_it() {
+        let (all, host) = (Mailboxes::default(), |n| SocketAddr::from(([64, 0, n, 1], 1)));
+        let open = |tab| all.open(host(tab), host(9).ip());
+        let flood = |tab| {
+            let mailbox = all.get(host(tab)).unwrap();
+            (0..1_000).filter(|_| mailbox.quota.lock().admit(Instant::ZERO, host(7), None)).count()
+        };
+        let _sockets = [1, 2].map(open);
+        assert_eq!([1, 2].map(flood), [48, 48]);
+        let _again = open(1);
+        assert_eq!(flood(1), 0);
+    }
+}
