@@ -1,6 +1,7 @@
 // The loader's reading of the stream, with no browser.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { CdnMeter } from "../src/hls/cdn-meter.js";
@@ -11,6 +12,15 @@ import { Store } from "../src/hls/store.js";
 
 const SPEC = readFileSync(new URL("../../docs/spec/hls.md", import.meta.url), "utf8");
 const KEYFRAME = Buffer.from(/```hex(.*?)```/s.exec(SPEC)[1].replace(/\s/g, ""), "hex");
+
+const hashed = (text) => `/${createHash("sha256").update(text).digest("hex").slice(0, 32)}`;
+
+test("a path of any length from outside the root is named by its SHA-256", () => {
+  for (let path = "/"; path.length < 300; path += path.length % 10) {
+    const [name] = namesOf({ url: `https://cdn.example${path}` });
+    assert.equal(name, `https://cdn.example ${hashed(path)}`);
+  }
+});
 
 function open() {
   const [store, ladders] = [new Store(), []];
@@ -72,8 +82,11 @@ test("names have the host, and leave out the viewer's tokens, as the origin's do
   const root = rootOf("https://cdn.example/token/live/master.m3u8?key=a/b");
   const names = (path, range) => namesOf({ url: `https://cdn.example${path}`, ...range }, root);
   const onCdn = (...paths) => paths.map((path) => `https://cdn.example ${path}`);
-  assert.deepEqual(names("/token/live/v/1.ts?key=a"), onCdn("v/1.ts?key=a", "v/1.ts", "v/1.ts?"));
-  assert.deepEqual(names("/a b/1.ts"), onCdn("/a%20b/1.ts", "/a%20b/1.ts?"));
+  assert.deepEqual(
+    names("/token/live/v/1.ts?key=a"),
+    onCdn(`${hashed("v/1.ts?key=a")}?*`, "v/1.ts", "v/1.ts?"),
+  );
+  assert.deepEqual(names("/a b/1.ts"), onCdn(hashed("/a%20b/1.ts"), `${hashed("/a%20b/1.ts")}?`));
   const range = { rangeStart: 10, rangeEnd: 30 };
   assert.deepEqual(names("/token/live/2.mp4", range), onCdn("2.mp4#10-30", "2.mp4?#10-30"));
 });
@@ -91,7 +104,7 @@ function isServed(name, url, { playlist = "https://cdn.example/live/v.m3u8", mir
 const MATCH = "https://cdn.example 9.ts";
 
 test("a segment serves only those who ask its own host for it", () => {
-  const advert = "https://ads.example /9.ts";
+  const advert = `https://ads.example ${hashed("/9.ts")}`;
   assert.ok(isServed(advert, "https://ads.example/9.ts?token=a"));
   assert.ok(!isServed(advert, "https://cdn.example/9.ts"));
   assert.ok(isServed(MATCH, "https://cdn.example/live/9.ts"));
@@ -147,7 +160,11 @@ test("a CDN that redirects each viewer to a host of its own is listed by a wildc
 
 test("a playlist that the page made itself has no folder, and is no error", () => {
   for (const playlist of ["blob:https://cdn.example/1", "data:audio/mpegurl,%23EXTM3U"]) {
-    assert.ok(isServed("https://cdn.example /a/9.ts", "https://cdn.example/a/9.ts", { playlist }));
+    assert.ok(
+      isServed(`https://cdn.example ${hashed("/a/9.ts")}`, "https://cdn.example/a/9.ts", {
+        playlist,
+      }),
+    );
     assert.ok(!isServed(MATCH, "https://cdn.example/9.ts", { playlist }));
   }
 });

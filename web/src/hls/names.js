@@ -1,5 +1,14 @@
 // What the origin calls a segment or a part. `docs/spec/hls.md` has the rule.
 
+import { sha256 } from "./sha256.js";
+
+/** A path from outside the root, or a query, may hold the origin's token, so it gives only a hash. */
+function withoutSecrets(path, query) {
+  const hash = (secret) => `/${sha256(secret).slice(0, 32)}`;
+  if (query.length > 1) return `${hash(path + query)}?*`;
+  return (path.startsWith("/") ? hash(path) : path) + query;
+}
+
 /** A playlist's folder. One at a `blob:` or `data:` address has none. */
 export function rootOf(playlistUrl) {
   const url = new URL(playlistUrl, globalThis.location?.href);
@@ -15,7 +24,7 @@ export function namesOf({ url, rangeStart, rangeEnd }, root, hostOf = (origin) =
   const path = isInRoot ? pathname.slice(root.pathname.length) : pathname;
   const range = rangeEnd ? `#${rangeStart}-${rangeEnd}` : "";
   const queries = search ? [search, "", "?"] : ["", "?"];
-  return queries.map((query) => `${host} ${path}${query}${range}`);
+  return queries.map((query) => `${host} ${withoutSecrets(path, query)}${range}`);
 }
 
 /** Whether the origin fetched it with a query that it keeps to itself, which may have chosen other video. */

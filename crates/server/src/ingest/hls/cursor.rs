@@ -111,3 +111,19 @@ impl Cursor {
         entries.iter().zip(is_usual).map(|(it, &usual)| name(it, &query(it, usual))).collect()
     }
 }
+
+/// A path from outside the root, or a query, may hold the origin's own token. Viewers get only its hash.
+pub fn without_secrets(name: String) -> String {
+    let (host, rest) = name.split_once(' ').unwrap_or_default();
+    let (address, range) = rest.split_at(rest.find('#').unwrap_or(rest.len()));
+    let (secret, mark) = match address.split_once('?') {
+        Some((path, "")) => (path, "?"),
+        Some(_) => (address, "?*"),
+        None => (address, ""),
+    };
+    if !secret.starts_with('/') && !secret.contains('?') {
+        return name;
+    }
+    let hash = ring::digest::digest(&ring::digest::SHA256, secret.as_bytes());
+    format!("{host} /{}{mark}{range}", hex::encode(&hash.as_ref()[..16]))
+}

@@ -406,3 +406,15 @@ fn what_is_sent_to_the_upstream_counts_against_the_cap() {
     assert!(matches!(fetched, Err(super::FetchError::Status(_))), "{fetched:?}");
     assert!((QUERY_BYTES..QUERY_BYTES + 4_000).contains(&(egress.sent() as usize)));
 }
+
+#[test]
+fn no_query_or_path_from_outside_the_root_is_shown_to_viewers() {
+    for (name, shown) in [
+        ("v/1.ts?#1-2", "v/1.ts?#1-2"),
+        ("/token/1.ts", "/cdb289a5799fdec970a7c19f0b08e06b"),
+        ("/token/1.ts?#1-2", "/cdb289a5799fdec970a7c19f0b08e06b?#1-2"),
+        ("v/1.ts?token", "/a875161327a001cea6ad142909fb4b11?*"),
+    ] {
+        assert_eq!(super::cursor::without_secrets(format!("h {name}")), format!("h {shown}"));
+    }
+}

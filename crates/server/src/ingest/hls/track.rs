@@ -9,7 +9,7 @@ use swarmcast_proto::Instant;
 use url::Url;
 
 use super::allowance::Allowance;
-use super::cursor::Cursor;
+use super::cursor::{Cursor, without_secrets};
 use super::plan::Plan;
 use super::playlist::{Entry, Map, Playlist, Variables};
 use super::upstream::{FetchError, Upstream};
@@ -136,7 +136,7 @@ impl Track {
         }
         let has_grown = !news.entries.is_empty();
         for (name, entry) in news.entries {
-            self.media_problem = self.fetch(name, &entry, playlist.target).err();
+            self.media_problem = self.fetch(without_secrets(name), &entry, playlist.target).err();
             self.grew = clock::now();
         }
         let is_stale = seconds_since(self.grew) > STALE_TARGETS * playlist.target.as_secs_f64();
