@@ -100,7 +100,7 @@ def odd_requests_by_the_edge(target):
     return flood_edge(target, requests, [target.source], 15, forbidden=(404, 500, 502))
 
 
-@attack(paid=False, edge_kbps=BUDGET_KBPS, origin_flags=("--hls",), spares_joins=False)
+@attack(paid=False, edge_kbps=BUDGET_KBPS, origin_flags=("--hls", "--hls-outside-budget"), spares_joins=False)
 def uncached_hls(target):
     "One address asks the edge for the latest HLS segment, each time under a new query."
     def latest():

@@ -196,7 +196,7 @@ def newest_segment(url):
 def hls_through_takeovers(site):
     "HLS is played through nginx while the primary hangs and returns, and then the standby's link goes dead."
     cache = site.host()
-    pair = Pair(site, "--hls", "--edge", f"http://{cache.address}:8080", "--edge-budget", "100Mbit")
+    pair = Pair(site, "--hls", "--hls-outside-budget", "--edge", f"http://{cache.address}:8080", "--edge-budget", "100Mbit")
     nginx.start(cache, site.folder / "nginx", pair.primary.read("edge-nginx.conf"))
     pair.feed()
     pair.watch()

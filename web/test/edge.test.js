@@ -194,7 +194,12 @@ test("with no edge, a tab and an app play from the origin through a reverse prox
 
 test("stock hls.js and ffmpeg play low-latency HLS through nginx", async (t) => {
   const stage = new Stage(t);
-  const { origin, nginx } = await broadcast(stage, ["--cap", "20Mbit", "--hls"]);
+  const { origin, nginx } = await broadcast(stage, [
+    "--cap",
+    "20Mbit",
+    "--hls",
+    "--hls-outside-budget",
+  ]);
   const playlist = `http://${nginx.host.ip}:8080/live/hls/stream.m3u8`;
   const folder = scratchFolder(stage.network);
   writeFileSync(

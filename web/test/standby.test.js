@@ -94,7 +94,7 @@ test("when the two origins cannot hear each other, they change places at most on
 
 test("stock hls.js plays on through nginx when the origin's link goes dead", async (t) => {
   const stage = new Stage(t);
-  const { primary, edge } = await pair(stage, ["--cap", "20Mbit", "--hls"]);
+  const { primary, edge } = await pair(stage, ["--cap", "20Mbit", "--hls", "--hls-outside-budget"]);
   const folder = scratchFolder(stage.network);
   writeFileSync(
     `${folder}/index.html`,

@@ -36,7 +36,7 @@ def runs_served(times):
 
 site = Site(sys.argv[1], Path(sys.argv[2]) / "site")
 cache = site.host()
-pair = Pair(site, "--hls", "--edge", f"http://{cache.address}:8080", "--edge-budget", "100Mbit")
+pair = Pair(site, "--hls", "--hls-outside-budget", "--edge", f"http://{cache.address}:8080", "--edge-budget", "100Mbit")
 nginx.start(cache, site.folder / "nginx", pair.primary.read("edge-nginx.conf"))
 pair.feed()
 within(30, lambda: runs_served(1))

@@ -62,6 +62,9 @@ fn check_low_latency(edge: &str) -> Finding {
         Ok(reply) if reply.body.starts_with(b"#EXTM3U") => {
             return judge_playlist(check, &url, &reply);
         }
+        Ok(reply) if reply.body.starts_with(b"outside-budget") => {
+            return check.skip("it has no low-latency playlist without --hls-outside-budget");
+        }
         Ok(reply) => format!("{url} answers {}", reply.status),
         Err(error) => format!("no answer from {url}: {error}"),
     };

@@ -39,6 +39,9 @@ pub struct Args {
     /// Also serve HLS, for televisions. Its players verify nothing and forward nothing
     #[arg(long)]
     pub hls: bool,
+    /// Let the edge serve the low-latency playlist too, although its players are outside --edge-budget and the bill
+    #[arg(long)]
+    pub hls_outside_budget: bool,
 }
 
 /// Whether the paths that an edge is asked for begin with a stream's name.
@@ -83,6 +86,8 @@ pub fn prepare(
         authority: authority.clone(),
     });
     let mut objects = Objects::new(&secret);
+    objects.edge_needs_leases =
+        args.edge_budget.is_some_and(|it| it != UNLIMITED) && !args.hls_outside_budget;
     if let Some((nginx, budget)) = nginx.as_ref().zip(args.edge_budget) {
         write_secret(&folder.join(KEY_FILE), &format!("{secret}\n"))?;
         write_secret(&authority, &certificate.authority)?;

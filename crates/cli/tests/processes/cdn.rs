@@ -137,7 +137,8 @@ fn check_fails_a_cdn_that_drops_the_cors_header() {
 
 #[test]
 fn check_fails_a_playlist_only_if_the_cdn_does_not_keep_it() {
-    let found = |header| findings("--hls", ["hls"], header, |_, response| response);
+    let found =
+        |header| findings("--hls --hls-outside-budget", ["hls"], header, |_, response| response);
     let [[kept], [passed]] = ["CF-Cache-Status: MISS", "CF-Cache-Status: DYNAMIC"].map(found);
     assert!(kept.contains(r#""ok""#), "{kept}");
     assert!(passed.contains(r#""failed""#) && passed.contains("Cache Rule"), "{passed}");
@@ -150,7 +151,7 @@ fn check_warns_of_a_cdn_that_ignores_a_playlists_query() {
         true => String::clone(kept.get_or_insert(response)),
         false => response,
     };
-    let [found] = findings("--hls", ["hls"], CLOUDFRONT, answers);
+    let [found] = findings("--hls --hls-outside-budget", ["hls"], CLOUDFRONT, answers);
     assert!(found.contains(r#""warning""#) && found.contains("cache policy"), "{found}");
 }
 
@@ -167,4 +168,14 @@ fn check_names_the_timeouts_for_failing_over_only_for_cloudfront_with_a_standby(
     });
     assert!(both.contains(r#""skipped""#) && both.contains("1 connection attempt"), "{both}");
     assert_eq!([lone, other], ["", ""]);
+}
+
+#[test]
+fn an_edge_with_a_budget_has_no_playlist_whose_players_go_uncounted() {
+    let answers = |request: &str, response: String| {
+        assert!(!request.contains(HLS_PLAYLIST) || response.contains("outside-budget"));
+        response
+    };
+    let [found] = findings("--hls", ["hls"], CLOUDFRONT, answers);
+    assert!(format!("{found:?}").contains("skip"), "{found:?}");
 }

@@ -139,8 +139,9 @@ fn an_edge_fetches_through_the_shipped_proxy_whatever_certificate_that_shows_to_
 #[test]
 fn an_edge_finds_the_playlist_when_the_first_of_two_proxies_has_lost_its_origin() {
     let rig = Rig::new();
-    let mut origin =
-        rig.origin(&format!("{FLAGS} --hls --trusted-proxy 127.0.0.1 --standby {STANDBY}"));
+    let mut origin = rig.origin(&format!(
+        "{FLAGS} --hls --hls-outside-budget --trusted-proxy 127.0.0.1 --standby {STANDBY}"
+    ));
     let _encoder = Encoder::start(&mut origin);
     let [(dead, _first), (live, _second)] = [STANDBY, &address(&rig)].map(|it| proxy(&rig, it));
     // Each try has a new nginx, which begins with the first.

@@ -60,6 +60,7 @@ impl Site {
             caller,
             takes_gzip: accepts("gzip"),
             is_chromiums: accepts("identity;q=1"),
+            needs_lease: is_edge && self.objects.as_ref().is_some_and(|it| it.edge_needs_leases),
             is_from_plain_cache: is_edge && !is_our_nginx,
             is_in_edge_folder: is_edge && is_our_nginx && uri.path().starts_with(Hls::EDGE_FOLDER),
         };

@@ -106,6 +106,8 @@ pub(super) struct Request<'a> {
     pub takes_gzip: bool,
     /// It comes from Chromium's own player.
     pub is_chromiums: bool,
+    /// It is for an edge whose budget must hold.
+    pub needs_lease: bool,
     /// It comes from an edge that is not our nginx, and so cannot ask about a player and keep one copy for all.
     pub is_from_plain_cache: bool,
     /// Our nginx wants a file for all players, having been told that one may have it.
@@ -221,6 +223,11 @@ impl Hls {
             return Ok(answer);
         }
         match &shared.low_latency {
+            Some(_) if request.needs_lease && uri.path() == Self::PLAYLIST => {
+                let why = "its players cannot be counted; use master.m3u8, or give the origin --hls-outside-budget";
+                Err(Refusal::new(StatusCode::FORBIDDEN, "outside-budget", why))
+            }
+            Some(_) if request.needs_lease => Err(Refusal::NOT_FOUND),
             Some(it) => {
                 // Its players have no folders of their own, so this may be another's first.
                 if uri.path() == Self::PLAYLIST
