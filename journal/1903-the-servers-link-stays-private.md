@@ -6,6 +6,6 @@
 
 **Cause.** The gateway opened with the usual page, which was replaced a moment later. The file had the usual mode.
 
-**Fix.** No page is made for such a link, and its file is written with mode 0600.
+**Fix.** No page is made for such a link, and its file is written with mode 0600. `swarmcast ticket` no longer prints it as a link for a viewer.
 
-**Test.** `starting_tracker_gives_away_the_servers_link.py`.
+**Tests.** `a_servers_own_link_is_kept_from_other_users_and_from_viewers` and `starting_tracker_gives_away_the_servers_link.py`.

@@ -17,6 +17,6 @@ Counting everyone by prefix would have been simpler, but gives each place 256 ad
 
 **Cost.** With trackers, a player's first answer waits for up to two round trips between them, or a second if a keeper has just died. A network's first lease on old video waits for the origin's thread.
 
-**Left.** The count is in memory. Each origin of a pair keeps its own for a replay, and under `serve` or with trackers a replay begins a new one.
+**Left.** The count is in memory. Each origin of a pair keeps its own for a replay, and with trackers a replay begins a new one.
 
 `make paired`, run once for 1907 to 1909 together, gave the same figures before and after.

@@ -103,6 +103,10 @@ pub fn run(args: &Args) -> Result<()> {
         link.paid || args.relay,
         "this stream is free to watch; start the origin with --require-tickets, or add --relay"
     );
+    ensure!(
+        !link.is_of_server() || args.relay,
+        "a whole server's link is a secret, and no viewer can play it; use swarmcast stream ticket, or add --relay"
+    );
     let ticket = mint(&key, args.valid, args.subject.clone(), args.relay)?;
     Ok(writeln!(io::stdout(), "{}", StreamUrl { ticket: Some(ticket), ..link })?)
 }

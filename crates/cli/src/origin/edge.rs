@@ -81,7 +81,7 @@ pub fn prepare(
         key_prefix: object_key_prefix(key),
         serves_hls: args.hls,
         bitrate: bitrates.iter().max().copied(),
-        hls_key: admission.admission.password(),
+        hls: admission,
         serves_rewind: rewind.is_some(),
         authority: authority.clone(),
     });
@@ -121,7 +121,7 @@ pub struct NginxFile {
     serves_hls: bool,
     /// That of the best rendition, if it was declared.
     bitrate: Option<Rate>,
-    hls_key: String,
+    hls: HlsAuthority,
     serves_rewind: bool,
     /// The file by which nginx knows the origin.
     authority: PathBuf,
@@ -201,7 +201,8 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("trusted_trackers", quoted(&trusted_trackers)),
         ("trackers", Vec::from_iter(trackers).join("\n    ")),
         ("asks_trackers", file.asks_trackers().to_string()),
-        ("hls_key", file.hls_key.clone()),
+        ("hls_key", file.hls.password()),
+        ("trackers_key", file.hls.admission.password()),
         ("origin_name", EdgeCertificate::NAME.into()),
         ("hls_servers", hls_servers(&link.origin, link.standby.as_deref(), 32)),
         ("player_servers", hls_servers(&link.origin, link.standby.as_deref(), 256)),

@@ -121,21 +121,26 @@ impl Stream {
         self.record = record.clone();
     }
 
+    fn renew_site(&mut self, host: &Host, id: &StreamId) {
+        let old = self.rewind().cloned();
+        (self.site, self.shown) = (host.site_of(id, &self.record.settings), None);
+        self.rewind().zip(old).inspect(|(new, old)| new.take_ticket_count(old));
+    }
+
     /// Collects a thread that has ended, and starts one if it should have one. Returns whether one had ended.
     fn tend(&mut self, host: &Host, id: &StreamId, changes: &Changes) -> bool {
         let outcome = self.running.take_if(|it| it.is_finished()).map(Running::join);
         if let Some(outcome) = &outcome {
             let summary = self.report.lock().summary;
             *self.report.lock() = Report { summary, ..Report::default() };
-            self.site = host.site_of(id, &self.record.settings);
-            self.shown = None;
+            self.renew_site(host, id);
             outcome.as_ref().err().inspect(|error| self.fail(id, error));
         }
         let is_due = self.fault.as_ref().is_none_or(|(_, at)| clock::now() - *at >= RETRY_INTERVAL);
         if self.record.stage == Stage::Open && self.running.is_none() && is_due {
             self.replay_bill = None;
             let created = host.store.folder(id).create().context("its folder cannot be made");
-            (self.site, self.shown) = (host.site_of(id, &self.record.settings), None);
+            self.renew_site(host, id);
             let (site, report) = (&mut self.site, self.report.clone());
             match created
                 .and_then(|()| host.start((id, &self.record), site, changes.clone(), report))

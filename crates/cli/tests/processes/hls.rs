@@ -94,6 +94,33 @@ fn only_a_ticket_opens_hls_through_our_nginx_or_a_cache_that_checks_nothing() {
 }
 
 #[test]
+fn the_shared_playlists_open_only_to_both_of_the_keys_that_nginx_shows_an_origin() {
+    use std::io::{BufRead, Write};
+    let broadcast = Broadcast::start("1Gbit", ours);
+    assert!(broadcast.finding().contains("plays with a ticket"));
+    let config = ours(&broadcast.rig, "");
+    let values =
+        |name| Vec::from_iter(config.split(name).skip(1).filter_map(|it| it.split(';').next()));
+    let (edge, hls) = (values("Swarmcast-Edge-Key ")[0], values("Swarmcast-Hls-Key "));
+    assert_eq!(config.matches(edge).count(), 1, "nginx logs the paths that it asks for");
+    let opens = |(folder, edge, hls): (&str, &str, &str)| {
+        let mut origin = std::net::TcpStream::connect(address(&broadcast.rig)).unwrap();
+        let keys = format!("Swarmcast-Edge-Key: {edge}\r\nSwarmcast-Hls-Key: {hls}");
+        origin
+            .write_all(format!("GET /hls/{folder}/m0-2.m3u8 HTTP/1.1\r\n{keys}\r\n\r\n").as_bytes())
+            .unwrap();
+        std::io::BufReader::new(origin).lines().next().unwrap().unwrap().contains("200")
+    };
+    let tries = [
+        ("shared", edge, hls[0]),
+        ("shared", edge, hls[1]),
+        ("shared", "", hls[0]),
+        (edge, edge, ""),
+    ];
+    assert_eq!(tries.map(opens), [true, false, false, false]);
+}
+
+#[test]
 fn check_fails_a_cache_that_gives_one_viewers_playlist_to_anyone() {
     let careless =
         "proxy_cache_key $uri; proxy_ignore_headers Cache-Control; proxy_cache_valid 302 1m;";

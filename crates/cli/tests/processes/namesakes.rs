@@ -108,3 +108,13 @@ fn tickets_are_sold_and_an_abandoned_request_is_dropped_while_the_disk_stalls() 
     server.ok("POST", "/api/streams/cup/end", "");
     assert_eq!(server.states(), ["cup over", "derby not-begun"]);
 }
+
+#[test]
+fn a_servers_own_link_is_kept_from_other_users_and_from_viewers() {
+    use std::os::unix::fs::MetadataExt;
+    let rig = Rig::new();
+    Served::start(&rig, "data", "").put("final", &json!({}));
+    assert_eq!(rig.path("data/link").metadata().unwrap().mode() & 0o077, 0);
+    let output = rig.command("ticket --data data").output().unwrap();
+    assert!(!output.status.success() && output.stdout.is_empty());
+}

@@ -16,8 +16,9 @@ impl Site {
         callers: &Callers,
     ) -> Result<Response, StatusCode> {
         let hls = self.objects.as_ref().and_then(|it| it.hls.as_ref());
-        let admission = hls.map(|it| it.admission()).or(self.hls_admission.as_ref());
-        let is_our_nginx = admission.is_some_and(|it| it.has_password(headers));
+        let admission = self.hls_admission.as_ref();
+        let is_our_nginx = hls.is_some_and(|it| it.has_password(headers))
+            || admission.is_some_and(|it| it.has_password(headers));
         let is_edge = self.objects.as_ref().map_or(is_our_nginx, |it| it.is_from_edge(headers));
         let peer = connection.peer.ip();
         let address = if is_edge {

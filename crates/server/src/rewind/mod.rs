@@ -140,6 +140,11 @@ impl Rewind {
         self.0.ticket_uses.lock()
     }
 
+    /// Carries on from an `earlier` one of the same stream, so that no ticket gains addresses.
+    pub fn take_ticket_count(&self, earlier: &Self) {
+        self.ticket_counter().uses = std::mem::take(&mut earlier.ticket_counter().uses);
+    }
+
     /// Says whether the stream is paid for.
     pub fn require_tickets(&self, is_required: bool) {
         self.tickets().required = is_required;

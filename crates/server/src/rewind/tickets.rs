@@ -14,7 +14,7 @@ const ANSWER_LIFE: TimeDelta = TimeDelta::secs(30);
 
 #[derive(Default)]
 pub(crate) struct TicketCounter {
-    uses: TicketUses,
+    pub(super) uses: TicketUses,
     /// An origin has the count.
     is_lent: bool,
     questions: Vec<TicketUse>,

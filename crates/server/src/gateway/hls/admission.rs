@@ -30,7 +30,7 @@ const RESTART_S: u32 = 30;
 const RETRIES: (usize, Duration) = (4, Duration::from_millis(500));
 /// Follows a playlist's name when a cache asks only whether a player may have it.
 pub(super) const QUESTION: &str = ".allowed";
-/// The header in which a cache shows a tracker its [`AdmissionSecret::password`].
+/// The header in which our nginx shows a tracker or an origin its password.
 const PASSWORD_HEADER: &str = "swarmcast-hls-key";
 
 /// What an origin shares with its trackers so that they can admit players. It opens no video.
@@ -49,6 +49,11 @@ impl AdmissionSecret {
         let tag = blake3::keyed_hash(&self.0, name.as_bytes());
         name + &hex::encode(&tag.as_bytes()[..8])
     }
+}
+
+pub(super) fn shows(headers: &HeaderMap, password: impl FnOnce() -> String) -> bool {
+    let shown = headers.get(PASSWORD_HEADER).and_then(|it| it.to_str().ok());
+    shown.is_some_and(|it| is_same(it, &password()))
 }
 
 /// Who is asking.
@@ -112,8 +117,7 @@ impl HlsAdmission {
     }
 
     pub(in crate::gateway) fn has_password(&self, headers: &HeaderMap) -> bool {
-        let shown = headers.get(PASSWORD_HEADER).and_then(|it| it.to_str().ok());
-        shown.is_some_and(|shown| self.secret().is_ok_and(|it| is_same(shown, &it.password())))
+        self.secret().is_ok_and(|it| shows(headers, || it.password()))
     }
 
     fn secret(&self) -> Result<AdmissionSecret, Refusal> {

@@ -28,6 +28,11 @@ impl HlsAuthority {
         }
     }
 
+    /// By this an origin knows our nginx. No tracker has it, since a CDN would pass it on for anyone.
+    pub fn password(&self) -> String {
+        AdmissionSecret(self.signer).password()
+    }
+
     /// By this PEM an edge knows a tracker, before it shows it anyone's ticket.
     pub fn certificate(&self) -> io::Result<String> {
         Ok(EdgeCertificate::derive(&self.signer)?.authority)

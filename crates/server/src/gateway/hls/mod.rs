@@ -140,8 +140,8 @@ impl Hls {
         }))
     }
 
-    pub(super) fn admission(&self) -> &HlsAdmission {
-        &self.0.admission
+    pub(super) fn has_password(&self, headers: &hyper::HeaderMap) -> bool {
+        admission::shows(headers, || self.0.authority.password())
     }
 
     /// Gives players the window of `rewind`, and the replay. Call it before any origin runs.
