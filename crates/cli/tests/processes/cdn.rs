@@ -137,8 +137,7 @@ fn check_fails_a_cdn_that_drops_the_cors_header() {
 
 #[test]
 fn check_fails_a_playlist_only_if_the_cdn_does_not_keep_it() {
-    let found =
-        |header| findings("--hls --hls-outside-budget", ["hls"], header, |_, response| response);
+    let found = |header| findings("--hls", ["hls"], header, |_, response| response);
     let [[kept], [passed]] = ["CF-Cache-Status: MISS", "CF-Cache-Status: DYNAMIC"].map(found);
     assert!(kept.contains(r#""ok""#), "{kept}");
     assert!(passed.contains(r#""failed""#) && passed.contains("Cache Rule"), "{passed}");
@@ -151,7 +150,7 @@ fn check_warns_of_a_cdn_that_ignores_a_playlists_query() {
         true => String::clone(kept.get_or_insert(response)),
         false => response,
     };
-    let [found] = findings("--hls --hls-outside-budget", ["hls"], CLOUDFRONT, answers);
+    let [found] = findings("--hls", ["hls"], CLOUDFRONT, answers);
     assert!(found.contains(r#""warning""#) && found.contains("cache policy"), "{found}");
 }
 
@@ -172,10 +171,16 @@ fn check_names_the_timeouts_for_failing_over_only_for_cloudfront_with_a_standby(
 
 #[test]
 fn an_edge_with_a_budget_has_no_playlist_whose_players_go_uncounted() {
-    let answers = |request: &str, response: String| {
-        assert!(!request.contains(HLS_PLAYLIST) || response.contains("outside-budget"));
-        response
-    };
-    let [found] = findings("--hls", ["hls"], CLOUDFRONT, answers);
-    assert!(format!("{found:?}").contains("skip"), "{found:?}");
+    for (flag, status) in [("", "HTTP/1.1 403"), ("--hls-outside-budget", "HTTP/1.1 200")] {
+        let rig = Rig::new();
+        let mut origin = origin(&rig, &format!("http://127.0.0.1:1 --hls {flag}"));
+        let _encoder = Encoder::start(&mut origin);
+        let playlist = format!("http://{}{HLS_PLAYLIST}", address(&rig));
+        wait_until("it has a playlist", || probe::get(&playlist).is_ok_and(|it| it.status == 200));
+        let key = fs::read_to_string(rig.path("data/edge-key")).unwrap();
+        let request = format!("GET {HLS_PLAYLIST} HTTP/1.1\r\nSwarmcast-Edge-Key: {}", key.trim());
+        let mut edge = TcpStream::connect(address(&rig)).unwrap();
+        edge.write_all((request + "\r\n\r\n").as_bytes()).unwrap();
+        assert!(read_head(&edge).starts_with(status), "{flag}");
+    }
 }
