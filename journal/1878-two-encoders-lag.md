@@ -4,7 +4,7 @@
 
 **The cause.** It changed over by the times of arrival.
 
-**The fix.** At each change of folder the two encoders' pictures are lined up by their sizes, with the search that the origins use live. One picture and four were then repeated, as with no lag.
+**The fix.** At each change of folder the two encoders' pictures are lined up by their sizes, with the search that the origins use live. One picture and four were then repeated, as with no lag. None is, now that pictures within 15 ms count as one moment.
 
 | Design | Judgement |
 |---|---|

@@ -40,6 +40,13 @@ pub struct Sound {
     pub channels: Option<u8>,
 }
 
+impl Sound {
+    /// What a segment has if its stream has none.
+    pub fn silence() -> Self {
+        Self { language: "und".into(), codec: Some("mp4a.40.2".into()), channels: Some(2) }
+    }
+}
+
 /// What one generation adds.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Step {
@@ -47,6 +54,8 @@ pub struct Step {
     pub duration: Duration,
     /// The timestamps jump in it.
     pub is_break: bool,
+    /// Sound begins or ends in it. Segments have silence where there is none, which is coded otherwise.
+    pub changes_sound: bool,
     /// About how many bytes it makes as MPEG-TS.
     pub bytes: usize,
     /// Its pictures.
@@ -60,6 +69,7 @@ pub struct Probe {
     pcr: PcrTracker,
     /// The assembler's offset, and how far its timeline has got.
     place: Option<(i64, i64)>,
+    has_sound: Option<bool>,
     /// `None` until a keyframe, and for a stream that cannot be MPEG-TS.
     description: Option<Description>,
 }
@@ -67,11 +77,13 @@ pub struct Probe {
 impl Probe {
     /// Takes every generation, in order.
     pub fn push(&mut self, bytes: &[u8], keyframe: bool) -> Step {
-        match self.assembler.push_bytes(bytes, keyframe, true) {
+        let had_sound = self.has_sound;
+        let step = match self.assembler.push_bytes(bytes, keyframe, true) {
             Some(Container::Ts) => self.push_packets(bytes, keyframe),
             Some(Container::Mp4) => self.take_chunks(),
             None => Step::default(),
-        }
+        };
+        Step { changes_sound: had_sound.is_some() && had_sound != self.has_sound, ..step }
     }
 
     /// `None` until a keyframe, and for a stream that cannot be MPEG-TS.
@@ -91,7 +103,9 @@ impl Probe {
             step.bytes += if packet.pid() == ts::NULL_PID { 0 } else { PACKET_BYTES };
         }
         if keyframe {
-            self.description.get_or_insert_default().read_tables(bytes);
+            let description = self.description.get_or_insert_default();
+            description.read_tables(bytes);
+            self.has_sound = Some(!description.sounds.is_empty());
         }
         step
     }
@@ -108,6 +122,9 @@ impl Probe {
                 step.duration += mp4::duration(span.end).saturating_sub(mp4::duration(reached));
                 self.place = Some((offset, reached.max(span.end)));
             }
+            let goes_on = self.has_sound == Some(true) && !chunk.keyframe;
+            self.has_sound =
+                Some(goes_on || !init.audio.is_empty() || chunk.all_boxed_sound().next().is_some());
             step.frames += chunk.samples.iter().filter(|it| it.kind == Kind::Video).count();
             step.bytes += chunk.bytes.len() * PACKET_BYTES / (PACKET_BYTES - 4)
                 + chunk.samples.len() * FRAME_OVERHEAD;

@@ -1,7 +1,9 @@
 //! Makes one segment of MPEG-TS, with no memory of the one before.
 
+use std::ops::Range;
+
 use super::LEAD_TICKS;
-use crate::mp4::{Chunk, Framer, Init, Unit};
+use crate::mp4::{Chunk, Framer, Init, Kind, Unit};
 use crate::remuxer::remuxable;
 use crate::{Container, ts};
 
@@ -14,6 +16,15 @@ pub enum Selection {
     Picture,
     /// The sound of this index, or else the first.
     Sound(usize),
+    /// The sound in one language, wherever the encoder lists it, or else the first.
+    Language {
+        /// As in ISO 639-2.
+        code: [u8; 3],
+        /// Among those in that language.
+        nth: usize,
+        /// The index of a sound that will do if it has no label.
+        unlabelled: usize,
+    },
 }
 
 /// The bytes that a segment is made from.
@@ -28,19 +39,41 @@ impl Source {
     /// The segment. It begins with the program's tables, and its continuity counters follow on from
     /// those of the segment before.
     pub fn transport_stream(&self, selection: Selection) -> Option<Vec<u8>> {
+        let select = |map: ts::ProgramMap, packets: &[u8], span: Option<Range<i64>>| {
+            if !map.lists_video() || map.sound_streams().next().is_some() {
+                return ts::select(&map, packets, selection);
+            }
+            let (map, packets) = ts::with_silence(&map, packets, span.unwrap_or_default())?;
+            ts::select(&map, &packets, selection)
+        };
         if Container::of(self.keyframe()) == Container::Ts {
-            return ts::select(&ts::program_map(self.keyframe())?, &self.body, selection);
+            let span = ts::span_of_pictures(&self.body);
+            return select(ts::program_map(self.keyframe())?, &self.body, span);
         }
+        let (mut span, mut late_sound) = (None::<Range<i64>>, None);
         let (mut muxer, mut lead_in, mut body) = (ts::Muxer::default(), Vec::new(), Vec::new());
         self.for_each_chunk(|chunk, init, is_in_body| {
             let out = if is_in_body { &mut body } else { &mut lead_in };
+            if let Some(own) = chunk.span(Kind::Video).filter(|_| is_in_body) {
+                let own = own.start + LEAD_TICKS..own.end + LEAD_TICKS;
+                span.get_or_insert(own.clone()).end = own.end;
+            }
+            if init.audio.is_empty() && late_sound.is_none() {
+                late_sound = chunk.all_boxed_sound().next();
+            }
             remuxable(init).inspect(|video| muxer.write(chunk, video, init, LEAD_TICKS, out));
         });
         // The last map has any track that began on the way.
         let mut finder = ts::MapFinder::default();
         let packets = lead_in.as_chunks().0.iter().chain(body.as_chunks().0);
         let map = packets.fold(None, |last, it| finder.push(ts::Packet(it)).or(last))?;
-        ts::select(&map, &ts::in_whole_cycles(&body), selection)
+        if let (Some((_, due, first)), Some(span), Some((_, pid))) =
+            (late_sound, &span, map.sound_streams().next())
+        {
+            let due = due.saturating_add(LEAD_TICKS);
+            body.splice(..0, ts::silence_before(&first, pid, span.start, due));
+        }
+        select(map, &ts::in_whole_cycles(&body), span)
     }
 
     fn keyframe(&self) -> &[u8] {

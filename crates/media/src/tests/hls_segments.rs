@@ -101,3 +101,38 @@ fn a_subtitle_is_in_each_segment_that_it_spans_and_never_shown_twice() {
     assert_eq!(cues(1, "fr"), "00:00:11.000 --> 00:00:11.500\nBut !");
     assert_eq!([cues(2, "fr"), cues(0, "de")], ["", ""]);
 }
+
+#[test]
+fn segments_of_a_stream_with_no_sound_have_unbroken_silence() {
+    let packaged = Encoder { has_sound: false, ..ENCODER }.parts();
+    let carried = read(TsHandling::Carry, as_ts(&packaged)).unwrap();
+    for parts in [packaged, carried] {
+        let sources = sources(&parts, 5);
+        streams(&sources, Selection::All);
+        assert!(streams(&sources, Selection::Sound(1)).contains_key(&0x101));
+        let segments = sources.iter().map(|it| it.transport_stream(Selection::All).unwrap());
+        let again = concat(&read(TsHandling::Package, segments.collect()).unwrap());
+        let sound = samples(&again, Kind::Audio);
+        assert_eq!((samples(&again, Kind::Video).len(), sound.len()), (100, 188));
+        assert!(sound.windows(2).all(|it| it[1].0 - it[0].0 == 1_920));
+    }
+}
+
+#[test]
+fn a_probe_tells_where_sound_begins_or_ends() {
+    let takes = [(0, true), (4_000, false), (8_000, true)]
+        .map(|(first_ms, has_sound)| Encoder { first_ms, has_sound, ..ENCODER }.parts());
+    let mut probe = Probe::default();
+    let changes =
+        takes.iter().flatten().filter(|it| probe.push(&it.bytes, it.keyframe).changes_sound);
+    assert!(changes.eq([&takes[1][0], &takes[2][0]]));
+}
+
+#[test]
+fn a_language_is_found_wherever_the_encoder_lists_it() {
+    let sources = sources(&two_languages(), 5);
+    for (code, unlabelled, pid) in [(b"fra", 0, 0x102), (b"eng", 1, 0x101), (b"deu", 1, 0x101)] {
+        let alone = streams(&sources, Selection::Language { code: *code, nth: 0, unlabelled });
+        assert_eq!(Vec::from_iter(alone.into_keys()), [0, pid, 0x1000]);
+    }
+}

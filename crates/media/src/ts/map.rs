@@ -96,6 +96,16 @@ impl ProgramMap {
         section
     }
 
+    /// The same with one more stream, on the first PID that is free. Its length and checksum are stale.
+    pub(super) fn with_stream(&self, stream_type: u8) -> Option<(Self, u16)> {
+        let own = [self.clock_pid(), pid_at(self.packets.get(1..3)?)];
+        let taken = Vec::from_iter(self.streams().map(|(_, pid)| pid).chain(own));
+        let pid = (0x101..0x1fff_u16).find(|it| !taken.contains(it))?;
+        let (body, checksum) = self.section.split_last_chunk::<CRC_BYTES>()?;
+        let entry = [&[stream_type][..], &pid.to_be_bytes(), &[0xf0, 0]].concat();
+        Some((Self::parse([body, &entry, checksum].concat(), self.packets.clone())?, pid))
+    }
+
     /// What follows the clock's PID and the program's own descriptors.
     fn list(&self) -> Option<&[u8]> {
         let body = self.section.get(HEADER_BYTES..self.section.len().checked_sub(CRC_BYTES)?)?;

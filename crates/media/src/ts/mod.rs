@@ -27,6 +27,7 @@ mod retimer;
 pub mod samples;
 mod scte35;
 mod select;
+mod silence;
 mod sound_places;
 mod stale;
 #[cfg(test)]
@@ -54,6 +55,7 @@ pub use restamp::Restamper;
 pub(crate) use retimer::Retimer;
 pub(crate) use scte35::CueReader;
 pub(crate) use select::{in_whole_cycles, select};
+pub(crate) use silence::{silence_before, span_of_pictures, with_silence};
 pub use stale::StalePictures;
 pub(crate) use timestamped::TimestampedReader;
 

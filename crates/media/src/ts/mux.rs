@@ -321,7 +321,7 @@ pub fn untimed_picture(pid: u16, counter: u8, picture: &[u8]) -> Vec<u8> {
     [packet, pes].concat()
 }
 
-fn pes(stream_id: u8, pts: i64, dts: i64, payload: &[u8]) -> Vec<u8> {
+pub(super) fn pes(stream_id: u8, pts: i64, dts: i64, payload: &[u8]) -> Vec<u8> {
     let fields = if pts == dts { vec![(0x21, pts)] } else { vec![(0x31, pts), (0x11, dts)] };
     // Video that is too long for the field leaves it at zero.
     let [high, low] =

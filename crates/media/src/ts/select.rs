@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::map::ProgramMap;
 use super::mux::{PAYLOAD_BYTES, section, with_checksum, write_packet};
 use super::packet::{HAS_PCR, PAT_PID, Packet};
+use crate::frame::Language;
 use crate::hls::Selection;
 
 /// A continuity counter comes round after this many packets.
@@ -19,6 +20,18 @@ pub(crate) fn select(map: &ProgramMap, packets: &[u8], selection: Selection) -> 
         Selection::All => {}
         Selection::Picture => kept.retain(|pid| !sounds.contains(pid)),
         Selection::Sound(nth) => kept = vec![*sounds.get(nth).or(sounds.first())?],
+        Selection::Language { code, nth, unlabelled } => {
+            let speaking = |language| {
+                let streams = map.described_streams().filter(|it| sounds.contains(&it.1));
+                Vec::from_iter(streams.filter(|it| it.2 == language).map(|(_, pid, _)| pid))
+            };
+            let wanted = Language::from_letters(code).unwrap_or_default();
+            let (own, unknown) = (speaking(wanted), speaking(Language::default()));
+            let by_place = sounds.get(unlabelled);
+            let by_place =
+                by_place.filter(|it| unknown.contains(it) || wanted == Language::default());
+            kept = vec![*own.get(nth).or(own.first()).or(by_place).or(sounds.first())?];
+        }
     }
     let has_clock = kept.contains(&map.clock_pid());
     let clock_pid = if has_clock { map.clock_pid() } else { *kept.first()? };

@@ -48,13 +48,15 @@ impl Cutter {
         let is_due = self.open.as_ref().map_or(keyframe, |Cut { piece, .. }| {
             let stands_alone = piece.keyframe == piece.seqs.start;
             step.is_break
+                || (step.changes_sound && self.is_at_keyframe)
                 || (keyframe && (piece.duration >= SHORTEST || !stands_alone))
                 || (!piece.duration.is_zero()
                     && piece.duration + step.duration > longest(0)
                     && !step.duration.is_zero())
         });
         let cut = if is_due { self.begin(id, date, step.is_break) } else { None };
-        let Cut { piece, .. } = self.open.as_mut()?;
+        let Cut { piece, follows_break } = self.open.as_mut()?;
+        *follows_break |= step.changes_sound;
         piece.seqs.end = id.seq + 1;
         piece.duration += step.duration;
         (piece.bytes, piece.frames) = (piece.bytes + step.bytes, piece.frames + step.frames);

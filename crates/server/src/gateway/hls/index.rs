@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use swarmcast_media::hls::Description;
 use swarmcast_proto::MAX_RENDITIONS;
 
+use super::languages::Languages;
 use super::pieces::Pieces;
 pub(super) use super::pieces::{Piece, TARGETS, longest};
 
@@ -27,6 +28,9 @@ const RESTART: Duration = Duration::from_secs(15);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Heading {
     pub description: Description,
+    /// As they stood before that.
+    #[serde(default)]
+    pub languages: Languages,
     pub is_ended: bool,
     /// It is encrypted, or in a codec that we cannot put in MPEG-TS.
     pub is_unsupported: bool,
@@ -85,9 +89,18 @@ impl Timeline {
             .filter(move |it| (it.start > 0 || is_first_whole) && self.is_whole(it.clone(), target))
     }
 
-    /// The pieces of the last [`KEPT`], newest first.
+    pub fn languages(&self) -> Languages {
+        let mut languages = self.heading.languages.clone();
+        languages.follow(&self.heading.description, self.end());
+        languages
+    }
+
+    /// The pieces that a newcomer may play, newest first: those of the last [`KEPT`], or after the end all.
     pub fn recent(&self) -> impl Iterator<Item = &Piece> + Clone {
-        self.pieces.iter().rev().take_while(|it| it.date + KEPT >= self.end())
+        self.pieces
+            .iter()
+            .rev()
+            .take_while(|it| self.heading.is_ended || it.date + KEPT >= self.end())
     }
 
     pub fn end(&self) -> Duration {
@@ -96,14 +109,14 @@ impl Timeline {
 
     /// The least target with which each recent segment begins at a keyframe.
     pub fn best_target(&self) -> usize {
-        let interval = self.keyframe_interval();
+        let interval = Self::keyframe_interval(self.recent());
         (0..TARGETS.len()).find(|&it| interval <= longest(it)).unwrap_or(TARGETS.len() - 1)
     }
 
-    /// The longest of late.
-    pub fn keyframe_interval(&self) -> Duration {
+    /// The longest among `pieces`, which are newest first.
+    pub fn keyframe_interval<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Duration {
         let (mut interval, mut most) = (Duration::ZERO, Duration::ZERO);
-        for piece in self.recent() {
+        for piece in pieces {
             interval = piece.duration + if piece.is_continued { interval } else { Duration::ZERO };
             most = most.max(interval);
         }

@@ -3,9 +3,10 @@
 use std::fmt::Write;
 use std::time::Duration;
 
-use swarmcast_media::hls::Description;
+use swarmcast_media::hls::Sound;
 
 use super::index::{Index, TARGETS, Timeline, longest};
+use super::languages::Languages;
 use super::names::{Content, File, Track};
 
 /// A rendition that is this far behind the others has stopped.
@@ -26,22 +27,33 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
         return None;
     }
     // Every rendition has all the sound and subtitles, so players take those from the first.
-    let (first, description) = (listed[0].0, &listed[0].1.heading.description);
+    let (first, leader) = listed[0];
+    let (languages, since) = (leader.languages(), leader.end().saturating_sub(index.window));
+    let mut separate = Vec::from_iter(languages.sounds.since(since));
+    // The default is the one that the encoder now lists first.
+    if let [default, _, ..] = &leader.heading.description.sounds[..] {
+        separate.sort_by_key(|(_, it)| it.language != default.language);
+    }
     let playlist = |rendition, content| File::Playlist {
         track: Track { rendition, content },
         target,
         is_replay: index.is_replay,
     };
     let mut text = String::from("#EXTM3U\n#EXT-X-VERSION:3\n");
-    if listed.iter().all(|(_, it)| it.keyframe_interval() <= longest(target)) {
+    if listed
+        .iter()
+        .all(|(_, it)| Timeline::keyframe_interval(it.pieces.iter().rev()) <= longest(target))
+    {
         text += "#EXT-X-INDEPENDENT-SEGMENTS\n";
     }
-    let groups = write_groups(&mut text, description, |content| playlist(first, content));
+    let groups =
+        write_groups(&mut text, &separate, (&languages, since), |content| playlist(first, content));
     for (rendition, timeline) in listed {
         let own = &timeline.heading.description;
-        let (content, sounds) = match description.sounds.len() {
-            2.. => (Content::Picture, &description.sounds),
-            _ => (Content::Muxed, &own.sounds),
+        let (content, sounds) = match (&separate[..], &own.sounds[..]) {
+            ([], []) => (Content::Muxed, vec![Sound::silence()]),
+            ([], own) => (Content::Muxed, own.to_vec()),
+            (all, _) => (Content::Picture, all.iter().map(|&(_, it)| it.clone()).collect()),
         };
         text += "#EXT-X-STREAM-INF:";
         write_rates(&mut text, timeline);
@@ -90,7 +102,8 @@ fn write_rates(text: &mut String, timeline: &Timeline) {
 /// Lists the languages and captions, and returns the attributes by which a variant refers to them.
 fn write_groups(
     text: &mut String,
-    tracks: &Description,
+    sounds: &[(u8, &Sound)],
+    (languages, since): (&Languages, Duration),
     playlist: impl Fn(Content) -> File,
 ) -> String {
     let (mut groups, mut names) = (Vec::new(), Vec::new());
@@ -107,14 +120,13 @@ fn write_groups(
         let _ = writeln!(text, "LANGUAGE=\"{language}\",{rest}");
         groups.push(format!(",{kind}=\"{group}\""));
     };
-    // A single sound stays with its picture, which every player can manage.
-    for (nth, sound) in (0..8).zip(&tracks.sounds).filter(|_| tracks.sounds.len() > 1) {
-        let default = if nth == 0 { "DEFAULT=YES," } else { "" };
+    for &(nth, sound) in sounds {
+        let default = if nth == sounds[0].0 { "DEFAULT=YES," } else { "" };
         let channels = sound.channels.map_or(String::new(), |it| format!("CHANNELS=\"{it}\","));
         let rest = format!("{default}{channels}URI=\"{}\"", playlist(Content::Sound(nth)));
         add("AUDIO", &sound.language, &sound.language, rest);
     }
-    for (nth, language) in (0..).zip(&tracks.subtitles) {
+    for (nth, language) in languages.subtitles.since(since) {
         add(
             "SUBTITLES",
             language,
@@ -122,7 +134,7 @@ fn write_groups(
             format!("URI=\"{}\"", playlist(Content::Subtitles(nth))),
         );
     }
-    for (channel, _) in (1..).zip(tracks.captions).filter(|&(_, is_seen)| is_seen) {
+    for (_, channel) in languages.captions.since(since) {
         add(
             "CLOSED-CAPTIONS",
             &format!("CC{channel}"),

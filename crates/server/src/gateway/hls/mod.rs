@@ -12,6 +12,7 @@ mod cutter;
 mod first_looks;
 mod follower;
 mod index;
+mod languages;
 mod low_latency;
 mod master;
 mod names;
@@ -52,7 +53,7 @@ use self::names::{Content, File, Secret, SegmentPath, Track, generations_in, is_
 pub(crate) use self::packager::HlsPackager;
 use self::replay::Replay;
 use self::reply::{HOLD, Playlist, Refusal, SEGMENT_LIFETIME};
-use self::segments::Recipe;
+use self::segments::{Recipe, Tracks};
 pub(super) use self::signpost::Signpost;
 use self::state::State;
 use super::Response;
@@ -459,16 +460,6 @@ impl Hls {
             (piece.epoch(), (piece.keyframe, piece.seqs.start..last.seqs.end))
         };
         let timeline = &state.index.borrow().timelines[usize::from(rendition)];
-        let language = match content {
-            Content::Subtitles(nth) => timeline.heading.description.subtitles.get(usize::from(nth)),
-            _ => None,
-        };
-        Some(Recipe {
-            epoch,
-            keyframe,
-            seqs,
-            content,
-            language: language.cloned().unwrap_or_default(),
-        })
+        Some(Recipe { epoch, keyframe, seqs, tracks: Tracks::of(content, &timeline.languages()) })
     }
 }

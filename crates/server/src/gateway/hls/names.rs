@@ -11,8 +11,8 @@ use crate::Seal;
 
 /// So many pieces share a folder, which lets a long playlist compress. It is about a minute.
 const PIECES_PER_FOLDER: u64 = 32;
-const MOST_SOUNDS: u8 = 8;
-const MOST_SUBTITLES: u8 = 16;
+pub(super) const MOST_SOUNDS: u8 = 8;
+pub(super) const MOST_SUBTITLES: u8 = 16;
 
 /// What a media playlist has of a rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

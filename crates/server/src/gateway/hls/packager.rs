@@ -84,15 +84,17 @@ impl HlsPackager {
             return;
         }
         let description = own.probe.description();
-        let heading = Heading {
+        let mut heading = Heading {
             description: description.cloned().unwrap_or_default(),
             is_ended: last,
             is_unsupported: description.is_none(),
+            ..Heading::default()
         };
         shared.state.index.send_modify(|index| {
             if let Some(Cut { piece, follows_break }) = cut.filter(|_| !heading.is_unsupported) {
                 index.add(piece, follows_break);
             }
+            heading.languages = index.timelines[usize::from(id.epoch.rendition)].languages();
             index.apply(Record::Heading(id.epoch.rendition, heading));
         });
         let _ = self.saver.try_send(());

@@ -85,15 +85,15 @@ impl Work {
             mark_breaks(&mut story, |it| Some(archive.index().group_near(keyframe(it))?.time));
             let mut timelines = story.map(timeline_of);
             for (rendition, groups) in groups.iter().enumerate() {
-                let mut description =
-                    state.index.borrow().timelines[rendition].heading.description.clone();
+                let Heading { mut description, languages, .. } =
+                    state.index.borrow().timelines[rendition].heading.clone();
                 if let Some(&group) =
                     groups.get(groups.len() / 2).filter(|_| description == Description::default())
                 {
                     description = self.recuts.describe(archive, group).unwrap_or_default();
                 }
                 timelines[rendition].heading =
-                    Heading { description, is_ended: true, is_unsupported: false };
+                    Heading { description, languages, is_ended: true, is_unsupported: false };
             }
             let window = state.index.borrow().window;
             let listing = &mut *listing.lock();

@@ -13,6 +13,7 @@ use tokio::sync::OnceCell;
 
 use super::super::slow_work::{READERS, apart, once};
 use super::index::KEPT;
+use super::languages::Languages;
 use super::names::Content;
 use crate::clock;
 use crate::rewind::{Refusal, Rewind};
@@ -28,9 +29,28 @@ pub(super) struct Recipe {
     pub epoch: Epoch,
     pub keyframe: u32,
     pub seqs: Range<u32>,
-    pub content: Content,
-    /// That of its subtitles, if it is those.
-    pub language: String,
+    pub tracks: Tracks,
+}
+
+/// What a segment has of its generations.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum Tracks {
+    Media(Selection),
+    /// In this language.
+    Subtitles(String),
+}
+
+impl Tracks {
+    pub fn of(content: Content, languages: &Languages) -> Self {
+        match content {
+            Content::Muxed => Self::Media(Selection::All),
+            Content::Picture => Self::Media(Selection::Picture),
+            Content::Sound(number) => Self::Media(languages.selection(number)),
+            Content::Subtitles(number) => {
+                Self::Subtitles(languages.subtitles.get(number.into()).cloned().unwrap_or_default())
+            }
+        }
+    }
 }
 
 impl Recipe {
@@ -54,13 +74,10 @@ impl Recipe {
         let joined =
             |some: &[Generation]| Vec::from_iter(some.iter().map(Generation::bytes)).concat();
         let source = Source { lead_in: joined(lead_in), body: joined(body) };
-        let selection = match self.content {
-            Content::Muxed => Selection::All,
-            Content::Picture => Selection::Picture,
-            Content::Sound(nth) => Selection::Sound(nth.into()),
-            Content::Subtitles(_) => return Some(source.subtitles(&self.language).into()),
-        };
-        source.transport_stream(selection).map(Bytes::from)
+        match &self.tracks {
+            Tracks::Media(selection) => source.transport_stream(*selection).map(Bytes::from),
+            Tracks::Subtitles(language) => Some(source.subtitles(language).into()),
+        }
     }
 }
 

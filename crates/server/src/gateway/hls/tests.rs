@@ -28,7 +28,7 @@ impl Run {
     /// Sends a keyframe and what follows it, for each of these `intervals`.
     fn send(&mut self, index: &mut Index, intervals: &[u32]) {
         for nth in intervals.iter().flat_map(|&it| 0..it) {
-            let step = Step { duration: STEP, is_break: false, bytes: 25_000, frames: 5 };
+            let step = Step { duration: STEP, bytes: 25_000, frames: 5, ..Step::default() };
             if let Some(cut) = self.cutter.push(self.next, nth == 0, self.date, step) {
                 index.add(cut.piece, cut.follows_break);
             }
@@ -276,4 +276,25 @@ fn a_file_has_one_spelling() {
     ] {
         assert!(name.parse::<File>().is_err(), "{name}");
     }
+}
+
+#[test]
+fn a_replays_master_playlist_describes_all_of_it_and_each_language_keeps_its_number() {
+    let mut index = Index { window: Duration::from_secs(3_600), ..Index::default() };
+    let mut run = Run::new(1, 0, 0);
+    let parts = [(&["eng", "fra"][..], &[60; 3][..]), (&["fra", "eng"], &[20]), (&[], &[20; 40])];
+    for (codes, intervals) in parts {
+        let subtitles = Vec::from_iter(codes.iter().map(|it| it.to_string()));
+        let sounds = subtitles.iter().map(|it| Sound { language: it.clone(), ..Sound::silence() });
+        let description = Description { sounds: sounds.collect(), subtitles, ..Default::default() };
+        let (languages, is_ended) = (index.timelines[0].languages(), codes.is_empty());
+        let heading = Heading { description, languages, is_ended, ..Heading::default() };
+        index.apply(Record::Heading(0, heading));
+        run.send(&mut index, intervals);
+    }
+    let text = master::write(&index, 0).unwrap();
+    let french = text.lines().filter(|it| it.contains("fra")).map(|it| it.split("URI=").last());
+    assert_eq!(Vec::from_iter(french.flatten()), ["\"a0_1-6.m3u8\"", "\"s0_1-6.m3u8\""]);
+    let wanted = swarmcast_media::hls::Selection::Language { code: *b"fra", nth: 0, unlabelled: 1 };
+    assert_eq!(index.timelines[0].languages().selection(1), wanted);
 }
