@@ -6,6 +6,6 @@
 
 **The fix.** A join takes the log's groups from [the storyline](1820-one-storyline.md), and says how much it left out. The storyline cannot see into a stream of HLS segments, so those groups are told apart by their pictures and timestamps.
 
-**The cost.** Where two runs' lag is unknown, a join skips what is in doubt, as a replay does. An export of one folder still has all of that folder.
+**The cost.** Where two runs' lag is unknown, a join skips what is in doubt, as a replay does.
 
 **Tests.** `what_two_parted_origins_both_broadcast_from_a_file_is_exported_once`, `joined_logs_repeat_video_after_the_end.py`.

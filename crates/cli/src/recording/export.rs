@@ -1,6 +1,6 @@
 //! `swarmcast export`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::sync::mpsc::{self, SendError, SyncSender};
@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow, ensure};
 use swarmcast_media::{Container, Exported, Format, InputExporter, Joint};
 use swarmcast_proto::TimeDelta;
 
+use super::copies::{UnreadCopies, sources};
 use super::destination::Destination;
 use super::folder_reader::Choice;
 use super::index::{Group, GroupId};
@@ -79,25 +80,26 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         has_ts: false,
         is_short: false,
     };
-    let notes = match &args.data[..] {
-        folders if args.raw => {
-            ensure!(folders.len() == 1, "--raw joins nothing; name one folder");
+    let (mut folders, unread) = sources(&args.data, choice)?;
+    let notes = match &folders[..] {
+        _ if args.raw => {
+            ensure!(args.data.len() == 1, "--raw joins nothing; name one folder");
             let mut raw = RawWriter::new(&mut writer.destination);
-            let notes = raw.write(&folders[0], input)?;
+            let notes = raw.write(&args.data[0], input)?;
             writer.is_empty = raw.is_empty;
             notes
         }
         [data] if args.window.is_everything() => {
-            let mut primer = Primer::default();
-            let Account { notes, short_takes } =
-                video::read(&Folder::new(data), choice, |mut slice| {
-                    primer.push(&mut slice, true);
-                    writer.push(slice, None)
-                })?;
+            let (mut primer, mut dates) = (Primer::default(), BTreeSet::new());
+            let Account { notes, short_takes } = video::read(data, choice, |mut slice| {
+                primer.push(&mut slice, true);
+                dates.extend(slice.part.keyframe.then_some(slice.part.came));
+                writer.push(slice, None)
+            })?;
             writer.is_short = !short_takes.is_empty();
-            notes.losses.into_iter().chain(notes.breaks).collect()
+            notes.losses.into_iter().chain(notes.breaks).chain(unread.note(&dates)).collect()
         }
-        _ => plan_and_write(args, choice, &mut writer)?,
+        _ => plan_and_write(&args.window, (&mut folders, unread), choice, &mut writer)?,
     };
     notes.iter().for_each(|note| say(note));
     ensure!(
@@ -125,18 +127,23 @@ fn say(note: &str) {
 }
 
 /// Reads the folders twice: to choose groups, and to write them. Returns what the user should know.
-fn plan_and_write(args: &ExportArgs, choice: Choice, writer: &mut Writer) -> Result<Vec<String>> {
-    let mut folders = Vec::from_iter(args.data.iter().map(|it| Folder::new(it)));
-    let mut whole = Plan::of(&folders, choice)?;
-    if lend(&mut folders, &whole.groups, &whole.ends)? {
-        whole = Plan::of(&folders, choice)?;
+fn plan_and_write(
+    window: &Window,
+    (folders, unread): (&mut [Folder], UnreadCopies),
+    choice: Choice,
+    writer: &mut Writer,
+) -> Result<Vec<String>> {
+    let mut whole = Plan::of(folders, choice)?;
+    if lend(folders, &whole.groups, &whole.ends)? {
+        whole = Plan::of(folders, choice)?;
     }
     let Plan { groups, mut notes, short_takes, .. } = whole;
+    notes.extend(unread.note(&groups.iter().map(|it| it.start).collect()));
     if groups.is_empty() {
         return Ok(notes);
     }
-    let plan = args.window.select(&groups)?;
-    write_plan(plan, &folders, choice, writer)?;
+    let plan = window.select(&groups)?;
+    write_plan(plan, folders, choice, writer)?;
     writer.is_short = plan.iter().any(|it| short_takes.contains(&it.id.take));
     notes.extend(describe_breaks(plan));
     Ok(notes)

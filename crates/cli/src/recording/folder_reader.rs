@@ -11,7 +11,7 @@ use swarmcast_media::{Format, InputError, MediaTime, Part, Remuxer, TsHandling};
 use swarmcast_proto::wire::manifest_fields::CLOCK_ZERO_S;
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, StreamKey, TimeDelta};
 use swarmcast_server::log::input::{Content, Cover, InputFinding, Record, SentAs, replay_input};
-use swarmcast_server::log::{Finding, replay_segments, runs_by_segment};
+use swarmcast_server::log::{Finding, has_log, replay_segments, runs_by_segment};
 
 use super::runs::{Runs, Sessions, deletion, unsaved};
 use super::sequels::Folder;
@@ -66,6 +66,10 @@ pub fn read(
         open: None,
     };
     match choice {
+        Choice::Input(rendition, _) | Choice::Rendition(rendition) if folder.copied.is_some() => {
+            reader.read_log(0..u64::MAX, rendition)?
+        }
+        Choice::Rendition(_) if !has_log(data) => {}
         Choice::Input(input, format) => reader.read_all(input, format)?,
         Choice::Rendition(rendition) => {
             reader.read_log(0..u64::MAX, rendition)?;
@@ -238,7 +242,8 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
     }
 
     fn read_log(&mut self, segments: Range<u64>, rendition: u8) -> Result<()> {
-        replay_segments(self.data, &self.stream.clone(), segments, |finding| {
+        let (folder, stream) = (self.folder, self.stream);
+        let visit = |finding| {
             let (Finding::Intact(generation) | Finding::Misnumbered(generation)) = finding else {
                 let is_flaw = matches!(finding, Finding::Flawed { .. });
                 self.losses.extend(deletion(&finding, "log").or(is_flaw.then(|| FLAWED.into())));
@@ -248,7 +253,11 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
                 return Ok(());
             }
             self.log.slice(&generation, rendition).map_or(Ok(()), &mut self.visit)
-        })
+        };
+        match &folder.copied {
+            Some(run) => run.replay(&folder.path, &stream, visit),
+            None => replay_segments(&folder.path, &stream, segments, visit),
+        }
     }
 
     fn read_record(&mut self, record: &Record, format: Format) -> Result<()> {

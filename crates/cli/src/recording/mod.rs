@@ -6,6 +6,7 @@
 //! ```
 
 mod converter;
+mod copies;
 mod destination;
 mod encoder_lag;
 mod export;

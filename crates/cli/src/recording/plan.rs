@@ -24,10 +24,11 @@ pub struct Plan {
 impl Plan {
     pub fn of(folders: &[Folder], choice: Choice) -> Result<Self> {
         let (mut plan, mut lists, mut logs) = (Self::default(), Vec::new(), Logs::default());
+        let has_copies = folders.iter().any(|it| it.copied.is_some());
         for (nth, folder) in folders.iter().enumerate() {
             let (groups, own) = index(folder, nth, choice, &mut logs)?;
             plan.short_takes.extend(own.short_takes);
-            let emptiness = groups.is_empty().then(|| "It has no video.".into());
+            let emptiness = (groups.is_empty() && !has_copies).then(|| "It has no video.".into());
             let losses = own.notes.losses.into_iter().chain(emptiness);
             plan.notes.extend(losses.map(|loss| format!("{}: {loss}", folder.path.display())));
             let takes = groups.chunk_by(|one, next| one.id.take == next.id.take);

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_server::log::CopiedRun;
 use swarmcast_server::log::input::{Content, InputFinding, Record, replay_input};
 
 use super::index::Group;
@@ -19,13 +20,15 @@ const LEAST_VALUES: usize = 128;
 /// A data folder, with what the other can add to it.
 pub struct Folder {
     pub path: PathBuf,
+    /// If it stands for this alone.
+    pub copied: Option<CopiedRun>,
     /// By the session and the offset from which they go on.
     sequels: BTreeMap<(u64, u64), Vec<Record>>,
 }
 
 impl Folder {
-    pub fn new(path: &Path) -> Self {
-        Self { path: path.into(), sequels: BTreeMap::new() }
+    pub fn new(path: &Path, copied: Option<CopiedRun>) -> Self {
+        Self { path: path.into(), copied, sequels: BTreeMap::new() }
     }
 
     /// What would have been saved after this `record`, if it is the last of its session.

@@ -39,7 +39,7 @@ pub fn keep_storyline(folders: &mut [Vec<Group>], logs: Logs) -> Option<String> 
     (left_out > TimeDelta::ZERO).then(|| {
         format!(
             "{:.1} s of the logs was left out, as the other origin may have broadcast the same. \
-             An export of one folder has all of its own.",
+             One folder with no `rewind` in it is exported whole.",
             left_out.as_secs_f64()
         )
     })

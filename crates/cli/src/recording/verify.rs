@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use swarmcast_server::log::input::{Cover, InputFinding, replay_input};
-use swarmcast_server::log::{Finding, Flaw, replay};
+use swarmcast_server::log::{CopiedRun, Finding, Flaw, has_log, replay};
 
 use super::runs::{Runs, Sessions, deletion, unsaved};
 use crate::link_file;
@@ -51,8 +51,8 @@ impl Tally {
 
 pub fn verify(args: &VerifyArgs) -> Result<()> {
     let (mut out, stream) = (io::stdout().lock(), link_file::read(&args.data)?.stream);
-    let [mut input, mut log] =
-        ["saved input", "log"].map(|name| Tally { name, flaws: 0, is_end_known: true });
+    let [mut input, mut log, mut copies] = ["saved input", "log", "copy of the other origin's log"]
+        .map(|name| Tally { name, flaws: 0, is_end_known: true });
 
     let mut sessions = Sessions::default();
     replay_input(&args.data, |finding| -> Result<()> {
@@ -70,8 +70,27 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
     }
     sessions.describe().try_for_each(|session| writeln!(out, "{session}"))?;
 
+    let (copied, damage) = CopiedRun::all_in(&args.data)?;
+    damage.iter().try_for_each(|it| copies.report(it, &mut out))?;
+    let mut copied_runs = Runs::default();
+    for run in &copied {
+        run.replay(&args.data, &stream, |finding| -> Result<()> {
+            match finding {
+                Finding::Intact(generation) => copied_runs.push(&generation),
+                Finding::Flawed { flaw: Flaw::Unsigned, .. } => {
+                    copies.report(&finding, &mut out)?
+                }
+                _ => {}
+            }
+            Ok(())
+        })?;
+    }
+    copied_runs
+        .describe()
+        .try_for_each(|run| writeln!(out, "Copied from the other origin: {run}"))?;
+
     let (mut generations, mut bytes, mut runs) = (0_u64, 0, Runs::default());
-    replay(&args.data, &stream, |finding| -> Result<()> {
+    let visit = |finding| -> Result<()> {
         match finding {
             Finding::Intact(generation) => {
                 let manifest = generation.manifest();
@@ -87,11 +106,14 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
             finding => log.report(&finding, &mut out)?,
         }
         Ok(())
-    })?;
+    };
+    if copied.is_empty() || has_log(&args.data) {
+        replay(&args.data, &stream, visit)?;
+    }
     runs.describe().try_for_each(|run| writeln!(out, "{run}"))?;
     writeln!(out, "{generations} generations ({}) are intact.", megabytes(bytes))?;
 
-    for Tally { name, flaws, .. } in [&log, &input] {
+    for Tally { name, flaws, .. } in [&log, &input, &copies] {
         ensure!(
             *flaws == 0,
             "the {name} has flaws ({flaws}); `swarmcast export` saves what is intact"

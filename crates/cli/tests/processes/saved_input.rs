@@ -407,3 +407,28 @@ fn what_two_parted_origins_both_broadcast_from_a_file_is_exported_once() {
     assert_eq!(exported_steps(&rig, "a b", "v"), exported_steps(&rig, "a", "v"));
     assert!(export_notes(&rig, "a b").contains("of the logs was left out"));
 }
+
+#[test]
+fn the_copies_of_the_other_origins_log_are_exported_and_verified() {
+    let (rig, first, second) = (Rig::new(), clip(2), clip(1));
+    record_pair(&rig, &[&first], &[&second]);
+    let sent = ["a", "b"].map(|it| rig.output_of(&format!("export {it} --rendition 0")));
+    fs::rename(rig.path("a/log"), rig.path("b/rewind")).unwrap();
+    assert!(rig.output_of("export b") == second);
+    assert!(rig.output_of("export b --rendition 0") == sent.concat());
+
+    fs::create_dir(rig.path("c")).unwrap();
+    for name in ["link", "rewind"] {
+        fs::rename(rig.path("b").join(name), rig.path("c").join(name)).unwrap();
+    }
+    for flags in ["", "--rendition 0"] {
+        assert!(rig.output_of(&format!("export c {flags}")) == sent[0]);
+    }
+    rig.output_of("verify c");
+    let files = fs::read_dir(rig.path("c/rewind")).unwrap().map(|it| it.unwrap().path());
+    let segment = files.max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[1_000] ^= 1;
+    fs::write(segment, bytes).unwrap();
+    rig.spawn("verify c").fails_with("has flaws");
+}

@@ -3,6 +3,7 @@
 //! Journal entry 03 gives the reasons for its shape.
 
 mod archive;
+mod copied_runs;
 #[cfg(test)]
 mod crash_tests;
 mod disk;
@@ -30,6 +31,7 @@ use swarmcast_proto::{Epoch, Generation, StreamKey};
 
 pub use archive::{Archive, Group, Logs};
 pub(crate) use archive::{Copies, Index, SAME_KEYFRAME};
+pub use copied_runs::CopiedRun;
 use disk::{Disk, Folder};
 use ends::EndsFile;
 pub use error::LogError;
@@ -37,7 +39,7 @@ pub use finding::{Finding, Flaw};
 pub use folders::create_durably;
 use folders::{HELD, keep_private, segments_in};
 use input::{InputTap, Sent, WriterThread};
-pub use replay::{replay, replay_segments, runs_by_segment};
+pub use replay::{has_log, replay, replay_segments, runs_by_segment};
 use segments::{Recovered, Segments};
 use space::Space;
 pub use watch::DiskWatch;

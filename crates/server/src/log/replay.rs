@@ -53,6 +53,12 @@ pub fn replay_segments<E: From<LogError>>(
     })
 }
 
+/// Whether any origin has opened a log in the folder `data`. A server may only have copied a replay there.
+pub fn has_log(data: &Path) -> bool {
+    let disk = Folder::new(&segments_in(data));
+    disk.path().try_exists().unwrap_or(true) || disk.ends().is_some()
+}
+
 /// Each segment of the log in the folder `data`, with the run that it begins in if that can be read.
 pub fn runs_by_segment(data: &Path, stream: &StreamKey) -> Vec<(u64, Option<Epoch>)> {
     let disk = Folder::new(&segments_in(data));

@@ -20,6 +20,7 @@ pub enum Step<'a> {
 /// Where a record is.
 #[derive(Clone, Copy)]
 pub struct Place<'a> {
+    pub segment: u64,
     file: &'a Path,
     offset: usize,
 }
@@ -59,7 +60,8 @@ pub fn walk<E: From<LogError>>(
             bytes => bytes.map_err(unusable)?,
         };
         let file = &disk.path_of(number);
-        let flawed_at = |offset, flaw| Step::Found(Place { file, offset }.flawed(flaw));
+        let flawed_at =
+            |offset, flaw| Step::Found(Place { segment: number, file, offset }.flawed(flaw));
         // Records' own numbers cannot show that the end of a run has gone, or a whole run.
         match previous.replace(number) {
             None if number > wanted.start => {
@@ -94,7 +96,9 @@ pub fn walk<E: From<LogError>>(
             visit(match piece {
                 Piece::Torn(_) if is_newest => Step::Found(Finding::Unfinished),
                 Piece::Torn(len) | Piece::Damaged(len) => flawed_at(offset, Flaw::Damaged(len)),
-                Piece::Record(record) => Step::Record(record, Place { file, offset }),
+                Piece::Record(record) => {
+                    Step::Record(record, Place { segment: number, file, offset })
+                }
             })?;
             offset += piece.span();
         }
@@ -108,7 +112,7 @@ pub fn walk<E: From<LogError>>(
     let is_lost = |last: &&u64| Some(**last) > newest && wanted.contains(last);
     if let Some(&last) = ends.keys().next_back().filter(is_lost) {
         let file = &disk.path_of(newest.map_or(last, |number| number + 1));
-        visit(Step::Found(Place { file, offset: 0 }.flawed(Flaw::CutShort)))?;
+        visit(Step::Found(Place { segment: last, file, offset: 0 }.flawed(Flaw::CutShort)))?;
     }
     Ok(())
 }

@@ -29,6 +29,7 @@ use swarmcast_proto::{Generation, GenerationId, Manifest, StreamKey, TimeDelta};
 
 pub(crate) use self::copies::Copies;
 use self::cursor::Cursor;
+pub(super) use self::folders::copies_in;
 use self::folders::{folder_of, has_spare_room};
 pub(crate) use self::index::Index;
 use self::index::{Entry, Source};

@@ -1,0 +1,73 @@
+//! Reads what an origin has copied from the other's log, which may be all that is left of that.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use swarmcast_proto::{Epoch, Generation, Manifest, StreamKey, TimeDelta};
+
+use super::archive::copies_in;
+use super::walk::{Step, walk};
+use super::{Finding, Flaw, LogError};
+
+/// One of the other origin's runs.
+#[derive(Clone)]
+pub struct CopiedRun {
+    run: Epoch,
+    segments: Range<u64>,
+    /// Those of its keyframes, since 1970.
+    pub dates: Vec<TimeDelta>,
+}
+
+impl CopiedRun {
+    /// All that the folder `data` has, and the damage among them.
+    pub fn all_in(data: &Path) -> Result<(Vec<Self>, Vec<Finding>), LogError> {
+        let (folder, mut runs, mut damage) = (copies_in(data), BTreeMap::new(), Vec::new());
+        if !folder.path().exists() {
+            return Ok(Default::default());
+        }
+        walk(data, &folder, 0..u64::MAX, |step| -> Result<(), LogError> {
+            match step {
+                Step::Record(record, place) => {
+                    let Some(manifest) = Manifest::of_record(record) else { return Ok(()) };
+                    let (run, segments) = (manifest.id.epoch.run(), place.segment..place.segment);
+                    let own = runs.entry(run).or_insert(Self { run, segments, dates: Vec::new() });
+                    own.segments.end = place.segment.saturating_add(1);
+                    let zero_s = manifest.clock_zero_s().and_then(|it| u32::try_from(it).ok());
+                    own.dates.extend(zero_s.map(|it| TimeDelta::secs(it.into()) + manifest.time));
+                }
+                Step::Found(it @ Finding::Flawed { flaw: Flaw::Damaged(_), .. }) => damage.push(it),
+                // Copies are deleted as they leave the window.
+                Step::Found(_) => {}
+            }
+            Ok(())
+        })?;
+        Ok((runs.into_values().collect(), damage))
+    }
+
+    /// Shows `visit` each of its generations once, verified, until that fails.
+    pub fn replay<E: From<LogError>>(
+        &self,
+        data: &Path,
+        stream: &StreamKey,
+        mut visit: impl FnMut(Finding) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut highest = BTreeMap::new();
+        walk(data, &copies_in(data), self.segments.clone(), |step| {
+            let (record, place) = match step {
+                Step::Record(record, place) => (record, place),
+                Step::Found(it @ Finding::Flawed { flaw: Flaw::Damaged(_), .. }) => {
+                    return visit(it);
+                }
+                Step::Found(_) => return Ok(()),
+            };
+            let Some(Manifest { id, .. }) = Manifest::of_record(record) else { return Ok(()) };
+            if id.epoch.run() != self.run || Some(&id.seq) <= highest.get(&id.epoch) {
+                return Ok(());
+            }
+            let generation = Generation::from_record(record, stream);
+            highest.extend(generation.is_some().then_some((id.epoch, id.seq)));
+            visit(generation.map_or_else(|| place.flawed(Flaw::Unsigned), Finding::Intact))
+        })
+    }
+}
