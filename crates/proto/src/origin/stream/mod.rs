@@ -98,7 +98,7 @@ impl Stream {
     }
 
     pub fn allow_input_since(&mut self, earliest: Instant) {
-        self.signer.clock_began = self.signer.clock_began.min(earliest);
+        self.signer.begin_clock_by(earliest);
     }
 
     pub fn run_clock(&self) -> RunClock {

@@ -128,6 +128,13 @@ impl Signer {
         &mut self.inputs[index]
     }
 
+    /// Counts from `earliest`, if that is before the clock began.
+    pub fn begin_clock_by(&mut self, earliest: Instant) {
+        let earlier_s = (self.clock_began - earliest).as_secs_f64().round() as u64;
+        self.clock_zero_s = self.clock_zero_s.saturating_sub(earlier_s);
+        self.clock_began = self.clock_began.min(earliest);
+    }
+
     pub fn contract(&mut self, rendition: u8) -> &mut Contract {
         &mut self.input(rendition).contract
     }

@@ -1,2 +1,3 @@
 mod browser;
+mod dates;
 mod separate_tracker;
