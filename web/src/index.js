@@ -102,7 +102,9 @@ export class Swarmcast {
   }
 
   goLive() {
-    if (!this.timeline?.isOver) this.seek(Infinity);
+    if (this.timeline?.isOver) return;
+    this.seek(Infinity);
+    if (!this.timeline) this.play();
   }
 
   get timeline() {

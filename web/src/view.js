@@ -109,7 +109,7 @@ export class View {
       video.addEventListener(event, () => this.#render(), { signal });
     }
     signal.addEventListener("abort", () => {
-      if (this.showsFallback && video.paused) this.video.pause();
+      if (this.showsFallback && video.paused && !video.ended) this.video.pause();
       video.remove();
       video.removeAttribute("src");
       video.load();
@@ -142,7 +142,8 @@ export class View {
   }
 
   #render() {
-    const ofFallback = this.#fallback?.paused ? "paused" : "live";
+    const { ended, paused } = this.#fallback ?? {};
+    const ofFallback = ended ? "ended" : paused ? "paused" : "live";
     const change = this.showsFallback ? { state: ofFallback } : this.#change;
     const { mood, badge, heading, explanation } = { ...describeState(change.state), ...change };
     const focused = this.#root.activeElement;

@@ -1,12 +1,15 @@
 // What a viewer is told, and can do, while a broadcast has no video.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Origin } from "./rig/broadcast.js";
+import { promisify } from "node:util";
+import { Origin, scratchFolder } from "./rig/broadcast.js";
 import { open, read, until } from "./rig/browser.js";
 import { FRAMES_PER_S, clipPath } from "./rig/clip.js";
 import { serve } from "./rig/matches.js";
+import { here } from "./rig/network.js";
 import { eventually } from "./rig/polling.js";
 import { act, playOn, timelineOf, visit } from "./rig/rewind.js";
 import { Stage, expectMotion, expectState } from "./rig/stage.js";
@@ -80,6 +83,36 @@ describe("off air", { concurrency: true }, () => {
     const { length } = page.rewindRequests;
     assert.deepEqual([await changesIn(page, 8000), await timelineOf(page)], [[], undefined]);
     assert.equal(page.rewindRequests.length, length);
+  });
+
+  test("a pause while there is no picture holds, until the viewer goes live", async (t) => {
+    const stage = new Stage(t);
+    const origin = await stage.origin("--repackage");
+    const page = await stage.visit(`${await stage.site()}/#${origin.link}`);
+    await expectMotion(page);
+    await origin.crash();
+    await sleep(9000);
+    await page.locator("video").evaluate((it) => it.pause());
+    const { played } = await read(page);
+    await origin.resume();
+    assert.equal((await until(page, (it) => it.played > played + 40)).state, "paused");
+    await page.locator("swarmcast-player").evaluate((it) => it.player.goLive());
+    await expectMotion(page);
+  });
+
+  test("a fallback that comes to its end is not said to be paused", async (t) => {
+    const stage = new Stage(t);
+    const folder = scratchFolder(stage.network);
+    const packaging = `-v error -i ${clipPath(120)} -t 2 -c copy ${folder}/live.m3u8`;
+    await promisify(execFile)("ffmpeg", packaging.split(" "));
+    const site = await stage.site(folder, here("../../node_modules/hls.js/dist"));
+    const link = `swarmcast://${"ab".repeat(32)}@${(await stage.host()).ip}:7350`;
+    const page = await stage.visit(`${site}/#${link}`);
+    await page.locator("swarmcast-player").evaluate((it) => {
+      it.setAttribute("hls-js", "hls.min.js");
+      it.setAttribute("fallback", "live.m3u8");
+    });
+    await page.getByText("The broadcast has ended").waitFor();
   });
 
   test("what is missed across a restart of the origin counts as skipped", async (t) => {

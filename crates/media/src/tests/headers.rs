@@ -97,3 +97,18 @@ fn a_stream_that_repeats_its_parameter_sets_is_given_no_headers() {
         assert!(entries(&stream).iter().all(|it| stream.ends_with(it)));
     }
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_playlist_can_name_the_codec_of_hevc() {
+    let [avc, hevc] = [H264, H265].map(|codec| {
+        let stream = codec.stream(|nth| nth.is_multiple_of(10));
+        let mut probe = crate::hls::Probe::default();
+        for part in read(TsHandling::Carry, vec![stream]).unwrap() {
+            probe.push(&part.bytes, part.keyframe);
+        }
+        probe.description().unwrap().codec.clone()
+    });
+    assert!(avc.is_some());
+    assert!(hevc.is_some(), "known issue");
+}

@@ -291,6 +291,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn low_latency_segments_begin_at_keyframes_that_are_6_s_apart() {
+        let mut segmenter = Segmenter::low_latency(0, 0);
+        for seq in 0..100 {
+            let id = GenerationId { epoch: Epoch::default(), seq };
+            segmenter.push_bytes(id, seq % 24 == 0, &clock_reading((seq * 250 * 90).into()));
+        }
+        assert!(segmenter.done.len() >= 4);
+        assert!(segmenter.done.iter().all(|it| it.begins_at_keyframe), "known issue");
+    }
+
+    #[test]
     fn players_are_told_to_start_in_a_segment_that_has_a_keyframe() {
         let start = |quarters: usize| {
             let playlist = segmented(&"Kppppppp".repeat(9)[..quarters]).playlist().unwrap();
