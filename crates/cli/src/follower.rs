@@ -24,6 +24,11 @@ const LINGER: TimeDelta = TimeDelta::secs(30);
 /// One whose thread has ended is started again after this long, if it is still listed.
 const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
 
+/// An error that would meet every stream, since all are carried on one link. It says what to do.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct LinkRefused(pub String);
+
 /// What passes between the follower and one stream's thread.
 #[derive(Default)]
 pub struct Task {
@@ -48,7 +53,8 @@ struct Followed<'scope> {
     listed: Instant,
 }
 
-/// Calls `carry` for each stream of the `server` that `is_wanted`, until it is asked to `stop`.
+/// Calls `carry` for each stream of the `server` that `is_wanted`, until it is asked to `stop`,
+/// or one fails with [`LinkRefused`].
 /// `report` is called often, with a way to take a reading of them all.
 pub fn follow(
     server: &StreamUrl,
@@ -56,11 +62,12 @@ pub fn follow(
     is_wanted: fn(&Entry) -> bool,
     carry: impl Fn(&StreamUrl, &Task) -> Result<()> + Sync,
     mut report: impl FnMut(&dyn Fn() -> Reading),
-) {
+) -> Result<()> {
     let (mut lists, carry) = (Lists::start(server), &carry);
     thread::scope(|scope| {
         let mut all = BTreeMap::<[u8; 32], Followed>::new();
-        while !stop.is_asked() {
+        let mut outcome = Ok(());
+        while !stop.is_asked() && outcome.is_ok() {
             let (now, listed) = (clock::now(), lists.latest(is_wanted));
             let everyone =
                 listed.iter().flat_map(BTreeMap::values).map(|(.., audience)| audience + 1.0).sum();
@@ -93,22 +100,27 @@ pub fn follow(
                     }));
                 }
             }
-            all.retain(|_, it| it.tend(now));
+            outcome = all.values_mut().try_for_each(|it| it.tend(now));
+            all.retain(|_, it| it.thread.is_some() || !it.task.is_stopped());
             report(&|| reading(all.values(), lists.warning()));
             thread::sleep(TURN);
         }
         all.values().for_each(|it| it.task.is_stopped.store(true, Ordering::Relaxed));
-    });
+        outcome
+    })
 }
 
 impl Followed<'_> {
-    /// Returns whether it is still listed, or still running.
-    fn tend(&mut self, now: Instant) -> bool {
+    /// Clears up after a thread that has ended, and stops one whose stream is no longer listed.
+    fn tend(&mut self, now: Instant) -> Result<()> {
         if let Some(thread) = self.thread.take_if(|it| it.is_finished()) {
             (self.next_start, *self.task.reading.lock()) = (now + RETRY_INTERVAL, None);
             if let Err(error) =
                 thread.join().unwrap_or_else(|_| Err(anyhow!("its thread panicked")))
             {
+                if error.is::<LinkRefused>() {
+                    return Err(error);
+                }
                 tracing::warn!(
                     "{}: It has failed, and will be started again: {error:#}",
                     self.label
@@ -116,7 +128,7 @@ impl Followed<'_> {
             }
         }
         self.task.is_stopped.store(now - self.listed > LINGER, Ordering::Relaxed);
-        self.thread.is_some() || !self.task.is_stopped()
+        Ok(())
     }
 }
 

@@ -176,8 +176,7 @@ fn track_all(
                 status.update(|_| follower::status_line(&reading));
             }
         },
-    );
-    Ok(())
+    )
 }
 
 /// One stream's tracker, on its socket.

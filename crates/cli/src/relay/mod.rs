@@ -18,7 +18,7 @@ use swarmcast_proto::{
 };
 use swarmcast_server::monitor::{Figure, Reading};
 
-use crate::follower::{self, Task};
+use crate::follower::{self, LinkRefused, Task};
 use crate::quantity::{megabits, megabytes, parse_rate};
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
@@ -114,7 +114,7 @@ fn relay_on_threads(args: &Args, count: u16, stop: &Stop, status: &mut Status) -
     })
 }
 
-/// Relays every stream that is live, each on a port of its own, under one cap.
+/// Relays every stream that is live or has viewers waiting, each on a port of its own, under one cap.
 fn relay_all(args: &Args, stop: &Stop, status: &mut Status) -> Result<()> {
     let for_metrics = args.cap.scaled(METRICS_SHARE);
     let mut reporter = args.reporter.start(&Egress::new(Some(for_metrics)), status)?;
@@ -151,7 +151,7 @@ fn relay_all(args: &Args, stop: &Stop, status: &mut Status) -> Result<()> {
     follower::follow(
         &args.link,
         stop,
-        |entry| entry.is_live,
+        |entry| entry.is_live || entry.audience.round() > 0.0,
         carry,
         |read| {
             let sent = (sent.load(Ordering::Relaxed), args.cap);
@@ -159,8 +159,7 @@ fn relay_all(args: &Args, stop: &Stop, status: &mut Status) -> Result<()> {
                 status.update(|_| follower::status_line(&reading));
             }
         },
-    );
-    Ok(())
+    )
 }
 
 /// One stream's part of the cap.
@@ -251,7 +250,7 @@ fn relay(
     }
     driver.shut_down();
     if let Some(why) = state.remedy() {
-        bail!(why);
+        bail!(LinkRefused(why));
     }
     let why = if state == State::Ended { "The broadcast has ended" } else { "Stopped" };
     status.note(format!("{why}: sent {}.", megabytes(driver.sent())));

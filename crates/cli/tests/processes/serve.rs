@@ -317,6 +317,31 @@ fn one_relay_carries_every_match_that_is_live_and_drops_one_that_ends() {
 }
 
 #[test]
+fn a_relay_of_every_match_exits_once_its_link_has_expired() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (server, footage) = (Served::start(&rig, "data", ""), Footage::shoot(&rig, 1));
+    let link = text(&stream_command(&rig, "ticket --relay --valid 1s")["link"]).to_owned();
+    let stream = server.put("derby", &json!({}));
+    let _encoder = go_live(&server.process, || footage.publisher(text(&stream["publish"]["main"])));
+    rig.spawn(&format!("relay {link} --cap 50Mbit --listen 127.0.0.1:0")).fails_with("expired");
+}
+
+#[test]
+fn a_relay_of_every_match_carries_one_whose_viewers_wait_for_its_encoder() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (server, footage) = (Served::start(&rig, "data", ""), Footage::shoot(&rig, 1));
+    let stream = server.put("derby", &json!({}));
+    let encoder = go_live(&server.process, || footage.publisher(text(&stream["publish"]["main"])));
+    let viewers = [Viewer::recording(text(&stream["link"]), "")];
+    watch_on(&viewers, 10);
+    drop(encoder);
+    server.wait_for("derby interrupted");
+    let link = text(&stream_command(&rig, "ticket --relay")["link"]).to_owned();
+    rig.spawn(&format!("relay {link} --cap 50Mbit --listen 127.0.0.1:0"))
+        .wait_to_say("Relaying on");
+}
+
+#[test]
 fn one_tracker_with_one_key_lets_a_competitions_viewers_into_every_match() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let (server, footage) = (Served::start(&rig, "data", ""), Footage::shoot(&rig, 1));
