@@ -30,7 +30,8 @@ LAYERS = {
         "admission udp",
         "driver tcp port_map hls",
         "simulated webrtc",
-        "bootstrap http_client player",
+        "bootstrap player",
+        "http_client",
     ],
     "server": [
         "vital",

@@ -193,6 +193,9 @@ impl Session {
         if let Some(server) = self.driver.socket_mut().beneath().take_first_reached() {
             self.driver.role_mut().on_udp_blocked(clock::now(), server);
         }
+        while let Some((server, is_absent)) = self.driver.socket_mut().beneath().take_refusal() {
+            self.driver.role_mut().on_socket_refused(server, is_absent);
+        }
         let (now, viewer) = (clock::now(), self.driver.role());
         if now >= self.next_list_fetch && !viewer.has_reached_server() {
             self.next_list_fetch = now + LIST_INTERVAL;
@@ -260,6 +263,11 @@ impl Session {
             return Some(false);
         }
         local_ip_towards(self.dns.first_found().1).ok().map(|ip| ip == self.local.ip())
+    }
+
+    /// Whether the network has begun to block UDP.
+    pub fn has_lost_udp(&mut self) -> bool {
+        self.driver.socket_mut().beneath().has_lost_udp()
     }
 
     /// `earlier`, with this session's figures added.

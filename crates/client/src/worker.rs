@@ -166,6 +166,10 @@ impl Worker {
         if let Err(error) = session.turn(|event, now| self.playback.handle(event, now)) {
             tracing::warn!("The socket has failed, so another will be opened: {error}");
             self.interrupt();
+        } else if session.has_lost_udp() {
+            tracing::info!("The network has begun to block UDP; joining again.");
+            self.interrupt();
+            self.next_network_check = now;
         }
     }
 

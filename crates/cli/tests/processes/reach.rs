@@ -109,3 +109,21 @@ fn a_full_cone_is_told_from_an_ordinary_one() {
         assert!(!cone.process.said().contains("port open"));
     });
 }
+
+#[test]
+fn an_app_whose_udp_is_blocked_on_air_goes_on_by_tcp() {
+    Internet::run(0, |internet| {
+        let (rig, server) = (Rig::new(), internet.server("50mbit"));
+        let home = internet.home("20mbit", CONE);
+        let mut origin = origin_on(&server, &rig, "--cap 30Mbit");
+        let _encoder = Encoder::start(&mut origin);
+        let viewers = [viewer_in(&home, &rig)];
+        watch_on(&viewers, 10);
+        home.computer.sh(
+            "nft 'add table inet wall; add chain inet wall in { type filter hook input priority 0; }; \
+             add rule inet wall in meta l4proto udp drop'",
+        );
+        // That is more than a buffer, or a lease from before the block, could hold.
+        watch_on(&viewers, 100);
+    });
+}

@@ -8,6 +8,7 @@ pub mod metered;
 mod poller;
 pub mod probe;
 mod tunnel;
+mod udp_silence;
 
 use std::io;
 use std::sync::{Arc, OnceLock};

@@ -23,6 +23,8 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 use super::HttpThread;
 use super::connect::{connect, origin_url_for};
+use super::udp_silence::{self, UdpSilence};
+use crate::bootstrap::is_private;
 use crate::{Socket, clock, fresh_seed};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,11 +33,14 @@ const MAX_DATAGRAM_BYTES: usize = 1_500;
 const MAX_QUEUED: usize = 64;
 
 /// A socket that falls back on TCP for trackers, for as long as no datagram has ever come.
+///
+/// If UDP falls silent after that, it opens WebSockets only to tell a block from an outage.
 pub struct Tunnelled<S> {
     socket: S,
     /// `None` once UDP has been seen to work.
     fallback: Option<TcpFallback>,
     uses_udp: bool,
+    silence: UdpSilence,
     /// To the origin, to its standby, and to each tracker that the viewer has called.
     tunnels: Vec<Tunnel>,
 }
@@ -49,18 +54,24 @@ struct Tunnel {
     state: TrackerSocket,
     /// Dropping it closes the WebSocket.
     link: Option<Link>,
+    /// Why it last failed to open, until the viewer is told.
+    failure: Option<Outcome>,
 }
 
 struct Link {
     outgoing: mpsc::Sender<Vec<u8>>,
     incoming: Arc<Mutex<Vec<Vec<u8>>>>,
-    outcome: oneshot::Receiver<Outcome>,
+    /// `None` once it has been read.
+    outcome: Option<oneshot::Receiver<Outcome>>,
 }
 
-/// What has come of a call. Any other failure may be a busy origin's refusal.
+/// What has come of a call.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Outcome {
     Opened,
     PortClosed,
+    /// This may be a busy server's refusal.
+    Failed,
 }
 
 impl<S> Tunnelled<S> {
@@ -82,6 +93,7 @@ impl<S> Tunnelled<S> {
             secret,
             state: TrackerSocket::default(),
             link: None,
+            failure: None,
         });
         Ok(Self {
             socket,
@@ -89,6 +101,7 @@ impl<S> Tunnelled<S> {
                 [config.origin].into_iter().chain(config.standby).collect(),
             )),
             uses_udp: true,
+            silence: UdpSilence::default(),
             tunnels: tunnels.collect(),
         })
     }
@@ -103,6 +116,17 @@ impl<S> Tunnelled<S> {
     pub fn take_first_reached(&mut self) -> Option<SocketAddr> {
         let reached = self.tunnels.iter().find(|it| it.state.has_ever_opened())?;
         self.fallback.as_mut()?.give_up_on_udp().then_some(reached.address)
+    }
+
+    /// A server to which a socket has failed to open, and whether nothing listens there. It is given once.
+    pub fn take_refusal(&mut self) -> Option<(SocketAddr, bool)> {
+        let take = |it: &mut Tunnel| Some((it.address, it.failure.take()? == Outcome::PortClosed));
+        self.tunnels.iter_mut().find_map(take).filter(|_| self.fallback.is_some())
+    }
+
+    /// Whether UDP has worked, and now a server that is there answers only by TCP.
+    pub fn has_lost_udp(&self) -> bool {
+        self.silence.is_block(clock::now())
     }
 
     /// Undoes [`Self::without_udp`]. TCP is used too, until the origin answers by UDP.
@@ -123,6 +147,7 @@ impl<S> Tunnelled<S> {
                 secret: *secret,
                 state: TrackerSocket::default(),
                 link: None,
+                failure: None,
             });
         }
     }
@@ -138,21 +163,30 @@ impl<S> Tunnelled<S> {
     }
 }
 
-impl Link {
-    fn report(&mut self, now: Instant, state: &mut TrackerSocket) {
-        match self.outcome.try_recv() {
-            Ok(Outcome::Opened) => state.on_open(now),
-            Ok(Outcome::PortClosed) => state.on_port_closed(now),
-            Err(_) => {}
-        }
-    }
-}
-
 impl Tunnel {
+    fn read_outcome(&mut self, now: Instant) {
+        let Some(Link { outcome: pending, .. }) = &mut self.link else { return };
+        let outcome = match pending.as_mut().map(oneshot::Receiver::try_recv) {
+            None | Some(Err(oneshot::error::TryRecvError::Empty)) => return,
+            Some(told) => told.unwrap_or(Outcome::Failed),
+        };
+        *pending = None;
+        match outcome {
+            Outcome::Opened => self.state.on_open(now),
+            Outcome::PortClosed => self.state.on_port_closed(now),
+            Outcome::Failed => {}
+        }
+        self.failure = Some(outcome).filter(|&it| it != Outcome::Opened);
+    }
+
+    fn reset(&mut self) {
+        (self.state, self.link, self.failure) = Default::default();
+    }
+
     fn receive(&mut self, deliver: &mut impl FnMut(SocketAddr, &mut [u8])) {
         let Some(link) = &mut self.link else { return };
         let (now, arrivals) = (clock::now(), std::mem::take(&mut *link.incoming.lock()));
-        link.report(now, &mut self.state);
+        self.read_outcome(now);
         for mut datagram in arrivals.into_iter().filter(|it| unconnected_payload(it).is_some()) {
             self.state.on_message(now, &datagram);
             deliver(self.address, &mut datagram);
@@ -163,8 +197,9 @@ impl Tunnel {
     }
 
     fn send(&mut self, now: Instant, datagram: &[u8]) {
-        if let Some(mut link) = self.link.take_if(|link| link.outgoing.is_closed()) {
-            link.report(now, &mut self.state);
+        if self.link.as_ref().is_some_and(|link| link.outgoing.is_closed()) {
+            self.read_outcome(now);
+            self.link = None;
             self.state.on_closed(now);
         }
         if self.state.on_send(now, datagram) == SocketAction::Open {
@@ -179,7 +214,7 @@ impl Tunnel {
         let _ = outgoing.try_send(self.secret.to_vec());
         let (incoming, driver) = (Arc::<Mutex<Vec<_>>>::default(), self.driver.clone());
         let (tell, outcome) = oneshot::channel();
-        self.link = Some(Link { outgoing, incoming: incoming.clone(), outcome });
+        self.link = Some(Link { outgoing, incoming: incoming.clone(), outcome: Some(outcome) });
         let deliver = move |datagram| {
             let mut incoming = incoming.lock();
             if incoming.len() < MAX_QUEUED {
@@ -242,13 +277,19 @@ impl<S: Socket> Socket for Tunnelled<S> {
             if !self.uses_udp {
                 return;
             }
-            if self.tunnels.iter().any(|it| it.address == from) {
-                self.fallback = None;
-                self.tunnels.clear();
+            let is_server = self.tunnels.iter().any(|it| it.address == from);
+            // Neighbours behind the same firewall are still heard during a block.
+            let ends_silence = (is_server || !is_private(from.ip())) && self.silence.end();
+            if ends_silence || (is_server && self.fallback.take().is_some()) {
+                self.tunnels.iter_mut().for_each(Tunnel::reset);
             }
             deliver(from, datagram);
         })?;
-        let Some(fallback) = &mut self.fallback else { return Ok(()) };
+        let Some(fallback) = &mut self.fallback else {
+            let mut note = |server, _: &mut [u8]| self.silence.on_reply_by_tcp(server);
+            self.tunnels.iter_mut().for_each(|it| it.receive(&mut note));
+            return Ok(());
+        };
         let (now, due) = (clock::now(), fallback.poll_open(clock::now()));
         for tunnel in &mut self.tunnels {
             if due == Some(tunnel.address) && tunnel.link.is_none() {
@@ -261,20 +302,22 @@ impl<S: Socket> Socket for Tunnelled<S> {
     }
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
-        let Some(fallback) = &mut self.fallback else { return self.socket.send(datagrams) };
-        let (now, datagrams) = (clock::now(), datagrams.collect::<Vec<_>>());
-        for Transmit { to, datagram, .. } in &datagrams {
-            if let datagram = &datagram[crate::StreamTag::len_in(datagram)..]
-                && unconnected_payload(datagram).is_some()
-                && let Some(tunnel) = self.tunnels.iter_mut().find(|it| it.address == *to)
-                && fallback.on_send(now, *to)
-            {
-                tunnel.send(now, datagram);
+        let datagrams = datagrams.inspect(|&Transmit { to, datagram, .. }| {
+            let datagram = &datagram[crate::StreamTag::len_in(datagram)..];
+            if unconnected_payload(datagram).is_none() {
+                return;
             }
-        }
-        if self.uses_udp {
-            self.socket.send(datagrams.into_iter());
-        }
+            let Some(tunnel) = self.tunnels.iter_mut().find(|it| it.address == to) else { return };
+            let now = clock::now();
+            if let Some(fallback) = &mut self.fallback {
+                if fallback.on_send(now, to) {
+                    tunnel.send(now, datagram);
+                }
+            } else if self.silence.on_request(now, to) {
+                tunnel.send(now, &udp_silence::probe());
+            }
+        });
+        if self.uses_udp { self.socket.send(datagrams) } else { datagrams.for_each(drop) }
     }
 
     fn introduce(&mut self, tab: SocketAddr, by: SocketAddr) {
@@ -283,5 +326,34 @@ impl<S: Socket> Socket for Tunnelled<S> {
 
     fn take_overhead(&mut self) -> u64 {
         self.socket.take_overhead()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closed_port_is_reported_once_without_waiting_for_another_request() {
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let mut tunnel = Tunnel {
+            thread: HttpThread::default(),
+            driver: Waker::noop().clone(),
+            address,
+            url: format!("http://{address}"),
+            secret: TabSecret::default(),
+            state: TrackerSocket::default(),
+            link: None,
+            failure: None,
+        };
+        tunnel.send(clock::now(), &udp_silence::probe());
+        while tunnel.failure.is_none() {
+            std::thread::sleep(Duration::from_millis(5));
+            tunnel.receive(&mut |_, _| {});
+        }
+        let (fallback, silence) = (Some(TcpFallback::new(Vec::new())), UdpSilence::default());
+        let mut socket =
+            Tunnelled { socket: (), fallback, uses_udp: false, silence, tunnels: vec![tunnel] };
+        assert_eq!([socket.take_refusal(), socket.take_refusal()], [Some((address, true)), None]);
     }
 }
