@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 import { loaderClass } from "../src/hls/loader.js";
+import { withoutSecrets } from "../src/hls/names.js";
 import { Scheduler } from "../src/hls/scheduler.js";
 import { Store } from "../src/hls/store.js";
 import { knownIssue } from "./rig/known-issue.js";
@@ -30,7 +31,7 @@ function request({
   const [store, asked] = [new Store(), []];
   const bring = (offset, until) => {
     const piece = {
-      name: `https://cdn.example /${name}`,
+      name: `https://cdn.example ${withoutSecrets(...`/${name}`.match(/([^?]*)(.*)/).slice(1))}`,
       digest: "",
       total: SEGMENT.length,
       offset,

@@ -38,7 +38,8 @@ def billed(figure):
 def fetch_as_the_edge(url):
     headers = {"Swarmcast-Edge-Key": Path(path("data/edge-key")).read_text().strip(), "X-Forwarded-For": "11.3.0.1"}
     with urlopen(Request(url, headers=headers), timeout=10) as reply:
-        return [urljoin(reply.url, it) for it in reply.read().decode().splitlines() if not it.startswith("#")]
+        lines = reply.read().decode().splitlines() if ".m3u8" in url else []
+        return [urljoin(reply.url, it) for it in lines if not it.startswith("#")]
 
 
 sh("ffmpeg -v error -f lavfi -i testsrc2=size=160x90:rate=25 -t 60 -g 50 -c:v libx264 -preset ultrafast clip.ts")
@@ -58,7 +59,8 @@ least = min(billed("origin_bytes") for _ in range(50))
 run("stream", "end", "derby", "--data", "data")
 stop(encoder)
 time.sleep(20)  # The stream's thread has ended by then.
-fetch_as_the_edge(fetch_as_the_edge("http://11.1.0.1:7350/derby/hls/master.m3u8")[0])
+segments = fetch_as_the_edge(fetch_as_the_edge("http://11.1.0.1:7350/derby/hls/master.m3u8")[0])
+fetch_as_the_edge(segments[0])
 replayed = wait_for(lambda: billed("edge_bytes"), 20)
 verdict(
     least < before or not replayed,

@@ -3,7 +3,7 @@
 import { sha256 } from "./sha256.js";
 
 /** A path from outside the root, or a query, may hold the origin's token, so it gives only a hash. */
-function withoutSecrets(path, query) {
+export function withoutSecrets(path, query) {
   const hash = (secret) => `/${sha256(secret).slice(0, 32)}`;
   if (query.length > 1) return `${hash(path + query)}?*`;
   return (path.startsWith("/") ? hash(path) : path) + query;
