@@ -8,6 +8,6 @@
 
 **What stays.** A player that has waited 30 s with no video is given the last segment, since players that are already watching give up on an empty playlist.
 
-**The cost.** After such a silence, a playlist comes about two segments later than it did.
+We first did this even while players were waiting through the silence. ffplay and mpv then froze for 4 s after an encoder's return, against a limit of 3. So nothing expires while a player has followed all along, and one that joins beside it in the first seconds can still begin on old video.
 
 **The tests** are `what_has_expired_is_not_listed_…` and `local_hls_hands_over_old_video_after_a_pause.py`.

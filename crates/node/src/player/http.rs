@@ -64,6 +64,8 @@ struct Audience {
     segments: Segmenter,
     /// When an HLS player was last heard from.
     hls_heard: Option<Instant>,
+    /// Since when there has always been one.
+    hls_since: Option<Instant>,
     last_video: Option<Instant>,
     /// When the newest video becomes too old to give to a player.
     fresh_until: Option<Instant>,
@@ -94,9 +96,20 @@ impl Audience {
         Some(segments)
     }
 
-    /// Stops listing the segments if even the newest is too old. Returns whether it is.
+    fn hear_hls(&mut self, now: Instant) {
+        if self.hls_heard.replace(now).is_none_or(|heard| now - heard > HLS_ABSENCE) {
+            self.hls_since = Some(now);
+        }
+    }
+
+    /// Stops listing the segments if even the newest is too old, and returns whether it did. A player
+    /// that has followed them all along needs them listed, or it takes seconds longer to go on.
     fn expire(&mut self, now: Instant) -> bool {
-        let is_old = self.is_silent(now) && self.fresh_until.is_some_and(|until| now > until);
+        let is_followed = self.hls_heard.is_some_and(|heard| now - heard <= HLS_ABSENCE)
+            && self.hls_since <= self.last_video;
+        let is_old = !is_followed
+            && self.is_silent(now)
+            && self.fresh_until.is_some_and(|until| now > until);
         if is_old && !self.closed {
             self.segments.expire();
         }
@@ -229,7 +242,7 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
         Resource::Segment(number) => {
             let mut audience = shared.audience.lock();
             let segment = audience.segments.segment(number);
-            audience.hls_heard = Some(clock::now());
+            audience.hear_hls(clock::now());
             request
                 .variant
                 .into_iter()
@@ -254,7 +267,7 @@ fn serve_playlist(
     let give_up = began + PLAYLIST_PATIENCE;
     loop {
         let (now, mut audience) = (clock::now(), shared.audience.lock());
-        audience.hls_heard = Some(now);
+        audience.hear_hls(now);
         let has_news =
             audience.segments.next_number() > listed.unwrap_or(0) || now - began > RELOAD_PATIENCE;
         let is_due = (has_news && !audience.is_stalled(now)) || now >= give_up;
