@@ -92,3 +92,6 @@ pub const HANDOVER: TimeDelta = TimeDelta::millis(125);
 pub const OVERLOAD_TIME: TimeDelta = TimeDelta::secs(6);
 /// An origin that could not measure how far its feed lags the other's is taken to lag by up to this much.
 pub const UNKNOWN_FEED_LAG: TimeDelta = TimeDelta::secs(8);
+
+/// A rendition this far behind another has stopped.
+pub const STOPPED_AFTER: TimeDelta = TimeDelta::secs(2);

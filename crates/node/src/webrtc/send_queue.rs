@@ -110,6 +110,7 @@ mod tests {
             keyframe: None,
             feeds_no_swarm: false,
             is_deserted: false,
+            awaits_input: true,
             sizes: None,
             places_on_edge: 0,
             clock: None,

@@ -181,6 +181,25 @@ fn a_standby_that_lags_in_a_looped_clip_repeats_nothing() {
     }
 }
 
+#[test]
+fn nor_does_one_that_lags_over_a_still_picture_or_by_over_half_a_loop() {
+    for loop_s in [1, 4, 10] {
+        let mut swarm = pair_with(1, |_| {});
+        for origin in [ORIGIN, STANDBY] {
+            swarm.origin_at(origin).1.loop_length = Some(TimeDelta::secs(loop_s));
+        }
+        swarm.origin_at(STANDBY).1.connect_with_lag(TimeDelta::millis(if loop_s < 10 {
+            2_500
+        } else {
+            5_200
+        }));
+        swarm.run(TimeDelta::secs(75));
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::secs(14));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
 /// Nobody knows the lag, and the newcomer has not played the keyframe at which the standby begins.
 #[test]
 fn a_lagging_standby_that_has_never_heard_the_origin_takes_no_newcomer_back_in_time() {

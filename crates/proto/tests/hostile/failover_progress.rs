@@ -179,3 +179,47 @@ fn two_origins_with_equally_slow_disks_change_places_once_at_most() {
     swarm.assert_all_play();
     assert!(swarm.audience.iter().all(|&viewer| epochs(&swarm, viewer).len() <= 2));
 }
+
+/// Both origins read pipes, which have brought nothing for 4 s when the origin's closes.
+fn closed_in_a_break() -> Swarm {
+    let mut swarm = pair_with(2, |_| {});
+    for at in [ORIGIN, STANDBY] {
+        let (origin, studio) = swarm.origin_at(at);
+        origin.role.note_pipe();
+        studio.camera_off = true;
+    }
+    swarm.run(TimeDelta::secs(4));
+    finish(&mut swarm, ORIGIN);
+    swarm
+}
+
+#[test]
+fn an_origin_whose_pipe_closes_in_a_break_yields_to_a_standby_whose_pipe_is_open() {
+    for rest_s in [1, 60] {
+        let mut swarm = closed_in_a_break();
+        swarm.run(TimeDelta::secs(rest_s));
+        swarm.origin_at(STANDBY).1.camera_off = false;
+        // A standby waits longer by twice any pause of under 8 s in its own feed.
+        swarm.run(TimeDelta::secs(if rest_s == 1 { 17 } else { 7 }));
+        assert_eq!(ended(&swarm), 0);
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+fn the_broadcast_ends_when_that_pipe_closes_too() {
+    let mut swarm = closed_in_a_break();
+    finish(&mut swarm, STANDBY);
+    swarm.run(TimeDelta::secs(6));
+    assert_eq!(ended(&swarm), 2);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn an_input_that_ends_while_the_standby_stands_still_leaves_the_broadcast_to_it() {
+    let mut swarm = pair_with(2, |_| {});
+    swarm.host(STANDBY).paused = true;
+    finish(&mut swarm, ORIGIN);
+    swarm.run(TimeDelta::secs(4));
+    assert_eq!(ended(&swarm), 0, "known issue: it passes for lost");
+}

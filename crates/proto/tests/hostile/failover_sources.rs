@@ -55,3 +55,26 @@ fn only_an_origin_that_stands_by_far_behind_in_the_same_file_adopts_the_others_s
     assert!(adopts(STANDBY, 1, 9) && adopts(STANDBY, 1, 7_200));
     assert!(!adopts(STANDBY, 1, 5) && !adopts(STANDBY, 2, 60) && !adopts(ORIGIN, 1, 60));
 }
+
+#[test]
+fn one_encoder_that_connects_again_as_the_origin_dies_is_not_taken_for_another() {
+    let mut swarm = pair_with(2, |_| {});
+    swarm.hosts.remove(&ORIGIN);
+    swarm.origin_at(STANDBY).1.camera_off = true;
+    swarm.run(TimeDelta::secs(1));
+    let (standby, studio) = swarm.origin_at(STANDBY);
+    studio.camera_off = false;
+    standby.role.on_new_source();
+    swarm.run(TimeDelta::secs(5));
+    assert_all_follow(&swarm, STANDBY);
+}
+
+#[test]
+fn nor_is_one_whose_last_keyframe_was_damaged_on_its_way_to_the_origin() {
+    let mut swarm = pair_with(2, |_| {});
+    swarm.origin().1.has_own_encoder = true;
+    swarm.run(KEYFRAME_INTERVAL);
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(TimeDelta::secs(5));
+    assert_all_follow(&swarm, STANDBY);
+}

@@ -217,6 +217,7 @@ impl IngestBuilder {
         if is_file {
             self.keep_log();
         } else {
+            self.ingest.pipes += 1;
             self.ingest.earliest = self.ingest.earliest.min(timestamper.earliest());
         }
         let ts = sender.pipe_handling();
@@ -365,6 +366,8 @@ pub struct Ingest {
     earliest: Instant,
     /// How many inputs have not ended.
     open: usize,
+    /// How many are pipes.
+    pipes: usize,
     damage: Vec<Damage>,
     dates: Vec<Dates>,
     delays: EncoderDelays,
@@ -398,6 +401,7 @@ impl Ingest {
             operator: Operator::default(),
             earliest: clock::now(),
             open: 0,
+            pipes: 0,
             damage: Vec::new(),
             dates: Vec::new(),
             delays: EncoderDelays::default(),
@@ -482,6 +486,11 @@ impl Ingest {
     /// Whether the last part is the first of another encoder or connection.
     pub fn take_new_source(&mut self) -> bool {
         std::mem::take(&mut self.has_new_source)
+    }
+
+    /// Whether every input is a pipe.
+    pub fn reads_only_pipes(&self) -> bool {
+        self.pipes == self.dates.len()
     }
 
     /// If it plays files: the length of the first, and when their beginning was due.

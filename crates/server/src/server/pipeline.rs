@@ -76,6 +76,9 @@ impl Pipeline {
         {
             ingest.move_files(origin.place_file(clock::now(), len, began))?;
         }
+        if self.ingest.as_ref().is_some_and(Ingest::reads_only_pipes) {
+            origin.note_pipe();
+        }
         for _ in 0..CHUNKS_PER_TURN {
             if !self.recorder.has_room() {
                 return Ok(self.hold_input());

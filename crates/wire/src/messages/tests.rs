@@ -266,6 +266,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                     keyframe: (echo & 4 > 0).then_some(KeyframeReport { hash: echo, stamp }),
                     feeds_no_swarm: echo & 16 > 0,
                     is_deserted: echo & 32 > 0,
+                    awaits_input: echo & 512 > 0,
                     sizes: (echo & 64 > 0).then_some(SizeReport {
                         count: echo as u16,
                         stamp,

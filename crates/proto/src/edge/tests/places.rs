@@ -582,3 +582,18 @@ fn what_was_fetched_between_two_runs_is_billed_once_and_only_as_far_as_a_place_a
     let lie = claim(1, (u32::MAX, u32::MAX));
     assert!(lie.bytes < BITRATE.bytes_in(TimeDelta::secs(90)) && lie.requests < 4_000, "{lie:?}");
 }
+
+#[test]
+fn a_viewer_is_not_offered_a_better_rendition_that_lags() {
+    let offered = |lower_ahead_by: u32| {
+        let mut rig = Rig::with_ladder(BUDGET, 0.25);
+        let (epoch, rate) = (Epoch { rendition: 1, ..EPOCH }, rig.rates[1]);
+        for seq in rig.seq..rig.seq + lower_ahead_by {
+            let price = Price { rate, excess: 0.0, least: rate };
+            rig.server.push(rig.objects.push(&generation(epoch, seq, 100), price));
+        }
+        let request = rig.request(0, Some(Purpose::NoPath));
+        rig.server.on_request(rig.now, (address_of(0), 0), 1, request).best
+    };
+    assert_eq!([2, 40].map(offered), [Some(0), Some(1)]);
+}

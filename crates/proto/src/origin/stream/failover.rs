@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use super::delivery::Delivery;
 use super::feed_lag::FeedLag;
 use super::heartbeat_key::HeartbeatKey;
+use super::open_pipes::OpenPipes;
 use super::other_clock::OtherClock;
 use super::progress::{FeedHistory, RelayedProgress};
 use super::standstills::Standstills;
@@ -105,6 +106,7 @@ pub(super) struct Failover {
     pub partners_places: Rate,
     /// Our input has run out for good.
     pub input_ended: bool,
+    pub pipes: OpenPipes,
     pub feed: FeedHistory,
     pub lag: FeedLag,
     pub delivery: Delivery,
@@ -160,6 +162,7 @@ impl Failover {
             is_barred: None,
             partners_places: Rate::ZERO,
             input_ended: false,
+            pipes: OpenPipes::default(),
             feed: FeedHistory::new(params),
             lag: FeedLag::new(params.history),
             delivery: Delivery::new(params, now),
@@ -196,6 +199,7 @@ impl Failover {
             has_input: !self.input_ended
                 && self.is_barred != Some(true)
                 && self.feed.has_input(now),
+            awaits_input: self.pipes.report(now, !self.input_ended && !self.feed.has_input(now)),
             is_unwatched: self.is_unwatched,
             keyframe: self.lag.report(&stamp),
             sizes: self.lag.report_sizes(&stamp),
@@ -257,7 +261,9 @@ impl Failover {
     /// Whether the partner may yet carry on a broadcast whose input has run out here. Ending it
     /// cannot be undone, so this is more patient than a takeover.
     pub fn may_carry_on(&mut self, now: Instant) -> bool {
-        self.partner_has_input && self.silence(now) < self.params.progress_timeout
+        let may_have_input =
+            self.partner_has_input || self.pipes.may_resume(now, self.feed.last_input);
+        may_have_input && self.silence(now) < self.params.progress_timeout
     }
 
     /// Our feed has brought this keyframe. Returns its [`Manifest::picture_id`].
@@ -360,6 +366,7 @@ impl Failover {
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };
         *latest = sent_after.max(*latest);
         self.partner_has_input = heartbeat.has_input;
+        self.pipes.on_heartbeat(now, heartbeat);
         if let (Some(is_barred), Some(terms)) = (&mut self.is_barred, heartbeat.clock) {
             *is_barred = terms.is_paid;
         }

@@ -20,6 +20,19 @@ const LATEST: usize = 3;
 /// Viewers take a keyframe for the next if it is dated up to 0.4 s before the start of their last
 /// generation. Another encoder's may be anywhere up to its end, so its lag is signed as this much more.
 const OTHER_PHASE: TimeDelta = TimeDelta::millis(650);
+/// The other's feed has ended with ours if its last keyframe came no later than this after our last.
+const SAME_END: TimeDelta = TimeDelta::secs(3);
+/// Two copies of one keyframe keep their lag to within this.
+const SAME_MOMENT: TimeDelta = TimeDelta::millis(100);
+
+/// What was known of a source of ours that has been replaced.
+#[derive(Clone, Copy)]
+struct LastSource {
+    /// When its last keyframe came.
+    ended: Instant,
+    lag: Option<TimeDelta>,
+    has_other_encoder: bool,
+}
 
 #[derive(Clone, Copy)]
 struct Keyframe {
@@ -37,6 +50,7 @@ pub(super) struct FeedLag {
     last_report: Option<KeyframeReport>,
     /// Our keyframes so far are of a source that has been replaced.
     has_new_source: bool,
+    last_source: Option<LastSource>,
     pub sizes: FrameSizes,
     pub file: FileLag,
     /// The most that our own encoder's feed is taken to lag, if nothing shows how much it does.
@@ -52,6 +66,7 @@ impl FeedLag {
             partners,
             last_report,
             has_new_source,
+            last_source: None,
             sizes,
             file,
             bound: UNKNOWN_FEED_LAG,
@@ -60,8 +75,21 @@ impl FeedLag {
 
     /// What was measured of the last source says nothing of the one that follows.
     pub fn on_new_source(&mut self) {
+        let (lag, has_other_encoder) =
+            (self.measured().max(self.most_in_a_loop()), self.has_other_encoder());
+        let ending =
+            self.own.back().map(|it| LastSource { ended: it.came, lag, has_other_encoder });
+        self.last_source = self.carried_over().or(ending);
         self.has_new_source = true;
         self.sizes.on_new_source();
+    }
+
+    /// The last source, while the other has told of no video since that ended. The new one follows it,
+    /// so its lag still says what the other may have sent.
+    fn carried_over(&self) -> Option<LastSource> {
+        let last = self.last_source?;
+        (self.partners.back()?.came - last.ended <= SAME_END && self.matches().next().is_none())
+            .then_some(last)
     }
 
     /// Returns a name for the picture, unless it is one that recurs.
@@ -131,6 +159,17 @@ impl FeedLag {
     /// The lag by either's latest keyframe, if that recurs. A loop hides whole rounds, so this is the
     /// least that fits. No picture shows a lag of a whole round more.
     fn in_a_loop(&self) -> Option<TimeDelta> {
+        self.fitting().min_by_key(|it| it.as_micros().abs())
+    }
+
+    /// The most that fits and is within the bound, if every picture recurs. Over a still one, any does.
+    fn most_in_a_loop(&self) -> Option<TimeDelta> {
+        let is_known = self.file.get().is_some() || self.matches().next().is_some();
+        self.fitting().filter(|&it| !is_known && it <= self.bound).max()
+    }
+
+    /// Every lag that either's latest keyframe fits.
+    fn fitting(&self) -> impl Iterator<Item = TimeDelta> {
         let with_ours = self
             .own
             .back()
@@ -143,15 +182,30 @@ impl FeedLag {
             .flat_map(|partners| self.own.iter().map(move |own| (own, partners)));
         let same =
             with_ours.chain(with_partners).filter(|(own, partners)| own.hash == partners.hash);
-        same.map(|(own, partners)| own.came - partners.came).min_by_key(|it| it.as_micros().abs())
+        same.map(|(own, partners)| own.came - partners.came)
     }
 
     /// With one encoder, the latest keyframe of whichever origin is behind is one that the other has had.
     fn has_other_encoder(&self) -> bool {
+        if let Some(last) = self.carried_over() {
+            return last.has_other_encoder;
+        }
         let is_partners = |it: &Keyframe| self.partners.iter().any(|other| other.hash == it.hash);
         self.file.get().is_none()
             && self.shares_none_of(1)
             && !self.own.back().is_some_and(is_partners)
+            && !self.has_one_damaged_keyframe()
+    }
+
+    /// Whether only one pair of keyframes has differed, and those came just when two copies would have.
+    fn has_one_damaged_keyframe(&self) -> bool {
+        let Some((own, partners)) = self.matches().next() else { return false };
+        let [own, partners] =
+            [(&self.own, own), (&self.partners, partners)].map(|(list, shared)| {
+                Vec::from_iter(list.iter().filter(|it| it.came > shared).map(|it| it.came - shared))
+            });
+        own.len().min(partners.len()) == 1
+            && (own[0] - partners[0]).max(partners[0] - own[0]) < SAME_MOMENT
     }
 
     /// Whether both have had keyframes, and we have had none of the other's `latest`.
@@ -167,12 +221,16 @@ impl FeedLag {
         self.measured().unwrap_or_default()
     }
 
-    /// The same, but the bound if there are two encoders and nothing shows it.
+    /// The same, but the bound if there are two encoders and nothing shows it, and the most that fits in a loop.
     pub fn at_worst(&self) -> TimeDelta {
-        self.measured().or(self.has_other_encoder().then_some(self.bound)).unwrap_or_default()
+        let lag = self.measured().or(self.has_other_encoder().then_some(self.bound));
+        lag.unwrap_or_default().max(self.most_in_a_loop().unwrap_or_default())
     }
 
     fn measured(&self) -> Option<TimeDelta> {
+        if let Some(last) = self.carried_over() {
+            return last.lag;
+        }
         let lag = if self.has_other_encoder() {
             // Frames come in chunks and are reordered, so this is less exact.
             self.sizes.lag.map(|it| it + SKEW)

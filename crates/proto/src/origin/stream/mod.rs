@@ -12,6 +12,7 @@ mod file_lag;
 mod frame_sizes;
 mod heartbeat_key;
 mod list_signer;
+mod open_pipes;
 mod other_clock;
 mod progress;
 mod publish_queue;
@@ -30,7 +31,7 @@ pub use self::failover::{Partner, TakeoverCause};
 pub use self::frame_sizes::lag_by_sizes;
 pub use self::other_clock::OtherClock;
 use self::seeder::Seeder;
-use self::seeders::{STOPPED_AFTER, Seeders};
+use self::seeders::Seeders;
 use self::signer::Signer;
 pub use self::time_signer::RunClock;
 use self::time_signer::TimeSigner;
@@ -43,6 +44,7 @@ use super::randomness::StreamRandomness;
 use crate::congestion::vote::Voter;
 use crate::diagnostics::{ChildDrop, Diagnostic};
 use crate::edge::{ObjectMaker, ObjectStore, Published, Span};
+use crate::tuning::STOPPED_AFTER;
 use crate::webrtc::RtpPolicy;
 use crate::wire::{
     DownstreamBody, Feedback, Heartbeat, ListedTracker, NoncePath, SignedExtensions, SignedTime,
@@ -190,6 +192,10 @@ impl Stream {
 
     pub fn on_new_source(&mut self) {
         self.failover.iter_mut().for_each(|it| it.lag.on_new_source());
+    }
+
+    pub fn note_pipe(&mut self) {
+        self.failover.iter_mut().for_each(|it| it.pipes.has_own = true);
     }
 
     pub fn place_file(&mut self, now: Instant, len: u64, began: Instant) -> Instant {

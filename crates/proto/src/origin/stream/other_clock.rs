@@ -7,6 +7,14 @@ use crate::{Instant, TimeDelta};
 
 /// How much slower than ours the clock may run. It covers 29.97 frames a second stamped as 30.
 const DRIFT: f64 = 0.0015;
+/// While a feed is plainly late, only the drift that it has shown is allowed for, and this much more...
+const CRYSTAL_DRIFT: f64 = 0.000_1;
+/// ...and it must have been watched for this long to have shown any.
+const LEAST_DRIFT_SPAN: TimeDelta = TimeDelta::secs(30);
+/// The mean lateness of readings is taken over about this long...
+const LATENESS_SPAN: TimeDelta = TimeDelta::secs(4);
+/// ...and one that is over this many times later has been held up, whatever `JITTER` allows.
+const USUAL_LATENESS_FACTOR: i64 = 4;
 /// None of a lag this long is put down to drift, or a backlog that never shrank would in the end pass for new.
 const BEYOND_DRIFT: TimeDelta = TimeDelta::secs(8);
 /// A healthy feed is this much late at times, with reordered frames and a muxer's buffer.
@@ -47,6 +55,11 @@ struct Readings {
     /// See [`OtherClock::date`].
     date: Instant,
     last_prompt: Instant,
+    mean_lateness: TimeDelta,
+    /// The first prompt reading since it warmed up or last leapt, and when that was made.
+    baseline: Option<(i64, Instant)>,
+    /// How much slower than ours it has run since then, while it was prompt.
+    shown_drift: f64,
     /// What the readings have lately gained on the best before them, and since when.
     gain: TimeDelta,
     gaining_since: Instant,
@@ -64,6 +77,9 @@ impl OtherClock {
             made: now - lag,
             date: now - lag + allowance(lag, TimeDelta::ZERO),
             last_prompt: now,
+            mean_lateness: JITTER / USUAL_LATENESS_FACTOR,
+            baseline: None,
+            shown_drift: 0.0,
             gain: TimeDelta::ZERO,
             gaining_since: now,
             habit: TimeDelta::ZERO,
@@ -116,15 +132,18 @@ fn allowance(lag: TimeDelta, so_long: TimeDelta) -> TimeDelta {
 impl Readings {
     fn advance(&mut self, now: Instant, micros: i64) -> bool {
         let step = TimeDelta::micros(micros.wrapping_sub(self.latest));
-        let drift = if self.came - self.made < BEYOND_DRIFT { DRIFT } else { 0.0 };
-        let expected = self.made + step + step.scaled(drift);
+        let expected = self.made + step + step.scaled(self.drift());
         let (early_by, elapsed) = ((expected - now).max(TimeDelta::ZERO), now - self.came);
         let last_date = self.date.min(self.came);
         (self.latest, self.came, self.made) = (micros, now, expected.min(now));
         if now - self.made <= PROMPT {
             self.last_prompt = now;
+            self.note_drift(early_by);
         }
-        self.date = last_date.max(self.made + allowance(now - self.made, now - self.last_prompt));
+        let (lag, usual) = (now - self.made, PROMPT + self.mean_lateness * USUAL_LATENESS_FACTOR);
+        self.date = last_date.max(self.made + allowance(lag, now - self.last_prompt).min(usual));
+        let weight = step.min(LATENESS_SPAN).as_secs_f64() / LATENESS_SPAN.as_secs_f64();
+        self.mean_lateness += (lag.min(JITTER) - self.mean_lateness).scaled(weight);
 
         let was_backlog = self.is_backlog();
         let left = self.gain - elapsed.scaled(FAST_CLOCK);
@@ -140,6 +159,28 @@ impl Readings {
             self.habit = HABIT;
         }
         early_by >= LEAP || (self.is_backlog() && !was_backlog)
+    }
+
+    /// The share of the next step that the clock may have lost.
+    fn drift(&self) -> f64 {
+        let lag = self.came - self.made;
+        // Fragments are late too, but end in a prompt reading.
+        let is_plainly_late = lag > JITTER * 2 && self.came - self.last_prompt > BEYOND_DRIFT;
+        match is_plainly_late {
+            _ if lag >= BEYOND_DRIFT => 0.0,
+            true => (self.shown_drift.max(0.0) + CRYSTAL_DRIFT).min(DRIFT),
+            false => DRIFT,
+        }
+    }
+
+    /// The latest reading was prompt, and came `early_by` so much.
+    fn note_drift(&mut self, early_by: TimeDelta) {
+        self.baseline.take_if(|_| early_by > PROMPT || self.came - self.first_came < WARM_UP);
+        let (micros, made) = *self.baseline.get_or_insert((self.latest, self.made));
+        let span = TimeDelta::micros(self.latest.wrapping_sub(micros));
+        if span >= LEAST_DRIFT_SPAN {
+            self.shown_drift = (self.made - made - span).as_secs_f64() / span.as_secs_f64();
+        }
     }
 
     fn is_backlog(&self) -> bool {
@@ -256,5 +297,23 @@ mod tests {
                 _ => {}
             }
         }
+    }
+
+    #[test]
+    fn a_steady_lag_is_neither_forgotten_nor_made_to_grow_by_a_slow_clock() {
+        for ppm in [0, 50, 1_000] {
+            let made = |stamp: i64| stamp + stamp * ppm / 1_000_000;
+            let dates = dates(3_600, |it| Some(made(it) + if it < 60_000 { 0 } else { 4_000 }));
+            let &(stamp, _, date) = dates.last().unwrap();
+            assert!((0..500).contains(&(date - made(stamp))), "{ppm}: {}", date - made(stamp));
+        }
+    }
+
+    #[test]
+    fn a_frame_that_is_held_up_among_prompt_ones_is_dated_by_when_it_was_made() {
+        let dates =
+            dates(60, |made| Some(made.max(made / 4_000 * 4_000 + 250 * i64::from(made >= 4_000))));
+        let settled = dates.iter().filter(|&&(made, ..)| made > 15_000);
+        assert!(settled.map(|(made, _, date)| date - made).max() < Some(100));
     }
 }

@@ -31,7 +31,7 @@ pub(super) struct FeedHistory {
     /// The frames in a second before that outage. What follows one may be a backlog, and come faster.
     earlier_rate: f64,
     /// When our feed last brought a frame.
-    last_input: Instant,
+    pub last_input: Instant,
     /// It has been in an outage since, however soon it goes on.
     is_broken: bool,
     frames: u64,

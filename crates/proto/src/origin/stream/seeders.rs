@@ -9,10 +9,9 @@ use crate::auth::CredentialVerifier;
 use crate::origin::OriginConfig;
 use crate::origin::exchange::{Audience, SeedOffer, SwarmDemand, SwarmNeeds, SwarmShare};
 use crate::tracker::OriginOffer;
+use crate::tuning::STOPPED_AFTER;
 use crate::{ConnectionId, Generation, Instant, Net, Rate, Rendition, TimeDelta};
 
-/// A rendition this far behind another has stopped.
-pub(super) const STOPPED_AFTER: TimeDelta = TimeDelta::secs(2);
 /// With no generation this new, viewers have no stream to expect.
 const IDLE_AFTER: TimeDelta = TimeDelta::secs(1);
 
