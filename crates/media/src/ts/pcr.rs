@@ -4,8 +4,13 @@ use std::time::Duration;
 
 use super::Packet;
 
-/// The standard wants a PCR every 100 ms. A step longer than this is a discontinuity.
+/// The standard wants a PCR every 100 ms. A step longer than this is a discontinuity, unless sound
+/// filled it or the one before was as long. Some muxers write a PCR only with a picture.
 const MAX_STEP: Duration = Duration::from_secs(2);
+/// Slides that are further apart fit in no segment.
+const MAX_SLIDE: Duration = Duration::from_millis(10_400);
+/// The clock has 33 bits at 90 kHz.
+const WRAP: Duration = Duration::from_nanos((1 << 33) * 100_000 / 9);
 /// After this many PCRs in a row on other PIDs, ours has gone, as when the encoder is changed.
 const MAX_FOREIGN: u32 = 100;
 
@@ -14,6 +19,11 @@ const MAX_FOREIGN: u32 = 100;
 pub struct PcrTracker {
     last: Option<(u16, Duration)>,
     foreign: u32,
+    /// The last step was longer than [`MAX_STEP`], and no longer than [`MAX_SLIDE`].
+    was_long: bool,
+    /// The PID and the last timestamp of a stream with no PCR, and how far that has played since the last PCR.
+    other: Option<(u16, i64)>,
+    filled: Duration,
 }
 
 /// How the program clock has moved.
@@ -36,6 +46,7 @@ impl PcrTracker {
 
     /// `None` if the packet says nothing of the clock that is followed.
     pub fn push(&mut self, packet: Packet<'_>) -> Option<PcrStep> {
+        self.follow_other(packet);
         let (pid, pcr) = (packet.pid(), packet.pcr()?);
         let (last_pid, last_pcr) = self.last.unwrap_or((pid, pcr));
         if pid != last_pid && self.foreign < MAX_FOREIGN {
@@ -44,7 +55,59 @@ impl PcrTracker {
         }
         (self.last, self.foreign) = (Some((pid, pcr)), 0);
         let is_same_clock = pid == last_pid && !packet.is_discontinuity();
-        let step = pcr.checked_sub(last_pcr).filter(|&step| is_same_clock && step <= MAX_STEP);
-        Some(step.map_or(PcrStep::Discontinuity, PcrStep::Advance))
+        let step =
+            if pcr < last_pcr { (pcr + WRAP).saturating_sub(last_pcr) } else { pcr - last_pcr };
+        let is_long = is_same_clock && step > MAX_STEP && step <= MAX_SLIDE;
+        let is_slide =
+            std::mem::replace(&mut self.was_long, is_long) || step <= MAX_STEP + self.filled;
+        (self.other, self.filled) = Default::default();
+        let is_advance = if is_long { is_slide } else { is_same_clock && step <= MAX_STEP };
+        Some(if is_advance { PcrStep::Advance(step) } else { PcrStep::Discontinuity })
+    }
+
+    fn follow_other(&mut self, packet: Packet<'_>) {
+        let pid = packet.pid();
+        if self.last.is_some_and(|(of_clock, _)| of_clock != pid)
+            && self.other.is_none_or(|(its, _)| its == pid)
+            && let Some((ticks, _)) = packet.dts_and_pts()
+            && let Some((_, before)) = self.other.replace((pid, ticks))
+        {
+            let step = crate::mp4::duration((ticks - before).max(0));
+            self.filled += if step <= MAX_STEP { step } else { Duration::ZERO };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::millis;
+    use crate::ts::Muxer;
+
+    /// The seconds that pass in a stream with pictures and sounds at these times.
+    fn elapsed_s(pictures_s: &[i64], sounds_s: std::ops::Range<i64>) -> f64 {
+        let (mut muxer, mut packets) = (Muxer::default(), Vec::new());
+        for second in pictures_s[0]..=pictures_s[pictures_s.len() - 1] {
+            let ticks = millis(1_000 * second);
+            if pictures_s.contains(&second) {
+                muxer.write_picture(&[0; 20], true, (ticks, ticks), &mut packets);
+            }
+            if sounds_s.contains(&second) {
+                muxer.write_sound(&[0; 20], ticks, &mut packets);
+            }
+        }
+        PcrTracker::default().elapsed_in(&packets).as_secs_f64().round()
+    }
+
+    #[test]
+    fn the_clock_goes_on_through_its_wrap() {
+        assert_eq!(elapsed_s(&Vec::from_iter(95_440..=95_450), 0..0), 10.0);
+    }
+
+    #[test]
+    fn slides_take_time_and_a_gap_takes_none() {
+        assert_eq!(elapsed_s(&[1, 2, 7, 8], 1..9), 7.0);
+        assert_eq!(elapsed_s(&[1, 5, 9, 13], 0..0), 8.0);
+        assert_eq!(elapsed_s(&[1, 2, 7, 8], 0..0), 2.0);
     }
 }

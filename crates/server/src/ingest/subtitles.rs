@@ -11,7 +11,7 @@ use std::thread;
 
 use parking_lot::Mutex;
 use swarmcast_media::{MediaTime, Part, TimedEvent};
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
 use crate::clock;
 
@@ -47,8 +47,8 @@ struct Cue {
     start: TimeDelta,
     end: TimeDelta,
     text: String,
-    /// The renditions that have been sent it, one in each bit.
-    sent: u8,
+    /// For each rendition that has been sent it, how far the cue's clock was then ahead of the video's.
+    leads: [Option<TimeDelta>; MAX_RENDITIONS],
 }
 
 impl Subtitles {
@@ -105,8 +105,7 @@ impl Subtitles {
         let State { tracks, began } = &mut *self.0.lock();
         let began = *began.get_or_insert(run_began);
         let position = run_began - began + TimeDelta::micros(part.start.as_micros() as i64);
-        let (length, bit) =
-            (TimeDelta::micros(part.duration.as_micros() as i64), 1 << part.rendition);
+        let length = TimeDelta::micros(part.duration.as_micros() as i64);
         let ticks = |span: TimeDelta| span.as_micros() * 9 / 100;
         for Track { language, is_live, cues } in tracks {
             let now = if *is_live { part.came - Instant::ZERO } else { position };
@@ -124,9 +123,12 @@ impl Subtitles {
                 part.add_event(&event(0, now, now, ""));
             }
             for cue in cues.iter_mut().take_while(|cue| cue.start < now + length) {
-                if cue.end > now && (part.keyframe || cue.sent & bit == 0) {
-                    cue.sent |= bit;
-                    part.add_event(&event(cue.id, cue.start, cue.end, &cue.text));
+                let lead = &mut cue.leads[usize::from(part.rendition)];
+                // A cue keeps its place in the video, even if that comes all at once after a stall.
+                let shift = lead.map_or(TimeDelta::ZERO, |it| now - position - it);
+                if cue.end + shift > now && (part.keyframe || lead.is_none()) {
+                    lead.get_or_insert(now - position);
+                    part.add_event(&event(cue.id, cue.start + shift, cue.end + shift, &cue.text));
                 }
             }
         }
@@ -146,7 +148,7 @@ fn parse(mut lines: impl Iterator<Item = String>) -> impl Iterator<Item = Cue> {
         while text.len() > MAX_TEXT_BYTES {
             text.pop();
         }
-        Some(Cue { id, start, end, text, sent: 0 })
+        Some(Cue { id, start, end, text, leads: Default::default() })
     })
 }
 
@@ -161,6 +163,28 @@ fn timestamp(text: &str) -> Option<TimeDelta> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_live_cue_is_not_repeated_through_a_backlog() {
+        let (subtitles, came) = (Subtitles::default(), Instant::ZERO + TimeDelta::millis(100));
+        let cues = parse(["00:00.000 --> 00:03.000", "Goal"].map(Into::into).into_iter()).collect();
+        subtitles.0.lock().tracks.push(Track { language: "en".into(), is_live: true, cues });
+        let has_cue = |second| {
+            let mut part = Part {
+                rendition: 0,
+                came,
+                time: MediaTime::from_ticks(90_000 * second as i64),
+                bytes: b"\0\0\0\x10moof\0\0\0\x08mfhd".into(),
+                keyframe: true,
+                frames: 1,
+                start: std::time::Duration::from_secs(second),
+                duration: std::time::Duration::from_millis(40),
+            };
+            subtitles.add_to(&mut part, Instant::ZERO);
+            part.bytes.windows(4).any(|it| it == b"Goal")
+        };
+        assert_eq!([10, 12, 14, 16].map(has_cue), [true, true, false, false]);
+    }
 
     #[test]
     fn cues_are_read_whatever_lies_between_them() {

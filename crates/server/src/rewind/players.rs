@@ -87,14 +87,14 @@ impl Rewind {
         self.0.edge_requests.fetch_add(1, Relaxed);
     }
 
-    /// How long a segment of so many generations must wait for its turn.
+    /// How long a segment that has this `share` of so many generations must wait for its turn.
     pub(crate) fn pace_segment(
         &self,
-        first: GenerationId,
-        count: u32,
+        (first, count): (GenerationId, u32),
+        share: f64,
     ) -> Result<TimeDelta, Refusal> {
         let entries = self.0.archive.index().entries(first, count).ok_or(Refusal::NotHere)?;
-        let bytes = entries.iter().map(|it| u64::from(it.len)).sum();
+        let bytes = (share * entries.iter().map(|it| f64::from(it.len)).sum::<f64>()) as u64;
         let wait = self.0.budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)?;
         self.0.sent_bytes.fetch_add(bytes, Relaxed);
         Ok(wait)

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use super::super::Response;
 use super::super::slow_work::{CHECKERS, apart, once, once_counted};
+use super::master::ENOUGH_TO_START;
 use super::names::{File, is_same};
 use super::newcomers::{Answer, FULL, Newcomers};
 use super::reply::{self, Refusal};
@@ -209,13 +210,7 @@ impl HlsAdmission {
         let is_for_replay = is_after_end && stage == PlayerStage::Joining;
         let replay = if is_for_replay { self.0.lock().replay.clone() } else { self.replay() };
         if let Some(replay) = replay {
-            once(|| replay.archive().is_loaded()).await.map_err(|_| PlayerRefusal::Busy)?;
-            let ask_replay = || async {
-                let (replay, request) = (replay.clone(), request.clone());
-                let answer = apart(&CHECKERS, move || Ok(replay.admit_player(&request))).await;
-                answer.unwrap_or(Err(PlayerRefusal::Busy))
-            };
-            return Ok(once_counted(PlayerRefusal::Uncounted, ask_replay).await?);
+            return Ok(ask_replay(replay, &request).await?);
         }
         let ask_role = || once_counted(PlayerRefusal::Uncounted, || self.ask_role(request.clone()));
         for _ in 0..if is_at_tracker || stage == PlayerStage::Joining { 0 } else { RETRIES.0 } {
@@ -224,7 +219,14 @@ impl HlsAdmission {
                 answer => return Ok(answer?),
             }
         }
-        Ok(ask_role().await?)
+        let (answer, window) = (ask_role().await, self.0.lock().replay.clone());
+        match window {
+            // With no video coming, as at half-time, there is still the window.
+            Some(window) if answer == Err(PlayerRefusal::OffAir) && has_video(&window).await => {
+                Ok(ask_replay(window, &request).await?)
+            }
+            _ => Ok(answer?),
+        }
     }
 
     async fn ask_role(&self, request: PlayerRequest) -> Answer {
@@ -244,4 +246,24 @@ impl HlsAdmission {
             .and_then(Result::ok)
             .unwrap_or(Err(PlayerRefusal::Busy))
     }
+}
+
+async fn ask_replay(replay: Rewind, request: &PlayerRequest) -> Answer {
+    once(|| replay.archive().is_loaded()).await.map_err(|_| PlayerRefusal::Busy)?;
+    let ask = || async {
+        let (replay, request) = (replay.clone(), request.clone());
+        let answer = apart(&CHECKERS, move || Ok(replay.admit_player(&request))).await;
+        answer.unwrap_or(Err(PlayerRefusal::Busy))
+    };
+    once_counted(PlayerRefusal::Uncounted, ask).await
+}
+
+/// In its first moments, a broadcast has a little in its log, and no live rendition yet.
+async fn has_video(window: &Rewind) -> bool {
+    let _ = once(|| window.archive().is_loaded()).await;
+    window
+        .archive()
+        .index()
+        .span()
+        .is_some_and(|it| (it.end - it.start).as_secs_f64() >= ENOUGH_TO_START.as_secs_f64())
 }

@@ -2,17 +2,20 @@
 //! whatever is being watched. Players then find every segment that was listed. See journal 1421.
 
 use std::net::Ipv4Addr;
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use swarmcast_node::http_client::probe::{self, Call};
+use swarmcast_node::http_client::Poller;
+use swarmcast_node::http_client::probe::Call;
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
 use tokio::time::timeout;
 
+use super::edition::Edition;
+use super::handover::avoid_numbers;
 use super::index::{Cursor, Index, Piece, Record};
 use super::state::State;
 use crate::{Egress, clock};
@@ -29,6 +32,10 @@ const PROMPT: TimeDelta = TimeDelta::millis(1_800);
 const STALE: TimeDelta = TimeDelta::secs(15);
 /// Players have fetched a piece by the time that it is this old.
 const FETCHED: Duration = Duration::from_secs(10);
+/// How often and how long to wait for a piece's video, before saying that the piece is here.
+const VIDEO_WAITS: (usize, Duration) = (80, Duration::from_millis(10));
+/// Ends the name of a request that is not to be held.
+const AT_ONCE: &str = "-now";
 /// What a call costs the caller: its request, and an acknowledgement for so many bytes of the answer.
 const CALL_BYTES: usize = 1_000;
 const BYTES_PER_ACK_BYTE: usize = 32;
@@ -41,6 +48,8 @@ struct News {
     /// It was only read from the disk, and may be older than the copy.
     #[serde(default)]
     is_stale: bool,
+    #[serde(default)]
+    edition: Edition,
 }
 
 #[derive(Clone, Copy)]
@@ -61,13 +70,19 @@ impl Follower {
             answered: None,
             is_failing: false,
         }));
-        let mut caller = Caller { site, schemes: ["http", "https"], state, egress };
-        let (mut for_video, (wanted, pieces)) =
-            (caller.clone(), mpsc::sync_channel(MAX_RENDITIONS));
-        let owner = Arc::downgrade(&contact);
+        let [mut caller, mut for_video] =
+            [(); 2].map(|()| Caller::new((site.clone(), egress.clone()), &state));
+        let (wanted, pieces) = mpsc::sync_channel(MAX_RENDITIONS);
+        let [owner, of_video] = [(); 2].map(|()| Arc::downgrade(&contact));
         thread::spawn(move || while caller.follow_index(&owner, &wanted).is_some() {});
-        thread::spawn(move || pieces.iter().for_each(|piece| for_video.copy_video(&piece)));
+        thread::spawn(move || while for_video.follow_video(&of_video, &pieces).is_some() {});
         Self(contact)
+    }
+
+    /// Whether the other origin is about to hear which numbers players have had here.
+    pub fn is_calling_first(&self) -> bool {
+        let Contact { began, answered, .. } = *self.0.lock();
+        answered.is_none() && clock::now() - began < PROMPT
     }
 
     /// Whether the other origin has only just stopped answering, so that a takeover is likely.
@@ -87,24 +102,28 @@ impl Follower {
 
 /// Takes the other origin's index where that goes further than one that was only read from the disk,
 /// as when this origin has come back during a break. It blocks, at most until this one lists a piece.
-pub(super) fn catch_up((site, egress): (String, Egress), state: &Arc<State>) {
-    let mut caller = Caller { site, schemes: ["http", "https"], state: state.clone(), egress };
-    while let Some(news) = caller.ask_for_news().or_else(|| caller.ask_for_news())
+pub(super) fn catch_up(partner: (String, Egress), state: &Arc<State>) {
+    let mut caller = Caller::new(partner, state);
+    while let Some(news) = caller.ask_for_news(AT_ONCE).or_else(|| caller.ask_for_news(AT_ONCE))
         && state.index.send_if_modified(|index| {
             let goes_further = !index.is_current && news.date > index.end();
             news.records.into_iter().filter(|_| goes_further).for_each(|it| index.apply(it));
-            goes_further
+            let is_confirmed = !index.is_current && !news.is_stale && news.date == index.end();
+            if goes_further || is_confirmed {
+                (index.edition, index.is_current) = (news.edition, is_confirmed);
+            }
+            goes_further || is_confirmed
         })
     {}
 }
 
 /// Adds to our pieces those that the other origin has of an epoch, from `first` on. It blocks.
 pub(super) fn merge_pieces(
-    (site, egress): (String, Egress),
+    partner: (String, Egress),
     state: &Arc<State>,
     GenerationId { epoch, seq }: GenerationId,
 ) -> Option<()> {
-    let mut caller = Caller { site, schemes: ["http", "https"], state: state.clone(), egress };
+    let mut caller = Caller::new(partner, state);
     let name = format!("pieces-{}-{}-{}-{seq}", epoch.rendition, epoch.count, epoch.nonce);
     let pieces: Vec<Piece> = serde_json::from_slice(&caller.call(&name)?).ok()?;
     state
@@ -113,25 +132,35 @@ pub(super) fn merge_pieces(
     Some(())
 }
 
-#[derive(Clone)]
 struct Caller {
     site: String,
     /// The port takes both, but a proxy in front of it may not. All that crosses is sealed.
     schemes: [&'static str; 2],
     state: Arc<State>,
     egress: Egress,
+    poller: Poller,
 }
 
 impl Caller {
+    fn new((site, egress): (String, Egress), state: &Arc<State>) -> Self {
+        Self {
+            site,
+            schemes: ["http", "https"],
+            state: state.clone(),
+            egress,
+            poller: Poller::default(),
+        }
+    }
+
     /// Asks once. Returns `None` once its `owner` has gone.
     fn follow_index(
         &mut self,
         owner: &Weak<Mutex<Contact>>,
         wanted: &SyncSender<Piece>,
     ) -> Option<()> {
-        let (news, contact) = (self.ask_for_news(), owner.upgrade()?);
+        let (news, contact) = (self.ask_for_news(""), owner.upgrade()?);
         contact.lock().is_failing = news.is_none();
-        let Some(News { records, is_watched, date, is_stale }) = news else {
+        let Some(News { records, is_watched, date, is_stale, edition }) = news else {
             drop(contact);
             thread::sleep(RETRY);
             return Some(());
@@ -142,33 +171,56 @@ impl Caller {
             thread::sleep(RETRY);
             return Some(());
         }
+        let mut awaited = Vec::new();
         self.state.index.send_modify(|index| {
+            index.edition = edition;
             for record in records {
                 if let Record::Piece(piece) = &record
                     && is_watched.get(usize::from(piece.rendition)) == Some(&true)
                     && piece.end() + FETCHED > date
                 {
                     let _ = wanted.try_send(piece.clone());
+                    awaited.push((piece.epoch(), piece.seqs.clone()));
                 }
                 index.apply(record);
             }
             index.is_current = index.end() >= date;
         });
+        // The next call lets the other origin list them.
+        let has_video = || {
+            awaited
+                .iter()
+                .all(|(epoch, seqs)| self.state.segments.in_memory(*epoch, seqs.clone()).is_some())
+        };
+        (0..VIDEO_WAITS.0).take_while(|_| !has_video()).for_each(|_| thread::sleep(VIDEO_WAITS.1));
         Some(())
     }
 
-    fn ask_for_news(&mut self) -> Option<News> {
-        let word = |it: Option<(u64, u64)>| {
-            it.map_or(String::new(), |(number, nonce)| format!("{number}_{nonce}"))
-        };
-        let cursor = self.state.index.borrow().cursor();
-        serde_json::from_slice(&self.call(&format!("index-{}", cursor.map(word).join("-")))?).ok()
+    fn ask_for_news(&mut self, ending: &str) -> Option<News> {
+        let cursor = write_cursor(self.state.index.borrow().cursor());
+        let served = write_cursor(self.state.handover.lock().served);
+        serde_json::from_slice(&self.call(&format!("index-{cursor}-{served}{ending}"))?).ok()
     }
 
-    fn copy_video(&mut self, piece: &Piece) {
-        let name = format!("video-{}-{}", piece.rendition, piece.number());
-        let answer = self.call(&name).or_else(|| self.call(&name)).unwrap_or_default();
-        let mut rest = &answer[..];
+    /// Copies the next generations as they are made, or failing that one of the `wanted` pieces.
+    /// Returns `None` once its `owner` has gone.
+    fn follow_video(
+        &mut self,
+        owner: &Weak<Mutex<Contact>>,
+        wanted: &Receiver<Piece>,
+    ) -> Option<()> {
+        let newest = self.state.segments.newest().map(|it| it.map(numbers_of));
+        let answer = self.call(&format!("newest-{}", write_cursor(newest)));
+        let piece = wanted.recv_timeout(if answer.is_some() { Duration::ZERO } else { RETRY });
+        let answer = answer.or_else(|| {
+            let name = piece.map(|it| format!("video-{}-{}", it.rendition, it.number())).ok()?;
+            self.call(&name).or_else(|| self.call(&name))
+        });
+        // After a takeover it would come between this origin's own generations.
+        owner.upgrade().map(|_| self.keep_video(&answer.unwrap_or_default()))
+    }
+
+    fn keep_video(&self, mut rest: &[u8]) {
         let generations = std::iter::from_fn(|| {
             let len = u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
             Generation::from_record(rest.split_off(..len as usize)?, self.state.stream.as_ref()?)
@@ -180,7 +232,7 @@ impl Caller {
         let (site, secret) = (&self.site, &self.state.secret);
         let url = &format!("{}://{site}/hls/{}/{name}", self.schemes[0], secret.partners_folder());
         let (authorization, body, max_reply_bytes) = (None, Vec::new(), 64 << 20);
-        let reply = probe::send(Call {
+        let reply = self.poller.send(Call {
             method: "GET",
             url,
             authorization,
@@ -204,14 +256,17 @@ pub(super) async fn answer(name: &str, state: &State) -> Option<Vec<u8>> {
     let (mut words, mut answer) = (name.split('-'), Vec::new());
     match words.next()? {
         "index" => {
-            let cursor: Cursor = std::array::from_fn(|_| {
-                let (number, nonce) = words.next()?.split_once('_')?;
-                number.parse().ok().zip(nonce.parse().ok())
+            let [cursor, served] = [(); 2].map(|()| read_cursor(&mut words));
+            state.index.send_if_modified(|index| {
+                index.is_current && avoid_numbers(index, &served, clock::wall())
             });
             let has_news = |index: &Index| {
                 index.records_after(&cursor, 1).iter().any(|it| matches!(it, Record::Piece(_)))
             };
-            let _ = timeout(HOLD, state.index.subscribe().wait_for(has_news)).await;
+            if !name.ends_with(AT_ONCE) {
+                state.handover.lock().note_follower(clock::now(), cursor);
+                let _ = timeout(HOLD, state.index.subscribe().wait_for(has_news)).await;
+            }
             let index = state.index.borrow();
             let is_watched = state.demand.lock().map(|it| it.is_watched());
             let news = News {
@@ -219,6 +274,7 @@ pub(super) async fn answer(name: &str, state: &State) -> Option<Vec<u8>> {
                 is_stale: !index.is_current,
                 is_watched,
                 date: index.end(),
+                edition: index.edition,
             };
             drop(index);
             serde_json::to_writer(&mut answer, &news).ok()?;
@@ -240,12 +296,47 @@ pub(super) async fn answer(name: &str, state: &State) -> Option<Vec<u8>> {
             let piece = &timeline.pieces[timeline.place_of(number)?];
             let generations = state.segments.in_memory(piece.epoch(), piece.seqs.clone())?;
             drop(index);
-            for record in generations.iter().map(Generation::to_record) {
-                answer.extend((record.len() as u32).to_be_bytes());
-                answer.extend(record);
-            }
+            answer = write_generations(&generations);
+        }
+        "newest" => {
+            let (cursor, mut pushes) = (read_cursor(&mut words), state.segments.pushes.subscribe());
+            let lacked = || {
+                let demand = *state.demand.lock();
+                let watched = (0..MAX_RENDITIONS).filter(|&it| demand[it].is_watched());
+                Vec::from_iter(watched.flat_map(|it| {
+                    state.segments.lacked(it, |id| Some(numbers_of(id)) == cursor[it])
+                }))
+            };
+            let news = async { while lacked().is_empty() && pushes.changed().await.is_ok() {} };
+            let _ = timeout(HOLD, news).await;
+            answer = write_generations(&lacked());
         }
         _ => return None,
     }
     state.secret.seal().close(answer, name.as_bytes()).ok()
+}
+
+/// A generation as it is in a [`Cursor`].
+fn numbers_of(id: GenerationId) -> (u64, u64) {
+    (id.seq.into(), id.epoch.nonce)
+}
+
+fn write_cursor(cursor: Cursor) -> String {
+    cursor.map(|it| it.map_or(String::new(), |(number, mark)| format!("{number}_{mark}"))).join("-")
+}
+
+fn read_cursor<'a>(words: &mut impl Iterator<Item = &'a str>) -> Cursor {
+    std::array::from_fn(|_| {
+        let (number, mark) = words.next()?.split_once('_')?;
+        number.parse().ok().zip(mark.parse().ok())
+    })
+}
+
+fn write_generations(generations: &[Generation]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for record in generations.iter().map(Generation::to_record) {
+        bytes.extend((record.len() as u32).to_be_bytes());
+        bytes.extend(record);
+    }
+    bytes
 }

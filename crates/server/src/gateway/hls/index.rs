@@ -11,18 +11,17 @@ use serde::{Deserialize, Serialize};
 use swarmcast_media::hls::Description;
 use swarmcast_proto::MAX_RENDITIONS;
 
+use super::edition::{Edition, fresh_numbers};
 use super::languages::Languages;
-use super::pieces::Pieces;
+use super::pieces::{Address, Pieces};
 pub(super) use super::pieces::{Piece, TARGETS, longest};
 
-/// A first piece is numbered by the seconds since this, the start of 2020, times [`PIECES_PER_SECOND`].
-/// So numbers rise even if the index is lost, and fit in 31 bits until 2042.
-const NUMBERED_SINCE: Duration = Duration::from_secs(1_577_836_800);
-const PIECES_PER_SECOND: u64 = 3;
 /// Pieces are kept for this long beyond the window, for players that hold an older playlist.
 pub(super) const KEPT: Duration = Duration::from_secs(60);
 /// Numbers that were only read from the disk go on if they are this fresh, as after a restart.
 const RESTART: Duration = Duration::from_secs(15);
+/// Renditions date the same keyframe within this much.
+const SAME_DATE: Duration = Duration::from_millis(350);
 
 /// What is known of a rendition besides its pieces.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,9 +42,10 @@ pub(super) enum Record {
     Heading(u8, Heading),
     /// A piece that is not in its rendition's timeline.
     Unlisted(Piece),
+    Edition(Edition),
 }
 
-/// How far a copy of an index has got: the number and the run's nonce of each rendition's last piece.
+/// How far a copy of an index has got: the number and the mark of each rendition's last piece.
 pub(super) type Cursor = [Option<(u64, u64)>; MAX_RENDITIONS];
 
 /// One rendition's pieces, which are numbered without gaps.
@@ -125,7 +125,10 @@ impl Timeline {
 
     /// Gives `piece` the numbers and the date that come next, if any do.
     pub fn place_next(&self, piece: &mut Piece) -> Option<()> {
-        piece.numbers = self.next_numbers(piece.duration, piece.follows_break)?;
+        piece.numbers = self.next_numbers(
+            piece.duration,
+            piece.follows_break || !piece.adjoins(self.pieces.back()?),
+        )?;
         piece.breaks = self.pieces.back()?.breaks + u64::from(piece.follows_break);
         piece.date = if piece.follows_break { piece.date.max(self.end()) } else { self.end() };
         Some(())
@@ -133,7 +136,7 @@ impl Timeline {
 
     /// The place of `piece`, unless its number is now another run's.
     pub fn find(&self, piece: &Piece) -> Option<usize> {
-        self.place_of(piece.number()).filter(|&it| self.pieces[it].run == piece.run)
+        self.place_of(piece.number()).filter(|&it| self.pieces[it].mark() == piece.mark())
     }
 
     pub fn forget_before(&mut self, date: Duration) {
@@ -141,15 +144,11 @@ impl Timeline {
     }
 
     /// The numbers of a next piece of this `duration`.
-    fn next_numbers(
-        &self,
-        duration: Duration,
-        follows_break: bool,
-    ) -> Option<[u64; TARGETS.len()]> {
+    fn next_numbers(&self, duration: Duration, stands_apart: bool) -> Option<[u64; TARGETS.len()]> {
         let last = self.pieces.back()?;
         Some(std::array::from_fn(|target| {
             let open = self.segment_at(self.pieces.len() - 1, target);
-            let begins = follows_break
+            let begins = stands_apart
                 || self.is_whole(open.clone(), target)
                 || self.duration_of(open) + duration > longest(target);
             last.numbers[target] + u64::from(begins)
@@ -162,12 +161,17 @@ pub(super) struct Index {
     /// What is listed, as it was broadcast.
     pub timelines: [Timeline; MAX_RENDITIONS],
     pub pieces: Pieces,
+    pub edition: Edition,
+    /// When a rendition's timestamps last jumped. Another's piece from then may be cut before its own.
+    pub last_break: Duration,
     /// Its playlists have the replay's names.
     pub is_replay: bool,
     /// How far back players may go.
     pub window: Duration,
     /// This process has made the newest pieces, or has had them from the origin that did.
     pub is_current: bool,
+    /// It is from the very file that the last run wrote, and there is no other origin.
+    pub is_original: bool,
 }
 
 impl Index {
@@ -178,6 +182,36 @@ impl Index {
     /// Has numbers begin afresh, by the clock, which is beyond any that have been given. No piece is forgotten.
     pub fn renumber(&mut self) {
         self.timelines.iter_mut().for_each(|it| it.pieces.clear());
+        self.edition = Edition::default();
+    }
+
+    /// The timeline that goes furthest.
+    fn leader(&self) -> &Timeline {
+        self.timelines.iter().max_by_key(|it| it.end()).expect("there are several")
+    }
+
+    /// See [`Edition::next`].
+    pub fn open_edition(&mut self, now: Duration, lead: u64) {
+        if let Some(last) = self.leader().pieces.back() {
+            self.edition = self.edition.next(last, now, lead);
+        }
+    }
+
+    /// More may have been listed than it knows of. Without a window, the video that it knows of is gone.
+    pub fn skip_numbers(&mut self, now: Duration) {
+        if self.window.is_zero() { self.renumber() } else { self.open_edition(now, 0) }
+    }
+
+    /// Whether it was only read from the disk, and is older than a restart would make it. Unless it is the
+    /// original, its next number may have been used since, by the other origin or before this disk was put back.
+    pub fn is_old(&self, now: Duration) -> bool {
+        !self.is_current && self.end() + RESTART < now
+    }
+
+    /// The edition in the names of a newcomer's playlists. There is none if every player gets the same.
+    pub fn edition_to_join(&self) -> u64 {
+        let mut oldest = self.timelines.iter().filter_map(|it| it.pieces.front());
+        if oldest.all(|it| self.edition.has(it)) { 0 } else { self.edition.id }
     }
 
     /// What ended before this is of no more use, once there is a piece of that `date`.
@@ -187,41 +221,91 @@ impl Index {
 
     /// Dates and numbers a `piece` that has just been cut. Its own date counts only after a break.
     pub fn add(&mut self, mut piece: Piece, follows_break: bool) {
-        // The next number may have been used since, by the other origin or before this disk was put back.
-        // But to begin afresh would cost players their window for rewinding.
-        let trusted =
-            if self.is_current || !self.window.is_zero() { self.window + KEPT } else { RESTART };
-        if self.end() + trusted < piece.date && follows_break {
+        if follows_break && self.end() < self.kept_since(piece.date) {
             self.renumber();
+        } else if follows_break && self.is_old(piece.date) && !self.is_original {
+            self.skip_numbers(piece.date);
         }
-        piece.follows_break = follows_break;
-        let own = &self.timelines[usize::from(piece.rendition)];
+        if follows_break {
+            self.stand_ins_before(&piece).into_iter().for_each(|it| self.append(it));
+        }
+        piece.follows_break = follows_break || self.lacks_break(&piece);
+        self.is_current = true;
+        self.append(piece);
+    }
+
+    /// Lists `piece` next in its timeline.
+    pub fn append(&mut self, mut piece: Piece) {
+        let own = &self.timelines[usize::from(piece.stands_in_for.unwrap_or(piece.rendition))];
         if own.place_next(&mut piece).is_none() {
             (piece.numbers, piece.breaks) = self.first_numbers(&piece);
         }
-        self.is_current = true;
         self.apply(Record::Piece(piece));
+    }
+
+    /// Another rendition's pieces for the gap that `piece` follows, so that all go on with the same numbers.
+    fn stand_ins_before(&self, piece: &Piece) -> Vec<Piece> {
+        let Some(last) = self.timelines[usize::from(piece.rendition)].pieces.back() else {
+            return Vec::new();
+        };
+        let is_had = |it: &&Piece| {
+            it.date + SAME_DATE < last.end()
+                || it.number() <= last.number()
+                || it.seqs.start != it.keyframe
+        };
+        // Two runs' dates agree only as well as their machines' clocks.
+        let is_earlier = |it: &&Piece| it.run != piece.run || it.middle() < piece.date;
+        let stand_in = |it: &Piece| Piece {
+            stands_in_for: Some(piece.rendition),
+            address: if it.address == Address::Listed {
+                Address::Renumbered(it.number())
+            } else {
+                it.address
+            },
+            ..it.clone()
+        };
+        self.leader()
+            .pieces
+            .iter()
+            .skip_while(is_had)
+            .take_while(is_earlier)
+            .map(stand_in)
+            .collect()
+    }
+
+    /// Whether another rendition has had more discontinuities by the time of `piece`. Players match
+    /// renditions by counting those, so each must have them all.
+    fn lacks_break(&self, piece: &Piece) -> bool {
+        let last = self.timelines[usize::from(piece.rendition)].pieces.back();
+        last.filter(|_| piece.seqs.start == piece.keyframe).is_some_and(|last| {
+            let is_no_later = |it: &&Piece| it.date < last.end() + SAME_DATE;
+            let mut others =
+                self.timelines.iter().filter_map(|it| it.pieces.iter().rfind(is_no_later));
+            others.any(|it| it.breaks > last.breaks)
+                || piece.date.abs_diff(self.last_break) < piece.duration / 2
+        })
     }
 
     /// Players change rendition by number, so one that begins late takes the numbers that the others are at.
     fn first_numbers(&self, piece: &Piece) -> ([u64; TARGETS.len()], u64) {
-        let leader = self.timelines.iter().max_by_key(|it| it.end()).expect("there are several");
-        let is_no_earlier = |it: &&Piece| it.date + it.duration / 2 > piece.date;
+        let leader = self.leader();
+        let is_no_earlier = |it: &&Piece| it.middle() > piece.date;
         let same = leader.pieces.iter().rev().take_while(is_no_earlier).last();
         let next = || {
             leader.next_numbers(piece.duration, true).zip(leader.pieces.back().map(|it| it.breaks))
         };
-        let seconds = piece.date.saturating_sub(NUMBERED_SINCE).as_secs();
-        let by_date = ([seconds * PIECES_PER_SECOND; TARGETS.len()], seconds);
+        let (number, breaks) = fresh_numbers(piece.date);
+        let by_date = ([number; TARGETS.len()], breaks);
         same.map(|it| (it.numbers, it.breaks)).or_else(next).unwrap_or(by_date)
     }
 
     /// In its timeline, a piece replaces any with its number, and all after that.
     pub fn apply(&mut self, record: Record) {
-        let (Record::Piece(Piece { rendition, .. })
-        | Record::Unlisted(Piece { rendition, .. })
-        | Record::Heading(rendition, _)) = record;
-        let rendition = usize::from(rendition);
+        let rendition = usize::from(match &record {
+            Record::Piece(it) | Record::Unlisted(it) => it.stands_in_for.unwrap_or(it.rendition),
+            Record::Heading(rendition, _) => *rendition,
+            Record::Edition(_) => 0,
+        });
         match record {
             _ if rendition >= MAX_RENDITIONS => {}
             // A run that ends the broadcast before it has any video knows nothing of the tracks.
@@ -229,6 +313,7 @@ impl Index {
                 self.timelines[rendition].heading.is_ended = true;
             }
             Record::Heading(_, heading) => self.timelines[rendition].heading = heading,
+            Record::Edition(edition) => self.edition = edition,
             Record::Unlisted(piece) => self.pieces.insert(piece),
             Record::Piece(mut piece) => {
                 let (since, timeline) =
@@ -241,7 +326,9 @@ impl Index {
                 timeline.forget_before(since);
                 timeline.pieces.push_back(piece.clone());
                 self.pieces.forget_before(since);
-                self.pieces.insert(piece);
+                if piece.address == Address::Listed {
+                    self.pieces.insert(piece);
+                }
             }
         }
     }
@@ -253,7 +340,7 @@ impl Index {
     }
 
     pub fn cursor(&self) -> Cursor {
-        self.timelines.each_ref().map(|it| it.pieces.back().map(|it| (it.number(), it.run.1)))
+        self.timelines.each_ref().map(|it| it.pieces.back().map(|it| (it.number(), it.mark())))
     }
 
     /// What a copy at `cursor` lacks, with at `most` so many pieces of each rendition. A copy whose last
@@ -261,8 +348,8 @@ impl Index {
     pub fn records_after(&self, cursor: &Cursor, most: usize) -> Vec<Record> {
         let mut records = Vec::new();
         for ((rendition, timeline), last) in (0..).zip(&self.timelines).zip(cursor) {
-            let shared = last.and_then(|(number, nonce)| {
-                timeline.place_of(number).filter(|&it| timeline.pieces[it].run.1 == nonce)
+            let shared = last.and_then(|(number, mark)| {
+                timeline.place_of(number).filter(|&it| timeline.pieces[it].mark() == mark)
             });
             let lacking = timeline.pieces.range(shared.map_or(0, |it| it + 1)..);
             let is_ended = timeline.heading.is_ended && lacking.len() <= most;

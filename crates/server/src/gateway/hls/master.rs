@@ -12,7 +12,7 @@ use super::names::{Content, File, Track};
 /// A rendition that is this far behind the others has stopped.
 const STOPPED: Duration = Duration::from_secs(12);
 /// Players give up on a playlist with less in it.
-const ENOUGH_TO_START: Duration = Duration::from_millis(3_500);
+pub(super) const ENOUGH_TO_START: Duration = Duration::from_millis(3_500);
 /// A peak is taken over pieces at least this long, which is half the least target.
 const PEAK_TIME: Duration = Duration::from_secs(1);
 
@@ -38,6 +38,7 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
         track: Track { rendition, content },
         target,
         is_replay: index.is_replay,
+        edition: index.edition_to_join(),
     };
     let mut text = String::from("#EXTM3U\n#EXT-X-VERSION:3\n");
     if listed

@@ -9,10 +9,15 @@
 mod admission;
 mod authority;
 mod cutter;
+mod edition;
 mod first_looks;
 mod follower;
+mod handover;
+#[cfg(test)]
+mod handover_tests;
 mod index;
 mod languages;
+mod listing;
 mod low_latency;
 mod master;
 mod names;
@@ -27,6 +32,7 @@ mod saver;
 mod segments;
 mod signpost;
 mod state;
+mod tail;
 #[cfg(test)]
 mod tests;
 
@@ -97,8 +103,8 @@ struct Shared {
 }
 
 /// It differs whenever a rendition's playlists do: its last piece, how many it has, whether it has ended,
-/// the replay's revision, and where the log begins.
-type Version = (<Cursor as IntoIterator>::Item, usize, bool, u64, Option<u32>);
+/// the replay's revision, where the log begins, and the edition.
+type Version = (<Cursor as IntoIterator>::Item, usize, bool, u64, Option<u32>, u64);
 
 /// A request for anything under `/hls/`.
 pub(super) struct Request<'a> {
@@ -172,6 +178,8 @@ impl Hls {
                 self.0.state.rewind.get().map_or(0.0, |it| it.archive().window().as_secs_f64());
             let mut index = Index { window: Duration::from_secs_f64(window), ..Index::default() };
             saver::load(&self.0.index_path).for_each(|it| index.apply(it));
+            let is_alone = self.0.state.rewind.get().is_some_and(|it| it.partner().is_none());
+            index.is_original = is_alone && saver::is_original(&self.0.index_path);
             self.0.state.index.send_replace(index);
         });
     }
@@ -265,6 +273,9 @@ impl Hls {
         file: File,
         request: &Request<'_>,
     ) -> Result<Response, Refusal> {
+        let has_told =
+            || self.0.broadcaster.lock().as_ref().is_none_or(|(_, it)| !it.is_calling_first());
+        let _ = once(has_told).await;
         if let Some(referral) = self.refer(request) {
             return referral;
         }
@@ -278,10 +289,12 @@ impl Hls {
             self.is_first_look(request)
         };
         let withheld = if is_first { WITHHELD_SEGMENTS } else { 0 };
+        listing::note_request(&self.0.state, file);
         let mut index = self.0.state.index.subscribe();
         let made = async {
             loop {
                 let is_over = self.update_replay(file, request.caller).await?;
+                listing::wait_for_follower(&self.0.state, file).await;
                 match self.playlist(file, withheld, is_over)? {
                     Some(playlist) => return Ok::<_, Refusal>(playlist),
                     None => index.changed().await.map_err(|_| Refusal::NOT_FOUND)?,
@@ -289,7 +302,15 @@ impl Hls {
             }
         };
         // Players give up for good on a first error, so one that comes too early is kept waiting.
-        let playlist = timeout(HOLD, made).await.map_err(|_| PlayerRefusal::OffAir)??;
+        let playlist = match (timeout(HOLD, made).await, file) {
+            (Ok(made), _) => Some(made?),
+            (_, File::Playlist { track, target, is_replay: false, .. }) => {
+                playlist::write_empty(&self.0.state.index.borrow(), track, target)
+                    .map(Playlist::new)
+            }
+            _ => None,
+        };
+        let playlist = playlist.ok_or(PlayerRefusal::OffAir)?;
         Ok(playlist.into_response(request.takes_gzip || is_shared, is_shared))
     }
 
@@ -342,29 +363,42 @@ impl Hls {
         if !index.is_current && !index.timelines[0].heading.is_ended {
             return Ok(None);
         }
-        let (track, target) = match file {
-            File::Playlist { track, target, .. } => (track, target),
+        let (track, target, joined) = match file {
+            // All that are not this one get the same.
+            File::Playlist { track, target, edition, .. } => {
+                (track, target, if edition == index.edition.id { edition } else { 0 })
+            }
             File::Master { left_out } => {
                 return Ok(master::write(index, left_out).map(Playlist::new));
             }
             File::Segment { .. } => return Err(Refusal::NOT_FOUND),
         };
         let rendition = usize::from(track.rendition);
+        let file = File::Playlist { track, target, is_replay: index.is_replay, edition: joined };
         let Timeline { pieces, heading } = &index.timelines[rendition];
         let begins_s =
             state.rewind.get().filter(|_| heading.is_ended).map(|it| it.archive().begins_s());
-        let version =
-            (index.cursor()[rendition], pieces.len(), heading.is_ended, replay.revision, begins_s);
+        let version = (
+            index.cursor()[rendition],
+            pieces.len(),
+            heading.is_ended,
+            replay.revision,
+            begins_s,
+            index.edition.id,
+        );
         if made.get(&(file, withheld)).is_none_or(|(its, _)| *its != version) {
             let Some(text) = playlist::write(
                 index,
                 (&state.secret, |it| state.holds(it)),
                 track,
-                (target, withheld),
+                (target, withheld, joined),
                 self.0.is_paid,
             ) else {
                 return Ok(None);
             };
+            if !index.is_replay {
+                state.handover.lock().note_served(index, rendition);
+            }
             drop((live, replay));
             if made.len() >= MOST_PLAYLISTS {
                 made.clear();
@@ -450,8 +484,9 @@ impl Hls {
             epoch.rendition == rendition && is_same(folder, &state.secret.segment_folder(numbers))
         };
         let (epoch, (keyframe, seqs)) = if count == 0 {
-            let archive = state.rewind.get()?.archive();
-            let epoch = archive.index().epochs().find(is_its)?;
+            let listed = state.index.borrow().pieces.epochs().find(is_its);
+            let epoch =
+                listed.or_else(|| state.rewind.get()?.archive().index().epochs().find(is_its))?;
             (epoch, generations_in(first)?)
         } else {
             let index = state.index.borrow();

@@ -66,8 +66,8 @@ impl Track {
 pub(super) enum File {
     /// It leaves out the renditions whose bits are set.
     Master { left_out: u8 },
-    /// Its target is at this place in [`TARGETS`].
-    Playlist { track: Track, target: usize, is_replay: bool },
+    /// Its target is at this place in [`TARGETS`]. Its players joined under this `edition`, unless that is 0.
+    Playlist { track: Track, target: usize, is_replay: bool, edition: u64 },
     /// So many pieces, from the one with the number `first`. With none, see [`generations_in`].
     Segment { track: Track, first: u64, count: u8 },
 }
@@ -76,8 +76,9 @@ impl fmt::Display for File {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Master { left_out } => write!(f, "master-{left_out}.m3u8"),
-            Self::Playlist { track, target, is_replay } => {
-                write!(f, "{}{track}-{}.m3u8", if is_replay { "r" } else { "" }, TARGETS[target])
+            Self::Playlist { track, target, is_replay, edition } => {
+                write!(f, "{}{track}-{}", if is_replay { "r" } else { "" }, TARGETS[target])?;
+                if edition == 0 { write!(f, ".m3u8") } else { write!(f, "-{edition}.m3u8") }
             }
             Self::Segment { track, first, count } => {
                 let is_text = matches!(track.content, Content::Subtitles(_));
@@ -94,10 +95,11 @@ impl FromStr for File {
     fn from_str(text: &str) -> Result<Self, ()> {
         let read = || match text.split(['-', '.']).collect::<Vec<_>>()[..] {
             ["master", left_out, _] => Some(Self::Master { left_out: left_out.parse().ok()? }),
-            [track, target, _] => {
+            [track, target, ref edition @ .., "m3u8"] => {
+                let edition = edition.first().map_or(Ok(0), |it| it.parse()).ok()?;
                 let (track, is_replay) = (track.trim_start_matches('r'), track.starts_with('r'));
                 let target = TARGETS.iter().position(|&it| target.parse() == Ok(it))?;
-                Some(Self::Playlist { track: Track::parse(track)?, target, is_replay })
+                Some(Self::Playlist { track: Track::parse(track)?, target, is_replay, edition })
             }
             [track, count, first, _] => {
                 let (first, count) = (first.parse().ok()?, count.parse().ok()?);

@@ -9,8 +9,8 @@ use swarmcast_proto::{Epoch, Generation, Instant, MAX_RENDITIONS, Manifest, Orig
 use super::authority::HlsAuthority;
 use super::cutter::{Cut, Cutter};
 use super::follower::{Follower, catch_up};
-use super::index::{Heading, Index, Record};
-use super::{Hls, saver};
+use super::index::{Heading, Record};
+use super::{Hls, saver, tail};
 use crate::{Egress, clock};
 
 /// MPEG-TS and HTTP add about this much.
@@ -71,6 +71,7 @@ impl HlsPackager {
         shared.state.segments.push(generation);
         let own = &mut self.renditions[usize::from(id.epoch.rendition)];
         if own.epoch != id.epoch {
+            tail::close(&shared.state, generation.manifest());
             *own = Rendition { epoch: id.epoch, ..Rendition::default() };
         }
         own.rate = bitrate;
@@ -96,6 +97,9 @@ impl HlsPackager {
             }
             heading.languages = index.timelines[usize::from(id.epoch.rendition)].languages();
             index.apply(Record::Heading(id.epoch.rendition, heading));
+            if step.is_break {
+                index.last_break = clock::wall();
+            }
         });
         let _ = self.saver.try_send(());
     }
@@ -115,8 +119,10 @@ impl HlsPackager {
         // Numbers that players have had must not come again. An origin that is not heard may list more,
         // but has more likely died, and to begin afresh would cost players their window for rewinding.
         let heard = if shared.state.rewind.get().is_some() { self.heard } else { clock::now() };
-        if before.is_some_and(|(_, follower)| follower.is_behind(heard)) {
-            shared.state.index.send_modify(Index::renumber);
+        let Some((_, follower)) = before else { return shared.state.handover.lock().note_stop() };
+        shared.state.handover.lock().note_takeover(clock::now());
+        if follower.is_behind(heard) {
+            shared.state.index.send_modify(|index| index.skip_numbers(clock::wall()));
         }
     }
 
@@ -138,9 +144,7 @@ impl HlsPackager {
             .iter()
             .zip(*self.hls.0.state.demand.lock())
             .filter(|(_, it)| it.fills_edge());
-        if self.is_following {
-            let _ = self.saver.try_send(());
-        }
+        let _ = self.saver.try_send(());
         wanted.map(|(it, _)| it.rate).sum::<Rate>().scaled(FILL_OVERHEAD)
     }
 }
@@ -151,6 +155,7 @@ impl Drop for HlsPackager {
         self.hls.0.low_latency.iter().for_each(|it| it.refer_to(None));
         let _ = self.saver.try_send(());
         self.hls.0.admission.close();
+        self.hls.0.state.handover.lock().note_stop();
         self.hls.0.state.segments.clear();
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::{Epoch, GenerationId};
+use swarmcast_proto::{Epoch, GenerationId, MAX_RENDITIONS};
 
 /// The target durations that a playlist can have, in seconds. A playlist's must never change (RFC 8216,
 /// section 6.2.1), so when keyframes grow rarer, those who join are given another playlist.
@@ -42,12 +42,15 @@ pub(super) struct Piece {
     /// Its timestamps do not go on from those of the generation before it.
     #[serde(default)]
     pub follows_break: bool,
-    #[serde(skip)]
+    #[serde(default)]
     pub address: Address,
+    /// It fills a gap in the playlists of this other rendition.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stands_in_for: Option<u8>,
 }
 
 /// What names a piece in its segment's path. It is the same in every playlist.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Address {
     /// Its number.
     #[default]
@@ -71,6 +74,18 @@ impl Piece {
         self.date + self.duration
     }
 
+    pub fn middle(&self) -> Duration {
+        self.date + self.duration / 2
+    }
+
+    /// What tells it from another piece with its number.
+    pub fn mark(&self) -> u64 {
+        match self.address {
+            Address::Listed => self.run.1,
+            _ => self.run.1 ^ (u64::from(self.seqs.end) << 8 | u64::from(self.rendition)),
+        }
+    }
+
     /// Whether its generations go on from those of `before`.
     pub fn adjoins(&self, before: &Self) -> bool {
         self.epoch() == before.epoch() && self.seqs.start == before.seqs.end
@@ -79,6 +94,7 @@ impl Piece {
     /// Whether it could have been cut from a stream. The file of pieces has no checksums.
     pub fn is_plausible(&self) -> bool {
         [self.keyframe, self.seqs.start, self.seqs.end].is_sorted()
+            && usize::from(self.rendition) < MAX_RENDITIONS
             && self.date.saturating_add(self.duration).as_secs() < 1 << 37
     }
 }
@@ -100,6 +116,10 @@ impl Pieces {
             own.drain(..own.partition_point(|it| it.end() < date));
             !own.is_empty()
         });
+    }
+
+    pub fn epochs(&self) -> impl Iterator<Item = Epoch> {
+        self.0.keys().copied()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Piece> {

@@ -13,20 +13,27 @@ const LISTED: Duration = Duration::from_secs(24);
 const FEWEST: usize = 3;
 
 /// While the stream goes on, it leaves out up to `withheld` of the newest segments.
+/// Its players `joined` under the edition with that id.
 pub(super) fn write(
     index: &Index,
     (secret, holds): (&Secret, impl Fn(&Piece) -> bool),
     track: Track,
-    (target, withheld): (usize, usize),
+    (target, withheld, joined): (usize, usize, u64),
     is_paid: bool,
 ) -> Option<String> {
     // Inside a player's own folder, each segment needs a grant. See journal 1910.
     let up = if is_paid || index.is_replay { "" } else { "../" };
     let timeline = &index.timelines[usize::from(track.rendition)];
     let mut room = index.window.max(LISTED).max(Duration::from_secs(6 * TARGETS[target]));
-    let spare = timeline.segments(target).skip(1).take(withheld).count();
+    let edition = &index.edition;
+    let is_offered = |it: &Range<usize>| {
+        let is_last = timeline.heading.is_ended && it.end == timeline.pieces.len();
+        joined == edition.id || edition.has(&timeline.pieces[it.start]) || is_last
+    };
+    let offered = || timeline.segments(target).take_while(is_offered);
+    let spare = offered().skip(1).take(withheld).count();
     let withheld = if timeline.heading.is_ended { 0 } else { spare };
-    let mut segments = Vec::from_iter(timeline.segments(target).skip(withheld).take_while(|it| {
+    let mut segments = Vec::from_iter(offered().skip(withheld).take_while(|it| {
         let had_room = !room.is_zero();
         room = room.saturating_sub(timeline.duration_of(it.clone()));
         had_room
@@ -43,11 +50,7 @@ pub(super) fn write(
         segments.truncate(newest_lost.max(FEWEST));
     }
     let first = &timeline.pieces[segments.last()?.start];
-    let mut text = format!(
-        "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n\
-         #EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-        TARGETS[target], first.numbers[target], first.breaks,
-    );
+    let mut text = head(target, edition.number(first, target), edition.breaks(first));
     let (mut last, mut folder, mut folder_numbers) = (None::<&Piece>, String::new(), None);
     for segment in segments.into_iter().rev() {
         let piece = &timeline.pieces[segment.start];
@@ -69,4 +72,19 @@ pub(super) fn write(
         let _ = writeln!(text, "#EXTINF:{}.{:03},\n{up}{folder}/{file}", ms / 1_000, ms % 1_000);
     }
     Some(text + if timeline.heading.is_ended { "#EXT-X-ENDLIST\n" } else { "" })
+}
+
+/// A playlist with no segment yet, for players that await the first of a new edition.
+pub(super) fn write_empty(index: &Index, track: Track, target: usize) -> Option<String> {
+    let (timeline, edition) = (&index.timelines[usize::from(track.rendition)], &index.edition);
+    let last = timeline.pieces.iter().rfind(|it| !edition.has(it)).filter(|_| index.is_current)?;
+    Some(head(target, edition.number(last, target) + 1, edition.breaks(last)))
+}
+
+fn head(target: usize, number: u64, breaks: u64) -> String {
+    format!(
+        "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n\
+         #EXT-X-MEDIA-SEQUENCE:{number}\n#EXT-X-DISCONTINUITY-SEQUENCE:{breaks}\n",
+        TARGETS[target],
+    )
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmcast_media::hls::{Description, Probe};
-use swarmcast_proto::GenerationId;
+use swarmcast_proto::{Generation, GenerationId, TimeDelta};
 
 use super::cutter::{Cut, Cutter};
 use super::follower;
@@ -21,8 +21,8 @@ const FEW_GROUPS: usize = 8;
 
 /// What the log has shown of one group.
 #[derive(Default)]
-struct Recut {
-    pieces: Vec<Piece>,
+pub(super) struct Recut {
+    pub pieces: Vec<Piece>,
     description: Option<Description>,
 }
 
@@ -88,28 +88,39 @@ impl Recuts {
         if self.0.contains_key(&key) {
             return self.0.get(&key);
         }
-        let (mut probe, mut cutter, mut cuts) = (Probe::default(), Cutter::default(), Vec::new());
-        for generation in archive.read(first, seqs.end - first.seq).ok()? {
-            let (id, manifest) = (generation.id(), generation.manifest());
-            let date =
-                Duration::from_millis((group.date - group.time + manifest.time).as_millis() as u64);
-            let step = probe.push(generation.bytes(), manifest.keyframe);
-            if id.seq == seqs.start {
-                cutter = Cutter::resume(id, group.first.seq, date, step.is_break);
-            }
-            if id.seq >= seqs.start && !manifest.last {
-                cuts.extend(cutter.push(id, manifest.keyframe, date, step));
-            }
-        }
-        let piece = |Cut { piece, follows_break }| Piece {
-            follows_break,
-            address: Address::Rebuilt,
-            ..piece
+        let generations = archive.read(first, seqs.end - first.seq).ok()?;
+        let date = |time: TimeDelta| {
+            Duration::from_millis((group.date - group.time + time).as_millis() as u64)
         };
-        let description = probe.description().cloned();
-        let cuts = cuts.into_iter().chain(cutter.finish()).filter(|_| description.is_some());
-        Some(self.0.entry(key).or_insert(Recut { pieces: cuts.map(piece).collect(), description }))
+        Some(self.0.entry(key).or_insert(cut(&generations, seqs.start, date)))
     }
+}
+
+/// Cuts `generations`, which begin with a keyframe, from the one numbered `start`. `date_of` dates a signed time.
+pub(super) fn cut(
+    generations: &[Generation],
+    start: u32,
+    date_of: impl Fn(TimeDelta) -> Duration,
+) -> Recut {
+    let (mut probe, mut cutter, mut cuts) = (Probe::default(), Cutter::default(), Vec::new());
+    let mut keyframe = 0;
+    for generation in generations {
+        let (id, manifest) = (generation.id(), generation.manifest());
+        let (date, step) =
+            (date_of(manifest.time), probe.push(generation.bytes(), manifest.keyframe));
+        keyframe = if manifest.keyframe { id.seq } else { keyframe };
+        if id.seq == start {
+            cutter = Cutter::resume(id, keyframe, date, step.is_break);
+        }
+        if id.seq >= start && !manifest.last {
+            cuts.extend(cutter.push(id, manifest.keyframe, date, step));
+        }
+    }
+    let piece =
+        |Cut { piece, follows_break }| Piece { follows_break, address: Address::Rebuilt, ..piece };
+    let description = probe.description().cloned();
+    let cuts = cuts.into_iter().chain(cutter.finish()).filter(|_| description.is_some());
+    Recut { pieces: cuts.map(piece).collect(), description }
 }
 
 fn seqs_of(group: &Group) -> Range<u32> {

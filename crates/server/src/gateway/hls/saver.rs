@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
@@ -12,6 +13,7 @@ use std::thread;
 use swarmcast_proto::MAX_RENDITIONS;
 use tokio::sync::watch;
 
+use super::edition::Edition;
 use super::index::{Cursor, Heading, Index, Record};
 
 pub(super) const FILE: &str = "hls-index";
@@ -24,6 +26,23 @@ pub(super) fn load(path: &Path) -> impl Iterator<Item = Record> + use<> {
     let records = lines.map_while(Result::ok).filter_map(|line| serde_json::from_slice(&line).ok());
     records
         .filter(|it| !matches!(it, Record::Piece(it) | Record::Unlisted(it) if !it.is_plausible()))
+}
+
+/// The first line of a file that is written now. No copy of it has the same, nor has it after a reboot.
+fn identity_of(file: &File) -> io::Result<String> {
+    let (boot, metadata) =
+        (fs::read_to_string("/proc/sys/kernel/random/boot_id")?, file.metadata()?);
+    Ok(format!("\"{} {} {:?}\"\n", boot.trim(), metadata.ino(), metadata.created().ok()))
+}
+
+/// Whether it is the very file that the last run wrote, so that it has all that was listed here.
+pub(super) fn is_original(path: &Path) -> bool {
+    let check = || {
+        let (file, mut first) = (File::open(path)?, String::new());
+        BufReader::new(&file).read_line(&mut first)?;
+        identity_of(&file).map(|it| it == first)
+    };
+    check().unwrap_or(false)
 }
 
 /// Starts a thread, which saves what is new whenever it is sent anything, until the sender is dropped.
@@ -52,6 +71,7 @@ struct Saved {
     file: File,
     lines: usize,
     cursor: Cursor,
+    edition: Edition,
     headings: [Heading; MAX_RENDITIONS],
 }
 
@@ -60,6 +80,10 @@ fn save(path: &Path, index: &watch::Receiver<Index>, saved: Option<Saved>) -> io
     let needed = index.pieces.iter().count();
     let before = saved.as_ref().filter(|it| it.lines < 2 * needed + SLACK_LINES);
     let mut records = if before.is_some() { Vec::new() } else { index.unlisted().collect() };
+    let edition = index.edition;
+    if edition != before.map(|it| it.edition).unwrap_or_default() {
+        records.push(Record::Edition(edition));
+    }
     records
         .extend(index.records_after(&before.map(|it| it.cursor).unwrap_or_default(), usize::MAX));
     let cursor = index.cursor();
@@ -71,7 +95,7 @@ fn save(path: &Path, index: &watch::Receiver<Index>, saved: Option<Saved>) -> io
         Record::Heading(id, new) => {
             std::mem::replace(&mut headings[usize::from(*id)], new.clone()) != *new
         }
-        Record::Piece(_) | Record::Unlisted(_) => true,
+        Record::Piece(_) | Record::Unlisted(_) | Record::Edition(_) => true,
     });
     let mut text = Vec::new();
     for record in &records {
@@ -81,13 +105,13 @@ fn save(path: &Path, index: &watch::Receiver<Index>, saved: Option<Saved>) -> io
     let is_appended = before.is_some();
     if let Some(Saved { mut file, lines, .. }) = saved.filter(|_| is_appended) {
         file.write_all(&text)?;
-        return Ok(Saved { file, lines: lines + records.len(), cursor, headings });
+        return Ok(Saved { file, lines: lines + records.len(), cursor, edition, headings });
     }
     let fresh = path.with_extension("new");
     let mut file = File::create(&fresh)?;
-    file.write_all(&text)?;
+    file.write_all(&[identity_of(&file).unwrap_or_default().into_bytes(), text].concat())?;
     fs::rename(fresh, path)?;
-    Ok(Saved { file, lines: records.len(), cursor, headings })
+    Ok(Saved { file, lines: records.len(), cursor, edition, headings })
 }
 
 #[cfg(test)]
@@ -96,6 +120,15 @@ mod tests {
 
     use super::super::index::Piece;
     use super::*;
+
+    #[test]
+    fn a_copy_of_the_file_is_not_taken_for_the_original() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, copy] = [FILE, "copy"].map(|it| folder.path().join(it));
+        save(&path, &watch::channel(Index::default()).1, None).unwrap();
+        fs::copy(&path, &copy).unwrap();
+        assert!(is_original(&path) && !is_original(&copy));
+    }
 
     #[test]
     fn a_piece_that_no_stream_could_have_is_passed_over() {

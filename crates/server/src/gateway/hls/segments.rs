@@ -9,7 +9,7 @@ use hyper::body::Bytes;
 use parking_lot::Mutex;
 use swarmcast_media::hls::{Selection, Source};
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 
 use super::super::slow_work::{READERS, apart, once};
 use super::index::KEPT;
@@ -22,6 +22,10 @@ use crate::rewind::{Refusal, Rewind};
 const MOST_GENERATIONS: usize = 4_096;
 /// Segments that are kept once made, for players that come to the origin itself.
 const MOST_MADE: usize = 24;
+/// Players have fetched a generation by the time that it is this old.
+const FETCHED: TimeDelta = TimeDelta::secs(10);
+/// A copy begins at least this far back.
+const FIRST_COPIED: TimeDelta = TimeDelta::secs(2);
 
 /// All that a segment is made from.
 #[derive(Clone, PartialEq, Eq)]
@@ -54,6 +58,16 @@ impl Tracks {
 }
 
 impl Recipe {
+    /// What it counts for of its generations. The tracks that one player takes add up to about one.
+    fn share(&self) -> f64 {
+        match self.tracks {
+            Tracks::Media(Selection::All) => 1.0,
+            Tracks::Media(Selection::Picture) => 0.9,
+            Tracks::Media(_) => 0.08,
+            Tracks::Subtitles(_) => 0.02,
+        }
+    }
+
     /// It waits its turn among all old video, so that live viewers lose nothing by it.
     async fn make_from_log(self, rewind: &Rewind) -> Result<Bytes, Refusal> {
         let (first, count) =
@@ -61,7 +75,7 @@ impl Recipe {
         let archive = rewind.archive();
         once(|| archive.is_loaded()).await?;
         tokio::time::sleep(Duration::from_secs_f64(
-            rewind.pace_segment(first, count)?.as_secs_f64(),
+            rewind.pace_segment((first, count), self.share())?.as_secs_f64(),
         ))
         .await;
         let make = move || archive.read(first, count).ok().and_then(|it| self.make(&it));
@@ -86,6 +100,8 @@ pub(super) struct Segments {
     /// Each rendition's, from a keyframe on, and when each came.
     recent: Mutex<[VecDeque<(Instant, Generation)>; MAX_RENDITIONS]>,
     made: Mutex<VecDeque<(Recipe, Arc<OnceCell<Bytes>>)>>,
+    /// It changes with each new generation.
+    pub pushes: watch::Sender<()>,
 }
 
 impl Segments {
@@ -101,6 +117,33 @@ impl Segments {
             recent.pop_front();
         }
         recent.push_back((clock::now(), generation.clone()));
+        self.pushes.send_replace(());
+    }
+
+    /// Each rendition's last generation.
+    pub fn newest(&self) -> [Option<GenerationId>; MAX_RENDITIONS] {
+        self.recent.lock().each_ref().map(|it| Some(it.back()?.1.id()))
+    }
+
+    /// Those in a row from `first`.
+    pub fn since(&self, first: GenerationId) -> Vec<Generation> {
+        self.in_a_row(first.epoch, first.seq..u32::MAX)
+    }
+
+    /// What a copy of a `rendition` lacks, if `is_last` picks out the last generation that it has.
+    /// One that is far behind begins again at a recent keyframe.
+    pub fn lacked(
+        &self,
+        rendition: usize,
+        is_last: impl Fn(GenerationId) -> bool,
+    ) -> Vec<Generation> {
+        let (recent, now) = (&self.recent.lock()[rendition], clock::now());
+        let older_than = |age| recent.partition_point(|&(came, _)| came < now - age);
+        let next = recent.iter().rposition(|(_, it)| is_last(it.id())).map(|it| it + 1);
+        let keyframe =
+            || recent.range(..older_than(FIRST_COPIED)).rposition(|(_, it)| it.manifest().keyframe);
+        let first = next.filter(|&it| it >= older_than(FETCHED)).or_else(keyframe).unwrap_or(0);
+        recent.range(first..).map(|(_, it)| it.clone()).collect()
     }
 
     /// Frees all, once nothing is being broadcast.
@@ -110,12 +153,18 @@ impl Segments {
     }
 
     pub fn in_memory(&self, epoch: Epoch, seqs: Range<u32>) -> Option<Vec<Generation>> {
+        Some(self.in_a_row(epoch, seqs.clone()))
+            .filter(|it| !it.is_empty() && it.len() == seqs.len())
+    }
+
+    /// As many of the first of `seqs` as are here.
+    fn in_a_row(&self, epoch: Epoch, seqs: Range<u32>) -> Vec<Generation> {
         let recent = &self.recent.lock()[usize::from(epoch.rendition)];
-        let first = recent
-            .iter()
-            .rposition(|(_, it)| it.id() == GenerationId { epoch, seq: seqs.start })?;
-        let mut held = recent.range(first..).map(|(_, it)| it.clone());
-        seqs.map(|seq| held.next().filter(|it| it.id() == GenerationId { epoch, seq })).collect()
+        let first =
+            recent.iter().rposition(|(_, it)| it.id() == GenerationId { epoch, seq: seqs.start });
+        let mut held = recent.range(first.unwrap_or(recent.len())..).map(|(_, it)| it.clone());
+        seqs.map_while(|seq| held.next().filter(|it| it.id() == GenerationId { epoch, seq }))
+            .collect()
     }
 
     pub fn is_live(&self, recipe: &Recipe) -> bool {

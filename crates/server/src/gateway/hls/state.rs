@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use swarmcast_proto::{GenerationId, Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
 use tokio::sync::watch;
 
+use super::handover::Handover;
 use super::index::{Index, Piece};
 use super::names::Secret;
 use super::segments::Segments;
@@ -20,9 +21,13 @@ pub(super) struct State {
     pub stream: Option<StreamKey>,
     pub secret: Secret,
     pub index: watch::Sender<Index>,
+    /// Lock it after the index.
+    pub handover: Mutex<Handover>,
     pub segments: Segments,
     pub demand: Mutex<[Demand; MAX_RENDITIONS]>,
     pub rewind: OnceLock<Rewind>,
+    /// A newcomer has wanted an index that was in doubt.
+    pub is_settling: OnceLock<()>,
 }
 
 impl State {

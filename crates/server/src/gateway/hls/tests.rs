@@ -13,38 +13,49 @@ use super::{master, playlist};
 const STEP: Duration = Duration::from_millis(100);
 
 /// One run of one rendition, in generations of a tenth of a second.
-struct Run {
+pub(super) struct Run {
     cutter: Cutter,
-    next: GenerationId,
+    pub next: GenerationId,
     date: Duration,
 }
 
 impl Run {
-    fn new(nonce: u64, rendition: u8, after_s: u64) -> Self {
+    pub fn new(nonce: u64, rendition: u8, after_s: u64) -> Self {
         let next = GenerationId { epoch: Epoch { count: 1, nonce, rendition }, seq: 0 };
         Self { cutter: Cutter::default(), next, date: Duration::from_secs(1_800_000_000 + after_s) }
     }
 
     /// Sends a keyframe and what follows it, for each of these `intervals`.
     fn send(&mut self, index: &mut Index, intervals: &[u32]) {
-        for nth in intervals.iter().flat_map(|&it| 0..it) {
-            let step = Step { duration: STEP, bytes: 25_000, frames: 5, ..Step::default() };
-            if let Some(cut) = self.cutter.push(self.next, nth == 0, self.date, step) {
-                index.add(cut.piece, cut.follows_break);
-            }
-            (self.next, self.date) = (self.next.next(), self.date + STEP);
+        intervals.iter().flat_map(|&it| 0..it).for_each(|nth| self.step(index, nth == 0));
+    }
+
+    pub fn step(&mut self, index: &mut Index, is_keyframe: bool) {
+        let step = Step { duration: STEP, bytes: 25_000, frames: 5, ..Step::default() };
+        if let Some(cut) = self.cutter.push(self.next, is_keyframe, self.date, step) {
+            index.add(cut.piece, cut.follows_break);
         }
+        (self.next, self.date) = (self.next.next(), self.date + STEP);
     }
 }
 
 fn media(index: &Index, rendition: u8, target: usize) -> String {
+    media_of_edition(index, rendition, target, index.edition.id)
+}
+
+pub(super) fn media_of_edition(
+    index: &Index,
+    rendition: u8,
+    target: usize,
+    edition: u64,
+) -> String {
     let track = Track { rendition, content: Content::Muxed };
-    playlist::write(index, (&Secret::default(), |_| true), track, (target, 0), false)
+    playlist::write(index, (&Secret::default(), |_| true), track, (target, 0, edition), false)
         .unwrap_or_default()
 }
 
 /// By its number, each segment's count of breaks, its duration and its address.
-fn segments(playlist: &str) -> BTreeMap<i32, (i32, f64, String)> {
+pub(super) fn segments(playlist: &str) -> BTreeMap<i32, (i32, f64, String)> {
     let (mut number, mut breaks, mut duration, mut all) = (0, 0, 0.0, BTreeMap::new());
     for line in playlist.lines() {
         match line.split_once(':').unwrap_or((line, "")) {
@@ -137,7 +148,7 @@ fn a_segment_that_died_with_its_origin_is_soon_no_longer_listed() {
     let holds = |piece: &super::index::Piece| piece.date != lost;
     let track = Track { rendition: 0, content: Content::Muxed };
     let listed =
-        playlist::write(&index, (&Secret::default(), holds), track, (0, 0), false).unwrap();
+        playlist::write(&index, (&Secret::default(), holds), track, (0, 0, 0), false).unwrap();
     let mut since = segments(&media(&index, 0, 0));
     let breaks = since.values().last().unwrap().0;
     since.retain(|_, it| it.0 == breaks);
@@ -165,6 +176,25 @@ fn numbers_rise_after_the_index_is_lost_and_a_late_rendition_has_the_others() {
         |index, rendition| Vec::from_iter(segments(&media(index, rendition, 0)).into_keys());
     assert!(numbers(&index, 0).last() < numbers(&fresh, 0).first());
     assert_eq!(numbers(&fresh, 0)[2..], numbers(&fresh, 1));
+}
+
+#[test]
+fn after_a_gap_in_one_rendition_all_have_the_same_numbers_and_breaks() {
+    let (mut index, mut steady) = (Index::default(), Run::new(1, 0, 0));
+    let (mut early, mut late) = (Run::new(1, 1, 0), Run::new(1, 1, 26));
+    (late.next.seq, index.last_break) = (101, late.date);
+    for tick in 0..401 {
+        steady.step(&mut index, tick % 20 == 0);
+        match tick {
+            ..=100 => early.step(&mut index, tick % 20 == 0),
+            260.. => late.step(&mut index, tick % 20 == 0),
+            _ => {}
+        }
+    }
+    let [best, other] = [0, 1].map(|it| segments(&media(&index, it, 0)));
+    assert!(best.keys().eq(other.keys()));
+    assert_eq!(best.values().next(), other.values().next(), "the gap has the other rendition");
+    assert!(best.values().map(|it| it.0).eq(other.values().map(|it| it.0)));
 }
 
 #[test]
@@ -205,7 +235,12 @@ fn numbers_rise_from_an_old_disk(window: Duration) -> bool {
     copy(&index, &mut old);
     run.send(&mut index, &[20; 15]);
     Run::new(2, 0, 42).send(&mut old, &[20; 2]);
-    old.cursor()[0] > index.cursor()[0]
+    let numbers = |index| segments(&media_of_edition(index, 0, 0, 0)).into_keys();
+    assert!(
+        window.is_zero() || segments(&media(&old, 0, 0)).len() == 5,
+        "a newcomer lacks the window"
+    );
+    numbers(&old).min() > numbers(&index).max()
 }
 
 #[test]
@@ -214,9 +249,20 @@ fn an_origin_on_an_old_disk_gives_no_number_again() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn an_origin_on_an_old_disk_gives_no_number_of_its_window_again() {
-    assert!(numbers_rise_from_an_old_disk(Duration::from_secs(3_600)), "known issue");
+    assert!(numbers_rise_from_an_old_disk(Duration::from_secs(3_600)));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn an_origin_on_a_disk_that_is_seconds_old_gives_no_number_again() {
+    let (mut index, mut old, mut run) = (Index::default(), Index::default(), Run::new(1, 0, 0));
+    run.send(&mut index, &[20; 5]);
+    copy(&index, &mut old);
+    run.send(&mut index, &[20; 3]);
+    Run::new(2, 0, 18).send(&mut old, &[20; 2]);
+    let last = |index| segments(&media(index, 0, 0)).into_keys().max();
+    assert!(last(&old) > last(&index), "known issue");
 }
 
 #[test]
@@ -262,13 +308,15 @@ v1-2.m3u8
 
 #[test]
 fn a_file_has_one_spelling() {
-    for name in ["master-3.m3u8", "a0_1-10.m3u8", "m7-1-55.ts", "s0_0-2-55.vtt"] {
+    for name in ["master-3.m3u8", "a0_1-10.m3u8", "m0-2-665.m3u8", "m7-1-55.ts", "s0_0-2-55.vtt"] {
         assert_eq!(name.parse::<File>().unwrap().to_string(), name);
     }
     for name in [
         "m8-2.m3u8",
         "m0-5.m3u8",
         "m0-02.m3u8",
+        "m0-2-0.m3u8",
+        "m0-2-6-6.m3u8",
         "m0_0-2.m3u8",
         "m0-1-+5.ts",
         "m0-1-5.vtt",

@@ -1,0 +1,72 @@
+//! What one origin knows of the numbers that players may have had from the other. See journal 1833.
+
+use std::time::Duration;
+
+use swarmcast_proto::{Instant, TimeDelta};
+
+use super::index::{Cursor, Index};
+
+/// A follower calls every second.
+const FOLLOWER_SILENCE: TimeDelta = TimeDelta::secs(2);
+/// Players ask more often than this, and a cache turns to the standby sooner.
+const PLAYERS_SILENCE: TimeDelta = TimeDelta::secs(12);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Handover {
+    /// The newest piece of each rendition that players have been told of here, by the number that they saw.
+    pub served: Cursor,
+    /// When a player last asked here, or else when this origin took over.
+    asked: Option<Instant>,
+    /// When the other origin's index was last known, and how far it went.
+    other: Option<(Instant, Option<Cursor>)>,
+}
+
+impl Handover {
+    /// The other origin follows this one, and has all up to `cursor`.
+    pub fn note_follower(&mut self, now: Instant, cursor: Cursor) {
+        self.other = Some((now, Some(cursor)));
+    }
+
+    pub fn note_takeover(&mut self, now: Instant) {
+        (self.asked, self.other) = (Some(now), Some((now, None)));
+    }
+
+    /// This origin has stopped broadcasting, so the other's silence means nothing.
+    pub fn note_stop(&mut self) {
+        self.other = None;
+    }
+
+    /// Whether players may be told of a rendition's newest piece. Until the follower has that, it would
+    /// give the same number to another if it took over.
+    pub fn may_list(&self, now: Instant, index: &Index, rendition: usize) -> bool {
+        let follower = self.other.filter(|&(called, _)| now - called < FOLLOWER_SILENCE);
+        follower.and_then(|(_, it)| it).is_none_or(|it| it[rendition] == index.cursor()[rendition])
+    }
+
+    /// A player asks for a playlist. Returns whether it may have been with the other origin, since
+    /// that and all the players fell silent together.
+    pub fn note_request(&mut self, now: Instant) -> bool {
+        let asked = self.asked.replace(now).unwrap_or(Instant::LONG_AGO);
+        self.other.is_some_and(|(known, _)| {
+            asked < known + PLAYERS_SILENCE && now > asked.max(known) + PLAYERS_SILENCE
+        })
+    }
+
+    pub fn note_served(&mut self, index: &Index, rendition: usize) {
+        let newest = index.timelines[rendition].pieces.back();
+        self.served[rendition] = newest.map(|it| (index.edition.number(it, 0), it.mark()));
+    }
+}
+
+/// Opens an edition if the other origin has `served` other video under numbers that `index` gives, or
+/// is about to. Returns whether it has.
+pub(super) fn avoid_numbers(index: &mut Index, served: &Cursor, now: Duration) -> bool {
+    let leads = index.timelines.iter().zip(served).filter_map(|(timeline, served)| {
+        let ((number, mark), last) = served.zip(timeline.pieces.back())?;
+        let own = index.edition.number(last, 0);
+        let Some(behind) = own.checked_sub(number) else { return Some(number - own) };
+        let piece = timeline.pieces.iter().nth_back(behind.try_into().ok()?)?;
+        (index.edition.has(piece) && piece.mark() != mark).then_some(0)
+    });
+    leads.max().map(|lead| index.open_edition(now, lead)).is_some()
+}
