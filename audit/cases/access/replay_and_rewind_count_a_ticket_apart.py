@@ -19,7 +19,8 @@ if live != 5:
 stop(feed)
 if not until(lambda: "plays the replay" in said("match"), 20):
     failed("there is no replay")
-first = [Player(f"11.5.{nth}.1", ORIGIN) for nth in range(6)]
+# Those who were let in last go on to the replay.
+first = [Player(f"11.{6 if behind else 5}.{nth}.1", ORIGIN) for nth in range(6)]
 first = {it: listed(*it.get(it.playlist)) for it in first if it.join(ticket=ticket)}
 if len(first) != 5:
     failed(f"{len(first)} of six joined the replay")

@@ -594,6 +594,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn a_tracker_that_claims_the_whole_edge_at_a_restart_takes_no_place_from_another() {
+        let (mut trackers, honest, now) = (connected(2), BUDGET.scaled(0.7), at(1_000));
+        for (conn, places) in [(1, BUDGET), (0, honest)] {
+            let leases = LeaseUse { taken: places, places, ..LeaseUse::default() };
+            let report = Report { stamp: 1, leases, terms: 1, ..Report::default() };
+            hear(&mut trackers, now, conn, &ToOrigin::Report(report));
+        }
+        trackers.review((now, 0), 0.0, (BUDGET, BUDGET), &mut Notepad::default());
+        trackers.divide_leases(now, Default::default(), (BUDGET, None), false);
+        let kept = trackers.lease_shares[0].0.cut_to.unwrap_or(honest);
+        assert!(kept >= honest, "known issue: the honest tracker is cut to {kept:?}");
+    }
+
+    #[test]
     fn a_withdrawn_trackers_last_report_holds_none_of_the_cap_and_the_edge_for_one_lease() {
         let (start, budget) = (at(0), BUDGET);
         let (mut trackers, mut net) = (connected(1), Notepad::default());
