@@ -123,7 +123,8 @@ export class View {
   keepLastFrame() {
     const [video, still] = [this.video, this.part("canvas")];
     if (video.readyState < video.HAVE_CURRENT_DATA || video.videoWidth === 0) return;
-    if (this.part(".stage").classList.contains("stale")) return;
+    // A hidden frame is too old, or has been shown before.
+    if (getComputedStyle(video).opacity === "0") return;
     Object.assign(still, { width: video.videoWidth, height: video.videoHeight, hidden: false });
     still.getContext("2d").drawImage(video, 0, 0);
   }

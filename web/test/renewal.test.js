@@ -44,6 +44,19 @@ describe("the element", { concurrency: true }, () => {
     assert.equal(await ask(page, (it) => it.audioTrack), 1);
   });
 
+  test("a frame that is hidden is not put up at a change of source", async (t) => {
+    const stage = new Stage(t);
+    const page = await visit(stage, (await paidBroadcast(stage, { frames })).address());
+    await act(page, () => {}, "live", 4 * FRAMES_PER_S);
+    const isPutUp = await page.locator("swarmcast-player").evaluate(async (it) => {
+      it.shadowRoot.querySelector("video").animate({ opacity: 0 }, { fill: "forwards" });
+      it.player.seek(0);
+      await new Promise((resolve) => it.player.on("reset", resolve));
+      return !it.shadowRoot.querySelector("canvas").hidden;
+    });
+    assert(!isPutUp);
+  });
+
   test("a refusal of peers goes from page to page, and can be made a second time", async (t) => {
     const stage = new Stage(t);
     const { stream } = await serve(await stage.host(), "--cap 20Mbit");
