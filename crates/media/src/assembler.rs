@@ -9,7 +9,7 @@ use swarmcast_proto::{Generation, GenerationId};
 
 use crate::captions::CaptionQueue;
 use crate::frame::{TICKS_PER_S, millis};
-use crate::mp4::{Chunk, Codec, Framer, Init, Kind, OWN_BRANDS, Unit, boxes};
+use crate::mp4::{Chunk, Codec, Framer, Init, Kind, OWN_BRANDS, Unit, boxes, with_durations};
 use crate::sound_pace::{SoundPace, SoundRun};
 use crate::{CaptionPair, Container, MediaTime, TimedEvent, aac};
 
@@ -146,7 +146,7 @@ impl Assembler {
     /// What is ready, in order.
     pub fn segments(&mut self) -> Vec<Segment> {
         let mut segments = Vec::new();
-        while let Some(Placed { chunk, init, is_new_init, offset }) = self.next_chunk() {
+        while let Some(Placed { mut chunk, init, is_new_init, offset }) = self.next_chunk() {
             segments.extend(is_new_init.then(|| Segment::Init {
                 bytes: init.bytes.clone(),
                 media_type: init.media_type(),
@@ -156,7 +156,13 @@ impl Assembler {
             let leading_kind = init.leading_kind();
             let sound_id = init.track(Kind::Audio).map_or(0, |it| it.id);
             if let Some(run) = sound_run(&chunk, init, offset) {
-                self.pace.follow(&run);
+                let timescale = u64::from(init.timescale_of(sound_id).unwrap_or(0));
+                let length =
+                    timescale * u64::from(aac::SAMPLES_PER_FRAME) / u64::from(run.sample_rate);
+                self.pace.follow(&run, || {
+                    let shortened = with_durations(&chunk.bytes, sound_id, length as u32);
+                    shortened.map(|it| chunk.bytes = it).is_some()
+                });
             }
             let offset = offset + self.pace.shift;
             let leading = chunk.samples.iter().filter(|it| it.kind == leading_kind);

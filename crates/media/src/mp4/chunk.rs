@@ -18,8 +18,8 @@ pub(super) const MAX_TICKS: i128 = 1 << 55;
 
 /// The flags of `tfhd`.
 const BASE_DATA_OFFSET: u32 = 0x01;
-const SAMPLE_DESCRIPTION_INDEX: u32 = 0x02;
-const DEFAULT_DURATION: u32 = 0x08;
+pub(super) const SAMPLE_DESCRIPTION_INDEX: u32 = 0x02;
+pub(super) const DEFAULT_DURATION: u32 = 0x08;
 const DEFAULT_SIZE: u32 = 0x10;
 const DEFAULT_FLAGS: u32 = 0x20;
 pub(super) const DEFAULT_BASE_IS_MOOF: u32 = 0x02_0000;

@@ -2,6 +2,7 @@
 
 pub mod boxes;
 mod chunk;
+mod durations;
 mod framer;
 mod heard;
 mod holds;
@@ -14,6 +15,7 @@ mod write;
 use std::time::Duration;
 
 pub use chunk::{Chunk, Sample, longest_fragment};
+pub use durations::with_durations;
 pub use framer::{Framer, Unit};
 pub use heard::{HeardTracks, Mp4Headers};
 pub use holds::holds_chunks;
