@@ -4,9 +4,7 @@ An encoder with English and French is followed by one that lists French first, o
 Every segment of the replay's English track should be English.
 """
 
-import subprocess as sp
-
-from _feeds import Origin, begin, clip, get, sandbox, segments, together, tracks
+from _feeds import Origin, begin, clip, get, pitch, sandbox, segments, together, tracks
 
 box = begin()
 LABELS = "-c:a aac -metadata:s:a:0 language={} -metadata:s:a:1 language={}"
@@ -14,18 +12,12 @@ usual = clip(box, "usual.ts", 8, LABELS.format("eng", "fra"), tones=(400, 1000))
 swapped = clip(box, "swapped.ts", 8, LABELS.format("fra", "eng"), tones=(1000, 400))
 
 
-def is_french(segment):
-    argv = "ffmpeg -v quiet -f mpegts -i - -ac 1 -ar 8000 -f s16le -".split()
-    samples = memoryview(sp.run(argv, input=segment, capture_output=True).stdout).cast("h")
-    return 8000 * sum(a < 0 <= b for a, b in zip(samples, samples[1:], strict=False)) > 700 * len(samples)
-
-
 def run(name, second):
     origin = Origin(box, name, "srt", end_after=8)
     for feed in usual, second:
         origin.encoder(feed).wait(60)
     english = tracks(*origin.master(is_ended=True), "AUDIO")["eng"]
-    heard = [is_french(get(it)[2]) for it in segments(english)]
+    heard = [(pitch(get(it)[2]) or 0) > 700 for it in segments(english)]
     print(f"{name}: {sum(heard)} of {len(heard)} English segments are French")
     return heard
 

@@ -4,6 +4,7 @@
 
 use crate::assembler::Placed;
 use crate::remuxer::remuxable;
+use crate::sound_repeats::SoundRepeats;
 use crate::{Assembler, Container, Format, mp4, ts};
 
 /// The next bytes of a recording.
@@ -27,6 +28,7 @@ pub struct Exporter {
     first_offset: i64,
     /// They follow the file that is being written, which ends at the next keyframe.
     sound_files: mp4::SoundFiles,
+    repeats: SoundRepeats,
 }
 
 impl Exporter {
@@ -69,6 +71,7 @@ impl Exporter {
         }
         let mut exported = Vec::new();
         while let Some(Placed { chunk, init, is_new_init, offset }) = self.assembler.next_chunk() {
+            let chunk = self.repeats.drop_from(chunk, init, offset);
             let earlier = exported.len();
             if chunk.keyframe {
                 exported.extend(self.sound_files.take().map(Exported::in_own_file));

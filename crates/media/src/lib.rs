@@ -43,6 +43,7 @@ mod saved_reader;
 mod shape;
 mod sound_clock;
 mod sound_pace;
+mod sound_repeats;
 mod splitter;
 #[cfg(test)]
 mod tests;

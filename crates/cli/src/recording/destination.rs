@@ -12,6 +12,8 @@ use tempfile::NamedTempFile;
 
 use crate::output;
 
+const DRAFT_PREFIX: &str = "export-";
+const DRAFT_SUFFIX: &str = ".swarmcast.part";
 const TS_SYNC_BYTE: u8 = 0x47;
 /// No initialisation segment is longer, nor is what an export that ends early packages differently.
 const MAX_ENDING_BYTES: u64 = 8 << 20;
@@ -123,11 +125,14 @@ impl Draft {
                 || Container::of(&start) == Container::Mp4,
             "it exists, and is not video"
         );
+        remove_abandoned_drafts(folder_of(&place));
         let file = tempfile::Builder::new()
-            .prefix("export-")
-            .suffix(".part")
+            .prefix(DRAFT_PREFIX)
+            .suffix(DRAFT_SUFFIX)
             .permissions(permissions.unwrap_or(Permissions::from_mode(0o666)))
             .tempfile_in(folder_of(&place))?;
+        // Some disks have no locks.
+        let _ = file.as_file().try_lock();
         Ok(Self { place, file, old: None })
     }
 
@@ -200,6 +205,20 @@ fn holds_ending(old: &File, new: &File, place: u64) -> io::Result<bool> {
         && holds_chunks(&start?, &ending?, &read(new, chunk, 2 * MAX_ENDING_BYTES)?))
 }
 
+/// An export that is killed leaves its draft. One that runs has locked its own before it writes to it.
+fn remove_abandoned_drafts(folder: &Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with(DRAFT_PREFIX)
+            && name.ends_with(DRAFT_SUFFIX)
+            && entry.metadata().is_ok_and(|it| it.is_file() && it.len() > 0)
+            && File::options().write(true).open(entry.path()).is_ok_and(|it| it.try_lock().is_ok())
+        {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+}
+
 fn in_use(place: &Path) -> String {
     format!("another program is writing {}; try again, or choose another --output", place.display())
 }
@@ -219,6 +238,19 @@ fn folder_of(absolute: &Path) -> &Path {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_drafts_of_exports_that_have_died_are_deleted() {
+        let folder = tempfile::tempdir().unwrap();
+        let [place, dead, other] =
+            ["match.ts", "export-abc123.swarmcast.part", "export-abc123.part"]
+                .map(|it| folder.path().join(it));
+        let mut running = Draft::new(&place, &[]).unwrap();
+        running.file.write_all(b"Goal").unwrap();
+        [&dead, &other].iter().for_each(|it| fs::write(it, "Goal").unwrap());
+        Draft::new(&place, &[]).unwrap();
+        assert!(running.file.path().exists() && other.exists() && !dead.exists());
+    }
 
     #[test]
     fn an_export_does_not_replace_one_that_finished_since_it_compared() {

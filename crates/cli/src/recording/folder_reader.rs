@@ -311,12 +311,13 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
     }
 
     /// An origin that dies while its disk is holding the input up leaves more in its log.
+    /// The end of the broadcast is no video, and may be signed long after that.
     fn compare_ends(&mut self, segments: &[(u64, Option<Epoch>)]) -> Result<()> {
         for (&run, &until) in &self.covered {
             let Some(&(last, _)) = segments.iter().rfind(|it| it.1 == Some(run)) else { continue };
             replay_segments(self.data, &self.stream, last..last + 1, |finding| -> Result<()> {
                 if matches!(finding, Finding::Intact(it)
-                    if it.id().epoch.run() == run && it.manifest().time > until + USUAL_LAG)
+                    if it.id().epoch.run() == run && !it.manifest().last && it.manifest().time > until + USUAL_LAG)
                 {
                     self.losses.insert(TRY_THE_LOG.into());
                 }

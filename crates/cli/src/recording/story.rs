@@ -1,5 +1,6 @@
 //! Chooses and orders what two folders have only in their logs, as a replay does. See journal 1877.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use swarmcast_proto::TimeDelta;
@@ -45,10 +46,11 @@ pub fn keep_storyline(folders: &mut [Vec<Group>], logs: Logs) -> Option<String> 
     })
 }
 
-/// Of groups with the same `name` and about the same date, keeps the longest, or else the earliest run's.
+/// Of two folders' groups with one `name` and about one date, keeps the fuller, or else the earlier run's.
 fn keep_best_copies<N: Ord>(folders: &mut [Vec<Group>], name: impl Fn(&Group) -> Option<N>) {
     let mut copies = BTreeMap::<N, Vec<_>>::new();
-    let flaw = |it: &Group| (std::cmp::Reverse(it.length), it.id, it.folder);
+    let flaw =
+        |it: &Group| (Reverse((it.frames, it.generation.map(|_| it.bytes))), it.id, it.folder);
     for group in folders.iter().flatten() {
         if let Some(name) = name(group) {
             copies.entry(name).or_default().push((group.start, flaw(group)));
@@ -58,7 +60,39 @@ fn keep_best_copies<N: Ord>(folders: &mut [Vec<Group>], name: impl Fn(&Group) ->
         groups.retain(|group| {
             let near = group.start - SAME_FETCH..group.start + SAME_FETCH;
             let mut rivals = name(group).into_iter().flat_map(|it| &copies[&it]);
-            !rivals.any(|(start, rival)| near.contains(start) && *rival < flaw(group))
+            !rivals.any(|(start, rival)| {
+                near.contains(start) && rival.2 != group.folder && *rival < flaw(group)
+            })
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_media::MediaTime;
+    use swarmcast_proto::{Epoch, Instant};
+
+    use super::super::index::GroupId;
+    use super::super::join::join;
+    use super::*;
+
+    #[test]
+    fn a_segment_that_both_origins_logged_is_kept_once_and_an_advert_each_time() {
+        let run = |folder: usize, segments: &[u8]| {
+            let take = Take::Sent(Epoch { count: folder as u64, ..Epoch::default() });
+            Vec::from_iter((0..).zip(segments).map(|(nth, &segment)| Group {
+                picture: Some([segment; 16]),
+                due: Some(MediaTime::from_ticks(segment.into())),
+                frames: 50,
+                ..Group::new(folder, GroupId { take, came: Instant::ZERO, nth })
+            }))
+        };
+        let mut folders = [run(0, &[9, 9, 1, 2, 3]), run(1, &[2, 3, 4])];
+        folders[0][4].frames = 25;
+        keep_storyline(&mut folders, Logs::default());
+        let [first, second] = folders;
+        let joined = join(second, first);
+        assert!(joined.iter().map(|it| it.picture.unwrap()[0]).eq([9, 9, 1, 2, 3, 4]));
+        assert!(joined.iter().all(|it| it.frames == 50));
     }
 }

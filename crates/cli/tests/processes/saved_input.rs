@@ -41,6 +41,13 @@ fn exported_steps(rig: &Rig, arguments: &str, stream: &str) -> Vec<i64> {
     times.windows(2).map(|it| ((it[1] - it[0]) * 1e3).round() as i64).collect()
 }
 
+/// Where each begins in ffmpeg's MPEG-TS.
+fn keyframes_in(ts: &[u8]) -> Vec<usize> {
+    let is_keyframe =
+        |it: &[u8]| it[1..3] == [0x41, 0] && it[3] & 0x20 != 0 && it[4] > 0 && it[5] & 0x40 != 0;
+    (0..ts.len()).step_by(188).filter(|&at| is_keyframe(&ts[at..])).collect()
+}
+
 fn export_notes(rig: &Rig, arguments: &str) -> String {
     String::from_utf8(rig.command(&format!("export {arguments}")).output().unwrap().stderr).unwrap()
 }
@@ -381,9 +388,7 @@ fn a_folder_of_release_0_4_exports_whole_before_and_after_more_is_recorded_in_it
 #[test]
 fn a_group_that_each_origin_has_a_part_of_is_joined_whole() {
     let (rig, clip) = (Rig::new(), clip(6));
-    let is_keyframe = |it: &[u8]| it[1..3] == [0x41, 0] && it[3] & 0x20 != 0 && it[5] & 0x40 != 0;
-    let keyframes =
-        Vec::from_iter((0..clip.len()).step_by(188).filter(|&at| is_keyframe(&clip[at..])));
+    let keyframes = keyframes_in(&clip);
     let at = |quarters: usize| keyframes[1] + (keyframes[2] - keyframes[1]) * quarters / 4;
     record_pair(&rig, &[&clip[..at(3)]], &[&clip[at(2)..]]);
     for folders in ["a b", "b a"] {
@@ -431,4 +436,40 @@ fn the_copies_of_the_other_origins_log_are_exported_and_verified() {
     bytes[1_000] ^= 1;
     fs::write(segment, bytes).unwrap();
     rig.spawn("verify c").fails_with("has flaws");
+}
+
+#[test]
+fn a_join_at_a_folders_first_keyframe_has_each_frame_of_sound_once() {
+    let rig = Rig::new();
+    let show = remuxed(&Footage::shoot(&rig, 1), "-pes_payload_size 0 -f mpegts");
+    let keyframes = keyframes_in(&show);
+    // The tables come just before a keyframe.
+    let (end, start) = (keyframes[1].midpoint(keyframes[2]), keyframes[1] - 2 * 188);
+    for (name, input) in [("a", &show[..end]), ("b", &show[start..]), ("all", &show)] {
+        record(&rig, input, "--key key --repackage");
+        fs::rename(rig.path("data"), rig.path(name)).unwrap();
+    }
+    for stream in ["v", "a"] {
+        let [joined, whole] =
+            ["a b", "all"].map(|it| exported_steps(&rig, &format!("{it} --format mp4"), stream));
+        assert_eq!(joined, whole);
+    }
+}
+
+/// The note of how far the input is saved is written up to half a second after the log.
+#[test]
+fn an_end_that_has_just_been_logged_is_not_taken_for_video_that_the_input_lacks() {
+    let rig = Rig::new();
+    let flags = "--input rtmp://127.0.0.1:0 --input-key the-stream-key --end-after 8";
+    let (mut origin, url) = crate::ingest::listening(&rig, flags);
+    let url = url.replace("KEY", "the-stream-key");
+    let publisher = format!("-i {} -c copy -f flv {url}", Footage::shoot(&rig, 1).path.display());
+    Process::spawn(&mut ffmpeg(&publisher)).succeeds();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let mut paths = fs::read_dir(rig.path("data/input")).unwrap().map(|it| it.unwrap().path());
+    let cover = paths.find(|it| it.extension().unwrap() == "cover").unwrap();
+    let earlier = fs::read(&cover).unwrap();
+    origin.succeeds();
+    fs::write(cover, earlier).unwrap();
+    assert_eq!(export_notes(&rig, "data"), "");
 }
