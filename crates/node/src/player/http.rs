@@ -50,7 +50,7 @@ pub struct HttpServer(Arc<Shared>, Option<SocketAddr>);
 struct Shared {
     access: Access,
     audience: Mutex<Audience>,
-    connections: AtomicUsize,
+    connections: Arc<AtomicUsize>,
     is_dropped: AtomicBool,
     report: Box<dyn Fn(SocketAddr, Outcome) + Send + Sync>,
 }
@@ -136,7 +136,7 @@ impl HttpServer {
         let shared = Arc::new(Shared {
             access,
             audience: Mutex::new(Audience { segments, ..Audience::default() }),
-            connections: AtomicUsize::new(0),
+            connections: Arc::default(),
             is_dropped: AtomicBool::new(false),
             report: Box::new(report),
         });
@@ -291,7 +291,8 @@ fn serve_stream(
     shared: &Shared,
 ) -> io::Result<()> {
     SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-    let mut response = Response { stream, chunked: request.knows_chunks };
+    let mut response =
+        Response { stream, chunked: request.knows_chunks, connections: shared.connections.clone() };
     if request.method == Method::Head {
         return response.begin(request, format);
     }
@@ -320,6 +321,8 @@ fn serve_stream(
 struct Response {
     stream: TcpStream,
     chunked: bool,
+    /// The whole server's.
+    connections: Arc<AtomicUsize>,
 }
 
 impl Response {
@@ -361,6 +364,10 @@ impl Sink for Response {
     }
 
     fn has_left(&mut self) -> io::Result<bool> {
+        // One that has closed only its sending half looks the same, so ask only if places are short.
+        if self.connections.load(Ordering::Relaxed) <= MAX_CONNECTIONS / 2 {
+            return Ok(false);
+        }
         self.stream.set_nonblocking(true)?;
         let peeked = self.stream.peek(&mut [0]);
         self.stream.set_nonblocking(false)?;
@@ -412,10 +419,12 @@ mod tests {
         let (_staying, _) = ask(address, "GET / HTTP/1.1\r\n\r\n");
         (1..MAX_CONNECTIONS).for_each(|_| drop(ask(address, "GET / HTTP/1.1\r\n\r\n")));
         let give_up = clock::now() + TimeDelta::secs(30);
-        while server.0.connections.load(Ordering::Relaxed) > 1 && clock::now() < give_up {
+        while server.0.connections.load(Ordering::Relaxed) > MAX_CONNECTIONS / 2
+            && clock::now() < give_up
+        {
             thread::sleep(Duration::from_millis(50));
         }
-        assert_eq!(server.0.connections.load(Ordering::Relaxed), 1);
+        assert!((1..=MAX_CONNECTIONS / 2).contains(&server.0.connections.load(Ordering::Relaxed)));
     }
 
     #[test]
@@ -460,7 +469,7 @@ mod tests {
         SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES).unwrap();
         // A write that would have waited for the player now fails instead.
         stream.set_nonblocking(true).unwrap();
-        let mut response = Response { stream, chunked: false };
+        let mut response = Response { stream, chunked: false, connections: Arc::default() };
         let keyframe = vec![0x47; 100_000 * PACKET_BYTES];
         assert!(!response.offer(&keyframe, clock::now() + TimeDelta::millis(200)).unwrap());
         drop(response);
