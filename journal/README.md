@@ -767,6 +767,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1712. Ended matches were never trimmed](1712-ended-matches-are-trimmed.md)
 - [1713. A filling disk deleted the other origin's video](1713-copies-may-be-the-only-ones.md)
 - [1714. A dead thread left a server half alive](1714-vital-threads.md)
+- [1715. RTMP's aggregates were dropped](1715-rtmp-aggregates.md)
+- [1716. A restarted UDP encoder lost its start](1716-a-restarted-udp-encoder.md)
+- [1717. Hanging up lost a backlog for little gain](1717-hanging-up-for-nothing.md)
 - [1740. Every match has an id of its own](1740-every-match-has-an-id-of-its-own.md)
 - [1741. A request reaches only the match that it meant](1741-a-request-reaches-only-the-match-that-it-meant.md)
 - [1742. A deletion's answer is true](1742-a-deletions-answer-is-true.md)
@@ -795,6 +798,27 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1784. A measured lag outlived its encoder](1784-a-lag-outlived-its-encoder.md)
 - [1785. Files started apart, and went on between keyframes](1785-files-start-together.md)
 - [1786. A takeover repeated part of a file](1786-positions-in-a-file.md)
+- [1787. A backup that connected late repeated video](1787-a-backup-that-connects-late.md)
+- [1788. A packet that came twice garbled its picture](1788-packets-that-come-twice.md)
+- [1789. A jump in a backlog made the rest pass for new](1789-a-jump-in-a-backlog.md)
+- [1790. A reboot with a slow clock repeated a file](1790-a-schedule-with-no-clock.md)
+- [1791. Subtitles began again after a restart](1791-subtitles-after-a-restart.md)
+- [1792. Renditions of two encoders were lined up by arrival](1792-renditions-of-two-encoders.md)
+- [1793. A paused UDP source was never played again](1793-a-udp-source-that-was-paused.md)
+- [1794. A ladder resumed a capture too early](1794-resuming-a-capture.md)
+- [1795. A hung ffmpeg stopped a file for good](1795-a-hung-ffmpeg-and-a-file.md)
+- [1796. A file in long fragments was sent to nobody](1796-a-file-in-long-fragments.md)
+- [1797. SRT failed on a server's second address](1797-srt-on-a-second-address.md)
+- [1798. A smooth feed was called bursty](1798-a-busy-scene-is-no-burst.md)
+- [1799. A pipe that closed in a break ended the match](1799-a-pipe-that-closes-in-a-break.md)
+- [1800. The last pictures of a UDP sender were never sent](1800-the-end-of-a-udp-stream.md)
+- [1801. Two encoders that began on one slate were lined up wrongly](1801-two-encoders-on-one-slate.md)
+- [1803. A reconnection at a takeover cost 8 s](1803-a-lag-through-a-reconnection.md)
+- [1804. One lost datagram made a takeover skip 8 s](1804-one-damaged-keyframe.md)
+- [1805. A takeover repeated the sound over a still picture](1805-a-lag-over-a-still-picture.md)
+- [1806. A steady lag was slowly forgotten](1806-a-steady-lag.md)
+- [1807. A late frame was reported too young](1807-a-late-frame-among-prompt-ones.md)
+- [1808. A lagging rendition made viewers of another skip](1808-a-rendition-that-lags.md)
 - [1820. One storyline for every reader of several runs](1820-one-storyline.md)
 - [1821. The HLS replay follows the log](1821-the-hls-replay-follows-the-log.md)
 - [1822. A cut between the origins ended the replay](1822-a-cut-ended-the-replay.md)
@@ -808,6 +832,13 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1830. A power cut hid the end of a replay](1830-a-power-cut-hid-the-end.md)
 - [1831. A busy origin took the window with it](1831-room-for-the-copy.md)
 - [1832. Every playlist began with a discontinuity](1832-a-false-discontinuity.md)
+- [1833. No HLS number names two segments](1833-editions.md)
+- [1834. Each takeover left a hole in HLS](1834-the-hole-at-each-takeover.md)
+- [1835. After one rendition's gap, players stalled between renditions](1835-renditions-keep-in-step.md)
+- [1836. Two steps of the program clock passed for jumps](1836-the-clock-wraps-and-slides.md)
+- [1837. A live subtitle was shown again](1837-a-subtitle-came-again.md)
+- [1838. HLS refused its window while no video was coming](1838-the-window-at-half-time.md)
+- [1839. Admitted players of a replay were refused segments](1839-sound-was-paced-as-picture.md)
 - [1860. Parameter sets that come only once](1860-parameter-sets-that-come-once.md)
 - [1861. The export of an HLS input was garbage](1861-export-of-hls-input.md)
 - [1862. A track that began late was not exported](1862-a-track-that-began-late.md)
@@ -825,6 +856,20 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1874. An SEI in its own RTMP message gave Chromium no picture](1874-an-sei-in-its-own-message.md)
 - [1875. An MP4 clip claimed all the time before it](1875-a-clip-claimed-the-time-before-it.md)
 - [1876. `export` failed with a read-only temporary folder](1876-export-needed-a-temporary-folder.md)
+- [1877. Joined logs repeated what parted origins both sent](1877-joined-logs-repeated-video.md)
+- [1878. A join of two encoders repeated or lost their lag](1878-two-encoders-lag.md)
+- [1879. A join left out a group that two folders had between them](1879-a-group-in-two-folders.md)
+- [1880. `watch --output match.mp4` went back in time](1880-a-viewers-mp4-went-back-in-time.md)
+- [1881. `watch` swapped the languages after a backup encoder](1881-languages-swapped-after-a-backup.md)
+- [1882. Half a picture stopped Chromium](1882-half-a-picture.md)
+- [1883. HLS's English track played French](1883-hls-languages-went-by-position.md)
+- [1884. The HLS replay was described by its ending alone](1884-a-replay-described-by-its-end.md)
+- [1885. Sound that began late made the HLS replay unplayable](1885-silence-in-hls.md)
+- [1886. `export` ignored the only copy that was left](1886-export-ignored-the-copies.md)
+- [1887. The sound of long chunks drifted from the picture](1887-sound-of-long-chunks.md)
+- [1888. A join repeated a frame of sound](1888-a-join-repeated-sound.md)
+- [1889. Interrupted exports left their drafts behind](1889-abandoned-drafts.md)
+- [1890. `export` said falsely that the log may have more](1890-a-false-note-of-the-log.md)
 - [1900. An edge trusts a tracker only for minutes, and only one with a key](1900-an-edge-trusts-a-tracker-for-minutes.md)
 - [1901. The edge's key was in nginx's error log](1901-the-edges-key-in-a-log.md)
 - [1902. A player's address behind a cache](1902-who-is-behind-the-edge.md)
@@ -832,6 +877,13 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1904. The address for televisions uses HTTPS](1904-the-printed-address-uses-https.md)
 - [1905. The kernel's limit was missing, and nothing said so](1905-the-kernels-limit-was-missing-unseen.md)
 - [1906. `check` showed a private viewer to others](1906-a-check-without-peers.md)
+- [1907. A refusal of a ticket waits for the signed time](1907-a-refusal-waits-for-the-time.md)
+- [1908. A standby that needs no ticket made a paid stream free](1908-a-looser-standby.md)
+- [1909. One count of a ticket's addresses](1909-one-count-of-a-tickets-addresses.md)
+- [1910. Each paid or replayed segment needs a grant](1910-each-segment-needs-a-grant.md)
+- [1911. The origin's CDN token was sent to every viewer](1911-the-origins-token-in-names.md)
+- [1912. Low-latency players drew on the edge without limit](1912-low-latency-players-and-the-budget.md)
+- [1913. One address could download the page without limit](1913-one-address-and-the-page.md)
 - [1930. Links dropped a refusal of peers](1930-links-dropped-a-refusal-of-peers.md)
 - [1931. A second withdrawal of consent was ignored](1931-a-second-withdrawal-of-consent.md)
 - [1932. The fallback played with no ticket](1932-the-fallback-played-with-no-ticket.md)
@@ -846,11 +898,28 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1941. Old video was lost at a break in the timestamps](1941-old-video-was-lost-at-a-break.md)
 - [1942. A bad picture stopped the page's replay](1942-a-bad-picture-stopped-the-replay.md)
 - [1943. There was no way back to a broadcast that had resumed](1943-no-way-back-to-a-resumed-broadcast.md)
+- [1944. One place decides a viewer's state](1944-one-place-decides-a-viewers-state.md)
+- [1945. A removed match's replay waited for ever](1945-a-removed-replay-waited-for-ever.md)
+- [1946. A step back could not cross a break](1946-a-step-back-could-not-cross-a-break.md)
+- [1947. Old video ignored the menu of qualities](1947-old-video-ignored-the-menu.md)
+- [1948. A match's title was below the fold](1948-the-title-was-below-the-fold.md)
+- [1949. Skips across epochs were not counted](1949-skips-across-epochs-were-not-counted.md)
+- [1950. A run's dates were 8 s in the future](1950-dates-were-in-the-future.md)
+- [1951. The origin's page played unverified video unasked](1951-unverified-video-played-unasked.md)
+- [1952. The loader played another match](1952-the-loader-played-another-match.md)
+- [1953. The loader played an old segment of the same name](1953-the-loader-played-an-old-segment.md)
+- [1956. A pause during a stall undid itself](1956-a-pause-in-a-stall-undid-itself.md)
+- [1957. `goLive()` did not end a pause](1957-go-live-did-not-end-a-pause.md)
+- [1958. A fallback that had ended said "Paused"](1958-an-ended-fallback-said-paused.md)
 - [1970. A change of network played video twice](1970-the-splicer-outlasts-a-session.md)
 - [1971. The viewer's own HLS started players on old video](1971-local-hls-after-a-pause.md)
 - [1972. A restarted `watch` gave its segments' numbers again](1972-local-hls-after-a-restart.md)
 - [1973. Players that had left kept their places at `watch`](1973-departed-players-kept-their-places.md)
 - [1974. A pasted certificate chain lost its intermediate](1974-pasted-certificates.md)
 - [1975. A certificate for another name replaced a good one](1975-a-useless-renewal.md)
+- [2300. A relay left at half-time](2300-a-relay-left-at-half-time.md)
+- [2301. A relay with an expired link stayed ready](2301-a-relay-with-an-expired-link-stayed-ready.md)
+- [2302. UDP that is blocked on air](2302-udp-that-is-blocked-on-air.md)
+- [2303. Apps went on calling a stopped tracker](2303-apps-went-on-calling-a-stopped-tracker.md)
 
 <!-- End of the list. -->
