@@ -3,9 +3,10 @@
 //! either begins another file. Sound that changed its layout between keyframes has files of its own.
 
 use crate::assembler::Placed;
+use crate::mp4_file::Mp4File;
 use crate::remuxer::remuxable;
 use crate::sound_repeats::SoundRepeats;
-use crate::{Assembler, Container, Format, mp4, ts};
+use crate::{Assembler, Container, Format, ts};
 
 /// The next bytes of a recording.
 pub struct Exported {
@@ -24,10 +25,7 @@ pub struct Exporter {
     ts_file: TsFile,
     /// Of the file that is being written.
     container: Option<Container>,
-    /// Where on the assembler's timeline that file began. Players count an MP4's length from zero.
-    first_offset: i64,
-    /// They follow the file that is being written, which ends at the next keyframe.
-    sound_files: mp4::SoundFiles,
+    mp4_file: Mp4File,
     repeats: SoundRepeats,
 }
 
@@ -55,7 +53,7 @@ impl Exporter {
 
     /// The recording has ended: returns the files that were still held.
     pub fn finish(&mut self) -> Vec<Exported> {
-        self.sound_files.take().map(Exported::in_own_file).collect()
+        self.mp4_file.release().into_iter().chain(self.mp4_file.take_sound_files()).collect()
     }
 
     /// Takes the next generation or part. After a gap, that must be a keyframe.
@@ -72,9 +70,12 @@ impl Exporter {
         let mut exported = Vec::new();
         while let Some(Placed { chunk, init, is_new_init, offset }) = self.assembler.next_chunk() {
             let chunk = self.repeats.drop_from(chunk, init, offset);
+            if is_new_init {
+                exported.extend(self.mp4_file.release());
+            }
             let earlier = exported.len();
             if chunk.keyframe {
-                exported.extend(self.sound_files.take().map(Exported::in_own_file));
+                exported.extend(self.mp4_file.take_sound_files());
             }
             let needs_init = is_new_init || exported.len() > earlier;
             if let Some(video) = remuxable(init).filter(|_| self.format == Format::Ts) {
@@ -84,27 +85,9 @@ impl Exporter {
                 continue;
             }
             self.container = Some(Container::Mp4);
-            let signed = [&chunk.event_boxes[..], &chunk.bytes].concat();
-            let shifted = mp4::shifted(&signed, init, offset - self.first_offset);
-            exported.push(match shifted.filter(|_| !needs_init) {
-                Some(bytes) => Exported { bytes, begins_file: None },
-                None => {
-                    let start = chunk.samples.iter().map(|it| it.dts).min().unwrap_or(0);
-                    self.first_offset = start + offset;
-                    let first = mp4::shifted(&signed, init, -start).unwrap_or(signed);
-                    let bytes = [&init.bytes[..], &first].concat();
-                    Exported { bytes, begins_file: self.container }
-                }
-            });
-            self.sound_files.push(&chunk, init, offset - self.first_offset);
+            exported.extend(self.mp4_file.push(chunk, init, offset, needs_init));
         }
         exported
-    }
-}
-
-impl Exported {
-    fn in_own_file(bytes: Vec<u8>) -> Self {
-        Self { bytes, begins_file: Some(Container::Mp4) }
     }
 }
 

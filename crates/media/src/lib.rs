@@ -34,6 +34,7 @@ mod jumps;
 mod keyframes;
 mod ledger;
 mod mp4;
+mod mp4_file;
 pub mod objects;
 mod packager;
 mod picture_reader;

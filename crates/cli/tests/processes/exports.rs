@@ -298,3 +298,16 @@ fn a_viewers_mp4_runs_on_through_a_reconnection_and_ends_where_the_settings_chan
         assert!(times[0] < 0.2 && times.is_sorted(), "{times:?}");
     }
 }
+
+#[test]
+fn sound_that_comes_after_a_clips_first_pictures_keeps_its_time() {
+    let rig = Rig::new();
+    record(&rig, &encoded(&format!("{H264} -bf 0 -b:a 64k -f mpegts")), "--repackage");
+    for second in 0..8 {
+        let file = format!("{second}.mp4");
+        rig.output_of(&format!("export data --from {second} --for 1s --output {file}"));
+        let times = probed(&rig, &file, "a", "packet=pts_time");
+        let is_even = times.windows(2).all(|it| (0.022..0.025).contains(&(it[1] - it[0])));
+        assert!(is_even && times.len() > 20 && times[0] < 0.4, "{second}: {times:?}");
+    }
+}
