@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Event, Rate, State, TimeDelta};
 
-use crate::failover::cut;
+use crate::failover::{cut, pair_with};
 use crate::failover_progress::{ended, finish};
 use crate::rig::*;
+use crate::successors::join_the_edge;
 
 /// Runs until the origin would exit, takes it away, and leaves viewers time to finish.
 fn run_to_the_end(swarm: &mut Swarm) {
@@ -131,4 +132,42 @@ fn a_long_queue_hears_of_the_end_at_once_even_if_it_takes_turns_with_a_separate_
         }
         assert_eq!(ended(&swarm), 40, "with a tracker: {has_tracker}");
     }
+}
+
+#[test]
+fn the_standby_signs_the_end_if_the_origin_is_lost_after_the_last_keyframe() {
+    for (lost_ms, has_tracker) in [(0, false), (300, true), (2_800, false), (2_800, true)] {
+        let mut swarm = pair_with(3, |swarm| {
+            if has_tracker {
+                swarm.start_tracker(CAP);
+            }
+        });
+        join_the_edge(&mut swarm, &[ORIGIN, STANDBY]);
+        for origin in [ORIGIN, STANDBY] {
+            swarm.origin_at(origin).1.keyframe_interval = Some(TimeDelta::secs(4));
+        }
+        swarm.run(TimeDelta::millis(12_700 - swarm.now.as_micros() / 1_000 % 4_000));
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::millis(lost_ms));
+        finish(&mut swarm, STANDBY);
+        swarm.run_with(TimeDelta::secs(25), |swarm| {
+            let now = swarm.now;
+            if swarm.hosts.contains_key(&STANDBY) && swarm.origin_at(STANDBY).0.role.is_done(now) {
+                swarm.hosts.remove(&STANDBY);
+            }
+        });
+        assert_eq!(ended(&swarm), 4, "{lost_ms} ms, {has_tracker}");
+        assert!(!swarm.hosts.contains_key(&STANDBY));
+    }
+}
+
+#[test]
+fn an_origin_that_has_left_the_broadcast_to_the_other_does_not_end_it() {
+    let mut swarm = pair_with(3, |_| {});
+    finish(&mut swarm, STANDBY);
+    swarm.run(TimeDelta::secs(2));
+    cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+    swarm.run(TimeDelta::secs(10));
+    swarm.assert_undisturbed();
+    assert!(swarm.promises.durable.values().all(|it| !it.manifest().last));
 }

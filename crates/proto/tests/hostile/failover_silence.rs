@@ -11,6 +11,7 @@ use swarmcast_proto::{TakeoverCause, TimeDelta};
 use crate::failover::{active, assert_all_follow, cut, epochs, pair, pair_with};
 use crate::failover_progress::{ended, finish};
 use crate::rig::*;
+use crate::successors::join_the_edge;
 
 #[test]
 fn an_input_that_ends_while_the_origin_stands_still_leaves_the_broadcast_to_the_standby() {
@@ -79,6 +80,28 @@ fn a_standby_that_is_cut_off_leaves_a_healthy_origin_in_its_place() {
             swarm.assert_undisturbed();
             assert!(swarm.audience.iter().all(|&viewer| epochs(&swarm, viewer).len() == 1));
         }
+    }
+}
+
+#[test]
+fn so_does_one_that_is_cut_off_one_way() {
+    for (is_mute, cut_s, has_tracker) in
+        [(true, 4, false), (true, 4, true), (true, 20, true), (false, 8, true), (false, 20, false)]
+    {
+        let mut swarm = pair_with(3, |swarm| {
+            if has_tracker {
+                swarm.start_tracker(CAP);
+            }
+        });
+        join_the_edge(&mut swarm, &[ORIGIN, STANDBY]);
+        swarm.meddler = Some(Box::new(move |it| {
+            Vec::from_iter((STANDBY != if is_mute { it.from } else { it.to }).then_some(it))
+        }));
+        swarm.run(TimeDelta::secs(cut_s));
+        swarm.meddler = None;
+        swarm.run(TimeDelta::secs(8));
+        assert_eq!(active(&swarm), [ORIGIN], "{is_mute}, {cut_s} s, {has_tracker}");
+        swarm.assert_undisturbed();
     }
 }
 

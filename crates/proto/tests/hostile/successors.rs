@@ -8,13 +8,13 @@ use swarmcast_proto::edge::{HttpSources, Lookup, ObjectName, Server};
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Event, Rate, TimeDelta};
 
-use crate::failover::{assert_all_follow, pair};
+use crate::failover::{active, assert_all_follow, cut, pair, pair_with};
 use crate::rig::*;
 
 const BUDGET: Option<Rate> = Some(Rate::kbps(50_000));
 
 /// Adds a viewer that lives on the edge of these `origins`.
-fn join_the_edge(swarm: &mut Swarm, origins: &[SocketAddr]) -> SocketAddr {
+pub fn join_the_edge(swarm: &mut Swarm, origins: &[SocketAddr]) -> SocketAddr {
     origins.iter().for_each(|&it| swarm.origin_at(it).0.role.set_edge_budget(BUDGET));
     swarm.http = HttpSources::Edge;
     let viewer = swarm.join();
@@ -122,4 +122,21 @@ fn only_a_recent_holder_of_the_last_run_is_told_the_new_ones_keys() {
             [is_told, false, false]
         );
     }
+}
+
+#[test]
+fn a_run_that_the_standby_gave_up_unwatched_is_nobodys_successor() {
+    let mut swarm = pair_with(0, |_| {});
+    join_the_edge(&mut swarm, &[ORIGIN, STANDBY]);
+    cut(&mut swarm, |from, _| from == STANDBY);
+    swarm.run(TimeDelta::secs(3));
+    assert_eq!(active(&swarm), [ORIGIN, STANDBY]);
+    swarm.meddler = None;
+    swarm.run(TimeDelta::millis(200));
+    // A pause in the input has the viewer ask what has followed, and ask the standby for a lease.
+    for (is_off, span_s) in [(true, 3), (false, 8)] {
+        [ORIGIN, STANDBY].iter().for_each(|&it| swarm.origin_at(it).1.camera_off = is_off);
+        swarm.run_with(TimeDelta::secs(span_s), |swarm| assert_eq!(active(swarm), [ORIGIN]));
+    }
+    assert_all_follow(&swarm, ORIGIN);
 }

@@ -83,6 +83,8 @@ pub(super) struct Remote {
     pub lowered_room: Option<(u32, Rate)>,
     /// The serial number of its latest orders, and when they were sent.
     pub orders: (u32, Instant),
+    /// That of the latest which said that this origin was standing by.
+    pub passive_orders: u32,
     /// The serial number of the next generation to tell it of.
     pub next_published: u64,
     rewound: Instant,
@@ -122,6 +124,7 @@ impl Remote {
             lowered_room: None,
             leases_before: LeaseUse::default(),
             orders: (0, Instant::LONG_AGO),
+            passive_orders: 0,
             next_published: 0,
             rewound: Instant::LONG_AGO,
             terms: (0, Vec::new(), Instant::LONG_AGO),

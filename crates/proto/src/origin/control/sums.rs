@@ -73,12 +73,20 @@ impl<'a> Sums<'a> {
     }
 
     /// The same, with what lost trackers' leases still take of the edge. No report counts for more
-    /// than the edge's whole `budget`.
+    /// than the edge's whole `budget`. Viewers count only at trackers that know this origin to be broadcasting.
     pub fn leases_with_lost(self, budget: Rate) -> LeaseUse {
         let sum = |part: fn(&LeaseUse) -> Rate| {
             self.0.iter().map(|it| part(&it.report.leases)).sum::<Rate>().min(budget)
         };
-        LeaseUse { taken: sum(|it| it.taken), places: sum(|it| it.places), ..self.leases() }
+        let has_viewers = self
+            .alive()
+            .any(|it| it.report.leases.has_viewers && it.report.orders > it.passive_orders);
+        LeaseUse {
+            taken: sum(|it| it.taken),
+            places: sum(|it| it.places),
+            has_viewers,
+            ..self.leases()
+        }
     }
 
     pub fn own_leases(self) -> impl Iterator<Item = (SocketAddr, Rate)> {

@@ -477,6 +477,9 @@ impl Trackers {
                 let (edge, own_port) = if stream.is_active { shares } else { Default::default() };
                 let (serial, echo) = (remote.orders.0 + 1, remote.report.stamp);
                 remote.orders = (serial, now);
+                if !stream.is_active {
+                    remote.passive_orders = serial;
+                }
                 remote.liability.on_sent(serial, edge.for_anyone);
                 terms.number = remote.number;
                 terms.settings.hls = hls.clone().filter(|_| remote.claims.id != 0);

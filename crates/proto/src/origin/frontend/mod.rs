@@ -391,6 +391,9 @@ impl Frontend {
     pub fn follow_stream(&mut self, now: Instant, status: StreamStatus, net: &mut impl Net) {
         self.tracker.is_passive = !status.is_active;
         self.tracker.has_every_rendition = status.has_every_rendition;
+        if !status.is_active {
+            self.edge.on_passive();
+        }
         if status.is_partner_broadcasting {
             self.edge.expect_places();
         }

@@ -48,6 +48,11 @@ pub enum TakeoverCause {
 /// Two stamps that are further apart than this are of different runs.
 const ONE_RUN: TimeDelta = TimeDelta::secs(3_600);
 
+/// A partner that is heard this long after our input has ended has signed the end, or is carrying on.
+const ENDING_TIME: TimeDelta = TimeDelta::millis(700);
+/// An origin that is cut off then cannot tell, and waits only this long to find out.
+const ENDING_PATIENCE: TimeDelta = TimeDelta::secs(8);
+
 /// Counts of video frames, each from any start.
 #[derive(Clone, Copy, Default)]
 pub(super) struct FrameCounts {
@@ -66,6 +71,8 @@ pub(super) struct Failover {
     partner_stamp: u64,
     /// The latest stamp of any fresh heartbeat.
     newest_stamp: u64,
+    /// The stamp of the last that came at once, and the earliest that it can have been sent.
+    last_prompt: Option<(u64, Instant)>,
     /// When a fresh heartbeat last came that was no copy, and showed the partner broadcasting.
     heard_active: Instant,
     /// When a genuine one last came, however stale.
@@ -100,12 +107,14 @@ pub(super) struct Failover {
     partner_passive: Instant,
     /// What the partner's latest heartbeat said of its feed.
     partner_has_input: bool,
+    /// Likewise of its audience.
+    is_partner_deserted: bool,
     /// If our stream is free, whether the partner last said that its own is not. We then never take over.
     pub is_barred: Option<bool>,
     /// See [`Heartbeat::places_on_edge`].
     pub partners_places: Rate,
-    /// Our input has run out for good.
-    pub input_ended: bool,
+    /// When our input ran out for good.
+    pub input_ended: Option<Instant>,
     pub pipes: OpenPipes,
     pub feed: FeedHistory,
     pub lag: FeedLag,
@@ -140,6 +149,7 @@ impl Failover {
             stamp_offset: random,
             partner_stamp: 0,
             newest_stamp: 0,
+            last_prompt: None,
             heard_active: Instant::LONG_AGO,
             heard_any: Instant::LONG_AGO,
             partners_clock: OtherClock::default(),
@@ -159,9 +169,10 @@ impl Failover {
             partner_active: now,
             partner_passive: Instant::LONG_AGO,
             partner_has_input: false,
+            is_partner_deserted: false,
             is_barred: None,
             partners_places: Rate::ZERO,
-            input_ended: false,
+            input_ended: None,
             pipes: OpenPipes::default(),
             feed: FeedHistory::new(params),
             lag: FeedLag::new(params.history),
@@ -196,10 +207,11 @@ impl Failover {
             echo: self.partner_stamp,
             mac: [0; 16],
             durable_frames: frames.durable,
-            has_input: !self.input_ended
+            has_input: self.input_ended.is_none()
                 && self.is_barred != Some(true)
                 && self.feed.has_input(now),
-            awaits_input: self.pipes.report(now, !self.input_ended && !self.feed.has_input(now)),
+            awaits_input:
+                self.pipes.report(now, self.input_ended.is_none() && !self.feed.has_input(now)),
             is_unwatched: self.is_unwatched,
             keyframe: self.lag.report(&stamp),
             sizes: self.lag.report_sizes(&stamp),
@@ -264,6 +276,23 @@ impl Failover {
         let may_have_input =
             self.partner_has_input || self.pipes.may_resume(now, self.feed.last_input);
         may_have_input && self.silence(now) < self.params.progress_timeout
+    }
+
+    pub fn on_input_ended(&mut self, now: Instant) {
+        self.input_ended.get_or_insert(now);
+    }
+
+    /// Whether our input has just ended, and the partner that was broadcasting has yet to outlive it.
+    pub fn may_owe_the_end(&self, now: Instant) -> bool {
+        let is_open = |ended| self.had_news < ended + ENDING_TIME && now < ended + ENDING_PATIENCE;
+        // A partner with no audience exits as soon as it has signed the end.
+        let has_audience = !self.is_partner_deserted || self.delivery.hears_children;
+        has_audience && self.is_partner_broadcasting() && self.input_ended.is_some_and(is_open)
+    }
+
+    /// Whether the partner was lost too late for us to take over at a keyframe. See journal 2306.
+    pub fn owes_the_end(&mut self, now: Instant) -> bool {
+        self.may_owe_the_end(now) && self.silence(now) >= self.params.progress_timeout
     }
 
     /// Our feed has brought this keyframe. Returns its [`Manifest::picture_id`].
@@ -336,15 +365,19 @@ impl Failover {
         let is_prompt = age < self.params.timeout.as_micros() as u64;
         let is_new = self.newest_stamp.wrapping_sub(heartbeat.stamp) > ONE_RUN.as_micros() as u64;
         // A queue on the way, in either direction, is not silence. See journal 740.
-        let is_fresh = is_prompt || (is_new && age < self.params.longest_echo.as_micros() as u64);
+        let is_echoed = is_prompt || (is_new && age < self.params.longest_echo.as_micros() as u64);
+        let sent_after = match is_echoed {
+            true => Some(now - TimeDelta::micros(age as i64)),
+            false => self.date_by_stamp(now, heartbeat).filter(|_| is_new),
+        };
         self.heard_any = now;
         // A replay must not displace the stamp of a partner that is being heard.
-        if is_fresh || now - self.heard > self.params.heartbeat_interval * 3 {
+        if sent_after.is_some() || now - self.heard > self.params.heartbeat_interval * 3 {
             self.partner_stamp = heartbeat.stamp;
             self.reply_to = Some(from).filter(|&it| it != self.partner.address);
         }
         self.highest = self.highest.max(heartbeat.epoch);
-        let sent_after = is_fresh.then(|| now - TimeDelta::micros(age as i64))?;
+        let sent_after = sent_after?;
         self.note_hearing(now);
         (self.heard, self.had_news) = (now, now);
         if is_new {
@@ -353,6 +386,7 @@ impl Failover {
         }
         // These take it to have come at once.
         if is_prompt {
+            self.last_prompt = Some((heartbeat.stamp, sent_after));
             self.round_trip = Some(TimeDelta::micros(age as i64));
             self.has_leapt |= self.partners_clock.read(now, heartbeat.stamp as i64);
             // It came at once, so it is the partner's clock that has stood still.
@@ -366,6 +400,7 @@ impl Failover {
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };
         *latest = sent_after.max(*latest);
         self.partner_has_input = heartbeat.has_input;
+        self.is_partner_deserted = heartbeat.is_deserted;
         self.pipes.on_heartbeat(now, heartbeat);
         if let (Some(is_barred), Some(terms)) = (&mut self.is_barred, heartbeat.clock) {
             *is_barred = terms.is_paid;
@@ -384,6 +419,18 @@ impl Failover {
             _ => heartbeat.epoch > ours,
         };
         (heartbeat.is_active && comes_first).then_some(heartbeat.epoch)
+    }
+
+    /// The earliest that a `heartbeat` with an old echo can have been sent, if that is recent. It counts only
+    /// from a partner that hears its children, since it is then we who cannot send. See journal 2305.
+    fn date_by_stamp(&self, now: Instant, heartbeat: &Heartbeat) -> Option<Instant> {
+        let is_well = heartbeat.is_active && !heartbeat.feeds_no_swarm;
+        let (stamp, sent) =
+            self.last_prompt.filter(|_| is_well && (!self.is_active || self.is_unwatched))?;
+        let since = heartbeat.stamp.wrapping_sub(stamp);
+        let sent =
+            (since < ONE_RUN.as_micros() as u64).then(|| sent + TimeDelta::micros(since as i64))?;
+        (sent <= now + SKEW && now - sent < self.params.timeout).then_some(sent.min(now))
     }
 
     /// A viewer has shown us a genuine manifest of a later run than ours.
@@ -416,7 +463,10 @@ impl Failover {
 
     pub fn take_over(&mut self, now: Instant, cause: TakeoverCause) {
         self.cause = Some(cause);
-        self.is_unwatched = now - self.heard > self.params.heartbeat_interval * 2;
+        let was_only_partner_silent =
+            cause == TakeoverCause::Silent && self.delivery.hears_children;
+        self.is_unwatched =
+            now - self.heard > self.params.heartbeat_interval * 2 && !was_only_partner_silent;
         (self.is_active, self.relayed) = (true, None);
         self.delivery.on_change(now, false);
     }

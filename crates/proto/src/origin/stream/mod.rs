@@ -212,7 +212,7 @@ impl Stream {
     }
 
     pub fn finish(&mut self, now: Instant) {
-        self.failover.iter_mut().for_each(|it| it.input_ended = true);
+        self.failover.iter_mut().for_each(|it| it.on_input_ended(now));
         if !self.failover.as_mut().is_some_and(|it| it.is_active && it.may_carry_on(now)) {
             self.signer.finish(now);
         }
@@ -277,8 +277,13 @@ impl Stream {
         message: Upstream,
         net: &mut impl Net,
     ) -> Result<(), Misdirected> {
-        self.failover.iter_mut().for_each(|it| it.on_viewer(now));
         let Seeder { sender, cache, .. } = self.seeders.of_child(conn);
+        if let Some(failover) = &mut self.failover {
+            failover.on_viewer(now);
+            // That a child is heard does not show that anything has reached it.
+            let ours = self.signer.next(sender.rendition()).epoch.tag();
+            failover.is_unwatched &= !matches!(&message, Upstream::Report(it) if it.epoch == ours);
+        }
         sender.on_message(now, conn, &message, cache, net);
         if let Some(rendition) = sender.take_misdirected() {
             return Err(Misdirected(rendition));
@@ -343,6 +348,7 @@ impl Stream {
         if let Some(failover) = self.failover.as_mut().filter(|it| it.is_active) {
             failover.give_way(now);
             self.signer.give_way();
+            self.objects.give_way();
             self.seeders.iter_mut().for_each(|it| it.give_way(self.max_delay));
         }
     }
@@ -395,18 +401,22 @@ impl Stream {
             let lag = if has_sent { failover.lag.at_worst() } else { failover.lag.get() };
             let since = failover.lag.own_date(since - TAKEOVER_OVERLAP, lag);
             has_taken_over = self.signer.take_over(now, since, failover.highest);
+            if failover.owes_the_end(now) {
+                self.signer.take_over_to_end(now, failover.highest);
+                (has_taken_over, self.finished) = (true, None);
+            }
             if has_taken_over {
                 failover.take_over(now, cause);
                 self.seeders.iter_mut().for_each(|it| it.take_over(now, net));
             }
         }
-        let hears_children = self.seeders.iter().any(|it| it.sender.heard_children(now) > 0);
-        failover.delivery.hears_children = hears_children;
-        failover.is_unwatched &= !hears_children && !leases.has_viewers;
+        failover.delivery.hears_children =
+            self.seeders.iter().any(|it| it.sender.heard_children(now) > 0);
+        failover.is_unwatched &= !leases.has_viewers;
         if let Some(is_active) = failover.poll_change() {
             net.log(Diagnostic::OriginActive { is_active });
         }
-        if failover.input_ended {
+        if failover.input_ended.is_some() {
             self.finish(now);
         }
         has_taken_over
@@ -534,8 +544,8 @@ impl Stream {
         self.failover.as_ref().is_some_and(|it| it.partner_has_input(now))
     }
 
-    pub fn finished(&self) -> Option<Instant> {
-        self.finished
+    pub fn finished(&self, now: Instant) -> Option<Instant> {
+        self.finished.filter(|_| !self.failover.as_ref().is_some_and(|it| it.may_owe_the_end(now)))
     }
 
     pub fn max_delay(&self) -> TimeDelta {

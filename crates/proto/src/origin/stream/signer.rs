@@ -400,6 +400,14 @@ impl Signer {
         true
     }
 
+    /// The input has ended with no such keyframe, so the epoch after `highest` has only its end.
+    pub fn take_over_to_end(&mut self, now: Instant, highest: Epoch) {
+        self.inputs.iter_mut().for_each(|it| it.segmenter.restart_at_keyframe(Instant::NEVER));
+        self.begin_epoch_after(highest);
+        (self.is_passive, self.ended) = (false, None);
+        self.finish(now);
+    }
+
     /// See [`Segmenter::scene_rate`].
     pub fn scene_rate(&self, now: Instant, rendition: u8) -> Rate {
         self.inputs
