@@ -13,6 +13,8 @@ pub(crate) struct EdgeShare {
     pub for_places: Rate,
     /// There are such places.
     pub has_lost_places: bool,
+    /// The other origin is not heard. Its places are then in nobody's share, until their holders show them.
+    pub is_parted: bool,
     /// What no tracker has leased.
     pub free_in_all: Rate,
     /// All trackers' places exceed the budget, so this one's must be cut to this much.

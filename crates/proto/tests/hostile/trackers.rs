@@ -339,6 +339,31 @@ fn the_viewers_of_a_tracker_that_is_starved_and_then_recovers_keep_their_places(
 }
 
 #[test]
+fn places_that_moved_to_the_origin_are_kept_when_the_standby_takes_over() {
+    for reaches_tracker in [false, true] {
+        let mut swarm = full_edge(1, true);
+        let (watching, viewers) = (playing(&swarm), swarm.audience.clone());
+        assert!(watching.len() >= 3);
+        let tracker = swarm.trackers[0];
+        swarm.host(tracker).paused = true;
+        swarm.run(secs(30));
+        swarm.host(tracker).paused = false;
+        cut(&mut swarm, move |from, to| {
+            !reaches_tracker && viewers.contains(&from) && to == tracker
+        });
+        swarm.run(secs(40));
+        assert_eq!(playing(&swarm), watching);
+
+        swarm.hosts.remove(&ORIGIN);
+        let since = swarm.now;
+        swarm.run(secs(60));
+        let lost = Vec::from_iter(watching.iter().map(|&it| swarm.lost_since(it, since)));
+        assert_eq!(playing(&swarm), watching, "{reaches_tracker}");
+        assert!(lost.iter().all(|&it| it < secs(3)), "{reaches_tracker}: {lost:?}");
+    }
+}
+
+#[test]
 fn a_dead_trackers_leases_are_kept_from_other_streams_until_they_have_run_out() {
     let mut swarm = full_edge(1, false);
     let in_use = |swarm: &mut Swarm| {

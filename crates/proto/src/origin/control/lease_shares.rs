@@ -125,6 +125,7 @@ pub(super) fn divide(
         EdgeShare {
             for_anyone,
             has_lost_places: moving > Rate::ZERO,
+            is_parted: false,
             free_in_all: free,
             for_places: (target + moving).min((pool + moving).less(others)),
             cut_to: (places > for_places)

@@ -389,6 +389,7 @@ impl Trackers {
         let turn = (now.as_micros() / TURN.as_micros()) as usize;
         let claims = lease_shares::claims_on_edge(pool, &all, turn);
         let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
+        on_edge.iter_mut().for_each(|share| share.is_parted = parted.is_some());
         // What is doubted may be true, so it is kept from newcomers. Only its claimant loses places by it.
         let doubted = self.all.iter().map(|it| it.doubted).sum::<Rate>() + self.unheard.rate(now);
         on_edge.iter_mut().for_each(|share| share.for_anyone = share.for_anyone.less(doubted));

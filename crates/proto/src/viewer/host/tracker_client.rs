@@ -393,7 +393,8 @@ impl TrackerClient {
 
     /// Sends a request to the server at `index`, with our pass if we have one.
     pub fn send(&mut self, index: usize, request: TrackerMessage, net: &mut impl Net) {
-        if self.may_ask(index) {
+        // A dead passive origin is no reason to leave the active one, which may hold our lease.
+        if index == self.current() {
             self.choice.on_request();
         }
         let Server { address, cookie, .. } = self.servers[index];
@@ -408,7 +409,43 @@ impl TrackerClient {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Params;
+    use crate::fixtures::{Notepad, address, at, key, rng};
+    use crate::viewer::HttpSources;
     use crate::webrtc::tab_address;
+
+    #[test]
+    fn a_viewer_leaves_the_active_origin_for_its_own_silence_and_not_for_the_passive_ones() {
+        let [origin, standby, tracker, local] = [1, 2, 3, 4].map(address);
+        let config = ViewerConfig {
+            profile: Profile::Native,
+            stream: key().stream(),
+            origin,
+            standby: Some(standby),
+            trackers: vec![tracker],
+            local,
+            player_buffer: TimeDelta::ZERO,
+            max_upload: None,
+            ticket: None,
+            http: HttpSources::Edge,
+            seed: [0; 32],
+            params: &Params::DEFAULT,
+        };
+        let after_asking = |silent| {
+            let mut client = TrackerClient::new(&config, &mut rng());
+            client.choice.move_to(None);
+            client.follow_choice();
+            let index = client.index_of(silent).unwrap();
+            for _ in 0..10 {
+                let request = TrackerMessage::time_request(Default::default(), 0);
+                client.send(index, request, &mut Notepad::default());
+            }
+            client.tick(at(0), Standing::Leaseholder);
+            client.tick(at(3_000), Standing::Leaseholder);
+            client.tracker()
+        };
+        assert_eq!([origin, standby].map(after_asking), [tracker, origin]);
+    }
 
     #[test]
     fn a_cookie_that_came_by_websocket_is_no_proof_of_ipv6() {
