@@ -16,6 +16,7 @@ mod memory;
 mod neighbours;
 mod no_peers;
 mod origin_disasters;
+mod relays;
 mod renditions;
 mod rig;
 mod successors;
