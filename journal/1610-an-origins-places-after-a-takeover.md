@@ -1,6 +1,6 @@
 # 1610. An origin's places after a takeover
 
-**Neither fix is in 0.5.0.** They are in `64eed8ce`, which was [taken out again](#why-it-was-taken-out).
+**Neither fix is in 0.5.0.** They are in `64eed8ce`, which was [taken out again](#why-it-was-taken-out). [Journal 2308](2308-places-after-a-takeover.md) brings them back.
 
 In the audit's `ailing` broadcast, [viewers who have only the edge were queued for over 30 s after a takeover](1606-the-audit-on-protocol-2.md#what-is-still-red). We guessed that members of the swarm held their places.
 
