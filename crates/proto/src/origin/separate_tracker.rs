@@ -271,6 +271,8 @@ impl SeparateTracker {
             let is_standby_active = is_standby == stream.is_active;
             self.frontend.follow_stream(now, StreamStatus { last_manifests, ..stream }, net);
             self.frontend.set_standby_active(is_standby_active);
+        } else {
+            self.frontend.on_origin_away(now);
         }
         self.frontend.set_edge_share(now, Some(edge));
         let share = FrontendShare { joins: self.cap, promised: Rate::ZERO, ..own_port };

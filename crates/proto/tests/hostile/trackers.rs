@@ -432,3 +432,23 @@ fn shares_and_viewers_stay_within_the_edges_budget_through_crashes_and_partition
         }
     }
 }
+
+#[test]
+fn those_who_were_watching_keep_their_places_through_a_lone_origins_long_outage() {
+    let mut swarm = servers(1, |_| {});
+    for _ in 0..12 {
+        let viewer = swarm.join();
+        swarm.viewer(viewer).set_max_upload(Some(Rate::ZERO));
+        swarm.viewer(viewer).set_local(([192, 168, 1, 2], 5000).into());
+        swarm.run(secs(2));
+    }
+    let watching = playing(&swarm);
+    assert!((2..12).contains(&watching.len()));
+    let last = swarm.newest().id().epoch;
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(secs(70));
+    swarm.start_origin(ORIGIN, Some(last), WALL_CLOCK + swarm.now.as_micros() as u64 / 1_000_000);
+    swarm.run(secs(25));
+    let after = playing(&swarm);
+    assert!(watching.iter().all(|it| after.contains(it)), "{watching:?}, and then {after:?}");
+}

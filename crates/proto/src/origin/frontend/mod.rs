@@ -387,6 +387,11 @@ impl Frontend {
         LeaseStatus { places_on_edge, has_viewers: self.has_leases() || others.has_viewers }
     }
 
+    /// A separate tracker hears no origin just `now`.
+    pub fn on_origin_away(&mut self, now: Instant) {
+        self.tracker.on_origin_away(now);
+    }
+
     /// Takes in how the stream stands, and tells those who wait if it has ended.
     pub fn follow_stream(&mut self, now: Instant, status: StreamStatus, net: &mut impl Net) {
         self.tracker.is_passive = !status.is_active;

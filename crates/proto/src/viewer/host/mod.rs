@@ -106,7 +106,9 @@ impl Host {
     pub fn on_unreachable(&mut self, peer: SocketAddr) {
         // A failure by IPv6 says nothing of our NAT, and a carrier that tries paths reports its own.
         let is_reported = self.links.own().traverses_nats && self.nat.has_public_address();
-        if !is_ipv6(peer) && !is_reported {
+        // Any NAT that has let one connection through would let one through to an origin that was up.
+        let is_outage = self.trackers.is_any_origin(peer) && self.nat.has_connected;
+        if !is_ipv6(peer) && !is_reported && !is_outage {
             self.nat.on_event(PathEvent::Failed);
         }
     }

@@ -47,7 +47,7 @@ pub(crate) struct NatDetector {
     votes: i8,
     /// How many attempts to connect have failed.
     failures: u8,
-    has_connected: bool,
+    pub has_connected: bool,
     /// The first few other viewers that we have connected to, one for each prefix.
     peers: Vec<Principal>,
 }
