@@ -12,3 +12,5 @@
 We tried the second alone. With a separate tracker the standby still won, since trackers follow the later run as soon as they hear of it.
 
 **Test.** `so_does_one_that_is_cut_off_one_way`, and `core/standby_cut_off_one_way_ousts_the_origin.py`.
+
+**Cost.** With journals 2304 and 2306, but before the refusal of leases, `make paired` passed all 53 verdicts (seed 628042083).

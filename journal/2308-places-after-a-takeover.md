@@ -9,7 +9,7 @@
 | 0.5.0 | 0.876, 0.851, 0.971, 0.998, 0.995, 0.995 |
 | Now | 0.995, 0.991, 0.994, 0.998, 0.995, 0.995 |
 
-**The test that kept them out.** Seed 1000001 of the soak has neither an edge nor a standby, so all that changes there is one more byte in a tracker's orders. Its latecomers now miss their limit on 1 of 12 `NUDGE` draws.
+**The test that kept them out.** Seed 1000001 of the soak has neither an edge nor a standby, so all that changes there is one more byte in a tracker's orders. Its latecomers now miss their limit on 1 of 12 `NUDGE` draws, which is the default one. Before, they missed it on 2.
 That figure is now [a rate](194-rates-not-certainties.md) over those draws, of which two may miss. The limit is the same, and everything else must hold on all twelve.
 
 **Test.** `places_that_moved_to_the_origin_are_kept_when_the_standby_takes_over`, and that scenario.
