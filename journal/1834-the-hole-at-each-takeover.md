@@ -8,4 +8,6 @@
 
 **The cost.** About seven small requests a second for each watched rendition, on one connection. The video is copied once, as before.
 
+**What is left.** The copy is a round trip behind. In six runs HLS lacked nothing three times, and 0.32 s three times. To lack nothing, live video would have to wait for the standby.
+
 **Tests.** `what_was_growing_is_listed_up_to_the_keyframe_that_the_next_run_begins_with`, `takeover_leaves_a_hole_in_hls.py`.

@@ -6,4 +6,4 @@
 
 **The fix.** With nothing live, a newcomer is let in as for the replay. If the index is in doubt, the other origin is asked, or else [an edition](1833-editions.md) opens.
 
-**Tests.** `hls_window_is_refused_at_half_time.py`, `restarted_origin_has_no_hls_replay.py`.
+**Tests.** `hls_window_is_refused_at_half_time.py`, `restarted_origin_has_no_hls_replay.py`, `restart_at_half_time_keeps_the_window.py`.

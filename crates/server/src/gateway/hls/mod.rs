@@ -304,7 +304,8 @@ impl Hls {
         // Players give up for good on a first error, so one that comes too early is kept waiting.
         let playlist = match (timeout(HOLD, made).await, file) {
             (Ok(made), _) => Some(made?),
-            (_, File::Playlist { track, target, is_replay: false, .. }) => {
+            // Our nginx does better by repeating the last that it had.
+            (_, File::Playlist { track, target, is_replay: false, .. }) if !is_shared => {
                 playlist::write_empty(&self.0.state.index.borrow(), track, target)
                     .map(Playlist::new)
             }
