@@ -1,7 +1,8 @@
 """An MP4 export keeps each frame of sound at its own time against the picture, and its times only rise.
 
 It belongs in audit/cases/reports. ffmpeg sends 20 s by SRT, where sound comes up to 0.35 s after its picture. Clips
-are cut from each keyframe as MP4, and each frame of sound is held against the source. Control: the same clips as MPEG-TS.
+are cut from each keyframe as MP4, and each frame of sound is held against the source.
+Control: the same clips as MPEG-TS.
 """
 
 import json
