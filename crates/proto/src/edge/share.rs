@@ -15,6 +15,8 @@ pub(crate) struct EdgeShare {
     pub has_lost_places: bool,
     /// The other origin is not heard. Its places are then in nobody's share, until their holders show them.
     pub is_parted: bool,
+    /// How long ago the tracker that was lost last was heard, and so stopped counting for the bill.
+    pub lost_for: Option<TimeDelta>,
     /// What no tracker has leased.
     pub free_in_all: Rate,
     /// All trackers' places exceed the budget, so this one's must be cut to this much.

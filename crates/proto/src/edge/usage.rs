@@ -75,18 +75,33 @@ pub(super) struct UsageMeter {
     shares: [f64; 2],
     /// It has reported the backlog that it began with.
     is_settled: bool,
+    /// Its count of the bytes that it paid for and never got: at its last report, and by its latest word.
+    lost: [u32; 2],
+    /// It has turned to the other server, so its counts say nothing of this one.
+    pub has_left: bool,
 }
 
 impl UsageMeter {
-    /// For a holder that has made so many `requests`, and is expected to fetch this `share` of the stream.
-    pub fn new(now: Instant, requests: u64, made: Usage, share: f64) -> Self {
-        Self { reported: now, requests, made, shares: [share; 2], is_settled: false }
+    /// For a holder with these counts so far, which is expected to fetch this `share` of the stream.
+    pub fn new(now: Instant, (requests, lost): (u64, u32), made: Usage, share: f64) -> Self {
+        let (shares, lost) = ([share; 2], [lost; 2]);
+        Self { reported: now, requests, made, shares, is_settled: false, lost, has_left: false }
+    }
+
+    /// See [`EdgeRequest::lost_bytes`](crate::wire::EdgeRequest::lost_bytes).
+    pub fn note_lost(&mut self, lost: u32) {
+        self.lost[1] = lost;
     }
 
     /// It has fetched so many more `bytes`, and made so many `requests` in all. Returns what is new.
     pub fn on_report(&mut self, now: Instant, bytes: u64, requests: u64, made: Usage) -> Usage {
+        if self.has_left {
+            return Usage::default();
+        }
         let span = now - std::mem::replace(&mut self.reported, now);
-        let more = requests.saturating_sub(std::mem::replace(&mut self.requests, requests));
+        let more = requests.saturating_sub(self.requests);
+        let bytes = bytes.saturating_sub(self.lost[1].wrapping_sub(self.lost[0]).into());
+        (self.requests, self.lost[0]) = (self.requests + more, self.lost[1]);
         let usage = Usage { bytes, requests: more.min(most_requests(span)) };
         let made = made.less(std::mem::replace(&mut self.made, made));
         if made.requests >= LEAST_OBJECTS {
@@ -99,7 +114,7 @@ impl UsageMeter {
 
     /// What it has fetched since its last report, if it has kept to its shares.
     pub fn unreported(&self, made: Usage) -> Usage {
-        made.less(self.made).scaled(self.shares)
+        made.less(self.made).scaled(if self.has_left { [0.0; 2] } else { self.shares })
     }
 
     /// The same for a lease that `ended` unrenewed. Its holder had no cause to renew if the stream had

@@ -6,13 +6,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::control::{
-    Identity, KnownChildren, Orders, OriginClient, Report, Terms, ToOrigin, ToTracker, TrackerKey,
-    TrackerRefusal,
+    BillSplit, Identity, KnownChildren, Orders, OriginClient, Report, Terms, ToOrigin, ToTracker,
+    TrackerKey, TrackerRefusal,
 };
-use super::exchange::{FrontendShare, SeedOffer, StreamStatus, SwarmReport};
+use super::exchange::{FrontendFigures, FrontendShare, SeedOffer, StreamStatus, SwarmReport};
 use super::frontend::{Frontend, PlayerGrant, PlayerRefusal, PlayerRequest};
 use crate::auth::TicketChecker;
-use crate::edge::PlaceKeys;
+use crate::edge::{PlaceKeys, Server};
 use crate::tracker::{ChildNews, OriginOffer};
 use crate::tuning::TICK;
 use crate::wire::{TimeNonce, TrackerList, TrackerMessage, Versions};
@@ -76,6 +76,7 @@ pub struct SeparateTracker {
     /// It has passed a viewer's manifest on in this tick.
     has_passed_manifest: bool,
     survey_round: u8,
+    bill: BillSplit,
     next_tick: Instant,
     next_flush: Instant,
     next_figures: Instant,
@@ -114,6 +115,7 @@ impl SeparateTracker {
             next_flush: now,
             has_passed_manifest: false,
             survey_round: 0,
+            bill: BillSplit::default(),
             next_tick: now,
             next_figures: now,
         }
@@ -249,6 +251,9 @@ impl SeparateTracker {
         };
         self.origins.iter_mut().for_each(|it| it.report(report));
         self.plan_seeding(now, renditions);
+        let payer = self.followed.filter(|_| !self.is_cut_off);
+        let heard = payer.map_or(now, |it| self.origins[it].last_word.0);
+        self.bill.follow(payer.map(|it| (it, self.run.epoch)), heard);
         if now >= self.next_figures {
             self.next_figures = now + FIGURES_INTERVAL;
             self.send_figures(now);
@@ -300,9 +305,16 @@ impl SeparateTracker {
     fn send_figures(&mut self, now: Instant) {
         let offers = self.run.offers.iter().map_while(|it| *it);
         let prices = Vec::from_iter(offers.map(|(_, offer)| offer.lane_price));
-        let mut messages = vec![ToOrigin::Figures(self.frontend.figures(now))];
+        let figures = self.frontend.figures(now);
+        let parts = self.bill.update(now, figures.leases[Server::Edge as usize].usage);
+        for (index, origin) in self.origins.iter_mut().enumerate() {
+            let mut figures =
+                if self.followed == Some(index) { figures } else { FrontendFigures::default() };
+            figures.leases[Server::Edge as usize].usage = parts[index];
+            origin.send(&ToOrigin::Figures(figures));
+        }
         let stats = (0..).zip(self.frontend.swarm_stats(&prices));
-        messages.extend(stats.map(|(id, stats)| ToOrigin::Stats(id, stats)));
+        let mut messages = Vec::from_iter(stats.map(|(id, stats)| ToOrigin::Stats(id, stats)));
         messages.extend(self.frontend.own_leases().map(|(at, rate)| ToOrigin::OwnLease(at, rate)));
         self.survey_round = self.survey_round.wrapping_add(1);
         let (sample, round) = (self.frontend.poll_screens(now), self.survey_round);

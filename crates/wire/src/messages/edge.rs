@@ -58,6 +58,9 @@ wire_struct! {
         pub unbilled_bytes: u32 = 53,
         /// The same for requests.
         pub unbilled_requests: u32 = 54,
+        /// The part of `drawn` that never came, modulo 2^32. A fetch that gets no response is paid
+        /// for in full, to keep to the budget, but is left off the bill.
+        pub lost_bytes: u32 = 55,
     }
 }
 

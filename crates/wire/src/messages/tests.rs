@@ -221,7 +221,7 @@ prop_compose! {
         header in header(), purpose in maybe(select(&Purpose::ALL[..])), drawn in 0..1u64 << 48,
         server in select(&[Server::Edge, Server::Origin][..]), whole_stream in any::<bool>(), place in maybe(place()),
     ) -> TrackerMessage {
-        TrackerMessage::EdgeRequest(header, EdgeRequest { holder: drawn as u32, server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose, waited: drawn as u8, place, is_served: drawn % 3 == 0, requests: drawn as u32 / 9, unbilled_bytes: drawn as u32 / 5, unbilled_requests: drawn as u32 / 11 })
+        TrackerMessage::EdgeRequest(header, EdgeRequest { holder: drawn as u32, server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose, waited: drawn as u8, place, is_served: drawn % 3 == 0, requests: drawn as u32 / 9, unbilled_bytes: drawn as u32 / 5, unbilled_requests: drawn as u32 / 11, lost_bytes: drawn as u32 / 13 })
     }
 }
 

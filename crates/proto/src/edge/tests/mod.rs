@@ -137,6 +137,7 @@ fn application(viewer: u16, purpose: Purpose) -> Application {
         holder,
         purpose,
         drawn: Usage::default(),
+        lost: 0,
         unbilled: Usage::default(),
         rate: BITRATE,
         usual: BITRATE,

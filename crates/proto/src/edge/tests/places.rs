@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use crate::edge::object::record_cost;
-use crate::edge::{EdgeServer, ObjectMaker, Price, Purpose, Server, Usage};
+use crate::edge::{EdgeServer, EdgeShare, ObjectMaker, Price, Purpose, Server, Usage};
 use crate::fixtures::*;
 use crate::params::EdgeParams;
 use crate::wire::{EdgeDecision, EdgeRequest, Place};
@@ -80,6 +80,7 @@ impl Rig {
             requests: 0,
             unbilled_bytes: 0,
             unbilled_requests: 0,
+            lost_bytes: 0,
             whole_stream: true,
             is_behind: false,
             purpose,
@@ -596,4 +597,41 @@ fn a_viewer_is_not_offered_a_better_rendition_that_lags() {
         rig.server.on_request(rig.now, (address_of(0), 0), 1, request).best
     };
     assert_eq!([2, 40].map(offered), [Some(0), Some(1)]);
+}
+
+#[test]
+fn a_viewer_that_has_turned_to_the_origin_is_billed_no_further_at_the_edge() {
+    let mut rig = Rig::empty(Some(BUDGET), BUDGET);
+    let mut ask = |server, drawn, lost_bytes| {
+        let request = rig.request(0, Some(Purpose::NoPath));
+        assert!(rig.send(0, 0, EdgeRequest { server, drawn, lost_bytes, ..request }));
+        let billed = rig.server.stats(Server::Edge).usage.bytes;
+        rig.run(1, []);
+        billed
+    };
+    assert_eq!(ask(Server::Edge, 0, 0), 0);
+    assert_eq!(ask(Server::Origin, 5_000, 2_000), 3_000);
+    assert_eq!(ask(Server::Origin, 9_000, 2_000), 3_000);
+    assert_eq!(ask(Server::Edge, 20_000, 2_500), 3_000);
+    assert_eq!(ask(Server::Edge, 21_000, 2_500), 4_000);
+}
+
+#[test]
+fn a_lost_trackers_viewer_is_billed_for_the_time_since_that_was_heard() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    rig.send(0, 0, rig.request(0, Some(Purpose::NoPath)));
+    rig.server = server(at(0), Some(BUDGET));
+    rig.server.set_place_keys((&key()).into(), 1);
+    rig.run(4, []);
+    let lost_for = Some(TimeDelta::secs(2));
+    let share =
+        EdgeShare { for_anyone: BUDGET, for_places: BUDGET, lost_for, ..EdgeShare::default() };
+    rig.server.set_share(rig.now, Some(EdgeShare { has_lost_places: true, ..share }));
+    assert!(rig.send(0, 0, rig.request(0, Some(Purpose::NoPath))));
+    let bytes = 20 * record_cost(generation(EPOCH, 1, 100).manifest()) as u64;
+    let billed = rig.server.stats(Server::Edge).usage;
+    assert!(
+        billed.bytes.abs_diff(bytes) < bytes / 20 && billed.requests == 5,
+        "{billed:?} {bytes}"
+    );
 }

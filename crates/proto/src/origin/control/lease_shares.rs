@@ -126,6 +126,7 @@ pub(super) fn divide(
             for_anyone,
             has_lost_places: moving > Rate::ZERO,
             is_parted: false,
+            lost_for: None,
             free_in_all: free,
             for_places: (target + moving).min((pool + moving).less(others)),
             cut_to: (places > for_places)

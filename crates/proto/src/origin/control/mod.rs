@@ -4,6 +4,7 @@
 //! state, repeated and allowed to expire, and either end can restart at any moment.
 
 mod acceptor;
+mod bill_split;
 mod children;
 mod client;
 mod delegator;
@@ -23,6 +24,7 @@ mod unheard_leases;
 mod weights;
 
 pub use self::acceptor::TrackerPolicy;
+pub(super) use self::bill_split::BillSplit;
 pub(super) use self::children::KnownChildren;
 pub(super) use self::client::{Identity, OriginClient};
 pub use self::greeting::TrackerRefusal;

@@ -9,7 +9,7 @@ use super::lease_shares::Liability;
 use super::message::{
     Outgoing, Report, SHARE_LIFE, SILENCE, TERMS_PART, Terms, ToOrigin, ToTracker,
 };
-use super::remote_sample::RemoteSample;
+use super::remote_sample::{KEPT_ROUNDS, RemoteSample};
 use crate::edge::{FETCH_TIMEOUT, LeaseUse, Server, Usage};
 use crate::origin::exchange::{FrontendFigures, SwarmReport};
 use crate::wire::Delegation;
@@ -65,10 +65,10 @@ pub(super) struct Remote {
     pub swarms: [SwarmReport; MAX_RENDITIONS],
     pub stats: [SwarmStats; MAX_RENDITIONS],
     pub figures: FrontendFigures,
-    /// The most that it has said its viewers have fetched from the edge. Its first word covers earlier runs.
-    fetched: Option<Usage>,
-    /// By how much that has risen since it was last put on the bill.
-    pub unbilled: Usage,
+    /// How many of those have come since it last sent `stats`, which only the origin that it follows gets.
+    figures_since_stats: u8,
+    /// Its running total for this origin's bill, as far as that is billed. Its first covers earlier runs.
+    billed: Option<Usage>,
     pub sample: RemoteSample,
     pub children: ClaimedChildren,
     pub own_leases: BTreeMap<SocketAddr, (Rate, Instant)>,
@@ -113,8 +113,8 @@ impl Remote {
             swarms: Default::default(),
             stats: Default::default(),
             figures: FrontendFigures::default(),
-            fetched: None,
-            unbilled: Usage::default(),
+            figures_since_stats: 0,
+            billed: None,
             sample: Default::default(),
             children: ClaimedChildren::default(),
             own_leases: BTreeMap::new(),
@@ -162,13 +162,10 @@ impl Remote {
             ToOrigin::Introduce { .. } => {}
             ToOrigin::Report(report) => self.on_report(now, report),
             ToOrigin::Swarm(id, swarm) => *self.swarms.get_mut(usize::from(id))? = swarm,
-            ToOrigin::Stats(id, stats) => *self.stats.get_mut(usize::from(id))? = stats,
-            ToOrigin::Figures(figures) => {
-                let fetched = figures.leases[Server::Edge as usize].usage;
-                self.unbilled =
-                    self.unbilled + self.fetched.get_or_insert(fetched).raise_to(fetched);
-                self.figures = figures;
+            ToOrigin::Stats(id, stats) => {
+                (*self.stats.get_mut(usize::from(id))?, self.figures_since_stats) = (stats, 0);
             }
+            ToOrigin::Figures(figures) => self.on_figures(figures),
             ToOrigin::Invited(rendition, viewer) => self.children.invite(now, rendition, viewer),
             ToOrigin::Claimed(viewer) => self.children.claim(now, viewer),
             ToOrigin::Verdict(verdict) => self.children.on_verdict(now, verdict),
@@ -185,6 +182,23 @@ impl Remote {
             }
         }
         None
+    }
+
+    /// They begin each round, so whatever the last few rounds have not repeated is forgotten here.
+    fn on_figures(&mut self, figures: FrontendFigures) {
+        self.figures = figures;
+        self.billed.get_or_insert(figures.leases[Server::Edge as usize].usage);
+        self.sample.begin_round();
+        self.figures_since_stats = self.figures_since_stats.saturating_add(1);
+        if self.figures_since_stats > KEPT_ROUNDS {
+            self.stats = Default::default();
+        }
+    }
+
+    /// The `bill`, with what its total has risen or fallen by since the last call.
+    pub fn settle(&mut self, bill: Usage) -> Usage {
+        let total = self.figures.leases[Server::Edge as usize].usage;
+        self.billed.as_mut().map_or(bill, |it| (bill + total).less(std::mem::replace(it, total)))
     }
 
     fn on_report(&mut self, now: Instant, mut report: Report) {
@@ -235,5 +249,44 @@ impl Remote {
             edge_share: self.liability.get(),
             key: (*id != 0).then_some((*id, *expires_s)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TrackerKey;
+    use crate::fixtures::{at, key};
+
+    fn remote() -> Remote {
+        Remote::new("a.test:1".into(), 1, TrackerKey::mint(&key(), "*", 1, 9).claims, 1, at(0))
+    }
+
+    fn figures(bytes: u64) -> ToOrigin {
+        let mut figures = FrontendFigures::default();
+        figures.leases[Server::Edge as usize].usage.bytes = bytes;
+        ToOrigin::Figures(figures)
+    }
+
+    #[test]
+    fn an_estimate_that_a_tracker_lowers_comes_off_the_bill() {
+        let mut remote = remote();
+        let bill = [500, 900, 700].into_iter().fold(Usage::default(), |bill, total| {
+            remote.on_message(at(0), figures(total));
+            remote.settle(bill)
+        });
+        assert_eq!(bill.bytes, 200);
+    }
+
+    #[test]
+    fn viewers_that_a_tracker_no_longer_tells_of_are_forgotten() {
+        let mut remote = remote();
+        let stats = SwarmStats { watching: 8, ..SwarmStats::default() };
+        remote.on_message(at(0), ToOrigin::Stats(0, stats));
+        let viewers = [(); 4].map(|()| {
+            remote.on_message(at(0), figures(0));
+            remote.status().viewers
+        });
+        assert_eq!(viewers, [8, 8, 8, 0]);
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crate::Respondent;
 
 const MOST_RESPONDENTS: usize = 1 << 10;
-const KEPT_ROUNDS: u8 = 3;
+pub(super) const KEPT_ROUNDS: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct RemoteSample {
@@ -18,9 +18,20 @@ pub(super) struct RemoteSample {
     /// Each prefix's respondents, and the round that told of them.
     prefixes: BTreeMap<u64, (u8, Vec<Respondent>)>,
     heard_this_round: usize,
+    /// The rounds that have begun since the last respondent.
+    empty_rounds: u8,
 }
 
 impl RemoteSample {
+    /// A round with nobody in it is told of in no other way.
+    pub fn begin_round(&mut self) {
+        self.empty_rounds += 1;
+        if self.empty_rounds > KEPT_ROUNDS {
+            self.empty_rounds = 0;
+            self.prefixes.clear();
+        }
+    }
+
     pub fn add(&mut self, round: u8, ratio: f64, respondent: Respondent) {
         // It has been overtaken on the way.
         if (1..=KEPT_ROUNDS).contains(&self.round.wrapping_sub(round)) {
@@ -31,7 +42,7 @@ impl RemoteSample {
             self.prefixes
                 .retain(|_, (told, _)| (1..KEPT_ROUNDS).contains(&round.wrapping_sub(*told)));
         }
-        self.ratio = ratio;
+        (self.ratio, self.empty_rounds) = (ratio, 0);
         if self.heard_this_round < MOST_RESPONDENTS {
             self.heard_this_round += 1;
             let (told, respondents) = self.prefixes.entry(respondent.prefix).or_default();

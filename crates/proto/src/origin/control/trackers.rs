@@ -210,7 +210,7 @@ impl Trackers {
                 message
             });
             let rest = messages.filter_map(|it| remote.on_message(now, it)).collect();
-            self.fetched = self.fetched + std::mem::take(&mut remote.unbilled);
+            self.fetched = remote.settle(self.fetched);
             return rest;
         }
         if let Some(ToOrigin::Introduce { name, run, key, pass_key }) = parse(datagram).next() {
@@ -390,6 +390,8 @@ impl Trackers {
         let claims = lease_shares::claims_on_edge(pool, &all, turn);
         let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
         on_edge.iter_mut().for_each(|share| share.is_parted = parted.is_some());
+        let lost_for = self.all.iter().filter(|it| !it.is_alive).map(|it| now - it.heard).min();
+        on_edge.iter_mut().for_each(|share| share.lost_for = lost_for);
         // What is doubted may be true, so it is kept from newcomers. Only its claimant loses places by it.
         let doubted = self.all.iter().map(|it| it.doubted).sum::<Rate>() + self.unheard.rate(now);
         on_edge.iter_mut().for_each(|share| share.for_anyone = share.for_anyone.less(doubted));

@@ -334,6 +334,7 @@ impl Player {
             drawn: self.bytes,
             unbilled_bytes: 0,
             unbilled_requests: 0,
+            lost_bytes: 0,
             whole_stream: true,
             is_behind: false,
             purpose,

@@ -33,7 +33,9 @@ pub(in crate::viewer) struct Lease {
     bucket: TokenBucket,
     /// Bytes of bodies fetched so far.
     pub drawn: u64,
-    /// Fetches begun so far.
+    /// See [`EdgeRequest::lost_bytes`].
+    lost: u32,
+    /// Fetches begun so far, but for those that reached no server.
     pub requests: u32,
     /// Those two counts as far as the run that gave it its place has been told of them, or can have estimated them.
     billed: (u64, u32),
@@ -82,6 +84,7 @@ impl Lease {
             is_first_start: false,
             bucket: TokenBucket::new(0.0, now),
             drawn: 0,
+            lost: 0,
             requests: 0,
             billed: (0, 0),
             unanswered: None,
@@ -131,6 +134,15 @@ impl Lease {
         self.tokens(now);
         self.bucket.take(bytes as f32);
         self.drawn += bytes as u64;
+    }
+
+    /// A fetch of so many `bytes` has had no response after this `time`. Any part of them may have been sent.
+    pub fn pay_in_vain(&mut self, now: Instant, bytes: usize, time: TimeDelta) {
+        self.pay(now, bytes);
+        self.lost = self.lost.wrapping_add(bytes as u32);
+        self.billed.0 += bytes as u64;
+        // A server logs a request that times out, but not one whose connection it refuses.
+        self.requests = self.requests.saturating_sub((time < FETCH_TIMEOUT / 2).into());
     }
 
     /// The run of its grant is still on air, and so is counting, unless it has yet to hear of this lease.
@@ -260,7 +272,8 @@ impl Lease {
             drawn,
             requests: self.requests,
             unbilled_bytes: (drawn - billed.0) as u32,
-            unbilled_requests: self.requests - billed.1,
+            unbilled_requests: self.requests.saturating_sub(billed.1),
+            lost_bytes: self.lost,
             whole_stream,
             is_behind,
             purpose: Some(purpose),
@@ -312,6 +325,7 @@ impl Lease {
             requests: self.requests,
             unbilled_bytes: 0,
             unbilled_requests: 0,
+            lost_bytes: self.lost,
             whole_stream: false,
             is_behind: false,
             purpose: None,
