@@ -85,3 +85,26 @@ test("a pause and a stopped encoder are shown as what they are", async (t) => {
   await until(page, ({ delay }) => delay > 8);
   await expectState(await open(profile, url), "interrupted", "interrupted or over");
 });
+
+test("every panel of the dashboard shows numbers, with a viewer and without", async (t) => {
+  const stage = new Stage(t);
+  const token = "0123456789abcdef";
+  const edge = ["--edge", `http://${(await stage.host()).ip}:8080`, "--edge-budget", "100Mbit"];
+  const flags = ["--dashboard", "0.0.0.0:7390", "--dashboard-token", token, ...edge];
+  const origin = await stage.origin("--cap", "20Mbit", ...flags);
+  const [dashboard, errors] = [await (await stage.profile()).newPage(), []];
+  dashboard.on("pageerror", (error) => errors.push(error.message));
+  dashboard.on("console", (it) => it.type() === "error" && errors.push(it.text()));
+  await dashboard.goto(`http://${origin.host.ip}:7390/#token=${token}`);
+  const check = async (viewers) => {
+    await dashboard.locator("#audience strong", { hasText: `${viewers}` }).waitFor();
+    for (const id of ["sources", "edge", "bill"]) await dashboard.locator(`#${id} svg`).hover();
+    assert.doesNotMatch(await dashboard.locator("body").innerHTML(), /NaN|undefined|Infinity/);
+    const headlines = await dashboard.locator("#panels .headline strong").allInnerTexts();
+    assert.deepEqual([headlines.filter((it) => !it), errors], [[], []]);
+    await dashboard.locator("h1").hover();
+  };
+  await check(0);
+  await expectMotion(await stage.visit(`${await stage.site()}/#${origin.link}`));
+  await check(1);
+});

@@ -35,10 +35,10 @@ def start(site):
 def ask_origins():
     url = ORIGINS.url["B"]
     return {
+        "bill": bill(ORIGINS),  # First, since a replay adds to it.
         "link": Path(ORIGINS.data("A"), "link").read_text(),
         "export": exported(ORIGINS.data("A"), ORIGINS.data("B")),
         "leases": rewind(url)[0],
-        "bill": bill(ORIGINS),
     }
 
 
@@ -50,11 +50,11 @@ def ask_servers(ticket):
         folders = [SERVERS.stream(f"list {name}", it)["recording"] for it in "AB"]
         answers[f"export of {name}"] = exported(*folders)
     return answers | {
+        "bill": bill(SERVERS),
         "leases": rewind(f"{url}/free")[0],
         "hls": hls_replay(f"{url}/free/hls/master.m3u8")[0],
         "hls with a ticket": hls_replay(f"{url}/paid/hls/master.m3u8?ticket={ticket}")[0],
         "hls with none": get(f"{url}/paid/hls/master.m3u8")[0],
-        "bill": bill(SERVERS),
     }
 
 

@@ -35,6 +35,18 @@ pub fn parse_retention(text: &str) -> Result<u64, String> {
     Ok(bytes.round() as u64)
 }
 
+/// Reads a length of time, such as `90min`.
+#[cfg(unix)]
+pub fn parse_length(text: &str) -> Result<std::time::Duration, humantime::DurationError> {
+    // The library panics if the parts come to exactly 2^64 s, which takes a number of 12 digits.
+    let digits = |number: &str| number.bytes().filter(u8::is_ascii_digit).count();
+    let longest = text.split(|it: char| it.is_alphabetic() || it == '.').map(digits).max();
+    if text.len() > 100 || longest > Some(10) {
+        return Err(humantime::DurationError::NumberOverflow);
+    }
+    humantime::parse_duration(text)
+}
+
 fn parse(text: &str, units: &[(&str, f64)]) -> Option<f64> {
     let text = text.to_ascii_lowercase();
     let (number, scale) =
@@ -71,6 +83,12 @@ mod tests {
         assert_eq!(parse_rate("18000Gbit"), Ok(Rate::kbps(18_000_000_000)));
         assert!(!swarmcast_proto::edge::is_unlimited(parse_rate("30000Gbit").unwrap()));
         assert!(parse_rate("30001Gbit").is_err());
+    }
+
+    #[test]
+    fn a_length_of_time_too_long_to_count_is_refused() {
+        assert_eq!(parse_length("1h 30min").unwrap().as_secs(), 5_400);
+        assert!(parse_length("18446744073709551615s 1000ms").is_err());
     }
 
     #[test]

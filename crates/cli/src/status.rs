@@ -47,7 +47,7 @@ impl Status {
         let (lines, receiver) = mpsc::sync_channel(1_024);
         let (running, flushed) = mpsc::channel();
         thread::spawn(move || {
-            let _ = print(receiver, terminal);
+            print(receiver, io::stderr(), terminal);
             drop(running);
         });
         let notes = lines.clone();
@@ -114,7 +114,9 @@ impl Drop for Status {
     }
 }
 
-fn print(lines: Receiver<Line>, terminal: bool) -> io::Result<()> {
+/// A line that cannot be written is dropped, since a disk that is full may have room for the next.
+fn print(lines: Receiver<Line>, mut out: impl Write, terminal: bool) {
+    let mut is_cut_short = false;
     let erase = if terminal { "\r\x1b[K" } else { "" };
     for line in lines {
         let text = match line {
@@ -123,9 +125,10 @@ fn print(lines: Receiver<Line>, terminal: bool) -> io::Result<()> {
             Line::Status(text) if terminal => format!("{erase}\x1b[?7l{text}\x1b[?7h"),
             Line::Status(text) | Line::Note(text) => format!("{erase}{text}\n"),
         };
-        io::stderr().write_all(text.as_bytes())?;
+        let text = if is_cut_short { format!("\n{text}") } else { text };
+        is_cut_short = out.write_all(text.as_bytes()).is_err();
     }
-    io::stderr().write_all(erase.as_bytes())
+    let _ = out.write_all(erase.as_bytes());
 }
 
 /// Turns a growing count of bytes into a rate.
@@ -136,5 +139,34 @@ impl Meter {
     /// The rate since the last reading, which was `elapsed` ago.
     pub fn read(&mut self, total_bytes: u64, elapsed: TimeDelta) -> Rate {
         Rate::of(total_bytes - std::mem::replace(&mut self.0, total_bytes), elapsed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Disk(Vec<u8>);
+
+    impl Write for Disk {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            match bytes[0] {
+                b'!' => Err(io::ErrorKind::StorageFull.into()),
+                _ => self.0.write(&bytes[..1]),
+            }
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn after_a_failed_write_the_log_goes_on_with_a_line_of_its_own() {
+        let ((lines, receiver), mut disk) = (mpsc::channel(), Disk(Vec::new()));
+        ["cut!short", "next"].into_iter().for_each(|it| lines.send(Line::Note(it.into())).unwrap());
+        drop(lines);
+        print(receiver, &mut disk, false);
+        assert_eq!(disk.0, b"cut\nnext\n");
     }
 }

@@ -30,7 +30,7 @@ pub struct Args {
     key: Option<PathBuf>,
     /// How long the ticket is good for, such as 90min, 3h or 2days
     #[arg(long, value_name = "TIME", default_value = USUAL_VALIDITY)]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = crate::quantity::parse_length)]
     valid: Duration,
     /// Whom it is for; anyone who sees the ticket can read this [default: a random name]
     #[arg(long, value_name = "NAME")]

@@ -43,7 +43,7 @@ pub struct Args {
     names: String,
     /// How long the key is good for, such as 12h or 30days
     #[arg(long, value_name = "TIME", default_value = "90days")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = crate::quantity::parse_length)]
     valid: Duration,
     /// Make no key, and have the origin refuse the one with this id, which is the second word in its file
     #[arg(long, value_name = "ID", value_parser = parse_id)]

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use swarmcast_proto::edge::PRICE_PER_MILLION_REQUESTS;
 use swarmcast_server::durable::{self, LoadError, Readers};
 
-use crate::origin::summary::Summary;
+use crate::origin::summary::{RewindTally, Summary};
 
 const FILE: &str = "bill.json";
 /// The disk is left to the log for at least this long after each save.
@@ -128,6 +128,28 @@ impl Drop for BillFile {
     fn drop(&mut self) {
         self.to_disk = None;
         let _ = self.ended.recv_timeout(LAST_SAVE_TIME);
+    }
+}
+
+/// The bill of a stream while no origin runs for it, and only its old video is served.
+#[derive(Default)]
+pub struct IdleBill {
+    pub tally: RewindTally,
+    file: Option<BillFile>,
+}
+
+impl IdleBill {
+    pub fn add(&mut self, step: Summary, summary: &mut Summary, (folder, prices): (&Path, Prices)) {
+        if step != Summary::default() {
+            let file = self.file.get_or_insert_with(|| BillFile::start(folder, *summary));
+            *summary = summary.plus(step);
+            file.update(Bill { summary: *summary, prices });
+        }
+    }
+
+    /// Leaves the file to an origin.
+    pub fn close(&mut self) {
+        self.file = None;
     }
 }
 

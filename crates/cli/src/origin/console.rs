@@ -142,7 +142,7 @@ pub struct Readings {
     edge: EdgeMeter,
     rewind: RewindStats,
     screen_totals: ScreenTotals,
-    tally: Tally,
+    pub tally: Tally,
     trackers: Roster,
     prices: Prices,
     file: Option<BillFile>,
@@ -181,7 +181,8 @@ impl Readings {
     pub fn count(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) {
         self.tally.add(snapshot, elapsed);
         let bill = Bill { summary: self.tally.corrected(), prices: self.prices };
-        if let Some(file) = self.file.as_mut().filter(|_| bill.summary.has_begun()) {
+        let is_used = bill.summary.has_begun() || bill.summary.played_bytes > 0;
+        if let Some(file) = self.file.as_mut().filter(|_| is_used) {
             file.update(bill);
         }
     }

@@ -15,7 +15,7 @@ const WINDOWS_S: std::ops::RangeInclusive<u64> = 10..=7 * 86_400;
 
 pub fn parse_window(text: &str) -> Result<TimeDelta, &'static str> {
     let window =
-        humantime::parse_duration(text).map_err(|_| "write a length, such as 10m or 3h")?;
+        crate::quantity::parse_length(text).map_err(|_| "write a length, such as 10m or 3h")?;
     match WINDOWS_S.contains(&window.as_secs()) {
         true => Ok(TimeDelta::secs(window.as_secs() as i64)),
         false => Err("choose a length from 10s to 7days"),

@@ -95,6 +95,11 @@ impl Summary {
         self.began.is_some()
     }
 
+    /// Whether both are copies of what one server has counted.
+    pub fn began_with(&self, other: &Self) -> bool {
+        self.has_begun() && self.began == other.began
+    }
+
     pub fn viewer_hours(&self) -> f64 {
         self.viewer_ms as f64 / 3.6e6
     }
@@ -122,7 +127,18 @@ impl Summary {
         self.saved_bytes() as f64 / 1e9 * price_per_gb
     }
 
+    /// Those of several matches together. One that has cost more than it played takes nothing
+    /// from what the others have saved.
+    pub fn figures_of_all(matches: &[Self], prices: Prices) -> [Figure; 12] {
+        let total = matches.iter().copied().fold(Self::default(), Self::plus);
+        total.figures_with(matches.iter().map(Self::saved_bytes).sum(), prices)
+    }
+
     pub fn figures(&self, prices: Prices) -> [Figure; 12] {
+        self.figures_with(self.saved_bytes(), prices)
+    }
+
+    fn figures_with(&self, saved_bytes: u64, prices: Prices) -> [Figure; 12] {
         [
             Figure::new(
                 "played_bytes_total",
@@ -132,12 +148,12 @@ impl Summary {
             Figure::new(
                 "saved_bytes",
                 "That, less what the server, relays and the edge sent",
-                self.saved_bytes() as f64,
+                saved_bytes as f64,
             ),
             Figure::new(
                 "saved_money",
                 "What that would cost at --price-per-gb",
-                self.saved_money(prices.price_per_gb),
+                prices.of(saved_bytes, 0),
             ),
             Figure::new("bill_viewer_hours", "Watched in this match", self.viewer_hours()),
             Figure::new("bill_origin_bytes", "What the origin has sent", self.sent_bytes as f64),
@@ -189,11 +205,14 @@ impl Summary {
 #[derive(Default)]
 pub struct Tally {
     pub summary: Summary,
-    /// The run's generations and its bytes sent, at the last reading.
+    /// At the last reading: the run's generations, its bytes sent, and all streams' old video.
     counts: [u64; 2],
+    all_old_bytes: Option<u64>,
+    /// Old video is billed to its own stream, so this much has yet to be taken off what the run sends.
+    old_bytes_due: u64,
     /// The most that it has been known to have fetched from the edge.
     fetched: Usage,
-    rewound: RewindTally,
+    pub rewound: RewindTally,
     /// By how much later reports have shown that to be too high.
     overestimate: Usage,
     /// The length of each reading of the last [`PEAK_TIME`], and the totals before it.
@@ -214,34 +233,43 @@ impl Tally {
         }
     }
 
+    /// What is live video in these newly `sent` bytes, which have this `share` of all streams' old video.
+    fn less_old_video(&mut self, sent: u64, all_old_bytes: u64, share: f64) -> u64 {
+        let before = self.all_old_bytes.replace(all_old_bytes).unwrap_or(all_old_bytes);
+        let due = self.old_bytes_due + ((all_old_bytes - before) as f64 * share) as u64;
+        self.old_bytes_due = due.saturating_sub(sent);
+        sent.saturating_sub(due)
+    }
+
     pub fn add(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) {
         let counts = [snapshot.stats.published, snapshot.sent];
         let before = std::mem::replace(&mut self.counts, counts);
         let [published, sent_bytes] = [0, 1].map(|nth| counts[nth].saturating_sub(before[nth]));
         let fetched = self.fetched.raise_to(snapshot.edge_leases.usage);
-        // Separate trackers report to both origins, and it goes on the bill of the one that broadcasts.
-        let ours = |it| if snapshot.stands_by { Usage::default() } else { it };
-        let (edge_bytes, edge_requests) = (with_headers(ours(fetched)), ours(fetched).requests);
-        self.overestimate = ours(self.fetched.less(snapshot.edge_leases.usage));
+        let (edge_bytes, edge_requests) = (with_headers(fetched), fetched.requests);
+        self.overestimate = self.fetched.less(snapshot.edge_leases.usage);
+        let all_old_bytes = snapshot.pipeline.rewind.map_or(0, |it| it.all_sent_bytes);
+        let sent_bytes = self.less_old_video(sent_bytes, all_old_bytes, snapshot.share_of_http);
         self.recent.push_back((elapsed, self.summary.delivery()));
         while self.recent.iter().skip(1).fold(TimeDelta::ZERO, |sum, it| sum + it.0) >= PEAK_TIME {
             self.recent.pop_front();
         }
-        self.summary =
-            self.summary.plus(Summary { edge_bytes, edge_requests, ..Summary::default() });
+        self.summary = self.summary.plus(Summary {
+            sent_bytes,
+            edge_bytes,
+            edge_requests,
+            ..Summary::default()
+        });
         self.summary = self.summary.plus(self.rewound.step(snapshot.pipeline.rewind));
-        if published == 0 {
+        let Snapshot { pipeline, is_active, .. } = snapshot;
+        let awaits_fragment =
+            *is_active && counts[0] > 0 && pipeline.has_input && !pipeline.is_too_old;
+        if published == 0 && !awaits_fragment {
             return;
         }
         let (now, peak_viewers) =
             (Some(clock::wall().as_secs()), snapshot.audience.watching as u64);
-        let mut step = Summary {
-            began: now,
-            last_on_air: now,
-            peak_viewers,
-            sent_bytes,
-            ..Summary::default()
-        };
+        let mut step = Summary { began: now, last_on_air: now, peak_viewers, ..Summary::default() };
         for (rendition, swarm) in &snapshot.renditions {
             let (viewers, on_time) = (swarm.watching as f64, swarm.on_time.unwrap_or(1.0));
             let viewer_ms = viewers * elapsed.as_millis() as f64;
@@ -262,22 +290,49 @@ impl Tally {
     }
 }
 
-/// Puts on the bill the old video that has been leased on the edge. Viewers may fetch less.
-#[derive(Default)]
-pub struct RewindTally(Option<RewindStats>);
+/// Puts on the bill the old video that the origin has sent, or has leased on the edge. Viewers may fetch less.
+#[derive(Clone, Copy, Default)]
+pub struct RewindTally(Summary);
 
 impl RewindTally {
     /// What has been added since the last call.
     pub fn step(&mut self, stats: Option<RewindStats>) -> Summary {
-        let usage = |it: RewindStats| Usage { bytes: it.edge_bytes, requests: it.edge_requests };
-        let both = stats.zip(std::mem::replace(&mut self.0, stats));
-        let added = both.map(|(now, before)| usage(now).less(usage(before))).unwrap_or_default();
-        Summary {
-            edge_bytes: with_headers(added),
-            edge_requests: added.requests,
-            requests_without_swarm: added.requests,
-            played_bytes: added.bytes,
+        let RewindStats { edge_bytes, edge_requests, sent_bytes, .. } = stats.unwrap_or_default();
+        let total = Summary {
+            edge_bytes: with_headers(Usage { bytes: edge_bytes, requests: edge_requests }),
+            edge_requests,
+            requests_without_swarm: edge_requests,
+            sent_bytes,
+            // Where there is an edge, most of what the origin sends only fills its cache.
+            played_bytes: edge_bytes.max(sent_bytes),
             ..Summary::default()
-        }
+        };
+        total.beyond(std::mem::replace(&mut self.0, total))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_video_that_the_origin_sends_is_billed_once_and_to_its_own_match() {
+        let stats = Some(RewindStats { sent_bytes: 900, ..RewindStats::default() });
+        let mut replay = RewindTally::default();
+        assert_eq!([(); 2].map(|()| replay.step(stats).sent_bytes), [900, 0]);
+
+        // The only live match is charged with all HTTP, and the replay's is paced over two readings.
+        let mut live = Tally::default();
+        let readings = [(100, 0), (600, 900), (500, 900)];
+        let billed = readings.map(|(sent, old)| live.less_old_video(sent, old, 1.0));
+        assert_eq!(billed.iter().sum::<u64>(), 300);
+    }
+
+    #[test]
+    fn a_servers_savings_are_the_sum_of_its_matches_though_one_has_saved_nothing() {
+        let of =
+            |played_bytes, sent_bytes| Summary { played_bytes, sent_bytes, ..Summary::default() };
+        let figures = Summary::figures_of_all(&[of(900, 100), of(100, 400)], Prices::default());
+        assert_eq!((figures[1].name, figures[1].value), ("saved_bytes", Some(800.0)));
     }
 }

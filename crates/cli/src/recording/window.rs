@@ -129,7 +129,7 @@ fn parse_span(text: &str) -> Option<TimeDelta> {
     };
     delta(match text.splitn(3, ':').try_fold(0.0, add) {
         Some(seconds) => Duration::try_from_secs_f64(seconds).ok()?,
-        None => humantime::parse_duration(text).ok()?,
+        None => crate::quantity::parse_length(text).ok()?,
     })
 }
 

@@ -26,6 +26,7 @@ mod replay_copies;
 mod requests;
 mod room;
 mod settings;
+mod sides;
 mod state;
 mod store;
 mod streams;

@@ -55,9 +55,8 @@ pub fn reading(streams: &Streams) -> Reading {
             sum("edge_bytes_per_second", "What they say that they draw"),
         ]);
     }
-    let total =
-        streams.listed().map(|(_, it)| it.summary()).fold(Summary::default(), Summary::plus);
-    figures.extend(total.figures(prices));
+    let summaries = Vec::from_iter(streams.listed().map(|(_, it)| it.summary()));
+    figures.extend(Summary::figures_of_all(&summaries, prices));
     // Much of a booking is not sent in a quiet passage, so the traffic alone would not show this.
     let has_queue = running().any(|it| it.figure("queued_viewers") > Some(0.0));
     let cap_booked = (has_queue && booked >= streams.host.budget.cap()).then(|| Warning {

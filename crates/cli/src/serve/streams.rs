@@ -17,15 +17,15 @@ use swarmcast_server::rewind::Rewind;
 use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::deletions::Deletions;
 use super::host::{Host, Running};
-use super::pages;
 use super::replay_copies::ReplayCopies;
 use super::state::State;
 use super::worker::{Changes, Order, Report};
-use crate::bill::{self, Bill, BillFile};
+use super::{pages, sides};
+use crate::bill::{self, IdleBill};
 use crate::directory::Entry;
 use crate::origin::dashboard::Flow;
 use crate::origin::reload::Target;
-use crate::origin::summary::{RewindTally, Summary};
+use crate::origin::summary::Summary;
 
 /// A stream that has failed is started again after this long.
 const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
@@ -46,9 +46,10 @@ pub struct Stream {
     fault: Option<(String, Instant)>,
     /// What its site last showed: its state, and whether the other server was heard.
     shown: Option<(State, bool)>,
-    replayed: RewindTally,
-    /// It is open only while the stream has no thread, which has its own.
-    replay_bill: Option<BillFile>,
+    /// It is added to only while the stream has no thread, which has its own.
+    replay_bill: IdleBill,
+    /// Which of the record's summaries is this server's.
+    side: usize,
 }
 
 impl Stream {
@@ -123,6 +124,7 @@ impl Stream {
 
     fn renew_site(&mut self, host: &Host, id: &StreamId) {
         let old = self.rewind().cloned();
+        self.replay_bill = IdleBill::default();
         (self.site, self.shown) = (host.site_of(id, &self.record.settings), None);
         self.rewind().zip(old).inspect(|(new, old)| new.take_ticket_count(old));
     }
@@ -138,8 +140,8 @@ impl Stream {
         }
         let is_due = self.fault.as_ref().is_none_or(|(_, at)| clock::now() - *at >= RETRY_INTERVAL);
         if self.record.stage == Stage::Open && self.running.is_none() && is_due {
-            self.replay_bill = None;
             let created = host.store.folder(id).create().context("its folder cannot be made");
+            sides::keep(&host.store.folder_of(id), self.side);
             self.renew_site(host, id);
             let (site, report) = (&mut self.site, self.report.clone());
             match created
@@ -149,19 +151,17 @@ impl Stream {
                 Err(error) => self.fail(id, &error),
             }
         }
-        // A replay has no thread to count it, or to be told of changes.
-        let replayed = self.rewind().filter(|_| self.running.is_none()).map(Rewind::stats);
-        let step = self.replayed.step(replayed);
-        if step != Summary::default() {
-            let mut report = self.report.lock();
-            let start = || BillFile::start(&host.store.folder_of(id), report.summary);
-            let file = self.replay_bill.get_or_insert_with(start);
-            report.summary = report.summary.plus(step);
-            file.update(Bill {
-                summary: report.summary,
-                prices: host.args.server.dashboard.prices,
-            });
+        let step = self.replay_bill.tally.step(self.rewind().map(Rewind::stats));
+        match &self.running {
+            _ if step == Summary::default() => {}
+            Some(running) => running.order(Order::Bill),
+            None => {
+                let (folder, prices) =
+                    (host.store.folder_of(id), host.args.server.dashboard.prices);
+                self.replay_bill.add(step, &mut self.report.lock().summary, (&folder, prices));
+            }
         }
+        // A replay has no thread to be told of changes.
         if let Some(rewind) = self.rewind().filter(|_| self.shown.is_none()) {
             rewind.require_tickets(self.record.settings.tickets);
             if self.record.stage > Stage::Open && self.running.is_none() {
@@ -172,7 +172,7 @@ impl Stream {
                 .chain(&host.changes_for(&self.record.settings))
                 .for_each(|it| rewind.apply(it));
         }
-        let own = &mut self.record.summaries[host.side()];
+        let own = &mut self.record.summaries[self.side];
         *own = own.latest(self.report.lock().summary);
         outcome.is_some()
     }
@@ -314,8 +314,10 @@ impl Streams {
             }
             let site = self.host.site_of(id, &record.settings);
             // After a crash, the bill is later than the catalogue.
-            let billed = bill::earlier_runs(&self.host.store.folder_of(id));
-            let summary = record.summaries[self.host.side()].latest(billed);
+            let folder = self.host.store.folder_of(id);
+            let billed = bill::earlier_runs(&folder);
+            let side = sides::of(&folder, (billed, record.summaries), self.host.side());
+            let summary = record.summaries[side].latest(billed);
             let report = Report { summary, ..Report::default() };
             let (record, report) = (record.clone(), Arc::new(report.into()));
             self.all.insert(
@@ -327,8 +329,8 @@ impl Streams {
                     report,
                     fault: None,
                     shown: None,
-                    replayed: Default::default(),
-                    replay_bill: None,
+                    replay_bill: IdleBill::default(),
+                    side,
                 },
             );
         }
@@ -383,15 +385,14 @@ impl Streams {
 
     fn save_summaries(&mut self) {
         self.saved = clock::now();
-        let side = self.host.side();
         // A disk that fails here fails the streams too, which say so.
         let _ = self.host.store.change(|catalogue| {
             for (id, stream) in &self.all {
                 if let Some(record) =
                     catalogue.streams.get_mut(id).filter(|it| it.stage < Stage::Removed)
                 {
-                    record.summaries[side] =
-                        record.summaries[side].latest(stream.report.lock().summary);
+                    let own = &mut record.summaries[stream.side];
+                    *own = own.latest(stream.report.lock().summary);
                 }
             }
             Ok::<_, Infallible>(())

@@ -25,7 +25,7 @@ pub fn mint(host: &Host, catalogue: &Catalogue, body: &[u8]) -> Result<Value, Ap
     let bad = |why: String| ApiResponse::error(400, why);
     let Request { stream, competition, relay, valid, subject } =
         super::body::parse(body).map_err(bad)?;
-    let valid = humantime::parse_duration(valid.as_deref().unwrap_or(ticket::USUAL_VALIDITY));
+    let valid = crate::quantity::parse_length(valid.as_deref().unwrap_or(ticket::USUAL_VALIDITY));
     let valid = valid
         .ok()
         .filter(|it| it.as_secs() > 0)

@@ -14,12 +14,14 @@ use swarmcast_proto::{Instant, Rate, SigningKey, TicketPolicy, TimeDelta};
 use swarmcast_server::gateway::Objects;
 use swarmcast_server::log::DataFolder;
 use swarmcast_server::monitor::Reading;
+use swarmcast_server::rewind::Rewind;
 use swarmcast_server::{Change, Encoders, Ingest, Server, SharedBudget};
 
 use super::Args;
 use super::settings::Settings;
+use crate::bill::IdleBill;
 use crate::origin::console::{self, Readings};
-use crate::origin::summary::Summary;
+use crate::origin::summary::{RewindTally, Summary};
 use crate::origin::{self, Parts};
 use crate::reporter::Reporter;
 use crate::status::Status;
@@ -34,6 +36,8 @@ pub enum Order {
     Change(Change),
     /// The other server has a use for this stream.
     Run,
+    /// Old video has been served, which an idle stream would not notice.
+    Bill,
     /// Tell viewers that it is over.
     End,
     /// Leave them waiting for a restart.
@@ -105,9 +109,12 @@ impl Cause {
 impl Worker {
     /// Returns once the stream has ended or been stopped.
     pub fn run(mut self, mut socket: WebRtc) -> Result<()> {
-        let mut cause = Cause::default();
+        let (mut cause, mut idle_bill) = (Cause::default(), IdleBill::default());
         loop {
             self.take_orders(&mut cause, None);
+            let step = idle_bill.tally.step(self.objects.rewind().map(Rewind::stats));
+            let prices = self.args.server.dashboard.prices;
+            idle_bill.add(step, &mut self.report.lock().summary, (&self.folder, prices));
             if cause.is_stopped || cause.ended.is_some() {
                 return Ok(());
             }
@@ -116,7 +123,8 @@ impl Worker {
             }
             if cause.is_wanted() {
                 self.report.lock().is_wanted = Cause::is_recent(cause.wanted_here);
-                socket = self.serve(socket, &mut cause)?;
+                idle_bill.close();
+                socket = self.serve(socket, &mut cause, &mut idle_bill.tally)?;
                 let mut report = self.report.lock();
                 *report = Report { summary: report.summary, ..Report::default() };
             } else {
@@ -138,6 +146,7 @@ impl Worker {
                     self.changes.add(change);
                 }
                 Order::Run => cause.wanted_there = Some(clock::now()),
+                Order::Bill => {}
                 Order::End => {
                     self.encoders.hang_up();
                     cause.ended.get_or_insert_with(clock::now);
@@ -174,7 +183,12 @@ impl Worker {
         Ok(server)
     }
 
-    fn serve(&mut self, socket: WebRtc, cause: &mut Cause) -> Result<WebRtc> {
+    fn serve(
+        &mut self,
+        socket: WebRtc,
+        cause: &mut Cause,
+        rewound: &mut RewindTally,
+    ) -> Result<WebRtc> {
         let (mut status, mut reporter) = (Status::without_line(), Reporter::new(None));
         let mut server = self.open(socket, &status)?;
         let mut readings = Readings::after(
@@ -182,6 +196,7 @@ impl Worker {
             self.args.server.dashboard.prices,
             &self.folder,
         );
+        readings.tally.rewound = *rewound;
         server.run(|server| {
             self.take_orders(cause, Some(server));
             console::tell_events(server, &status);
@@ -196,7 +211,8 @@ impl Worker {
             if cause.is_stopped { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         readings.count(&server.snapshot(), TimeDelta::ZERO);
-        self.report.lock().summary = readings.summary();
+        (self.report.lock().summary, *rewound) =
+            (readings.tally.corrected(), readings.tally.rewound);
         Ok(server.into_socket())
     }
 

@@ -83,6 +83,8 @@ struct State {
     next_urgent_reply: Instant,
     /// Their rate over about a second, in bytes a second.
     reply_rate: f64,
+    /// The old video that the server has sent, of all its streams.
+    sent_bytes: u64,
 }
 
 fn with_overhead(bytes: u64) -> u64 {
@@ -233,6 +235,14 @@ impl Spending {
 }
 
 impl RewindBudget {
+    pub(super) fn note_sent(&self, bytes: u64) {
+        self.0.lock().sent_bytes += bytes;
+    }
+
+    pub(super) fn sent_bytes(&self) -> u64 {
+        self.0.lock().sent_bytes
+    }
+
     /// For a server with this `cap`, and no stream running yet.
     pub fn new(cap: Rate, edge_budget: Option<Rate>) -> Self {
         Self(Arc::new(Mutex::new(State { cap, edge_budget, ..State::default() })))

@@ -63,6 +63,8 @@ pub struct RewindStats {
     pub edge_requests: u64,
     /// The bytes that the origin has sent, to viewers or to the edge.
     pub sent_bytes: u64,
+    /// The same for all of the server's streams.
+    pub all_sent_bytes: u64,
     /// Leases that there was no room for.
     pub refusals: u64,
     /// The other origin's video cannot be stored here.
@@ -161,6 +163,7 @@ impl Rewind {
             edge_bytes: self.0.edge_bytes.load(Relaxed),
             edge_requests: self.0.edge_requests.load(Relaxed),
             sent_bytes: self.0.sent_bytes.load(Relaxed),
+            all_sent_bytes: self.0.budget.sent_bytes(),
             refusals: self.0.refusals.load(Relaxed),
             is_copy_failing: self.0.mirror.as_ref().is_some_and(|it| it.progress().is_failing),
         }
@@ -240,8 +243,13 @@ impl Rewind {
         // The disk too is read no faster than this.
         let wait = budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)?;
         let records = archive.read_records(first, count).map_err(|_| Refusal::NotHere)?;
-        self.0.sent_bytes.fetch_add(bytes, Relaxed);
+        self.note_sent(bytes);
         Ok(Paced { body: records.concat(), wait })
+    }
+
+    fn note_sent(&self, bytes: u64) {
+        self.0.sent_bytes.fetch_add(bytes, Relaxed);
+        self.0.budget.note_sent(bytes);
     }
 
     /// Answers the other origin's request for what it lacks, and says whether the cap has room kept for that.

@@ -96,7 +96,7 @@ impl Rewind {
         let entries = self.0.archive.index().entries(first, count).ok_or(Refusal::NotHere)?;
         let bytes = (share * entries.iter().map(|it| f64::from(it.len)).sum::<f64>()) as u64;
         let wait = self.0.budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)?;
-        self.0.sent_bytes.fetch_add(bytes, Relaxed);
+        self.note_sent(bytes);
         Ok(wait)
     }
 }

@@ -3,6 +3,7 @@
 //! Whoever runs it gives it [`Change`]s, and takes [`Event`]s and [`Snapshot`]s. It prints nothing
 //! and reads no settings.
 
+mod arrivals;
 mod backlog;
 mod change;
 mod clock_file;
@@ -272,6 +273,7 @@ impl Server {
             max_delay: origin.max_delay(),
             cap: origin.cap(),
             sent: self.driver.sent(),
+            share_of_http: self.member.as_ref().map_or(1.0, |it| it.share_of_common),
             drops: self.driver.drops().clone(),
         }
     }

@@ -5,6 +5,7 @@ use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::wire::manifest_fields::REWIND_FROM_S;
 use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
 
+use super::arrivals::Arrivals;
 use super::backlog::{Backlog, Polled};
 use super::snapshot::{DeclaredRate, PipelineSnapshot};
 use crate::gateway::{HlsPackager, Objects};
@@ -33,6 +34,7 @@ pub struct Pipeline {
     bitrates: Vec<Rate>,
     declared_rates: [Option<DeclaredRate>; MAX_RENDITIONS],
     read_bytes: u64,
+    arrivals: Arrivals,
 }
 
 impl Pipeline {
@@ -57,6 +59,7 @@ impl Pipeline {
             bitrates,
             declared_rates: Default::default(),
             read_bytes: 0,
+            arrivals: Arrivals::default(),
         }
     }
 
@@ -149,6 +152,7 @@ impl Pipeline {
         let Part { rendition, came, ref bytes, keyframe, frames, .. } = *part;
         origin.ingest_frames(clock::now(), rendition, came, bytes, keyframe, frames);
         self.read_bytes += bytes.len() as u64;
+        self.arrivals.note(clock::now());
     }
 
     /// Tells the origin the height and the declared rate of the rendition that `keyframe` is in.
@@ -225,6 +229,7 @@ impl Pipeline {
         PipelineSnapshot {
             has_ended: self.ingest.is_none(),
             read_bytes: self.read_bytes,
+            has_input: self.arrivals.is_flowing(clock::now()),
             encoders: self.ingest.as_ref().and_then(Ingest::encoders),
             damage: self.damage,
             input_lag: self.ingest.as_ref().and_then(Ingest::lag),

@@ -112,6 +112,7 @@ impl SharedBudget {
             number: state.last_number,
             last: None,
             common_rate: 0.0,
+            share_of_common: 0.0,
             input_rate: Rate::ZERO,
             left_of_edge: None,
             inherited: (Rate::ZERO, Instant::LONG_AGO),
@@ -127,6 +128,8 @@ pub(super) struct Member {
     last: Option<(Instant, u64)>,
     /// The rate of those, in bytes a second.
     common_rate: f64,
+    /// The part of them that counts as this stream's.
+    pub share_of_common: f64,
     pub input_rate: Rate,
     /// What old video leaves of the edge's budget, for all the streams together.
     pub left_of_edge: Option<Rate>,
@@ -200,7 +203,8 @@ impl Member {
         usage.fetched = (fill + leased).as_bytes_per_sec() as f64;
         usage.calls *= kept;
         usage.booked = on_cap.needed;
-        driver.socket_mut().set_common_share(self.common_share(&state.streams));
+        self.share_of_common = self.common_share(&state.streams);
+        driver.socket_mut().set_common_share(self.share_of_common);
     }
 
     /// Objects are laid to the streams that have promised them, and the rest to those that are being called.

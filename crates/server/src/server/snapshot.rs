@@ -39,6 +39,8 @@ pub struct Snapshot {
     pub cap: Rate,
     /// All the bytes that it has sent.
     pub sent: u64,
+    /// The share of the server's HTTP that is being counted in those. Other streams have the rest.
+    pub share_of_http: f64,
     /// What it has dropped, and why.
     pub drops: DropCounters,
 }
@@ -59,6 +61,8 @@ pub struct PipelineSnapshot {
     pub has_ended: bool,
     /// All the bytes that have come in.
     pub read_bytes: u64,
+    /// More have come lately, or its next fragment is not yet overdue.
+    pub has_input: bool,
     /// How many encoders are connected, if it takes any by SRT or RTMP.
     pub encoders: Option<usize>,
     /// What was lost of the bytes.

@@ -51,6 +51,7 @@ function drawPanel(panel, view) {
   const text = ({ read }) => (read(reading) === null ? "–" : panel.format(read(reading)));
   section.querySelector("strong").textContent = panel.headline?.(reading) ?? text(panel.lines[0]);
   section.querySelector(".headline span").textContent = panel.aside(reading);
+  section.querySelector(".headline").title = panel.aside(reading);
   const entry = (line) =>
     listItem(`${line.name} ${text(line)}`, `${line.colour} ${line.limit ? "limit" : ""}`);
   section.querySelector(".legend").replaceChildren(...panel.lines.map(entry));

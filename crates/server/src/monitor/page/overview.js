@@ -34,7 +34,7 @@ export function headlines(it) {
   const budget = it.edge_budget_bytes_per_second;
   return [
     { title: "Watching", figure: count(it.viewers), aside: `${count(it.queued_viewers)} waiting` },
-    { title: "Pictures on time", figure: knownPercent(it.on_time_ratio), aside: "99% is promised" },
+    { title: "Delivered on time", figure: knownPercent(it.on_time_ratio), aside: "99% is promised" },
     usage("Cap in use", it.egress_bytes_per_second, it.cap_bytes_per_second),
     ...(budget ? [usage("Edge’s budget in use", it.edge_bytes_per_second, budget)] : []),
     {
@@ -78,7 +78,7 @@ export const matchColumns = {
  * @returns {string[]}
  */
 export function warningsOf({ warnings, streams = [] }) {
-  const ofMatch = (/** @type {Reading} */ { name, reading }) =>
-    reading ? warningsOf(reading).map((text) => `${name}: ${text}`) : [];
+  const ofMatch = (/** @type {Reading} */ { title, reading }) =>
+    reading ? warningsOf(reading).map((text) => `${title}: ${text}`) : [];
   return [...warnings.map((/** @type {Reading} */ it) => it.text), ...streams.flatMap(ofMatch)];
 }

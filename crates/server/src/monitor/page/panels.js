@@ -221,10 +221,10 @@ export const panels = [
     title: "Bytes by source",
     format: gigabytes,
     least: 1e8,
-    headline: (it) => gigabytes(it.bill_played_bytes),
+    headline: (it) => gigabytes(it.played_bytes_total),
     aside: (it) => `played in ${digits(it.bill_viewer_hours, 3)} viewer-hours`,
     lines: [
-      { name: "Viewers", colour: "green", read: (it) => it.bill_peer_bytes },
+      { name: "Viewers", colour: "green", read: (it) => it.saved_bytes },
       { name: "Edge", colour: "blue", read: (it) => it.bill_edge_bytes },
       { name: "Origin", colour: "violet", read: (it) => it.bill_origin_bytes },
       { name: "Relays", colour: "amber", read: (it) => it.bill_relay_bytes },

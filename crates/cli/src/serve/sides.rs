@@ -1,0 +1,44 @@
+//! Which of a stream's two summaries is this server's. A folder stays on the side where it began,
+//! whatever part its server is given later. See journal 2353.
+
+use std::path::Path;
+
+use swarmcast_server::durable::{self, Readers};
+
+use crate::origin::summary::Summary;
+
+const FILE: &str = "bill.side";
+
+/// For a `folder` that has `billed` so much, on a server that is now on the `present` side.
+pub fn of(folder: &Path, (billed, summaries): (Summary, [Summary; 2]), present: usize) -> usize {
+    let parse = |bytes: &[u8]| serde_json::from_slice(bytes).ok().filter(|&side: &usize| side < 2);
+    durable::load(&folder.join(FILE), parse).ok().flatten().unwrap_or_else(|| {
+        let is_ours = |&side: &usize| billed.began_with(&summaries[side]);
+        let side = [present, 1 - present].into_iter().find(is_ours).unwrap_or(present);
+        keep(folder, side);
+        side
+    })
+}
+
+pub fn keep(folder: &Path, side: usize) {
+    let path = folder.join(FILE);
+    if !path.exists() {
+        // With no folder there is no bill, and a disk that fails is reported by the stream.
+        let _ = durable::replace(&path, side.to_string().as_bytes(), Readers::Anyone);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_promoted_standby_keeps_its_side_with_a_bill_of_release_0_5_or_with_none() {
+        let began = |at: u64| serde_json::from_str(&format!(r#"{{"began": {at}}}"#)).unwrap();
+        let summaries = [began(1), began(2)];
+        let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        assert_eq!(of(old.path(), (summaries[1], summaries), 0), 1);
+        let sides = [1, 0].map(|present| of(new.path(), (Summary::default(), summaries), present));
+        assert_eq!(sides, [1, 1]);
+    }
+}
