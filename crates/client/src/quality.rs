@@ -25,8 +25,13 @@ pub enum Quality {
 }
 
 impl Quality {
+    /// Unlike a [pick](Self::pick), it is in force before the renditions are known.
     pub(crate) fn ceiling(self) -> Ceiling {
-        let bitrate = if let Self::AtMost(rate) = self { Some(rate) } else { None };
+        let bitrate = match self {
+            Self::AtMost(rate) | Self::Nearest(rate) => Some(rate),
+            Self::Lowest => Some(Rate::ZERO),
+            Self::Auto | Self::Best | Self::Id(_) => None,
+        };
         Ceiling { bitrate, screen: None }
     }
 
@@ -41,5 +46,17 @@ impl Quality {
             Self::Id(id) => return Some(id),
         };
         picked.map(|rendition| rendition.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_low_choice_binds_before_the_renditions_are_known() {
+        let rate = Rate::kbps(500);
+        let limits = [Quality::Lowest, Quality::Nearest(rate)].map(|it| it.ceiling().bitrate);
+        assert_eq!(limits, [Some(Rate::ZERO), Some(rate)]);
     }
 }

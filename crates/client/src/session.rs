@@ -117,6 +117,9 @@ impl Session {
         config.http = fetcher.sources();
         let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
         driver.role_mut().set_uses_peers(settings.uses_peers);
+        if settings.quality != Quality::Auto {
+            driver.role_mut().await_renditions(clock::now());
+        }
         routes.apply(&mut driver, local.port());
         let port_map = settings.map_port(local, origin);
         let addresses = origin.is_ipv6().then(|| bootstrap::resolve(name, settings.listen));
@@ -125,7 +128,7 @@ impl Session {
             .flatten()
             .flatten()
             .find(|it| it.is_ipv4() && local_ip_towards(*it).is_err());
-        Ok(Self {
+        let mut session = Self {
             driver,
             link: link.clone(),
             fetcher,
@@ -139,7 +142,9 @@ impl Session {
             dns,
             pinned: None,
             port_map,
-        })
+        };
+        session.follow_quality(None);
+        Ok(session)
     }
 
     /// See [`Viewer::resume`].

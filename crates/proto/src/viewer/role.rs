@@ -59,11 +59,12 @@ impl Viewer {
         if !self.all().any(is_ours) {
             return false;
         }
+        let is_currents = is_ours(&self.current);
+        let was_awaited = now < std::mem::replace(&mut self.host.awaits_ladder, Instant::LONG_AGO);
         if response.swarms.is_empty() {
             self.forget_ladder(now, net);
             return false;
         }
-        let is_currents = is_ours(&self.current);
         let can_fetch = self.config.http == HttpSources::Edge && !self.current.is_edge_down();
         self.policy.edge_room = Rate::kbps(if can_fetch { response.edge_room.into() } else { 0 });
         self.policy.on_loads(now, &response.swarms);
@@ -72,7 +73,8 @@ impl Viewer {
             && self.config.profile.has_screen()
             && !self.current.mesh().join.is_admitted()
             && !self.current.flow().receiver.is_following()
-            && response.decision != AdmissionDecision::AnnounceAck;
+            // A viewer with no peers gets no other answer.
+            && (response.decision != AdmissionDecision::AnnounceAck || was_awaited);
         let upload = &self.current.flow().upload;
         let is_full =
             matches!(response.decision, AdmissionDecision::Queued(_) | AdmissionDecision::Full);

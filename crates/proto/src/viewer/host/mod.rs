@@ -36,6 +36,8 @@ pub(super) struct Host {
     pub profile: Profile,
     /// Whether its owner lets it be in a swarm.
     pub uses_peers: bool,
+    /// Until then nothing is fetched, unless a tracker says which renditions there are.
+    pub awaits_ladder: Instant,
     pub links: Links,
     pub uplink: Uplink,
     pub home: HomePrefixes,
@@ -64,6 +66,7 @@ impl Host {
             if links.own().traverses_nats { FilterTest::Over } else { FilterTest::Ready };
         Self {
             profile: config.profile,
+            awaits_ladder: Instant::LONG_AGO,
             uses_peers: true,
             uplink: Uplink::new(&config.params.congestion, links.own(), config.max_upload, now),
             links,
