@@ -1,4 +1,4 @@
-//! Why a named stream has no video, as its servers say at `/status`.
+//! Why a stream has no video, as its servers say at `/status`.
 //!
 //! A match that has been ended signs nothing more, so only this tells a viewer who comes later.
 
@@ -6,13 +6,15 @@ use std::thread::{self, JoinHandle};
 
 use swarmcast_node::clock;
 use swarmcast_node::http_client::probe;
-use swarmcast_proto::{Instant, StreamUrl, TimeDelta};
+use swarmcast_proto::{Instant, Refusal, StreamUrl, TimeDelta};
 
-use crate::State::{Connecting, Live};
+use crate::State::{Connecting, Live, Refused};
 use crate::Stats;
 
 /// A takeover is over sooner, so its whole audience does not ask.
 const FIRST_PAUSE: TimeDelta = TimeDelta::secs(3);
+/// A lone origin is asked only whether it is over, and must hear nothing of those whom its trackers let in.
+const FIRST_PAUSE_UNNAMED: TimeDelta = TimeDelta::secs(15);
 const LONGEST_PAUSE: TimeDelta = TimeDelta::secs(30);
 const PAUSE_PER_TIME_WAITED: f64 = 0.2;
 
@@ -59,11 +61,13 @@ impl OffAirWatch {
     pub fn update(&mut self, stats: &Stats) {
         let has_played = std::mem::replace(&mut self.played, stats.played) < stats.played;
         // A server that queues us or turns us away has said why, and is spared the question.
-        let is_waiting = !has_played && matches!(stats.state, Connecting | Live);
+        // But it is the viewer that calls itself underfed, which with no video it always is.
+        let is_waiting =
+            !has_played && matches!(stats.state, Connecting | Live | Refused(Refusal::Underfed));
         let now = clock::now();
-        let pause =
-            (now - self.since).scaled(PAUSE_PER_TIME_WAITED).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        if !is_waiting || self.link.name.is_none() {
+        let least = if self.link.name.is_some() { FIRST_PAUSE } else { FIRST_PAUSE_UNNAMED };
+        let pause = (now - self.since).scaled(PAUSE_PER_TIME_WAITED).clamp(least, LONGEST_PAUSE);
+        if !is_waiting {
             (self.since, self.asked, self.asking, self.answer) = (now, now, None, None);
         } else if let Some(asking) = self.asking.take_if(|it| it.is_finished()) {
             self.answer = asking.join().ok().flatten();
@@ -85,7 +89,8 @@ impl OffAirWatch {
     }
 
     pub fn cause(&self) -> Option<OffAir> {
-        match self.answer? {
+        // Only `swarmcast serve` knows whether an earlier run had begun.
+        match self.answer.filter(|_| self.link.name.is_some())? {
             State::OffAir(cause) => Some(cause),
             State::Live | State::Over => None,
         }
@@ -102,4 +107,18 @@ fn ask(link: &StreamUrl, server: &str) -> Option<State> {
         "waiting for input" => State::OffAir(OffAir::NotBegun),
         _ => State::Live,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_underfed_viewer_of_a_lone_origin_keeps_what_it_was_told() {
+        let key = hex::encode(swarmcast_proto::SigningKey::from_bytes(&[1; 32]).stream().0);
+        let link = format!("swarmcast://{key}@127.0.0.1:7350").parse().unwrap();
+        let mut watch = OffAirWatch { answer: Some(State::Over), ..OffAirWatch::new(&link) };
+        watch.update(&Stats { state: Refused(Refusal::Underfed), ..Stats::default() });
+        assert!(watch.is_over());
+    }
 }

@@ -92,6 +92,14 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
     let Some(&address) = addresses.first() else { return findings };
     let (port, key) = (address.port(), (role != Role::Tracker).then_some(&link.stream));
 
+    // A bad certificate is not a closed port, so what fails with TLS is tried without.
+    let reply = match probe::get(&format!("{}{}/status", probe::origin_url(name), link.path())) {
+        Err(_) if port == 443 => probe::get(&format!("http://{name}{}/status", link.path())),
+        reply => reply,
+    };
+    let status = reply.as_ref().ok().and_then(|it| serde_json::from_slice::<Status>(&it.body).ok());
+    let is_over = status.as_ref().is_some_and(|it| it.state == "over" && is_of(link, &it.stream));
+
     let answer = udp::ask(address, link, key);
     findings.push(match &answer {
         Ok(answer) if answer.is_genuine => {
@@ -101,6 +109,7 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
             "it answers, but does not hold the link's key",
             "Get the current link. A standby needs a copy of the origin's key file.",
         ),
+        Err(_) if is_over => check("udp").skip("the broadcast is over, so there is no swarm"),
         Err(error) => check("udp").fail(
             format!("no answer from {address}: {error}"),
             format!("See that it runs, and that UDP port {port} is open both there and here."),
@@ -108,12 +117,6 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
     });
     findings.push(check_ipv6(check("ipv6"), &addresses, |it| udp::ask(it, link, key).is_ok()));
 
-    // A bad certificate is not a closed port, so what fails with TLS is tried without.
-    let reply = match probe::get(&format!("{}{}/status", probe::origin_url(name), link.path())) {
-        Err(_) if port == 443 => probe::get(&format!("http://{name}{}/status", link.path())),
-        reply => reply,
-    };
-    let status = reply.as_ref().ok().and_then(|it| serde_json::from_slice::<Status>(&it.body).ok());
     let holds_key = role != Role::Tracker && answer.as_ref().is_ok_and(|it| it.is_genuine);
     findings.push(match &reply {
         Ok(reply) if holds_key && !status.as_ref().is_some_and(|it| is_of(link, &it.stream)) => {
