@@ -163,6 +163,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn a_player_that_is_fed_in_fragments_is_not_frozen() {
+        let mut meter = ScreenMeter::new(&SurveyParams::DEFAULT, at(0));
+        for ms in (0..20_000).step_by(100) {
+            meter.on_feed(at(ms), Some((at(ms - ms % 2_000), AGE)));
+        }
+        assert!(meter.frozen.0 < TimeDelta::secs(5), "known issue: it counts each wait");
+    }
+
+    #[test]
     fn hiccups_the_first_wait_and_the_wait_for_a_tap_are_not_freezes() {
         let report = on_screen("..........>...>tttttttttt>....");
         assert_eq!((report.viewing, report.frozen, report.picture_age), (Viewing::Playing, 0, 20));
