@@ -47,8 +47,12 @@ fn twins_by_another_clock(
             first[ours].is_of_session(&first[like.ours])
                 && second[theirs].is_of_session(&second[like.theirs])
         };
+        // Near ones have been judged already, unless undoing a step has only now brought them near.
+        let recurs = |groups: &[Group]| {
+            groups.iter().filter(|it| it.picture == first[like.ours].picture).count() > 1
+        };
         if !like.is_unique
-            || size(like.lag) <= MAX_LAG
+            || (size(like.lag) <= MAX_LAG && (recurs(first) || recurs(second)))
             || around.iter().flatten().any(has_same_clocks)
         {
             return None;

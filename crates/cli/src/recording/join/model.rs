@@ -161,7 +161,8 @@ fn one_encoders_match_is_joined_whole_and_once_after_whatever_came_before_it() {
     let [shown, hidden] = [false, true].map(|is_hidden| LostSource { is_hidden });
     let faults =
         [Restart, shown, hidden, BackupEncoder, LostDatagrams, Reboot(30), Reboot(-47), Reboot(4)];
-    for seed in 0..SEEDS {
+    // In the last, small steps of one clock add up to a large one.
+    for seed in (0..SEEDS).chain([9_464]) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         // Only the clocks can tell a rehearsal from the match, or date a run of the log.
         let earlier = if random.random() { random.random_range(3..40) } else { 0 };
