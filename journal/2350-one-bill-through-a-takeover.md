@@ -10,7 +10,7 @@ A tracker now keeps a total for each origin, and sends each its own every second
 |---|---|
 | One total | 172% |
 | A total for each origin | 96 and 97%. The tracker's own had 99.6%, so the rest died unsaved with the origin. |
-| The same, and what was sent within 0.6 s of the origin's last word goes to the next | 99.8% |
+| The same, and what was sent within 0.6 s of the origin's last word goes to the next | 99.8 and 97.6% |
 
 Sending one total to both, and having only the active origin bill it, is simpler. But both are active while they are parted.
 
