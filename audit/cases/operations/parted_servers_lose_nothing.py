@@ -59,10 +59,9 @@ def request(server):
         new = {**settings, "stage": 0, "folder": answer["recording"].split("/", 1)[1]}
         confirmed.setdefault(answer["link"], new).update(change)
         return
-    if kind == "delete" and len(seen) == 1:
-        name = seen[0]["id"]
-    method, target = ("POST", f"{name}/end") if kind == "end" else ("DELETE", f"{name}?recording={kind}")
-    if seen and call(server, method, f"streams/{target}")[0] == 200:
+    targets = [it["id"] for it in seen] if kind == "delete" else [name]
+    method, ending = ("POST", "/end") if kind == "end" else ("DELETE", f"?recording={kind}")
+    if seen and all(call(server, method, f"streams/{it}{ending}")[0] == 200 for it in targets):
         for stream in (confirmed[it["link"]] for it in seen):
             stream["stage"] = max(stream["stage"], 1 + ["end", "keep", "delete"].index(kind))
 

@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
 import { playClip } from "./clip.js";
 import { here } from "./network.js";
+import { eventually } from "./polling.js";
 
 export const SWARMCAST = process.env.SWARMCAST ?? here("../../../target/debug/swarmcast");
 export const DIST = process.env.DIST ?? here("../../dist");
@@ -46,6 +47,9 @@ export class Origin {
     this.process = await start(this.host, ["origin", "--data", this.data, ...flags]);
     this.began ??= Date.now();
     if (this.frames) playClip(this.frames, this.process.stdin, this.began);
+    // Its first words come before its TCP port is open.
+    const offersPage = () => this.process.log.some((line) => line.includes("Watch in a browser"));
+    if (flags.includes("--page")) await eventually(offersPage);
   }
 
   async crash() {

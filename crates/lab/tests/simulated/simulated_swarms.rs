@@ -38,14 +38,8 @@ fn swarms_keep_every_promise_under_random_faults_and_recover_afterwards() {
 
 #[test]
 fn swarms_keep_every_promise_through_bursts_competing_tcp_and_hiccups_too() {
-    for (first, count) in [(1_000_000, 1), (1_000_002, 4)] {
-        let seeds = soak::Options { first, count, threads: NonZeroUsize::new(4) };
-        assert_eq!(
-            soak::run(&seeds, |failure| eprintln!("{failure}")),
-            0,
-            "seeds failed, as above"
-        );
-    }
+    let seeds = soak::Options { first: 1_000_000, count: 6, threads: NonZeroUsize::new(4) };
+    assert_eq!(soak::run(&seeds, |failure| eprintln!("{failure}")), 0, "seeds failed, as above");
 }
 
 /// Its latecomers' figure varies with the nodes' draws, so that alone is a rate, as in `seeds.rs`.
