@@ -870,6 +870,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1888. A join repeated a frame of sound](1888-a-join-repeated-sound.md)
 - [1889. Interrupted exports left their drafts behind](1889-abandoned-drafts.md)
 - [1890. `export` said falsely that the log may have more](1890-a-false-note-of-the-log.md)
+- [1891. An MP4's first sound was misplaced](1891-a-clips-first-sound.md)
 - [1900. An edge trusts a tracker only for minutes, and only one with a key](1900-an-edge-trusts-a-tracker-for-minutes.md)
 - [1901. The edge's key was in nginx's error log](1901-the-edges-key-in-a-log.md)
 - [1902. A player's address behind a cache](1902-who-is-behind-the-edge.md)
@@ -917,9 +918,27 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1973. Players that had left kept their places at `watch`](1973-departed-players-kept-their-places.md)
 - [1974. A pasted certificate chain lost its intermediate](1974-pasted-certificates.md)
 - [1975. A certificate for another name replaced a good one](1975-a-useless-renewal.md)
+- [1976. A second reading of the tests that changed after 0.5.0](1976-a-second-reading-of-changed-tests.md)
 - [2300. A relay left at half-time](2300-a-relay-left-at-half-time.md)
 - [2301. A relay with an expired link stayed ready](2301-a-relay-with-an-expired-link-stayed-ready.md)
 - [2302. UDP that is blocked on air](2302-udp-that-is-blocked-on-air.md)
 - [2303. Apps went on calling a stopped tracker](2303-apps-went-on-calling-a-stopped-tracker.md)
+- [2304. An abandoned run was named as the successor](2304-an-abandoned-run-was-named-as-successor.md)
+- [2305. A standby that could not send](2305-a-standby-that-could-not-send.md)
+- [2306. Nobody signed the end](2306-nobody-signed-the-end.md)
+- [2307. A relay out of reach](2307-a-relay-out-of-reach.md)
+- [2308. Places on the edge after a takeover](2308-places-after-a-takeover.md)
+- [2309. The queue took the places after an outage](2309-the-queue-took-the-places-after-an-outage.md)
+- [2350. One bill through a takeover](2350-one-bill-through-a-takeover.md)
+- [2351. The bill had what the edge did not send](2351-what-the-edge-did-not-send.md)
+- [2352. Old video was billed as nothing, or to another match](2352-old-video-on-the-bill.md)
+- [2353. A promoted standby counted its part twice](2353-a-promoted-standbys-summary.md)
+- [2354. The dashboard read NaN, and its total was not the sum of its rows](2354-the-dashboards-sums.md)
+- [2355. An origin fed in fragments was unready half the time](2355-input-in-fragments.md)
+- [2356. One failed write ended the log](2356-one-failed-write.md)
+- [2357. A length of time caused a panic](2357-a-length-that-panics.md)
+- [2358. A steady queue was miscounted](2358-a-short-queue-is-counted.md)
+- [2359. `--quality lowest` began on the best rendition](2359-quality-from-the-start.md)
+- [2360. Apps were not told that a broadcast had not begun, or was over](2360-why-an-app-has-no-video.md)
 
 <!-- End of the list. -->
