@@ -5,7 +5,7 @@
 //! of a segment's number and its length, both u64 LE. The slots are not synced. After a power cut they
 //! may therefore say less than the log holds, but never more.
 //!
-//! The first slot may hold a [mark](NOTES_DELETIONS) instead.
+//! Each run's slot follows a [mark](NOTES_DELETIONS), until a release that writes none has had the folder.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -60,7 +60,8 @@ impl EndsFile {
 
     /// Whether the oldest segments can have been deleted on purpose only if a note says so.
     pub fn notes_deletions(&self) -> bool {
-        fs::read(&self.path).is_ok_and(|it| it.starts_with(&frame(NOTES_DELETIONS)))
+        let (bytes, mark) = (fs::read(&self.path).unwrap_or_default(), frame(NOTES_DELETIONS));
+        !bytes.is_empty() && bytes.chunks(2 * SLOT_BYTES).all(|run| run.starts_with(&mark))
     }
 
     /// A finding for each slot that cannot be read. One of zeros is a write that a power cut undid.
@@ -84,7 +85,11 @@ impl EndsFile {
             Some(slot) => slot,
             None => {
                 let file = File::options().write(true).open(&self.path)?;
-                let offset = file.metadata()?.len().next_multiple_of(SLOT_BYTES as u64);
+                let mut offset = file.metadata()?.len().next_multiple_of(SLOT_BYTES as u64);
+                if offset.is_multiple_of(2 * SLOT_BYTES as u64) && self.notes_deletions() {
+                    file.write_all_at(&frame(NOTES_DELETIONS), offset)?;
+                    offset += SLOT_BYTES as u64;
+                }
                 self.slot.insert((file, offset))
             }
         };

@@ -292,3 +292,16 @@ fn zeros_that_a_power_cut_leaves_are_no_flaw_unless_they_replace_what_was_synced
     data.record(Source::Encoder, 3);
     assert_ne!(data.read().flaws, 0);
 }
+
+#[test]
+fn a_missing_first_file_is_no_flaw_once_an_older_release_has_run_on_a_new_folder() {
+    let mut data = Data::new();
+    (0..2).for_each(|_| _ = data.record(Source::Encoder, 8));
+    fs::remove_file(&data.input_files()[0]).unwrap();
+    assert_eq!(data.read().flaws, 1);
+    // Such a run adds a slot with no mark before it.
+    edit(&data.folder.path().join("input.ends"), |it| it.extend_from_within(it.len() - 36..));
+    assert_eq!(data.read().flaws, 0);
+    data.record(Source::Encoder, 2);
+    assert_eq!(data.read().flaws, 0);
+}
