@@ -52,6 +52,9 @@ impl WriterThread {
             forecaster: Forecaster::new(Instant::now()),
             synced_at: Instant::now(),
             unsynced_bytes: 0,
+            uncovered_bytes: 0,
+            last_write_bytes: 0,
+            deferred_bytes: 0,
         };
         let tap = InputTap { shared: shared.clone(), log_segment };
         (Self { shared, thread: vital::spawn(|| writer.run()), last_sent: None }, tap)
@@ -94,6 +97,12 @@ struct Writer {
     synced_at: Instant,
     /// Of the input and the log together.
     unsynced_bytes: u64,
+    /// Of the log, those that have been taken from the queue and are in no cover yet.
+    uncovered_bytes: u64,
+    /// Those of its last write before them, which only the next write's cover takes in.
+    last_write_bytes: u64,
+    /// Those that have been synced, and not yet counted against `--retain`.
+    deferred_bytes: u64,
 }
 
 /// A time in which all input is saved.
@@ -123,6 +132,7 @@ impl Writer {
             drop(queue);
             let last_sent = sent.last().map(|&(_, sent)| sent);
             self.open_log_segment = last_sent.map(|it| it.open_segment).or(self.open_log_segment);
+            self.uncovered_bytes = sent.iter().map(|(_, it)| it.bytes).sum();
             let mut sent = sent.into_iter().peekable();
             for (saved, record) in records.into_iter().enumerate() {
                 // The log is covered as a backlog is saved, so that trimming it makes room for the rest.
@@ -192,6 +202,8 @@ impl Writer {
 
     fn on_sent(&mut self, Sent { run, time, open_segment, bytes }: Sent, keeps_log: bool) {
         self.unsynced_bytes += bytes;
+        self.uncovered_bytes -= bytes;
+        self.last_write_bytes = bytes;
         let has_input = |it: &&mut Stretch| it.segments.next_number() > it.first_segment;
         let stretch = self.stretch.as_mut().filter(has_input);
         if keeps_log || stretch.is_none() {
@@ -221,8 +233,9 @@ impl Writer {
         if let Some(Err(error)) = self.stretch.as_mut().map(|it| it.sync(&self.data)) {
             self.fail(&error);
         }
+        let written = self.take_written();
         let mut space = self.space.lock();
-        let notices = space.tidy(mem::take(&mut self.unsynced_bytes));
+        let notices = space.tidy(written);
         let (is_full, forecast) =
             (space.is_full(), self.forecaster.update(Instant::now(), &mut space));
         drop(space);
@@ -241,6 +254,17 @@ impl Writer {
         news.notices.extend(notices.into_iter().chain(forecast));
         news.filling = self.forecaster.warning();
         self.synced_at = Instant::now();
+    }
+
+    /// The bytes to count against `--retain` now. While the log is far ahead of its cover it cannot be
+    /// trimmed, and input would be deleted in its place, so the count waits a little.
+    fn take_written(&mut self) -> u64 {
+        const MOST_DEFERRED_BYTES: u64 = 8_000_000;
+        self.deferred_bytes += mem::take(&mut self.unsynced_bytes);
+        let queued: u64 = self.shared.queue.lock().sent.iter().map(|(_, it)| it.bytes).sum();
+        let waits = self.last_write_bytes + self.uncovered_bytes + queued > 2 * self.segment_bytes
+            && self.deferred_bytes < MOST_DEFERRED_BYTES;
+        if waits { 0 } else { mem::take(&mut self.deferred_bytes) }
     }
 
     fn open(&self) -> io::Result<Segments<Folder>> {
