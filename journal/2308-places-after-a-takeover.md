@@ -15,3 +15,5 @@ That figure is now [a rate](194-rates-not-certainties.md) over those draws, of w
 **Test.** `places_that_moved_to_the_origin_are_kept_when_the_standby_takes_over`, and that scenario.
 
 **Left.** All that journal 1610 lists as left.
+
+`make paired` compared `92cf8094` with `90d50722`, which has all of the changes to the core from entries 2304 to 2309, and the bill's. All 54 sets passed. They were not compared one at a time.
