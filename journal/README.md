@@ -770,6 +770,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1715. RTMP's aggregates were dropped](1715-rtmp-aggregates.md)
 - [1716. A restarted UDP encoder lost its start](1716-a-restarted-udp-encoder.md)
 - [1717. Hanging up lost a backlog for little gain](1717-hanging-up-for-nothing.md)
+- [1719. `verify` failed after a spell back on 0.5.0](1719-verify-after-a-spell-on-0.5.md)
+- [1720. Retention deleted input in place of log that was not yet covered](1720-a-log-ahead-of-its-cover.md)
 - [1740. Every match has an id of its own](1740-every-match-has-an-id-of-its-own.md)
 - [1741. A request reaches only the match that it meant](1741-a-request-reaches-only-the-match-that-it-meant.md)
 - [1742. A deletion's answer is true](1742-a-deletions-answer-is-true.md)
