@@ -2,8 +2,9 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::sync::mpsc::Receiver;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use swarmcast_media::Damage;
 use swarmcast_proto::{Sample, TimeDelta};
 use swarmcast_server::gateway::PublicStatus;
@@ -60,7 +61,13 @@ impl Console {
     }
 
     /// Runs `server` until its broadcast ends, or it is asked to `stop`.
-    pub fn run(mut self, server: &mut Server, stop: &Stop) -> Result<()> {
+    /// A replay lasts until `watch_other` says that the other origin is on air.
+    pub fn run(
+        mut self,
+        server: &mut Server,
+        stop: &Stop,
+        watch_other: impl FnOnce() -> Option<Receiver<()>>,
+    ) -> Result<()> {
         server.run(|server| {
             self.update(server);
             if stop.is_asked() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -69,18 +76,27 @@ impl Console {
         self.readings.count(&snapshot, TimeDelta::ZERO);
         self.status.note(summary(&snapshot));
         if snapshot.pipeline.rewind.is_some() && !stop.is_asked() {
-            self.serve_replay(server, stop)?;
+            self.serve_replay(server, stop, watch_other())?;
         }
         Ok(())
     }
 
     /// The gateway's own threads do the serving. Certificates, settings and readings go on as before.
-    fn serve_replay(&mut self, server: &mut Server, stop: &Stop) -> Result<()> {
+    fn serve_replay(
+        &mut self,
+        server: &mut Server,
+        stop: &Stop,
+        other_on_air: Option<Receiver<()>>,
+    ) -> Result<()> {
         let Some(gateway) = self.renewals.gateway() else { return Ok(()) };
         rewind::begin_replay(&gateway, &self.public_status)?;
         self.public_status.set(&Reading::default(), false);
         self.status.note("The same link now plays the replay, until this program is stopped.");
         while !stop.is_asked() {
+            ensure!(
+                other_on_air.as_ref().is_none_or(|it| it.try_recv().is_err()),
+                "the other origin is on air, so the broadcast is not over; start this one again to stand by"
+            );
             self.renewals.update(server.socket_mut(), &self.status);
             self.reloader.update(server, &self.status);
             if self.reporter.is_due() {

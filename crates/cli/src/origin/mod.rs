@@ -8,6 +8,7 @@ mod domain;
 pub mod edge;
 pub mod input;
 pub mod kernel_limit;
+mod next_broadcast;
 mod nginx_limits;
 mod offload;
 mod paid_partner;
@@ -274,7 +275,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         renewals,
         public_status,
     )
-    .run(&mut server, &stop)
+    .run(&mut server, &stop, || args.standby.other().map(|it| next_broadcast::watch(&link, &it)))
 }
 
 pub fn open_log(args: &ServerArgs, folder: DataFolder, key: &SigningKey) -> Result<Log> {
