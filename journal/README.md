@@ -921,6 +921,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1974. A pasted certificate chain lost its intermediate](1974-pasted-certificates.md)
 - [1975. A certificate for another name replaced a good one](1975-a-useless-renewal.md)
 - [1976. A second reading of the tests that changed after 0.5.0](1976-a-second-reading-of-changed-tests.md)
+- [1977. An origin that served the replay ended the next broadcast](1977-a-replay-beside-the-next-broadcast.md)
+- [1978. A restart of 3 s threw a replay's HLS player to the end](1978-a-restart-ended-a-replay.md)
+- [1979. At half-time HLS players were let in beyond the budget](1979-places-at-half-time.md)
 - [2300. A relay left at half-time](2300-a-relay-left-at-half-time.md)
 - [2301. A relay with an expired link stayed ready](2301-a-relay-with-an-expired-link-stayed-ready.md)
 - [2302. UDP that is blocked on air](2302-udp-that-is-blocked-on-air.md)

@@ -1,6 +1,7 @@
 //! Lets HLS players in, at an origin or a separate tracker. The role decides, on its own thread.
 //! See journal 1422.
 
+use std::collections::HashSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::Waker;
@@ -10,7 +11,7 @@ use hyper::{HeaderMap, StatusCode, Uri};
 use parking_lot::Mutex;
 use swarmcast_node::clock;
 use swarmcast_proto::edge::Server;
-use swarmcast_proto::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, Ticket};
+use swarmcast_proto::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, Ticket, TimeDelta};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -78,6 +79,27 @@ struct State {
     replay: Option<Rewind>,
     waiting: Vec<(PlayerRequest, oneshot::Sender<Answer>)>,
     newcomers: Newcomers,
+    lull: Lull,
+}
+
+/// The sessions that were let in to the window while no video came. It lasts until the log grows.
+#[derive(Default)]
+struct Lull {
+    log_end: Option<TimeDelta>,
+    sessions: HashSet<u64>,
+}
+
+impl Lull {
+    fn add(&mut self, log_end: Option<TimeDelta>, session: u64) {
+        if self.log_end != log_end {
+            *self = Self { log_end, ..Self::default() };
+        }
+        self.sessions.insert(session);
+    }
+
+    fn has(&self, log_end: Option<TimeDelta>, session: u64) -> bool {
+        self.log_end == log_end && self.sessions.contains(&session)
+    }
 }
 
 /// Carries players' requests from a gateway's threads to a role. Clones share it.
@@ -146,6 +168,9 @@ impl HlsAdmission {
         // A segment has a folder of its own inside the player's.
         let file = file.rsplit('/').next()?;
         let refusal = match self.admit(folder, file.parse().ok()?, caller).await {
+            Ok(grant) if !grant.is_billed => {
+                return Some((reply::allowed_once(grace_s), Some(grant)));
+            }
             Ok(grant) => return Some((reply::allowed(grant.lasts, grace_s), Some(grant))),
             // The cache then asks another server, or keeps to its last answer.
             Err(refusal) if refusal == off_air => Refusal::NOT_FOUND.into_response(),
@@ -209,7 +234,7 @@ impl HlsAdmission {
         // A role runs on for a while after the end, and lets nobody in.
         let is_for_replay = is_after_end && stage == PlayerStage::Joining;
         let replay = if is_for_replay { self.0.lock().replay.clone() } else { self.replay() };
-        if let Some(replay) = replay {
+        if let Some(replay) = replay.or_else(|| self.window_of(session)) {
             return Ok(ask_replay(replay, &request).await?);
         }
         let ask_role = || once_counted(PlayerRefusal::Uncounted, || self.ask_role(request.clone()));
@@ -223,10 +248,23 @@ impl HlsAdmission {
         match window {
             // With no video coming, as at half-time, there is still the window.
             Some(window) if answer == Err(PlayerRefusal::OffAir) && has_video(&window).await => {
-                Ok(ask_replay(window, &request).await?)
+                let end = log_end(&window);
+                let grant = ask_replay(window, &request).await?;
+                self.0.lock().lull.add(end, session);
+                Ok(grant)
             }
             _ => Ok(answer?),
         }
+    }
+
+    /// What holds this session's place until video comes again. The role would hold none for it.
+    fn window_of(&self, session: u64) -> Option<Rewind> {
+        let window = {
+            let state = self.0.lock();
+            state.replay.as_ref().filter(|_| state.lull.sessions.contains(&session))?.clone()
+        };
+        let end = log_end(&window);
+        self.0.lock().lull.has(end, session).then_some(window)
     }
 
     async fn ask_role(&self, request: PlayerRequest) -> Answer {
@@ -258,6 +296,10 @@ async fn ask_replay(replay: Rewind, request: &PlayerRequest) -> Answer {
     once_counted(PlayerRefusal::Uncounted, ask).await
 }
 
+fn log_end(window: &Rewind) -> Option<TimeDelta> {
+    window.archive().index().span().map(|it| it.end)
+}
+
 /// In its first moments, a broadcast has a little in its log, and no live rendition yet.
 async fn has_video(window: &Rewind) -> bool {
     let _ = once(|| window.archive().is_loaded()).await;
@@ -266,4 +308,21 @@ async fn has_video(window: &Rewind) -> bool {
         .index()
         .span()
         .is_some_and(|it| (it.end - it.start).as_secs_f64() >= ENOUGH_TO_START.as_secs_f64())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lull_keeps_its_own_sessions_until_the_log_grows() {
+        let mut lull = Lull::default();
+        let [first, second] = [10, 20].map(|it| Some(TimeDelta::secs(it)));
+        lull.add(first, 1);
+        lull.add(first, 2);
+        assert_eq!([1, 2, 3].map(|it| lull.has(first, it)), [true, true, false]);
+        assert!(!lull.has(second, 1));
+        lull.add(second, 3);
+        assert_eq!([1, 2, 3].map(|it| lull.has(second, it)), [false, false, true]);
+    }
 }

@@ -125,6 +125,20 @@ pub(super) fn allowed(lasts: TimeDelta, grace_s: u32) -> Response {
     respond(StatusCode::OK, &[(header::CACHE_CONTROL, &lifetime)], Bytes::new())
 }
 
+/// Our nginx keeps it as already expired, and so repeats it only while we do not answer, for `grace_s`.
+pub(super) fn allowed_once(grace_s: u32) -> Response {
+    /// The edge's clock may be this far behind ours.
+    const SKEW_S: u32 = 60;
+    let lifetime = format!("stale-if-error={}", SKEW_S + grace_s);
+    let expired = format!("@{}", crate::clock::calendar_s().saturating_sub(SKEW_S.into()));
+    // In this order, since nginx 1.22 reads no Cache-Control after the other.
+    let headers = [
+        (header::CACHE_CONTROL, lifetime.as_str()),
+        (HeaderName::from_static("x-accel-expires"), &expired),
+    ];
+    respond(StatusCode::OK, &headers, Bytes::new())
+}
+
 pub(super) fn file(media_type: &str, lifetime: &str, body: Bytes) -> Response {
     respond(
         StatusCode::OK,
