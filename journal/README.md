@@ -924,6 +924,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [1977. An origin that served the replay ended the next broadcast](1977-a-replay-beside-the-next-broadcast.md)
 - [1978. A restart of 3 s threw a replay's HLS player to the end](1978-a-restart-ended-a-replay.md)
 - [1979. At half-time HLS players were let in beyond the budget](1979-places-at-half-time.md)
+- [1983. An office skips a thousandth](1983-an-office-skips-a-thousandth.md)
 - [2300. A relay left at half-time](2300-a-relay-left-at-half-time.md)
 - [2301. A relay with an expired link stayed ready](2301-a-relay-with-an-expired-link-stayed-ready.md)
 - [2302. UDP that is blocked on air](2302-udp-that-is-blocked-on-air.md)
