@@ -8,6 +8,4 @@
 
 **The cost.** Lists and changes wait for those 2 s, and one that names a match which the other server has just added is refused with its id. Without the wait, a caller's next requests were refused too, which failed `parted_servers_lose_nothing.py` in 3 runs of 6.
 
-**Not fixed.** `/NAME/status` still answers from the old list for a moment after a pause.
-
 **The tests** are `arrivals.rs` and `request_held_by_a_pause_takes_the_next_match.py`.

@@ -106,16 +106,35 @@ impl gateway::Api for Api {
     fn respond(&self, request: &ApiRequest, body: &[u8]) -> ApiResponse {
         self.route(request, body).unwrap_or_else(|error| error)
     }
+
+    fn is_behind(&self) -> bool {
+        self.pair.is_some() && self.arrivals.lock().is_behind(clock::now())
+    }
 }
 
 impl Api {
     pub fn watch_for_pauses(self: Arc<Self>) {
-        swarmcast_server::vital::spawn(move || {
-            loop {
-                self.look();
-                thread::sleep(Duration::from_millis(100));
-            }
-        });
+        // Each has a thread, since a wait for the other server is no pause.
+        for step in [|api: &Self| drop(api.look()), Self::catch_up_after_a_pause] {
+            let api = self.clone();
+            swarmcast_server::vital::spawn(move || {
+                loop {
+                    step(&api);
+                    thread::sleep(Duration::from_millis(100));
+                }
+            });
+        }
+    }
+
+    fn catch_up_after_a_pause(&self) {
+        let Some(streams) = self.streams.get().filter(|_| gateway::Api::is_behind(self)) else {
+            return;
+        };
+        self.look();
+        let pause = self.arrivals.lock().held_until;
+        if self.catch_up().is_ok() && streams.lock().update().is_ok() {
+            self.arrivals.lock().caught_up_for = pause;
+        }
     }
 
     /// It waits out a pause's backlog, so that the caller's next request is not taken for part of that.

@@ -19,11 +19,13 @@ pub struct Arrivals {
     catalogue: Arc<Catalogue>,
     /// Until then, a request may have waited through a pause.
     pub held_until: Instant,
+    /// What that was for the last pause after which this server took in the other's changes.
+    pub caught_up_for: Instant,
 }
 
 impl Arrivals {
     pub fn new(now: Instant, catalogue: Arc<Catalogue>) -> Self {
-        Self { looked: now, catalogue, held_until: now }
+        Self { looked: now, catalogue, held_until: now, caught_up_for: now }
     }
 
     /// What a request that is read `now` can have meant. Call it ten times a second too.
@@ -35,6 +37,11 @@ impl Arrivals {
             self.catalogue = current;
         }
         self.catalogue.clone()
+    }
+
+    /// Whether a pause has just ended, in which the other server may have changed something.
+    pub fn is_behind(&self, now: Instant) -> bool {
+        now - self.looked > PAUSE || now < self.held_until && self.caught_up_for != self.held_until
     }
 
     /// This server has added a stream, so its caller may name it at once.
@@ -61,5 +68,19 @@ mod tests {
         };
         assert_eq!(known(&[100]), [1]);
         assert_eq!(known(&[9_000, 9_500, 10_000, 10_500, 11_000]), [0, 0, 0, 0, 1]);
+    }
+
+    #[test]
+    fn a_server_is_behind_from_a_pause_until_it_has_caught_up_after_that_pause() {
+        let at = |ms| Instant::ZERO + TimeDelta::millis(ms);
+        let mut arrivals = Arrivals::new(at(0), Arc::default());
+        assert_eq!([100, 9_000].map(|ms| arrivals.is_behind(at(ms))), [false, true]);
+        arrivals.look(at(9_000), Arc::default());
+        let first_pause = arrivals.held_until;
+        arrivals.look(at(10_000), Arc::default());
+        arrivals.caught_up_for = first_pause;
+        assert!(arrivals.is_behind(at(10_100)));
+        arrivals.caught_up_for = arrivals.held_until;
+        assert!(!arrivals.is_behind(at(10_100)));
     }
 }

@@ -24,7 +24,7 @@ pub fn check(store: &Store, id: &StreamId, secret: &ServerSecret, side: usize) -
         "{} was put back after it was deleted; delete it by hand",
         folder.path().display()
     );
-    folder.check_owner(secret)
+    folder.check_deletable(secret)
 }
 
 /// The catalogue notes it, so the other server remembers even if this one's whole folder is restored.

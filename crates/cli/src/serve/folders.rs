@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use swarmcast_server::log::create_durably;
+use walkdir::WalkDir;
 
 use super::catalogue::{Record, StreamId};
 use super::keys::ServerSecret;
@@ -69,9 +70,16 @@ impl Folder {
         File::open(by_name.join(".."))?.sync_all()
     }
 
-    /// Fails if it holds another stream's recording, or may do so.
-    pub fn check_owner(&self, secret: &ServerSecret) -> Result<()> {
+    /// Fails if it may hold another stream's recording, or if its video would outlast it.
+    pub fn check_deletable(&self, secret: &ServerSecret) -> Result<()> {
         let (folder, stream) = (self.path(), secret.stream_key(&self.id).stream());
+        for entry in WalkDir::new(folder).follow_root_links(false).into_iter().flatten() {
+            ensure!(
+                !entry.path_is_symlink(),
+                "{} is a link, and what it leads to would stay; delete both by hand first",
+                entry.path().display()
+            );
+        }
         let has_our_link = link_file::read(folder).is_ok_and(|it| it.stream == stream);
         let key = text_file::read(folder.join("key"));
         let is_ours = match key.map(<[u8; 32] as hex::FromHex>::from_hex) {
@@ -86,8 +94,8 @@ impl Folder {
 
     pub fn delete(&self, secret: &ServerSecret) -> Result<()> {
         let folder = self.path();
+        self.check_deletable(secret)?;
         if folder.try_exists()? {
-            self.check_owner(secret)?;
             // There it is found again, even if its label goes first.
             fs::rename(folder, &self.by_id)?;
             fs::remove_dir_all(&self.by_id)?;

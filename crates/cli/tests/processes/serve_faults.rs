@@ -181,6 +181,49 @@ fn an_earlier_deletion_spares_a_recording_that_an_old_disk_made_under_the_same_n
 }
 
 #[test]
+fn a_server_that_resumes_tells_viewers_nothing_from_its_old_list() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let pair = Pair::new(&rig, 40);
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/derby");
+    wait_to_catch_up(&b);
+    for title in ["Second", "Third"] {
+        on_both(&a, "PUT", "/api/streams/cup");
+        a.process.signal(Signal::STOP);
+        b.ok("DELETE", "/api/streams/derby", "");
+        b.put("derby", &json!({ "title": title }));
+        thread::scope(|scope| {
+            let status = scope.spawn(|| a.ok("GET", "/derby/status", ""));
+            thread::sleep(std::time::Duration::from_millis(300));
+            a.process.signal(Signal::CONT);
+            assert_eq!(status.join().unwrap()["title"], title);
+        });
+    }
+}
+
+#[test]
+fn a_recording_that_is_behind_a_link_is_not_said_to_be_deleted() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 41);
+    let (a, _b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/cup");
+    let derby = a.put("derby", &json!({}));
+    let (folder, moved) = (rig.path(text(&derby["recording"])), rig.path("moved"));
+    a.ok("DELETE", "/api/streams/derby", "");
+    let deletion = path_of(&derby) + "?recording=delete";
+    fs::rename(&folder, &moved).unwrap();
+    std::os::unix::fs::symlink(&moved, &folder).unwrap();
+    let (status, answer) = a.call("DELETE", &deletion, "");
+    assert!(status == 409 && text(&answer["error"]).contains("is a link"), "{status} {answer}");
+    assert!(folder.join("key").exists());
+
+    fs::remove_file(&folder).unwrap();
+    fs::rename(&moved, &folder).unwrap();
+    a.ok("DELETE", &deletion, "");
+    wait_until("the recording is gone", || !folder.exists());
+}
+
+#[test]
 fn all_that_each_server_confirms_while_they_are_apart_is_kept() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let pair = Pair::new(&rig, 10);

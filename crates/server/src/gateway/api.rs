@@ -9,13 +9,14 @@ use hyper::body::Incoming;
 use hyper::{StatusCode, Uri, header};
 use swarmcast_node::Class;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Response;
 use super::refusal::{NEVER_KEEP, refusal};
 use crate::tcp::Connection;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
 pub(super) type Slot = OnceLock<Arc<dyn Api>>;
 
@@ -26,6 +27,11 @@ pub trait Api: Send + Sync {
 
     /// Answers a request that has been admitted.
     fn respond(&self, request: &ApiRequest, body: &[u8]) -> ApiResponse;
+
+    /// Whether the port's sites may be out of date, so that their requests must wait. It must not block.
+    fn is_behind(&self) -> bool {
+        false
+    }
 }
 
 /// The head of a request.
@@ -92,6 +98,12 @@ impl ApiResponse {
 
 pub(super) fn is_for(uri: &Uri) -> bool {
     uri.path().split('/').nth(1) == Some("api")
+}
+
+pub(super) async fn caught_up(api: &Slot) {
+    while api.get().is_some_and(|it| it.is_behind()) {
+        sleep(CATCH_UP_POLL).await;
+    }
 }
 
 pub(super) async fn answer(

@@ -52,6 +52,7 @@ impl Routes {
                 let is_private = is_encrypted || self.callers.is_trusted(connection.peer.ip());
                 return Ok(api::answer(&self.api, request, connection, is_private).await);
             }
+            api::caught_up(&self.api).await;
             let site = self.sites.route(request.uri_mut());
             let is_from_edge = site
                 .objects
