@@ -31,6 +31,8 @@ const OPENAPI_PATH: &str = "/api/openapi.json";
 const MAX_BODY_BYTES: usize = 16 << 10;
 /// A server that has caught up is serving within this many tenths of a second.
 const STARTING_TENTHS: usize = 50;
+/// Less than the other server waits for an answer.
+const UPDATE_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Api {
     pub token: String,
@@ -158,7 +160,11 @@ impl Api {
             |body| ApiResponse { status: 200, media_type: "application/octet-stream", body };
         let failed = |error: anyhow::Error| ApiResponse::error(500, format!("{error:#}"));
         if let Some(pair) = self.pair.as_ref().filter(|_| request.uri.path() == pair::PATH) {
-            return pair.answer(body).map(sealed).map_err(failed);
+            let (before, answer) = (self.store.read(), pair.answer(body));
+            // Once the other server has confirmed a change, this one's pages show it.
+            let streams = self.streams.get().filter(|_| self.store.read() != before);
+            let _ = streams.and_then(|it| it.try_lock_for(UPDATE_WAIT)).map(|mut it| it.update());
+            return answer.map(sealed).map_err(failed);
         }
         if let Some(directory) =
             self.directory.get().filter(|_| request.uri.path() == directory::PATH)
@@ -188,7 +194,11 @@ impl Api {
             }
             ("GET" | "HEAD", ["streams"]) => self.list(caller),
             ("GET" | "HEAD", ["streams", name]) => self.show(name, caller),
-            ("PUT", ["streams", name]) => self.put(&target(name), body, caller),
+            ("PUT", ["streams", name]) => self.put(
+                &target(name).look_up_name(|id| self.store.name_of_folder(id)),
+                body,
+                caller,
+            ),
             ("POST", ["streams", name, "end"]) => self.end(&target(name), caller),
             ("DELETE", ["streams", name]) => self.remove(&target(name), removal, caller),
             ("POST", ["tickets"]) => self.sell(body),
@@ -362,7 +372,7 @@ impl Api {
         let change = self.commit(caller, |catalogue| {
             let id = requests::advance(catalogue, target, stage)?;
             if stage == Stage::Deleted {
-                let owned = deletions::check(&self.store, &id, &host.secret, host.side());
+                let owned = deletions::check(&self.store, &id, &host.secret);
                 owned.map_err(|error| ApiResponse::error(409, error))?;
             }
             Ok((id, 200))

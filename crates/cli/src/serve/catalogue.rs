@@ -86,7 +86,7 @@ pub struct Record {
     /// What the first server has counted, and what the standby has.
     #[serde(default, skip_serializing_if = "is_default")]
     pub summaries: [Summary; 2],
-    /// Whether each has deleted its recording. Whatever is there afterwards has been restored.
+    /// One is set by each server that has deleted its recording. Whatever is there after both has been restored.
     #[serde(default, skip_serializing_if = "is_default")]
     pub deleted_by: [bool; 2],
 }

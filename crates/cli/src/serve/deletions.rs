@@ -1,6 +1,7 @@
 //! Deletes the recordings that are to go, and tries again until each has gone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use swarmcast_server::log::create_durably;
 
 use super::catalogue::StreamId;
 use super::keys::ServerSecret;
@@ -15,10 +17,15 @@ use super::store::Store;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Fails if the server on this `side` would not delete the stream's recording.
-pub fn check(store: &Store, id: &StreamId, secret: &ServerSecret, side: usize) -> Result<()> {
+/// Whether this server has deleted it before. The other remembers that, even if this one's whole folder is restored.
+fn is_done(store: &Store, id: &StreamId) -> io::Result<bool> {
+    Ok(store.read().streams[id].deleted_by == [true; 2] || store.receipt(id).try_exists()?)
+}
+
+/// Fails if this server would not delete the stream's recording.
+pub fn check(store: &Store, id: &StreamId, secret: &ServerSecret) -> Result<()> {
     // In this order, a deletion that ends meanwhile is not taken for a restored recording.
-    let (is_done, folder) = (store.read().streams[id].deleted_by[side], store.folder(id));
+    let (is_done, folder) = (is_done(store, id)?, store.folder(id));
     ensure!(
         !is_done || !folder.path().try_exists()?,
         "{} was put back after it was deleted; delete it by hand",
@@ -27,15 +34,18 @@ pub fn check(store: &Store, id: &StreamId, secret: &ServerSecret, side: usize) -
     folder.check_deletable(secret)
 }
 
-/// The catalogue notes it, so the other server remembers even if this one's whole folder is restored.
+/// The servers may change sides between one's deletion and the other's.
 pub fn delete_once(store: &Store, id: &StreamId, secret: &ServerSecret, side: usize) -> Result<()> {
-    if store.read().streams[id].deleted_by[side] {
-        check(store, id, secret, side).unwrap_or_else(|why| tracing::warn!("{why}."));
+    if is_done(store, id)? {
+        check(store, id, secret).unwrap_or_else(|why| tracing::warn!("{why}."));
         return Ok(());
     }
     store.folder(id).delete(secret)?;
+    create_durably(&store.receipt(id))?;
     store.change(|catalogue| {
-        catalogue.streams.get_mut(id).expect("no record is ever dropped").deleted_by[side] = true;
+        let done =
+            &mut catalogue.streams.get_mut(id).expect("no record is ever dropped").deleted_by;
+        done[if done[side] { 1 - side } else { side }] = true;
         Ok(())
     })?
 }

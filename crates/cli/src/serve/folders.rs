@@ -44,6 +44,7 @@ impl Folder {
         // One that cannot be looked into may be ours, and must not pass for absent.
         let may_be_ours = || {
             self.label_in(named).try_exists().unwrap_or(self.owns_name && named.is_dir())
+                || self.owns_name && named.is_symlink() && !named.exists()
                 || link_file::read(named).is_ok_and(|it| it.name.as_ref() == Some(&self.id.name))
         };
         if !self.by_id.exists() && may_be_ours() { named } else { &self.by_id }
@@ -58,6 +59,12 @@ impl Folder {
     pub fn create(&self) -> io::Result<()> {
         if self.path().try_exists()? {
             return Ok(());
+        }
+        if self.path().is_symlink() {
+            return Err(io::Error::other(format!(
+                "{} is a link to nothing",
+                self.path().display()
+            )));
         }
         create_durably(&self.by_id)?;
         let by_name = &self.by_name;

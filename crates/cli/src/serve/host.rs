@@ -1,6 +1,6 @@
 //! What all of a server's streams share, and giving one more its part of each.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::task::Waker;
@@ -46,12 +46,18 @@ pub struct Running {
     waker: Waker,
     encoders: Encoders,
     thread: JoinHandle<Result<()>>,
+    folder: Option<PathBuf>,
 }
 
 impl Running {
     pub fn order(&self, order: Order) {
         let _ = self.orders.send(order);
         self.waker.wake_by_ref();
+    }
+
+    /// Whether its folder has been moved or deleted, so that no tool would find what it records.
+    pub fn has_just_lost_its_folder(&mut self) -> bool {
+        self.folder.take_if(|it| matches!(it.join("link").try_exists(), Ok(false))).is_some()
     }
 
     pub fn is_finished(&self) -> bool {
@@ -155,7 +161,7 @@ impl Host {
             worker.run(socket)
         })?;
         self.encoders.insert(&id.name, &self.secret.input_key(id), encoders.clone());
-        Ok(Running { orders, waker, encoders, thread })
+        Ok(Running { orders, waker, encoders, thread, folder: Some(self.store.folder_of(id)) })
     }
 }
 

@@ -336,11 +336,46 @@ fn a_recording_that_is_restored_is_not_deleted_again() {
         servers.start(0);
         let (pair, store) = servers.get(0).unwrap();
         assert!(pair.replicate());
-        deletions::delete_once(&store, &id, &secret, 0).unwrap();
-        assert!(store.folder_of(&id).exists());
-        let would_delete = deletions::check(&store, &id, &secret, 0);
+        for side in [0, 1] {
+            deletions::delete_once(&store, &id, &secret, side).unwrap();
+            assert!(store.folder_of(&id).exists(), "on side {side}");
+        }
+        let would_delete = deletions::check(&store, &id, &secret);
         assert!(would_delete.is_err(), "the API would confirm another deletion");
     }
+}
+
+#[test]
+fn a_server_whose_disk_has_stalled_still_learns_what_the_other_has_saved() {
+    let servers = Servers::new();
+    let [(_, stalled), (_, other)] = [0, 1].map(|nth| servers.get(nth).unwrap());
+    let id = add(&other, "cup").unwrap();
+    std::thread::scope(|scope| {
+        let while_stalled = stalled.change(|_| {
+            scope.spawn(|| stalled.merge((*other.read()).clone()));
+            let is_seen = (0..1000).any(|_| {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+                stalled.read().streams.contains_key(&id)
+            });
+            Ok::<_, ()>(is_seen)
+        });
+        assert_eq!(while_stalled.unwrap(), Ok(true));
+    });
+    assert!(stalled.saved().streams.contains_key(&id));
+}
+
+#[test]
+fn a_standby_that_missed_a_deletion_does_it_as_the_first_server() {
+    let servers = Servers::new();
+    let [(pair, first), (_, standby)] = [0, 1].map(|nth| servers.get(nth).unwrap());
+    let (id, secret) = (add(&first, "cup").unwrap(), first.read().secret.unwrap());
+    delete(&first, &id);
+    deletions::delete_once(&first, &id, &secret, 0).unwrap();
+    assert!(pair.replicate());
+    standby.folder(&id).create().unwrap();
+    deletions::delete_once(&standby, &id, &secret, 0).unwrap();
+    assert!(!standby.folder_of(&id).exists());
+    assert_eq!(standby.read().streams[&id].deleted_by, [true; 2]);
 }
 
 #[test]

@@ -24,13 +24,23 @@ pub struct Target<'a> {
     /// Every stream that had been called so when the request arrived.
     known: Vec<StreamId>,
     was_listed: bool,
+    /// For an id that a restored list lacks, the name that its folder has.
+    name_on_disk: Option<String>,
 }
 
 impl<'a> Target<'a> {
     /// Call it as soon as the request arrives, before any wait.
     pub fn new(name: &'a str, catalogue: &Catalogue) -> Self {
         let known = catalogue.called(name).into_iter().map(|(id, _)| id.clone()).collect();
-        Self { name, known, was_listed: !catalogue.listed_as(name).is_empty() }
+        Self { name, known, was_listed: !catalogue.listed_as(name).is_empty(), name_on_disk: None }
+    }
+
+    /// An id has only the start of a long name.
+    pub fn look_up_name(self, on_disk: impl FnOnce(&StreamId) -> Option<String>) -> Self {
+        let whole = |(id, stem): (_, String)| {
+            on_disk(&id).filter(|it| format!("{it:.STEM_CHARS$}") == stem)
+        };
+        Self { name_on_disk: recall_id(self.name).and_then(whole), ..self }
     }
 
     /// The streams that are listed under it now, unless one has appeared that it cannot have meant.
@@ -62,7 +72,7 @@ pub fn put(
         if target.was_listed { target.listed(catalogue)? } else { catalogue.listed_as(name) };
     let (id, status) = match listed.pop() {
         Some(id) => (id, 200),
-        None => (add(catalogue, name, author.is_alone)?, 201),
+        None => (add(catalogue, target, author.is_alone)?, 201),
     };
     let record = catalogue.streams.get_mut(&id).expect("it was just found or added");
     if let Some(field) = record.settings.fixed_change(&settings).filter(|_| status == 200) {
@@ -95,8 +105,9 @@ fn recall_id(text: &str) -> Option<(StreamId, String)> {
     (1..u32::MAX).contains(&id.number).then_some((id, name))
 }
 
-fn add(catalogue: &mut Catalogue, name: &str, is_alone: bool) -> Answer<StreamId> {
-    let (id, name) = recall_id(name).map_or_else(|| draw_id(catalogue, name), Ok)?;
+fn add(catalogue: &mut Catalogue, target: &Target, is_alone: bool) -> Answer<StreamId> {
+    let (id, name) = recall_id(target.name).map_or_else(|| draw_id(catalogue, target.name), Ok)?;
+    let name = target.name_on_disk.clone().unwrap_or(name);
     if catalogue.streams.contains_key(&id) {
         return Err(ApiResponse::error(409, "that stream has been removed for good"));
     }

@@ -28,7 +28,7 @@ pub struct Store {
     /// The folder's lock. Writers hold it in turn, so readers never wait for the disk.
     lock: Mutex<File>,
     durable: Mutex<Arc<Catalogue>>,
-    /// That and what only the other server's disk has, while ours cannot be written.
+    /// That and what only the other server's disk has, until ours has been written.
     unsaved: Mutex<Option<Arc<Catalogue>>>,
 }
 
@@ -71,12 +71,19 @@ impl Store {
 
     /// Takes in a copy that is durable elsewhere, and so holds here even if it cannot be saved.
     pub fn merge(&self, theirs: Catalogue) -> Result<()> {
+        self.hold(theirs)?;
         let _turn = self.take_turn()?;
-        let mut both = Catalogue::clone(&self.read());
-        both.merge(theirs)?;
-        let both = Arc::new(both);
-        let outcome = self.save(both.clone(), || Ok(()));
-        Ok(outcome.inspect_err(|_| *self.unsaved.lock() = Some(both))?)
+        Ok(self.save(self.read(), || Ok(()))?)
+    }
+
+    /// Lets readers see a `copy` that some disk has.
+    fn hold(&self, copy: Catalogue) -> Result<()> {
+        let mut unsaved = self.unsaved.lock();
+        let saved = self.saved();
+        let mut both = Catalogue::clone(unsaved.as_ref().unwrap_or(&saved));
+        both.merge(copy)?;
+        *unsaved = (both != *saved).then(|| both.into());
+        Ok(())
     }
 
     fn take_turn(&self) -> io::Result<MutexGuard<'_, File>> {
@@ -88,8 +95,8 @@ impl Store {
             let (path, bytes) = (self.data.join(FILE), encode(&draft));
             let write = || durable::replace_if(&path, &bytes, Readers::Owner, &check);
             room::spend_if_full(&self.data, write)?;
-            *self.durable.lock() = draft;
-            *self.unsaved.lock() = None;
+            *self.durable.lock() = draft.clone();
+            self.hold(Catalogue::clone(&draft)).map_err(io::Error::other)?;
             room::keep(&self.data, bytes.len());
         }
         Ok(())
@@ -149,6 +156,22 @@ impl Store {
     /// The same for a stream that is still being added.
     pub fn folder_for(&self, stream: &StreamId, record: &Record) -> Folder {
         Folder::new(&self.data.join(STREAMS), stream, record)
+    }
+
+    /// The name that a stream was added under, if a folder is called by it.
+    pub fn name_of_folder(&self, stream: &StreamId) -> Option<String> {
+        let entries = fs::read_dir(self.data.join(STREAMS)).ok()?.flatten();
+        let names =
+            entries.filter_map(|it| StreamId::try_from(it.file_name().into_string().ok()?).ok());
+        names.filter(|it| it != stream).map(|it| it.name).find(|name| {
+            let record = Record { alias: Some(name.clone()), ..Record::default() };
+            !self.folder_for(stream, &record).path().ends_with(stream.to_string())
+        })
+    }
+
+    /// An empty folder, which is there once this server has deleted the stream's recording.
+    pub fn receipt(&self, stream: &StreamId) -> PathBuf {
+        self.data.join("deleted").join(stream.in_full())
     }
 
     /// It is laid out as an origin's data folder is.

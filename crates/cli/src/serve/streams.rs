@@ -131,6 +131,13 @@ impl Stream {
 
     /// Collects a thread that has ended, and starts one if it should have one. Returns whether one had ended.
     fn tend(&mut self, host: &Host, id: &StreamId, changes: &Changes) -> bool {
+        if self.record.stage == Stage::Open
+            && self.running.as_mut().is_some_and(Running::has_just_lost_its_folder)
+        {
+            let name = self.record.label(id);
+            tracing::warn!("{name}: Its folder has gone, so it starts again in a new one.");
+            self.order(Order::Stop);
+        }
         let outcome = self.running.take_if(|it| it.is_finished()).map(Running::join);
         if let Some(outcome) = &outcome {
             let summary = self.report.lock().summary;

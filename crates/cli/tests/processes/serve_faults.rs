@@ -224,6 +224,35 @@ fn a_recording_that_is_behind_a_link_is_not_said_to_be_deleted() {
 }
 
 #[test]
+fn a_match_whose_folder_is_moved_away_gets_a_whole_new_one() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 42);
+    let (a, _b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/cup");
+    let folder = rig.path(text(&a.put("derby", &json!({}))["recording"]));
+    fs::rename(&folder, rig.path("rehearsal")).unwrap();
+    wait_until("it has a key and a link", || {
+        ["key", "link"].iter().all(|it| folder.join(it).exists())
+    });
+    assert_eq!(rig.path(text(&a.ok("GET", "/api/streams/derby", "")["recording"])), folder);
+}
+
+#[test]
+fn a_match_with_a_long_name_comes_back_by_its_id_under_that_name() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 43);
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/cup");
+    let backup = fs::read(rig.path("a/streams.json")).unwrap();
+    let before = a.put("manchester-city-v-manchester-united", &json!({}));
+    drop((a, b));
+    fs::write(rig.path("a/streams.json"), backup).unwrap();
+    let lone = Served::start(&rig, "a", "");
+    let after = lone.put(text(&before["id"]), &json!({}));
+    assert_eq!([&after["name"], &after["recording"]], [&before["name"], &before["recording"]]);
+}
+
+#[test]
 fn all_that_each_server_confirms_while_they_are_apart_is_kept() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let pair = Pair::new(&rig, 10);
