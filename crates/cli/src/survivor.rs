@@ -4,6 +4,10 @@
 //! No disk can show that it has not been rolled back. So the copy is in the machine's memory, which
 //! no backup or snapshot of a disk holds, and which a reboot empties. See journal 1400.
 
+#[cfg(unix)]
+use std::os::unix::fs::symlink;
+#[cfg(windows)]
+use std::os::windows::fs::symlink_file as symlink;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{env, fs, io};
@@ -18,7 +22,10 @@ const FOLDER_VARIABLE: &str = "RUNTIME_DIRECTORY";
 const SHARED_MEMORY: &str = "/dev/shm";
 
 pub struct SurvivorCopy<T> {
+    /// Where a run looks, which may know only its folder and its token. It is a link to `own`.
     path: PathBuf,
+    /// Every run of one server writes here, so none leaves a stale copy for another.
+    own: Option<PathBuf>,
     seal: Seal,
     written: Option<Arc<T>>,
 }
@@ -33,9 +40,14 @@ impl<T: Serialize + DeserializeOwned> SurvivorCopy<T> {
     pub fn kept_in(folder: &Path, data: &Path, token: &str) -> Self {
         let key = blake3::derive_key("swarmcast survivor seal", token.as_bytes());
         let data = fs::canonicalize(data).unwrap_or(data.into());
-        let name = blake3::keyed_hash(&key, data.as_os_str().as_encoded_bytes()).to_hex();
-        let path = folder.join(format!("swarmcast-survivor-{}", &name[..32]));
-        Self { path, seal: Seal(key), written: None }
+        let path = folder.join(file_name(&key, data.as_os_str().as_encoded_bytes()));
+        Self { path, own: None, seal: Seal(key), written: None }
+    }
+
+    /// Says whose copy it is: the pair has this `secret`, and `side` tells its servers apart.
+    pub fn identify(&mut self, secret: &[u8], side: &[u8]) {
+        let key = blake3::derive_key("swarmcast survivor name", secret);
+        self.own = Some(self.path.with_file_name(file_name(&key, side)));
     }
 
     /// It fails if there may be a copy, which cannot be read just now.
@@ -59,15 +71,53 @@ impl<T: Serialize + DeserializeOwned> SurvivorCopy<T> {
         }
         let json = serde_json::to_vec(&*shared).map_err(io::Error::from);
         let sealed = json.and_then(|it| self.seal.close(it, &[]));
-        match sealed.is_ok_and(|it| durable::replace(&self.path, &it, Readers::Owner).is_ok()) {
+        match sealed.is_ok_and(|it| self.write(&it).is_ok()) {
             true => self.written = Some(shared),
             false => _ = self.clear(),
         }
     }
 
+    fn write(&self, sealed: &[u8]) -> io::Result<()> {
+        let own = self.own.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        durable::replace(own, sealed, Readers::Owner)?;
+        if fs::read_link(&self.path).is_ok_and(|it| it == *own) {
+            return Ok(());
+        }
+        let _ = fs::remove_file(&self.path);
+        symlink(own, &self.path)
+    }
+
     pub fn clear(&mut self) -> io::Result<()> {
         self.written = None;
+        let _ = self.own.as_ref().map(fs::remove_file);
         // Another user's file of that name cannot be removed, but it is no copy either.
         fs::remove_file(&self.path).or_else(|error| self.read()?.map_or(Ok(()), |_| Err(error)))
+    }
+}
+
+fn file_name(key: &[u8; 32], of: &[u8]) -> String {
+    format!("swarmcast-survivor-{}", &blake3::keyed_hash(key, of).to_hex()[..32])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_with_another_token_or_folder_leaves_no_stale_copy() {
+        let memory = tempfile::tempdir().unwrap();
+        let run = |data: &str, token, side| {
+            let mut copy = SurvivorCopy::<u8>::kept_in(memory.path(), data.as_ref(), token);
+            copy.identify(b"secret", &[side]);
+            copy
+        };
+        run("standby", "old", 1).keep(9.into());
+        for (data, token) in [("first", "new"), ("moved", "old")] {
+            run("first", "old", 0).keep(1.into());
+            assert_eq!(run("first", "old", 0).read().unwrap(), Some(1));
+            run(data, token, 0).clear().unwrap();
+            assert_eq!(run("first", "old", 0).read().unwrap(), None);
+        }
+        assert_eq!(run("standby", "old", 1).read().unwrap(), Some(9));
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use swarmcast_node::text_file;
 
 use crate::gateway::Tls;
-use crate::validity::check_use;
+use crate::validity::{check_name, check_use};
 
 /// The files of a certificate chain and its key, in PEM. They may be the same file.
 pub struct CertificateFiles {
@@ -40,9 +40,9 @@ impl CertificateFiles {
         Some(files.and_then(|it| self.replace(it))).filter(|it| is_new || it.is_ok())
     }
 
-    /// One that viewers accept gives way only to another.
+    /// One for this host gives way only to one that viewers accept, even once it has expired.
     fn replace(&mut self, [chain, key]: [Vec<u8>; 2]) -> io::Result<()> {
-        if check_use(&self.chain_in_use, &self.host).is_ok() {
+        if check_name(&self.chain_in_use, &self.host).is_ok() {
             check_use(&chain, &self.host)?;
         }
         self.tls.install(&chain, &key)?;
@@ -92,6 +92,21 @@ mod tests {
             fs::write(&file, issue(name, years)).unwrap();
             assert_eq!(files.reload().unwrap().is_ok(), is_taken, "{name} {years:?}");
             assert!(files.reload().is_none());
+        }
+    }
+
+    #[test]
+    fn an_expired_certificate_is_warned_of_until_one_that_is_of_use_replaces_it() {
+        let (file, tls) = (tempfile::NamedTempFile::new().unwrap(), Tls::without_certificate());
+        fs::write(&file, issue("live.test", [2000, 2001])).unwrap();
+        let mut files =
+            CertificateFiles::load(file.path(), file.path(), "live.test", tls.clone()).unwrap();
+        for (name, from, warns) in
+            [("shop.test", 2000, true), ("live.test", 3000, true), ("live.test", 2000, false)]
+        {
+            fs::write(&file, issue(name, [from, 4000])).unwrap();
+            files.reload();
+            assert_eq!(tls.expiry_warning().is_some(), warns, "{name} {from}");
         }
     }
 

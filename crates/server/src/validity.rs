@@ -19,6 +19,11 @@ pub(crate) fn check_use(pem: &[u8], host: &str) -> io::Result<()> {
         let [from, until] = [from, until].map(humantime::format_rfc3339_seconds);
         return Err(io::Error::other(format!("the file's is valid only from {from} to {until}")));
     }
+    check_name(pem, host)
+}
+
+/// The same, whatever its dates.
+pub(crate) fn check_name(pem: &[u8], host: &str) -> io::Result<()> {
     let der = CertificateDer::from_pem_slice(pem).map_err(io::Error::other)?;
     let name = ServerName::try_from(host).map_err(io::Error::other)?;
     ParsedCertificate::try_from(&der)

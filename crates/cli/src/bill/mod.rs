@@ -2,6 +2,7 @@
 
 pub mod report;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use swarmcast_proto::edge::PRICE_PER_MILLION_REQUESTS;
 use swarmcast_server::durable::{self, LoadError, Readers};
 
+use crate::link_file;
 use crate::origin::summary::{RewindTally, Summary};
 
 const FILE: &str = "bill.json";
@@ -56,16 +58,27 @@ impl Bill {
         durable::load(&folder.join(FILE), |bytes| serde_json::from_slice(bytes).ok())
     }
 
-    /// That of an origin or a stream in `folder`, or else those of all its streams.
-    fn all_in(folder: &Path) -> Result<Vec<Self>> {
+    /// That of an origin or a stream in `folder`, or else those of all its streams, by their keys.
+    /// A copy of a stream's folder, or a link to it, is not another stream.
+    fn all_in(folder: &Path) -> Result<BTreeMap<Vec<u8>, Self>> {
         let mut folders = vec![folder.to_owned()];
         if let Ok(streams) = fs::read_dir(folder.join("streams")) {
             for entry in streams {
                 folders.extend(Some(entry?.path()).filter(|it| it.is_dir()));
             }
         }
-        let bills = folders.iter().filter_map(|it| Self::load(it).transpose());
-        Ok(bills.collect::<Result<_, _>>()?)
+        let mut bills = BTreeMap::new();
+        for folder in folders {
+            let Some(bill) = Self::load(&folder)? else { continue };
+            let key = link_file::read(&folder).map(|it| it.stream.0.to_vec());
+            let kept = bills
+                .entry(key.unwrap_or(folder.into_os_string().into_encoded_bytes()))
+                .or_insert(bill);
+            *kept = std::cmp::max_by_key(*kept, bill, |it| {
+                (it.summary.last_on_air, it.summary.sent_bytes)
+            });
+        }
+        Ok(bills)
     }
 
     /// A crash leaves either this one or the last.

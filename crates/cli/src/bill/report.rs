@@ -1,11 +1,13 @@
 //! `swarmcast report`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 
 use super::{Bill, FILE, Prices, parse_price};
 use crate::origin::summary::Summary;
+use crate::serve;
 
 pub const EXAMPLE: &str = "\
 Examples:
@@ -17,10 +19,10 @@ pub struct Args {
     /// The --data folder of an origin or of `serve`, or one stream's folder in that. Add a copy of the standby's, if that has broadcast too
     #[arg(value_name = "DIR", required = true)]
     folders: Vec<PathBuf>,
-    /// The price of a gigabyte, in any currency [default: the origin's]
+    /// The price of a gigabyte, in any currency [default: that of the last match]
     #[arg(long, value_name = "PRICE", value_parser = parse_price)]
     price_per_gb: Option<f64>,
-    /// The price of a million requests [default: the origin's]
+    /// The price of a million requests [default: that of the last match]
     #[arg(long, value_name = "PRICE", value_parser = parse_price)]
     price_per_million_requests: Option<f64>,
     /// Print the figures as JSON
@@ -39,26 +41,40 @@ pub fn run(args: &Args) -> Result<()> {
         );
         bills.extend(found);
     }
-    let summary = bills.iter().map(|it| it.summary).fold(Summary::default(), Summary::plus);
+    let mut matches = BTreeMap::<_, Summary>::new();
+    for (key, bill) in &bills {
+        let total = matches.entry(key.clone()).or_default();
+        *total = total.plus(bill.summary);
+    }
+    // The list of a pair has the bills that a lost disk had.
+    for folder in args.folders.iter().filter(|_| args.folders.len() > 1) {
+        for (key, listed) in serve::summaries_in(folder)? {
+            let total = matches.entry(key.0.to_vec()).or_default();
+            *total = total.latest(listed);
+        }
+    }
+    let last = bills.iter().map(|(_, it)| it).max_by_key(|it| it.summary.last_on_air);
+    let last = last.expect("each folder has a bill").prices;
     let prices = Prices {
-        price_per_gb: args.price_per_gb.unwrap_or(bills[0].prices.price_per_gb),
+        price_per_gb: args.price_per_gb.unwrap_or(last.price_per_gb),
         price_per_million_requests: args
             .price_per_million_requests
-            .unwrap_or(bills[0].prices.price_per_million_requests),
+            .unwrap_or(last.price_per_million_requests),
     };
+    let matches = Vec::from_iter(matches.into_values());
     crate::print(
-        if args.json { json(&summary, prices) } else { table(&summary, prices) }.as_bytes(),
+        if args.json { json(&matches, prices) } else { table(&matches, prices) }.as_bytes(),
     )
 }
 
-fn json(summary: &Summary, prices: Prices) -> String {
-    let figures = summary
-        .figures(prices)
+fn json(matches: &[Summary], prices: Prices) -> String {
+    let figures = Summary::figures_of_all(matches, prices)
         .map(|it| (it.name.trim_end_matches("_total").trim_start_matches("bill_"), it.value));
     format!("{:#}\n", serde_json::Value::from_iter(figures))
 }
 
-fn table(summary: &Summary, prices: Prices) -> String {
+fn table(matches: &[Summary], prices: Prices) -> String {
+    let summary = matches.iter().copied().fold(Summary::default(), Summary::plus);
     let gigabytes = |bytes: u64| format!("{:.3} GB", bytes as f64 / 1e9);
     let percent = |share: Option<f64>| share.map_or("-".into(), |it| format!("{:.1}%", 100.0 * it));
     let Prices { price_per_gb: per_gb, price_per_million_requests: per_million } = prices;
@@ -66,7 +82,7 @@ fn table(summary: &Summary, prices: Prices) -> String {
     let rows = [
         ("Viewer-hours", format!("{:.2}", summary.viewer_hours())),
         ("Played", gigabytes(summary.played_bytes)),
-        ("From viewers", gigabytes(summary.saved_bytes())),
+        ("From viewers", gigabytes(matches.iter().map(Summary::saved_bytes).sum())),
         ("From the origin", gigabytes(summary.sent_bytes)),
         ("From relays", gigabytes(summary.relay_bytes)),
         ("From the edge", gigabytes(summary.edge_bytes)),

@@ -38,7 +38,7 @@ impl Delivery {
 pub struct Summary {
     /// When it was first and last on air, in Unix seconds.
     began: Option<u64>,
-    last_on_air: Option<u64>,
+    pub last_on_air: Option<u64>,
     peak_viewers: u64,
     viewer_ms: u64,
     /// Of those, the ones whose video came too late to be played.

@@ -55,7 +55,9 @@ impl Withdrawals {
     /// No key can have been withdrawn yet if the stream's own `key` `is_new`.
     pub fn new(data: &Path, other: String, key: &SigningKey, is_new: bool) -> Result<Arc<Self>> {
         let derive = |context| blake3::derive_key(context, &key.sign(b"withdrawals"));
-        let memory = SurvivorCopy::of(data, &hex::encode(derive("swarmcast withdrawals copy")));
+        let secret = derive("swarmcast withdrawals copy");
+        let mut memory = SurvivorCopy::of(data, &hex::encode(secret));
+        memory.identify(&secret, other.as_bytes());
         let remembered: Option<Ids> = memory.read().context("cannot read the machine's memory")?;
         // The operator's word is good only for the run that it was given to.
         if data.join(CARRY_ON).try_exists()? {

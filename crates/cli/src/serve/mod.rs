@@ -54,6 +54,7 @@ use self::api::Api;
 use self::host::Host;
 use self::pair::Pair;
 use self::store::Store;
+pub use self::store::summaries_in;
 use self::streams::Streams;
 use crate::browsers::Renewals;
 use crate::directory::{Directory, line_to};
@@ -213,6 +214,8 @@ impl Front {
         let pair = pair.transpose()?;
         if pair.is_none() {
             store.begin()?;
+            // It would lack this run's changes.
+            SurvivorCopy::<catalogue::Catalogue>::of(&args.data, &token).clear()?;
         }
         let reporter = dashboard::start(&args.dashboard, egress, &status)?;
         let renewals = args.browsers.open(&mut port, &name, (&link, None), certificate, &status)?;

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
@@ -155,9 +155,17 @@ impl Pair {
         }
     }
 
+    fn survivor(&self) -> MutexGuard<'_, SurvivorCopy<Catalogue>> {
+        let mut survivor = self.survivor.lock();
+        if let Some(secret) = self.store.read().secret {
+            survivor.identify(&secret.0, &[self.is_standby.into()]);
+        }
+        survivor
+    }
+
     /// Puts on disk what an earlier run left in memory.
     fn recall(&self) -> Result<Memory> {
-        let Some(copy) = self.survivor.lock().read()? else { return Ok(Memory::Empty) };
+        let Some(copy) = self.survivor().read()? else { return Ok(Memory::Empty) };
         Ok(match copy.secret.map_or(Some(false), |it| self.store.has_secret(it)) {
             Some(true) => self.store.merge(copy).map(|()| Memory::Merged)?,
             Some(false) => Memory::Empty,
@@ -178,7 +186,7 @@ impl Pair {
             self.store.read().secret.is_some(),
             "this server has no keys, and with new ones it could never join the other; restore streams.json, or to begin anew start it once with neither --standby nor --standby-for"
         );
-        self.survivor.lock().keep(self.store.read());
+        self.survivor().keep(self.store.read());
         self.has_caught_up.store(true, Ordering::SeqCst);
         Ok(())
     }
@@ -229,7 +237,7 @@ impl Pair {
 
     /// Does so if the other has not been heard `since` then.
     fn note_survival(&self, since: Instant) {
-        let mut survivor = self.survivor.lock();
+        let mut survivor = self.survivor();
         if self.has_caught_up() && self.other.lock().heard.is_none_or(|it| it < since) {
             survivor.keep(self.store.read());
         }
@@ -369,7 +377,7 @@ impl Pair {
             return Ok(false);
         }
         // From now on the other may outlive us.
-        let mut survivor = self.survivor.lock();
+        let mut survivor = self.survivor();
         survivor.clear()?;
         let mut other = self.other.lock();
         *other = Other { heard: Some(clock::now()), wanted, inlets, fault: other.fault.take() };

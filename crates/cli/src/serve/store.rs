@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::{Mutex, MutexGuard};
 use swarmcast_node::fresh_seed;
+use swarmcast_proto::StreamKey;
 use swarmcast_server::durable::{self, LoadError, Readers};
 use swarmcast_server::gateway::ApiCaller;
 use swarmcast_server::log::create_durably;
@@ -17,6 +18,7 @@ use super::folders::Folder;
 use super::keys::ServerSecret;
 use super::room;
 use crate::link_file;
+use crate::origin::summary::Summary;
 
 const FILE: &str = "streams.json";
 const STREAMS: &str = "streams";
@@ -178,6 +180,13 @@ impl Store {
     pub fn folder_of(&self, stream: &StreamId) -> PathBuf {
         self.folder(stream).path().into()
     }
+}
+
+/// What both servers have counted of each stream in a `data` folder's list, if it has one.
+pub fn summaries_in(data: &Path) -> Result<Vec<(StreamKey, Summary)>> {
+    let catalogue = durable::load(&data.join(FILE), decode)?.unwrap_or_default();
+    let key = |id| Some(catalogue.secret?.stream_key(id).stream());
+    Ok(catalogue.listed().filter_map(|(id, it)| Some((key(id)?, it.summary()))).collect())
 }
 
 fn encode(catalogue: &Catalogue) -> Vec<u8> {

@@ -253,6 +253,27 @@ fn a_match_with_a_long_name_comes_back_by_its_id_under_that_name() {
 }
 
 #[test]
+fn a_report_counts_each_match_once_at_the_last_ones_price() {
+    let rig = Rig::new();
+    let server = Served::start(&rig, "a", "");
+    for name in ["cup", "derby"] {
+        server.put(name, &json!({}));
+    }
+    drop(server);
+    std::os::unix::fs::symlink("derby", rig.path("a/streams/latest")).unwrap();
+    for names in [["cup", "derby"], ["derby", "cup"]] {
+        for (name, nth) in names.into_iter().zip(1..) {
+            let summary = json!({"last_on_air": nth, "sent_bytes": 1_000_000_000});
+            let prices = json!({"price_per_gb": nth, "price_per_million_requests": 0});
+            let bill = json!({"summary": summary, "prices": prices}).to_string();
+            fs::write(rig.path(&format!("a/streams/{name}/bill.json")), bill).unwrap();
+        }
+        let report = String::from_utf8(rig.output_of("report a")).unwrap();
+        assert!(report.contains(" 4.00, at 2 a GB"), "{report}");
+    }
+}
+
+#[test]
 fn all_that_each_server_confirms_while_they_are_apart_is_kept() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let pair = Pair::new(&rig, 10);
