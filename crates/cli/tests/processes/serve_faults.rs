@@ -266,7 +266,7 @@ fn a_report_counts_each_match_once_at_the_last_ones_price() {
             let summary = json!({"last_on_air": nth, "sent_bytes": 1_000_000_000});
             let prices = json!({"price_per_gb": nth, "price_per_million_requests": 0});
             let bill = json!({"summary": summary, "prices": prices}).to_string();
-            fs::write(rig.path(&format!("a/streams/{name}/bill.json")), bill).unwrap();
+            fs::write(rig.path(format!("a/streams/{name}/bill.json")), bill).unwrap();
         }
         let report = String::from_utf8(rig.output_of("report a")).unwrap();
         assert!(report.contains(" 4.00, at 2 a GB"), "{report}");
