@@ -56,6 +56,7 @@ impl Site {
         };
         let encodings = headers.get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
         let accepts = |word| encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == word));
+        let tag = headers.get(header::IF_NONE_MATCH).and_then(|it| it.to_str().ok());
         let request = Request {
             uri,
             caller,
@@ -64,6 +65,7 @@ impl Site {
             needs_lease: is_edge && self.objects.as_ref().is_some_and(|it| it.edge_needs_leases),
             is_from_plain_cache: is_edge && !is_our_nginx,
             is_in_edge_folder: is_edge && is_our_nginx && uri.path().starts_with(Hls::EDGE_FOLDER),
+            cached_tag: tag.filter(|_| is_edge && is_our_nginx),
         };
         let (response, class) = hls.get(&request).await;
         class.inspect(|&it| connection.set_class(it));

@@ -12,6 +12,8 @@ const NUMBERED_SINCE: Duration = Duration::from_secs(1_577_836_800);
 const PIECES_PER_SECOND: u64 = 3;
 /// Renditions may be a few pieces apart.
 const MARGIN: u64 = 6;
+/// So many numbers before an edition's first are kept for placeholders. See journal 2651.
+pub(super) const PLACEHOLDERS: u64 = 3;
 
 /// A number and a count of discontinuities that are beyond any that were given before `date`.
 pub(super) fn fresh_numbers(date: Duration) -> (u64, u64) {
@@ -23,7 +25,7 @@ pub(super) fn fresh_numbers(date: Duration) -> (u64, u64) {
 /// the pieces that were cut under this one, since they would play the others again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Edition {
-    /// The number of its first piece, or 0 if nothing is added.
+    /// The number of its first piece, or 0 if no player has seen numbers jump.
     pub id: u64,
     shifts: [u64; TARGETS.len()],
     break_shift: u64,
@@ -34,13 +36,18 @@ pub(super) struct Edition {
 impl Edition {
     /// The one that opens `now`, after the `last` piece. Another origin is known to `lead` by so many numbers.
     pub fn next(&self, last: &Piece, now: Duration, lead: u64) -> Self {
-        let id = fresh_numbers(now).0.max(self.number(last, 0) + lead + MARGIN);
+        let id = fresh_numbers(now).0.max(self.number(last, 0) + lead + MARGIN) + PLACEHOLDERS;
         Self {
             id,
             shifts: last.numbers.map(|it| id.saturating_sub(it + 1)),
-            break_shift: (id / PIECES_PER_SECOND).max(self.breaks(last) + 1) - last.breaks,
+            break_shift: (id / PIECES_PER_SECOND).max(self.breaks(last) + 2) - last.breaks,
             since: last.end(),
         }
+    }
+
+    /// The one of an index that begins afresh with this `number`.
+    pub fn beginning_at(number: u64) -> Self {
+        Self { id: number, ..Self::default() }
     }
 
     /// The media sequence number of the segment that has `piece`.

@@ -322,14 +322,21 @@ fn numbers_of(id: GenerationId) -> (u64, u64) {
 }
 
 fn write_cursor(cursor: Cursor) -> String {
-    cursor.map(|it| it.map_or(String::new(), |(number, mark)| format!("{number}_{mark}"))).join("-")
+    cursor.map(|it| it.map_or(String::new(), write_place)).join("-")
 }
 
 fn read_cursor<'a>(words: &mut impl Iterator<Item = &'a str>) -> Cursor {
-    std::array::from_fn(|_| {
-        let (number, mark) = words.next()?.split_once('_')?;
-        number.parse().ok().zip(mark.parse().ok())
-    })
+    std::array::from_fn(|_| read_place(words.next()?))
+}
+
+/// One rendition's part of a [`Cursor`].
+pub(super) fn read_place(word: &str) -> Option<(u64, u64)> {
+    let (number, mark) = word.split_once('_')?;
+    number.parse().ok().zip(mark.parse().ok())
+}
+
+pub(super) fn write_place((number, mark): (u64, u64)) -> String {
+    format!("{number}_{mark}")
 }
 
 fn write_generations(generations: &[Generation]) -> Vec<u8> {

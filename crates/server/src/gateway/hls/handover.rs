@@ -52,15 +52,22 @@ impl Handover {
         })
     }
 
-    pub fn note_served(&mut self, index: &Index, rendition: usize) {
+    /// Returns the newest piece, as it is in `served`.
+    pub fn note_served(&mut self, index: &Index, rendition: usize) -> Option<(u64, u64)> {
         let newest = index.timelines[rendition].pieces.back();
         self.served[rendition] = newest.map(|it| (index.edition.number(it, 0), it.mark()));
+        self.served[rendition]
     }
 }
 
-/// Opens an edition if the other origin has `served` other video under numbers that `index` gives, or
-/// is about to. Returns whether it has.
+/// Opens an edition if there is a [`conflict`]. Returns whether it has.
 pub(super) fn avoid_numbers(index: &mut Index, served: &Cursor, now: Duration) -> bool {
+    conflict(index, served).map(|lead| index.open_edition(now, lead)).is_some()
+}
+
+/// If players have been `served` other video under numbers that `index` gives, or is about to, by how many
+/// numbers they are ahead of it.
+pub(super) fn conflict(index: &Index, served: &Cursor) -> Option<u64> {
     let leads = index.timelines.iter().zip(served).filter_map(|(timeline, served)| {
         let ((number, mark), last) = served.zip(timeline.pieces.back())?;
         let own = index.edition.number(last, 0);
@@ -68,5 +75,5 @@ pub(super) fn avoid_numbers(index: &mut Index, served: &Cursor, now: Duration) -
         let piece = timeline.pieces.iter().nth_back(behind.try_into().ok()?)?;
         (index.edition.has(piece) && piece.mark() != mark).then_some(0)
     });
-    leads.max().map(|lead| index.open_edition(now, lead)).is_some()
+    leads.max()
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::handover::{Handover, avoid_numbers};
-use super::index::{Index, Record};
+use super::index::{Cursor, Index, Record};
 use super::tests::{Run, media_of_edition, segments};
 
 #[derive(Default)]
@@ -45,6 +45,8 @@ struct Day {
     /// The first is the one that broadcasts, between faults.
     origins: [Origin; 2],
     players: Vec<Player>,
+    /// The newest piece that the cache has had, while all players are behind one.
+    cached: Option<Cursor>,
 }
 
 impl Day {
@@ -94,11 +96,13 @@ impl Day {
         if handover.note_request(now) {
             index.open_edition(date, 0);
         }
+        self.cached.inspect(|had| _ = avoid_numbers(index, had, date));
         let listed = segments(&media_of_edition(index, 0, player.target, player.edition));
         if !index.is_current || listed.is_empty() {
             return;
         }
         handover.note_served(index, 0);
+        self.cached = self.cached.map(|_| handover.served);
         let had = player.seen.keys().last().copied();
         assert!(listed.keys().last().copied() >= had, "seed {seed}: the last number fell");
         for (number, segment) in listed {
@@ -127,7 +131,7 @@ impl Day {
 
     fn suffer_a_fault(&mut self, old_disk: &[Record]) {
         let disk = if self.draw("empty", 0..3) == 0 { &[] } else { old_disk };
-        match self.draw("fault", 0..4) {
+        match self.draw("fault", 0..5) {
             // The first dies.
             0 => {
                 self.origins[0] = Origin::on_disk(disk);
@@ -149,6 +153,15 @@ impl Day {
                 self.pass(self.draw("cut off", 130..400), false, &[1]);
                 self.origins[1] = Origin::on_disk(disk);
                 self.pass(100, false, &[0]);
+            }
+            // They are parted, and a cache turns to the second before that has missed its players.
+            3 => {
+                self.take_over();
+                self.cached = Some(Cursor::default());
+                self.pass(self.draw("before the turn", 30..100), false, &[0]);
+                self.pass(100, false, &[1]);
+                self.origins.swap(0, 1);
+                (self.origins[1].is_active, self.origins[1].run, self.cached) = (false, None, None);
             }
             // Both die, and the first returns alone.
             _ => {

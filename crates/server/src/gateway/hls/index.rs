@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use swarmcast_media::hls::Description;
 use swarmcast_proto::MAX_RENDITIONS;
 
-use super::edition::{Edition, fresh_numbers};
+use super::edition::{Edition, PLACEHOLDERS, fresh_numbers};
 use super::languages::Languages;
 use super::pieces::{Address, Pieces};
 pub(super) use super::pieces::{Piece, TARGETS, longest};
@@ -156,6 +156,18 @@ impl Timeline {
     }
 }
 
+/// What an index that was read from the disk may lack of the numbers that players have had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Provenance {
+    /// Those that another origin has given since.
+    #[default]
+    LastRun,
+    /// None: the last run wrote that very file, and there is no other origin.
+    OnlyOrigin,
+    /// Any, however new it looks: it may have been put back.
+    Copy,
+}
+
 #[derive(Default)]
 pub(super) struct Index {
     /// What is listed, as it was broadcast.
@@ -170,8 +182,9 @@ pub(super) struct Index {
     pub window: Duration,
     /// This process has made the newest pieces, or has had them from the origin that did.
     pub is_current: bool,
-    /// It is from the very file that the last run wrote, and there is no other origin.
-    pub is_original: bool,
+    pub provenance: Provenance,
+    /// Somebody has asked for a media playlist, and so would see fresh numbers as a jump.
+    pub has_players: bool,
 }
 
 impl Index {
@@ -202,16 +215,22 @@ impl Index {
         if self.window.is_zero() { self.renumber() } else { self.open_edition(now, 0) }
     }
 
-    /// Whether it was only read from the disk, and is older than a restart would make it. Unless it is the
-    /// original, its next number may have been used since, by the other origin or before this disk was put back.
+    /// Whether it was only read from the disk, and is a copy or is older than a restart would make it.
     pub fn is_old(&self, now: Duration) -> bool {
-        !self.is_current && self.end() + RESTART < now
+        !self.is_current && (self.provenance == Provenance::Copy || self.end() + RESTART < now)
+    }
+
+    /// Whether its next number may have been used, by the other origin or before this disk was put back.
+    pub fn is_in_doubt(&self, now: Duration) -> bool {
+        self.is_old(now) && self.provenance != Provenance::OnlyOrigin
     }
 
     /// The edition in the names of a newcomer's playlists. There is none if every player gets the same.
     pub fn edition_to_join(&self) -> u64 {
         let mut oldest = self.timelines.iter().filter_map(|it| it.pieces.front());
-        if oldest.all(|it| self.edition.has(it)) { 0 } else { self.edition.id }
+        let edition = &self.edition;
+        let is_past_its_start = |it| edition.has(it) && edition.number(it, 0) > edition.id;
+        if oldest.all(is_past_its_start) { 0 } else { edition.id }
     }
 
     /// What ended before this is of no more use, once there is a piece of that `date`.
@@ -223,7 +242,7 @@ impl Index {
     pub fn add(&mut self, mut piece: Piece, follows_break: bool) {
         if follows_break && self.end() < self.kept_since(piece.date) {
             self.renumber();
-        } else if follows_break && self.is_old(piece.date) && !self.is_original {
+        } else if follows_break && self.is_in_doubt(piece.date) {
             self.skip_numbers(piece.date);
         }
         if follows_break {
@@ -239,6 +258,11 @@ impl Index {
         let own = &self.timelines[usize::from(piece.stands_in_for.unwrap_or(piece.rendition))];
         if own.place_next(&mut piece).is_none() {
             (piece.numbers, piece.breaks) = self.first_numbers(&piece);
+            if self.has_players && self.end().is_zero() {
+                piece.numbers = piece.numbers.map(|it| it + PLACEHOLDERS);
+                (piece.breaks, self.edition) =
+                    (piece.breaks + 1, Edition::beginning_at(piece.number()));
+            }
         }
         self.apply(Record::Piece(piece));
     }

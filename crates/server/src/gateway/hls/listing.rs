@@ -6,7 +6,9 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 use super::super::slow_work::once;
-use super::follower::catch_up;
+use super::follower::{catch_up, read_place};
+use super::handover::{avoid_numbers, conflict};
+use super::index::{Cursor, Provenance};
 use super::names::File;
 use super::state::State;
 use crate::clock;
@@ -15,16 +17,39 @@ use crate::clock;
 const FOLLOWER_WAIT: Duration = Duration::from_millis(900);
 
 /// Opens an edition if whoever asks for `file` may know numbers that the index does not.
-pub(super) fn note_request(state: &Arc<State>, file: File) {
+/// A cache says which it has `had`.
+pub(super) fn note_request(state: &Arc<State>, file: File, had: &Cursor) {
     let was_elsewhere = state.handover.lock().note_request(clock::now());
     match file {
         _ if state.index.borrow().timelines[0].heading.is_ended => {}
-        File::Playlist { is_replay: false, .. } if was_elsewhere => {
-            state.index.send_modify(|index| index.open_edition(clock::wall(), 0));
+        File::Playlist { track, is_replay: false, .. } => {
+            // A cache may take the segments from the other origin's copy, which must go on being made.
+            state.demand.lock()[usize::from(track.rendition)].note(false);
+            state.index.send_if_modified(|index| {
+                index.has_players = true;
+                if was_elsewhere {
+                    index.open_edition(clock::wall(), 0);
+                }
+                avoid_numbers(index, had, clock::wall()) || was_elsewhere
+            });
         }
         File::Master { .. } => settle(state),
         _ => {}
     }
+}
+
+/// The newest piece in the copy of `file` that a cache holds, by the `tag` that it was given with that.
+pub(super) fn cached_piece(file: File, tag: Option<&str>) -> Cursor {
+    let mut had = Cursor::default();
+    if let File::Playlist { track, is_replay: false, .. } = file {
+        had[usize::from(track.rendition)] = tag.and_then(|it| read_place(it.trim_matches('"')));
+    }
+    had
+}
+
+/// Whether a cache has `had` what the index lacks.
+pub(super) fn is_behind(state: &State, had: &Cursor) -> bool {
+    conflict(&state.index.borrow(), had).is_some()
 }
 
 /// Makes an index from the disk fit to be served, since in a break no new piece comes to do that.
@@ -36,7 +61,7 @@ fn settle(state: &Arc<State>) {
             partner.into_iter().for_each(|it| catch_up(it, &state));
             state.index.send_modify(|index| {
                 if !index.is_current && !index.end().is_zero() {
-                    if !index.is_original {
+                    if index.provenance != Provenance::OnlyOrigin {
                         index.skip_numbers(clock::wall());
                     }
                     index.is_current = true;

@@ -51,9 +51,10 @@ use tokio::time::timeout;
 pub(super) use self::admission::Caller;
 pub use self::admission::{AdmissionSecret, HlsAdmission};
 pub use self::authority::HlsAuthority;
+use self::edition::PLACEHOLDERS;
 use self::first_looks::{FirstLooks, WITHHELD_SEGMENTS};
 use self::follower::Follower;
-use self::index::{Cursor, Index, Timeline};
+use self::index::{Cursor, Index, Provenance, Timeline};
 use self::low_latency::LowLatency;
 use self::names::{Content, File, Secret, SegmentPath, Track, generations_in, is_same};
 pub(crate) use self::packager::HlsPackager;
@@ -119,6 +120,8 @@ pub(super) struct Request<'a> {
     pub is_from_plain_cache: bool,
     /// Our nginx wants a file for all players, having been told that one may have it.
     pub is_in_edge_folder: bool,
+    /// The entity tag of the copy that our nginx holds.
+    pub cached_tag: Option<&'a str>,
 }
 
 impl Hls {
@@ -179,7 +182,11 @@ impl Hls {
             let mut index = Index { window: Duration::from_secs_f64(window), ..Index::default() };
             saver::load(&self.0.index_path).for_each(|it| index.apply(it));
             let is_alone = self.0.state.rewind.get().is_some_and(|it| it.partner().is_none());
-            index.is_original = is_alone && saver::is_original(&self.0.index_path);
+            index.provenance = match saver::is_original(&self.0.index_path) {
+                Some(false) => Provenance::Copy,
+                Some(true) if is_alone => Provenance::OnlyOrigin,
+                _ => Provenance::LastRun,
+            };
             self.0.state.index.send_replace(index);
         });
     }
@@ -289,7 +296,13 @@ impl Hls {
             self.is_first_look(request)
         };
         let withheld = if is_first { WITHHELD_SEGMENTS } else { 0 };
-        listing::note_request(&self.0.state, file);
+        let had = listing::cached_piece(file, request.cached_tag);
+        // The numbers are still the other origin's to give.
+        let is_following = self.0.broadcaster.lock().is_some();
+        if is_following && listing::is_behind(&self.0.state, &had) {
+            return Err(Refusal::NOT_FOUND);
+        }
+        listing::note_request(&self.0.state, file, &had);
         let mut index = self.0.state.index.subscribe();
         let made = async {
             loop {
@@ -397,14 +410,17 @@ impl Hls {
             ) else {
                 return Ok(None);
             };
-            if !index.is_replay {
-                state.handover.lock().note_served(index, rendition);
-            }
+            let newest = if index.is_replay {
+                None
+            } else {
+                state.handover.lock().note_served(index, rendition)
+            };
             drop((live, replay));
             if made.len() >= MOST_PLAYLISTS {
                 made.clear();
             }
-            made.insert((file, withheld), (version, Playlist::new(text)));
+            let playlist = Playlist::new(text).tagged(newest.map(follower::write_place));
+            made.insert((file, withheld), (version, playlist));
         }
         Ok(Some(made[&(file, withheld)].1.clone()))
     }
@@ -454,6 +470,13 @@ impl Hls {
         &Request { uri, caller, .. }: &Request<'_>,
     ) -> Result<(Response, bool), Refusal> {
         let (state, track) = (&self.0.state, name.0);
+        let (media_type, nothing) = match track.content {
+            Content::Subtitles(_) => ("text/vtt", "WEBVTT\n\n"),
+            _ => ("video/mp2t", ""),
+        };
+        if folder == playlist::PLACEHOLDER_FOLDER && matches!(name, (_, 1..=PLACEHOLDERS, 0)) {
+            return Ok((reply::file(media_type, SEGMENT_LIFETIME, nothing.into()), false));
+        }
         let rewind = state.rewind.get();
         if let (Some(rewind), (.., 0)) = (rewind, name) {
             once(|| rewind.archive().is_loaded()).await.map_err(|_| PlayerRefusal::Busy)?;
@@ -472,8 +495,6 @@ impl Hls {
             state.demand.lock()[usize::from(track.rendition)]
                 .note(caller.is_edge && track.has_picture());
         }
-        let media_type =
-            if matches!(track.content, Content::Subtitles(_)) { "text/vtt" } else { "video/mp2t" };
         let lifetime = if rewind.is_some() { OLD_SEGMENT_LIFETIME } else { SEGMENT_LIFETIME };
         Ok((reply::file(media_type, lifetime, body), is_live))
     }

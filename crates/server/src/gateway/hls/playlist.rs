@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
+use super::edition::PLACEHOLDERS;
 use super::index::{Index, Piece, TARGETS};
 use super::names::{File, Secret, Track, segment_name};
 
@@ -11,6 +12,8 @@ use super::names::{File, Secret, Track, segment_name};
 const LISTED: Duration = Duration::from_secs(24);
 /// So many segments are listed even if their video has gone.
 const FEWEST: usize = 3;
+/// The folder of segments that have nothing in them.
+pub(super) const PLACEHOLDER_FOLDER: &str = "00000000000000000000";
 
 /// While the stream goes on, it leaves out up to `withheld` of the newest segments.
 /// Its players `joined` under the edition with that id.
@@ -50,15 +53,30 @@ pub(super) fn write(
         segments.truncate(newest_lost.max(FEWEST));
     }
     let first = &timeline.pieces[segments.last()?.start];
-    let mut text = head(target, edition.number(first, target), edition.breaks(first));
+    let (number, breaks) = (edition.number(first, target), edition.breaks(first));
+    let has_jumped = joined != edition.id && number <= edition.id && !timeline.heading.is_ended;
+    let mut text = match (PLACEHOLDERS + 1).saturating_sub(segments.len() as u64) {
+        lacking @ 1.. if has_jumped => {
+            head(target, number - lacking, breaks - 1)
+                + &placeholders(lacking, first.date, (up, track, target))
+        }
+        _ => head(target, number, breaks),
+    };
+    // The last of each run, as far back as they are lost. Players pass over those if they are told.
+    let mut next_run = timeline.pieces.back()?.run;
+    let gaps = Vec::from_iter(segments.iter().map(|segment| {
+        let run = timeline.pieces[segment.start].run;
+        let is_gap = run != next_run && is_lost(segment);
+        next_run = if is_gap { next_run } else { run };
+        if is_gap { "#EXT-X-GAP\n" } else { "" }
+    }));
     let (mut last, mut folder, mut folder_numbers) = (None::<&Piece>, String::new(), None);
-    for segment in segments.into_iter().rev() {
+    for (segment, gap) in segments.into_iter().zip(gaps).rev() {
         let piece = &timeline.pieces[segment.start];
         let before = last.replace(piece);
         if before.is_none_or(|it| it.breaks != piece.breaks) {
             let mark = if before.is_some() { "#EXT-X-DISCONTINUITY\n" } else { "" };
-            let date = humantime::format_rfc3339_millis(UNIX_EPOCH + piece.date);
-            let _ = writeln!(text, "{mark}#EXT-X-PROGRAM-DATE-TIME:{date}");
+            text.extend([mark, &date_tag(piece.date)]);
         }
         let name @ (first, count) = segment_name(timeline.pieces.range(segment.clone()));
         let numbers = Secret::folder_numbers(piece.epoch(), name);
@@ -69,7 +87,8 @@ pub(super) fn write(
         let ms = timeline.pieces[segment.end - 1].end().as_millis() - piece.date.as_millis();
         let file =
             File::Segment { track: Track { rendition: piece.rendition, ..track }, first, count };
-        let _ = writeln!(text, "#EXTINF:{}.{:03},\n{up}{folder}/{file}", ms / 1_000, ms % 1_000);
+        let _ =
+            writeln!(text, "{gap}#EXTINF:{}.{:03},\n{up}{folder}/{file}", ms / 1_000, ms % 1_000);
     }
     Some(text + if timeline.heading.is_ended { "#EXT-X-ENDLIST\n" } else { "" })
 }
@@ -78,7 +97,24 @@ pub(super) fn write(
 pub(super) fn write_empty(index: &Index, track: Track, target: usize) -> Option<String> {
     let (timeline, edition) = (&index.timelines[usize::from(track.rendition)], &index.edition);
     let last = timeline.pieces.iter().rfind(|it| !edition.has(it)).filter(|_| index.is_current)?;
-    Some(head(target, edition.number(last, target) + 1, edition.breaks(last)))
+    Some(head(target, edition.number(last, target) + 1 - PLACEHOLDERS, edition.breaks(last) - 1))
+}
+
+/// So many empty segments, which end at this `date`. A player that has lost its place seeks to three
+/// targets from the end, and some stop for good if the playlist is shorter than that.
+fn placeholders(count: u64, date: Duration, (up, track, target): (&str, Track, usize)) -> String {
+    let seconds = TARGETS[target];
+    let mut text = date_tag(date.saturating_sub(Duration::from_secs(count * seconds)));
+    for first in (1..=count).rev() {
+        let file = File::Segment { track, first, count: 0 };
+        let _ =
+            writeln!(text, "#EXT-X-GAP\n#EXTINF:{seconds}.000,\n{up}{PLACEHOLDER_FOLDER}/{file}");
+    }
+    text + "#EXT-X-DISCONTINUITY\n"
+}
+
+fn date_tag(date: Duration) -> String {
+    format!("#EXT-X-PROGRAM-DATE-TIME:{}\n", humantime::format_rfc3339_millis(UNIX_EPOCH + date))
 }
 
 fn head(target: usize, number: u64, breaks: u64) -> String {

@@ -86,13 +86,23 @@ impl From<PlayerRefusal> for Refusal {
 pub(super) struct Playlist {
     plain: Bytes,
     gzipped: Bytes,
+    /// Our nginx shows it to whichever origin it asks for the next. See journal 2650.
+    tag: Option<String>,
 }
 
 impl Playlist {
     pub fn new(text: String) -> Self {
         let mut encoder = GzEncoder::new(Vec::new(), Compression::new(3));
         let gzipped = encoder.write_all(text.as_bytes()).and_then(|()| encoder.finish());
-        Self { plain: text.into(), gzipped: gzipped.expect("it is written to memory").into() }
+        Self {
+            plain: text.into(),
+            gzipped: gzipped.expect("it is written to memory").into(),
+            tag: None,
+        }
+    }
+
+    pub fn tagged(self, tag: Option<String>) -> Self {
+        Self { tag, ..self }
     }
 
     pub fn into_response(self, takes_gzip: bool, is_shared: bool) -> Response {
@@ -107,7 +117,9 @@ impl Playlist {
         ];
         let (headers, body) =
             if takes_gzip { (&headers[..], self.gzipped) } else { (&headers[..3], self.plain) };
-        respond(StatusCode::OK, headers, body)
+        let tag = self.tag.filter(|_| is_shared).map(|it| format!("\"{it}\""));
+        let tag = tag.as_deref().map(|it| (header::ETAG, it));
+        respond(StatusCode::OK, &[headers, tag.as_slice()].concat(), body)
     }
 }
 

@@ -9,16 +9,20 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
+use std::time::{Duration, SystemTime};
 
 use swarmcast_proto::MAX_RENDITIONS;
 use tokio::sync::watch;
 
 use super::edition::Edition;
 use super::index::{Cursor, Heading, Index, Record};
+use crate::clock;
 
 pub(super) const FILE: &str = "hls-index";
 /// The file is written anew once it has this many lines more than twice those that are needed.
 const SLACK_LINES: usize = 1_000;
+/// The file system dates a write within this much of the stamp that ends it.
+const STAMP_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// Reads what it can of the file, and passes over torn or damaged lines.
 pub(super) fn load(path: &Path) -> impl Iterator<Item = Record> + use<> {
@@ -36,13 +40,20 @@ fn identity_of(file: &File) -> io::Result<String> {
 }
 
 /// Whether it is the very file that the last run wrote, so that it has all that was listed here.
-pub(super) fn is_original(path: &Path) -> bool {
-    let check = || {
-        let (file, mut first) = (File::open(path)?, String::new());
-        BufReader::new(&file).read_line(&mut first)?;
-        identity_of(&file).map(|it| it == first)
-    };
-    check().unwrap_or(false)
+/// `None` if it does not say which it is.
+pub(super) fn is_original(path: &Path) -> Option<bool> {
+    let file = File::open(path).ok()?;
+    let mut lines = BufReader::new(&file).lines().map_while(Result::ok);
+    let identity = lines.next().filter(|it| it.starts_with('"'))? + "\n";
+    let (metadata, stamp) = (file.metadata().ok()?, lines.last().and_then(|it| it.parse().ok()));
+    let changed = Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
+    let is_untouched = |ms| Duration::from_millis(ms).abs_diff(changed) < STAMP_TOLERANCE;
+    Some(identity_of(&file).is_ok_and(|it| it == identity) && stamp.is_some_and(is_untouched))
+}
+
+/// The last line of each write. A copy that is written over the file keeps its identity, but is dated later.
+fn stamp() -> Vec<u8> {
+    format!("{}\n", clock::wall().as_millis()).into_bytes()
 }
 
 /// Starts a thread, which saves what is new whenever it is sent anything, until the sender is dropped.
@@ -51,7 +62,11 @@ pub(super) fn start(path: PathBuf, index: watch::Receiver<Index>) -> SyncSender<
     thread::spawn(move || {
         let (mut saved, mut has_warned) = (None, false);
         for () in changes {
-            match save(&path, &index, saved.take()) {
+            // It then lacks what was listed, and must no longer pass for the original.
+            let touch = |_: &io::Error| {
+                let _ = File::open(&path).and_then(|it| it.set_modified(SystemTime::now()));
+            };
+            match save(&path, &index, saved.take()).inspect_err(touch) {
                 Ok(now) => saved = Some(now),
                 Err(_) if has_warned => {}
                 Err(error) => {
@@ -104,12 +119,14 @@ fn save(path: &Path, index: &watch::Receiver<Index>, saved: Option<Saved>) -> io
     }
     let is_appended = before.is_some();
     if let Some(Saved { mut file, lines, .. }) = saved.filter(|_| is_appended) {
-        file.write_all(&text)?;
+        if !text.is_empty() {
+            file.write_all(&[text, stamp()].concat())?;
+        }
         return Ok(Saved { file, lines: lines + records.len(), cursor, edition, headings });
     }
     let fresh = path.with_extension("new");
     let mut file = File::create(&fresh)?;
-    file.write_all(&[identity_of(&file).unwrap_or_default().into_bytes(), text].concat())?;
+    file.write_all(&[identity_of(&file).unwrap_or_default().into_bytes(), text, stamp()].concat())?;
     fs::rename(fresh, path)?;
     Ok(Saved { file, lines: records.len(), cursor, edition, headings })
 }
@@ -127,7 +144,10 @@ mod tests {
         let [path, copy] = [FILE, "copy"].map(|it| folder.path().join(it));
         save(&path, &watch::channel(Index::default()).1, None).unwrap();
         fs::copy(&path, &copy).unwrap();
-        assert!(is_original(&path) && !is_original(&copy));
+        assert_eq!([&path, &copy].map(|it| is_original(it)), [Some(true), Some(false)]);
+        thread::sleep(2 * STAMP_TOLERANCE);
+        fs::copy(&copy, &path).unwrap();
+        assert_eq!(is_original(&path), Some(false), "it was put back in place");
     }
 
     #[test]

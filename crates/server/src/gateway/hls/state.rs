@@ -35,8 +35,8 @@ impl State {
     pub fn holds(&self, piece: &Piece) -> bool {
         let (epoch, seqs) = (piece.epoch(), piece.keyframe..piece.seqs.end);
         let is_in_log = self.rewind.get().map(Rewind::archive).is_some_and(|it| {
-            !it.is_loaded()
-                || it.index().entries(GenerationId { epoch, seq: seqs.start }, 1).is_some()
+            let has = |seq| it.index().entries(GenerationId { epoch, seq }, 1).is_some();
+            !it.is_loaded() || (has(seqs.start) && has(seqs.end.saturating_sub(1)))
         });
         is_in_log || self.segments.in_memory(epoch, seqs).is_some()
     }

@@ -6,7 +6,7 @@ use swarmcast_media::hls::{Description, Sound, Step};
 use swarmcast_proto::{Epoch, GenerationId};
 
 use super::cutter::Cutter;
-use super::index::{Heading, Index, Record, TARGETS};
+use super::index::{Heading, Index, Provenance, Record, TARGETS};
 use super::names::{Content, File, Secret, Track};
 use super::{master, playlist};
 
@@ -254,15 +254,49 @@ fn an_origin_on_an_old_disk_gives_no_number_of_its_window_again() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn an_origin_on_a_disk_that_is_seconds_old_gives_no_number_again() {
     let (mut index, mut old, mut run) = (Index::default(), Index::default(), Run::new(1, 0, 0));
     run.send(&mut index, &[20; 5]);
     copy(&index, &mut old);
     run.send(&mut index, &[20; 3]);
+    old.provenance = Provenance::Copy;
     Run::new(2, 0, 18).send(&mut old, &[20; 2]);
     let last = |index| segments(&media(index, 0, 0)).into_keys().max();
-    assert!(last(&old) > last(&index), "known issue");
+    assert!(last(&old) > last(&index));
+}
+
+#[test]
+fn after_a_jump_a_playlist_has_four_segments_and_only_newcomers_get_no_placeholders() {
+    for window in [0, 3_600].map(Duration::from_secs) {
+        let mut index = Index { window, ..Index::default() };
+        Run::new(1, 0, 0).send(&mut index, &[20; 6]);
+        let mut seen = segments(&media(&index, 0, 0));
+        let (had, mut run) = (*seen.keys().last().unwrap(), Run::new(2, 0, 40));
+        (index.has_players, index.is_current) = (true, false);
+        run.send(&mut index, &[20]);
+        for placeholders in [3, 2, 1, 0] {
+            run.send(&mut index, &[20]);
+            let text = media_of_edition(&index, 0, 0, 0);
+            assert_eq!((segments(&text).len(), text.matches("-GAP").count()), (4, placeholders));
+            for (number, segment) in segments(&text) {
+                assert!(number > had);
+                assert_eq!(*seen.entry(number).or_insert(segment.clone()), segment);
+            }
+            assert!(!media_of_edition(&index, 0, 0, index.edition_to_join()).contains("-GAP"));
+        }
+    }
+}
+
+#[test]
+fn a_segment_of_the_window_that_died_with_its_origin_is_marked_as_a_gap() {
+    let mut index = Index { window: Duration::from_secs(3_600), ..Index::default() };
+    Run::new(1, 0, 0).send(&mut index, &[20; 6]);
+    Run::new(2, 0, 12).send(&mut index, &[20; 3]);
+    let holds = |piece: &super::index::Piece| piece.run.1 == 2 || piece.seqs.start < 60;
+    let track = Track { rendition: 0, content: Content::Muxed };
+    let text = playlist::write(&index, (&Secret::default(), holds), track, (0, 0, 0), false);
+    let gaps = Vec::from_iter(text.unwrap().split_inclusive(".ts\n").map(|it| it.contains("-GAP")));
+    assert_eq!(gaps, [false, false, false, true, true, false, false]);
 }
 
 #[test]
