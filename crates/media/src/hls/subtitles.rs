@@ -11,13 +11,13 @@ use crate::mp4::Kind;
 const WRAP_TICKS: i64 = 1 << 33;
 
 impl Source {
-    /// The subtitles in this `language`. A cue is repeated at each keyframe, with a time that may differ
+    /// The subtitles in one language. A cue is repeated at each keyframe, with a time that may differ
     /// a little, and a player would show both. So each is cut to the segment's own time.
-    pub fn subtitles(&self, language: &str) -> String {
+    pub fn subtitles(&self, is_language: impl Fn(&str) -> bool) -> String {
         let (mut cues, mut span) = (Vec::<TimedEvent>::new(), None);
         self.for_each_chunk(|chunk, _, is_in_body| {
             for event in chunk.events() {
-                let is_wanted = event.scheme == TimedEvent::WEBVTT && event.value == language;
+                let is_wanted = event.scheme == TimedEvent::WEBVTT && is_language(&event.value);
                 if is_wanted && !event.data.is_empty() && cues.iter().all(|it| it.id != event.id) {
                     cues.push(event);
                 }

@@ -95,7 +95,7 @@ fn a_subtitle_is_in_each_segment_that_it_spans_and_never_shown_twice() {
     let groups = parts.chunk_by(|_, next| !next.keyframe);
     let sources = Vec::from_iter(groups.map(|it| Source { lead_in: Vec::new(), body: concat(it) }));
     let cues = |nth: usize, language| {
-        sources[nth].subtitles(language).split_once("\n\n").unwrap().1.trim().to_owned()
+        sources[nth].subtitles(|it| it == language).split_once("\n\n").unwrap().1.trim().to_owned()
     };
     assert_eq!(cues(0, "fr"), "00:00:10.500 --> 00:00:11.000\nBut !");
     assert_eq!(cues(1, "fr"), "00:00:11.000 --> 00:00:11.500\nBut !");

@@ -25,10 +25,13 @@ pub(super) fn fresh_numbers(date: Duration) -> (u64, u64) {
 /// the pieces that were cut under this one, since they would play the others again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Edition {
-    /// The number of its first piece, or 0 if no player has seen numbers jump.
+    /// About the number of its first piece, or 0 if every player gets the same.
     pub id: u64,
     shifts: [u64; TARGETS.len()],
     break_shift: u64,
+    /// The number that players jumped to, or 0 if they saw no jump.
+    #[serde(default)]
+    pub jump: u64,
     /// The date of its first piece.
     since: Duration,
 }
@@ -39,6 +42,7 @@ impl Edition {
         let id = fresh_numbers(now).0.max(self.number(last, 0) + lead + MARGIN) + PLACEHOLDERS;
         Self {
             id,
+            jump: id,
             shifts: last.numbers.map(|it| id.saturating_sub(it + 1)),
             break_shift: (id / PIECES_PER_SECOND).max(self.breaks(last) + 2) - last.breaks,
             since: last.end(),
@@ -47,7 +51,13 @@ impl Edition {
 
     /// The one of an index that begins afresh with this `number`.
     pub fn beginning_at(number: u64) -> Self {
-        Self { id: number, ..Self::default() }
+        Self { id: number, jump: number, ..Self::default() }
+    }
+
+    /// The same numbers under another id, for those who are also given what came before the `oldest` piece.
+    pub fn renamed(&self, oldest: &Piece) -> Self {
+        let id = self.number(oldest, 0).max(self.id + 1);
+        Self { id, since: self.since.max(oldest.date), ..*self }
     }
 
     /// The media sequence number of the segment that has `piece`.

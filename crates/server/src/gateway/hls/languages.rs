@@ -1,11 +1,19 @@
-//! Gives each language a lasting number, by which its playlists and segments are named. See journal 1883.
+//! The languages that a stream has had, and the labels that name their playlists. See journals 1883 and 2653.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmcast_media::hls::{Description, Selection, Sound};
 
-use super::names::{MOST_SOUNDS, MOST_SUBTITLES};
+use super::names::Content;
+
+const MOST_SOUNDS: u8 = 8;
+const MOST_SUBTITLES: u8 = 16;
+
+/// A number of up to seven digits that follows from a track's language alone.
+pub(super) type Label = u32;
+/// A lower one is a track's place among the others.
+pub(super) const FIRST_LABEL: Label = MOST_SUBTITLES as Label;
 
 /// The tracks that a rendition has offered apart from its picture.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,26 +29,71 @@ impl Languages {
     pub fn follow(&mut self, tracks: &Description, date: Duration) {
         // A single sound stays with its picture, which every player can manage.
         let sounds = if tracks.sounds.len() > 1 { &tracks.sounds[..] } else { &[] };
-        self.sounds.follow(sounds, date, MOST_SOUNDS, |one, other| one.language == other.language);
-        self.subtitles.follow(&tracks.subtitles, date, MOST_SUBTITLES, String::eq);
+        self.sounds.follow(sounds, date, MOST_SOUNDS);
+        self.subtitles.follow(&tracks.subtitles, date, MOST_SUBTITLES);
         let channels = (1..).zip(tracks.captions).filter_map(|(it, is_seen)| is_seen.then_some(it));
-        self.captions.follow(&Vec::from_iter(channels), date, u8::MAX, u8::eq);
+        self.captions.follow(&Vec::from_iter(channels), date, u8::MAX);
     }
 
-    /// What a segment of the sound with this `number` is to have.
-    pub fn selection(&self, number: u8) -> Selection {
-        let number = usize::from(number);
-        let spoken = || {
-            let language = &self.sounds.get(number)?.language;
-            let earlier = self.sounds.0[..number].iter().filter(|(it, _)| it.language == *language);
-            let code = language.as_bytes().try_into().ok()?;
-            Some(Selection::Language { code, nth: earlier.count(), unlabelled: number })
+    /// Takes `tracks` that there were until this `date`, which may be long past.
+    pub fn recall(&mut self, tracks: &Description, date: Duration) {
+        let mut then = Self::default();
+        then.follow(tracks, date);
+        self.sounds.recall(then.sounds, date);
+        self.subtitles.recall(then.subtitles, date);
+        self.captions.recall(then.captions, date);
+    }
+
+    /// Whether there may be a playlist of this `content`.
+    pub fn has(&self, content: Content) -> bool {
+        match content {
+            Content::Sound(label @ FIRST_LABEL..) => self.sounds.place_of(label).is_some(),
+            Content::Subtitles(label @ FIRST_LABEL..) => self.subtitles.place_of(label).is_some(),
+            _ => true,
+        }
+    }
+
+    /// What a segment of the sound with this `label` is to have.
+    pub fn selection(&self, label: Label) -> Selection {
+        let label = self.sounds.resolve(label);
+        let Some(bits) = label.checked_sub(FIRST_LABEL) else {
+            return Selection::Sound(label as usize);
         };
-        spoken().unwrap_or(Selection::Sound(number))
+        let code = [13, 8, 3].map(|shift| (bits >> shift) as u8 & 0x1f | 0x60);
+        let nth = bits as usize & 7;
+        Selection::Language { code, nth, unlabelled: self.sounds.place_of(label).unwrap_or(nth) }
     }
 }
 
-/// A track's number is its place. Each has the date since which it has been gone, if it is.
+/// A kind of track.
+pub(super) trait Labelled: Clone {
+    /// That of the `nth` track in its language.
+    fn label(&self, nth: usize) -> Label;
+}
+
+impl Labelled for Sound {
+    fn label(&self, nth: usize) -> Label {
+        let letters = self.language.bytes().take(3);
+        let code = letters.fold(0, |code, letter| code << 5 | Label::from(letter & 0x1f));
+        FIRST_LABEL + (code << 3 | nth as Label)
+    }
+}
+
+impl Labelled for String {
+    fn label(&self, _: usize) -> Label {
+        let hash = *blake3::hash(self.as_bytes()).as_bytes();
+        FIRST_LABEL + Label::from_be_bytes([0, hash[0] >> 1, hash[1], hash[2]])
+    }
+}
+
+/// A channel of captions, which has no playlist.
+impl Labelled for u8 {
+    fn label(&self, _: usize) -> Label {
+        (*self).into()
+    }
+}
+
+/// In the order of their coming. Each has the date since which it has been gone, if it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Numbered<T>(Vec<(T, Option<Duration>)>);
 
@@ -50,22 +103,46 @@ impl<T> Default for Numbered<T> {
     }
 }
 
-impl<T: Clone> Numbered<T> {
-    pub fn get(&self, number: usize) -> Option<&T> {
-        self.0.get(number).map(|(track, _)| track)
+impl<T: Labelled> Numbered<T> {
+    fn labels(&self) -> impl Iterator<Item = Label> {
+        self.0.iter().enumerate().map(|(place, (track, _))| {
+            let earlier = self.0[..place].iter().filter(|(it, _)| it.label(0) == track.label(0));
+            track.label(earlier.count())
+        })
     }
 
-    /// Those that there have been after this `date`, with their numbers.
-    pub fn since(&self, date: Duration) -> impl Iterator<Item = (u8, &T)> {
-        let present =
-            (0..).zip(&self.0).filter(move |(_, (_, gone))| gone.is_none_or(|it| it > date));
-        present.map(|(number, (track, _))| (number, track))
+    fn place_of(&self, label: Label) -> Option<usize> {
+        self.labels().position(|it| it == label)
     }
 
-    fn follow(&mut self, tracks: &[T], date: Duration, most: u8, is_same: fn(&T, &T) -> bool) {
+    /// Turns a `label` that is a place into that of the track there.
+    pub fn resolve(&self, label: Label) -> Label {
+        self.labels().nth(label as usize).unwrap_or(label)
+    }
+
+    /// Those that there have been after this `date`, with their labels.
+    pub fn since(&self, date: Duration) -> impl Iterator<Item = (Label, &T)> {
+        let all = self.labels().zip(&self.0);
+        let present = all.filter(move |(_, (_, gone))| gone.is_none_or(|it| it > date));
+        present.map(|(label, (track, _))| (label, track))
+    }
+
+    fn recall(&mut self, then: Self, date: Duration) {
+        for (label, (track, _)) in then.labels().zip(&then.0) {
+            match self.place_of(label) {
+                Some(place) => self.0[place].1 = self.0[place].1.map(|gone| gone.max(date)),
+                None if self.0.len() < MOST_SUBTITLES.into() => {
+                    self.0.push((track.clone(), Some(date)))
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn follow(&mut self, tracks: &[T], date: Duration, most: u8) {
         let mut new = tracks.to_vec();
         for (known, gone) in &mut self.0 {
-            match new.iter().position(|it| is_same(it, known)) {
+            match new.iter().position(|it| it.label(0) == known.label(0)) {
                 Some(nth) => (*known, *gone) = (new.remove(nth), None),
                 None => _ = gone.get_or_insert(date),
             }

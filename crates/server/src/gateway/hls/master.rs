@@ -6,7 +6,7 @@ use std::time::Duration;
 use swarmcast_media::hls::Sound;
 
 use super::index::{Index, TARGETS, Timeline, longest};
-use super::languages::Languages;
+use super::languages::{Label, Languages};
 use super::names::{Content, File, Track};
 
 /// A rendition that is this far behind the others has stopped.
@@ -103,7 +103,7 @@ fn write_rates(text: &mut String, timeline: &Timeline) {
 /// Lists the languages and captions, and returns the attributes by which a variant refers to them.
 fn write_groups(
     text: &mut String,
-    sounds: &[(u8, &Sound)],
+    sounds: &[(Label, &Sound)],
     (languages, since): (&Languages, Duration),
     playlist: impl Fn(Content) -> File,
 ) -> String {

@@ -8,6 +8,7 @@
 
 mod admission;
 mod authority;
+mod backfill;
 mod cutter;
 mod edition;
 mod first_looks;
@@ -51,6 +52,7 @@ use tokio::time::timeout;
 pub(super) use self::admission::Caller;
 pub use self::admission::{AdmissionSecret, HlsAdmission};
 pub use self::authority::HlsAuthority;
+use self::backfill::Backfill;
 use self::edition::PLACEHOLDERS;
 use self::first_looks::{FirstLooks, WITHHELD_SEGMENTS};
 use self::follower::Follower;
@@ -93,6 +95,7 @@ struct Shared {
     is_loaded: OnceLock<()>,
     is_finished: OnceLock<()>,
     replay: Replay,
+    backfill: Backfill,
     first_looks: Mutex<FirstLooks>,
     /// By their names, and by how many segments they withhold.
     playlists: Mutex<BTreeMap<(File, usize), (Version, Playlist)>>,
@@ -305,6 +308,7 @@ impl Hls {
         listing::note_request(&self.0.state, file, &had);
         let mut index = self.0.state.index.subscribe();
         let made = async {
+            self.fill_window(file).await;
             loop {
                 let is_over = self.update_replay(file, request.caller).await?;
                 listing::wait_for_follower(&self.0.state, file).await;
@@ -330,6 +334,20 @@ impl Hls {
 
     fn is_first_look(&self, &Request { uri, caller, is_chromiums, .. }: &Request<'_>) -> bool {
         is_chromiums && self.0.first_looks.lock().note(clock::now(), caller.address, uri.path())
+    }
+
+    /// Gives a newcomer to a live stream all that the log holds, if that can be read soon.
+    async fn fill_window(&self, file: File) {
+        if let (File::Master { .. }, Some(rewind)) = (file, self.0.state.rewind.get())
+            && rewind.archive().is_loaded()
+            && !(rewind.archive().is_over() || rewind.is_behind())
+            && self.0.broadcaster.lock().is_none()
+            // An empty index may be about to get the other origin's.
+            && (rewind.partner().is_none() || self.0.state.index.borrow().is_current)
+        {
+            let _ = timeout(REPLAY_WAIT, self.0.backfill.run_once(&self.0.state, rewind.archive()))
+                .await;
+        }
     }
 
     /// Returns whether `file` may be of the replay, once that has all that the log holds.
@@ -387,6 +405,9 @@ impl Hls {
             }
             File::Segment { .. } => return Err(Refusal::NOT_FOUND),
         };
+        if !index.timelines.iter().any(|it| it.languages().has(track.content)) {
+            return Err(Refusal::NOT_FOUND);
+        }
         let rendition = usize::from(track.rendition);
         let file = File::Playlist { track, target, is_replay: index.is_replay, edition: joined };
         let Timeline { pieces, heading } = &index.timelines[rendition];
@@ -502,7 +523,7 @@ impl Hls {
     fn recipe(&self, folder: &str, (track, first, count): (Track, u64, u8)) -> Option<Recipe> {
         let (state, Track { rendition, content }) = (&self.0.state, track);
         let is_its = |epoch: &Epoch| {
-            let numbers = Secret::folder_numbers(*epoch, (first, count));
+            let numbers = Secret::folder_numbers(*epoch, content, (first, count));
             epoch.rendition == rendition && is_same(folder, &state.secret.segment_folder(numbers))
         };
         let (epoch, (keyframe, seqs)) = if count == 0 {

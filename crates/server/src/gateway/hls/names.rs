@@ -6,21 +6,30 @@ use std::str::FromStr;
 
 use swarmcast_proto::{Epoch, MAX_RENDITIONS, SigningKey};
 
+use super::languages::{FIRST_LABEL, Label};
 use super::pieces::{Address, Piece, TARGETS};
 use crate::Seal;
 
 /// So many pieces share a folder, which lets a long playlist compress. It is about a minute.
 const PIECES_PER_FOLDER: u64 = 32;
-pub(super) const MOST_SOUNDS: u8 = 8;
-pub(super) const MOST_SUBTITLES: u8 = 16;
 
 /// What a media playlist has of a rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Content {
     Muxed,
     Picture,
-    Sound(u8),
-    Subtitles(u8),
+    Sound(Label),
+    Subtitles(Label),
+}
+
+impl Content {
+    /// The label of its language, or 0 if it names none.
+    fn language(self) -> Label {
+        match self {
+            Self::Sound(label @ FIRST_LABEL..) | Self::Subtitles(label @ FIRST_LABEL..) => label,
+            _ => 0,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,8 +57,8 @@ impl Track {
         let content = match (kind, nth.parse().ok()?) {
             ("m", _) => Content::Muxed,
             ("v", _) => Content::Picture,
-            ("a", nth @ ..MOST_SOUNDS) => Content::Sound(nth),
-            ("s", nth @ ..MOST_SUBTITLES) => Content::Subtitles(nth),
+            ("a", label) => Content::Sound(label),
+            ("s", label) => Content::Subtitles(label),
             _ => return None,
         };
         let rendition = rendition.parse().ok().filter(|&it| usize::from(it) < MAX_RENDITIONS)?;
@@ -185,11 +194,11 @@ impl Secret {
     }
 
     /// Segments share a folder if they have the same of these. One that names its own generations
-    /// shares none, so that no player can ask for other generations.
-    pub fn folder_numbers(epoch: Epoch, (first, count): (u64, u8)) -> [u64; 3] {
+    /// shares none, so that no player can ask for other generations. Nor can it make up a language.
+    pub fn folder_numbers(epoch: Epoch, content: Content, (first, count): (u64, u8)) -> [u64; 3] {
         [
             epoch.nonce,
-            epoch.rendition.into(),
+            u64::from(content.language()) << 8 | u64::from(epoch.rendition),
             if count == 0 { !first } else { first / PIECES_PER_FOLDER },
         ]
     }

@@ -54,7 +54,7 @@ pub(super) fn write(
     }
     let first = &timeline.pieces[segments.last()?.start];
     let (number, breaks) = (edition.number(first, target), edition.breaks(first));
-    let has_jumped = joined != edition.id && number <= edition.id && !timeline.heading.is_ended;
+    let has_jumped = joined != edition.id && number <= edition.jump && !timeline.heading.is_ended;
     let mut text = match (PLACEHOLDERS + 1).saturating_sub(segments.len() as u64) {
         lacking @ 1.. if has_jumped => {
             head(target, number - lacking, breaks - 1)
@@ -79,7 +79,7 @@ pub(super) fn write(
             text.extend([mark, &date_tag(piece.date)]);
         }
         let name @ (first, count) = segment_name(timeline.pieces.range(segment.clone()));
-        let numbers = Secret::folder_numbers(piece.epoch(), name);
+        let numbers = Secret::folder_numbers(piece.epoch(), track.content, name);
         if folder_numbers.replace(numbers) != Some(numbers) {
             folder = secret.segment_folder(numbers);
         }

@@ -11,6 +11,7 @@ use swarmcast_proto::{Generation, GenerationId, TimeDelta};
 
 use super::cutter::{Cut, Cutter};
 use super::follower;
+use super::index::Heading;
 use super::pieces::{Address, Piece};
 use super::state::State;
 use crate::Egress;
@@ -71,9 +72,21 @@ impl Recuts {
         Some(pieces)
     }
 
-    /// The tracks that a `group` has.
-    pub fn describe(&mut self, archive: &Archive, group: Group) -> Option<Description> {
-        self.recut(archive, &[group], seqs_of(&group))?.description.clone()
+    /// Adds to the `heading` of a rendition with these `groups` what the log has shown of its tracks.
+    pub fn describe(&mut self, archive: &Archive, groups: &[Group], heading: &mut Heading) {
+        let Some(&middle) = groups.get(groups.len() / 2) else { return };
+        if heading.description == Description::default() {
+            let recut = self.recut(archive, &[middle], seqs_of(&middle));
+            heading.description = recut.and_then(|it| it.description.clone()).unwrap_or_default();
+        }
+        for group in groups {
+            if let Some(Recut { pieces, description: Some(tracks) }) =
+                self.0.get(&(group.first, seqs_of(group).end))
+                && let Some(last) = pieces.last()
+            {
+                heading.languages.recall(tracks, last.end());
+            }
+        }
     }
 
     pub fn keep_what_is_in(&mut self, archive: &Archive) {

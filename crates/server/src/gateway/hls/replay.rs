@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_media::hls::Description;
 use swarmcast_proto::{Epoch, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
 
 use super::index::{Heading, Index, Timeline};
@@ -18,6 +17,8 @@ use crate::{Egress, clock};
 /// However many join, the storyline is gone through only so often.
 const INTERVAL: TimeDelta = TimeDelta::secs(1);
 
+/// Each rendition's groups, in order.
+pub(super) type Groups = [Vec<Group>; MAX_RENDITIONS];
 /// Each rendition's pieces, in order.
 type Story = [Vec<Piece>; MAX_RENDITIONS];
 
@@ -34,7 +35,7 @@ pub(super) struct Listing {
 struct Work {
     recuts: Recuts,
     /// Those that the listing was made from.
-    groups: [Vec<Group>; MAX_RENDITIONS],
+    groups: Groups,
     done: Option<Instant>,
 }
 
@@ -68,33 +69,12 @@ impl Work {
         &mut self,
         listing: &Mutex<Listing>,
         (state, archive): (&Arc<State>, &Archive),
-        mut partner: Option<(String, Egress)>,
+        partner: Option<(String, Egress)>,
     ) -> Option<()> {
-        let (index, mut groups) = (archive.index(), <[Vec<Group>; MAX_RENDITIONS]>::default());
-        for (rendition, ..) in index.renditions() {
-            groups[usize::from(rendition)].extend(index.storyline(rendition).groups());
-        }
-        drop(index);
+        let groups = storylines(archive);
         if groups != self.groups {
             self.recuts.keep_what_is_in(archive);
-            let mut story = Story::default();
-            for (pieces, groups) in story.iter_mut().zip(&groups) {
-                *pieces = self.recuts.pieces_of(groups, (state, archive), &mut partner)?;
-            }
-            let keyframe = |it: &Piece| GenerationId { epoch: it.epoch(), seq: it.keyframe };
-            mark_breaks(&mut story, |it| Some(archive.index().group_near(keyframe(it))?.time));
-            let mut timelines = story.map(timeline_of);
-            for (rendition, groups) in groups.iter().enumerate() {
-                let Heading { mut description, languages, .. } =
-                    state.index.borrow().timelines[rendition].heading.clone();
-                if let Some(&group) =
-                    groups.get(groups.len() / 2).filter(|_| description == Description::default())
-                {
-                    description = self.recuts.describe(archive, group).unwrap_or_default();
-                }
-                timelines[rendition].heading =
-                    Heading { description, languages, is_ended: true, is_unsupported: false };
-            }
+            let timelines = timelines_of(&groups, &mut self.recuts, (state, archive), partner)?;
             let window = state.index.borrow().window;
             let listing = &mut *listing.lock();
             listing.index = Index { timelines, is_replay: true, window, ..Index::default() };
@@ -105,6 +85,36 @@ impl Work {
         self.done = Some(clock::now());
         Some(())
     }
+}
+
+pub(super) fn storylines(archive: &Archive) -> Groups {
+    let (index, mut groups) = (archive.index(), Groups::default());
+    for (rendition, ..) in index.renditions() {
+        groups[usize::from(rendition)].extend(index.storyline(rendition).groups());
+    }
+    groups
+}
+
+/// These `groups` as finished timelines, which are numbered from zero. It waits for the disk and the `partner`.
+pub(super) fn timelines_of(
+    groups: &Groups,
+    recuts: &mut Recuts,
+    (state, archive): (&Arc<State>, &Archive),
+    mut partner: Option<(String, Egress)>,
+) -> Option<[Timeline; MAX_RENDITIONS]> {
+    let mut story = Story::default();
+    for (pieces, groups) in story.iter_mut().zip(groups) {
+        *pieces = recuts.pieces_of(groups, (state, archive), &mut partner)?;
+    }
+    let keyframe = |it: &Piece| GenerationId { epoch: it.epoch(), seq: it.keyframe };
+    mark_breaks(&mut story, |it| Some(archive.index().group_near(keyframe(it))?.time));
+    let mut timelines = story.map(timeline_of);
+    for (rendition, groups) in groups.iter().enumerate() {
+        let mut heading = state.index.borrow().timelines[rendition].heading.clone();
+        recuts.describe(archive, groups, &mut heading);
+        timelines[rendition].heading = Heading { is_ended: true, is_unsupported: false, ..heading };
+    }
+    Some(timelines)
 }
 
 /// Marks the discontinuities. Players match renditions by counting those, so one rendition's is in all.

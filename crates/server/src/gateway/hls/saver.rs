@@ -92,11 +92,15 @@ struct Saved {
 
 fn save(path: &Path, index: &watch::Receiver<Index>, saved: Option<Saved>) -> io::Result<Saved> {
     let index = index.borrow();
-    let needed = index.pieces.iter().count();
-    let before = saved.as_ref().filter(|it| it.lines < 2 * needed + SLACK_LINES);
+    let needed =
+        index.pieces.iter().count().max(index.timelines.iter().map(|it| it.pieces.len()).sum());
+    // A new edition may come with older pieces.
+    let before = saved
+        .as_ref()
+        .filter(|it| it.lines < 2 * needed + SLACK_LINES && it.edition == index.edition);
     let mut records = if before.is_some() { Vec::new() } else { index.unlisted().collect() };
     let edition = index.edition;
-    if edition != before.map(|it| it.edition).unwrap_or_default() {
+    if before.is_none() && edition != Edition::default() {
         records.push(Record::Edition(edition));
     }
     records

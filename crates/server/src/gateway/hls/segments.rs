@@ -13,7 +13,7 @@ use tokio::sync::{OnceCell, watch};
 
 use super::super::slow_work::{READERS, apart, once};
 use super::index::KEPT;
-use super::languages::Languages;
+use super::languages::{Label, Labelled, Languages};
 use super::names::Content;
 use crate::clock;
 use crate::rewind::{Refusal, Rewind};
@@ -40,8 +40,7 @@ pub(super) struct Recipe {
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Tracks {
     Media(Selection),
-    /// In this language.
-    Subtitles(String),
+    Subtitles(Label),
 }
 
 impl Tracks {
@@ -49,10 +48,8 @@ impl Tracks {
         match content {
             Content::Muxed => Self::Media(Selection::All),
             Content::Picture => Self::Media(Selection::Picture),
-            Content::Sound(number) => Self::Media(languages.selection(number)),
-            Content::Subtitles(number) => {
-                Self::Subtitles(languages.subtitles.get(number.into()).cloned().unwrap_or_default())
-            }
+            Content::Sound(label) => Self::Media(languages.selection(label)),
+            Content::Subtitles(label) => Self::Subtitles(languages.subtitles.resolve(label)),
         }
     }
 }
@@ -90,7 +87,9 @@ impl Recipe {
         let source = Source { lead_in: joined(lead_in), body: joined(body) };
         match &self.tracks {
             Tracks::Media(selection) => source.transport_stream(*selection).map(Bytes::from),
-            Tracks::Subtitles(language) => Some(source.subtitles(language).into()),
+            Tracks::Subtitles(label) => {
+                Some(source.subtitles(|it| it.to_owned().label(0) == *label).into())
+            }
         }
     }
 }

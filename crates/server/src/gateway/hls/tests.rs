@@ -2,13 +2,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use swarmcast_media::hls::{Description, Sound, Step};
+use swarmcast_media::hls::{Description, Selection, Sound, Step};
 use swarmcast_proto::{Epoch, GenerationId};
 
 use super::cutter::Cutter;
 use super::index::{Heading, Index, Provenance, Record, TARGETS};
+use super::languages::{Labelled, Languages};
 use super::names::{Content, File, Secret, Track};
-use super::{master, playlist};
+use super::{backfill, master, playlist};
 
 const STEP: Duration = Duration::from_millis(100);
 
@@ -341,6 +342,38 @@ v1-2.m3u8
 }
 
 #[test]
+fn a_tracks_name_gives_its_language_to_an_origin_that_has_lost_its_index() {
+    let sound = |it: &str| Sound { language: it.into(), ..Sound::silence() };
+    let [before, after] = [["eng", "fra"], ["fra", "eng"]].map(|codes| {
+        let (sounds, subtitles) = (codes.map(sound).into(), codes.map(String::from).into());
+        let mut languages = Languages::default();
+        languages.follow(&Description { sounds, subtitles, ..Default::default() }, Duration::ZERO);
+        languages
+    });
+    let (english, _) = before.sounds.since(Duration::ZERO).next().unwrap();
+    for languages in [&after, &Languages::default()] {
+        let chosen = languages.selection(english);
+        assert!(matches!(chosen, Selection::Language { code, .. } if code == *b"eng"));
+    }
+    let (english, _) = before.subtitles.since(Duration::ZERO).next().unwrap();
+    assert_eq!(after.subtitles.resolve(english), String::from("eng").label(0));
+    assert!(!after.has(Content::Sound(sound("deu").label(0))));
+}
+
+#[test]
+fn a_past_that_is_listed_again_reaches_newcomers_and_changes_nothing_for_the_others() {
+    let window = Duration::from_secs(3_600);
+    let [mut lost, mut index] = [(); 2].map(|()| Index { window, ..Index::default() });
+    Run::new(1, 0, 0).send(&mut lost, &[20; 11]);
+    Run::new(2, 0, 30).send(&mut index, &[20; 4]);
+    let before = media(&index, 0, 0);
+    backfill::prepend(&mut index, lost.timelines, Duration::from_secs(1_800_000_038));
+    assert_eq!(media_of_edition(&index, 0, 0, 0), before);
+    let whole = segments(&media_of_edition(&index, 0, 0, index.edition_to_join()));
+    assert!(whole.into_iter().skip(10).eq(segments(&before)));
+}
+
+#[test]
 fn a_file_has_one_spelling() {
     for name in ["master-3.m3u8", "a0_1-10.m3u8", "m0-2-665.m3u8", "m7-1-55.ts", "s0_0-2-55.vtt"] {
         assert_eq!(name.parse::<File>().unwrap().to_string(), name);
@@ -377,6 +410,6 @@ fn a_replays_master_playlist_describes_all_of_it_and_each_language_keeps_its_num
     let text = master::write(&index, 0).unwrap();
     let french = text.lines().filter(|it| it.contains("fra")).map(|it| it.split("URI=").last());
     assert_eq!(Vec::from_iter(french.flatten()), ["\"a0_1-6.m3u8\"", "\"s0_1-6.m3u8\""]);
-    let wanted = swarmcast_media::hls::Selection::Language { code: *b"fra", nth: 0, unlabelled: 1 };
+    let wanted = Selection::Language { code: *b"fra", nth: 0, unlabelled: 1 };
     assert_eq!(index.timelines[0].languages().selection(1), wanted);
 }
