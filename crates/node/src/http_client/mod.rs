@@ -18,7 +18,7 @@ use hyper::{Request, Uri, header};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::fetcher::Fetcher;
-pub use self::poller::Poller;
+pub use self::poller::{Poller, Pool};
 pub use self::tunnel::Tunnelled;
 
 /// Some CDNs and firewalls refuse a request that has none.

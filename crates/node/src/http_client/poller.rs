@@ -1,8 +1,9 @@
-//! Blocking requests that are made again and again, on a connection that stays open.
+//! Requests that are made again and again, on a connection that stays open.
 
 use std::io;
 
 use hyper::Uri;
+use parking_lot::Mutex;
 use tokio::runtime::Builder;
 
 use super::Detached;
@@ -22,25 +23,46 @@ impl Poller {
         let url: Uri = call.url.parse().map_err(io::Error::other)?;
         let is_same = |it: &Uri| (it.scheme(), it.authority()) == (url.scheme(), url.authority());
         let kept = self.open.take().filter(|(opened_for, _)| is_same(opened_for));
-        let work = async {
-            // The server may have closed it meanwhile.
-            if let Some((_, mut connection)) = kept
-                && let Ok(reply) = exchange(&mut connection, &url, &call).await
-            {
-                return Ok((connection, reply));
-            }
-            let mut connection = open(&url).await?;
-            exchange(&mut connection, &url, &call).await.map(|reply| (connection, reply))
-        };
         let runtime = match &mut self.runtime.0 {
             Some(runtime) => runtime,
             none => none.insert(Builder::new_current_thread().enable_all().build()?),
         };
-        let (connection, reply) =
-            runtime.block_on(async { tokio::time::timeout(call.timeout, work).await })??;
+        let (connection, reply) = runtime.block_on(send_on(kept.map(|(_, it)| it), &url, &call))?;
         self.open = Some((url, connection));
         Ok(reply)
     }
+}
+
+/// The same for callers that must not block, and that call one server several at a time.
+#[derive(Default)]
+pub struct Pool(Mutex<Vec<Connection>>);
+
+impl Pool {
+    /// Makes a `call`, which must be safe to repeat.
+    pub async fn send(&self, call: Call<'_>) -> io::Result<Reply> {
+        let (url, kept) = (call.url.parse().map_err(io::Error::other)?, self.0.lock().pop());
+        let (connection, reply) = send_on(kept, &url, &call).await?;
+        self.0.lock().push(connection);
+        Ok(reply)
+    }
+}
+
+async fn send_on(
+    kept: Option<Connection>,
+    url: &Uri,
+    call: &Call<'_>,
+) -> io::Result<(Connection, Reply)> {
+    let work = async {
+        // The server may have closed it meanwhile.
+        if let Some(mut connection) = kept
+            && let Ok(reply) = exchange(&mut connection, url, call).await
+        {
+            return Ok((connection, reply));
+        }
+        let mut connection = open(url).await?;
+        exchange(&mut connection, url, call).await.map(|reply| (connection, reply))
+    };
+    tokio::time::timeout(call.timeout, work).await?
 }
 
 #[cfg(test)]

@@ -54,18 +54,24 @@ impl Site {
                 .map(|(it, _)| finish(it))
                 .ok_or(StatusCode::NOT_FOUND);
         };
-        let encodings = headers.get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
+        let text = |name| headers.get(name).and_then(|it| it.to_str().ok());
+        let encodings = text("accept-encoding");
         let accepts = |word| encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == word));
-        let tag = headers.get(header::IF_NONE_MATCH).and_then(|it| it.to_str().ok());
+        let (is_chromiums, is_from_plain_cache) = (accepts("identity;q=1"), is_edge && !is_our_nginx);
+        // A cache rewrites the encodings. Only over HTTPS does a browser say that a script is asking.
+        let may_be_chromiums = text("user-agent").is_some_and(|it| it.contains("Chrome/"))
+            && text("sec-fetch-dest") != Some("empty");
         let request = Request {
             uri,
             caller,
             takes_gzip: accepts("gzip"),
-            is_chromiums: accepts("identity;q=1"),
+            is_chromiums,
+            is_undated: is_chromiums || (is_from_plain_cache && may_be_chromiums),
             needs_lease: is_edge && self.objects.as_ref().is_some_and(|it| it.edge_needs_leases),
-            is_from_plain_cache: is_edge && !is_our_nginx,
+            is_from_plain_cache,
             is_in_edge_folder: is_edge && is_our_nginx && uri.path().starts_with(Hls::EDGE_FOLDER),
-            cached_tag: tag.filter(|_| is_edge && is_our_nginx),
+            edge: is_edge.then_some(peer.to_canonical()),
+            cached_tag: text("if-none-match").filter(|_| is_edge && is_our_nginx),
         };
         let (response, class) = hls.get(&request).await;
         class.inspect(|&it| connection.set_class(it));

@@ -177,7 +177,8 @@ fn are_recent(archive: &Archive, ids: &[GenerationId]) -> bool {
 /// What an origin has no need of.
 #[derive(Default)]
 struct Held {
-    /// Whatever is dated before this.
+    /// Whatever is dated before this: nothing, or all. Two runs share no clock, so what is too old is
+    /// left to the window of the origin that holds it.
     since: TimeDelta,
     /// In each epoch, the generations before this one.
     next: BTreeMap<Epoch, u32>,
@@ -192,7 +193,6 @@ impl Held {
     fn follow(&mut self, archive: &Archive) {
         let index = archive.index();
         index.epochs().filter_map(|epoch| index.last_of(epoch)).for_each(|id| self.note(id));
-        self.since = index.span().map_or(TimeDelta::ZERO, |it| it.end - archive.window());
         while self.next.len() > MOST_EPOCHS {
             self.next.pop_first();
         }
@@ -281,7 +281,7 @@ impl Shared {
         let has_room = copies.make_room();
         held.follow(&self.archive);
         // With no room it asks for nothing, but must still hear what the other has granted.
-        held.since = if has_room { held.since } else { NEVER };
+        held.since = if has_room { TimeDelta::ZERO } else { NEVER };
         let reply = self.call(caller, held.write())?;
         let (&[has_more, ref taken @ ..], mut rest) =
             reply.split_first_chunk::<9>().ok_or(Outcome::NoAnswer)?;

@@ -260,3 +260,15 @@ fn a_copy_that_cannot_be_stored_is_reported_and_made_once_it_can_be() {
     }
     assert!(!rewind.stats().is_copy_failing && rewind.archive().groups(1).len() == 16);
 }
+
+#[test]
+fn a_run_is_copied_even_if_this_origins_own_is_dated_hours_later() {
+    let data = tempfile::tempdir().unwrap();
+    record_run(data.path(), 20_000, false);
+    let rewind = returning_origin(data.path(), 0..0);
+    while !rewind.is_whole() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    let copies = std::fs::read_dir(data.path().join("rewind")).into_iter().flatten().flatten();
+    assert!(copies.map(|it| it.metadata().unwrap().len()).sum::<u64>() > 160 * 330 * 188);
+}

@@ -6,11 +6,32 @@ use std::net::IpAddr;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::playlist::DATE_TAG;
+
 /// What the first lacks. Two more can be made before the second, and if that has over three new
 /// segments the player passes over the oldest, and later fails at the gap. See journal 1582.
 pub(super) const WITHHELD_SEGMENTS: usize = 1;
 const MEMORY: TimeDelta = TimeDelta::secs(60);
 const MOST_REMEMBERED: usize = 1 << 16;
+
+/// How one player's playlist differs from the others'.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Look {
+    /// How many of the newest segments it lacks.
+    pub withheld: usize,
+    /// Chromium's player goes by dates if there are any. Where those leap after a short segment, it
+    /// takes that segment again, and fails. See journal 2656.
+    pub is_undated: bool,
+}
+
+impl Look {
+    pub fn at(self, playlist: String) -> String {
+        if !self.is_undated {
+            return playlist;
+        }
+        playlist.split_inclusive('\n').filter(|it| !it.starts_with(DATE_TAG)).collect()
+    }
+}
 
 /// When each player last asked for each playlist.
 #[derive(Default)]

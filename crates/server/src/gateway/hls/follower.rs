@@ -1,7 +1,7 @@
 //! Copies the index from the origin that broadcasts to the one that stands by, and the newest video of
 //! whatever is being watched. Players then find every segment that was listed. See journal 1421.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -15,6 +15,7 @@ use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, 
 use tokio::time::timeout;
 
 use super::edition::Edition;
+use super::forwarding::Route;
 use super::handover::avoid_numbers;
 use super::index::{Cursor, Index, Piece, Record};
 use super::state::State;
@@ -50,6 +51,8 @@ struct News {
     is_stale: bool,
     #[serde(default)]
     edition: Edition,
+    /// The edges that have asked there lately.
+    edges: Option<Vec<IpAddr>>,
 }
 
 #[derive(Clone, Copy)]
@@ -160,12 +163,13 @@ impl Caller {
     ) -> Option<()> {
         let (news, contact) = (self.ask_for_news(""), owner.upgrade()?);
         contact.lock().is_failing = news.is_none();
-        let Some(News { records, is_watched, date, is_stale, edition }) = news else {
+        let Some(News { records, is_watched, date, is_stale, edition, edges }) = news else {
             drop(contact);
             thread::sleep(RETRY);
             return Some(());
         };
         contact.lock().answered = Some(clock::now());
+        edges.inspect(|it| self.note_edges(it));
         if is_stale && date <= self.state.index.borrow().end() {
             drop(contact);
             thread::sleep(RETRY);
@@ -228,27 +232,41 @@ impl Caller {
         generations.for_each(|it| self.state.segments.push(&it));
     }
 
+    fn folder(&self) -> String {
+        format!("{}://{}/hls/{}", self.schemes[0], self.site, self.state.secret.partners_folder())
+    }
+
+    /// The other origin has answered, and has lately `heard` these edges.
+    fn note_edges(&self, heard: &[IpAddr]) {
+        let (edges, url) = (&mut *self.state.edges.lock(), self.folder());
+        edges.note_news(clock::now(), heard);
+        if edges.route.as_ref().is_none_or(|it| it.url != url) {
+            let (egress, pool) = (self.egress.clone(), Default::default());
+            edges.route = Some(Arc::new(Route { url, egress, pool }));
+        }
+    }
+
     fn call(&mut self, name: &str) -> Option<Vec<u8>> {
-        let (site, secret) = (&self.site, &self.state.secret);
-        let url = &format!("{}://{site}/hls/{}/{name}", self.schemes[0], secret.partners_folder());
-        let (authorization, body, max_reply_bytes) = (None, Vec::new(), 64 << 20);
-        let reply = self.poller.send(Call {
-            method: "GET",
-            url,
-            authorization,
-            body,
-            timeout: TIMEOUT,
-            max_reply_bytes,
-        });
-        let sealed = reply.map(|it| it.body).unwrap_or_default();
-        let cost = CALL_BYTES + sealed.len() / BYTES_PER_ACK_BYTE;
-        self.egress.charge_datagram(clock::now(), (Ipv4Addr::UNSPECIFIED, 0).into(), cost);
-        let answer = secret.seal().open(&sealed, name.as_bytes());
+        let url = format!("{}/{name}", self.folder());
+        let sealed = self.poller.send(call_to(&url, TIMEOUT)).map(|it| it.body).unwrap_or_default();
+        charge(&self.egress, name, &sealed);
+        let answer = self.state.secret.seal().open(&sealed, name.as_bytes());
         if answer.is_none() {
             self.schemes.reverse();
         }
         answer
     }
+}
+
+pub(super) fn call_to(url: &str, timeout: Duration) -> Call<'_> {
+    let (authorization, body, max_reply_bytes) = (None, Vec::new(), 64 << 20);
+    Call { method: "GET", url, authorization, body, timeout, max_reply_bytes }
+}
+
+/// Pays for asking for the file of this `name`, and for taking its `answer`.
+pub(super) fn charge(egress: &Egress, name: &str, answer: &[u8]) {
+    let cost = CALL_BYTES + name.len() + answer.len() / BYTES_PER_ACK_BYTE;
+    egress.charge_datagram(clock::now(), (Ipv4Addr::UNSPECIFIED, 0).into(), cost);
 }
 
 /// The answer to the other origin's request for the file of this `name`.
@@ -275,6 +293,7 @@ pub(super) async fn answer(name: &str, state: &State) -> Option<Vec<u8>> {
                 is_watched,
                 date: index.end(),
                 edition: index.edition,
+                edges: Some(state.edges.lock().heard(clock::now())),
             };
             drop(index);
             serde_json::to_writer(&mut answer, &news).ok()?;

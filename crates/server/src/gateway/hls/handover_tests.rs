@@ -7,6 +7,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use super::handover::{Handover, avoid_numbers};
 use super::index::{Cursor, Index, Record};
+use super::playlist::PLACEHOLDER_FOLDER;
 use super::tests::{Run, media_of_edition, segments};
 
 #[derive(Default)]
@@ -111,7 +112,7 @@ impl Day {
                 segment,
                 "seed {seed}"
             );
-            if Some(number) > had {
+            if Some(number) > had && !segment.2.contains(PLACEHOLDER_FOLDER) {
                 let pieces = index.timelines[0].pieces.iter();
                 for piece in
                     pieces.filter(|it| index.edition.number(it, player.target) == number as u64)
@@ -201,4 +202,18 @@ fn whatever_the_faults_no_number_names_two_segments_and_no_video_comes_twice() {
             day.suffer_a_fault(&old_disk);
         }
     }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_plain_cache_that_turns_between_parted_origins_is_given_no_number_again() {
+    let mut day = Day { origins: [(); 2].map(|()| Origin::on_disk(&[])), ..Day::default() };
+    day.origins[0].is_active = true;
+    day.players.extend([Player::default(), Player::default()]);
+    day.pass(200, true, &[0]);
+    day.take_over();
+    day.pass(100, false, &[0, 1]);
+    let listed = segments(&media_of_edition(&day.origins[1].index, 0, 0, 0));
+    let is_as_seen = |(number, it)| day.players[0].seen.get(number).is_none_or(|seen| seen == it);
+    assert!(listed.iter().all(is_as_seen), "known issue");
 }

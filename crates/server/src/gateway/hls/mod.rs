@@ -13,6 +13,7 @@ mod cutter;
 mod edition;
 mod first_looks;
 mod follower;
+mod forwarding;
 mod handover;
 #[cfg(test)]
 mod handover_tests;
@@ -38,6 +39,7 @@ mod tail;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -54,7 +56,7 @@ pub use self::admission::{AdmissionSecret, HlsAdmission};
 pub use self::authority::HlsAuthority;
 use self::backfill::Backfill;
 use self::edition::PLACEHOLDERS;
-use self::first_looks::{FirstLooks, WITHHELD_SEGMENTS};
+use self::first_looks::{FirstLooks, Look, WITHHELD_SEGMENTS};
 use self::follower::Follower;
 use self::index::{Cursor, Index, Provenance, Timeline};
 use self::low_latency::LowLatency;
@@ -80,6 +82,9 @@ const REPLAY_WAIT: Duration = Duration::from_secs(1);
 /// For a segment that players can go back to.
 const OLD_SEGMENT_LIFETIME: &str = "public, max-age=0, s-maxage=21600";
 
+/// The type of what one origin tells the other.
+const SEALED: &str = "application/octet-stream";
+
 /// One stream as HLS. Clones share it.
 #[derive(Clone, Default)]
 pub struct Hls(Arc<Shared>);
@@ -97,8 +102,7 @@ struct Shared {
     replay: Replay,
     backfill: Backfill,
     first_looks: Mutex<FirstLooks>,
-    /// By their names, and by how many segments they withhold.
-    playlists: Mutex<BTreeMap<(File, usize), (Version, Playlist)>>,
+    playlists: Mutex<BTreeMap<(File, Look), (Version, Playlist)>>,
     admission: HlsAdmission,
     /// A paid stream has none.
     low_latency: Option<LowLatency>,
@@ -117,6 +121,8 @@ pub(super) struct Request<'a> {
     pub takes_gzip: bool,
     /// It comes from Chromium's own player.
     pub is_chromiums: bool,
+    /// It may. See [`Look::is_undated`].
+    pub is_undated: bool,
     /// It is for an edge whose budget must hold.
     pub needs_lease: bool,
     /// It comes from an edge that is not our nginx, and so cannot ask about a player and keep one copy for all.
@@ -125,6 +131,8 @@ pub(super) struct Request<'a> {
     pub is_in_edge_folder: bool,
     /// The entity tag of the copy that our nginx holds.
     pub cached_tag: Option<&'a str>,
+    /// The edge's own address, if it comes straight from one.
+    pub edge: Option<IpAddr>,
 }
 
 impl Hls {
@@ -196,6 +204,23 @@ impl Hls {
 
     /// The response, and its class if it has a right to more than a stranger's.
     pub(super) async fn get(&self, request: &Request<'_>) -> (Response, Option<Class>) {
+        let state = &self.0.state;
+        let (_, name) = request.uri.path().rsplit_once('/').unwrap_or_default();
+        // These are boxed, so that other requests do not hold room for them.
+        if name.starts_with(forwarding::PREFIX)
+            && let Some((sealed, class)) = Box::pin(forwarding::answer(self, name)).await
+        {
+            return (reply::file(SEALED, NEVER_KEEP, sealed.into()), class);
+        }
+        request.edge.inspect(|&it| state.edges.lock().note_request(clock::now(), it));
+        let own = self.get_here(request).await;
+        if own.0.status() != StatusCode::NOT_FOUND || self.0.broadcaster.lock().is_none() {
+            return own;
+        }
+        Box::pin(forwarding::forward(state, request)).await.unwrap_or(own)
+    }
+
+    async fn get_here(&self, request: &Request<'_>) -> (Response, Option<Class>) {
         if let Some(replay) = self.0.admission.replay() {
             self.prepare_replay(replay, request.caller.is_after_end).await;
         }
@@ -225,11 +250,7 @@ impl Hls {
         let (shared, &Request { uri, caller, .. }) = (&self.0, request);
         if is_same(folder, &shared.state.secret.partners_folder()) {
             let body = follower::answer(name, &shared.state).await.map(Into::into);
-            return Ok(reply::file(
-                "application/octet-stream",
-                NEVER_KEEP,
-                body.ok_or(Refusal::NOT_FOUND)?,
-            ));
+            return Ok(reply::file(SEALED, NEVER_KEEP, body.ok_or(Refusal::NOT_FOUND)?));
         }
         if uri.path() == Self::MASTER || folder.starts_with('p') {
             if let Some(referral) = self.refer(request) {
@@ -299,6 +320,7 @@ impl Hls {
             self.is_first_look(request)
         };
         let withheld = if is_first { WITHHELD_SEGMENTS } else { 0 };
+        let is_undated = request.is_undated || (is_shared && request.uri.query().is_some());
         let had = listing::cached_piece(file, request.cached_tag);
         // The numbers are still the other origin's to give.
         let is_following = self.0.broadcaster.lock().is_some();
@@ -312,7 +334,7 @@ impl Hls {
             loop {
                 let is_over = self.update_replay(file, request.caller).await?;
                 listing::wait_for_follower(&self.0.state, file).await;
-                match self.playlist(file, withheld, is_over)? {
+                match self.playlist(file, Look { withheld, is_undated }, is_over)? {
                     Some(playlist) => return Ok::<_, Refusal>(playlist),
                     None => index.changed().await.map_err(|_| Refusal::NOT_FOUND)?,
                 }
@@ -375,7 +397,7 @@ impl Hls {
     fn playlist(
         &self,
         file: File,
-        withheld: usize,
+        look: Look,
         is_over: bool,
     ) -> Result<Option<Playlist>, Refusal> {
         let (state, mut made) = (&self.0.state, self.0.playlists.lock());
@@ -421,12 +443,12 @@ impl Hls {
             begins_s,
             index.edition.id,
         );
-        if made.get(&(file, withheld)).is_none_or(|(its, _)| *its != version) {
+        if made.get(&(file, look)).is_none_or(|(its, _)| *its != version) {
             let Some(text) = playlist::write(
                 index,
                 (&state.secret, |it| state.holds(it)),
                 track,
-                (target, withheld, joined),
+                (target, look.withheld, joined),
                 self.0.is_paid,
             ) else {
                 return Ok(None);
@@ -440,10 +462,10 @@ impl Hls {
             if made.len() >= MOST_PLAYLISTS {
                 made.clear();
             }
-            let playlist = Playlist::new(text).tagged(newest.map(follower::write_place));
-            made.insert((file, withheld), (version, playlist));
+            let playlist = Playlist::new(look.at(text)).tagged(newest.map(follower::write_place));
+            made.insert((file, look), (version, playlist));
         }
-        Ok(Some(made[&(file, withheld)].1.clone()))
+        Ok(Some(made[&(file, look)].1.clone()))
     }
 
     /// The same as [`Self::segment`], if the caller may have it at this `path`. See journal 1910.

@@ -12,6 +12,7 @@ use super::names::{File, Secret, Track, segment_name};
 const LISTED: Duration = Duration::from_secs(24);
 /// So many segments are listed even if their video has gone.
 const FEWEST: usize = 3;
+pub(super) const DATE_TAG: &str = "#EXT-X-PROGRAM-DATE-TIME";
 /// The folder of segments that have nothing in them.
 pub(super) const PLACEHOLDER_FOLDER: &str = "00000000000000000000";
 
@@ -102,19 +103,20 @@ pub(super) fn write_empty(index: &Index, track: Track, target: usize) -> Option<
 
 /// So many empty segments, which end at this `date`. A player that has lost its place seeks to three
 /// targets from the end, and some stop for good if the playlist is shorter than that.
+/// Their odd length keeps Shaka from taking a later segment for an old one that began at the same time.
 fn placeholders(count: u64, date: Duration, (up, track, target): (&str, Track, usize)) -> String {
     let seconds = TARGETS[target];
     let mut text = date_tag(date.saturating_sub(Duration::from_secs(count * seconds)));
     for first in (1..=count).rev() {
         let file = File::Segment { track, first, count: 0 };
         let _ =
-            writeln!(text, "#EXT-X-GAP\n#EXTINF:{seconds}.000,\n{up}{PLACEHOLDER_FOLDER}/{file}");
+            writeln!(text, "#EXT-X-GAP\n#EXTINF:{seconds}.0001,\n{up}{PLACEHOLDER_FOLDER}/{file}");
     }
     text + "#EXT-X-DISCONTINUITY\n"
 }
 
 fn date_tag(date: Duration) -> String {
-    format!("#EXT-X-PROGRAM-DATE-TIME:{}\n", humantime::format_rfc3339_millis(UNIX_EPOCH + date))
+    format!("{DATE_TAG}:{}\n", humantime::format_rfc3339_millis(UNIX_EPOCH + date))
 }
 
 fn head(target: usize, number: u64, breaks: u64) -> String {

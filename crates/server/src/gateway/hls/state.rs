@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use swarmcast_proto::{GenerationId, Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
 use tokio::sync::watch;
 
+use super::forwarding::Edges;
 use super::handover::Handover;
 use super::index::{Index, Piece};
 use super::names::Secret;
@@ -24,6 +25,7 @@ pub(super) struct State {
     /// Lock it after the index.
     pub handover: Mutex<Handover>,
     pub segments: Segments,
+    pub edges: Mutex<Edges>,
     pub demand: Mutex<[Demand; MAX_RENDITIONS]>,
     pub rewind: OnceLock<Rewind>,
     /// A newcomer has wanted an index that was in doubt.

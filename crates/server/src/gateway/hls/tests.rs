@@ -331,9 +331,9 @@ fn the_master_playlist_has_every_rendition_language_and_caption() {
     let expected = r#"#EXTM3U
 #EXT-X-VERSION:3
 #EXT-X-INDEPENDENT-SEGMENTS
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng",AUTOSELECT=YES,LANGUAGE="eng",DEFAULT=YES,CHANNELS="2",URI="a1_0-2.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng 2",LANGUAGE="eng",CHANNELS="2",URI="a1_1-2.m3u8"
-#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="fr",AUTOSELECT=YES,LANGUAGE="fr",URI="s1_0-2.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng",AUTOSELECT=YES,LANGUAGE="eng",DEFAULT=YES,CHANNELS="2",URI="a1_44616-2.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng 2",LANGUAGE="eng",CHANNELS="2",URI="a1_44617-2.m3u8"
+#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="fr",AUTOSELECT=YES,LANGUAGE="fr",URI="s1_2447295-2.m3u8"
 #EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="closed-captions",NAME="CC1",AUTOSELECT=YES,LANGUAGE="und",INSTREAM-ID="CC1"
 #EXT-X-STREAM-INF:BANDWIDTH=2000000,AVERAGE-BANDWIDTH=2000000,FRAME-RATE=50.000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,AUDIO="audio",SUBTITLES="subtitles",CLOSED-CAPTIONS="closed-captions"
 v1-2.m3u8
@@ -409,7 +409,7 @@ fn a_replays_master_playlist_describes_all_of_it_and_each_language_keeps_its_num
     }
     let text = master::write(&index, 0).unwrap();
     let french = text.lines().filter(|it| it.contains("fra")).map(|it| it.split("URI=").last());
-    assert_eq!(Vec::from_iter(french.flatten()), ["\"a0_1-6.m3u8\"", "\"s0_1-6.m3u8\""]);
+    assert_eq!(Vec::from_iter(french.flatten()), ["\"a0_53784-6.m3u8\"", "\"s0_5236507-6.m3u8\""]);
     let wanted = Selection::Language { code: *b"fra", nth: 0, unlabelled: 1 };
-    assert_eq!(index.timelines[0].languages().selection(1), wanted);
+    assert_eq!(index.timelines[0].languages().selection(53_784), wanted);
 }
