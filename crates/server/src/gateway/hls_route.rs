@@ -57,7 +57,8 @@ impl Site {
         let text = |name| headers.get(name).and_then(|it| it.to_str().ok());
         let encodings = text("accept-encoding");
         let accepts = |word| encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == word));
-        let (is_chromiums, is_from_plain_cache) = (accepts("identity;q=1"), is_edge && !is_our_nginx);
+        let (is_chromiums, is_from_plain_cache) =
+            (accepts("identity;q=1"), is_edge && !is_our_nginx);
         // A cache rewrites the encodings. Only over HTTPS does a browser say that a script is asking.
         let may_be_chromiums = text("user-agent").is_some_and(|it| it.contains("Chrome/"))
             && text("sec-fetch-dest") != Some("empty");

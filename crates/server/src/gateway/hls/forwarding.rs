@@ -123,13 +123,14 @@ pub(super) async fn answer(hls: &Hls, name: &str) -> Option<(Vec<u8>, Option<Cla
     let seal = hls.0.state.secret.seal();
     let question = seal.open(&hex::decode(name.strip_prefix(PREFIX)?).ok()?, PREFIX.as_bytes())?;
     let Question { uri, caller, flags, cached_tag } = serde_json::from_slice(&question).ok()?;
-    let [takes_gzip, is_chromiums, is_undated, needs_lease, is_from_plain_cache, is_in_edge_folder] = flags;
+    let [takes_gzip, is_chromiums, is_undated, needs_lease, is_from_plain_cache, is_in_edge_folder] =
+        flags;
     let request = Request {
         uri: &uri.parse().ok()?,
         caller,
         takes_gzip,
         is_chromiums,
- is_undated,
+        is_undated,
         needs_lease,
         is_from_plain_cache,
         is_in_edge_folder,
@@ -164,7 +165,8 @@ impl Question {
     fn of(it: &Request<'_>) -> Self {
         let flags = [
             it.takes_gzip,
-            it.is_chromiums, it.is_undated,
+            it.is_chromiums,
+            it.is_undated,
             it.needs_lease,
             it.is_from_plain_cache,
             it.is_in_edge_folder,

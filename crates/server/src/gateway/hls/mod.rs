@@ -394,12 +394,7 @@ impl Hls {
         }
     }
 
-    fn playlist(
-        &self,
-        file: File,
-        look: Look,
-        is_over: bool,
-    ) -> Result<Option<Playlist>, Refusal> {
+    fn playlist(&self, file: File, look: Look, is_over: bool) -> Result<Option<Playlist>, Refusal> {
         let (state, mut made) = (&self.0.state, self.0.playlists.lock());
         let (replay, live) = (self.0.replay.listing.lock(), state.index.borrow());
         let index = match file {
