@@ -1,4 +1,5 @@
-"""The first server's clock is four hours fast in the first half, and is put right at half time, with a restart. Both clocks
+"""The first server's clock is four hours fast in the first half, and is put right at half time, with a restart.
+Both clocks
 are then right, but the standby never copies the second half, and nothing warns. When the first server is lost, so is
 that half of the replay (rewind.md: "the window outlasts either machine").
 
@@ -38,7 +39,9 @@ def trial(tag, nth, offset):
     first.kill()
     after = replayed(standby)
     copied = pictures_in(f"{standby.data}/streams/derby")
-    print(f"{tag}: the first replays {before} pictures, and the standby {after}; it exports {copied}; a warning: {warns}")
+    print(
+        f"{tag}: the first replays {before} pictures, and the standby {after}; it exports {copied}; a warning: {warns}"
+    )
     BOX.stop_all()
     return after
 

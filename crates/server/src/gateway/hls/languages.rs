@@ -5,15 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swarmcast_media::hls::{Description, Selection, Sound};
 
-use super::names::Content;
+use super::names::{Content, FIRST_LABEL, Label};
 
 const MOST_SOUNDS: u8 = 8;
 const MOST_SUBTITLES: u8 = 16;
-
-/// A number of up to seven digits that follows from a track's language alone.
-pub(super) type Label = u32;
-/// A lower one is a track's place among the others.
-pub(super) const FIRST_LABEL: Label = MOST_SUBTITLES as Label;
 
 /// The tracks that a rendition has offered apart from its picture.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use swarmcast_media::hls::Sound;
 
 use super::index::{Index, TARGETS, Timeline, longest};
-use super::languages::{Label, Languages};
-use super::names::{Content, File, Track};
+use super::languages::Languages;
+use super::names::{Content, File, Label, Track};
 
 /// A rendition that is this far behind the others has stopped.
 const STOPPED: Duration = Duration::from_secs(12);

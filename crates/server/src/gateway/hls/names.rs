@@ -6,12 +6,16 @@ use std::str::FromStr;
 
 use swarmcast_proto::{Epoch, MAX_RENDITIONS, SigningKey};
 
-use super::languages::{FIRST_LABEL, Label};
 use super::pieces::{Address, Piece, TARGETS};
 use crate::Seal;
 
 /// So many pieces share a folder, which lets a long playlist compress. It is about a minute.
 const PIECES_PER_FOLDER: u64 = 32;
+
+/// A number of up to seven digits that follows from a track's language alone.
+pub(super) type Label = u32;
+/// A lower one is a track's place among the others.
+pub(super) const FIRST_LABEL: Label = 16;
 
 /// What a media playlist has of a rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

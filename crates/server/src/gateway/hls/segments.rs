@@ -13,8 +13,8 @@ use tokio::sync::{OnceCell, watch};
 
 use super::super::slow_work::{READERS, apart, once};
 use super::index::KEPT;
-use super::languages::{Label, Labelled, Languages};
-use super::names::Content;
+use super::languages::{Labelled, Languages};
+use super::names::{Content, Label};
 use crate::clock;
 use crate::rewind::{Refusal, Rewind};
 
