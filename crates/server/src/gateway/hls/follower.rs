@@ -14,8 +14,8 @@ use swarmcast_node::http_client::probe::Call;
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
 use tokio::time::timeout;
 
+use super::edges::Route;
 use super::edition::Edition;
-use super::forwarding::Route;
 use super::handover::avoid_numbers;
 use super::index::{Cursor, Index, Piece, Record};
 use super::state::State;

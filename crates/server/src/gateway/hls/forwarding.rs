@@ -1,86 +1,23 @@
 //! An origin that stands by asks the other on behalf of an edge that cannot reach it. See journal 2655.
 
-use std::collections::HashMap;
-use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use http_body_util::BodyExt;
 use hyper::body::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmcast_node::Class;
-use swarmcast_node::http_client::Pool;
-use swarmcast_proto::{Instant, TimeDelta};
 
+use super::super::Response;
+use super::admission::Caller;
+use super::follower;
+use super::request::Request;
 use super::state::State;
-use super::{Hls, Request, Response, follower};
-use crate::{Egress, clock};
+use crate::clock;
 
 /// Begins the name of a forwarded request.
 pub(super) const PREFIX: &str = "forward-";
 /// An edge gives up on us after 4 s.
 const TIMEOUT: Duration = Duration::from_millis(3_700);
-/// Longer than a follower takes between two calls.
-const HEARD_MEMORY: TimeDelta = TimeDelta::secs(3);
-/// An edge that was turned away has reached the other origin by then, if it can.
-const REACHED: TimeDelta = TimeDelta::millis(1_500);
-const TURNED_AWAY_MEMORY: TimeDelta = TimeDelta::secs(60);
-/// A CDN may call from any number of addresses.
-const MOST_EDGES: usize = 256;
-
-/// Where the other origin has been answering.
-pub(super) struct Route {
-    /// The address of its folder for us.
-    pub url: String,
-    pub egress: Egress,
-    pub pool: Pool,
-}
-
-struct TurnedAway {
-    first: Instant,
-    last: Instant,
-    is_cut_off: bool,
-}
-
-/// Which edges reach the origin that broadcasts.
-#[derive(Default)]
-pub(super) struct Edges {
-    /// When each last asked here.
-    heard: HashMap<IpAddr, Instant>,
-    /// Those that were sent to the other origin, and that it has not heard since.
-    turned_away: HashMap<IpAddr, TurnedAway>,
-    pub route: Option<Arc<Route>>,
-}
-
-impl Edges {
-    pub fn note_request(&mut self, now: Instant, edge: IpAddr) {
-        if self.heard.len() < MOST_EDGES {
-            self.heard.insert(edge, now);
-        }
-    }
-
-    /// Those that have asked here lately.
-    pub fn heard(&mut self, now: Instant) -> Vec<IpAddr> {
-        self.heard.retain(|_, &mut at| now - at < HEARD_MEMORY);
-        self.heard.keys().copied().collect()
-    }
-
-    /// The other origin has lately `heard` these.
-    pub fn note_news(&mut self, now: Instant, heard: &[IpAddr]) {
-        self.turned_away.retain(|edge, it| {
-            it.is_cut_off = now - it.first > REACHED;
-            !heard.contains(edge) && now - it.last < TURNED_AWAY_MEMORY
-        });
-    }
-
-    /// This origin has nothing for the `edge`. Returns whether it is no use to send it to the other.
-    fn note_miss(&mut self, now: Instant, edge: IpAddr) -> bool {
-        let fresh = TurnedAway { first: now, last: now, is_cut_off: false };
-        let known = self.turned_away.entry(edge).or_insert(fresh);
-        known.last = now;
-        known.is_cut_off
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 struct Head {
@@ -119,8 +56,12 @@ pub(super) async fn forward(
 }
 
 /// The sealed answer to the request that the other origin has forwarded under this `name`.
-pub(super) async fn answer(hls: &Hls, name: &str) -> Option<(Vec<u8>, Option<Class>)> {
-    let seal = hls.0.state.secret.seal();
+pub(super) async fn answer(
+    state: &State,
+    name: &str,
+    get: impl AsyncFnOnce(&Request<'_>) -> (Response, Option<Class>),
+) -> Option<(Vec<u8>, Option<Class>)> {
+    let seal = state.secret.seal();
     let question = seal.open(&hex::decode(name.strip_prefix(PREFIX)?).ok()?, PREFIX.as_bytes())?;
     let Question { uri, caller, flags, cached_tag } = serde_json::from_slice(&question).ok()?;
     let [takes_gzip, is_chromiums, is_undated, needs_lease, is_from_plain_cache, is_in_edge_folder] =
@@ -137,7 +78,7 @@ pub(super) async fn answer(hls: &Hls, name: &str) -> Option<(Vec<u8>, Option<Cla
         cached_tag: cached_tag.as_deref(),
         edge: None,
     };
-    let (response, class) = hls.get_here(&request).await;
+    let (response, class) = get(&request).await;
     let (parts, body) = response.into_parts();
     let headers = parts
         .headers
@@ -156,7 +97,7 @@ pub(super) async fn answer(hls: &Hls, name: &str) -> Option<(Vec<u8>, Option<Cla
 #[derive(Serialize, Deserialize)]
 struct Question {
     uri: String,
-    caller: super::Caller,
+    caller: Caller,
     flags: [bool; 6],
     cached_tag: Option<String>,
 }
@@ -177,27 +118,5 @@ impl Question {
             flags,
             cached_tag: it.cached_tag.map(Into::into),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_an_edge_that_the_other_origin_does_not_hear_is_cut_off_and_only_until_it_does() {
-        let (mut standby, mut broadcaster) = (Edges::default(), Edges::default());
-        let [sound, cut] = [1, 2].map(|it| IpAddr::from([192, 0, 2, it]));
-        let forwarded = Vec::from_iter((0..8).map(|second| {
-            let now = Instant::ZERO + TimeDelta::secs(second);
-            standby.note_news(now, &broadcaster.heard(now));
-            assert!(!standby.note_miss(now, sound));
-            broadcaster.note_request(now, sound);
-            if second >= 5 {
-                broadcaster.note_request(now, cut);
-            }
-            standby.note_miss(now, cut)
-        }));
-        assert_eq!(forwarded, [false, false, true, true, true, true, false, false]);
     }
 }

@@ -10,6 +10,7 @@ mod admission;
 mod authority;
 mod backfill;
 mod cutter;
+mod edges;
 mod edition;
 mod first_looks;
 mod follower;
@@ -30,6 +31,7 @@ mod playlist;
 mod recut;
 mod replay;
 mod reply;
+mod request;
 mod saver;
 mod segments;
 mod signpost;
@@ -39,12 +41,11 @@ mod tail;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hyper::{StatusCode, Uri};
+use hyper::StatusCode;
 use parking_lot::Mutex;
 use swarmcast_node::Class;
 use swarmcast_proto::wire::Denial;
@@ -64,6 +65,7 @@ use self::names::{Content, File, Secret, SegmentPath, Track, generations_in, is_
 pub(crate) use self::packager::HlsPackager;
 use self::replay::Replay;
 use self::reply::{HOLD, Playlist, Refusal, SEGMENT_LIFETIME};
+pub(super) use self::request::Request;
 use self::segments::{Recipe, Tracks};
 pub(super) use self::signpost::Signpost;
 use self::state::State;
@@ -113,27 +115,6 @@ struct Shared {
 /// It differs whenever a rendition's playlists do: its last piece, how many it has, whether it has ended,
 /// the replay's revision, where the log begins, and the edition.
 type Version = (<Cursor as IntoIterator>::Item, usize, bool, u64, Option<u32>, u64);
-
-/// A request for anything under `/hls/`.
-pub(super) struct Request<'a> {
-    pub uri: &'a Uri,
-    pub caller: Caller,
-    pub takes_gzip: bool,
-    /// It comes from Chromium's own player.
-    pub is_chromiums: bool,
-    /// It may. See [`Look::is_undated`].
-    pub is_undated: bool,
-    /// It is for an edge whose budget must hold.
-    pub needs_lease: bool,
-    /// It comes from an edge that is not our nginx, and so cannot ask about a player and keep one copy for all.
-    pub is_from_plain_cache: bool,
-    /// Our nginx wants a file for all players, having been told that one may have it.
-    pub is_in_edge_folder: bool,
-    /// The entity tag of the copy that our nginx holds.
-    pub cached_tag: Option<&'a str>,
-    /// The edge's own address, if it comes straight from one.
-    pub edge: Option<IpAddr>,
-}
 
 impl Hls {
     /// The path of the low-latency playlist, which has the best rendition of a free stream.
@@ -208,7 +189,8 @@ impl Hls {
         let (_, name) = request.uri.path().rsplit_once('/').unwrap_or_default();
         // These are boxed, so that other requests do not hold room for them.
         if name.starts_with(forwarding::PREFIX)
-            && let Some((sealed, class)) = Box::pin(forwarding::answer(self, name)).await
+            && let Some((sealed, class)) =
+                Box::pin(forwarding::answer(state, name, async |it| self.get_here(it).await)).await
         {
             return (reply::file(SEALED, NEVER_KEEP, sealed.into()), class);
         }

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use swarmcast_proto::{GenerationId, Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
 use tokio::sync::watch;
 
-use super::forwarding::Edges;
+use super::edges::Edges;
 use super::handover::Handover;
 use super::index::{Index, Piece};
 use super::names::Secret;

@@ -1,0 +1,27 @@
+//! What is known of a request for anything under `/hls/`.
+
+use std::net::IpAddr;
+
+use hyper::Uri;
+
+use super::admission::Caller;
+
+pub(in crate::gateway) struct Request<'a> {
+    pub uri: &'a Uri,
+    pub caller: Caller,
+    pub takes_gzip: bool,
+    /// It comes from Chromium's own player.
+    pub is_chromiums: bool,
+    /// It may, and so must be given no dates.
+    pub is_undated: bool,
+    /// It is for an edge whose budget must hold.
+    pub needs_lease: bool,
+    /// It comes from an edge that is not our nginx, and so cannot ask about a player and keep one copy for all.
+    pub is_from_plain_cache: bool,
+    /// Our nginx wants a file for all players, having been told that one may have it.
+    pub is_in_edge_folder: bool,
+    /// The entity tag of the copy that our nginx holds.
+    pub cached_tag: Option<&'a str>,
+    /// The edge's own address, if it comes straight from one.
+    pub edge: Option<IpAddr>,
+}
