@@ -15,6 +15,9 @@ struct Edit {
     value: String,
     /// The time of the other server's last word on this field, as far as its own server knew.
     replaced_ms: u64,
+    /// What its server's clock said, if that was behind `at_ms`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    clock_ms: Option<u64>,
 }
 
 /// Which of the two servers makes a change, and when.
@@ -34,9 +37,21 @@ fn fields_of(settings: &Settings) -> Map<String, Value> {
     json!(settings).as_object().cloned().expect("it is a struct")
 }
 
+/// The side whose edit holds. Clocks decide only if neither server had heard of the other's.
+fn later_side(edits: &[Option<Edit>; 2]) -> usize {
+    let by_clock = |it: &Edit| (it.clock_ms.unwrap_or(it.at_ms), it.value.clone());
+    usize::from(match edits {
+        [Some(a), Some(b)] if a.replaced_ms < b.at_ms && b.replaced_ms < a.at_ms => {
+            by_clock(b) > by_clock(a)
+        }
+        [a, b] => b > a,
+    })
+}
+
 /// The edit that gave way to another whose server had not heard of it.
-fn overruled([a, b]: &[Option<Edit>; 2]) -> Option<&Edit> {
-    let (earlier, later) = (a.min(b).as_ref()?, a.max(b).as_ref()?);
+fn overruled(edits: &[Option<Edit>; 2]) -> Option<&Edit> {
+    let side = later_side(edits);
+    let (earlier, later) = (edits[1 - side].as_ref()?, edits[side].as_ref()?);
     (later.replaced_ms < earlier.at_ms && later.value != earlier.value).then_some(earlier)
 }
 
@@ -52,6 +67,8 @@ impl Edits {
         });
         let insists = author.is_alone && before == after && !is_repeat;
         let disputed = Vec::from_iter(self.conflicts(restated).map(|(field, _)| field.to_owned()));
+        let words = [0, 1].map(|side| self.latest_ms(side).max(restated.latest_ms(side)));
+        let at_ms = author.unix_ms.max(words[0].max(words[1]).unwrap_or(0).saturating_add(1));
         let before = fields_of(before);
         for (field, value) in fields_of(after) {
             let last_ms = [0, 1].map(|side| {
@@ -59,7 +76,8 @@ impl Edits {
                 words.into_iter().flatten().map(|it| it.at_ms).max().unwrap_or(0)
             });
             let edit = Edit {
-                at_ms: author.unix_ms.max(last_ms[0].max(last_ms[1]).saturating_add(1)),
+                at_ms,
+                clock_ms: Some(author.unix_ms).filter(|&it| it < at_ms),
                 value: value.to_string(),
                 replaced_ms: last_ms[1 - author.side],
             };
@@ -92,7 +110,7 @@ impl Edits {
     pub fn applied_to(&self, settings: &Settings) -> serde_json::Result<Settings> {
         let mut fields = fields_of(settings);
         for (field, edits) in &self.0 {
-            if let Some(latest) = edits.iter().flatten().max() {
+            if let Some(latest) = &edits[later_side(edits)] {
                 fields.insert(field.clone(), serde_json::from_str(&latest.value)?);
             }
         }
@@ -104,12 +122,37 @@ impl Edits {
         let set = self.0.iter().filter_map(|(field, edits)| Some((field, overruled(edits)?)));
         let undisputed = self.0.iter().filter(|(_, edits)| overruled(edits).is_none());
         let repeated = undisputed.filter_map(|(field, edits)| {
-            let side = usize::from(edits[1] > edits[0]);
+            let side = later_side(edits);
             let (holds, word) = (edits[side].as_ref()?, restated.last(field, 1 - side)?);
             let were_apart = word.replaced_ms < holds.at_ms && holds.replaced_ms < word.at_ms;
             let is_last = edits[1 - side].as_ref().is_none_or(|it| it.at_ms < word.at_ms);
             (were_apart && is_last && word.value != holds.value).then_some((field, word))
         });
         set.chain(repeated).map(|(field, edit)| (&field[..], &edit.value[..]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_was_once_fast_does_not_decide_between_later_edits() {
+        let with = |title: &str, public| Settings {
+            title: Some(title.into()),
+            public,
+            ..Settings::default()
+        };
+        let (old, new) = (with("Old", true), with("Right", true));
+        let (mut edits, mut restated) = <(Edits, Edits)>::default();
+        let fast = Author { side: 0, unix_ms: 9_000, is_alone: false };
+        edits.note(&mut restated, [&with("", true), &old], fast);
+        let (mut other, mut others_restated) = (edits.clone(), restated.clone());
+        let alone = |side, unix_ms| Author { side, unix_ms, is_alone: true };
+        edits.note(&mut restated, [&old, &with("Wrong", false)], alone(0, 10));
+        other.note(&mut others_restated, [&old, &new], alone(1, 20));
+        other.note(&mut others_restated, [&new, &new], alone(1, 30));
+        edits.merge(other);
+        assert_eq!(edits.applied_to(&old).unwrap(), with("Right", false));
     }
 }

@@ -11,6 +11,11 @@ const FILE: &str = "bill.side";
 
 /// For a `folder` that has `billed` so much, on a server that is now on the `present` side.
 pub fn of(folder: &Path, (billed, summaries): (Summary, [Summary; 2]), present: usize) -> usize {
+    // The folder may be a copy of the other server's.
+    if !billed.has_begun() && !summaries[present].has_begun() {
+        let _ = std::fs::remove_file(folder.join(FILE));
+        return present;
+    }
     let parse = |bytes: &[u8]| serde_json::from_slice(bytes).ok().filter(|&side: &usize| side < 2);
     durable::load(&folder.join(FILE), parse).ok().flatten().unwrap_or_else(|| {
         let is_ours = |&side: &usize| billed.began_with(&summaries[side]);
@@ -40,5 +45,12 @@ mod tests {
         assert_eq!(of(old.path(), (summaries[1], summaries), 0), 1);
         let sides = [1, 0].map(|present| of(new.path(), (Summary::default(), summaries), present));
         assert_eq!(sides, [1, 1]);
+    }
+
+    #[test]
+    fn a_copy_of_a_folder_that_has_counted_nothing_takes_its_own_servers_side() {
+        let (folder, nothing) = (tempfile::tempdir().unwrap(), Summary::default());
+        keep(folder.path(), 0);
+        assert_eq!(of(folder.path(), (nothing, [nothing; 2]), 1), 1);
     }
 }
