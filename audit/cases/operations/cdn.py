@@ -227,6 +227,9 @@ class BehindCache(Origin):
     def stall(self, seconds):
         self.stalled = (time.time(), time.time() + seconds)
 
+    def picture(self, number, packets):
+        return frame(number % FPS == 0, packets)
+
     def _feed(self, packets, seconds):
         first = int(time.time() * FPS)
         try:
@@ -235,7 +238,7 @@ class BehindCache(Origin):
                 if due > stopped:
                     due = max(due, resumed + (due - stopped) / 2)
                 time.sleep(max(0, due - time.time()))
-                self.process.stdin.write(frame(number % FPS == 0, packets))
+                self.process.stdin.write(self.picture(number, packets))
         except (OSError, ValueError):
             pass  # The origin has been stopped.
 
