@@ -4,6 +4,8 @@
 //! saved input covers it. After that nothing more is kept: no input is saved, and each new segment
 //! of the log is deleted once two others follow it.
 
+#[cfg(test)]
+pub(super) mod crash_tests;
 mod dates;
 mod listing;
 mod neighbours;

@@ -1,14 +1,15 @@
 //! The other streams of a server. One that is not on air has nobody else to trim its log.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use swarmcast_proto::StreamUrl;
 
 use super::recording::{Recording, Sweep};
 use crate::log::folders::HELD;
+use crate::log::segments_in;
 
 /// After a search that has freed too little, so many calls are passed over: about 10 s.
 const RESTING_CALLS: u32 = 20;
@@ -48,14 +49,24 @@ impl Neighbours {
             let link = fs::read_to_string(folder.join("link")).ok()?;
             Some(link.trim().parse::<StreamUrl>().ok()?.stream)
         };
-        self.recordings.retain(|folder, recording| stream_of(folder) == Some(recording.stream));
+        let disk_of = |folder: &Path| segments_in(folder).metadata().ok().map(|it| it.dev());
         let entries = own.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten();
-        for folder in entries.flatten().map(|it| it.path()).filter(|it| it != own) {
-            if let Entry::Vacant(entry) = self.recordings.entry(folder.clone())
-                && let Some(stream) = stream_of(&folder)
-            {
-                entry.insert(Recording::new(&folder, stream));
-            }
+        let folders = entries.flatten().map(|it| it.path());
+        let all = BTreeMap::from_iter(folders.filter_map(|it| Some((it.clone(), stream_of(&it)?))));
+        let is_alone =
+            |stream| all.iter().filter(|it| it.1 == stream && !it.0.is_symlink()).count() == 1;
+        // An alias, an operator's copy and a folder on another disk are not ours to trim.
+        let is_ours = |folder: &Path, stream| {
+            folder != own
+                && !folder.is_symlink()
+                && disk_of(folder) == disk_of(own)
+                && is_alone(stream)
+        };
+        let ours =
+            BTreeMap::from_iter(all.iter().filter(|&(folder, stream)| is_ours(folder, stream)));
+        self.recordings.retain(|folder, recording| ours.get(folder) == Some(&&recording.stream));
+        for (folder, &stream) in ours {
+            self.recordings.entry(folder.clone()).or_insert_with(|| Recording::new(folder, stream));
         }
     }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::os::unix::fs::symlink;
 use std::time::SystemTime;
 
 use rand::{Rng, SeedableRng};
@@ -22,30 +23,30 @@ const PICTURE_BYTES: usize = 100 * 188;
 const SEGMENT_BYTES: u64 = 40_000;
 const FILLING: Capacity = Capacity { total: 800_000_000, free: 160_000_000 };
 
-struct Data {
-    folder: TempDir,
+pub struct Data {
+    pub folder: TempDir,
     pictures: u8,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Source {
+pub enum Source {
     /// Only the log has it.
     File,
     Encoder,
 }
 
 impl Data {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { folder: tempfile::tempdir().unwrap(), pictures: 0 }
     }
 
-    fn open(&self, retention_bytes: u64) -> Log {
+    pub fn open(&self, retention_bytes: u64) -> Log {
         Log::open(DataFolder::lock(self.folder.path()).unwrap(), &key().stream(), retention_bytes)
             .unwrap()
     }
 
     /// One run of so many pictures, a second apart. Returns their numbers.
-    fn record(&mut self, source: Source, count: u8) -> Range<u8> {
+    pub fn record(&mut self, source: Source, count: u8) -> Range<u8> {
         let numbers = self.pictures + 1..self.pictures + 1 + count;
         self.pictures += count;
         let mut log = self.open(DEFAULT_RETENTION_BYTES);
@@ -67,11 +68,11 @@ impl Data {
         self.space(None, None).tidy_on(|_| Some(FILLING), 0)
     }
 
-    fn retain(&self, bytes: u64, window: Option<Duration>) -> Vec<String> {
+    pub fn retain(&self, bytes: u64, window: Option<Duration>) -> Vec<String> {
         self.space(Some(bytes), window).tidy_on(|_| None, SEGMENT_BYTES)
     }
 
-    fn log_files(&self) -> Vec<PathBuf> {
+    pub fn log_files(&self) -> Vec<PathBuf> {
         files_of(&Folder::new(&segments_in(self.folder.path())))
     }
 
@@ -79,12 +80,12 @@ impl Data {
         files_of(&input::segments_of(self.folder.path()))
     }
 
-    fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         let files = [self.log_files(), self.input_files()].concat();
         files.iter().map(|it| it.metadata().unwrap().len()).sum()
     }
 
-    fn read(&self) -> Contents {
+    pub fn read(&self) -> Contents {
         let (mut held, data) = (Contents::default(), self.folder.path());
         let of_log = |finding| {
             match finding {
@@ -109,14 +110,14 @@ impl Data {
 
 /// The pictures that can be read.
 #[derive(Debug, Default)]
-struct Contents {
-    log: Vec<u8>,
+pub struct Contents {
+    pub log: Vec<u8>,
     input: Vec<u8>,
-    flaws: usize,
+    pub flaws: usize,
 }
 
 impl Contents {
-    fn pictures(&self) -> BTreeSet<u8> {
+    pub fn pictures(&self) -> BTreeSet<u8> {
         self.log.iter().chain(&self.input).copied().collect()
     }
 }
@@ -125,16 +126,20 @@ fn files_of(folder: &Folder) -> Vec<PathBuf> {
     folder.list().unwrap().iter().map(|it| folder.path_of(it.0)).collect()
 }
 
-fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+pub fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(file).unwrap();
     change(&mut bytes);
     fs::write(file, bytes).unwrap();
 }
 
 fn sign(log: &Log, numbers: Range<u8>) -> Vec<Generation> {
+    sign_at(log, numbers, crate::clock::wall().as_secs())
+}
+
+fn sign_at(log: &Log, numbers: Range<u8>, wall_clock: u64) -> Vec<Generation> {
     let config = OriginConfig {
         last_epoch: log.last_epoch(),
-        wall_clock: crate::clock::wall().as_secs(),
+        wall_clock,
         seed: [numbers.start; 32],
         ..crate::samples::config()
     };
@@ -244,10 +249,8 @@ fn an_ended_match_is_trimmed_only_when_a_live_one_would_otherwise_stop_recording
         [(); 3].map(|()| Data { folder: tempfile::tempdir_in(&streams).unwrap(), pictures: 0 });
     let all = Vec::from_iter(ended.record(Source::Encoder, 20));
     open.record(Source::Encoder, 20);
-    for it in [&ended, &open] {
-        let link = format!("swarmcast://{}@127.0.0.1:7350", hex::encode(key().stream().0));
-        fs::write(it.folder.path().join("link"), link).unwrap();
-    }
+    let link = format!("swarmcast://{}@127.0.0.1:7350", hex::encode(key().stream().0));
+    fs::write(ended.folder.path().join("link"), link).unwrap();
     let _logs = [&open, &live].map(|it| it.open(DEFAULT_RETENTION_BYTES));
     let mut space = live.space(None, None);
     space.share_disk();
@@ -257,6 +260,9 @@ fn an_ended_match_is_trimmed_only_when_a_live_one_would_otherwise_stop_recording
     assert_eq!((said, space.is_full()), (vec![TRIMMING_OTHERS.into()], false));
     let held = ended.read();
     assert!(held.log.len() <= 4 && held.input == all && held.flaws == 0, "{held:?}");
+    fs::rename(ended.folder.path().join("link"), open.folder.path().join("link")).unwrap();
+    space.share_disk();
+    space.tidy_on(|_| Some(Capacity { free: FILLING.floor() - 1_000, ..FILLING }), 1);
     assert_eq!(open.read().log, all);
 }
 
@@ -304,4 +310,54 @@ fn a_missing_first_file_is_no_flaw_once_an_older_release_has_run_on_a_new_folder
     assert_eq!(data.read().flaws, 0);
     data.record(Source::Encoder, 2);
     assert_eq!(data.read().flaws, 0);
+}
+
+#[test]
+fn retention_leaves_the_log_room_for_the_window_that_can_be_rewound() {
+    let data = Data::new();
+    for hour in 0..10 {
+        let mut log = data.open(DEFAULT_RETENTION_BYTES);
+        log.record(&sign_at(&log, hour..hour + 1, 3_600 * (100 + u64::from(hour)))).unwrap();
+    }
+    let share = |limit, window| {
+        let mut recording = data.space(None, window).recording;
+        // A gigabyte for each of ten hours.
+        let log =
+            Vec::from_iter(recording.log.list().unwrap().iter().map(|it| (it.0, 1_000_000_000)));
+        recording.log_share(limit, &log)
+    };
+    let window = Some(Duration::from_secs(9_000));
+    assert_eq!(share(16_000_000_000, None), 128_000_000);
+    // Segments are dated by their starts, so the window begins in the fourth from the end.
+    assert_eq!(share(16_000_000_000, window), 4_000_000_000);
+    assert_eq!(share(1_600_000_000, window), 700_000_000);
+}
+
+#[test]
+fn an_alias_a_copy_and_a_match_on_another_disk_are_never_trimmed() {
+    let (streams, elsewhere) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let [live, mut open, mut moved, mut original, mut copy] =
+        [(); 5].map(|()| Data { folder: tempfile::tempdir_in(&streams).unwrap(), pictures: 0 });
+    let link = format!("swarmcast://{}@127.0.0.1:7350", hex::encode(key().stream().0));
+    for it in [&mut open, &mut moved, &mut original, &mut copy] {
+        it.record(Source::Encoder, 20);
+    }
+    symlink(open.folder.path(), streams.path().join("alias")).unwrap();
+    for file in moved.log_files() {
+        fs::copy(&file, elsewhere.path().join(file.file_name().unwrap())).unwrap();
+    }
+    fs::remove_dir_all(segments_in(moved.folder.path())).unwrap();
+    symlink(&elsewhere, segments_in(moved.folder.path())).unwrap();
+    let _logs = [&open, &live].map(|it| it.open(DEFAULT_RETENTION_BYTES));
+    for spared in [&[&open][..], &[&moved], &[&original, &copy]] {
+        spared.iter().for_each(|it| fs::write(it.folder.path().join("link"), &link).unwrap());
+        let mut space = live.space(None, None);
+        space.share_disk();
+        space.tidy_on(|_| Some(Capacity { free: FILLING.floor() - 1_000, ..FILLING }), 1);
+        for it in spared {
+            assert_eq!(it.read().log, Vec::from_iter(1..21));
+            fs::remove_file(it.folder.path().join("link")).unwrap();
+        }
+    }
 }
