@@ -124,8 +124,23 @@ pub fn shift_timestamps(mut tags: &mut [u8], ticks: i64) {
 
 /// A tag for a sample of H.264 that is not a keyframe.
 pub fn h264_tag(dts: i64, sample: &[u8]) -> Vec<u8> {
-    let body = [&[INTER_FRAME << 4 | LEGACY_AVC, CODED_FRAMES, 0, 0, 0], sample].concat();
-    let kind_and_len = ((VIDEO_TAG as u32) << 24 | body.len() as u32).to_be_bytes();
+    picture_tag((dts, dts), false, sample)
+}
+
+/// The same for any sample.
+pub fn picture_tag((dts, pts): (i64, i64), keyframe: bool, sample: &[u8]) -> Vec<u8> {
+    let first = if keyframe { KEYFRAME } else { INTER_FRAME } << 4 | LEGACY_AVC;
+    let offset_ms = ((pts / millis(1) - dts / millis(1)) as i32).to_be_bytes();
+    tag(VIDEO_TAG, dts, [&[first, CODED_FRAMES], &offset_ms[1..], sample].concat())
+}
+
+/// A tag for a raw frame of AAC.
+pub fn aac_tag(dts: i64, frame: &[u8]) -> Vec<u8> {
+    tag(AUDIO_TAG, dts, [&[LEGACY_AAC << 4 | 15, CODED_FRAMES], frame].concat())
+}
+
+fn tag(kind: u64, dts: i64, body: Vec<u8>) -> Vec<u8> {
+    let kind_and_len = ((kind as u32) << 24 | body.len() as u32).to_be_bytes();
     let whole_len = ((TAG_HEADER_BYTES + body.len()) as u32).to_be_bytes();
     [&kind_and_len[..], &time_field(dts), &[0; 3], &body, &whole_len].concat()
 }

@@ -106,16 +106,19 @@ impl PictureReader {
             Some(it) => size_at_usual_quality(&h264::length_prefixed(&units), Some(it)),
             None => bytes.len(),
         };
-        // Muxers differ in the delimiters and the parameter sets that they put before the slices.
-        let slices = units.iter().filter(|unit| match self.stream_type {
-            Some(ts::H264_STREAM) => h264::is_slice(unit[0]),
-            Some(ts::H265_STREAM) => unit[0] >> 1 < 32,
-            _ => false,
-        });
-        let slices = Vec::from_iter(slices.copied()).concat();
-        let named = if slices.is_empty() { &bytes } else { &slices };
-        Some(picture(dts, named, (!is_keyframe).then(size)))
+        Some(picture(dts, &slices(self.stream_type, &bytes), (!is_keyframe).then(size)))
     }
+}
+
+/// A `picture` with start codes, less the delimiters and the parameter sets, in which muxers differ.
+pub(crate) fn slices(stream_type: Option<u8>, picture: &[u8]) -> Vec<u8> {
+    let mut units = h264::split_annex_b(picture);
+    units.retain(|unit| match stream_type {
+        Some(ts::H264_STREAM) => h264::is_slice(unit[0]),
+        Some(ts::H265_STREAM) => unit[0] >> 1 < 32,
+        _ => false,
+    });
+    if units.is_empty() { picture.into() } else { units.concat() }
 }
 
 fn read_tag(tag: flv::Tag, quantisers: &mut Option<QuantiserReader>) -> Option<CodedPicture> {

@@ -23,7 +23,7 @@ use crate::link_file;
 const USUAL_LAG: TimeDelta = TimeDelta::secs(3);
 
 const FLAWED: &str = "Damaged or missing parts were left out; `swarmcast verify` lists them.";
-const TRY_THE_LOG: &str =
+pub const TRY_THE_LOG: &str =
     "The log may have video that the saved input lacks: export that with --rendition 0.";
 const TRY_THE_INPUT: &str = "The saved input may have video that the log lacks: export that with no \
     --rendition, and no `rendition` in the configuration file.";
@@ -169,8 +169,7 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
                 self.uncover(from..start, &segments, &mut uncovered);
             }
             self.read_log_below(start, &mut uncovered, input)?;
-            self.read_record(&record, format)?;
-            self.folder.sequel_of(&record).iter().try_for_each(|it| self.read_record(it, format))
+            self.folder.amended(&record).iter().try_for_each(|it| self.read_record(it, format))
         })?;
         self.end_take()?;
         if let Some(from) = others_start {

@@ -13,7 +13,7 @@ use super::slice::{Slice, Take};
 
 /// What has been read is kept until something comes of it, in case ffmpeg must be given it instead.
 const MAX_UNUSED_BYTES: usize = 32 << 20;
-const NOT_COPIED: &str = "it is not H.264 and AAC, and ffmpeg is missing or cannot copy it";
+pub const NOT_COPIED: &str = "it is not H.264 and AAC, and ffmpeg is missing or cannot copy it";
 
 pub struct TakeReader {
     take: Take,

@@ -7,9 +7,10 @@ use swarmcast_media::Omission;
 use swarmcast_media::objects::{RecordingReader, is_object_stream};
 use swarmcast_proto::Instant;
 
-use super::folder_reader::{self, Choice, Notes};
+use super::folder_reader::{self, Choice, Notes, TRY_THE_LOG};
 use super::sequels::Folder;
 use super::slice::{Slice, Take};
+use super::take_reader::NOT_COPIED;
 
 /// What the reader of an export should know about a folder.
 pub struct Account {
@@ -35,6 +36,9 @@ pub fn read(
         let remedy =
             if matches!(take, Take::Saved { .. }) { " --raw writes all of it." } else { "" };
         notes.losses.insert(format!("Of the input of {began}, {omission}.{remedy}"));
+        notes
+            .losses
+            .extend((omission.why.as_deref() == Some(NOT_COPIED)).then(|| TRY_THE_LOG.into()));
         short_takes.extend(omission.why.is_none().then_some(take));
     }
     Ok(Account { notes, short_takes })

@@ -53,4 +53,5 @@ mod serve_faults;
 mod trackers;
 #[cfg(target_os = "linux")]
 mod transcoding;
+mod two_muxers;
 mod viewer_faults;

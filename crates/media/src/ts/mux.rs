@@ -145,9 +145,7 @@ impl Muxer {
         (dts, pts): (i64, i64),
         out: &mut Vec<u8>,
     ) {
-        let pcr = (dts - PCR_LEAD_TICKS) as u64 & TICKS_MASK;
-        let flags = HAS_PCR | (u8::from(keyframe) * RANDOM_ACCESS);
-        let adaptation = [&[flags], &(pcr << 15 | 0x7e00).to_be_bytes()[2..]].concat();
+        let adaptation = adaptation_of_picture(Some(dts - PCR_LEAD_TICKS), keyframe);
         self.packetise(Stream::Video, adaptation, &pes(0xe0, pts, dts.min(pts), picture), out);
     }
 
@@ -258,29 +256,34 @@ impl Muxer {
         self.packetise(Stream::Map, Vec::new(), &section(0x02, version, map), out);
     }
 
-    /// The first packet gets the `adaptation` field, and the last is stuffed.
-    fn packetise(
-        &mut self,
-        stream: Stream,
-        mut adaptation: Vec<u8>,
-        unit: &[u8],
-        out: &mut Vec<u8>,
-    ) {
-        let ((index, pid), mut rest) = (stream.index_and_pid(), unit);
-        while !rest.is_empty() {
-            let needed = adaptation.len() + usize::from(!adaptation.is_empty());
-            let (payload, later) = rest.split_at(rest.len().min(PAYLOAD_BYTES - needed));
-            let counter = &mut self.continuity_counters[index];
-            write_packet(
-                out,
-                (pid, rest.len() == unit.len(), (*counter).into()),
-                &adaptation,
-                payload,
-            );
-            *counter = (*counter + 1) % 16;
-            adaptation.clear();
-            rest = later;
-        }
+    fn packetise(&mut self, stream: Stream, adaptation: Vec<u8>, unit: &[u8], out: &mut Vec<u8>) {
+        let (index, pid) = stream.index_and_pid();
+        packetise((pid, &mut self.continuity_counters[index]), adaptation, unit, out);
+    }
+}
+
+/// The field that gives a reading of the program's `clock`, in ticks, and marks a keyframe.
+pub(super) fn adaptation_of_picture(clock: Option<i64>, keyframe: bool) -> Vec<u8> {
+    let flags = (u8::from(clock.is_some()) * HAS_PCR) | (u8::from(keyframe) * RANDOM_ACCESS);
+    let pcr = clock.map(|it| ((it as u64 & TICKS_MASK) << 15 | 0x7e00).to_be_bytes());
+    [&[flags][..], pcr.as_ref().map_or(&[][..], |it| &it[2..])].concat()
+}
+
+/// The first packet gets the `adaptation` field, and the last is stuffed.
+pub(super) fn packetise(
+    (pid, counter): (u16, &mut u8),
+    mut adaptation: Vec<u8>,
+    unit: &[u8],
+    out: &mut Vec<u8>,
+) {
+    let mut rest = unit;
+    while !rest.is_empty() {
+        let needed = adaptation.len() + usize::from(!adaptation.is_empty());
+        let (payload, later) = rest.split_at(rest.len().min(PAYLOAD_BYTES - needed));
+        write_packet(out, (pid, rest.len() == unit.len(), (*counter).into()), &adaptation, payload);
+        *counter = (*counter + 1) % 16;
+        adaptation.clear();
+        rest = later;
     }
 }
 

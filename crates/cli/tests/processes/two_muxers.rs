@@ -1,0 +1,70 @@
+//! Joins two folders that got one encoder's stream through different muxers.
+
+use std::fs;
+use std::process::Command;
+
+use crate::recording::record;
+use crate::rig::*;
+
+const OTHER_TS: &str = "mpegts -mpegts_pmt_start_pid 900 -pes_payload_size 0";
+
+fn converted(rig: &Rig, input: &str, options: &str) -> Vec<u8> {
+    let mut ffmpeg = Command::new("ffmpeg");
+    ffmpeg.arg("-i").arg(rig.path(input)).args(options.split(' ')).arg("-");
+    ffmpeg.output().unwrap().stdout
+}
+
+/// Of each decoded picture, and of each coded frame of sound.
+fn checksums(rig: &Rig, name: &str) -> [Vec<String>; 2] {
+    ["-map 0:v -fps_mode passthrough", "-map 0:a -c copy -bsf:a aac_adtstoasc"].map(|options| {
+        let text =
+            String::from_utf8(converted(rig, name, &format!("{options} -f framemd5"))).unwrap();
+        let rows = text.lines().filter(|it| !it.starts_with('#'));
+        rows.filter_map(|it| Some(it.split(',').nth(5)?.to_owned())).collect()
+    })
+}
+
+/// The folder `a` ends within the second group of pictures, and `b` begins a little before that.
+fn record_halves(rig: &Rig, muxers: [&str; 2]) -> [Vec<String>; 2] {
+    let options = "-f lavfi -i testsrc2=s=256x144 -f lavfi -i anoisesrc=seed=1 -t 8 \
+        -c:v libx264 -threads 1 -g 50 -sc_threshold 0 -c:a aac";
+    Command::new("ffmpeg").args(options.split(' ')).arg(rig.path("in.ts")).output().unwrap();
+    let first = converted(rig, "in.ts", &format!("-t 3.2 -c copy -f {}", muxers[0]));
+    let rest = converted(rig, "in.ts", &format!("-ss 2.5 -c copy -copyinkf -f {}", muxers[1]));
+    for (name, input) in [("a", &first[..first.len() - 1_000]), ("b", &rest)] {
+        record(rig, input, "--key key --repackage");
+        fs::rename(rig.path("data"), rig.path(name)).unwrap();
+    }
+    checksums(rig, "in.ts")
+}
+
+fn exported(rig: &Rig, arguments: &str) -> [Vec<String>; 2] {
+    fs::write(rig.path("exported"), rig.output_of(&format!("export {arguments}"))).unwrap();
+    checksums(rig, "exported")
+}
+
+#[test]
+fn a_group_that_came_in_halves_through_different_muxers_is_joined_whole() {
+    for muxers in [["mpegts", OTHER_TS], ["flv", OTHER_TS], ["mpegts", "flv"], ["flv", "flv"]] {
+        let rig = Rig::new();
+        let [pictures, sound] = record_halves(&rig, muxers);
+        assert_eq!(pictures.len(), 200);
+        for arguments in
+            ["a b --format ts", "b a --format ts", "a b --format mp4", "b a --format mp4"]
+        {
+            let [shown, heard] = exported(&rig, arguments);
+            assert!(shown == pictures, "{muxers:?}, {arguments}: {} pictures", shown.len());
+            assert!(heard[..250] == sound[..250], "{muxers:?}, {arguments}: that group's sound");
+        }
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn no_sound_is_lost_where_two_muxers_put_it_on_different_sides_of_a_keyframe() {
+    let rig = Rig::new();
+    let [_, sound] = record_halves(&rig, ["mpegts", OTHER_TS]);
+    let lost = sound.len() - exported(&rig, "a b --format mp4")[1].len();
+    assert!(lost <= 8, "{lost}");
+    assert_eq!(lost, 0, "known issue: it changes folder with whole groups");
+}
