@@ -1,7 +1,7 @@
 """The origin is healthy, and the link from a 2 Mbit/s RTMP encoder is too thin, or nearly stalls for 14 s.
 No viewer should play video that was made over 8 s ago, or report much less than its true delay. The origin should show
 the lag and warn of it, and `check` should fail. An encoder that catches up should be recorded whole and played again.
-One that cannot should be hung up on, unless the origin has --keep-late-encoder. The control has a 4 Mbit/s link.
+One that cannot should be hung up on only if the origin has --drop-late-encoder. The control has a 4 Mbit/s link.
 
     python3 slow_encoder_link_plays_old_video.py target/release/swarmcast
 """
@@ -91,7 +91,8 @@ r = together(
     control=show("control, 4 Mbit/s", 1, 4000, lags=False),
     stalled=show("3.5 Mbit/s, and 0.1 for 14 s", 2, 3500, 14),
     slowly=show("2.5 Mbit/s, and 0.1 for 12 s", 3, 2500, 12, plays_again=False),
-    thin=show("1.6 Mbit/s", 4, 1600, is_hung_up_on=True, plays_again=False),
+    thin=show("1.6 Mbit/s", 6, 1600, plays_again=False),
+    dropped=show("1.6, to be dropped", 4, 1600, options=["--drop-late-encoder"], is_hung_up_on=True, plays_again=False),
     kept=show("1.6 Mbit/s, with --keep-late-encoder", 5, 1600, options=["--keep-late-encoder"], plays_again=False),
 )
 verdict(not r["control"], any(r.values()))

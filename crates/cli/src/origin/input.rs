@@ -15,8 +15,8 @@ use swarmcast_proto::{MAX_RENDITIONS, Rate, TimeDelta};
 use swarmcast_server::gateway::Tls;
 use swarmcast_server::log::input::InputTap;
 use swarmcast_server::{
-    Ingest, IngestBuilder, IngestTimestamper, KeyedProtocol, Protocol, Renditions, Rung, SrtCipher,
-    UsedHandshakes,
+    Ingest, IngestBuilder, IngestTimestamper, KeyedProtocol, LateEncoder, Protocol, Renditions,
+    Rung, SrtCipher, UsedHandshakes,
 };
 use url::Url;
 
@@ -89,10 +89,13 @@ pub struct EncoderArgs {
     /// its key, and UDP has none, so either can get a stranger's video signed
     #[arg(long)]
     trust_input_network: bool,
-    /// Never hang up on an encoder that stays too far behind to be played. Its backlog is then
-    /// recorded, but viewers see nothing until it catches up
+    /// Keep an encoder on air that stays too far behind to be played, even if another could take over
     #[arg(long)]
     keep_late_encoder: bool,
+    /// Hang up on an encoder that stays too far behind to be played, even if no other has its video.
+    /// Viewers have a picture again once it reconnects, but its backlog is never recorded
+    #[arg(long)]
+    drop_late_encoder: bool,
     /// The most that one encoder can be behind another, be it a backup or the other origin's. A change
     /// of encoder skips that much, unless the lag can be measured [default: 8]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u8).range(..=30))]
@@ -104,6 +107,10 @@ impl EncoderArgs {
     pub fn check(&self, inputs: &[Source]) -> Result<()> {
         let has_srt = inputs.iter().any(|source| matches!(source, Source::Encoder(Scheme::Srt, _)));
         ensure!(has_srt || !self.srt_gcm, "--srt-gcm is for srt://; check --input");
+        ensure!(
+            !(self.keep_late_encoder && self.drop_late_encoder),
+            "give only one of --keep-late-encoder and --drop-late-encoder"
+        );
         let is_safe =
             |scheme| self.trust_input_network || !inputs.iter().any(|it| it.is_exposed(scheme));
         ensure!(
@@ -121,7 +128,12 @@ impl EncoderArgs {
 
     pub fn configure(&self, ingest: &mut IngestBuilder, max_delay: TimeDelta) {
         ingest.set_repackage(self.repackage);
-        ingest.set_max_delay(max_delay, !self.keep_late_encoder);
+        let late = match (self.keep_late_encoder, self.drop_late_encoder) {
+            (true, _) => LateEncoder::Kept,
+            (_, true) => LateEncoder::Dropped,
+            _ => LateEncoder::Replaced,
+        };
+        ingest.set_max_delay(max_delay, late);
         if let Some(seconds) = self.max_feed_lag {
             ingest.set_max_feed_lag(TimeDelta::secs(seconds.into()));
         }

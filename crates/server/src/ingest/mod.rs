@@ -132,6 +132,17 @@ pub enum Renditions {
     Ladder(Vec<Rung>),
 }
 
+/// What becomes of an encoder that stays too far behind to be played.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LateEncoder {
+    /// It stays on air.
+    Kept,
+    /// It gives way to a prompt one, once it has sent all that the other lacks.
+    Replaced,
+    /// It is hung up on, and its backlog is lost.
+    Dropped,
+}
+
 /// Opens the inputs of an [`Ingest`].
 pub struct IngestBuilder {
     ingest: Ingest,
@@ -162,11 +173,12 @@ impl IngestBuilder {
         self.ingest.tap.iter().for_each(InputTap::keep_log);
     }
 
-    /// Gives the origin's delay bound, and says whether to hang up on an encoder that stays too far
+    /// Gives the origin's delay bound, and says what becomes of an encoder that stays too far
     /// behind for it. Call it before opening any input.
-    pub fn set_max_delay(&mut self, max_delay: TimeDelta, hangs_up: bool) {
+    pub fn set_max_delay(&mut self, max_delay: TimeDelta, late: LateEncoder) {
         self.ingest.too_old = Some(dating::too_old(max_delay));
-        self.hang_up = hangs_up.then(|| HangUp::new(max_delay));
+        self.hang_up = (late != LateEncoder::Kept)
+            .then(|| HangUp::new(max_delay, late == LateEncoder::Dropped));
     }
 
     /// Says how much more delay one encoder can have than another. Call it before opening any input.
@@ -345,7 +357,7 @@ impl IngestBuilder {
             subtitles: self.ingest.subtitles.clone(),
             file_start: self.ingest.file_start.clone(),
             joint: None,
-            has_reserve: None,
+            call_reserve: None,
             max_feed_lag: self.max_feed_lag,
             tap: self.ingest.tap.clone(),
             repackages: self.repackages,

@@ -17,7 +17,7 @@ use super::file_start::FileStart;
 use super::operator::Operator;
 use super::parameter_sets::ParameterSets;
 use super::rung_dates::RungDates;
-use super::sessions::{GONE_NOTICE, HasReserve, Joint};
+use super::sessions::{CallReserve, GONE_NOTICE, Joint};
 use super::source::{Source, TimestampedBytes};
 use super::source_keyframes::tap_keyframes;
 use super::stretches::stretches;
@@ -71,7 +71,7 @@ pub struct IngestSender {
     pub file_start: FileStart,
     /// How the encoder that is being read follows the one before.
     pub joint: Option<Joint>,
-    pub has_reserve: Option<HasReserve>,
+    pub call_reserve: Option<CallReserve>,
     /// The most that one encoder's delay can exceed another's.
     pub max_feed_lag: TimeDelta,
     /// `None` if its source cannot be hung up on, or the operator would rather keep it.
@@ -118,11 +118,11 @@ impl IngestSender {
     /// An encoder's mistake is its own: the broadcast waits for the next one.
     pub fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
         let (mut patience, mut is_first) = (Duration::MAX, true);
-        while let Ok(Session { stream, route, joint, has_reserve }) =
+        while let Ok(Session { stream, route, joint, call_reserve }) =
             admitted.recv_timeout(patience)
         {
             self.operator.notify(format!("An encoder connected {route}."));
-            (self.joint, self.has_reserve) = (joint, has_reserve);
+            (self.joint, self.call_reserve) = (joint, call_reserve);
             if joint.is_some_and(|it| !it.is_measured) && self.max_feed_lag > TimeDelta::ZERO {
                 self.operator.notify(format!(
                     "Nothing shows how much more delay this encoder has than the last, so viewers skip \
@@ -151,7 +151,7 @@ impl IngestSender {
         let first = self.joint.map(|it| it.first);
         let pause = self.is_datagrams.then(PauseWatch::default);
         let remedies =
-            Remedies { hang_up: self.hang_up, has_reserve: self.has_reserve.take(), pause };
+            Remedies { hang_up: self.hang_up, call_reserve: self.call_reserve.take(), pause };
         let input =
             dating::follow(input, first, self.dates.clone(), remedies, self.operator.clone());
         if !self.is_datagrams {

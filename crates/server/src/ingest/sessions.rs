@@ -17,11 +17,11 @@ pub(super) struct Session {
     pub route: String,
     /// `None` if the stream is from the connection's first byte.
     pub joint: Option<Joint>,
-    pub has_reserve: Option<HasReserve>,
+    pub call_reserve: Option<CallReserve>,
 }
 
-/// Tells whether another encoder is connected, which could take over.
-pub(super) type HasReserve = Box<dyn Fn() -> bool + Send>;
+/// Asks that a prompt encoder take over as soon as that loses nothing. Tells whether any other is connected.
+pub(super) type CallReserve = Box<dyn Fn() -> bool + Send>;
 
 /// How an encoder that has been in reserve follows the one before.
 #[derive(Clone, Copy)]
@@ -60,8 +60,8 @@ impl SessionQueue {
         stream: impl Source,
         route: String,
         joint: Option<Joint>,
-        has_reserve: Option<HasReserve>,
+        call_reserve: Option<CallReserve>,
     ) -> bool {
-        self.sender.send(Session { stream: Box::new(stream), route, joint, has_reserve }).is_ok()
+        self.sender.send(Session { stream: Box::new(stream), route, joint, call_reserve }).is_ok()
     }
 }

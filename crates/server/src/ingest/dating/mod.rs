@@ -5,6 +5,7 @@
 //! too long for *them*. Only on its way to the origin is that exchanged for a date, in [`Dates`].
 
 mod hang_up;
+mod parting;
 mod pause;
 #[cfg(test)]
 mod tests;
@@ -17,9 +18,10 @@ use swarmcast_media::{MediaTime, Piece, Splitter};
 use swarmcast_proto::{Instant, OtherClock, TimeDelta};
 
 pub use self::hang_up::{HangUp, too_old};
+use self::parting::Parting;
 pub use self::pause::PauseWatch;
 use super::operator::Operator;
-use super::sessions::HasReserve;
+use super::sessions::CallReserve;
 use super::source::Source;
 use crate::clock;
 
@@ -47,6 +49,8 @@ struct Table {
     floor: Option<Entry>,
     /// When the latest source began, until that has been asked for.
     new_source: Option<Instant>,
+    /// Where the last connection that had a picture broke off.
+    parting: Option<Parting>,
 }
 
 /// In the order of their arrival.
@@ -123,7 +127,7 @@ impl Entries {
 /// What can end a lag that one source does not make up.
 pub struct Remedies {
     pub hang_up: Option<HangUp>,
-    pub has_reserve: Option<HasReserve>,
+    pub call_reserve: Option<CallReserve>,
     /// Only for datagrams.
     pub pause: Option<PauseWatch>,
 }
@@ -134,28 +138,24 @@ pub fn follow(
     input: impl Source,
     first: Option<(MediaTime, Instant)>,
     dates: Dates,
-    Remedies { mut hang_up, has_reserve, mut pause }: Remedies,
+    Remedies { mut hang_up, call_reserve, pause }: Remedies,
     operator: Operator,
 ) -> impl Source {
     let (mut input, mut dater) = (Some(input), Dater::new(dates, hang_up.is_some()));
-    dater.first = first;
+    (dater.first, dater.pause) = (first, pause);
     std::iter::from_fn(move || {
         Some(input.as_mut()?.next()?.map(|(came, bytes)| {
             let now = clock::now();
             let came = dater.read(now, came, &bytes);
-            // Only a read with a new timestamp shows the lag.
-            if dater.latest_came == now && pause.as_mut().is_some_and(|it| it.was_pause(now, dater.lag)) {
-                dater.forget_lag(came);
-            }
             if std::mem::take(&mut dater.has_leapt) {
                 operator.note_leap();
             }
             operator.warn_of_lag(dater.dates.lag().unwrap_or_default());
-            let has_reserve = || has_reserve.as_ref().is_some_and(|ask| ask());
-            if hang_up.as_mut().is_some_and(|it| it.is_due(now, came, dater.lag, has_reserve)) {
+            let call_reserve = || call_reserve.as_ref().is_some_and(|ask| ask());
+            if hang_up.as_mut().is_some_and(|it| it.is_due(now, came, dater.lag, call_reserve)) {
                 operator.notify(format!(
                     "Hung up on the encoder, which was {:.0} s behind and not catching up, so that it \
-                     can return at the present. --keep-late-encoder turns that off.",
+                     can return at the present. What it held is not recorded, as --drop-late-encoder allows.",
                     dater.lag.as_secs_f64()
                 ));
                 input = None;
@@ -179,10 +179,12 @@ struct Dater {
     keeps_lag: bool,
     /// A timestamp and its date, which the first picture goes by.
     first: Option<(MediaTime, Instant)>,
+    pause: Option<PauseWatch>,
     picture: Option<Track>,
     /// Sound dates the input while the picture is still. Each track may jump at its own moment.
     sounds: BTreeMap<u32, Track>,
-    has_begun: bool,
+    /// When its first read came.
+    began: Option<Instant>,
     /// The latest date that any timestamp has given.
     latest: Instant,
     /// When that was set. Its allowance for jitter may reach beyond then, and must not hide a lag that follows.
@@ -195,15 +197,16 @@ struct Dater {
 impl Dater {
     fn new(dates: Dates, keeps_lag: bool) -> Self {
         let (splitter, latest) = (Some(Splitter::default()), Instant::LONG_AGO);
-        let (picture, sounds, has_begun, lag, has_leapt) = Default::default();
+        let (picture, sounds, began, lag, has_leapt) = Default::default();
         Self {
             dates,
             splitter,
             keeps_lag,
             first: None,
+            pause: None,
             picture,
             sounds,
-            has_begun,
+            began,
             latest,
             latest_came: latest,
             lag,
@@ -216,7 +219,7 @@ impl Dater {
     fn read(&mut self, now: Instant, came: Instant, bytes: &[u8]) -> Instant {
         let date = came;
         let came = self.dates.0.lock().next_arrival(came);
-        if !std::mem::replace(&mut self.has_begun, true) {
+        if *self.began.get_or_insert(came) == came {
             self.begin(now, came);
         }
         self.dates.0.lock().by_arrival.push_if_new(Entry { came, date });
@@ -232,6 +235,12 @@ impl Dater {
         {
             self.note(now, first.came, date, lag);
         }
+        // Only a read with a new timestamp shows the lag.
+        if self.latest_came == now
+            && self.pause.as_mut().is_some_and(|it| it.was_pause(now, self.lag))
+        {
+            self.forget_lag(came);
+        }
         came
     }
 
@@ -242,6 +251,18 @@ impl Dater {
         self.dates.note(Entry { came, date: date.unwrap_or(Instant::NEVER) });
         let table = &mut *self.dates.0.lock();
         (table.floor, table.new_source) = (date.map(|_| Entry { came, date: reached }), Some(came));
+    }
+
+    /// All that it has read so far turns out to be this late.
+    fn take_on_lag(&mut self, now: Instant, lag: TimeDelta) {
+        (self.lag, self.latest) = (lag, Instant::LONG_AGO);
+        self.sounds.clear();
+        self.pause = Some(PauseWatch::after_reconnection(now, lag));
+        let entries = &mut self.dates.0.lock().by_timestamps.0;
+        entries
+            .iter_mut()
+            .filter(|it| Some(it.came) >= self.began)
+            .for_each(|it| it.date = now - lag);
     }
 
     /// What comes after this is dated as a new source's would be.
@@ -269,8 +290,11 @@ impl Dater {
                     (self.lag, self.sounds) = Default::default();
                 }
             }
+            let parting = self.dates.0.lock().parting.take();
             if let Some((known, date)) = self.first.take() {
                 self.lag = (now - date - time_between(known, time)).max(TimeDelta::ZERO);
+            } else if let Some(lag) = parting.and_then(|it| it.lag_of_sequel(now, time)) {
+                self.take_on_lag(now, lag);
             }
             let track = self.picture.get_or_insert_with(|| Track::new(now, time, self.lag));
             let is_moving = track.last_step.is_some_and(|it| it < LONGEST_FRAME);
@@ -308,7 +332,13 @@ impl Dater {
 
 impl Drop for Dater {
     fn drop(&mut self) {
-        self.dates.0.lock().lag = None;
+        let table = &mut *self.dates.0.lock();
+        table.lag = None;
+        if let Some(track) = self.picture.as_ref().filter(|_| self.keeps_lag) {
+            let length = TimeDelta::millis(track.ticks / 90);
+            let made = track.latest_came - track.clock.lag();
+            table.parting = Some(Parting { time: track.latest, made, length });
+        }
     }
 }
 

@@ -21,6 +21,8 @@ const CAUGHT_UP: TimeDelta = TimeDelta::secs(1);
 pub struct PauseWatch {
     last_read: Option<Instant>,
     doubt: Option<Period>,
+    /// It has a connection, which can make it wait, so a silence on that excuses nothing.
+    is_connected: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -31,11 +33,24 @@ struct Period {
     least_before: Option<TimeDelta>,
 }
 
+impl Period {
+    fn first(now: Instant, lag: TimeDelta) -> Self {
+        Self { began: now, length: PERIOD, least_lag: lag, least_before: None }
+    }
+}
+
 impl PauseWatch {
+    /// For an encoder that has connected again with this `lag`. Its clock may have stood still meanwhile.
+    pub fn after_reconnection(now: Instant, lag: TimeDelta) -> Self {
+        Self { last_read: None, doubt: Some(Period::first(now, lag)), is_connected: true }
+    }
+
     /// Takes in the `lag` of input that is read `now`. Returns whether that is only the length of a pause.
     pub fn was_pause(&mut self, now: Instant, lag: TimeDelta) -> bool {
-        let fresh = Period { began: now, length: PERIOD, least_lag: lag, least_before: None };
-        if self.last_read.replace(now).is_some_and(|last| now - last > SILENCE) {
+        let fresh = Period::first(now, lag);
+        if !self.is_connected
+            && self.last_read.replace(now).is_some_and(|last| now - last > SILENCE)
+        {
             self.doubt = Some(fresh);
         }
         let Some(period) = &mut self.doubt else { return false };

@@ -266,3 +266,25 @@ fn a_pipe_whose_clock_is_slow_is_still_played_after_an_hour() {
     let ages = (0..3_600_000).step_by(200).map(|ms| age(&mut dater, ms + ms / 200, &picture(ms)));
     assert!(ages.max() < Some(6_400), "known issue: it passes for one behind a thin link");
 }
+
+#[test]
+fn an_encoder_that_connects_again_with_its_backlog_is_dated_as_before_unless_it_keeps_level() {
+    // In seconds, as it returns after 12 s and 8 s later, if it sends at this `percent` of real time.
+    let ages = |first_ms: i64, percent: i64| {
+        let mut before = dater();
+        (0..20_000).step_by(40).for_each(|ms| _ = age(&mut before, ms, &picture(ms)));
+        let mut after = Dater::new(before.dates.clone(), true);
+        drop(before);
+        let ages = Vec::from_iter(
+            (0..80 * percent)
+                .step_by(40)
+                .map(|ms| age(&mut after, 32_000 + ms * 100 / percent, &picture(first_ms + ms))),
+        );
+        [ages[0], ages[ages.len() - 1]].map(|it| (it + 500) / 1_000)
+    };
+    assert_eq!(ages(20_000, 125), [12, 10]);
+    assert_eq!(ages(18_000, 75), [14, 16]);
+    assert_eq!(ages(20_000, 100), [12, 0], "its clock stood still");
+    assert_eq!(ages(32_000, 100), [0, 0], "it dropped its backlog");
+    assert_eq!(ages(0, 100), [0, 0], "it was started again");
+}

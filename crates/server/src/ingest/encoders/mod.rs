@@ -183,9 +183,13 @@ impl Connection {
         let stream = stream.into_iter().chain(rest.into_iter().flatten()).map(Ok);
         let role = if self.claim.is_backup { ", as the backup" } else { "" };
         let encoders = self.claim.encoders.clone();
-        let has_reserve = Box::new(move || encoders.count() > 1);
+        let number = self.number;
+        let call_reserve = Box::new(move || {
+            encoders.0.state.lock().switcher.give_up_on(number);
+            encoders.count() > 1
+        });
         sessions
-            .admit(stream, format!("{}{role}", self.route), joint, Some(has_reserve))
+            .admit(stream, format!("{}{role}", self.route), joint, Some(call_reserve))
             .then_some(reads)
     }
 }

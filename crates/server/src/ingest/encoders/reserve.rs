@@ -8,7 +8,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 use super::timeline::Timeline;
 use crate::ingest::source::TimestampedBytes;
 
-/// Enough for the recording to go on from an encoder that was hung up on for its lag.
+/// This much is kept beyond the lag of the encoder on air, so that the recording can go on from that one.
 const KEPT: TimeDelta = TimeDelta::secs(20);
 const MAX_BYTES: usize = 32 << 20;
 /// The keyframes of further video tracks come at most this long before the first's.
@@ -57,8 +57,8 @@ pub struct Reserve {
 }
 
 impl Reserve {
-    /// Keeps a read. Returns whether it has completed a picture.
-    pub fn hold(&mut self, now: Instant, (came, bytes): TimestampedBytes) -> bool {
+    /// Keeps a read, while the encoder on air has this `lag`. Returns whether it has completed a picture.
+    pub fn hold(&mut self, now: Instant, (came, bytes): TimestampedBytes, lag: TimeDelta) -> bool {
         let place = self.headers.push(&bytes);
         let (came, entry) = match self.last_came {
             None => (came, Some((0, Vec::new()))),
@@ -73,7 +73,9 @@ impl Reserve {
         self.splitter.take_events();
         let pictures = self.pictures.push(&bytes);
         let read = Read { came, bytes, entry, position: None };
-        while self.reads.front().is_some_and(|it| came - it.came > KEPT) || self.bytes > MAX_BYTES {
+        while self.reads.front().is_some_and(|it| came - it.came > KEPT + lag)
+            || self.bytes > MAX_BYTES
+        {
             self.release(1);
         }
         self.bytes += read.size();

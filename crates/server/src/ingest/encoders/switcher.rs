@@ -52,6 +52,8 @@ struct OnAir {
     delivered: Instant,
     shown: Instant,
     is_waiting: bool,
+    /// It has been too far behind to be played, and has not caught up since.
+    is_late: bool,
     /// Another is about to take over, and may begin at this position. That holds until this time.
     held: Option<(Instant, Instant)>,
 }
@@ -117,7 +119,10 @@ impl Switcher {
     pub fn on_read(&mut self, now: Instant, number: u64, read: TimestampedBytes) -> Option<Turn> {
         let mut feed = self.feeds.remove(&number)?;
         feed.bytes.on_delivery(now);
-        let has_picture = feed.reserve.hold(now, read);
+        let aired =
+            self.on_air.as_ref().and_then(|it| self.feeds.get(&it.number)).or(self.gone.as_ref());
+        let lag = aired.map_or(TimeDelta::ZERO, Feed::lag);
+        let has_picture = feed.reserve.hold(now, read, lag);
         if has_picture {
             feed.pictures.get_or_insert(Pace::since(now)).on_delivery(now);
         }
@@ -129,6 +134,7 @@ impl Switcher {
                 };
                 (on_air.delivered, on_air.is_waiting) = (now, !reads.is_empty());
                 on_air.shown = if has_picture { now } else { on_air.shown };
+                on_air.is_late &= feed.lag() > WORRYING_LAG;
                 Turn { takeover: None, reads }
             }
             None => self.take_over(now, number, &mut feed).unwrap_or_default(),
@@ -144,12 +150,24 @@ impl Switcher {
         }
     }
 
+    /// If that one is on air, it yields to any that is prompt, as soon as it has reached what that holds.
+    pub fn give_up_on(&mut self, number: u64) {
+        self.on_air.iter_mut().for_each(|it| it.is_late |= it.number == number);
+    }
+
     fn is_on_air(&self, number: u64) -> bool {
         self.on_air.as_ref().is_some_and(|it| it.number == number)
     }
 
     fn put_on_air(&mut self, now: Instant, number: u64, is_waiting: bool) {
-        self.on_air = Some(OnAir { number, delivered: now, shown: now, is_waiting, held: None });
+        self.on_air = Some(OnAir {
+            number,
+            delivered: now,
+            shown: now,
+            is_waiting,
+            is_late: false,
+            held: None,
+        });
         self.gone = None;
         self.feeds.values_mut().for_each(|it| it.measured = None);
     }
@@ -164,7 +182,10 @@ impl Switcher {
                     |since, pace: Pace| !on_air.is_waiting && pace.last - since > pace.patience();
                 let is_silent = is_overdue(on_air.delivered, next.bytes);
                 let is_blind = next.pictures.is_some_and(|it| is_overdue(on_air.shown, it));
-                (is_silent || is_blind || next.is_preferred_to(now, last)).then_some(())?;
+                let is_prompter =
+                    on_air.is_late && next.has_pictures(now) && next.lag() <= WORRYING_LAG;
+                (is_silent || is_blind || is_prompter || next.is_preferred_to(now, last))
+                    .then_some(())?;
                 (last, is_silent)
             }
         };
@@ -191,12 +212,20 @@ impl Switcher {
         };
         let takeover = Some((last.reserve.end_at(end), joint));
         next.measured = None;
+        // It can now connect again at the present, and lose nothing by that.
+        if let Some(late) = self.on_air.as_ref().filter(|it| it.is_late && !has_stopped) {
+            self.feeds.remove(&late.number);
+        }
         self.put_on_air(now, number, true);
         Some(Turn { takeover, reads: next.reserve.take_from(start) })
     }
 }
 
 impl Feed {
+    fn lag(&self) -> TimeDelta {
+        self.reserve.timeline.lag()
+    }
+
     fn has_pictures(&self, now: Instant) -> bool {
         self.pictures.is_some_and(|it| it.is_flowing(now))
     }
@@ -213,7 +242,7 @@ impl Feed {
             && !self.is_backup
             && is_steady(self.bytes)
             && other.pictures.filter(|it| it.is_flowing(now)).is_none_or(matches)
-            && self.reserve.timeline.lag() <= WORRYING_LAG.max(other.reserve.timeline.lag())
+            && self.lag() <= WORRYING_LAG.max(other.lag())
     }
 
     /// Whether it is taken for the `other`, which has connected again and goes on from the present.
