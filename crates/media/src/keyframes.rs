@@ -5,9 +5,10 @@
 
 use swarmcast_proto::Instant;
 
+use crate::bytes::take_uint;
 use crate::mp4::{Chunk, Init};
 use crate::ts::{MapFinder, Packet};
-use crate::{Container, Part};
+use crate::{Container, Part, h264};
 
 /// This much of a picture stands for it. It has come before the keyframe's first generation is full.
 const MAX_BYTES: usize = 16 << 10;
@@ -49,6 +50,25 @@ impl KeyframeReader {
             }
         }
         ended
+    }
+
+    /// What H.264 in any container has in common with this start of a `picture` in that `container`.
+    pub fn unframed(container: Container, mut picture: &[u8]) -> Vec<u8> {
+        let whole = picture;
+        let next_unit = || {
+            let len = (take_uint(&mut picture, 4)? as usize).min(picture.len());
+            picture.split_off(..len)
+        };
+        let units = match container {
+            Container::Ts => h264::split_annex_b(whole),
+            Container::Mp4 => std::iter::from_fn(next_unit).collect(),
+        };
+        let first_slice =
+            units.iter().position(|it| it.first().is_some_and(|&it| h264::is_slice(it)));
+        // The rest is room for what comes before the slices.
+        first_slice.map_or(whole.into(), |nth| {
+            units[nth..].concat().into_iter().take(MAX_BYTES - 2_048).collect()
+        })
     }
 
     fn close(&mut self) -> Option<(Instant, Vec<u8>)> {

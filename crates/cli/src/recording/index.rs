@@ -203,7 +203,7 @@ impl Group {
             && self.generation.is_none()
             && let Some((_, picture)) = keyframes.push(part)
         {
-            self.picture = short_hash(&picture);
+            self.picture = short_hash(&KeyframeReader::unframed(part.container(), &picture));
         }
     }
 }

@@ -130,8 +130,11 @@ fn join_by_clock(sides: [&[Group]; 2], unbroken: [bool; 2], joined: &mut Vec<Gro
             move_back(&mut joined[settled..], TimeDelta::ZERO - lag);
         }
         let last = &joined[joined.len() - 1];
-        let is_covered =
-            |it: &&Group| it.is_saved() && last.is_saved() && it.end <= last.end + JITTER;
+        // Both then run into the same keyframe, whenever they came.
+        let end_alike = last.is_closed && sides[other].iter().all(|it| it.is_closed);
+        let is_covered = |it: &&Group| {
+            it.is_saved() && last.is_saved() && (end_alike || it.end <= last.end + JITTER)
+        };
         let covered = sides[other].iter().take_while(is_covered).count();
         sides[other].drain(..covered);
     }

@@ -38,9 +38,13 @@ fn record_halves(rig: &Rig, muxers: [&str; 2]) -> [Vec<String>; 2] {
     checksums(rig, "in.ts")
 }
 
+/// An MP4 goes on in a second file where the container changes.
 fn exported(rig: &Rig, arguments: &str) -> [Vec<String>; 2] {
-    fs::write(rig.path("exported"), rig.output_of(&format!("export {arguments}"))).unwrap();
-    checksums(rig, "exported")
+    let name = arguments.replace([' ', '-'], "");
+    let format = arguments.rsplit(' ').next().unwrap();
+    rig.output_of(&format!("export {arguments} --output {name}.{format}"));
+    let files = ["", "-2"].map(|it| checksums(rig, &format!("{name}{it}.{format}")));
+    [0, 1].map(|track| [&files[0][track][..], &files[1][track]].concat())
 }
 
 #[test]
