@@ -165,7 +165,7 @@ impl Disk for Folder {
 
     fn remove(&mut self, segment: u64) -> io::Result<()> {
         #[cfg(test)]
-        super::space::crash_tests::before_step(None);
+        super::crash_states::before_step(None);
         match fs::remove_file(self.path_of(segment)) {
             // The operator has made room by hand.
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -175,7 +175,7 @@ impl Disk for Folder {
 
     fn sync_names(&mut self) -> io::Result<()> {
         #[cfg(test)]
-        super::space::crash_tests::before_step(Some(&self.path));
+        super::crash_states::before_step(Some(&self.path));
         File::open(&self.path)?.sync_all()
     }
 

@@ -5,6 +5,8 @@
 mod archive;
 mod copied_runs;
 #[cfg(test)]
+mod crash_states;
+#[cfg(test)]
 mod crash_tests;
 mod disk;
 mod ends;

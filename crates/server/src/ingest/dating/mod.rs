@@ -293,7 +293,9 @@ impl Dater {
             let parting = self.dates.0.lock().parting.take();
             if let Some((known, date)) = self.first.take() {
                 self.lag = (now - date - time_between(known, time)).max(TimeDelta::ZERO);
-            } else if let Some(lag) = parting.and_then(|it| it.lag_of_sequel(now, time)) {
+            } else if let Some(lag) =
+                parting.and_then(|it| it.lag_of_sequel(now, time_between(it.time, time)))
+            {
                 self.take_on_lag(now, lag);
             }
             let track = self.picture.get_or_insert_with(|| Track::new(now, time, self.lag));

@@ -20,9 +20,8 @@ pub struct Parting {
 }
 
 impl Parting {
-    /// How late the next connection's first picture is, if its `time` goes on from this one and it is plainly late.
-    pub fn lag_of_sequel(&self, now: Instant, time: MediaTime) -> Option<TimeDelta> {
-        let step = super::time_between(self.time, time);
+    /// How late the next connection's first picture is, if this `step` to it goes on and it is plainly late.
+    pub fn lag_of_sequel(&self, now: Instant, step: TimeDelta) -> Option<TimeDelta> {
         let goes_on = step + LONGEST_GROUP > TimeDelta::ZERO && self.length + step > SAME_START;
         Some(now - self.made - step)
             .filter(|lag| goes_on && (WORRYING_LAG..LONGEST_BACKLOG).contains(lag))

@@ -3,46 +3,12 @@
 //! It changes only names. So the names that real folders have at each step, and those that they had
 //! when they were last synced, give every state that a crash can leave.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::{Path, PathBuf};
 
 use super::tests::{Data, Source, edit};
 use crate::log::DEFAULT_RETENTION_BYTES;
-
-type Names = BTreeSet<PathBuf>;
-
-struct Watch {
-    /// The log's and the input's, each with its durable names.
-    folders: [(PathBuf, Names); 2],
-    outcomes: BTreeSet<Names>,
-}
-
-thread_local!(static WATCH: RefCell<Option<Watch>> = const { RefCell::new(None) });
-
-fn names_in(folder: &Path) -> Names {
-    fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path()).collect()
-}
-
-/// A segment is about to be deleted, or the names in a folder to be `synced`.
-pub fn before_step(synced: Option<&Path>) {
-    WATCH.with_borrow_mut(|watch| {
-        let Some(Watch { folders, outcomes }) = watch else { return };
-        // What is not synced may be kept or lost, or its deletions may be kept without their notes.
-        let [logs, inputs] = folders.each_ref().map(|(folder, durable)| {
-            let present = names_in(folder);
-            let stays = |it: &&PathBuf| {
-                present.contains(*it) || it.extension().is_some_and(|it| it == "trimmed")
-            };
-            [durable.iter().filter(stays).cloned().collect(), durable.clone(), present]
-        });
-        outcomes.extend(logs.iter().flat_map(|log| inputs.iter().map(move |input| log | input)));
-        for (folder, durable) in folders.iter_mut().filter(|it| Some(&*it.0) == synced) {
-            *durable = names_in(folder);
-        }
-    });
-}
+use crate::log::crash_states::{WATCH, Watch, before_step, names_in};
 
 /// Has `data` retain `limit` bytes, and calls `check` in each state that a crash could leave.
 fn each_crash(data: &Data, limit: u64, check: impl Fn()) {

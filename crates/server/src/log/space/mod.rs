@@ -5,7 +5,7 @@
 //! of the log is deleted once two others follow it.
 
 #[cfg(test)]
-pub(super) mod crash_tests;
+mod crash_tests;
 mod dates;
 mod listing;
 mod neighbours;
