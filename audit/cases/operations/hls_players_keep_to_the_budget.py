@@ -156,7 +156,7 @@ def trial(name, trackers):
         f"{sharing} addresses played on one ticket": sharing == 5,
         f"one was refused while there was room: {early_refusals}": not early_refusals,
         "they were miscounted": counted == len(playing),
-        "the bill is far out": 0.9 < of_log < 1.1,
+        "the bill is far out": 0.97 < of_log < 1.03,
         f"after the crash, a report had {reported / billed:.1%} of the bill": 0.99 < reported / billed < 1.1,
         "the budget was passed": max(windows) <= BUDGET_MBIT,
         f"{len(lost)} were lost at the takeover: {set(lost)}": not lost,

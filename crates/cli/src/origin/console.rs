@@ -197,7 +197,8 @@ impl Readings {
     pub fn count(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) {
         self.tally.add(snapshot, elapsed);
         let bill = Bill { summary: self.tally.corrected(), prices: self.prices };
-        let is_used = bill.summary.has_begun() || bill.summary.played_bytes > 0;
+        let is_used =
+            bill.summary.has_begun() || bill.summary.played_bytes + bill.summary.edge_bytes > 0;
         if let Some(file) = self.file.as_mut().filter(|_| is_used) {
             file.update(bill);
         }

@@ -206,6 +206,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("origin_name", EdgeCertificate::NAME.into()),
         ("hls_servers", hls_servers(&link.origin, link.standby.as_deref(), 32)),
         ("player_servers", hls_servers(&link.origin, link.standby.as_deref(), 256)),
+        ("bill_servers", hls_servers(&link.origin, link.standby.as_deref(), 128)),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("unless_rewind", if file.serves_rewind { "" } else { "#" }.into()),

@@ -260,7 +260,9 @@ impl Tally {
             edge_requests,
             ..Summary::default()
         });
-        self.summary = self.summary.plus(self.rewound.step(snapshot.pipeline.rewind));
+        self.summary = self
+            .summary
+            .plus(self.rewound.step(snapshot.pipeline.rewind, snapshot.pipeline.hls_usage));
         let Snapshot { pipeline, is_active, .. } = snapshot;
         let awaits_fragment =
             *is_active && counts[0] > 0 && pipeline.has_input && !pipeline.is_too_old;
@@ -291,16 +293,17 @@ impl Tally {
 }
 
 /// Puts on the bill the old video that the origin has sent, or has leased on the edge. Viewers may fetch less.
+/// What the edge reports of HLS players goes with it, since that too outlasts a run.
 #[derive(Clone, Copy, Default)]
 pub struct RewindTally(Summary);
 
 impl RewindTally {
     /// What has been added since the last call.
-    pub fn step(&mut self, stats: Option<RewindStats>) -> Summary {
+    pub fn step(&mut self, stats: Option<RewindStats>, hls: Usage) -> Summary {
         let RewindStats { edge_bytes, edge_requests, sent_bytes, .. } = stats.unwrap_or_default();
         let total = Summary {
-            edge_bytes: with_headers(Usage { bytes: edge_bytes, requests: edge_requests }),
-            edge_requests,
+            edge_bytes: with_headers(Usage { bytes: edge_bytes, requests: edge_requests } + hls),
+            edge_requests: edge_requests + hls.requests,
             requests_without_swarm: edge_requests,
             sent_bytes,
             // Where there is an edge, most of what the origin sends only fills its cache.
@@ -319,7 +322,7 @@ mod tests {
     fn old_video_that_the_origin_sends_is_billed_once_and_to_its_own_match() {
         let stats = Some(RewindStats { sent_bytes: 900, ..RewindStats::default() });
         let mut replay = RewindTally::default();
-        assert_eq!([(); 2].map(|()| replay.step(stats).sent_bytes), [900, 0]);
+        assert_eq!([(); 2].map(|()| replay.step(stats, Usage::default()).sent_bytes), [900, 0]);
 
         // The only live match is charged with all HTTP, and the replay's is paced over two readings.
         let mut live = Tally::default();

@@ -158,7 +158,8 @@ impl Stream {
                 Err(error) => self.fail(id, &error),
             }
         }
-        let step = self.replay_bill.tally.step(self.rewind().map(Rewind::stats));
+        let hls = self.site.objects.as_ref().map(|it| it.hls_usage()).unwrap_or_default();
+        let step = self.replay_bill.tally.step(self.rewind().map(Rewind::stats), hls);
         match &self.running {
             _ if step == Summary::default() => {}
             Some(running) => running.order(Order::Bill),

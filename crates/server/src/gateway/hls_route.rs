@@ -33,6 +33,7 @@ impl Site {
         let caller = Caller {
             address: address.to_canonical(),
             is_edge,
+            is_tallied: is_edge && is_our_nginx && headers.contains_key("swarmcast-tally"),
             is_at_tracker: hls.is_none(),
             is_after_end: self.status.is_over(),
         };

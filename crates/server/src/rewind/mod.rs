@@ -247,7 +247,7 @@ impl Rewind {
         Ok(Paced { body: records.concat(), wait })
     }
 
-    fn note_sent(&self, bytes: u64) {
+    pub(crate) fn note_sent(&self, bytes: u64) {
         self.0.sent_bytes.fetch_add(bytes, Relaxed);
         self.0.budget.note_sent(bytes);
     }

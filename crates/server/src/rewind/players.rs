@@ -2,10 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use swarmcast_proto::edge::Server;
+use swarmcast_proto::edge::{Server, Usage};
 use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{
-    GenerationId, PlayerGrant, PlayerRefusal, PlayerRequest, TS_OVERHEAD, TicketUse, TimeDelta,
+    GenerationId, PlayerGrant, PlayerRefusal, PlayerRequest, TicketUse, TimeDelta,
 };
 
 use super::holds::Holder;
@@ -77,14 +77,10 @@ impl Rewind {
         Ok(Some(TicketUse::new(ticket, claims.expires_s, request.address)))
     }
 
-    /// A player has been let fetch a segment of so many generations from the edge.
-    pub(crate) fn bill_segment(&self, first: GenerationId, count: u32) {
-        let entries = self.0.archive.index().entries(first, count).unwrap_or_default();
-        let bytes = entries.iter().map(|it| f64::from(it.len)).sum::<f64>() * TS_OVERHEAD.0;
-        let ends = entries.first().zip(entries.last());
-        let time = ends.map_or(TimeDelta::ZERO, |(first, last)| last.time - first.time);
-        self.0.edge_bytes.fetch_add(bytes as u64 + TS_OVERHEAD.1.bytes_in(time), Relaxed);
-        self.0.edge_requests.fetch_add(1, Relaxed);
+    /// Players have fetched this from the edge.
+    pub(crate) fn bill_edge(&self, usage: Usage) {
+        self.0.edge_bytes.fetch_add(usage.bytes, Relaxed);
+        self.0.edge_requests.fetch_add(usage.requests, Relaxed);
     }
 
     /// How long a segment that has this `share` of so many generations must wait for its turn.
@@ -95,8 +91,6 @@ impl Rewind {
     ) -> Result<TimeDelta, Refusal> {
         let entries = self.0.archive.index().entries(first, count).ok_or(Refusal::NotHere)?;
         let bytes = (share * entries.iter().map(|it| f64::from(it.len)).sum::<f64>()) as u64;
-        let wait = self.0.budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)?;
-        self.note_sent(bytes);
-        Ok(wait)
+        self.0.budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)
     }
 }

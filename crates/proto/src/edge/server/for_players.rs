@@ -2,6 +2,7 @@
 
 use super::EdgeServer;
 use crate::edge::Usage;
+use crate::edge::leases::Holder;
 use crate::wire::{Place, Server};
 use crate::{Instant, Rate};
 
@@ -25,6 +26,11 @@ impl EdgeServer {
     /// Takes off the bill what was counted for a player that had already left.
     pub fn refund(&mut self, server: Server, usage: Usage) {
         self.leases[server as usize].refund(usage);
+    }
+
+    /// Keeps the lease that `holder` has just been granted on the edge off the bill.
+    pub fn leave_unbilled(&mut self, now: Instant, holder: Holder) {
+        self.leases[Server::Edge as usize].stop_billing(now, holder, Usage::default());
     }
 
     /// Whether separate trackers share the budget.

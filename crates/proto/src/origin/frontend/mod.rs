@@ -10,7 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use self::lease_queue::LeaseQueue;
 use self::players::Players;
-pub use self::players::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, TS_OVERHEAD};
+pub use self::players::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage};
 use self::time_requests::TimeRequests;
 use super::config::{OriginConfig, WhenFull};
 use super::exchange::{

@@ -22,7 +22,7 @@ const REQUESTS_PER_S: f64 = 1.0;
 /// A player begins with three segments, and then takes each about a second after it is listed.
 const BACKLOG: TimeDelta = TimeDelta::secs(5);
 /// What MPEG-TS adds: a share for its headers, and a rate for tables and the stuffing after each frame.
-pub const TS_OVERHEAD: (f64, Rate) = (1.02, Rate::kbps(90));
+const TS_OVERHEAD: (f64, Rate) = (1.02, Rate::kbps(90));
 const MAX_PLAYERS: usize = 1 << 20;
 
 /// An HLS player wants a playlist.
@@ -36,6 +36,8 @@ pub struct PlayerRequest {
     pub stage: PlayerStage,
     /// Where it fetches from.
     pub server: Server,
+    /// The edge reports what it fetches, so its lease is not billed.
+    pub is_tallied: bool,
     /// The rendition whose picture it wants, if any.
     pub rendition: Option<u8>,
     /// The one in its address.
@@ -83,6 +85,7 @@ struct Player {
     /// The port tells it from others at its address.
     lease: (SocketAddr, u32),
     server: Server,
+    is_tallied: bool,
     place: Option<Place>,
     /// That of its lease, and the one that it last asked for.
     leased: u8,
@@ -158,7 +161,7 @@ impl Players {
         let price = |id| ladder.iter().find(|it| it.id == id).map(|it| it.price);
         let dearer = request.rendition.filter(|&id| price(id) > price(player.leased));
         let outcome = dearer.map_or(Ok(()), |id| player.lease(now, id, edge));
-        player.ticket = ticket;
+        (player.ticket, player.is_tallied) = (ticket, request.is_tallied);
         if outcome.is_ok() {
             (player.seen, player.played) = (now, request.rendition.unwrap_or(player.played));
             player.doubtful = (0, TimeDelta::ZERO);
@@ -204,6 +207,7 @@ impl Players {
                 (request.session >> 16) as u32,
             ),
             server,
+            is_tallied: request.is_tallied,
             place: None,
             leased,
             played: leased,
@@ -262,7 +266,9 @@ impl Player {
     fn leave(&self, now: Instant, edge: &mut EdgeServer) {
         self.ask(now, None, self.leased, edge);
         let (bytes, time) = self.doubtful;
-        edge.refund(self.server, Usage { bytes, requests: requests_in(time).into() });
+        if !self.is_tallied {
+            edge.refund(self.server, Usage { bytes, requests: requests_in(time).into() });
+        }
     }
 
     /// Only the cache knows what it fetches. It is taken to play for as long as its last answer holds,
@@ -304,6 +310,9 @@ impl Player {
             EdgeDecision::Granted(grant) if grant.server == self.server => {
                 self.term = (now + grant.terms.duration / 2, now + grant.terms.duration);
                 (self.leased, self.place, self.is_returning) = (rendition, response.place, false);
+                if self.is_tallied {
+                    edge.leave_unbilled(now, self.lease);
+                }
                 Ok(())
             }
             // It is offered the origin's own port, where it cannot go.
@@ -363,7 +372,7 @@ mod bill_tests {
     use crate::params::EdgeParams;
 
     /// For how many seconds of video a player is billed, if it asks at these times and then leaves.
-    fn seconds_billed(questions_s: &[u32]) -> f64 {
+    fn seconds_billed(questions_s: &[u32], is_tallied: bool) -> f64 {
         let mut edge = EdgeServer::new(&EdgeParams::DEFAULT, &key(), MAX_DELAY, at(0));
         edge.budget = Some(Rate::kbps(100_000));
         let verifier = CredentialVerifier { stream: key().stream(), wall_clock: (0, at(0)) };
@@ -374,6 +383,7 @@ mod bill_tests {
             session: 1,
             stage: PlayerStage::Joining,
             server: Server::Edge,
+            is_tallied,
             rendition: Some(0),
             ticket: None,
         };
@@ -395,6 +405,11 @@ mod bill_tests {
 
     #[test]
     fn a_player_is_billed_for_its_backlog_and_for_half_of_its_last_answer() {
-        assert_eq!(seconds_billed(&[5, 15, 25, 35]).round(), 5.0 + 30.0 + 5.0);
+        assert_eq!(seconds_billed(&[5, 15, 25, 35], false).round(), 5.0 + 30.0 + 5.0);
+    }
+
+    #[test]
+    fn a_player_whose_fetches_the_edge_reports_is_not_billed_by_its_lease_too() {
+        assert_eq!(seconds_billed(&[5, 15, 25, 35], true), 0.0);
     }
 }

@@ -64,6 +64,8 @@ pub(in crate::gateway) struct Caller {
     /// The player's, even behind the edge.
     pub address: IpAddr,
     pub is_edge: bool,
+    /// Our nginx reports what this player fetches.
+    pub is_tallied: bool,
     /// It has called a separate tracker, and after a 404 will try the others, and then the origins.
     pub is_at_tracker: bool,
     /// It has come after the end of the broadcast.
@@ -221,7 +223,7 @@ impl HlsAdmission {
 
     async fn ask(
         &self,
-        Caller { address, is_edge, is_at_tracker, is_after_end }: Caller,
+        Caller { address, is_edge, is_tallied, is_at_tracker, is_after_end }: Caller,
         (session, stage): (u64, PlayerStage),
         rendition: Option<u8>,
         ticket: Option<&str>,
@@ -230,7 +232,8 @@ impl HlsAdmission {
         let ticket =
             ticket.map_err(|why| Refusal::new(StatusCode::FORBIDDEN, "ticket-invalid", why))?;
         let server = if is_edge { Server::Edge } else { Server::Origin };
-        let request = PlayerRequest { address, session, stage, server, rendition, ticket };
+        let request =
+            PlayerRequest { address, session, stage, server, is_tallied, rendition, ticket };
         // A role runs on for a while after the end, and lets nobody in.
         let is_for_replay = is_after_end && stage == PlayerStage::Joining;
         let replay = if is_for_replay { self.0.lock().replay.clone() } else { self.replay() };

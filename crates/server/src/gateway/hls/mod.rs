@@ -37,6 +37,7 @@ mod segments;
 mod signpost;
 mod state;
 mod tail;
+mod tally;
 #[cfg(test)]
 mod tests;
 
@@ -49,7 +50,7 @@ use hyper::StatusCode;
 use parking_lot::Mutex;
 use swarmcast_node::Class;
 use swarmcast_proto::wire::Denial;
-use swarmcast_proto::{Epoch, GenerationId, PlayerGrant, PlayerRefusal, SigningKey, StreamUrl};
+use swarmcast_proto::{Epoch, PlayerRefusal, SigningKey, StreamUrl};
 use tokio::time::timeout;
 
 pub(super) use self::admission::Caller;
@@ -69,6 +70,7 @@ pub(super) use self::request::Request;
 use self::segments::{Recipe, Tracks};
 pub(super) use self::signpost::Signpost;
 use self::state::State;
+use self::tally::{Report, Tally};
 use super::Response;
 use super::refusal::{NEVER_KEEP, refusal};
 use super::slow_work::once;
@@ -106,6 +108,7 @@ struct Shared {
     first_looks: Mutex<FirstLooks>,
     playlists: Mutex<BTreeMap<(File, Look), (Version, Playlist)>>,
     admission: HlsAdmission,
+    tally: Tally,
     /// A paid stream has none.
     low_latency: Option<LowLatency>,
     /// The other origin's `HOST:PORT` and path, while that is the one that broadcasts.
@@ -234,14 +237,19 @@ impl Hls {
             let body = follower::answer(name, &shared.state).await.map(Into::into);
             return Ok(reply::file(SEALED, NEVER_KEEP, body.ok_or(Refusal::NOT_FOUND)?));
         }
+        if request.is_in_edge_folder && name == tally::NAME {
+            self.bill(uri.query().and_then(Report::parse).ok_or(Refusal::NOT_FOUND)?);
+            return Ok(Response::default());
+        }
         if uri.path() == Self::MASTER || folder.starts_with('p') {
             if let Some(referral) = self.refer(request) {
                 return referral;
             }
             let (answer, grant) =
                 shared.admission.get(uri, caller).await.ok_or(Refusal::NOT_FOUND)?;
-            let segment = name.strip_suffix(admission::QUESTION).and_then(SegmentPath::parse);
-            segment.zip(grant).inspect(|&(path, grant)| self.bill(path, grant, caller));
+            if grant.is_some_and(|it| !it.is_billed) {
+                self.bill_unreported(request);
+            }
             return Ok(answer);
         }
         match &shared.low_latency {
@@ -333,6 +341,9 @@ impl Hls {
             _ => None,
         };
         let playlist = playlist.ok_or(PlayerRefusal::OffAir)?;
+        if is_shared {
+            self.0.tally.note_playlist(file, playlist.lengths());
+        }
         Ok(playlist.into_response(request.takes_gzip || is_shared, is_shared))
     }
 
@@ -460,7 +471,9 @@ impl Hls {
                     return Ok((referral?, false));
                 }
                 let grant = self.0.admission.admit(player, path.file(), request.caller).await?;
-                self.bill(path, grant, request.caller);
+                if !grant.is_billed {
+                    self.bill_unreported(request);
+                }
                 if request.is_from_plain_cache {
                     let shared = format!("../../{}/{}", path.folder, path.file());
                     return Ok((reply::redirect(&shared), false));
@@ -470,15 +483,10 @@ impl Hls {
         self.segment(path.folder, path.name, request).await
     }
 
-    /// A segment with the picture stands for the other tracks too.
-    fn bill(&self, path: SegmentPath<'_>, grant: PlayerGrant, caller: Caller) {
-        if caller.is_edge
-            && !grant.is_billed
-            && let Some(rewind) = self.0.state.rewind.get()
-            && let Some(Recipe { epoch, seqs, .. }) = self.recipe(path.folder, path.name)
-        {
-            let count = if path.name.0.has_picture() { seqs.end - seqs.start } else { 0 };
-            rewind.bill_segment(GenerationId { epoch, seq: seqs.start }, count);
+    /// Bills the segment that a player has been let fetch from a cache that will not report it.
+    fn bill_unreported(&self, &Request { uri, caller, .. }: &Request<'_>) {
+        if caller.is_edge && !caller.is_tallied {
+            self.bill(Report::of_segment(uri.path().trim_end_matches(admission::QUESTION)));
         }
     }
 
@@ -506,11 +514,17 @@ impl Hls {
         if uri.query() == Some("live") && rewind.is_some() && !state.segments.is_live(&recipe) {
             return Ok((refusal(StatusCode::GONE), false));
         }
-        let (body, is_live) =
-            state.segments.get(recipe, rewind).await.map_err(|why| match why {
-                rewind::Refusal::Busy => PlayerRefusal::Busy.into(),
-                _ => Refusal::NOT_FOUND,
-            })?;
+        let segment = (File::Segment { track, first: name.1, count: name.2 }, recipe.epoch.nonce);
+        let made = state.segments.get(recipe, rewind).await;
+        match &made {
+            Ok((body, _)) if caller.is_edge => self.0.tally.note_segment(segment, body.len()),
+            Err(_) if caller.is_tallied => self.0.tally.note_refusal(segment),
+            _ => {}
+        }
+        let (body, is_live) = made.map_err(|why| match why {
+            rewind::Refusal::Busy => PlayerRefusal::Busy.into(),
+            _ => Refusal::NOT_FOUND,
+        })?;
         if is_live {
             state.demand.lock()[usize::from(track.rendition)]
                 .note(caller.is_edge && track.has_picture());

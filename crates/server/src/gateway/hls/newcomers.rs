@@ -70,6 +70,7 @@ mod tests {
                     session: 0,
                     stage: PlayerStage::Joining,
                     server: Server::Edge,
+                    is_tallied: false,
                     rendition: None,
                     ticket: None,
                 };

@@ -105,6 +105,10 @@ impl Playlist {
         Self { tag, ..self }
     }
 
+    pub fn lengths(&self) -> [usize; 2] {
+        [self.plain.len(), self.gzipped.len()]
+    }
+
     pub fn into_response(self, takes_gzip: bool, is_shared: bool) -> Response {
         let headers = [
             (header::CONTENT_TYPE, PLAYLIST_TYPE),

@@ -16,6 +16,7 @@ use super::index::KEPT;
 use super::languages::{Labelled, Languages};
 use super::names::{Content, Label};
 use crate::clock;
+use crate::log::Archive;
 use crate::rewind::{Refusal, Rewind};
 
 /// For a stream whose keyframes have stopped coming: about 150 MB.
@@ -67,16 +68,24 @@ impl Recipe {
 
     /// It waits its turn among all old video, so that live viewers lose nothing by it.
     async fn make_from_log(self, rewind: &Rewind) -> Result<Bytes, Refusal> {
-        let (first, count) =
-            (GenerationId { epoch: self.epoch, seq: self.keyframe }, self.seqs.end - self.keyframe);
         let archive = rewind.archive();
         once(|| archive.is_loaded()).await?;
         tokio::time::sleep(Duration::from_secs_f64(
-            rewind.pace_segment((first, count), self.share())?.as_secs_f64(),
+            rewind.pace_segment(self.generations(), self.share())?.as_secs_f64(),
         ))
         .await;
-        let make = move || archive.read(first, count).ok().and_then(|it| self.make(&it));
-        apart(&READERS, move || make().ok_or(Refusal::NotHere)).await
+        let make = move || self.read_and_make(&archive).ok_or(Refusal::NotHere);
+        apart(&READERS, make).await.inspect(|it| rewind.note_sent(it.len() as u64))
+    }
+
+    /// The first, and how many.
+    fn generations(&self) -> (GenerationId, u32) {
+        (GenerationId { epoch: self.epoch, seq: self.keyframe }, self.seqs.end - self.keyframe)
+    }
+
+    fn read_and_make(&self, archive: &Archive) -> Option<Bytes> {
+        let (first, count) = self.generations();
+        self.make(&archive.read(first, count).ok()?)
     }
 
     fn make(&self, generations: &[Generation]) -> Option<Bytes> {
@@ -186,6 +195,17 @@ impl Segments {
             made.await.ok().flatten().ok_or(Refusal::NotHere)
         };
         Ok((cell.get_or_try_init(make).await?.clone(), true))
+    }
+
+    /// A segment's length. Nothing is sent, so it takes no turn of old video.
+    pub async fn measure(&self, recipe: Recipe, rewind: Option<&Rewind>) -> Option<usize> {
+        if let Ok((body, _)) = self.get(recipe.clone(), None).await {
+            return Some(body.len());
+        }
+        let archive = rewind?.archive();
+        once(|| archive.is_loaded()).await.ok()?;
+        let made = tokio::task::spawn_blocking(move || recipe.read_and_make(&archive));
+        Some(made.await.ok()??.len())
     }
 
     fn cell_for(&self, recipe: &Recipe) -> Arc<OnceCell<Bytes>> {

@@ -1,0 +1,49 @@
+"""The bill is over 3% from nginx's log when HLS requests are too many to report one by one (P192).
+
+Players make about a thousand requests a second for a minute, on connections that they keep. Half way, the first origin is
+paused for good. No request for what nginx already has may wait for it.
+"""
+
+import http.client
+import signal
+import time
+from urllib.parse import urlsplit
+
+from _hls import Feed, Playlist, Site, clip, failed, insist, together, variants, verdict
+
+site = Site("site", "--hls --rewind 1h")
+frames = clip(90)
+for machine in "AB":
+    site.start(machine)
+site.nginx()
+Feed(frames, site.inputs()).until(12)
+playlist = Playlist(*insist(variants(site.edge + "/hls/master.m3u8")[1][0])[1:])
+segment = urlsplit(playlist.segments[max(playlist.segments)][0])
+
+
+def play():
+    """Returns its longest wait."""
+    connection, waits, ends = http.client.HTTPConnection(segment.netloc, timeout=20), [], time.time() + 60
+    while (began := time.time()) < ends:
+        connection.request("GET", segment.path)
+        if len(connection.getresponse().read()) < 10_000:
+            failed("a segment was refused")
+        waits.append(time.time() - began)
+        time.sleep(0.01)
+    return max(waits)
+
+
+def pause():
+    time.sleep(30)
+    site.process["A"].send_signal(signal.SIGSTOP)
+    return 0
+
+
+longest = max(together(pause, *[play] * 16))
+time.sleep(8)
+log = site.edge_log()
+share = site.report("AB")["edge_bytes"] / sum(int(it[2]) for it in log)
+verdict(
+    abs(share - 1) > 0.03 or longest > 1,
+    f"of {len(log)} requests the slowest took {longest:.2f} s, and the bill has {share:.1%} of nginx's bytes",
+)
