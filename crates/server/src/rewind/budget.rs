@@ -34,6 +34,8 @@ const BURST_TIME: TimeDelta = TimeDelta::millis(250);
 const LONGEST_WAIT: TimeDelta = TimeDelta::secs(3);
 /// The other origin says every second what it has granted. After this long without that, it may be granting unheard.
 const PARTNER_SILENCE: TimeDelta = TimeDelta::secs(4);
+/// For this long after a stream has stopped, its live HLS players may still be coming for their places.
+const HANDOVER_TIME: TimeDelta = TimeDelta::secs(60);
 
 /// How one running stream's live viewers stand.
 #[derive(Clone, Copy, Default)]
@@ -71,6 +73,8 @@ struct State {
     cap: Rate,
     edge_budget: Option<Rate>,
     live: HashMap<[u8; 32], LiveUse>,
+    /// The streams that have lately stopped, and when.
+    stopped: HashMap<[u8; 32], Instant>,
     of_cap: Spending,
     of_edge: Spending,
     holds: Holds,
@@ -94,13 +98,21 @@ fn with_overhead(bytes: u64) -> u64 {
 }
 
 impl State {
+    fn share(&self) -> f64 {
+        if self.live.is_empty() { SHARE_OFF_AIR } else { SHARE_ON_AIR }
+    }
+
     fn cap_share(&self) -> Rate {
+        self.free_cap().scaled(self.share())
+    }
+
+    fn free_cap(&self) -> Rate {
         if self.live.is_empty() {
-            return self.cap.scaled(SHARE_OFF_AIR);
+            return self.cap;
         }
         // The origin has already taken our own replies off the room that it reports.
         let room: Rate = self.live.values().map(|it| it.room_on_cap).sum();
-        (room + Rate::bytes_per_sec(self.reply_rate as u64).min(room)).scaled(SHARE_ON_AIR)
+        room + Rate::bytes_per_sec(self.reply_rate as u64).min(room)
     }
 
     /// What the cap has kept for the other origin's copies.
@@ -110,7 +122,11 @@ impl State {
     }
 
     fn edge_share(&self) -> Rate {
-        let share = if self.live.is_empty() { SHARE_OFF_AIR } else { SHARE_ON_AIR };
+        self.edge_room(self.share())
+    }
+
+    /// What is left of this `share` of the edge's budget.
+    fn edge_room(&self, share: f64) -> Rate {
         let (budget, of_live) =
             (self.edge_budget.unwrap_or_default(), self.live.values().map(|it| it.on_edge).sum());
         let mut left = budget.scaled(share).less(of_live);
@@ -296,8 +312,11 @@ impl RewindBudget {
         self.0.lock().partner = Some((now, taken));
     }
 
-    pub(super) fn note_stop(&self, stream: &StreamKey) {
-        self.0.lock().live.remove(&stream.0);
+    pub(super) fn note_stop(&self, now: Instant, stream: &StreamKey) {
+        let mut state = self.0.lock();
+        state.live.remove(&stream.0);
+        state.stopped.retain(|_, &mut at| now - at < HANDOVER_TIME);
+        state.stopped.insert(stream.0, now);
     }
 
     /// Pays for as many of the first `costs` as there is room for, unless that is under `least`. Returns how many.
@@ -326,13 +345,23 @@ impl RewindBudget {
     }
 
     /// Sets a `rate` aside for an HLS player for some `time`, if there is room.
-    pub(super) fn hold(&self, now: Instant, holder: Holder, rate: Rate, time: TimeDelta) -> bool {
+    /// One that `was_let_in` to a stream that has just stopped is not held to old video's share.
+    pub(super) fn hold(
+        &self,
+        now: Instant,
+        holder: Holder,
+        (rate, time): (Rate, TimeDelta),
+        was_let_in: bool,
+    ) -> bool {
         let mut state = self.0.lock();
         state.advance(now);
+        let was_live = was_let_in
+            && state.stopped.get(&holder.stream).is_some_and(|&at| now - at < HANDOVER_TIME);
+        let share = if was_live { 1.0 } else { state.share() };
         let room = if holder.is_direct {
-            state.cap_share().less(state.holds.of_cap())
+            state.free_cap().scaled(share).less(state.holds.of_cap())
         } else {
-            state.edge_share()
+            state.edge_room(share)
         };
         state.holds.renew(holder, (rate, now + time), room)
     }
@@ -380,6 +409,29 @@ mod tests {
 
     fn at(tick: usize) -> Instant {
         Instant::ZERO + TimeDelta::millis(100) * tick as i64
+    }
+
+    #[test]
+    fn players_who_filled_a_live_match_keep_their_places_after_it_but_nobody_joins_them() {
+        for is_direct in [true, false] {
+            let budget = RewindBudget::new(BUDGET, Some(BUDGET));
+            budget.note_stop(at(0), &STREAM);
+            let held = |tick, sessions: std::ops::Range<u8>, was_let_in| {
+                let holds = |&nth: &u8| {
+                    let address = [11, 0, nth, 1].into();
+                    let holder = Holder { stream: STREAM.0, address, session: 0, is_direct };
+                    budget.hold(
+                        at(tick),
+                        holder,
+                        (Rate::kbps(1_000), TimeDelta::secs(50)),
+                        was_let_in,
+                    )
+                };
+                sessions.filter(holds).count()
+            };
+            assert_eq!([held(1, 0..90, true), held(2, 90..99, false)], [90, 0]);
+            assert_eq!([held(400, 0..90, true), held(800, 0..99, true)], [90, 90]);
+        }
     }
 
     #[test]

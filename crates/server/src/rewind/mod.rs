@@ -186,7 +186,7 @@ impl Rewind {
     pub(crate) fn note_stop(&self) {
         self.0.is_active.store(false, Relaxed);
         self.0.is_partner_active.store(false, Relaxed);
-        self.0.budget.note_stop(&self.0.key.stream());
+        self.0.budget.note_stop(clock::now(), &self.0.key.stream());
         if let Some(cap) = self.0.egress.cap().filter(|_| self.0.budget.is_off_air()) {
             self.0.egress.set_stranger_budget(cap);
         }

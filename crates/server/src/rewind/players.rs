@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use swarmcast_proto::edge::{Server, Usage};
 use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{
-    GenerationId, PlayerGrant, PlayerRefusal, PlayerRequest, TicketUse, TimeDelta,
+    GenerationId, PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, TicketUse, TimeDelta,
 };
 
 use super::holds::Holder;
@@ -38,8 +38,14 @@ impl Rewind {
         let PlayerRequest { address, session, .. } = *request;
         let holder = Holder { stream: self.0.key.stream().0, address, session, is_direct };
         let (now, mut too_dear) = (clock::now(), 0);
+        let was_let_in = request.stage != PlayerStage::Joining;
+        // One that held more than it was let in for would take another's place.
+        if let PlayerStage::Admitted(leased) = request.stage {
+            let is_its = |&(_, id): &(_, u8)| id == leased || Some(id) == request.rendition;
+            ladder.drain(..ladder.iter().position(is_its).unwrap_or(0));
+        }
         for (rate, rendition) in ladder {
-            if self.0.budget.hold(now, holder, rate, SILENCE) {
+            if self.0.budget.hold(now, holder, (rate, SILENCE), was_let_in) {
                 // Only one that there is room for takes any of its ticket's addresses.
                 return match ticket.map_or(Some(Ok(())), |it| self.ticket_counter().count(now, it))
                 {
