@@ -158,7 +158,11 @@ impl Stream {
                 Err(error) => self.fail(id, &error),
             }
         }
-        let hls = self.site.objects.as_ref().map(|it| it.hls_usage()).unwrap_or_default();
+        let hls = self.site.objects.as_ref().and_then(|it| it.hls.as_ref());
+        if hls.is_some_and(|it| it.take_want()) {
+            self.order(Order::Run);
+        }
+        let hls = hls.map(|it| it.edge_usage()).unwrap_or_default();
         let step = self.replay_bill.tally.step(self.rewind().map(Rewind::stats), hls);
         match &self.running {
             _ if step == Summary::default() => {}

@@ -82,6 +82,8 @@ struct State {
     waiting: Vec<(PlayerRequest, oneshot::Sender<Answer>)>,
     newcomers: Newcomers,
     lull: Lull,
+    /// A player that was let in has found no role running.
+    is_wanted: bool,
 }
 
 /// The sessions that were let in to the window while no video came. It lasts until the log grows.
@@ -109,21 +111,29 @@ impl Lull {
 pub struct HlsAdmission(Arc<Mutex<State>>);
 
 impl HlsAdmission {
+    /// An origin's, which knows its players before any role runs.
+    pub(super) fn new(secret: AdmissionSecret) -> Self {
+        Self(Arc::new(Mutex::new(State { secret: Some(secret), ..State::default() })))
+    }
+
     /// From now on requests wait for [`Self::answer`], whose thread `waker` wakes.
     pub fn open(&self, secret: AdmissionSecret, waker: Waker) {
         let state = &mut *self.0.lock();
         (state.secret, state.waker) = (Some(secret), Some(waker));
     }
 
-    pub(super) fn offer_replay(&self, secret: AdmissionSecret, replay: Rewind) {
-        let state = &mut *self.0.lock();
-        (state.secret, state.replay) = (Some(secret), Some(replay));
+    pub(super) fn offer_replay(&self, replay: Rewind) {
+        self.0.lock().replay = Some(replay);
     }
 
     /// What decides now, if that is no role.
     pub(super) fn replay(&self) -> Option<Rewind> {
         let state = self.0.lock();
         state.replay.clone().filter(|_| state.waker.is_none())
+    }
+
+    pub(super) fn take_want(&self) -> bool {
+        std::mem::take(&mut self.0.lock().is_wanted)
     }
 
     pub(super) fn close(&self) {
@@ -273,7 +283,8 @@ impl HlsAdmission {
     async fn ask_role(&self, request: PlayerRequest) -> Answer {
         let (reply, answer) = oneshot::channel();
         {
-            let State { waker, waiting, .. } = &mut *self.0.lock();
+            let State { waker, waiting, is_wanted, .. } = &mut *self.0.lock();
+            *is_wanted |= waker.is_none() && request.stage != PlayerStage::Joining;
             let waker = waker.as_ref().ok_or(PlayerRefusal::OffAir)?;
             if waiting.len() >= MOST_WAITING {
                 return Err(PlayerRefusal::Busy);

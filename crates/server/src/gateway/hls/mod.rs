@@ -136,6 +136,7 @@ impl Hls {
                 secret: Secret::new(key, link.paid),
                 ..State::default()
             }),
+            admission: HlsAdmission::new(authority.admission),
             authority,
             is_paid: link.paid,
             path: link.name.as_ref().map_or(String::new(), |it| format!("/{it}")),
@@ -149,9 +150,14 @@ impl Hls {
         admission::shows(headers, || self.0.authority.password())
     }
 
+    /// Whether a player has needed an origin to run since the last call. A cache keeps to its last yes only for a while.
+    pub fn take_want(&self) -> bool {
+        self.0.admission.take_want()
+    }
+
     /// Gives players the window of `rewind`, and the replay. Call it before any origin runs.
     pub(super) fn set_rewind(&self, rewind: Rewind) {
-        self.0.admission.offer_replay(self.0.authority.admission, rewind.clone());
+        self.0.admission.offer_replay(rewind.clone());
         let _ = self.0.state.rewind.set(rewind);
     }
 
