@@ -28,3 +28,5 @@ We first had `limit_req` delay that second mirror, to smooth bursts. nginx never
 **The cost.** An origin answers up to 200 more small requests a second, and one for every 256 beyond 1,700, even with trackers. By calculation the sample's error is worst at 200 requests a second: about 1% after ten minutes.
 
 **What stays.** Behind a CDN or Varnish, live players are still estimated.
+
+`make paired` passed all 54 comparisons, with the same figures overall.
