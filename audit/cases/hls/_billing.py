@@ -13,7 +13,8 @@ def judge_live_players(edit=str):
     file.write_text(edit(file.read_text()))
     site.nginx()
     Feed(clip(50), site.inputs()).until(10)
-    players = [Player(site.edge + "/hls/master.m3u8", site.address(it)) for it in range(1, 7)]
+    for nth in range(1, 7):
+        Player(site.edge + "/hls/master.m3u8", site.address(nth))
     site.process["A"].wait(120)
     time.sleep(2)
     logged, billed = sum(int(it[2]) for it in site.edge_log()), site.report()["edge_bytes"]

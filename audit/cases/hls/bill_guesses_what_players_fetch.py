@@ -51,4 +51,5 @@ was_true = settle()
 site.kill("A")
 site.start("A")
 fetch(join()[1])
-verdict(not (settle() and was_true), "the bill has {:.1%} of nginx's bytes, and {:.1%} of its requests".format(*shares()))
+is_true = settle() and was_true
+verdict(not is_true, "the bill has {:.1%} of nginx's bytes, and {:.1%} of its requests".format(*shares()))

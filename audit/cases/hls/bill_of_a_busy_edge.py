@@ -1,7 +1,7 @@
 """The bill is over 3% from nginx's log when HLS requests are too many to report one by one (P192).
 
-Players make about a thousand requests a second for a minute, on connections that they keep. Half way, the first origin is
-paused for good. No request for what nginx already has may wait for it.
+Players make about a thousand requests a second for a minute, on connections that they keep. Half way, the first origin
+is paused for good. No request for what nginx already has may wait for it.
 """
 
 import http.client

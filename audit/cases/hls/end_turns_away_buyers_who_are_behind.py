@@ -1,7 +1,8 @@
 """At the end of a full paid match, HLS players who are behind are told `full`, and never see the rest.
 
 Buyers fill the cap, and play from 38 s behind, a segment every 2 s, with no pause. After the end
-each segment needs a place in the replay's budget, which has fewer. In the control the encoder stops, but the match does not end.
+each segment needs a place in the replay's budget, which has fewer.
+In the control the encoder stops, but the match does not end.
 """
 
 import time

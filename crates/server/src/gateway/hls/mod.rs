@@ -49,6 +49,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use swarmcast_node::Class;
+use swarmcast_proto::edge::Usage;
 use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{Epoch, PlayerRefusal, SigningKey, StreamUrl};
 use tokio::time::timeout;
@@ -108,7 +109,7 @@ struct Shared {
     first_looks: Mutex<FirstLooks>,
     playlists: Mutex<BTreeMap<(File, Look), (Version, Playlist)>>,
     admission: HlsAdmission,
-    tally: Tally,
+    tally: Arc<Tally>,
     /// A paid stream has none.
     low_latency: Option<LowLatency>,
     /// The other origin's `HOST:PORT` and path, while that is the one that broadcasts.
@@ -487,6 +488,18 @@ impl Hls {
             }
         }
         self.segment(path.folder, path.name, request).await
+    }
+
+    /// What players have fetched from the edge while an origin ran. [`Rewind`] has the rest.
+    pub fn edge_usage(&self) -> Usage {
+        self.0.tally.total()
+    }
+
+    fn bill(&self, report: Report<'_>) {
+        let Shared { tally, admission, state, is_paid, .. } = &*self.0;
+        let segment = SegmentPath::parse(report.path).filter(|it| it.player.is_some() || !is_paid);
+        let recipe = segment.and_then(|it| self.recipe(it.folder, it.name));
+        tally.clone().bill(report, recipe, admission.replay(), state.clone());
     }
 
     /// Bills the segment that a player has been let fetch from a cache that will not report it.

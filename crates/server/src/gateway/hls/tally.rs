@@ -9,11 +9,12 @@ use swarmcast_proto::edge::Usage;
 use tokio::sync::Semaphore;
 
 use super::super::slow_work::once;
-use super::names::{File, SegmentPath};
+use super::names::File;
 use super::segments::Recipe;
-use super::{Hls, Shared};
+use super::state::State;
+use crate::rewind::Rewind;
 
-/// In [`Hls::EDGE_FOLDER`]. Its query is a [`Report`].
+/// In the edge's own folder. Its query is a [`Report`].
 pub(super) const NAME: &str = "tally";
 /// A busy edge draws lots, and each draw keeps one report in so many.
 const ODDS: u64 = 16;
@@ -39,7 +40,7 @@ enum Form {
 pub(super) struct Report<'a> {
     requests: u64,
     form: Form,
-    path: &'a str,
+    pub path: &'a str,
 }
 
 impl<'a> Report<'a> {
@@ -117,54 +118,52 @@ impl Tally {
         };
         len as u64 * (requests - refused)
     }
-}
 
-impl Hls {
-    /// What players have fetched from the edge while an origin ran. [`Rewind`](crate::rewind::Rewind) has the rest.
-    pub fn edge_usage(&self) -> Usage {
-        *self.0.tally.total.lock()
+    pub fn total(&self) -> Usage {
+        *self.total.lock()
     }
 
-    pub(super) fn bill(&self, Report { requests, form, path }: Report<'_>) {
-        let is_granted = |it: &SegmentPath<'_>| it.player.is_some() || !self.0.is_paid;
-        let segment = SegmentPath::parse(path).filter(is_granted);
-        let recipe = segment.and_then(|it| self.recipe(it.folder, it.name));
-        let key = match segment.zip(recipe.as_ref()) {
-            Some((segment, recipe)) => Some((segment.file(), Some(recipe.epoch.nonce))),
-            None => path.parse().ok().map(|file| (file, None)),
-        };
-        add(&self.0, Usage { bytes: 0, requests });
-        let (Some(key), Ok(permit)) = (key, WAITING.try_acquire()) else { return };
-        let shared = Arc::clone(&self.0);
+    /// The `recipe` is that of the segment in the report, if its player may have it.
+    /// With a `replay`, the bill is that one's.
+    pub fn bill(
+        self: Arc<Self>,
+        report: Report<'_>,
+        recipe: Option<Recipe>,
+        replay: Option<Rewind>,
+        state: Arc<State>,
+    ) {
+        let Report { requests, form, path } = report;
+        let file = path.rsplit('/').next().and_then(|it| it.parse().ok());
+        self.add(replay.as_ref(), Usage { bytes: 0, requests });
+        let (Some(file), Ok(permit)) = (file, WAITING.try_acquire()) else { return };
         tokio::spawn(async move {
-            learn_length(&shared, key, recipe).await;
-            let bytes = shared.tally.take_bytes(key, form, requests);
-            add(&shared, Usage { bytes, requests: 0 });
+            let key = (file, recipe.as_ref().map(|it| it.epoch.nonce));
+            self.learn_length(key, recipe, &state).await;
+            let bytes = self.take_bytes(key, form, requests);
+            self.add(replay.as_ref(), Usage { bytes, requests: 0 });
             drop(permit);
         });
     }
-}
 
-fn add(shared: &Shared, usage: Usage) {
-    match shared.admission.replay() {
-        Some(replay) => replay.bill_edge(usage),
-        None => {
-            let mut total = shared.tally.total.lock();
-            *total = *total + usage;
+    fn add(&self, replay: Option<&Rewind>, usage: Usage) {
+        let mut total = self.total.lock();
+        match replay {
+            Some(replay) => replay.bill_edge(usage),
+            None => *total = *total + usage,
         }
     }
-}
 
-/// A report can come before the edge's own request. If that never comes, the edge has the file
-/// from the other origin or an earlier run.
-async fn learn_length(Shared { tally, state, .. }: &Shared, key: Key, recipe: Option<Recipe>) {
-    let Some(recipe) = once(|| tally.knows(key)).await.err().and(recipe) else { return };
-    let _turn = MEASURING.acquire().await;
-    let segment = (key.0, recipe.epoch.nonce);
-    if !tally.knows(key)
-        && let Some(len) = state.segments.measure(recipe, state.rewind.get()).await
-    {
-        tally.note_segment(segment, len);
+    /// A report can come before the edge's own request. If that never comes, the edge has the file
+    /// from the other origin or an earlier run.
+    async fn learn_length(&self, key: Key, recipe: Option<Recipe>, state: &State) {
+        let Some(recipe) = once(|| self.knows(key)).await.err().and(recipe) else { return };
+        let _turn = MEASURING.acquire().await;
+        let segment = (key.0, recipe.epoch.nonce);
+        if !self.knows(key)
+            && let Some(len) = state.segments.measure(recipe, state.rewind.get()).await
+        {
+            self.note_segment(segment, len);
+        }
     }
 }
 
