@@ -946,5 +946,33 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2358. A steady queue was miscounted](2358-a-short-queue-is-counted.md)
 - [2359. `--quality lowest` began on the best rendition](2359-quality-from-the-start.md)
 - [2360. Apps were not told that a broadcast had not begun, or was over](2360-why-an-app-has-no-video.md)
+- [2550. After a pause, viewers were answered from the old list of matches](2550-viewers-requests-after-a-pause.md)
+- [2551. A confirmed deletion left a recording that was behind a link](2551-a-recording-behind-a-link.md)
+- [2552. A change of roles deleted a restored recording again](2552-a-change-of-roles-repeated-a-deletion.md)
+- [2553. A server with a stalled disk sold tickets for a deleted match](2553-tickets-from-a-stalled-disk.md)
+- [2554. A match with a long name came back without its recording](2554-a-long-name-came-back-cut.md)
+- [2555. After its rehearsal was moved away, a match could not be exported](2555-a-folder-that-was-moved-away.md)
+- [2556. A stale copy in memory let an old disk serve at once](2556-a-stale-copy-in-memory.md)
+- [2557. `report` gave wrong totals for a season](2557-a-seasons-report.md)
+- [2558. A useless certificate ended the warning of an expired one](2558-a-useless-certificate-ended-the-warning.md)
+- [2559. A standby that began as a copy shared the first server's summary](2559-a-standby-made-from-a-copy.md)
+- [2560. A clock that was once fast spoilt later edits](2560-a-clock-that-was-once-fast.md)
+- [2561. Tests made strict again](2561-tests-made-strict-again.md)
+- [2600. A lagging encoder's backlog was dropped](2600-a-backlog-is-never-dropped.md)
+- [2601. A backlog passed for new after a reconnection](2601-a-backlog-after-a-reconnection.md)
+- [2602. A join left out part of a group that came through two muxers](2602-a-group-from-two-muxers.md)
+- [2603. Retention had lost its crash tests](2603-crashing-retention.md)
+- [2604. A full disk trimmed matches on another disk](2604-trimming-on-another-disk.md)
+- [2650. Two more ways to give an HLS number again](2650-numbers-given-again.md)
+- [2651. GStreamer and Shaka stopped when numbers jumped](2651-placeholders-after-a-jump.md)
+- [2652. A segment that died with its origin held players up](2652-a-dead-segment-is-a-gap.md)
+- [2653. With its index lost, HLS gave an English player French](2653-a-track-is-named-by-its-language.md)
+- [2654. With its index lost, live HLS had no window](2654-the-window-from-the-log.md)
+- [2655. An edge that could reach only the standby had no HLS](2655-an-edge-cut-off-from-the-origin.md)
+- [2656. Chromium's own player failed at a takeover](2656-chromium-and-a-short-segment.md)
+- [2657. A corrected clock stopped the standby's copy](2657-a-corrected-clock-stopped-the-copy.md)
+- [2700. nginx reports what HLS players fetch](2700-nginx-reports-what-players-fetch.md)
+- [2701. A buyer who was behind was refused at the end of a full match](2701-places-at-the-end-of-a-match.md)
+- [2702. nginx repeated a yes without limit](2702-nginx-repeated-a-yes-for-ever.md)
 
 <!-- End of the list. -->

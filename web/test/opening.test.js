@@ -10,9 +10,6 @@ import { Nginx } from "./rig/nginx.js";
 import { download, eventually } from "./rig/polling.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
-/** A core that a busy machine starts any later than this may find that the page's fetches have timed out. */
-const PROMPT_CORE_MS = 3000;
-const MOST_VISITS = 5;
 const PAID = ["--repackage", "--require-tickets"];
 
 async function startTracker(origin, host) {
@@ -53,19 +50,11 @@ async function visit(profile, url) {
   return { page, release: async () => (await core).continue() };
 }
 
-/** The same once `isSo` in the page. A busy machine can outlast a lease, and the page then waits for its core. */
+/** The same once `isSo` in the page. */
 async function visitUntil(stage, url, isSo, timeout = 10_000) {
-  const profile = await stage.profile();
-  for (let visits = 1; ; visits++) {
-    const made = await visit(profile, url);
-    try {
-      await made.page.waitForFunction(isSo, null, { polling: 100, timeout });
-      return made;
-    } catch (error) {
-      if (visits === MOST_VISITS) throw error;
-      await made.page.close();
-    }
-  }
+  const made = await visit(await stage.profile(), url);
+  await made.page.waitForFunction(isSo, null, { polling: 100, timeout });
+  return made;
 }
 
 /** In the page: whether it has had some video, and the module to verify that with. */
@@ -95,7 +84,7 @@ for (const [name, options] of Object.entries({
     await until(page, ({ received, fetched }) => received > fetched);
     const { sightings, skipped, join } = await expectMotion(page);
     t.diagnostic(`the core's steps took ${join.map(Math.round)} ms, and it skipped ${skipped}`);
-    if (join[0] < PROMPT_CORE_MS) assert.deepEqual([await source(), skipped], [first, 0]);
+    assert.deepEqual([await source(), skipped], [first, 0]);
     assert(sightings.every((it) => ageOf(it, origin.began) < 8));
     const files = await page.evaluate(() => performance.getEntries().map((it) => it.name));
     assert.equal(

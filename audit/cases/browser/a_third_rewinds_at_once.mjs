@@ -83,5 +83,6 @@ await stage.network.close();
 const words = `live viewers played ${played} generations, skipped ${skipped} and were refused ${liveRefusals} objects; the peaks were ${percent(ofCap)} of the cap and ${percent(ofBudget)} of the budget`;
 if (skipped > 0 || ofCap > 1 || ofBudget > 1) finish(1, words);
 if (given === 0) finish(1, `those who had rewound forwarded nothing, and ${words}`);
-if (!shown.every((it) => it > 0)) finish(2, `somebody saw no old video, and ${words}`);
+if (!shown.every((it) => it > 0.15 * 0.025 * ROUNDS * ROUND_MS)) finish(1, `somebody saw hardly any old video, and ${words}`);
+if (ofBudget < 0.5 && ofCap < 0.6 && shown.some((it) => it < 0.75 * 0.025 * ROUNDS * ROUND_MS)) finish(1, `seekers went short with the cap and the budget to spare, and ${words}`);
 finish(0, words);

@@ -65,6 +65,7 @@ def deaf_log(binary, seed):
     s.listen(origin.process.stderr, lambda data, at: s.on_text(origin, data, at))
     full = s.until(36)
     s.keep_log("a")
+    command(s, a, "export", f"{WORK}/a", "--output", f"{WORK}/before.ts")
     sh(f"cat /dev/zero > {WORK}/a/filler 2>/dev/null || true"), s.until(46)
     had_exited = origin.process.poll()
     s.kill(origin), os.unlink(f"{WORK}/a/filler"), s.origin(a, 12000, *DECLARED)
@@ -72,8 +73,11 @@ def deaf_log(binary, seed):
     s.until(70)
     r = capped(s.finish(), 12000, a)
     verified, warned = command(s, a, "verify", f"{WORK}/a"), told(r.servers[0], "NOT being recorded", full)
+    command(s, a, "export", f"{WORK}/a", "--output", f"{WORK}/after.ts")
+    before, after = (open(f"{WORK}/{it}.ts", "rb").read() for it in ("before", "after"))
     return r, [*decoded(r, r.lives, 0, full - 2, promise="P79", who="viewers, while the origin's standard error was full,")[:1],
                ("P40 P137", had_exited is None and bool(warned), f"on a full disk the origin {'went on' if had_exited is None else 'exited'}, and said {len(warned)} times that it was not recording"),
+               ("P135", len(before) > 1e6 and after.startswith(before), f"the folder exported {len(before)} bytes before the disk filled, and {len(after)} after, which must begin with those"),
                resumed_within("P37 P40", r, r.lives, full, back, 5, "after a restart with room on the disk"),
                ("P69 P72", verified[0] == 0, f"verify then exited with {verified[0]}: {verified[1][-150:]!r}")]
 

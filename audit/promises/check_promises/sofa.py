@@ -193,7 +193,9 @@ def televisions(binary, seed):
         ),
         ("P247", set(reasons) == {(503, "full")} if reasons else None, f"the crowd's refusals: {dict(reasons)}"),
         ("P54 P247", not lost, f"{len(lost)} of {len(playing)} players were lost at the takeover {lost or ''}"),
-        ("P281", breaks == {1}, f"they saw {breaks} discontinuities, and waited up to {max(waits):.1f} s"),
+        ("P281", breaks == {1}, f"they saw {breaks} discontinuities"),
+        # The takeover's 5 s, and a segment on each side of it.
+        ("P281", max(waits) < 9, f"they waited up to {max(waits):.1f} s for a segment"),
         ("P248", figure == len(playing), f"/metrics had {figure} players, and {len(playing)} played"),
         within_budget("P49 P247", r, budget),
         *decoded(r, r.lives, 0, killed - 8, promise="P3 P4", who="our own viewers, as the players came,"),
@@ -343,7 +345,7 @@ def rewinders(binary, seed):
             all(killed - 2 < at < killed and 0 < length < 7 for at, length in skips),
             f"with the origin killed at {killed:.1f} s, old video jumped (at, by) {skips}",
         ),
-        ("P266", after > 0 if before else None, f"{before} of 16 had old video before the takeover, and {after} after"),
+        ("P266", after >= before if before else None, f"{before} of 16 had old video, and {after} after the takeover"),
         (
             "P266 P267",
             bool(replayed) and all(killed - 2 < it < killed + 0.1 for it in missing),
