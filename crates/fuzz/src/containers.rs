@@ -56,7 +56,7 @@ fn hls_segments(stream: &[u8], packets: usize) {
     for selection in [Selection::All, Selection::Picture, Selection::Sound(1)] {
         assert!(source.transport_stream(selection).is_none_or(|it| it.len() % 188 == 0));
     }
-    source.subtitles("eng");
+    source.subtitles(|it| it == "eng");
 }
 
 /// Whatever an origin signs, and whatever of it is skipped, a viewer makes whole packets of it and no
