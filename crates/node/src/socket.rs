@@ -37,8 +37,14 @@ pub trait Socket {
     /// The next batch may connect to a tab that was named `by` this peer, who can pass an offer on to it.
     fn introduce(&mut self, _tab: SocketAddr, _by: SocketAddr) {}
 
-    /// The IP bytes that it has sent since the last call, beyond those of the datagrams given to it.
+    /// The IP bytes that it has used since the last call, beyond those of the datagrams given to it.
     fn take_overhead(&mut self) -> u64 {
         0
+    }
+
+    /// The IP bytes that had really been sent by that call, if it counts them. Overhead is no
+    /// measure of those, since it includes room that was only kept free.
+    fn sent(&self) -> Option<u64> {
+        None
     }
 }

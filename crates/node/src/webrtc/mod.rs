@@ -104,6 +104,8 @@ pub struct WebRtc<S = Udp> {
     usage: Option<usage::Usage>,
     /// IP bytes that the node knows of.
     counted: u64,
+    /// Those of them that have really been sent.
+    sent: u64,
     next_tick: Instant,
 }
 
@@ -139,6 +141,7 @@ impl<S: Socket> WebRtc<S> {
             tag: None,
             usage: None,
             counted: 0,
+            sent: 0,
             next_tick: Instant::ZERO,
         })
     }
@@ -441,12 +444,17 @@ impl<S: Socket> Socket for WebRtc<S> {
     }
 
     fn take_overhead(&mut self) -> u64 {
+        let egress = &self.queue.egress;
+        let (used, sent) = match &mut self.usage {
+            Some(usage) => usage.update(egress, self.socket.sent_on_shared_port()),
+            None => (egress.used(), egress.sent()),
+        };
+        self.sent = sent;
         // What the node counted and never went out is not owed to it later.
-        let total = self.queue.egress.sent();
-        let sent = self
-            .usage
-            .as_mut()
-            .map_or(total, |it| it.sent(total, self.socket.sent_on_shared_port()));
-        sent.saturating_sub(std::mem::replace(&mut self.counted, sent))
+        used.saturating_sub(std::mem::replace(&mut self.counted, used))
+    }
+
+    fn sent(&self) -> Option<u64> {
+        Some(self.sent)
     }
 }

@@ -45,13 +45,13 @@ impl WebRtc<Udp> {
 
     /// On a shared port: the IP bytes so far that no stream's socket sent, which are mostly TCP.
     pub fn common_bytes(&self) -> u64 {
-        self.usage.as_ref().map_or(0, |it| it.common)
+        self.usage.as_ref().map_or(0, |it| it.used.common)
     }
 
     /// Has this `share` of [those bytes](Self::common_bytes) count as its own from now on.
     pub fn set_common_share(&mut self, share: f64) {
         if let Some(usage) = &mut self.usage {
-            usage.sent(self.queue.egress.sent(), self.socket.sent_on_shared_port());
+            usage.update(&self.queue.egress, self.socket.sent_on_shared_port());
             usage.common_share = share;
         }
     }
@@ -79,6 +79,18 @@ mod tests {
         socket.wait(Duration::from_secs(60)).unwrap();
         socket.receive(|_, datagram| all.push(datagram.to_vec())).unwrap();
         all
+    }
+
+    #[test]
+    fn room_that_is_kept_free_paces_a_stream_but_is_not_counted_as_sent() {
+        let mut port =
+            WebRtc::new(Udp::bind(([127, 0, 0, 1], 0).into()).unwrap(), 0, None).unwrap();
+        let mut stream = port.share(StreamTag([1; 4]), 0).unwrap();
+        stream.set_common_share(0.5);
+        port.egress().charge_essential(crate::clock::now(), 1_000);
+        port.egress().count_reserved(600);
+        assert_eq!((port.take_overhead(), port.sent()), (1_600, Some(1_000)));
+        assert_eq!((stream.take_overhead(), stream.sent()), (800, Some(500)));
     }
 
     #[test]

@@ -3,22 +3,41 @@
 use swarmcast_proto::connection::unconnected_payload;
 use swarmcast_proto::wire::TrackerMessage;
 
+use crate::Egress;
+
 #[derive(Default)]
 pub(super) struct Usage {
     /// Requests from viewers since they were last taken.
     pub calls: u32,
     /// Its part of the bytes that no stream's socket sent, which are mostly TCP.
     pub common_share: f64,
-    /// How many of those there have been, and how many of them are its own.
+    /// Of the cap that has been used, which includes room that was kept free.
+    pub used: Split,
+    /// Of what has really been sent.
+    pub sent: Split,
+}
+
+impl Usage {
+    /// The IP bytes that count as this stream's: those of the cap that it has used, and those sent.
+    pub fn update(&mut self, egress: &Egress, datagrams: (u64, u64)) -> (u64, u64) {
+        (
+            self.used.own(egress.used(), datagrams, self.common_share),
+            self.sent.own(egress.sent(), datagrams, self.common_share),
+        )
+    }
+}
+
+/// How many common bytes there have been, and how many of them are one stream's.
+#[derive(Default)]
+pub(super) struct Split {
     pub common: u64,
     own_common: f64,
 }
 
-impl Usage {
-    /// The IP bytes that count as this stream's, of the `total` under the cap.
-    pub fn sent(&mut self, total: u64, (own, of_all_streams): (u64, u64)) -> u64 {
+impl Split {
+    fn own(&mut self, total: u64, (own, of_all_streams): (u64, u64), share: f64) -> u64 {
         let common = total.saturating_sub(of_all_streams).max(self.common);
-        self.own_common += (common - self.common) as f64 * self.common_share;
+        self.own_common += (common - self.common) as f64 * share;
         self.common = common;
         own + self.own_common as u64
     }
