@@ -5,6 +5,7 @@ import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 import { loaderClass } from "../src/hls/loader.js";
 import { withoutSecrets } from "../src/hls/names.js";
+import { ANY_STREAM, Proof } from "../src/hls/proof.js";
 import { Scheduler } from "../src/hls/scheduler.js";
 import { Store } from "../src/hls/store.js";
 import { knownIssue } from "./rig/known-issue.js";
@@ -53,11 +54,12 @@ function request({
   const hls = { media, levels: [], bandwidthEstimate: 8e6 };
   hls.latestLevelDetails = { edge: ahead + 4, targetduration: 4 };
   const scheduler = new Scheduler(hls, store, { ignoreQuery });
+  const proof = new Proof(scheduler, () => asked.push("mismatch"));
+  if (!isUnproven) proof.covers = () => true;
   const shared = {
     ...{ scheduler, store, totals: { swarm: 0, cdn: 0 }, downloads: new Map(), rangesFrom },
-    isUnproven,
+    proof,
     describe: (_, context) => scheduler.describe(context, performance.now()),
-    onMismatch: () => asked.push("mismatch"),
   };
   if (end) bring(start, end);
   if (joinedAt) scheduler.joinedAt = joinedAt;
@@ -111,7 +113,8 @@ test("nothing of the swarm's is played unchecked until a segment has agreed with
     const first = { start: 0, end: SEGMENT.length, isUnproven: true, rangesFrom };
     const [same, other] = [request(first), request({ ...first, swarm: randomBytes(100_000) })];
     assert((await same.outcome).equals(SEGMENT) && (await other.outcome).equals(SEGMENT));
-    assert.deepEqual([same.shared.isUnproven, other.asked.includes("mismatch")], [false, true]);
+    const isProven = same.shared.proof.covers({ scope: ANY_STREAM }, performance.now());
+    assert.deepEqual([isProven, other.asked.includes("mismatch")], [true, true]);
   }
 });
 

@@ -1,7 +1,7 @@
 // The fragment loader that hls.js is given. It answers from the swarm where it can, and leaves the
 // rest, down to the missing end of a segment, to the loader that the site had before.
 
-import { hidesQuery, mayBeOtherVideo } from "./names.js";
+import { mayBeOtherVideo } from "./names.js";
 
 /** How often a waiting request is reconsidered. */
 const REVIEW_MS = 40;
@@ -37,7 +37,7 @@ function backdate(loading, latencyMs, transferMs) {
  * what all its instances have in common: see `HlsSwarm`.
  */
 export function loaderClass(SiteLoader, shared) {
-  const { scheduler, store, totals } = shared;
+  const { proof, scheduler, store, totals } = shared;
   const { meter } = scheduler;
 
   return class SwarmcastLoader {
@@ -100,13 +100,14 @@ export function loaderClass(SiteLoader, shared) {
     #review() {
       // Time spent waiting is not the line's, and hls.js would step down for it.
       const now = (this.stats.loading.start = performance.now());
-      const hasRanges = now >= shared.rangesFrom && !shared.isUnproven;
+      // The whole must come from the CDN anyway, so a wait would only drain the buffer.
+      if (!proof.covers(this.#request, now)) return this.#loadWhole({ isEvidence: true });
+      const hasRanges = now >= shared.rangesFrom;
       if (scheduler.shouldWait(this.#request, now, hasRanges)) {
         this.#timer = setTimeout(() => this.#review(), REVIEW_MS);
         return;
       }
       const object = scheduler.find(this.#request);
-      if (shared.isUnproven) return this.#loadWhole(object);
       const missing = object?.missing;
       const held = object ? object.total - (missing.end - missing.start) : 0;
       const isWhole = object && held === object.total;
@@ -124,34 +125,10 @@ export function loaderClass(SiteLoader, shared) {
       );
     }
 
-    /** One advertisement, or one old segment, is no reason to leave the swarm for good. */
-    #onDifferent(object) {
-      if (!hidesQuery(object.name) && !scheduler.mayBeEarlier(object, this.#request))
-        shared.onMismatch();
-    }
-
-    /**
-     * Returns what to call with each piece of the CDN's copy of `object`. No sample would prove the
-     * swarm, since two streams may have much in common, such as their sound.
-     */
-    #comparer(object) {
-      let offset = 0;
-      let agrees = true;
-      const { start, end, total, bytes } = object;
-      return (data) => {
-        const isSame = (byte, nth) =>
-          offset + nth < start || offset + nth >= end || byte === bytes[offset + nth];
-        agrees &&= new Uint8Array(data).every(isSame);
-        offset += data.byteLength;
-        if (!agrees) this.#onDifferent(object);
-        else if (offset === total && end - start > total / 2 && this.#request.isMain)
-          shared.isUnproven = false;
-      };
-    }
-
-    #loadWhole(compared) {
+    #loadWhole({ isEvidence = false } = {}) {
       const [measure, callbacks] = [this.#beginDownload(), { ...this.#callbacks }];
-      const onData = compared ? this.#comparer(compared) : () => {};
+      const chunks = [];
+      const onData = (data) => isEvidence && chunks.push(new Uint8Array(data).slice());
       // A progressive player takes the bytes away before success.
       callbacks.onProgress &&= (stats, context, data, ...details) => {
         onData(data);
@@ -159,6 +136,7 @@ export function loaderClass(SiteLoader, shared) {
       };
       const onSuccess = (response, stats, ...details) => {
         if (!callbacks.onProgress) onData(response.data);
+        if (isEvidence) proof.add(this.#request, chunks, performance.now());
         const rate = measure(stats, stats.loaded);
         const { start, first } = stats.loading;
         if (rate) backdate(stats.loading, first - start, meter.transferMs(stats.loaded, rate));
@@ -192,7 +170,7 @@ export function loaderClass(SiteLoader, shared) {
         loadWhole();
       };
       const refuse = () => {
-        this.#onDifferent(object);
+        proof.onDifferent(object, this.#request);
         loadWhole();
       };
       const onSuccess = ({ data }, stats) => {

@@ -15,13 +15,17 @@ export function rootOf(playlistUrl) {
   return url.pathname.startsWith("/") ? new URL(".", url) : undefined;
 }
 
+/** Our root stands for the origin's, and says nothing of the same folder on another host. */
+export function isInRoot(url, root, hostOf) {
+  const { origin, pathname } = new URL(url);
+  return root && hostOf(root.origin) === hostOf(origin) && pathname.startsWith(root.pathname);
+}
+
 /** The names that a request of hls.js may have in the store, the more exact first. */
 export function namesOf({ url, rangeStart, rangeEnd }, root, hostOf = (origin) => origin) {
   const { origin, pathname, search } = new URL(url);
   const host = hostOf(origin);
-  // Our root stands for the origin's, and says nothing of the same folder on another host.
-  const isInRoot = root && hostOf(root.origin) === host && pathname.startsWith(root.pathname);
-  const path = isInRoot ? pathname.slice(root.pathname.length) : pathname;
+  const path = isInRoot(url, root, hostOf) ? pathname.slice(root.pathname.length) : pathname;
   const range = rangeEnd ? `#${rangeStart}-${rangeEnd}` : "";
   const queries = search ? [search, "", "?"] : ["", "?"];
   return queries.map((query) => `${host} ${withoutSecrets(path, query)}${range}`);

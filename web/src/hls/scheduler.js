@@ -2,7 +2,8 @@
 // See journal 204.
 
 import { CdnMeter } from "./cdn-meter.js";
-import { mayBeOtherVideo, namesOf } from "./names.js";
+import { isInRoot, mayBeOtherVideo, namesOf } from "./names.js";
+import { ANY_STREAM } from "./proof.js";
 
 /** The buffer that is left when the CDN's answer is due: half of what is asked for, within these. */
 const RESERVE_S = { least: 0.7, most: 2 };
@@ -50,8 +51,11 @@ export class Scheduler {
     // A second request is a retry or a rewind, or its name has been used again for other video.
     const isRepeat = this.#loaded.some((earlier) => earlier.names.includes(names[0]));
     const rate = isMain ? this.#hls.levels[frag.level]?.bitrate : AUDIO_RATE;
+    const isRelative = isInRoot(context.url, this.root, this.#store.hostOf);
     return {
       names,
+      // What is in one folder, and between the same two discontinuities, comes from one source.
+      scope: isRelative ? `${frag.cc} ${this.root}` : ANY_STREAM,
       media,
       isMain,
       track: `${frag.type} ${frag.level}`,
