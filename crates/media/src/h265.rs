@@ -2,8 +2,10 @@
 
 use std::iter;
 
+use h264_reader::rbsp::decode_nal;
+
 use crate::bytes::{take_prefixed, take_uint};
-use crate::h264::with_start_codes;
+use crate::h264::{split_annex_b, with_start_codes};
 
 /// MPEG-TS needs one before each picture. It allows any type of slice.
 const DELIMITER: [u8; 3] = [35 << 1, 1, 0x50];
@@ -40,4 +42,24 @@ impl Config {
         units.extend(own.filter(|unit| unit.first().is_some_and(|&header| header != DELIMITER[0])));
         with_start_codes(&units)
     }
+}
+
+/// The fields of the sequence parameter set in the first bytes of a `keyframe`, which has start codes.
+pub(crate) fn sequence_parameters(keyframe: &[u8]) -> Option<Vec<u8>> {
+    const SPS: u8 = 33;
+    let sps = split_annex_b(keyframe).into_iter().find(|it| it.len() > 2 && it[0] >> 1 == SPS)?;
+    Some(decode_nal(&sps[1..]).ok()?.into())
+}
+
+/// The codec of such a `keyframe`, as playlists name it (ISO/IEC 14496-15, annex E).
+pub(crate) fn codec_name(keyframe: &[u8]) -> Option<String> {
+    let fields = sequence_parameters(keyframe)?;
+    let [_, profile, flags @ .., level] = *fields.first_chunk::<13>()?;
+    let (compatible, constraints) = flags.split_first_chunk()?;
+    let space = ["", "A", "B", "C"][usize::from(profile >> 6)];
+    let tier = if profile & 0x20 == 0 { 'L' } else { 'H' };
+    let compatible = u32::from_be_bytes(*compatible).reverse_bits();
+    let used = constraints.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
+    let constraints = String::from_iter(constraints[..used].iter().map(|it| format!(".{it:X}")));
+    Some(format!("hvc1.{space}{}.{compatible:X}.{tier}{level}{constraints}", profile & 0x1f))
 }

@@ -1,9 +1,9 @@
 //! The size, proportions and scanning of pictures, from the headers of their sequence.
 
 use h264_reader::nal::sps::{FrameMbsFlags, SeqParameterSet};
-use h264_reader::rbsp::{BitRead, BitReader, decode_nal};
+use h264_reader::rbsp::{BitRead, BitReader};
 
-use crate::h264;
+use crate::{h264, h265};
 
 /// What a scaler must know of its input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,12 +47,9 @@ impl PictureShape {
 
     /// The same. Only the size is read, since the rest lies behind most of the parameter set.
     pub(crate) fn of_h265(keyframe: &[u8]) -> Option<Self> {
-        const SPS: u8 = 33;
         const PROFILE_BITS: u32 = 88;
         const LEVEL_BITS: u32 = 8;
-        let units = h264::split_annex_b(keyframe);
-        let sps = units.into_iter().find(|unit| unit.len() > 2 && unit[0] >> 1 == SPS)?;
-        let rbsp = decode_nal(&sps[1..]).ok()?;
+        let rbsp = h265::sequence_parameters(keyframe)?;
         let mut fields = BitReader::new(&*rbsp);
         let sub_layers = rbsp.first()? >> 1 & 7;
         fields.skip(8 + PROFILE_BITS + LEVEL_BITS, "profile_tier_level").ok()?;

@@ -182,6 +182,7 @@ impl Description {
         self.codec = sps.and_then(<[_]>::first_chunk).map(|[_, profile, constraints, level]| {
             format!("avc1.{profile:02x}{constraints:02x}{level:02x}")
         });
+        self.codec = self.codec.take().or_else(|| ts::h265_codec_name(keyframe));
         let sounds =
             map.described_streams().filter(|it| map.sound_streams().any(|(_, pid)| pid == it.1));
         let sound = |(stream_type, _, language): (u8, u16, crate::frame::Language)| {

@@ -99,7 +99,6 @@ fn a_stream_that_repeats_its_parameter_sets_is_given_no_headers() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_playlist_can_name_the_codec_of_hevc() {
     let [avc, hevc] = [H264, H265].map(|codec| {
         let stream = codec.stream(|nth| nth.is_multiple_of(10));
@@ -110,5 +109,8 @@ fn a_playlist_can_name_the_codec_of_hevc() {
         probe.description().unwrap().codec.clone()
     });
     assert!(avc.is_some());
-    assert!(hevc.is_some(), "known issue");
+    assert_eq!(hevc.as_deref(), Some("hvc1.A2.42424242.L66.42.42.42.42.42.42"));
+    // The Main profile at level 3.1, with the bytes that prevent a start code.
+    let main = b"\0\0\x01\x42\x01\x01\x01\x60\0\0\x03\0\x90\0\0\x03\0\0\x03\0\x5d\xa0";
+    assert_eq!(crate::h265::codec_name(main).unwrap(), "hvc1.1.6.L93.90");
 }

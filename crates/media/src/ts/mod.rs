@@ -87,6 +87,12 @@ pub(crate) fn h264_keyframe_start(keyframe: &[u8]) -> Option<Vec<u8>> {
     keyframe_start(keyframe).filter(|(codec, _)| *codec == Codec::H264).map(|(_, start)| start)
 }
 
+/// The name of its codec, if that is H.265.
+pub(crate) fn h265_codec_name(keyframe: &[u8]) -> Option<String> {
+    let (_, start) = keyframe_start(keyframe).filter(|(codec, _)| *codec == Codec::H265)?;
+    crate::h265::codec_name(&start)
+}
+
 /// The shape of that keyframe, if its headers are among these packets.
 pub(crate) fn keyframe_shape(keyframe: &[u8]) -> Option<PictureShape> {
     match keyframe_start(keyframe)? {

@@ -15,8 +15,8 @@ const OVERDUE: Duration = Duration::from_millis(1_050);
 const FIRST_DURATION: Duration = Duration::from_millis(100);
 /// The advised keyframe interval. Scene cuts may hide it in the first few segments.
 const LEAST_TARGET: Duration = Duration::from_secs(2);
-/// The origin warns of keyframes that are too rare for this.
-const MOST_TARGET: Duration = Duration::from_secs(4);
+/// As for the origin's other playlists.
+const MOST_TARGET: Duration = Duration::from_secs(10);
 /// A segment that is this much longer than the target still rounds to it.
 const ROUNDING: Duration = Duration::from_millis(499);
 /// Players give up on a playlist with too little in it.

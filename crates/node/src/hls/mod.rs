@@ -291,7 +291,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue"]
     fn low_latency_segments_begin_at_keyframes_that_are_6_s_apart() {
         let mut segmenter = Segmenter::low_latency(0, 0);
         for seq in 0..100 {
@@ -299,6 +298,13 @@ mod tests {
             segmenter.push_bytes(id, seq % 24 == 0, &clock_reading((seq * 250 * 90).into()));
         }
         assert!(segmenter.done.len() >= 4);
+        assert!(segmenter.done.iter().all(|it| it.begins_at_keyframe));
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn low_latency_segments_begin_at_keyframes_that_have_grown_rarer() {
+        let segmenter = with_keyframes(&[50, 50, 150]);
         assert!(segmenter.done.iter().all(|it| it.begins_at_keyframe), "known issue");
     }
 

@@ -60,15 +60,20 @@ impl Site {
         let accepts = |word| encodings.is_some_and(|it| it.split(',').any(|it| it.trim() == word));
         let (is_chromiums, is_from_plain_cache) =
             (accepts("identity;q=1"), is_edge && !is_our_nginx);
+        let agent = text("user-agent").unwrap_or_default();
         // A cache rewrites the encodings. Only over HTTPS does a browser say that a script is asking.
-        let may_be_chromiums = text("user-agent").is_some_and(|it| it.contains("Chrome/"))
-            && text("sec-fetch-dest") != Some("empty");
+        let may_be_chromiums = agent.contains("Chrome/") && text("sec-fetch-dest") != Some("empty");
+        // Of those that we have tried, only players in a page's script turn to a backup.
+        let is_from_script = agent.starts_with("Mozilla/")
+            && !headers.contains_key(header::RANGE)
+            && (headers.contains_key(header::ORIGIN) || headers.contains_key(header::REFERER));
         let request = Request {
             uri,
             caller,
             takes_gzip: accepts("gzip"),
             is_chromiums,
             is_undated: is_chromiums || (is_from_plain_cache && may_be_chromiums),
+            takes_backup: !is_chromiums && is_from_script,
             needs_lease: is_edge && self.objects.as_ref().is_some_and(|it| it.edge_needs_leases),
             is_from_plain_cache,
             is_in_edge_folder: is_edge && is_our_nginx && uri.path().starts_with(Hls::EDGE_FOLDER),

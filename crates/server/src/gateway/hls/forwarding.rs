@@ -76,6 +76,7 @@ pub(super) async fn answer(
         is_from_plain_cache,
         is_in_edge_folder,
         cached_tag: cached_tag.as_deref(),
+        takes_backup: false,
         edge: None,
     };
     let (response, class) = get(&request).await;

@@ -39,8 +39,12 @@ impl Handover {
     /// Whether players may be told of a rendition's newest piece. Until the follower has that, it would
     /// give the same number to another if it took over.
     pub fn may_list(&self, now: Instant, index: &Index, rendition: usize) -> bool {
-        let follower = self.other.filter(|&(called, _)| now - called < FOLLOWER_SILENCE);
-        follower.and_then(|(_, it)| it).is_none_or(|it| it[rendition] == index.cursor()[rendition])
+        self.follower(now).is_none_or(|it| it[rendition] == index.cursor()[rendition])
+    }
+
+    /// How far the other origin has got, if it is following this one.
+    pub fn follower(&self, now: Instant) -> Option<Cursor> {
+        self.other.filter(|&(called, _)| now - called < FOLLOWER_SILENCE)?.1
     }
 
     /// A player asks for a playlist. Returns whether it may have been with the other origin, since

@@ -146,3 +146,19 @@ fn write_groups(
     groups.dedup();
     groups.concat()
 }
+
+/// The master playlist `text`, and then its variants again as they are in the other origin's `folder`.
+/// Players turn to those when the first fail. See journal 2658.
+pub(super) fn with_backup(text: &str, folder: &str) -> String {
+    let groups = ["audio", "subtitles", "closed-captions"];
+    let copies = text.split_inclusive('\n').filter_map(|line| match line.split_once(':') {
+        Some(("#EXT-X-MEDIA" | "#EXT-X-STREAM-INF", _)) => {
+            let line = line.replace("URI=\"", &format!("URI=\"{folder}/"));
+            let rename =
+                |line: String, it| line.replace(&format!("=\"{it}\""), &format!("=\"{it}-2\""));
+            Some(groups.into_iter().fold(line, rename))
+        }
+        _ => (!line.starts_with('#')).then(|| format!("{folder}/{line}")),
+    });
+    text.to_owned() + &String::from_iter(copies)
+}

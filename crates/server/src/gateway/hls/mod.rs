@@ -43,6 +43,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -101,6 +102,8 @@ struct Shared {
     is_paid: bool,
     /// What comes before `/hls/` in its paths.
     path: String,
+    /// The origin's `HOST:PORT` and the standby's, as viewers know them.
+    pair: Option<[String; 2]>,
     index_path: PathBuf,
     is_loaded: OnceLock<()>,
     is_finished: OnceLock<()>,
@@ -141,6 +144,7 @@ impl Hls {
             authority,
             is_paid: link.paid,
             path: link.name.as_ref().map_or(String::new(), |it| format!("/{it}")),
+            pair: link.standby.clone().map(|it| [link.origin.clone(), it]),
             index_path: folder.join(saver::FILE),
             low_latency: (!link.paid).then(LowLatency::default),
             ..Shared::default()
@@ -229,6 +233,12 @@ impl Hls {
                 let is_promised = request.is_in_edge_folder || !request.caller.is_edge;
                 (it, promised.filter(|_| is_promised))
             }),
+            (None, Err(())) if is_same(folder, &self.0.state.secret.partners_folder()) => {
+                let sealed = follower::answer(name, &self.0.state).await.ok_or(Refusal::NOT_FOUND);
+                let class =
+                    self.0.state.is_copy_promised.load(Ordering::Relaxed).then_some(Class::Edge);
+                sealed.map(|it| (reply::file(SEALED, NEVER_KEEP, it.into()), class))
+            }
             (None, Err(())) => self.other((folder, name), request).await.map(|it| (it, None)),
         };
         answer.unwrap_or_else(|refusal| (refusal.into_response(), None))
@@ -240,10 +250,6 @@ impl Hls {
         request: &Request<'_>,
     ) -> Result<Response, Refusal> {
         let (shared, &Request { uri, caller, .. }) = (&self.0, request);
-        if is_same(folder, &shared.state.secret.partners_folder()) {
-            let body = follower::answer(name, &shared.state).await.map(Into::into);
-            return Ok(reply::file(SEALED, NEVER_KEEP, body.ok_or(Refusal::NOT_FOUND)?));
-        }
         if request.is_in_edge_folder && name == tally::NAME {
             self.bill(uri.query().and_then(Report::parse).ok_or(Refusal::NOT_FOUND)?);
             return Ok(Response::default());
@@ -347,11 +353,26 @@ impl Hls {
             }
             _ => None,
         };
-        let playlist = playlist.ok_or(PlayerRefusal::OffAir)?;
+        let mut playlist = playlist.ok_or(PlayerRefusal::OffAir)?;
         if is_shared {
             self.0.tally.note_playlist(file, playlist.lengths());
         }
+        if let File::Master { .. } = file
+            && let Some(site) = self.backup_for(request)
+        {
+            let folder = format!("//{site}{}{}{folder}", self.0.path, Self::PREFIX);
+            playlist = Playlist::new(master::with_backup(playlist.text(), &folder));
+        }
         Ok(playlist.into_response(request.takes_gzip || is_shared, is_shared))
+    }
+
+    /// The origin that stands by, if the player has no edge to turn to that for it, and can do so itself.
+    fn backup_for(&self, request: &Request<'_>) -> Option<&str> {
+        let pair =
+            self.0.pair.as_ref().filter(|_| request.takes_backup && !request.caller.is_edge)?;
+        self.0.state.handover.lock().follower(clock::now())?;
+        let own = self.0.state.segments.newest()[0]?.epoch;
+        Some(&pair[usize::from(!own.is_standby())])
     }
 
     fn is_first_look(&self, &Request { uri, caller, is_chromiums, .. }: &Request<'_>) -> bool {

@@ -1,5 +1,6 @@
 //! The origin's loop's side of HLS: generations in, and players' requests answered.
 
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::SyncSender;
 
 use swarmcast_media::hls::Probe;
@@ -15,6 +16,8 @@ use crate::{Egress, clock};
 
 /// MPEG-TS and HTTP add about this much.
 const FILL_OVERHEAD: f64 = 1.15;
+/// A copy that needs more than this share of the cap gets only what live viewers leave.
+const MOST_FOR_COPY: f64 = 0.2;
 
 #[derive(Default)]
 struct Rendition {
@@ -146,6 +149,19 @@ impl HlsPackager {
             .filter(|(_, it)| it.fills_edge());
         let _ = self.saver.try_send(());
         wanted.map(|(it, _)| it.rate).sum::<Rate>().scaled(FILL_OVERHEAD)
+            + self.keep_room_for_copy()
+    }
+
+    /// Returns what is kept, so that the other origin has each generation as soon as viewers do. See journal 2659.
+    fn keep_room_for_copy(&self) -> Rate {
+        let state = &self.hls.0.state;
+        let watched =
+            self.renditions.iter().zip(*state.demand.lock()).filter(|(_, it)| it.is_watched());
+        let rate = watched.map(|(it, _)| it.rate).sum::<Rate>().scaled(FILL_OVERHEAD);
+        let is_kept = state.handover.lock().follower(clock::now()).is_some()
+            && self.egress.cap().is_none_or(|cap| rate <= cap.scaled(MOST_FOR_COPY));
+        state.is_copy_promised.store(is_kept, Ordering::Relaxed);
+        if is_kept { rate } else { Rate::ZERO }
     }
 }
 

@@ -101,6 +101,10 @@ impl Playlist {
         }
     }
 
+    pub fn text(&self) -> &str {
+        str::from_utf8(&self.plain).expect("it was made from text")
+    }
+
     pub fn tagged(self, tag: Option<String>) -> Self {
         Self { tag, ..self }
     }

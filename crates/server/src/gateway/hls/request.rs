@@ -14,6 +14,8 @@ pub(in crate::gateway) struct Request<'a> {
     pub is_chromiums: bool,
     /// It may, and so must be given no dates.
     pub is_undated: bool,
+    /// Its player takes a second variant that is like the first for a backup.
+    pub takes_backup: bool,
     /// It is for an edge whose budget must hold.
     pub needs_lease: bool,
     /// It comes from an edge that is not our nginx, and so cannot ask about a player and keep one copy for all.

@@ -1,6 +1,7 @@
 //! What one stream's HLS is made from, which the origin's loop and the gateway's threads share.
 
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use swarmcast_proto::{GenerationId, Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
@@ -27,6 +28,8 @@ pub(super) struct State {
     pub segments: Segments,
     pub edges: Mutex<Edges>,
     pub demand: Mutex<[Demand; MAX_RENDITIONS]>,
+    /// The cap has room kept for the other origin's copy.
+    pub is_copy_promised: AtomicBool,
     pub rewind: OnceLock<Rewind>,
     /// A newcomer has wanted an index that was in doubt.
     pub is_settling: OnceLock<()>,
