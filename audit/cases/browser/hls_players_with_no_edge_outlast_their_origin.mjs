@@ -1,13 +1,11 @@
-// With no edge, HLS players must go on at the standby when their origin is killed, and must not mind if the standby
+// With no edge, hls.js and Shaka must go on when their origin is killed, and no player may mind if the standby
 // is killed instead. The broadcast is paid, with two renditions and two languages.
-// PLAYERS=hls.js,VLC names those that must outlast the origin.
 
 import { PLAYERS, broadcast, richClip } from "./hls_rig.mjs";
 import { finish, sleep } from "./rig.mjs";
 
 const faults = [];
-const able = (process.env.PLAYERS ?? "hls.js,Shaka").split(",");
-for (const [victim, names] of [["first", able], ["second", Object.keys(PLAYERS)]]) {
+for (const [victim, names] of [["first", ["hls.js", "Shaka"]], ["second", Object.keys(PLAYERS)]]) {
   const origins = await broadcast(richClip(), "none", ["--repackage"]);
   await sleep(10_000);
   const players = await Promise.all(names.map(async (name) => [name, await PLAYERS[name](origins.url)]));

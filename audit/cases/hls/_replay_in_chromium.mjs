@@ -15,11 +15,15 @@ const browser = await createRequire(`${resolve("web")}/`)("playwright-core").chr
 
 /** Runs in a page. */
 function notePictures() {
-  const [append, frames, decoded] = [SourceBuffer.prototype.appendBuffer, [], [0]];
-  SourceBuffer.prototype.appendBuffer = function (bytes) {
+  const [add, frames, decoded] = [MediaSource.prototype.addSourceBuffer, [], [0]];
+  function appendBuffer(bytes) {
     const marks = new TextDecoder("latin1").decode(bytes).matchAll(/numbered-picture(\d{6})/g);
-    append.call(this, bytes);
+    SourceBuffer.prototype.appendBuffer.call(this, bytes);
     frames.push(...[...marks].map((it) => Number(it[1])));
+  }
+  // Our page gives the same bytes to its buffer for sound.
+  MediaSource.prototype.addSourceBuffer = function (type) {
+    return Object.assign(add.call(this, type), type.includes("avc") && { appendBuffer });
   };
   setInterval(() => {
     const element = document.querySelector("swarmcast-player");

@@ -9,6 +9,7 @@ mod subtitles;
 
 pub use self::probe::{Description, Probe, Sound, Step};
 pub use self::segment::{Selection, Source};
+pub use crate::ts::Silence;
 
 /// Added to the timestamps of CMAF, which may begin at zero, so that the clock and the sound can lead.
 const LEAD_TICKS: i64 = crate::frame::millis(10_000);

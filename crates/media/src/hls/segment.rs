@@ -39,11 +39,21 @@ impl Source {
     /// The segment. It begins with the program's tables, and its continuity counters follow on from
     /// those of the segment before.
     pub fn transport_stream(&self, selection: Selection) -> Option<Vec<u8>> {
+        self.transport_stream_with(selection, ts::Silence::Aac)
+    }
+
+    /// The same, with this `silence` if it has no sound.
+    pub fn transport_stream_with(
+        &self,
+        selection: Selection,
+        silence: ts::Silence,
+    ) -> Option<Vec<u8>> {
         let select = |map: ts::ProgramMap, packets: &[u8], span: Option<Range<i64>>| {
             if !map.lists_video() || map.sound_streams().next().is_some() {
                 return ts::select(&map, packets, selection);
             }
-            let (map, packets) = ts::with_silence(&map, packets, span.unwrap_or_default())?;
+            let (map, packets) =
+                ts::with_silence(&map, packets, span.unwrap_or_default(), silence)?;
             ts::select(&map, &packets, selection)
         };
         if Container::of(self.keyframe()) == Container::Ts {
@@ -74,6 +84,13 @@ impl Source {
             body.splice(..0, ts::silence_before(&first, pid, span.start, due));
         }
         select(map, &ts::in_whole_cycles(&body), span)
+    }
+
+    /// For the last segment of a run that stopped at any byte. Only whole chunks of CMAF are ever used.
+    pub fn drop_unfinished(&mut self) {
+        if Container::of(self.keyframe()) == Container::Ts {
+            self.body = ts::without_unfinished(&self.body);
+        }
     }
 
     fn keyframe(&self) -> &[u8] {

@@ -35,6 +35,8 @@ mod stale;
 mod tests;
 mod timestamped;
 
+pub(crate) use self::pes_end::without_unfinished;
+pub use self::silence::Silence;
 pub(crate) use demux::{Demuxer, Program, UNLISTED};
 pub use frame_starts::{FrameStart, frame_starts};
 use framer::Framer;

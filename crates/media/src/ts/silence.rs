@@ -16,16 +16,96 @@ const PES_HEADER_BYTES: usize = 14;
 /// Ten minutes.
 const MOST_FRAMES: i64 = 28_125;
 
+/// One frame of silence in each of Dolby's codecs, as an encoder made it: 48 kHz, stereo, 32 kbit/s.
+const AC3_FRAME: &[u8] =
+    b"\x0b\x77\x3f\x11\x00\x40\x43\xe1\x06\xf0\x01\x08\x08\x08\x21\x01\x01\x04\x57\x1f\x3e\x7c\
+    \xf9\xf3\xe7\xcf\x9f\x3e\x7c\xfb\xfe\x75\x7c\xf9\xf3\xe7\xcf\x9f\x3e\x7c\xf8\xff\x9d\x5f\
+    \x3e\x7c\xf9\xf3\xe7\xcf\x9f\x3e\x32\xfe\xde\x4c\x99\x20\x00\x00\xf1\xe3\x5a\xd6\x80\x03\
+    \x5a\xc3\x00\x00\x00\x07\x8f\x1a\xd6\xb4\x00\x1a\xd6\x18\x00\x00\x00\x3c\x78\xd6\xb5\xa0\
+    \x00\xd6\xb0\xc0\x00\x00\x01\xe3\xc6\xb5\xad\x00\x06\xb5\x86\x00\x00\x00\x0f\x1e\x35\xad\
+    \x68\x00\x35\xac\x30\x00\x00\x00\x78\xf1\xad\x6b\x40\x01\xad\x60\xe4\x8e";
+const EAC3_FRAME: &[u8] =
+    b"\x0b\x77\x00\x3f\x34\x87\xc0\x00\x20\x00\x00\x00\x38\x80\x00\x04\x04\x04\x01\x01\x01\x01\
+    \x8f\x9f\x3e\x7c\xf9\xf3\xe7\xcf\x9f\x3e\x7d\xff\x3a\xbe\x7c\xf9\xf3\xe7\xcf\x9f\x3e\x7c\
+    \x7f\xce\xaf\x9f\x3e\x7c\xf9\xf3\xe7\xcf\x9f\x00\x00\x01\xde\x35\xad\x6b\x40\x01\xda\xd6\
+    \xb0\x00\x00\x3b\xc6\xb5\xad\x68\x00\x3b\x5a\xd6\x00\x00\x07\x78\xd6\xb5\xad\x00\x07\x6b\
+    \x5a\xc0\x00\x00\xef\x1a\xd6\xb5\xa0\x00\xed\x6b\x58\x00\x00\x1d\xe3\x5a\xd6\xb4\x00\x1d\
+    \xad\x6b\x00\x00\x03\xbc\x6b\x5a\xd6\x80\x03\xb5\xad\x60\x00\x00\xd5\xc4";
+
+/// The codec of the silence. Players fail if that is not the codec of the sound beside it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Silence {
+    /// AAC.
+    #[default]
+    Aac,
+    /// MP3, which stands for MP2 too.
+    Mpeg,
+    /// AC-3.
+    Ac3,
+    /// Enhanced AC-3.
+    Eac3,
+}
+
+impl Silence {
+    /// Every one, in order.
+    pub const ALL: [Self; 4] = [Self::Aac, Self::Mpeg, Self::Ac3, Self::Eac3];
+
+    /// Its codec, as in RFC 6381.
+    pub fn codec(self) -> &'static str {
+        ["mp4a.40.2", "mp4a.40.34", "ac-3", "ec-3"][self as usize]
+    }
+
+    /// Its type in a program map, and its frame.
+    fn stream(self) -> Option<(u8, Frame)> {
+        let frame = |bytes: &[u8], samples, stream_id| Frame {
+            bytes: bytes.into(),
+            samples,
+            sample_rate: 48_000,
+            stream_id,
+        };
+        Some(match self {
+            Self::Aac => (AAC_STREAM, Frame::of(&aac::Config::parse(&CONFIG)?)),
+            Self::Mpeg => {
+                (0x03, frame(&[&[0xff, 0xfb, 0x14, 0][..], &[0; 92]].concat(), 1_152, 0xc0))
+            }
+            Self::Ac3 => (0x81, frame(AC3_FRAME, 1_536, 0xbd)),
+            Self::Eac3 => (0x87, frame(EAC3_FRAME, 1_536, 0xbd)),
+        })
+    }
+}
+
+/// One of silence, which fits in a packet.
+struct Frame {
+    bytes: Vec<u8>,
+    samples: i64,
+    sample_rate: i64,
+    stream_id: u8,
+}
+
+impl Frame {
+    fn of(config: &aac::Config) -> Self {
+        let bytes = config.adts(&config.silent_frame()).expect("it is short");
+        Self {
+            bytes,
+            samples: aac::SAMPLES_PER_FRAME.into(),
+            sample_rate: config.sample_rate().into(),
+            stream_id: 0xc0,
+        }
+    }
+}
+
 /// The `map` and the `packets`, with silence throughout this `span` of ticks.
 pub(crate) fn with_silence(
     map: &ProgramMap,
     packets: &[u8],
     span: Range<i64>,
+    silence: Silence,
 ) -> Option<(ProgramMap, Vec<u8>)> {
-    let (config, (map, pid)) = (aac::Config::parse(&CONFIG)?, map.with_stream(AAC_STREAM)?);
+    let (stream_type, frame) = silence.stream()?;
+    let (map, pid) = map.with_stream(stream_type)?;
     // Every segment's frames are on one grid, so that they go on from those before.
-    let start = span.start + (-span.start).rem_euclid(ticks_in(1, &config));
-    let silence = silent_packets(&config, pid, start..span.end);
+    let start = span.start + (-span.start).rem_euclid(ticks_in(1, &frame));
+    let silence = silent_packets(&frame, pid, start..span.end);
     let (silence, mut out, mut done) = (in_whole_cycles(&silence), Vec::new(), 0);
     for (nth, silent) in silence.chunks(PACKET_BYTES).enumerate() {
         let due =
@@ -39,25 +119,25 @@ pub(crate) fn with_silence(
 /// The silence from `start` up to a track's `first` frame, which is in ADTS and `due` then.
 pub(crate) fn silence_before(first: &[u8], pid: u16, start: i64, due: i64) -> Vec<u8> {
     let Some((Some(config), _)) = aac::take_adts(&mut &first[..]) else { return Vec::new() };
-    let count = (due.saturating_sub(start) / (ticks_in(1, &config) + 1)).clamp(0, MOST_FRAMES);
-    let [start, end] = [count, 1].map(|it| due.saturating_sub(ticks_in(it, &config)));
-    silent_packets(&config, pid, start..end.midpoint(due))
+    let frame = Frame::of(&config);
+    let count = (due.saturating_sub(start) / (ticks_in(1, &frame) + 1)).clamp(0, MOST_FRAMES);
+    let [start, end] = [count, 1].map(|it| due.saturating_sub(ticks_in(it, &frame)));
+    silent_packets(&frame, pid, start..end.midpoint(due))
 }
 
 /// With a frame for each that would begin in this `span`.
-fn silent_packets(config: &aac::Config, pid: u16, span: Range<i64>) -> Vec<u8> {
-    let frame = config.adts(&config.silent_frame()).expect("it is short");
-    let times = (0..MOST_FRAMES).map(|nth| span.start.saturating_add(ticks_in(nth, config)));
+fn silent_packets(frame: &Frame, pid: u16, span: Range<i64>) -> Vec<u8> {
+    let times = (0..MOST_FRAMES).map(|nth| span.start.saturating_add(ticks_in(nth, frame)));
     let (times, mut packets) = (Vec::from_iter(times.take_while(|&it| it < span.end)), Vec::new());
-    for times in times.chunks((PAYLOAD_BYTES - PES_HEADER_BYTES) / frame.len()) {
-        let payload = pes(0xc0, times[0], times[0], &frame.repeat(times.len()));
+    for times in times.chunks((PAYLOAD_BYTES - PES_HEADER_BYTES) / frame.bytes.len()) {
+        let payload = pes(frame.stream_id, times[0], times[0], &frame.bytes.repeat(times.len()));
         write_packet(&mut packets, (pid, true, 0), &[], &payload);
     }
     packets
 }
 
-fn ticks_in(frames: i64, config: &aac::Config) -> i64 {
-    frames * i64::from(aac::SAMPLES_PER_FRAME) * TICKS_PER_S / i64::from(config.sample_rate())
+fn ticks_in(frames: i64, frame: &Frame) -> i64 {
+    frames * frame.samples * TICKS_PER_S / frame.sample_rate
 }
 
 /// From the first picture among these `packets` to where the next after them would be.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmcast_media::hls::{Description, Selection, Sound};
+use swarmcast_media::hls::{Description, Selection, Silence, Sound};
 
 use super::names::{Content, FIRST_LABEL, Label};
 
@@ -17,11 +17,21 @@ pub(super) struct Languages {
     pub subtitles: Numbered<String>,
     /// Those of CC1 to CC4.
     pub captions: Numbered<u8>,
+    /// The codec of the first sound, when there last was any.
+    #[serde(default)]
+    sound_codec: Option<String>,
+    /// There has been a time with no sound.
+    #[serde(default)]
+    was_silent: bool,
 }
 
 impl Languages {
     /// Takes the `tracks` that there are at this `date`.
     pub fn follow(&mut self, tracks: &Description, date: Duration) {
+        match tracks.sounds.first() {
+            Some(first) => self.sound_codec.clone_from(&first.codec),
+            None => self.was_silent |= *tracks != Description::default(),
+        }
         // A single sound stays with its picture, which every player can manage.
         let sounds = if tracks.sounds.len() > 1 { &tracks.sounds[..] } else { &[] };
         self.sounds.follow(sounds, date, MOST_SOUNDS);
@@ -34,9 +44,17 @@ impl Languages {
     pub fn recall(&mut self, tracks: &Description, date: Duration) {
         let mut then = Self::default();
         then.follow(tracks, date);
+        self.was_silent |= then.was_silent;
+        self.sound_codec = self.sound_codec.take().or(then.sound_codec);
         self.sounds.recall(then.sounds, date);
         self.subtitles.recall(then.subtitles, date);
         self.captions.recall(then.captions, date);
+    }
+
+    /// What a newcomer is to be given where there is no sound. See journal 2661.
+    pub fn silence(&self) -> Silence {
+        let codec = self.sound_codec.as_deref().filter(|_| self.was_silent);
+        Silence::ALL.into_iter().find(|it| Some(it.codec()) == codec).unwrap_or_default()
     }
 
     /// Whether there may be a playlist of this `content`.

@@ -34,8 +34,9 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
     if let [default, _, ..] = &leader.heading.description.sounds[..] {
         separate.sort_by_key(|(_, it)| it.language != default.language);
     }
+    let silence = languages.silence();
     let playlist = |rendition, content| File::Playlist {
-        track: Track { rendition, content },
+        track: Track { rendition, content, silence },
         target,
         is_replay: index.is_replay,
         edition: index.edition_to_join(),
@@ -52,7 +53,10 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
     for (rendition, timeline) in listed {
         let own = &timeline.heading.description;
         let (content, sounds) = match (&separate[..], &own.sounds[..]) {
-            ([], []) => (Content::Muxed, vec![Sound::silence()]),
+            ([], []) => (
+                Content::Muxed,
+                vec![Sound { codec: Some(silence.codec().into()), ..Sound::silence() }],
+            ),
             ([], own) => (Content::Muxed, own.to_vec()),
             (all, _) => (Content::Picture, all.iter().map(|&(_, it)| it.clone()).collect()),
         };

@@ -574,7 +574,7 @@ impl Hls {
     }
 
     fn recipe(&self, folder: &str, (track, first, count): (Track, u64, u8)) -> Option<Recipe> {
-        let (state, Track { rendition, content }) = (&self.0.state, track);
+        let (state, Track { rendition, content, silence }) = (&self.0.state, track);
         let is_its = |epoch: &Epoch| {
             let numbers = Secret::folder_numbers(*epoch, content, (first, count));
             epoch.rendition == rendition && is_same(folder, &state.secret.segment_folder(numbers))
@@ -591,6 +591,13 @@ impl Hls {
             (piece.epoch(), (piece.keyframe, piece.seqs.start..last.seqs.end))
         };
         let timeline = &state.index.borrow().timelines[usize::from(rendition)];
-        Some(Recipe { epoch, keyframe, seqs, tracks: Tracks::of(content, &timeline.languages()) })
+        let is_cut_short = count == 0 && first & names::CUT_SHORT != 0;
+        Some(Recipe {
+            epoch,
+            keyframe,
+            seqs,
+            is_cut_short,
+            tracks: Tracks::of(content, silence, &timeline.languages()),
+        })
     }
 }

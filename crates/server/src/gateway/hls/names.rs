@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
+use swarmcast_media::hls::Silence;
 use swarmcast_proto::{Epoch, MAX_RENDITIONS, SigningKey};
 
 use super::pieces::{Address, Piece, TARGETS};
@@ -11,6 +12,8 @@ use crate::Seal;
 
 /// So many pieces share a folder, which lets a long playlist compress. It is about a minute.
 const PIECES_PER_FOLDER: u64 = 32;
+/// The bit in the name of a rebuilt segment for [`Piece::is_cut_short`].
+pub(super) const CUT_SHORT: u64 = 1 << 15;
 
 /// A number of up to seven digits that follows from a track's language alone.
 pub(super) type Label = u32;
@@ -40,6 +43,8 @@ impl Content {
 pub(super) struct Track {
     pub rendition: u8,
     pub content: Content,
+    /// What its segments have where the stream has no sound.
+    pub silence: Silence,
 }
 
 impl fmt::Display for Track {
@@ -50,12 +55,15 @@ impl fmt::Display for Track {
             Content::Picture => write!(f, "v{rendition}"),
             Content::Sound(nth) => write!(f, "a{rendition}_{nth}"),
             Content::Subtitles(nth) => write!(f, "s{rendition}_{nth}"),
-        }
+        }?;
+        if self.silence == Silence::Aac { Ok(()) } else { write!(f, "x{}", self.silence as u8) }
     }
 }
 
 impl Track {
     fn parse(text: &str) -> Option<Self> {
+        let (text, silence) = text.split_once('x').unwrap_or((text, "0"));
+        let silence = *Silence::ALL.get(silence.parse::<usize>().ok()?)?;
         let (kind, rest) = text.split_at_checked(1)?;
         let (rendition, nth) = rest.split_once('_').unwrap_or((rest, "0"));
         let content = match (kind, nth.parse().ok()?) {
@@ -66,7 +74,7 @@ impl Track {
             _ => return None,
         };
         let rendition = rendition.parse().ok().filter(|&it| usize::from(it) < MAX_RENDITIONS)?;
-        Some(Self { rendition, content })
+        Some(Self { rendition, content, silence })
     }
 
     pub fn has_picture(self) -> bool {
@@ -154,20 +162,27 @@ pub(super) fn segment_name<'a>(pieces: impl Iterator<Item = &'a Piece> + Clone) 
     let (first, last) = pieces.clone().next().zip(pieces.clone().last()).expect("it has a piece");
     let is_rebuilt = pieces.clone().any(|it| it.address == Address::Rebuilt);
     match (first.address, pieces.count() as u8) {
-        (Address::Listed, count) => (first.number(), count),
+        (Address::Listed, count) if !is_rebuilt => (first.number(), count),
         (Address::Renumbered(number), count) if !is_rebuilt => (number, count),
         _ => {
             let Range { start, end } = first.seqs.start..last.seqs.end;
             let [lead_in, len] =
                 [start - first.keyframe, end - start].map(|it| u64::from(it as u16));
-            (u64::from(start) << 32 | lead_in << 16 | len, 0)
+            (
+                u64::from(start) << 32
+                    | lead_in << 16
+                    | len
+                    | if last.is_cut_short { CUT_SHORT } else { 0 },
+                0,
+            )
         }
     }
 }
 
 /// The keyframe and the generations of the segment whose name has this `first`, and a `count` of 0.
 pub(super) fn generations_in(first: u64) -> Option<(u32, Range<u32>)> {
-    let (start, lead_in, len) = ((first >> 32) as u32, (first >> 16) as u16, first as u16);
+    let (start, lead_in, len) =
+        ((first >> 32) as u32, (first >> 16) as u16, (first & !CUT_SHORT) as u16);
     Some((start.checked_sub(lead_in.into())?, start..start.checked_add(len.into())?))
 }
 

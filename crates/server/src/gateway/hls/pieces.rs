@@ -42,6 +42,9 @@ pub(super) struct Piece {
     /// Its timestamps do not go on from those of the generation before it.
     #[serde(default)]
     pub follows_break: bool,
+    /// Its run stopped with it, perhaps within a picture.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut_short: bool,
     #[serde(default)]
     pub address: Address,
     /// It fills a gap in the playlists of this other rendition.

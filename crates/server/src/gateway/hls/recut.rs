@@ -105,7 +105,8 @@ impl Recuts {
         let date = |time: TimeDelta| {
             Duration::from_millis((group.date - group.time + time).as_millis() as u64)
         };
-        Some(self.0.entry(key).or_insert(cut(&generations, seqs.start, date)))
+        let is_cut_short = !group.is_whole && seqs.end == seqs_of(&group).end;
+        Some(self.0.entry(key).or_insert(cut(&generations, seqs.start, is_cut_short, date)))
     }
 }
 
@@ -113,6 +114,7 @@ impl Recuts {
 pub(super) fn cut(
     generations: &[Generation],
     start: u32,
+    is_cut_short: bool,
     date_of: impl Fn(TimeDelta) -> Duration,
 ) -> Recut {
     let (mut probe, mut cutter, mut cuts) = (Probe::default(), Cutter::default(), Vec::new());
@@ -133,7 +135,9 @@ pub(super) fn cut(
         |Cut { piece, follows_break }| Piece { follows_break, address: Address::Rebuilt, ..piece };
     let description = probe.description().cloned();
     let cuts = cuts.into_iter().chain(cutter.finish()).filter(|_| description.is_some());
-    Recut { pieces: cuts.map(piece).collect(), description }
+    let mut pieces = Vec::from_iter(cuts.map(piece));
+    pieces.last_mut().into_iter().for_each(|it| it.is_cut_short = is_cut_short);
+    Recut { pieces, description }
 }
 
 fn seqs_of(group: &Group) -> Range<u32> {

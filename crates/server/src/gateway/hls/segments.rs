@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hyper::body::Bytes;
 use parking_lot::Mutex;
-use swarmcast_media::hls::{Selection, Source};
+use swarmcast_media::hls::{Selection, Silence, Source};
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
 use tokio::sync::{OnceCell, watch};
 
@@ -34,22 +34,23 @@ pub(super) struct Recipe {
     pub epoch: Epoch,
     pub keyframe: u32,
     pub seqs: Range<u32>,
+    pub is_cut_short: bool,
     pub tracks: Tracks,
 }
 
 /// What a segment has of its generations.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Tracks {
-    Media(Selection),
+    Media(Selection, Silence),
     Subtitles(Label),
 }
 
 impl Tracks {
-    pub fn of(content: Content, languages: &Languages) -> Self {
+    pub fn of(content: Content, silence: Silence, languages: &Languages) -> Self {
         match content {
-            Content::Muxed => Self::Media(Selection::All),
-            Content::Picture => Self::Media(Selection::Picture),
-            Content::Sound(label) => Self::Media(languages.selection(label)),
+            Content::Muxed => Self::Media(Selection::All, silence),
+            Content::Picture => Self::Media(Selection::Picture, silence),
+            Content::Sound(label) => Self::Media(languages.selection(label), silence),
             Content::Subtitles(label) => Self::Subtitles(languages.subtitles.resolve(label)),
         }
     }
@@ -59,9 +60,9 @@ impl Recipe {
     /// What it counts for of its generations. The tracks that one player takes add up to about one.
     fn share(&self) -> f64 {
         match self.tracks {
-            Tracks::Media(Selection::All) => 1.0,
-            Tracks::Media(Selection::Picture) => 0.9,
-            Tracks::Media(_) => 0.08,
+            Tracks::Media(Selection::All, _) => 1.0,
+            Tracks::Media(Selection::Picture, _) => 0.9,
+            Tracks::Media(..) => 0.08,
             Tracks::Subtitles(_) => 0.02,
         }
     }
@@ -93,9 +94,14 @@ impl Recipe {
             generations.split_at_checked((self.seqs.start - self.keyframe) as usize)?;
         let joined =
             |some: &[Generation]| Vec::from_iter(some.iter().map(Generation::bytes)).concat();
-        let source = Source { lead_in: joined(lead_in), body: joined(body) };
+        let mut source = Source { lead_in: joined(lead_in), body: joined(body) };
+        if self.is_cut_short {
+            source.drop_unfinished();
+        }
         match &self.tracks {
-            Tracks::Media(selection) => source.transport_stream(*selection).map(Bytes::from),
+            Tracks::Media(selection, silence) => {
+                source.transport_stream_with(*selection, *silence).map(Bytes::from)
+            }
             Tracks::Subtitles(label) => {
                 Some(source.subtitles(|it| it.to_owned().label(0) == *label).into())
             }

@@ -49,8 +49,9 @@ fn list(
     let mut held = (last.address == Address::Listed).then(|| read(keyframe))?;
     let is_sent_again =
         |it: &Generation| picture.is_some() && it.manifest().picture_id() == picture;
-    held.truncate(held.iter().position(is_sent_again).unwrap_or(held.len()));
-    let pieces = recut::cut(&held, last.seqs.end, |_| last.end()).pieces;
+    let sent_again = held.iter().position(is_sent_again);
+    held.truncate(sent_again.unwrap_or(held.len()));
+    let pieces = recut::cut(&held, last.seqs.end, sent_again.is_none(), |_| last.end()).pieces;
     pieces.first()?;
     state.index.send_modify(|index| {
         if index.timelines[rendition].pieces.back() == Some(&last) {
@@ -92,6 +93,12 @@ mod tests {
             assert_eq!(
                 Vec::from_iter(index.timelines[0].pieces.iter().map(|it| it.seqs.clone())),
                 listed
+            );
+            let last_two = index.timelines[0].pieces.range(listed.len() - 2..);
+            let (first, count) = super::super::names::segment_name(last_two);
+            assert_eq!(
+                (first & super::super::names::CUT_SHORT != 0, count),
+                (next_picture == 99, 0)
             );
         }
     }

@@ -50,7 +50,7 @@ pub(super) fn media_of_edition(
     target: usize,
     edition: u64,
 ) -> String {
-    let track = Track { rendition, content: Content::Muxed };
+    let track = Track { rendition, content: Content::Muxed, silence: Default::default() };
     playlist::write(index, (&Secret::default(), |_| true), track, (target, 0, edition), false)
         .unwrap_or_default()
 }
@@ -147,7 +147,7 @@ fn a_segment_that_died_with_its_origin_is_soon_no_longer_listed() {
     let lost = index.timelines[0].pieces.iter().last().unwrap().date;
     run.send(&mut index, &[20; 4]);
     let holds = |piece: &super::index::Piece| piece.date != lost;
-    let track = Track { rendition: 0, content: Content::Muxed };
+    let track = Track { rendition: 0, content: Content::Muxed, silence: Default::default() };
     let listed =
         playlist::write(&index, (&Secret::default(), holds), track, (0, 0, 0), false).unwrap();
     let mut since = segments(&media(&index, 0, 0));
@@ -294,7 +294,7 @@ fn a_segment_of_the_window_that_died_with_its_origin_is_marked_as_a_gap() {
     Run::new(1, 0, 0).send(&mut index, &[20; 6]);
     Run::new(2, 0, 12).send(&mut index, &[20; 3]);
     let holds = |piece: &super::index::Piece| piece.run.1 == 2 || piece.seqs.start < 60;
-    let track = Track { rendition: 0, content: Content::Muxed };
+    let track = Track { rendition: 0, content: Content::Muxed, silence: Default::default() };
     let text = playlist::write(&index, (&Secret::default(), holds), track, (0, 0, 0), false);
     let gaps = Vec::from_iter(text.unwrap().split_inclusive(".ts\n").map(|it| it.contains("-GAP")));
     assert_eq!(gaps, [false, false, false, true, true, false, false]);
@@ -412,4 +412,57 @@ fn a_replays_master_playlist_describes_all_of_it_and_each_language_keeps_its_num
     assert_eq!(Vec::from_iter(french.flatten()), ["\"a0_53784-6.m3u8\"", "\"s0_5236507-6.m3u8\""]);
     let wanted = Selection::Language { code: *b"fra", nth: 0, unlabelled: 1 };
     assert_eq!(index.timelines[0].languages().selection(53_784), wanted);
+}
+
+/// The master playlist of a stream whose sound has had these `codecs` in turn, and its track as it is named there.
+fn master_after(codecs: &[Option<&str>]) -> (String, Track) {
+    let (mut index, mut run) = (Index::default(), Run::new(1, 0, 0));
+    for codec in codecs {
+        let sounds =
+            Vec::from_iter(codec.map(|it| Sound { codec: Some(it.into()), ..Sound::silence() }));
+        let description = Description { codec: Some("avc1".into()), sounds, ..Default::default() };
+        let languages = index.timelines[0].languages();
+        index.apply(Record::Heading(0, Heading { description, languages, ..Heading::default() }));
+        run.send(&mut index, &[20; 4]);
+    }
+    let text = master::write(&index, 0).unwrap();
+    let Ok(File::Playlist { track, .. }) = text.lines().last().unwrap().parse() else { panic!() };
+    (text, track)
+}
+
+#[test]
+fn silence_is_in_the_codec_of_the_sound_that_came_before_or_after_it() {
+    for codecs in [[None, Some("ac-3")], [Some("ac-3"), None]] {
+        let (text, track) = master_after(&codecs);
+        assert!(text.contains("\"avc1,ac-3\"") && track.silence.codec() == "ac-3", "{text}");
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_player_that_joined_before_a_silence_gets_it_in_its_own_codec() {
+    assert!(master_after(&[Some("ac-3")]).1.silence.codec() == "ac-3", "known issue");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_language_is_named_by_its_shortest_code() {
+    let mut index = Index::default();
+    Run::new(1, 0, 0).send(&mut index, &[20; 4]);
+    let sounds = ["eng", "fra"].map(|it| Sound { language: it.into(), ..Sound::silence() }).into();
+    let description = Description { sounds, ..Default::default() };
+    index.apply(Record::Heading(0, Heading { description, ..Heading::default() }));
+    assert!(master::write(&index, 0).unwrap().contains("LANGUAGE=\"en\""), "known issue");
+}
+
+#[test]
+fn a_backup_variant_takes_its_sound_from_the_other_origin_too() {
+    let variant = |group: &str, folder: &str| {
+        format!(
+            "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{group}\",URI=\"{folder}a.m3u8\"\n\
+             #EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"{group}\"\n{folder}v.m3u8\n"
+        )
+    };
+    let own = format!("#EXTM3U\n#EXT-X-VERSION:3\n{}", variant("audio", ""));
+    assert_eq!(master::with_backup(&own, "//b/hls/p"), own + &variant("audio-2", "//b/hls/p/"));
 }
