@@ -62,7 +62,7 @@ export class RewindGate {
    */
   showState(live = this.#live) {
     this.#live = live;
-    if (this.#sought !== undefined) this.seek(this.#sought);
+    this.#beginAtSought();
     const [state, detail] = this.rewinder?.stateBeside(live) ?? live;
     this.#session.showState(state, detail);
   }
@@ -71,6 +71,13 @@ export class RewindGate {
   seek(time) {
     this.#sought = this.rewinder?.timeline ? undefined : time;
     this.rewinder?.seek(time);
+  }
+
+  #beginAtSought() {
+    const time = this.#sought;
+    if (time === undefined || !this.rewinder?.timeline) return;
+    this.#sought = undefined;
+    this.rewinder.beginAt(time);
   }
 
   async lookForReplay() {
@@ -91,7 +98,15 @@ export class RewindGate {
    * @param {import("./rewind/stage.js").Call} call
    */
   #take(call) {
-    if (this.rewinder) return this.rewinder.takeLive(call);
+    if (!this.rewinder) this.#hold(call);
+    const isTaken = this.rewinder?.takeLive(call);
+    // Whoever has asked to begin earlier is not shown the score first.
+    const isEarly = this.#isWanted && Number.isFinite(this.#sought);
+    return isTaken || (isEarly && !/^(appendInit|set)/.test(call[0]));
+  }
+
+  /** @param {import("./rewind/stage.js").Call} call */
+  #hold(call) {
     if (call[0] === "keep" && !this.#isWanted) {
       this.#isWanted = true;
       setTimeout(() => this.#load(), this.#sought === undefined ? LOAD_DELAY_MS : 0);
@@ -100,8 +115,6 @@ export class RewindGate {
     // The core gives an initialisation segment only when it changes.
     if (!this.#isWanted || this.#early.length > MOST_EARLY_CALLS)
       this.#early = this.#early.filter(([name]) => name === "appendInit").slice(-1);
-    // Whoever has asked to begin earlier is not shown the score first.
-    return this.#isWanted && Number.isFinite(this.#sought) && !/^(appendInit|set)/.test(call[0]);
   }
 
   async #load() {

@@ -194,7 +194,9 @@ export class Playback {
     const isSettled = this.#stage.isIdle && performance.now() > this.#fedAt + SETTLING_MS;
     // Sound may be a second or more behind its picture in the stream, and an element needs both.
     if (isSettled && (this.#fed?.date ?? 0) < this.#date + READ_AHEAD_S) this.#feed(Infinity, 4);
-    const hasAll = isSettled && (this.#queue.length === 0 || this.#next !== undefined);
+    // Near live video the queue is often empty, though more is about to come.
+    const isQuiet = this.#isRead || performance.now() > this.#fedAt + RECOVERY_MS;
+    const hasAll = isSettled && ((this.#queue.length === 0 && isQuiet) || this.#next !== undefined);
     this.#hasStarted = (isThere || hasAll) && this.#stage.seek(this.#date);
     if (this.#hasStarted) this.#stage.reveal();
   }

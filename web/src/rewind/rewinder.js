@@ -37,6 +37,8 @@ const SHORT_PAUSE_MS = 1000;
 const OVERLAP_S = 0.2;
 /** To seek this near to live is to go live. */
 const NEAR_LIVE_S = 1;
+/** A session opens at a keyframe, so its timeline may at first end this many seconds short of live. */
+const CATCHING_UP_S = 10;
 /** A seek back into a gap that ended under this many seconds ago goes as far before the gap. */
 const LEAST_STEP_S = 5;
 /** What a live player has in hand, in seconds. */
@@ -220,6 +222,16 @@ export class Rewinder {
       return crosses;
     };
     this.#playFrom(sought, sought < timeline.position ? stepBack : undefined);
+  }
+
+  /**
+   * A seek that was made before there was a timeline, as to where the last session left off.
+   * @param {number} date
+   */
+  beginAt(date) {
+    const [beyond, isOnAir] = [date - this.#end, !this.#isOver && !this.#denial];
+    if (isOnAir && beyond > -NEAR_LIVE_S && beyond < CATCHING_UP_S) this.#playFrom(date);
+    else this.seek(date);
   }
 
   /** No server has the stream any more. */

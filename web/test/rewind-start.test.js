@@ -1,0 +1,91 @@
+// A session that is to begin where the last one left off, with no browser.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { buildSync } from "esbuild";
+import { Rewinder } from "../src/rewind/rewinder.js";
+
+// The gate imports files that only a bundler can read.
+const { outputFiles } = buildSync({
+  entryPoints: [fileURLToPath(new URL("../src/rewind-gate.js", import.meta.url))],
+  ...{
+    bundle: true,
+    write: false,
+    format: "esm",
+    loader: { ".wasm": "empty", ".gz": "empty", ".css": "text", ".html": "text" },
+  },
+});
+const { RewindGate } = await import(
+  `data:text/javascript,${encodeURIComponent(outputFiles[0].text)}`
+);
+
+globalThis.location = new URL("https://site.example/");
+
+/** Its stream has eight generations a second, and opens at a keyframe that is dated 100. */
+function sessionAt(t, date) {
+  const [ending, ignore] = [new AbortController(), () => {}];
+  t.after(() => ending.abort());
+  const seen = { liveVideo: 0, resumptions: 0, bufferedS: 0 };
+  const buffered = { length: 1, start: () => 0, end: () => seen.bufferedS };
+  const video = Object.assign(new EventTarget(), { buffered, animate: ignore, currentTime: 0 });
+  const player = {
+    ...{ setMaxDelay: ignore, restart: ignore, bufferLevel: 0 },
+    timeAt: (position) => 100 + position,
+    resume: () => seen.resumptions++,
+  };
+  const session = {
+    ...{ video, player, signal: ending.signal, showState: ignore, swarmStats: ignore },
+    settings: () => ({}),
+  };
+  const gate = new RewindGate(session);
+  const live = gate.wrap({ appendChunk: () => seen.liveVideo++, playOld: ignore });
+  gate.seek(date);
+  // A generation with no date shows only that the stream can be rewound.
+  live.keep(new Uint8Array(1), "1-a/0", -1, 0);
+  gate.rewinder = new Rewinder(
+    { restart: ignore, show: ignore, servers: () => "" },
+    session,
+    ignore,
+  );
+  let seq = 0;
+  const bringUntil = (until) => {
+    for (; 100 + seq / 8 <= until; seq++) {
+      live.keep(new Uint8Array(1), "1-a/0", seq, seq / 8, seq ? undefined : 100);
+      live.appendChunk(new Uint8Array(1), seq === 0);
+    }
+    gate.showState();
+  };
+  return { rewinder: gate.rewinder, video, seen, bringUntil };
+}
+
+test("no live video reaches the element before the place that was sought", (t) => {
+  const { seen, bringUntil } = sessionAt(t, 101);
+  bringUntil(104);
+  assert.equal(seen.liveVideo, 0);
+});
+
+test("a place that the new session has only just reached is kept, but one far ahead is live", (t) => {
+  const [near, far] = [sessionAt(t, 101), sessionAt(t, 1000)];
+  [near, far].forEach((it) => it.bringUntil(101));
+  const { isLive, position } = near.rewinder.timeline;
+  assert.deepEqual([isLive, position, near.seen.resumptions], [false, 101, 0]);
+  assert(far.rewinder.timeline.isLive);
+});
+
+test("an element that is slow to take its video in is not started short of the place", async (t) => {
+  let now = 1;
+  t.mock.method(performance, "now", () => now);
+  const { video, seen, bringUntil } = sessionAt(t, 101.5);
+  const step = async () => {
+    await sleep(0);
+    now += 200;
+    video.dispatchEvent(new Event("timeupdate"));
+  };
+  bringUntil(104);
+  for (let nth = 0; nth < 6; nth++) await step();
+  seen.bufferedS = 4;
+  await step();
+  assert.equal(video.currentTime.toFixed(1), "1.5");
+});
