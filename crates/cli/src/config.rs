@@ -58,7 +58,7 @@ fn additions(
     running: &str,
     given: &ArgMatches,
 ) -> Result<Vec<OsString>> {
-    let mut added = Vec::new();
+    let (mut added, mut positional) = (Vec::new(), Vec::new());
     for (name, table) in file {
         // One file serves every platform, though Windows has no servers.
         if cfg!(windows) && name != running {
@@ -76,11 +76,14 @@ fn additions(
                 && !words.is_empty()
                 && !is_overridden(command, option, given)?
             {
-                added.extend(words.into_iter().map(OsString::from));
+                let list = if option.is_positional() { &mut positional } else { &mut added };
+                list.extend(words.into_iter().map(OsString::from));
             }
         }
     }
-    Ok(added)
+    // A flag whose value is optional would otherwise take the first of these for that.
+    added.extend((!positional.is_empty()).then(|| "--".into()));
+    Ok([added, positional].concat())
 }
 
 fn options(command: &Command) -> impl Iterator<Item = &Arg> {
@@ -179,8 +182,20 @@ mod tests {
         let added = |arguments| expanded(file, arguments).unwrap();
         assert_eq!(added("origin"), "--cap=5Mbit --data=here --tracker=a:1 --tracker=b:2");
         assert_eq!(added("origin --cap 1Mbit --tracker c:3"), "--data=here");
-        assert_eq!(added("watch"), "there --no-upload");
-        assert_eq!(added("watch --max-upload 1Mbit"), "there");
+        assert_eq!(added("watch"), "--no-upload -- there");
+        assert_eq!(added("watch --max-upload 1Mbit"), "-- there");
+    }
+
+    #[test]
+    fn the_files_link_is_not_taken_for_the_name_of_a_player() {
+        let link = format!("swarmcast://{}@127.0.0.1:9", "ab".repeat(32));
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        fs::write(&path, format!("[watch]\nlink = '{link}'")).unwrap();
+        let given = ["swarmcast", "watch", "--config", path.to_str().unwrap(), "--player"];
+        let all = expand(&program(), given.map(OsString::from).into()).unwrap();
+        let matches = program().try_get_matches_from(all).unwrap();
+        let player = matches.subcommand().unwrap().1.get_raw("player").unwrap();
+        assert_eq!(Vec::from_iter(player), ["any"]);
     }
 
     #[test]
