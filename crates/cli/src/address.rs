@@ -34,12 +34,20 @@ pub fn cannot_listen(address: SocketAddr, flag: &str, error: &io::Error) -> anyh
 
 /// Where others can reach a socket bound to `bound`, as far as this host can tell.
 pub fn reachable(bound: SocketAddr) -> SocketAddr {
-    let (far_away, loopback): (IpAddr, IpAddr) = match bound.ip() {
+    reachable_by(bound, |far| local_ip_towards((far, bound.port()).into()).ok())
+}
+
+/// `route` gives this host's address on the way to another, if there is a way.
+fn reachable_by(bound: SocketAddr, route: impl Fn(IpAddr) -> Option<IpAddr>) -> SocketAddr {
+    let ip = match bound.ip() {
         ip if !ip.is_unspecified() => return bound,
-        IpAddr::V4(_) => (FAR_AWAY[0], Ipv4Addr::LOCALHOST.into()),
-        IpAddr::V6(_) => (FAR_AWAY[1], Ipv6Addr::LOCALHOST.into()),
+        IpAddr::V4(_) => route(FAR_AWAY[0]).unwrap_or(Ipv4Addr::LOCALHOST.into()),
+        // Except on Windows, such a socket takes IPv4 too.
+        IpAddr::V6(_) => route(FAR_AWAY[1])
+            .or_else(|| route(FAR_AWAY[0]).filter(|_| cfg!(unix)))
+            .unwrap_or(Ipv6Addr::LOCALHOST.into()),
     };
-    (local_ip_towards((far_away, bound.port()).into()).unwrap_or(loopback), bound.port()).into()
+    (ip, bound.port()).into()
 }
 
 /// What viewers know a server as, given its `--advertise` and the address that it is `bound` to.
@@ -75,6 +83,13 @@ pub fn explain(error: BootstrapError) -> anyhow::Error {
 #[cfg(all(test, unix))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_server_on_both_families_with_no_route_for_ipv6_goes_by_its_ipv4_address() {
+        let own = IpAddr::from([192, 0, 2, 7]);
+        let found = reachable_by("[::]:7351".parse().unwrap(), |far| far.is_ipv4().then_some(own));
+        assert_eq!(found, (own, 7351).into());
+    }
 
     #[test]
     fn a_server_knows_its_own_name_by_the_address_and_the_port() {
