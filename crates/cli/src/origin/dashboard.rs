@@ -82,6 +82,7 @@ impl Flow {
             _ if pipeline.has_ended => Self::Ending,
             _ if pipeline.is_disk_slow => Self::SlowDisk,
             Rate::ZERO if !pipeline.has_input => Self::NoInput,
+            _ if pipeline.has_padding && !pipeline.has_input => Self::NoInput,
             _ if pipeline.is_too_old => Self::TooOld,
             _ if input > snapshot.cap => Self::OverCap,
             _ if !is_active && pipeline.disk_fault.is_some() => Self::CannotRecord,

@@ -105,6 +105,12 @@ pub(crate) fn keyframe_shape(keyframe: &[u8]) -> Option<PictureShape> {
     }
 }
 
+/// Whether `bytes` are null packets, and nothing else.
+pub fn is_padding(bytes: &[u8]) -> bool {
+    let (packets, rest) = bytes.as_chunks();
+    rest.is_empty() && packets.iter().all(|it| it[0] == SYNC && Packet(it).pid() == NULL_PID)
+}
+
 /// The packets that are not padding.
 pub(crate) fn without_padding(packets: &[u8]) -> Vec<u8> {
     let kept = packets.as_chunks().0.iter().filter(|it| Packet(it).pid() != NULL_PID);

@@ -1,6 +1,6 @@
 //! One stream's way through a server: from its input to the origin, to the log, and to the gateway.
 
-use swarmcast_media::{Damage, Part, picture_height};
+use swarmcast_media::{Damage, Part, picture_height, ts};
 use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::wire::manifest_fields::REWIND_FROM_S;
 use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
@@ -35,6 +35,8 @@ pub struct Pipeline {
     declared_rates: [Option<DeclaredRate>; MAX_RENDITIONS],
     read_bytes: u64,
     arrivals: Arrivals,
+    /// Those of null packets, which are kept apart.
+    padding: Arrivals,
 }
 
 impl Pipeline {
@@ -59,6 +61,7 @@ impl Pipeline {
             bitrates,
             declared_rates: Default::default(),
             read_bytes: 0,
+            padding: Arrivals::default(),
             arrivals: Arrivals::default(),
         }
     }
@@ -152,7 +155,8 @@ impl Pipeline {
         let Part { rendition, came, ref bytes, keyframe, frames, .. } = *part;
         origin.ingest_frames(clock::now(), rendition, came, bytes, keyframe, frames);
         self.read_bytes += bytes.len() as u64;
-        self.arrivals.note(clock::now());
+        let arrivals = if ts::is_padding(bytes) { &mut self.padding } else { &mut self.arrivals };
+        arrivals.note(clock::now());
     }
 
     /// Tells the origin the height and the declared rate of the rendition that `keyframe` is in.
@@ -230,6 +234,7 @@ impl Pipeline {
             has_ended: self.ingest.is_none(),
             read_bytes: self.read_bytes,
             has_input: self.arrivals.is_flowing(clock::now()),
+            has_padding: self.padding.is_flowing(clock::now()),
             encoders: self.ingest.as_ref().and_then(Ingest::encoders),
             damage: self.damage,
             input_lag: self.ingest.as_ref().and_then(Ingest::lag),

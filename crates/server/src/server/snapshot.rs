@@ -63,6 +63,8 @@ pub struct PipelineSnapshot {
     pub read_bytes: u64,
     /// More have come lately, or its next fragment is not yet overdue.
     pub has_input: bool,
+    /// Null packets are coming. They count in the rate, but are not input.
+    pub has_padding: bool,
     /// How many encoders are connected, if it takes any by SRT or RTMP.
     pub encoders: Option<usize>,
     /// What was lost of the bytes.
