@@ -55,10 +55,11 @@ fn parse_network(text: &str) -> Result<IpNet, &'static str> {
     network.or(Err("write an address or a network, such as 127.0.0.1 or 10.0.0.0/8"))
 }
 
-/// A server's certificate, if it is to have one. [`Args::open`] gets it and keeps it fresh.
+/// A server's certificate, if it is to have one. [`Args::open`] keeps it fresh.
 pub struct Certificate {
     pub tls: Option<Tls>,
     acme: Option<AcmeConfig>,
+    files: Option<CertificateFiles>,
 }
 
 impl Args {
@@ -87,9 +88,17 @@ impl Args {
     }
 
     /// With `acme`, the server gets its own.
-    pub fn certificate(&self, acme: Option<AcmeConfig>) -> Certificate {
-        let tls = (acme.is_some() || self.tls_cert.is_some()).then(Tls::without_certificate);
-        Certificate { tls, acme }
+    pub fn has_certificate(&self, acme: Option<&AcmeConfig>) -> bool {
+        acme.is_some() || self.tls_cert.is_some()
+    }
+
+    /// Loads the one on disk for `name`. That comes before any listener, or its first callers would be refused.
+    pub fn certificate(&self, name: &str, acme: Option<AcmeConfig>) -> Result<Certificate> {
+        let tls = self.has_certificate(acme.as_ref()).then(Tls::without_certificate);
+        if let Some((acme, tls)) = acme.as_ref().zip(tls.as_ref()) {
+            Acme::install_stored(acme, tls);
+        }
+        Ok(Certificate { files: self.load_certificate(name, &tls)?, tls, acme })
     }
 
     /// Opens a gateway on the socket's port number. Viewers know this host as `name`.
@@ -98,12 +107,11 @@ impl Args {
         socket: &mut WebRtc,
         name: &str,
         (link, objects): (&StreamUrl, Option<Objects>),
-        Certificate { tls, acme }: Certificate,
+        Certificate { tls, acme, files }: Certificate,
         status: &Status,
     ) -> Result<Renewals> {
         let bound = socket.beneath().local_addr()?;
-        let (files, page) = (self.load_certificate(name, &tls)?, self.load_page(link)?);
-        let page = match page {
+        let page = match self.load_page(link)? {
             Some(page) if objects.as_ref().is_some_and(|it| it.status.serves_hls) => {
                 Some(page.using_hls()?)
             }

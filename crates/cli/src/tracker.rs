@@ -76,7 +76,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Tracking on {name}"));
-    let certificate = args.browsers.certificate(None);
+    let certificate = args.browsers.certificate(&name, None)?;
     let mut renewals =
         args.browsers.open(&mut socket, &name, (&args.link, None), certificate, &status)?;
     let kernel_limit = KernelLimit::start(vec![bound], args.cap, None);

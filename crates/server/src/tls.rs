@@ -71,10 +71,14 @@ impl Tls {
         Ok(())
     }
 
+    /// That of the certificate in use.
+    pub(crate) fn validity(&self) -> Option<Validity> {
+        *self.certificates.validity.lock()
+    }
+
     /// A warning, if the certificate in use has expired.
     pub fn expiry_warning(&self) -> Option<Warning> {
-        let validity = *self.certificates.validity.lock();
-        let expiry = validity.filter(|it| it.has_expired(SystemTime::now()))?.expiry();
+        let expiry = self.validity().filter(|it| it.has_expired(SystemTime::now()))?.expiry();
         let text = format!(
             "Browsers cannot watch until the certificate is renewed. It expired at {expiry}."
         );

@@ -148,7 +148,7 @@ impl ServerArgs {
     }
 
     pub fn has_certificate(&self) -> bool {
-        self.browsers.certificate(self.domain.acme(&self.data)).tls.is_some()
+        self.browsers.has_certificate(self.domain.acme(&self.data).as_ref())
     }
 
     pub fn max_delay(&self) -> TimeDelta {
@@ -212,7 +212,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let cap = socket.prepare_for(args.cap)?;
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let is_standby = args.standby.is_standby();
-    let certificate = args.browsers.certificate(args.domain.acme(&args.data));
+    let certificate = args.browsers.certificate(&name, args.domain.acme(&args.data))?;
     let (tls, needs_tickets) = (certificate.tls.as_ref(), link.paid);
     let max_delay = args.max_delay();
     let context = input::Context {

@@ -195,8 +195,10 @@ impl Front {
         let mut port = WebRtc::new(socket, 0, Some(args.cap))?;
         let egress = &port.egress().clone();
 
-        let (certificate, encoders) =
-            (args.browsers.certificate(args.domain.acme(&args.data)), EncoderDirectory::default());
+        let (certificate, encoders) = (
+            args.browsers.certificate(&name, args.domain.acme(&args.data))?,
+            EncoderDirectory::default(),
+        );
         let (advertised, tls) = (args.advertised_host(&name), certificate.tls.as_ref());
         let context = inputs::Context { data: &args.data, is_standby, advertised, tls, egress };
         let (inlets, mut listeners) =

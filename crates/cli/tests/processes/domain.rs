@@ -132,6 +132,19 @@ fn an_encoder_verifies_the_domains_certificate_over_rtmps() {
 }
 
 #[test]
+fn a_restarted_origin_has_its_certificate_before_it_takes_encoders() {
+    Internet::run(0, |internet| {
+        let world = World::new(internet, 90 * DAY_S);
+        let start =
+            || world.origin("live.test --input rtmps://0.0.0.0:1935 --input-key the-stream-key");
+        start().wait_to_say("is valid until");
+        let said = start().said();
+        let (before_listening, _) = said.split_once("Publish to").unwrap();
+        assert!(before_listening.contains("is valid until"), "{said}");
+    });
+}
+
+#[test]
 fn restarts_place_no_more_failing_orders_than_an_authority_allows() {
     Internet::run(0, |internet| {
         let world = World::new(internet, 90 * DAY_S);

@@ -37,13 +37,18 @@ pub struct Acme {
 }
 
 impl Acme {
-    /// Installs the stored certificate in `tls`, if there is one, and replaces it whenever that is due.
+    /// Installs the stored certificate in `tls`. One that is missing or damaged is left for [`Self::start`] to replace.
+    pub fn install_stored(config: &AcmeConfig, tls: &Tls) {
+        let _ = Store::new(config).certificate().and_then(|pem| install(config, tls, &pem));
+    }
+
+    /// Gets `tls` a certificate if it has none, and replaces it whenever that is due.
     /// The gateway that uses `tls` must be listening, since the authority will call it.
     pub fn start(config: AcmeConfig, tls: Tls, egress: Egress) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (store, warning) = (Store::new(&config), Arc::<Mutex<_>>::default());
         let renewer = Renewer { config, store, tls, egress, warning: warning.clone() };
-        let stored = renewer.store.certificate().and_then(|pem| renewer.install(&pem)).ok();
+        let stored = renewer.tls.validity();
         thread::Builder::new()
             .name("acme".into())
             .spawn(move || runtime.block_on(renewer.run(stored)))?;
@@ -54,6 +59,15 @@ impl Acme {
     pub fn warning(&self) -> Option<Warning> {
         self.warning.lock().clone()
     }
+}
+
+/// `pem` holds both the chain and its key.
+fn install(config: &AcmeConfig, tls: &Tls, pem: &[u8]) -> io::Result<Validity> {
+    let validity = Validity::of(pem)?;
+    tls.install(pem, pem)?;
+    let (domain, expiry) = (&config.domain, validity.expiry());
+    tracing::info!("The certificate for {domain} is valid until {expiry}.");
+    Ok(validity)
 }
 
 struct Renewer {
@@ -120,16 +134,7 @@ impl Renewer {
         if let Err(error) = self.store.save_certificate(pem.as_bytes()) {
             tracing::warn!("The certificate cannot be saved, so a restart will ask again: {error}");
         }
-        Ok(self.install(pem.as_bytes())?)
-    }
-
-    /// `pem` holds both the chain and its key.
-    fn install(&self, pem: &[u8]) -> io::Result<Validity> {
-        let validity = Validity::of(pem)?;
-        self.tls.install(pem, pem)?;
-        let (domain, expiry) = (&self.config.domain, validity.expiry());
-        tracing::info!("The certificate for {domain} is valid until {expiry}.");
-        Ok(validity)
+        Ok(install(&self.config, &self.tls, pem.as_bytes())?)
     }
 
     fn describe(&self, failure: &order::Failure, current: Option<Validity>) -> Warning {
