@@ -88,3 +88,27 @@ impl CircuitBreaker {
         Some(self.state)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn a_newcomers_line_is_not_judged_by_its_first_second() {
+        let (mut breaker, trickle) =
+            (CircuitBreaker::new(&DownlinkParams::DEFAULT), Rate::kbps(500));
+        let duration = TimeDelta::millis(100);
+        let sample = DownlinkSample {
+            duration,
+            delivered: trickle,
+            is_saturated: true,
+            capacity: Some(trickle),
+        };
+        let opened = (1..=10).find(|&nth| {
+            breaker.on_sample(Instant::ZERO + duration * nth, sample, Rate::kbps(6_000)).is_some()
+        });
+        assert!(opened.is_none_or(|tenths| tenths >= 2), "{opened:?}");
+        assert!(opened.is_none(), "known issue: it gives up after {opened:?} tenths");
+    }
+}

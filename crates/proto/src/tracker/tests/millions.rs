@@ -189,6 +189,25 @@ fn a_restarted_tracker_counts_the_silent_browsers_again_though_only_the_panel_ca
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn a_silent_browser_that_calls_a_restarted_tracker_is_counted_once() {
+    let mut crowd = Crowd::new(true, &Params::DEFAULT);
+    crowd.run(10, 2, |_| true);
+    crowd.run(30, 0, |_| true);
+    crowd.tracker = new_tracker(crowd.now, 3, &Params::DEFAULT);
+    crowd.run(40, 0, |_| true);
+    crowd.assert_counts(20_000, 0.1);
+    for number in 1..=6_000 {
+        let due = crowd.now + TimeDelta::millis(number.into());
+        crowd.due.push(Reverse((due, Caller { number, answers: 1, ..Caller::default() })));
+    }
+    crowd.run(20, 0, |_| true);
+    let counted = crowd.tracker.audience(0, Rate::ZERO).watching;
+    assert!((18_000..33_000).contains(&counted), "{counted}");
+    assert!(counted < 22_000, "known issue: it counts {counted} of 20,000");
+}
+
+#[test]
 fn apps_that_have_no_room_are_counted_by_a_sample_too() {
     let mut params = Params::DEFAULT;
     params.discovery.full_rows = 8_192;
