@@ -36,6 +36,7 @@ mod keyframes;
 mod ledger;
 mod mp4;
 mod mp4_file;
+mod novelty;
 pub mod objects;
 mod packager;
 mod picture_reader;
@@ -71,6 +72,7 @@ pub use mp4::{
     boxes::take_header as take_box_header, holds_chunks, is_fragmented_mp4, longest_fragment,
     picture_height, sound_tracks,
 };
+pub use novelty::NoveltyReader;
 pub use picture_reader::{CodedPicture, PictureReader};
 pub use picture_weigher::PictureWeigher;
 pub use remuxer::{Format, Output, Remuxer};

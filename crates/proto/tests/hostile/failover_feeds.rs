@@ -200,6 +200,24 @@ fn nor_does_one_that_lags_over_a_still_picture_or_by_over_half_a_loop() {
     }
 }
 
+#[test]
+fn over_a_still_picture_a_takeover_waits_only_for_the_lag_that_new_frames_show() {
+    for (has_nothing_new, lag_ms) in [(true, 0), (false, 0), (false, 2_500)] {
+        let mut swarm = pair_with(1, |_| {});
+        swarm.origin_at(STANDBY).1.connect_with_lag(TimeDelta::millis(lag_ms));
+        swarm.run(TimeDelta::secs(5));
+        for origin in [ORIGIN, STANDBY] {
+            let studio = &mut swarm.origin_at(origin).1;
+            (studio.loop_length, studio.varies_sizes) = (Some(TimeDelta::secs(1)), true);
+            studio.has_nothing_new = has_nothing_new;
+        }
+        swarm.run(TimeDelta::secs(75));
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::millis(4_000 + lag_ms));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
 /// Nobody knows the lag, and the newcomer has not played the keyframe at which the standby begins.
 #[test]
 fn a_lagging_standby_that_has_never_heard_the_origin_takes_no_newcomer_back_in_time() {

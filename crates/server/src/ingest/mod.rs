@@ -39,7 +39,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use swarmcast_media::{
-    Damage, FrameSizeReader, InputHealth, InputWarning, KeyframeReader, Part, TsHandling,
+    Damage, FrameSizeReader, InputHealth, InputWarning, KeyframeReader, NoveltyReader, Part,
+    TsHandling,
 };
 use swarmcast_proto::{Instant, Rate, TimeDelta, UNKNOWN_FEED_LAG};
 
@@ -374,6 +375,7 @@ pub struct Ingest {
     /// Follows the first rendition, if that is the encoder's own.
     keyframes: KeyframeReader,
     frame_sizes: FrameSizeReader,
+    novelty: NoveltyReader,
     operator: Operator,
     earliest: Instant,
     /// How many inputs have not ended.
@@ -410,6 +412,7 @@ impl Ingest {
             source_keyframes: tapped,
             keyframes: KeyframeReader::default(),
             frame_sizes: FrameSizeReader::default(),
+            novelty: NoveltyReader::default(),
             operator: Operator::default(),
             earliest: clock::now(),
             open: 0,
@@ -497,6 +500,9 @@ impl Ingest {
 
     /// Whether the last part is the first of another encoder or connection.
     pub fn take_new_source(&mut self) -> bool {
+        if self.has_new_source {
+            self.novelty = NoveltyReader::default();
+        }
         std::mem::take(&mut self.has_new_source)
     }
 
@@ -549,19 +555,25 @@ impl Ingest {
     /// The date and the start of the picture of the next of the encoder's keyframes, if that has come
     /// by `part`. Call it with every part, or with none.
     pub fn source_keyframe(&mut self, part: &Part) -> Option<(Instant, Vec<u8>)> {
-        match self.renditions {
+        let keyframe = match self.renditions {
             Renditions::Ladder(_) => {
                 let (came, picture) = self.source_keyframes.try_recv().ok()?;
                 Some((self.dates[0].of(came), picture))
             }
             _ if part.rendition == 0 => self.keyframes.push(part),
             _ => None,
-        }
+        };
+        keyframe.inspect(|(came, picture)| self.novelty.note_keyframe(*came, picture))
     }
 
     /// The sizes of the first rendition's frames that `part` completes. A keyframe's is left out.
+    /// Over a still picture, they stand for whatever is new.
     pub fn frame_sizes(&mut self, part: &Part) -> Vec<Option<usize>> {
-        if part.rendition == 0 { self.frame_sizes.push(part) } else { Vec::new() }
+        if part.rendition > 0 {
+            return Vec::new();
+        }
+        let sizes = self.frame_sizes.push(part);
+        self.novelty.push(part).unwrap_or(sizes)
     }
 
     /// The mean rate that a rendition's encoder is set to, sound included, if it has said.

@@ -4,6 +4,8 @@
 //! apart. Each therefore names its keyframes by their content, and tells the other. With two encoders
 //! no name is the same, and [`FrameSizes`] is all that there is to go by. If that shows nothing, the
 //! worst is assumed, since a skip is better than a repeat. See journal 1021.
+//!
+//! While keyframes recur, their names show nothing either, and sizes stand for the frames that are new.
 
 use std::collections::VecDeque;
 
@@ -22,6 +24,8 @@ const LATEST: usize = 3;
 const OTHER_PHASE: TimeDelta = TimeDelta::millis(650);
 /// The other's feed has ended with ours if its last keyframe came no later than this after our last.
 const SAME_END: TimeDelta = TimeDelta::secs(3);
+/// A takeover begins no further than this before the other's last keyframe.
+const LONGEST_STEP_BACK: TimeDelta = TimeDelta::secs(3);
 /// Two copies of one keyframe keep their lag to within this.
 const SAME_MOMENT: TimeDelta = TimeDelta::millis(100);
 
@@ -112,9 +116,16 @@ impl FeedLag {
         self.own.back().map(|it| KeyframeReport { hash: it.hash, stamp: stamp(it.came) })
     }
 
-    /// The same for our frames' sizes, if the other's latest keyframes are not ours. Its encoder may have changed.
+    /// The same for our frames' sizes, if the other's latest keyframes are not ours, or ours recur.
     pub fn report_sizes(&mut self, stamp: impl Fn(Instant) -> u64) -> Option<SizeReport> {
-        self.shares_none_of(LATEST).then(|| self.sizes.report(stamp))?
+        self.needs_sizes().then(|| self.sizes.report(stamp))?
+    }
+
+    fn needs_sizes(&self) -> bool {
+        let recurs = |list: &VecDeque<Keyframe>| {
+            list.iter().filter(|it| Some(it.hash) == list.back().map(|last| last.hash)).count() > 1
+        };
+        self.shares_none_of(LATEST) || recurs(&self.own) || recurs(&self.partners)
     }
 
     /// Takes in what a fresh heartbeat says of the other's feed.
@@ -124,10 +135,11 @@ impl FeedLag {
             now - TimeDelta::micros(age as i64)
         };
         heartbeat.keyframe.into_iter().for_each(|it| self.on_report(came(it.stamp), it));
+        self.sizes.partners_last = None;
         heartbeat.sizes.iter().for_each(|it| self.sizes.on_report(now, came(it.stamp), it));
         self.file.on_heartbeat(now, heartbeat);
         // No sizes are reported while we share an encoder, so none would show that it had changed.
-        if self.sizes.lag.is_some() && !self.shares_none_of(LATEST) {
+        if self.sizes.lag.is_some() && !self.needs_sizes() {
             self.sizes.lag = None;
         }
     }
@@ -165,7 +177,19 @@ impl FeedLag {
     /// The most that fits and is within the bound, if every picture recurs. Over a still one, any does.
     fn most_in_a_loop(&self) -> Option<TimeDelta> {
         let is_known = self.file.get().is_some() || self.matches().next().is_some();
-        self.fitting().filter(|&it| !is_known && it <= self.bound).max()
+        // A lag can repeat only what the other has had that was new.
+        let calm =
+            self.sizes.partners_last.zip(self.partners.back()).map(|(new, last)| last.came - new);
+        let is_safe = is_known
+            || self.by_new_frames().is_some()
+            || calm > Some(self.bound + LONGEST_STEP_BACK);
+        self.fitting().filter(|&it| !is_safe && it <= self.bound).max()
+    }
+
+    /// The lag that fits, and that the sizes bear out.
+    fn by_new_frames(&self) -> Option<TimeDelta> {
+        let lag = self.sizes.lag?;
+        self.fitting().filter(|&it| (it - lag).max(lag - it) <= OTHER_PHASE).max()
     }
 
     /// Every lag that either's latest keyframe fits.
@@ -239,6 +263,7 @@ impl FeedLag {
             self.file
                 .get()
                 .or(by_name)
+                .or_else(|| self.by_new_frames())
                 .or_else(|| self.in_a_loop().filter(|&it| it <= self.history))
         };
         lag.map(|it| it.max(TimeDelta::ZERO))
