@@ -26,7 +26,7 @@ impl CopiedRun {
         if !folder.path().exists() {
             return Ok(Default::default());
         }
-        walk(data, &folder, 0..u64::MAX, |step| -> Result<(), LogError> {
+        walk_copies(data, 0..u64::MAX, |step| -> Result<(), LogError> {
             match step {
                 Step::Record(record, place) => {
                     let Some(manifest) = Manifest::of_record(record) else { return Ok(()) };
@@ -36,9 +36,7 @@ impl CopiedRun {
                     let zero_s = manifest.clock_zero_s().and_then(|it| u32::try_from(it).ok());
                     own.dates.extend(zero_s.map(|it| TimeDelta::secs(it.into()) + manifest.time));
                 }
-                Step::Found(it @ Finding::Flawed { flaw: Flaw::Damaged(_), .. }) => damage.push(it),
-                // Copies are deleted as they leave the window.
-                Step::Found(_) => {}
+                Step::Found(it) => damage.push(it),
             }
             Ok(())
         })?;
@@ -53,13 +51,10 @@ impl CopiedRun {
         mut visit: impl FnMut(Finding) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut highest = BTreeMap::new();
-        walk(data, &copies_in(data), self.segments.clone(), |step| {
+        walk_copies(data, self.segments.clone(), |step| {
             let (record, place) = match step {
                 Step::Record(record, place) => (record, place),
-                Step::Found(it @ Finding::Flawed { flaw: Flaw::Damaged(_), .. }) => {
-                    return visit(it);
-                }
-                Step::Found(_) => return Ok(()),
+                Step::Found(it) => return visit(it),
             };
             let Some(Manifest { id, .. }) = Manifest::of_record(record) else { return Ok(()) };
             if id.epoch.run() != self.run || Some(&id.seq) <= highest.get(&id.epoch) {
@@ -70,4 +65,23 @@ impl CopiedRun {
             visit(generation.map_or_else(|| place.flawed(Flaw::Unsigned), Finding::Intact))
         })
     }
+}
+
+/// Shows `visit` only records and flaws. The oldest copies are deleted with no note as they leave the window.
+fn walk_copies<E: From<LogError>>(
+    data: &Path,
+    wanted: Range<u64>,
+    mut visit: impl FnMut(Step<'_>) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut has_begun = false;
+    walk(data, &copies_in(data), wanted, |step| match step {
+        Step::Found(Finding::Flawed {
+            flaw: Flaw::MissingSegments(_) | Flaw::CutShort, ..
+        }) if !has_begun => Ok(()),
+        Step::Record(..) | Step::Found(Finding::Flawed { .. }) => {
+            has_begun = true;
+            visit(step)
+        }
+        Step::Found(_) => Ok(()),
+    })
 }
