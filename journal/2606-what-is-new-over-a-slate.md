@@ -24,4 +24,6 @@ No sound was repeated in any. The first script's wait fell from 7.4 s to 1.0.
 
 **Tests.** `over_a_still_picture_a_takeover_waits_only_for_the_lag_that_new_frames_show` and `only_new_frames_count_and_only_while_keyframes_recur`.
 
+`make paired` found no difference in its 54 sets.
+
 **Cost.** An origin with a partner hashes every frame. In the first seconds of a sound the worst is still assumed. If the origins are only parted over a silent slate, and it ends within the standby's lag, a viewer who changes origin just then goes back to the slate.

@@ -7,7 +7,7 @@ use swarmcast_proto::{Instant, TimeDelta, lag_by_sizes};
 use super::index::Group;
 
 /// A lag is found if it is within about this much of what the clocks say.
-const REACH: TimeDelta = TimeDelta::secs(15);
+pub const REACH: TimeDelta = TimeDelta::secs(15);
 /// The end of a take may be a quiet scene, so this many places are tried, each a reach before the last.
 const TRIES: i64 = 8;
 /// A search needs no more pictures than this.
@@ -32,7 +32,13 @@ impl SizeReader {
 
 /// How much later the `other` groups are dated than the same moments near the end of a `take`.
 pub fn lag_at_end(take: &[Group], other: &[Group]) -> Option<TimeDelta> {
-    let ends = (0..TRIES).map(|nth| take[take.len() - 1].end - REACH * nth);
+    let last = &take[take.len() - 1];
+    if let Some((id, after)) = last.neighbour
+        && let Some(next) = other.iter().find(|it| it.id == id)
+    {
+        return Some(next.start - last.start - after);
+    }
+    let ends = (0..TRIES).map(|nth| last.end - REACH * nth);
     ends.take_while(|&end| end > take[0].start).find_map(|end| {
         let [ours, theirs] = [sizes_until(take, end), sizes_until(other, end + REACH)];
         lag_by_sizes(theirs.into_iter(), ours.into_iter())

@@ -74,6 +74,8 @@ pub struct Group {
     pub is_first: bool,
     /// The take of its copy in the other folder, and how many ticks ahead the clock of that is.
     pub twin: Option<(Take, i64)>,
+    /// A group of another encoder, and how long after this one decoding has shown it to begin.
+    pub neighbour: Option<(GroupId, TimeDelta)>,
 }
 
 /// What it reads of the log is added to `logs`.
@@ -166,6 +168,7 @@ impl Group {
             is_damaged: false,
             is_first: false,
             twin: None,
+            neighbour: None,
         }
     }
 

@@ -7,6 +7,7 @@
 
 mod converter;
 mod copies;
+mod decoded_lag;
 mod destination;
 mod encoder_lag;
 mod export;

@@ -3,6 +3,7 @@
 //! All stay connected, so none has cause to call again. Each is read by a thread of its own, which does
 //! what the [`Switcher`] says.
 
+mod comparisons;
 mod directory;
 mod pace;
 mod reserve;
@@ -153,6 +154,13 @@ impl Connection {
             let mut state = shared.state.lock();
             let Turn { takeover, reads } =
                 state.switcher.on_read(clock::now(), self.number, read)?;
+            if let Some(comparison) = state.switcher.comparison_for(clock::now(), self.number) {
+                let shared = shared.clone();
+                thread::spawn(move || {
+                    let offset = comparison.run();
+                    shared.state.lock().switcher.on_compared(comparison.pair, offset);
+                });
+            }
             let output = match takeover {
                 Some((rest, joint)) => {
                     state.end_output(rest);

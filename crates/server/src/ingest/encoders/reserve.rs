@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use swarmcast_media::{HeaderKeeper, MediaTime, PictureReader, Piece, Splitter, ts};
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::comparisons::Recent;
 use super::timeline::Timeline;
 use crate::ingest::source::TimestampedBytes;
 
@@ -47,6 +48,8 @@ pub struct Reserve {
     pub reached: Option<Instant>,
     /// And that has been given out, or dropped.
     pub released: Option<Instant>,
+    /// It is kept only while there is another encoder, and is dropped if the timestamps jump.
+    pub recent: Option<Recent>,
     headers: HeaderKeeper,
     splitter: Splitter,
     pictures: PictureReader,
@@ -72,6 +75,7 @@ impl Reserve {
         let pieces = self.splitter.push(came, &bytes).unwrap_or_default();
         self.splitter.take_events();
         let pictures = self.pictures.push(&bytes);
+        self.recent.iter_mut().for_each(|it| it.push(came, &bytes, entry.as_ref()));
         let read = Read { came, bytes, entry, position: None };
         while self.reads.front().is_some_and(|it| came - it.came > KEPT + lag)
             || self.bytes > MAX_BYTES
@@ -82,6 +86,7 @@ impl Reserve {
         self.reads.push_back(read);
         pieces.iter().for_each(|piece| self.follow(now, piece));
         let has_picture = !pictures.is_empty();
+        self.recent.take_if(|_| self.timeline.has_jumped);
         self.timeline.remember(pictures);
         has_picture
     }

@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use swarmcast_media::WORRYING_LAG;
 use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
+use super::comparisons::{Comparison, Comparisons};
 use super::pace::Pace;
 use super::reserve::Reserve;
-use super::timeline::Offset;
+use super::timeline::{Offset, REORDERING};
 use crate::ingest::sessions::Joint;
 use crate::ingest::source::TimestampedBytes;
 
@@ -32,10 +33,12 @@ pub struct Switcher {
     on_air: Option<OnAir>,
     /// The last that was on air, if it has gone and none has followed it.
     gone: Option<Feed>,
+    comparisons: Comparisons,
 }
 
 /// One encoder's connection.
 struct Feed {
+    number: u64,
     connected: Instant,
     is_backup: bool,
     bytes: Pace,
@@ -76,8 +79,18 @@ impl Switcher {
         }
         let (bytes, (pictures, reserve, measured)) = (Pace::since(now), Default::default());
         self.last_number += 1;
-        let feed = Feed { connected: now, is_backup, bytes, pictures, reserve, measured };
+        let feed = Feed {
+            number: self.last_number,
+            connected: now,
+            is_backup,
+            bytes,
+            pictures,
+            reserve,
+            measured,
+        };
         self.feeds.insert(self.last_number, feed);
+        let known = Vec::from_iter(self.feeds.values().chain(&self.gone).map(|it| it.number));
+        self.comparisons.keep_only(|number| known.contains(&number));
         self.last_number
     }
 
@@ -122,7 +135,13 @@ impl Switcher {
         let aired =
             self.on_air.as_ref().and_then(|it| self.feeds.get(&it.number)).or(self.gone.as_ref());
         let lag = aired.map_or(TimeDelta::ZERO, Feed::lag);
+        let recent = feed.reserve.recent.take().unwrap_or_default();
+        feed.reserve.recent = Some(recent).filter(|_| !self.feeds.is_empty());
+        let was_kept = feed.reserve.recent.is_some();
         let has_picture = feed.reserve.hold(now, read, lag);
+        if was_kept && feed.reserve.recent.is_none() {
+            self.comparisons.keep_only(|it| it != number);
+        }
         if has_picture {
             feed.pictures.get_or_insert(Pace::since(now)).on_delivery(now);
         }
@@ -141,6 +160,20 @@ impl Switcher {
         };
         self.feeds.insert(number, feed);
         Some(turn)
+    }
+
+    /// If that connection and the one on air are to be decoded now. Call [`Self::on_compared`] afterwards.
+    pub fn comparison_for(&mut self, now: Instant, number: u64) -> Option<Comparison> {
+        let aired = self.on_air.as_ref().map(|it| it.number).filter(|&it| it != number)?;
+        let [own, other] = [number, aired].map(|number| {
+            let reserve = &self.feeds.get(&number)?.reserve;
+            Some((number, reserve.recent.as_ref()?, &reserve.timeline))
+        });
+        self.comparisons.begin(now, [own?, other?])
+    }
+
+    pub fn on_compared(&mut self, pair: [u64; 2], offset: Option<TimeDelta>) {
+        self.comparisons.finish(pair, offset);
     }
 
     pub fn on_sent(&mut self, now: Instant, number: u64) {
@@ -190,10 +223,16 @@ impl Switcher {
             }
         };
         let level = next.reserve.timeline.offset_if_level(&last.reserve.timeline);
-        let measured = next.offset_from(now, last);
+        let decoded = self.comparisons.offset(number, last.number);
+        let decoded = decoded.map(|likeliest| Offset { likeliest, error: REORDERING });
+        let measured = next.offset_from(now, last).or(decoded);
+        let can_wait = !has_stopped && last.has_pictures(now);
+        if can_wait && measured.is_none() && self.comparisons.is_awaited(now, number, last.number) {
+            return None;
+        }
         let offset = measured.map_or(level, |it| it.likeliest + it.error);
         // It would take viewers further back than they may be, for no need.
-        if !has_stopped && last.has_pictures(now) && offset - level > UNKNOWN_FEED_LAG {
+        if can_wait && offset - level > UNKNOWN_FEED_LAG {
             return None;
         }
         let aired = if has_stopped { last.reserve.reached } else { last.reserve.released };

@@ -16,7 +16,7 @@ const JUMP: TimeDelta = TimeDelta::secs(2);
 /// Two muxers round the timestamp of one picture by less than this.
 const ROUNDING: TimeDelta = TimeDelta::millis(5);
 /// Encoders reorder frames, so sizes line two of them up only to within this.
-const REORDERING: TimeDelta = TimeDelta::millis(200);
+pub const REORDERING: TimeDelta = TimeDelta::millis(200);
 
 #[derive(Default)]
 pub struct Timeline {
@@ -24,7 +24,8 @@ pub struct Timeline {
     clock: OtherClock,
     /// Since the timestamps last jumped, each with its position.
     pictures: VecDeque<(Instant, CodedPicture)>,
-    has_jumped: bool,
+    /// Until [`Self::remember`] is called.
+    pub has_jumped: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -85,6 +86,12 @@ impl Timeline {
     /// When the frame at `position` would have come, had nothing held it up.
     pub fn date(&self, position: Instant) -> Instant {
         position - self.lead()
+    }
+
+    /// The timestamp and the position that are this `span` before its latest frame's.
+    pub fn before_latest(&self, span: TimeDelta) -> Option<(MediaTime, Instant)> {
+        let Frame { time, position, .. } = self.latest?;
+        Some((MediaTime::from_ticks(time.ticks() - span.as_millis() * 90), position - span))
     }
 
     fn lead(&self) -> TimeDelta {

@@ -1,0 +1,20 @@
+"""Each origin has an encoder of its own, over a still picture with sound. The standby's is 3 s behind or ahead, and the
+origin dies. The joined export should have 20 s, as the footage has. Control: the encoders are level."""
+
+from _recording import BOX, FPS, Clock, export, failed, ffmpeg, frames_of, pair, pictures, verdict
+
+for name, rates in {"one.ts": "-qp 20 -b:a 96k", "other.ts": "-qp 30 -b:a 64k"}.items():
+    scene = "-f lavfi -i smptebars=s=256x144 -f lavfi -i anoisesrc=seed=1 -t 20"
+    ffmpeg(f"{scene} -c:v libx264 -g 50 -c:a aac {rates} {name}")
+one, other, LAGS = frames_of("one.ts"), frames_of("other.ts"), {"control": 0, "behind": 3, "ahead": -3}
+pairs, clock, wrong = {tag: pair(tag) for tag in LAGS}, Clock(), {}
+for tag, (a, b) in pairs.items():
+    clock.feed(a, [b""] * 75 + one), clock.feed(b, [b""] * (75 + FPS * LAGS[tag]) + other), clock.at(14.4, a.kill)
+clock.until(27), BOX.stop_all()
+for tag, (a, b) in pairs.items():
+    export(tag + ".ts", a.name, b.name)
+    export(tag + "-turned.ts", b.name, a.name)
+    wrong[tag] = max(abs(len(pictures(tag + it)) - 20 * FPS) for it in (".ts", "-turned.ts"))
+if wrong["control"] > 25:
+    failed(f"the control is not whole: {wrong}")
+verdict(max(wrong.values()) > 25, f"pictures that are missing or repeated: {wrong}")
