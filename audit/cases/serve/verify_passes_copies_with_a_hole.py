@@ -1,4 +1,5 @@
-"""The standby's only copy of a match is in `rewind`. One of its files goes missing from the middle. `verify` exits with 0,
+"""The standby's only copy of a match is in `rewind`. One of its files goes missing from the middle. `verify` exits
+with 0,
 and `export` leaves out seconds of video without a word (P434, P435).
 
 Control: both pass the whole folder, and both tell of a file that is cut short. It belongs in audit/cases/serve.
