@@ -105,11 +105,11 @@ impl Comparisons {
         let wait = last.map_or(FIRST_WAIT, |it| LONGEST_WAIT.min(it.wait * 2));
         let record =
             Record { began: now, wait, is_running: false, offset: last.and_then(|it| it.offset) };
-        let record = self.0.entry(pair).insert_entry(record).into_mut();
+        self.0.insert(pair, record);
         sides[0].2.offset_from(sides[1].2).is_none().then_some(())?;
         let [own, other] = sides.map(|(_, recent, timeline)| recent.excerpt(now, timeline));
         let excerpts = [own?, other?];
-        record.is_running = true;
+        self.0.get_mut(&pair)?.is_running = true;
         Some(Comparison { pair, excerpts })
     }
 
