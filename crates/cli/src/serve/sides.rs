@@ -48,6 +48,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn a_new_standby_does_not_share_the_side_of_a_promoted_one() {
+        let began = |at: u64| serde_json::from_str(&format!(r#"{{"began": {at}}}"#)).unwrap();
+        let summaries = [began(1), began(2)];
+        let [promoted, new] = [(summaries[1], 0), (Summary::default(), 1)].map(|(billed, side)| {
+            of(tempfile::tempdir().unwrap().path(), (billed, summaries), side)
+        });
+        assert!(promoted != new, "known issue: both count on side {new}");
+    }
+
+    #[test]
     fn a_copy_of_a_folder_that_has_counted_nothing_takes_its_own_servers_side() {
         let (folder, nothing) = (tempfile::tempdir().unwrap(), Summary::default());
         keep(folder.path(), 0);
