@@ -59,10 +59,12 @@ def request(server):
         new = {**settings, "stage": 0, "folder": answer["recording"].split("/", 1)[1]}
         confirmed.setdefault(answer["link"], new).update(change)
         return
-    targets = [it["id"] for it in seen] if kind == "delete" else [name]
+    targets = {it["id"]: [it] for it in seen} if kind == "delete" else {name: seen}
     method, ending = ("POST", "/end") if kind == "end" else ("DELETE", f"?recording={kind}")
-    if seen and all(call(server, method, f"streams/{it}{ending}")[0] == 200 for it in targets):
-        for stream in (confirmed[it["link"]] for it in seen):
+    for target, meant in targets.items():
+        if not meant or call(server, method, f"streams/{target}{ending}")[0] != 200:
+            continue
+        for stream in (confirmed[it["link"]] for it in meant):
             stream["stage"] = max(stream["stage"], 1 + ["end", "keep", "delete"].index(kind))
 
 
