@@ -372,7 +372,7 @@ impl Api {
         let change = self.commit(caller, |catalogue| {
             let id = requests::advance(catalogue, target, stage)?;
             if stage == Stage::Deleted {
-                let owned = deletions::check(&self.store, &id, &host.secret);
+                let owned = deletions::check(&self.store, &id, &host.secret, host.side());
                 owned.map_err(|error| ApiResponse::error(409, error))?;
             }
             Ok((id, 200))

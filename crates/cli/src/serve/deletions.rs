@@ -18,14 +18,18 @@ use super::store::Store;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Whether this server has deleted it before. The other remembers that, even if this one's whole folder is restored.
-fn is_done(store: &Store, id: &StreamId) -> io::Result<bool> {
-    Ok(store.read().streams[id].deleted_by == [true; 2] || store.receipt(id).try_exists()?)
+fn is_done(store: &Store, id: &StreamId, side: usize) -> io::Result<bool> {
+    // A backup may have the list without the receipts.
+    let was_listed = store.at_start.streams.get(id).is_some_and(|it| it.deleted_by[side]);
+    Ok(was_listed
+        || store.read().streams[id].deleted_by == [true; 2]
+        || store.receipt(id).try_exists()?)
 }
 
 /// Fails if this server would not delete the stream's recording.
-pub fn check(store: &Store, id: &StreamId, secret: &ServerSecret) -> Result<()> {
+pub fn check(store: &Store, id: &StreamId, secret: &ServerSecret, side: usize) -> Result<()> {
     // In this order, a deletion that ends meanwhile is not taken for a restored recording.
-    let (is_done, folder) = (is_done(store, id)?, store.folder(id));
+    let (is_done, folder) = (is_done(store, id, side)?, store.folder(id));
     ensure!(
         !is_done || !folder.path().try_exists()?,
         "{} was put back after it was deleted; delete it by hand",
@@ -36,8 +40,8 @@ pub fn check(store: &Store, id: &StreamId, secret: &ServerSecret) -> Result<()> 
 
 /// The servers may change sides between one's deletion and the other's.
 pub fn delete_once(store: &Store, id: &StreamId, secret: &ServerSecret, side: usize) -> Result<()> {
-    if is_done(store, id)? {
-        check(store, id, secret).unwrap_or_else(|why| tracing::warn!("{why}."));
+    if is_done(store, id, side)? {
+        check(store, id, secret, side).unwrap_or_else(|why| tracing::warn!("{why}."));
         return Ok(());
     }
     store.folder(id).delete(secret)?;

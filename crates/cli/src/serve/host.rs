@@ -55,9 +55,9 @@ impl Running {
         self.waker.wake_by_ref();
     }
 
-    /// Whether its folder has been moved or deleted, so that no tool would find what it records.
-    pub fn has_just_lost_its_folder(&mut self) -> bool {
-        self.folder.take_if(|it| matches!(it.join("link").try_exists(), Ok(false))).is_some()
+    /// Its folder, once, if that has been moved or deleted. No tool would find what it records.
+    pub fn take_lost_folder(&mut self) -> Option<PathBuf> {
+        self.folder.take_if(|it| matches!(it.join("link").try_exists(), Ok(false)))
     }
 
     pub fn is_finished(&self) -> bool {

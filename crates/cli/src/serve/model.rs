@@ -340,7 +340,7 @@ fn a_recording_that_is_restored_is_not_deleted_again() {
             deletions::delete_once(&store, &id, &secret, side).unwrap();
             assert!(store.folder_of(&id).exists(), "on side {side}");
         }
-        let would_delete = deletions::check(&store, &id, &secret);
+        let would_delete = deletions::check(&store, &id, &secret, 0);
         assert!(would_delete.is_err(), "the API would confirm another deletion");
     }
 }
@@ -362,6 +362,22 @@ fn a_server_whose_disk_has_stalled_still_learns_what_the_other_has_saved() {
         assert_eq!(while_stalled.unwrap(), Ok(true));
     });
     assert!(stalled.saved().streams.contains_key(&id));
+}
+
+#[test]
+fn a_list_that_is_restored_without_the_receipts_repeats_no_deletion() {
+    let data = TempDir::new().unwrap();
+    let store = Store::open(data.path()).unwrap();
+    store.begin().unwrap();
+    let (id, secret) = (add(&store, "cup").unwrap(), store.read().secret.unwrap());
+    delete(&store, &id);
+    deletions::delete_once(&store, &id, &secret, 0).unwrap();
+    store.folder(&id).create().unwrap();
+    fs::remove_dir(store.receipt(&id)).unwrap();
+    drop(store);
+    let store = Store::open(data.path()).unwrap();
+    deletions::delete_once(&store, &id, &secret, 0).unwrap();
+    assert!(store.folder_of(&id).exists());
 }
 
 #[test]

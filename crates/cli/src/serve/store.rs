@@ -27,6 +27,8 @@ const CHECKSUM: &str = "{\"checksum\":\"";
 
 pub struct Store {
     data: PathBuf,
+    /// What the disk had before the other server was heard.
+    pub at_start: Arc<Catalogue>,
     /// The folder's lock. Writers hold it in turn, so readers never wait for the disk.
     lock: Mutex<File>,
     durable: Mutex<Arc<Catalogue>>,
@@ -58,8 +60,9 @@ impl Store {
             })?
             .unwrap_or_default();
         room::keep(data, encode(&catalogue).len());
-        let (lock, durable) = (lock.into(), Arc::new(catalogue).into());
-        Ok(Self { data: data.into(), lock, durable, unsaved: Mutex::default() })
+        let at_start = Arc::new(catalogue);
+        let (lock, durable) = (lock.into(), at_start.clone().into());
+        Ok(Self { data: data.into(), at_start, lock, durable, unsaved: Mutex::default() })
     }
 
     pub fn read(&self) -> Arc<Catalogue> {

@@ -132,10 +132,13 @@ impl Stream {
     /// Collects a thread that has ended, and starts one if it should have one. Returns whether one had ended.
     fn tend(&mut self, host: &Host, id: &StreamId, changes: &Changes) -> bool {
         if self.record.stage == Stage::Open
-            && self.running.as_mut().is_some_and(Running::has_just_lost_its_folder)
+            && let Some(folder) = self.running.as_mut().and_then(Running::take_lost_folder)
         {
             let name = self.record.label(id);
             tracing::warn!("{name}: Its folder has gone, so it starts again in a new one.");
+            // As it closes, the recorder would take the name for a bare folder. The restart reports any error.
+            let link = host.link_of(id, &self.record.settings);
+            let _ = super::host::prepare_folder(&folder, host.secret.of_stream(id), &link);
             self.order(Order::Stop);
         }
         let outcome = self.running.take_if(|it| it.is_finished()).map(Running::join);
