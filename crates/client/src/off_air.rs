@@ -74,11 +74,8 @@ impl OffAirWatch {
         } else if self.asking.is_none() && now - self.asked >= pause {
             let link = self.link.clone();
             let ask_both = move || {
-                [&link.origin]
-                    .into_iter()
-                    .chain(&link.standby)
-                    .filter_map(|it| ask(&link, it))
-                    .max()
+                let servers = [&link.origin].into_iter().chain(&link.standby);
+                combine(servers.filter_map(|it| ask(&link, it)), link.name.is_some())
             };
             (self.asked, self.asking) = (now, Some(thread::spawn(ask_both)));
         }
@@ -97,6 +94,11 @@ impl OffAirWatch {
     }
 }
 
+/// A match that `is_named` is ended on both servers at once. Of two plain origins, either may carry on alone.
+fn combine(answers: impl Iterator<Item = State>, is_named: bool) -> Option<State> {
+    answers.max_by_key(|&it| (is_named || it != State::Over, it))
+}
+
 fn ask(link: &StreamUrl, server: &str) -> Option<State> {
     let reply = probe::get(&format!("{}/status", probe::origin_url_for(link, server))).ok()?;
     let status: serde_json::Value = serde_json::from_slice(&reply.body).ok()?;
@@ -112,6 +114,19 @@ fn ask(link: &StreamUrl, server: &str) -> Option<State> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pair_of_plain_origins_is_over_only_if_all_that_answer_say_so() {
+        let waiting = State::OffAir(OffAir::Interrupted);
+        let is_over = |answers: &[State], is_named| {
+            combine(answers.iter().copied(), is_named) == Some(State::Over)
+        };
+        assert!(
+            !is_over(&[State::Over, waiting], false)
+                && !is_over(&[State::Live, State::Over], false)
+        );
+        assert!(is_over(&[State::Over], false) && is_over(&[State::Over, waiting], true));
+    }
 
     #[test]
     fn an_underfed_viewer_of_a_lone_origin_keeps_what_it_was_told() {

@@ -75,7 +75,7 @@ impl Console {
         let snapshot = server.snapshot();
         self.readings.count(&snapshot, TimeDelta::ZERO);
         self.status.note(summary(&snapshot));
-        if snapshot.pipeline.rewind.is_some() && !stop.is_asked() {
+        if snapshot.pipeline.rewind.is_some() && !stop.is_asked() && !server.awaits_end() {
             self.serve_replay(server, stop, watch_other())?;
         }
         Ok(())

@@ -49,6 +49,9 @@ pub enum ServerError {
     Socket(#[from] io::Error),
 }
 
+/// The other origin's input may end this much later than ours, though both are of one match.
+const OUTLASTING_TIME: TimeDelta = TimeDelta::secs(10);
+
 /// What an operator should be told once.
 pub enum Event {
     /// News of the input, in words.
@@ -73,6 +76,8 @@ pub struct Server {
     member: Option<Member>,
     rewind: Option<RewindShare>,
     last_called: Instant,
+    /// Since when the other origin has had input, after ours has ended.
+    carried_on_since: Option<Instant>,
 }
 
 impl Server {
@@ -96,6 +101,7 @@ impl Server {
             events: VecDeque::new(),
             member: None,
             last_called: Instant::LONG_AGO,
+            carried_on_since: None,
         }
     }
 
@@ -152,10 +158,25 @@ impl Server {
         &mut self,
         mut control: impl FnMut(&mut Self) -> ControlFlow<()>,
     ) -> Result<(), ServerError> {
-        while control(self).is_continue() && !self.driver.role().is_done(clock::now()) {
+        while control(self).is_continue() && !self.is_done(clock::now()) {
             self.turn()?;
         }
         Ok(())
+    }
+
+    /// With a replay to serve, one that stands by waits to see whether the other ends the broadcast or carries it on.
+    fn is_done(&mut self, now: Instant) -> bool {
+        let origin = self.driver.role();
+        let is_carried_on = origin.is_done(now) && origin.partner_has_input(now);
+        self.carried_on_since = self.carried_on_since.or(Some(now)).filter(|_| is_carried_on);
+        let has_left = self.carried_on_since.is_some_and(|since| now - since > OUTLASTING_TIME);
+        origin.is_done(now) && (has_left || self.member.is_some() || !self.awaits_end())
+    }
+
+    /// Whether it keeps old video, and has neither signed the broadcast's end nor had that from the other origin.
+    pub fn awaits_end(&self) -> bool {
+        !self.driver.role().is_active()
+            && self.pipeline.rewind().is_some_and(|it| !it.archive().is_over())
     }
 
     fn turn(&mut self) -> Result<(), ServerError> {
