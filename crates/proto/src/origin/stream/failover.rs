@@ -50,8 +50,12 @@ const ONE_RUN: TimeDelta = TimeDelta::secs(3_600);
 
 /// A partner that is heard this long after our input has ended has signed the end, or is carrying on.
 const ENDING_TIME: TimeDelta = TimeDelta::millis(700);
-/// An origin that is cut off then cannot tell, and waits only this long to find out.
-const ENDING_PATIENCE: TimeDelta = TimeDelta::secs(8);
+/// An origin that is cut off then cannot tell, and waits only this much longer to find out.
+const ENDING_PATIENCE: TimeDelta = TimeDelta::millis(6_500);
+/// A pipe also closes when its writer fails, so then a silent partner is given up only after this long.
+const PIPE_PATIENCE: TimeDelta = TimeDelta::secs(30);
+/// A feed that ends within this long of its last frame has run out, and was not lost before that.
+const RUN_OUT_TIME: TimeDelta = TimeDelta::secs(1);
 
 /// Counts of video frames, each from any start.
 #[derive(Clone, Copy, Default)]
@@ -273,9 +277,25 @@ impl Failover {
     /// Whether the partner may yet carry on a broadcast whose input has run out here. Ending it
     /// cannot be undone, so this is more patient than a takeover.
     pub fn may_carry_on(&mut self, now: Instant) -> bool {
-        let may_have_input =
-            self.partner_has_input || self.pipes.may_resume(now, self.feed.last_input);
-        may_have_input && self.silence(now) < self.params.progress_timeout
+        self.may_have_input() && self.silence(now) < self.ending_silence()
+    }
+
+    /// By the partner's last word.
+    fn may_have_input(&self) -> bool {
+        self.partner_has_input || self.pipes.may_resume(self.heard, self.feed.last_input)
+    }
+
+    /// After this much, a partner that had input is taken for lost, and the broadcast may be ended.
+    fn ending_silence(&self) -> TimeDelta {
+        if self.pipes.has_own { PIPE_PATIENCE } else { self.params.progress_timeout }
+    }
+
+    /// Whether we have taken over from a partner with input and viewers, and none of those has come to us.
+    pub fn may_broadcast_in_vain(&self) -> bool {
+        self.is_unwatched
+            && self.pipes.has_own
+            && self.may_have_input()
+            && !self.is_partner_deserted
     }
 
     pub fn on_input_ended(&mut self, now: Instant) {
@@ -284,15 +304,31 @@ impl Failover {
 
     /// Whether our input has just ended, and the partner that was broadcasting has yet to outlive it.
     pub fn may_owe_the_end(&self, now: Instant) -> bool {
-        let is_open = |ended| self.had_news < ended + ENDING_TIME && now < ended + ENDING_PATIENCE;
+        let is_open = |ended| {
+            self.had_news < self.pipes.holds_partner_until(ended) + ENDING_TIME
+                && now < ended + self.ending_silence() + ENDING_PATIENCE
+                && self.is_end_of_match(ended)
+        };
         // A partner with no audience exits as soon as it has signed the end.
         let has_audience = !self.is_partner_deserted || self.delivery.hears_children;
         has_audience && self.is_partner_broadcasting() && self.input_ended.is_some_and(is_open)
     }
 
+    /// Whether an input that `ended` then says anything of the partner's. One that stopped as the
+    /// partner fell silent may have been cut off with it.
+    fn is_end_of_match(&self, ended: Instant) -> bool {
+        let last_input = self.feed.last_input;
+        let has_encoder_left = !self.partner_has_input
+            || last_input - self.heard > self.params.timeout
+            || self.heard - last_input > self.params.timeout;
+        ended - last_input < RUN_OUT_TIME || has_encoder_left
+    }
+
     /// Whether the partner was lost too late for us to take over at a keyframe. See journal 2306.
     pub fn owes_the_end(&mut self, now: Instant) -> bool {
-        self.may_owe_the_end(now) && self.silence(now) >= self.params.progress_timeout
+        self.may_owe_the_end(now)
+            && self.silence(now) >= self.ending_silence()
+            && (!self.pipes.has_own || self.delivery.is_called(now))
     }
 
     /// Our feed has brought this keyframe. Returns its [`Manifest::picture_id`].

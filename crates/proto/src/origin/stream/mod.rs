@@ -213,9 +213,13 @@ impl Stream {
 
     pub fn finish(&mut self, now: Instant) {
         self.failover.iter_mut().for_each(|it| it.on_input_ended(now));
-        if !self.failover.as_mut().is_some_and(|it| it.is_active && it.may_carry_on(now)) {
-            self.signer.finish(now);
+        if self.failover.as_mut().is_some_and(|it| it.is_active && it.may_carry_on(now)) {
+            return;
         }
+        if self.failover.as_ref().is_some_and(Failover::may_broadcast_in_vain) {
+            self.give_way(now);
+        }
+        self.signer.finish(now);
     }
 
     pub fn poll_record(&mut self) -> Option<Generation> {

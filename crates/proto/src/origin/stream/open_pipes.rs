@@ -14,6 +14,8 @@ pub(super) struct OpenPipes {
     /// Our input is a pipe, whose writer closes it at the end. A listener stays open for good.
     pub has_own: bool,
     reported: Option<Instant>,
+    /// When we last said so, which outlasts the pause.
+    awaited: Option<Instant>,
     /// When the other last said that it had input, and that it awaited more.
     partner_had_input: Option<Instant>,
     partner_awaited: Option<Instant>,
@@ -25,7 +27,7 @@ impl OpenPipes {
         self.reported.take_if(|it| now - *it >= REPORT_INTERVAL || !is_paused);
         let is_due = self.has_own && is_paused && self.reported.is_none();
         if is_due {
-            self.reported = Some(now);
+            (self.reported, self.awaited) = (Some(now), Some(now));
         }
         is_due
     }
@@ -36,6 +38,11 @@ impl OpenPipes {
         } else if heartbeat.awaits_input {
             self.partner_awaited = Some(now);
         }
+    }
+
+    /// Until when the other may hold the end back for our pipe, which `closed` then.
+    pub fn holds_partner_until(&self, closed: Instant) -> Instant {
+        self.awaited.map_or(closed, |it| closed.max(it + REPORT_LIFE))
     }
 
     /// Whether the other's is open, and was fed for about as long as ours, which was until `own_last_input`.

@@ -1,0 +1,117 @@
+//! One origin's pipe closes while the other origin cannot be heard.
+
+use swarmcast_proto::TimeDelta;
+
+use crate::failover::{assert_all_follow, cut, pair_with};
+use crate::failover_progress::{ended, finish};
+use crate::rig::*;
+use crate::successors::join_the_edge;
+
+fn piped_pair() -> Swarm {
+    let mut swarm = pair_with(2, |_| {});
+    [ORIGIN, STANDBY].into_iter().for_each(|at| swarm.origin_at(at).0.role.note_pipe());
+    swarm
+}
+
+fn closed_while_the_standby_stands_still(pause_s: i64) -> Swarm {
+    let mut swarm = piped_pair();
+    swarm.host(STANDBY).paused = true;
+    finish(&mut swarm, ORIGIN);
+    swarm.run(TimeDelta::secs(pause_s));
+    swarm.host(STANDBY).paused = false;
+    swarm.origin_at(STANDBY).1.lose_backlog();
+    swarm.run(TimeDelta::secs(17));
+    swarm
+}
+
+#[test]
+fn an_input_that_ends_while_the_standby_stands_still_leaves_the_broadcast_to_it() {
+    for pause_s in [4, 25] {
+        let swarm = closed_while_the_standby_stands_still(pause_s);
+        assert_eq!(ended(&swarm), 0, "{pause_s} s");
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn so_does_one_that_ends_while_the_standby_stands_still_for_over_half_a_minute() {
+    let swarm = closed_while_the_standby_stands_still(35);
+    assert_eq!(ended(&swarm), 0, "known issue: it passes for lost");
+}
+
+#[test]
+fn the_pipe_of_a_lone_survivor_ends_the_broadcast() {
+    for (lost, survivor) in [(STANDBY, ORIGIN), (ORIGIN, STANDBY)] {
+        for (lost_s, wait_s) in [(0, 35), (5, 30), (40, 3)] {
+            let mut swarm = piped_pair();
+            join_the_edge(&mut swarm, &[ORIGIN, STANDBY]);
+            swarm.hosts.remove(&lost);
+            swarm.run(TimeDelta::secs(lost_s));
+            finish(&mut swarm, survivor);
+            swarm.run(TimeDelta::secs(wait_s));
+            assert_eq!(ended(&swarm), 3, "{lost} was lost {lost_s} s before");
+        }
+    }
+}
+
+#[test]
+fn a_standby_whose_pipe_closes_while_it_is_cut_off_ends_nothing() {
+    // Whose feeds have stopped, whether viewers still reach it, and how long it is cut off before and after.
+    for (stopped, is_reached, before_ms, after_s) in [
+        (&[ORIGIN, STANDBY][..], true, 3_500, 60),
+        (&[ORIGIN, STANDBY], false, 3_500, 1),
+        (&[STANDBY], true, 3_500, 60),
+        (&[], true, 0, 10),
+        (&[], false, 0, 60),
+        (&[], false, 3_500, 60),
+    ] {
+        let mut swarm = piped_pair();
+        stopped.iter().for_each(|&at| swarm.origin_at(at).1.camera_off = true);
+        swarm.run(TimeDelta::millis(300));
+        let in_force =
+            cut(&mut swarm, move |from, to| from == STANDBY && (to == ORIGIN || !is_reached));
+        swarm.run(TimeDelta::millis(before_ms));
+        finish(&mut swarm, STANDBY);
+        swarm.run(TimeDelta::secs(after_s));
+        in_force.set(false);
+        swarm.origin().1.camera_off = false;
+        swarm.run(TimeDelta::secs(8));
+        let has_signed_end = swarm.promises.durable.values().any(|it| it.manifest().last);
+        assert!(!has_signed_end, "{stopped:?}, {is_reached}, {before_ms} ms, {after_s} s");
+        assert_all_follow(&swarm, ORIGIN);
+    }
+}
+
+fn in_a_break() -> Swarm {
+    let mut swarm = piped_pair();
+    [ORIGIN, STANDBY].into_iter().for_each(|at| swarm.origin_at(at).1.camera_off = true);
+    swarm.run(TimeDelta::secs(6));
+    swarm
+}
+
+#[test]
+fn nor_does_one_that_is_parted_from_the_origin_for_a_while_in_a_break() {
+    let mut swarm = in_a_break();
+    let in_force = cut(&mut swarm, |from, to| (from, to) == (STANDBY, ORIGIN));
+    swarm.run(TimeDelta::secs(3));
+    finish(&mut swarm, STANDBY);
+    swarm.run(TimeDelta::secs(20));
+    in_force.set(false);
+    swarm.origin().1.camera_off = false;
+    swarm.run(TimeDelta::secs(20));
+    assert_eq!(ended(&swarm), 0);
+    assert_all_follow(&swarm, ORIGIN);
+}
+
+#[test]
+fn the_standby_signs_the_end_if_the_origin_is_lost_as_both_pipes_close_in_a_break() {
+    for lost_ms in [0, 1_000, 2_000] {
+        let mut swarm = in_a_break();
+        [ORIGIN, STANDBY].into_iter().for_each(|at| finish(&mut swarm, at));
+        swarm.run(TimeDelta::millis(lost_ms));
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::secs(40));
+        assert_eq!(ended(&swarm), 2, "{lost_ms} ms");
+    }
+}
