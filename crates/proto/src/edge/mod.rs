@@ -18,6 +18,7 @@ mod share;
 mod starvation;
 mod store;
 pub(crate) mod successor;
+pub(crate) mod tail;
 #[cfg(test)]
 mod tests;
 mod usage;

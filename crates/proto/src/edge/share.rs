@@ -11,7 +11,9 @@ pub(crate) struct EdgeShare {
     /// For those who hold places. It is more by the places of trackers that have been lost: their
     /// holders draw the same wherever they renew.
     pub for_places: Rate,
-    /// There are such places.
+    /// What is left once all other trackers' viewers have what they are [owed](LeaseUse::owed).
+    pub left_by_others: Rate,
+    /// Trackers have been lost with places.
     pub has_lost_places: bool,
     /// The other origin is not heard. Its places are then in nobody's share, until their holders show them.
     pub is_parted: bool,
@@ -30,6 +32,8 @@ pub(crate) struct LeaseUse {
     pub taken: Rate,
     /// The peak rates of its places on the edge.
     pub places: Rate,
+    /// The same for its leases there that have no place.
+    pub unplaced: Rate,
     /// The same for all that it has ever issued to newcomers.
     pub issued: Rate,
     /// The same for all whose leases have run out, so that their holders may have gone elsewhere.
@@ -48,4 +52,11 @@ pub(crate) struct LeaseUse {
     pub has_viewers: bool,
     /// It has refused a lease for lack of room, in the last few seconds.
     pub is_refusing: bool,
+}
+
+impl LeaseUse {
+    /// What its viewers need of the edge from now on. Unlike `taken`, it falls as soon as one has moved.
+    pub fn owed(&self) -> Rate {
+        self.places + self.unplaced
+    }
 }

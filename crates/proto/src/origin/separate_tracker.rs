@@ -250,6 +250,9 @@ impl SeparateTracker {
             ..Report::default()
         };
         self.origins.iter_mut().for_each(|it| it.report(report));
+        for place in self.frontend.take_claimed_places() {
+            self.send_to_followed(&ToOrigin::PlaceClaimed(place));
+        }
         self.plan_seeding(now, renditions);
         let payer = self.followed.filter(|_| !self.is_cut_off);
         let heard = payer.map_or(now, |it| self.origins[it].last_word.0);
@@ -390,6 +393,7 @@ impl SeparateTracker {
                 }
             }
             ToTracker::Time(time) => self.frontend.tell_time(&time, net),
+            ToTracker::PlaceClaimed(place) => self.frontend.on_place_claimed(now, place),
             ToTracker::Orders(_) | ToTracker::TermsPart { .. } => {}
         }
     }

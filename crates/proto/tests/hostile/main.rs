@@ -17,6 +17,7 @@ mod memory;
 mod neighbours;
 mod no_peers;
 mod origin_disasters;
+mod places;
 mod relays;
 mod renditions;
 mod rig;

@@ -299,3 +299,19 @@ fn a_viewer_with_no_peers_loses_no_more_at_a_takeover_if_the_feeds_are_held_up_i
     let lost = swarm.lost_since(viewer, died);
     assert!(lost <= KEYFRAME_INTERVAL, "it lost {lost:?}");
 }
+
+#[test]
+fn a_viewer_with_no_peers_plays_all_that_came_before_a_break() {
+    for more_ms in (0..1_000).step_by(130) {
+        let mut swarm = Swarm::playing(0);
+        let viewer = swarm.join_with_no_peers();
+        swarm.run(TimeDelta::millis(10_000 + more_ms));
+        swarm.origin().1.camera_off = true;
+        swarm.run(TimeDelta::secs(if more_ms % 20 == 0 { 4 } else { 15 }));
+        let last = swarm.hosts[&viewer].played().next_back().unwrap().1;
+        assert_eq!(last, swarm.newest().id(), "{more_ms} ms");
+        swarm.origin().1.camera_off = false;
+        swarm.run(TimeDelta::secs(3));
+        swarm.assert_all_play();
+    }
+}

@@ -12,16 +12,16 @@ use swarmcast_proto::*;
 
 use crate::rig::*;
 
-const TRACKER_CAP: Rate = Rate::kbps(10_000);
+pub const TRACKER_CAP: Rate = Rate::kbps(10_000);
 /// No link names it.
 const ADDED: SocketAddr = address(50, 1, 7000);
 const STRANGER: SocketAddr = address(900, 1, 5000);
 
-fn secs(seconds: i64) -> TimeDelta {
+pub fn secs(seconds: i64) -> TimeDelta {
     TimeDelta::secs(seconds)
 }
 
-fn good_key() -> Option<TrackerKey> {
+pub fn good_key() -> Option<TrackerKey> {
     Some(TrackerKey::mint(&key(), "*", 99, u64::MAX))
 }
 
@@ -76,7 +76,7 @@ fn answers_a_stranger(swarm: &mut Swarm, tracker: SocketAddr) -> bool {
     swarm.strays.iter().any(|it| (it.from, it.to) == (tracker, STRANGER))
 }
 
-fn cut(swarm: &mut Swarm, is_cut: impl Fn(SocketAddr, SocketAddr) -> bool + 'static) {
+pub fn cut(swarm: &mut Swarm, is_cut: impl Fn(SocketAddr, SocketAddr) -> bool + 'static) {
     swarm.meddler = Some(Box::new(move |it| {
         Vec::from_iter((!is_cut(it.from, it.to) && !is_cut(it.to, it.from)).then_some(it))
     }));
@@ -280,14 +280,14 @@ fn join_the_edge(swarm: &mut Swarm) {
     swarm.viewer(viewer).set_uses_peers(false);
 }
 
-fn playing(swarm: &Swarm) -> Vec<SocketAddr> {
+pub fn playing(swarm: &Swarm) -> Vec<SocketAddr> {
     swarm.audience.iter().copied().filter(|&it| swarm.is_playing(it)).collect()
 }
 
-const EDGE_BUDGET: Rate = Rate::kbps(12_000);
+pub const EDGE_BUDGET: Rate = Rate::kbps(12_000);
 
 /// Twenty viewers who use no peers, of whom the edge has room for some. The origin's own port serves nobody.
-fn full_edge(trackers: usize, has_standby: bool) -> Swarm {
+pub fn full_edge(trackers: usize, has_standby: bool) -> Swarm {
     let mut params = Params::DEFAULT;
     params.ledger.least_join_share = 1.0;
     let mut swarm = servers(trackers, |it| {

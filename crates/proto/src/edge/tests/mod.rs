@@ -351,3 +351,23 @@ fn a_lease_that_is_given_back_frees_what_was_not_drawn_and_a_boast_is_not_counte
     assert!(granted(&mut leases, at(1_000), 500..1_000, Purpose::Start) + 2 >= inside.into());
     assert!(leases.stats(BUDGET).drawn[Purpose::Start as usize] < 2_000_000);
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_crowds_leases_end_within_25_s_of_a_lower_budget() {
+    let (mut leases, budget) = (leases(), BUDGET.scaled(200.0));
+    for viewer in 0..10_000_u16 {
+        let asked =
+            Application { seniority: Some(viewer.into()), ..application(viewer, Purpose::NoPath) };
+        let max_duration = leases.longest();
+        leases.grant(at(0), Application { max_duration, ..asked }, budget).unwrap();
+    }
+    // In a crowd, holders keep no socket open, and so hear nothing of this.
+    leases.revoke_newest(BUDGET, |_| BITRATE);
+    let [soon, later] = [40_000, 135_000].map(|ms| {
+        leases.expire(at(ms));
+        leases.granted()
+    });
+    assert!(later <= BUDGET);
+    assert!(soon <= BUDGET, "known issue: {soon:?} may still be drawn");
+}

@@ -635,3 +635,76 @@ fn a_lost_trackers_viewer_is_billed_for_the_time_since_that_was_heard() {
         "{billed:?} {bytes}"
     );
 }
+
+fn repair(rig: &Rig, viewer: u16, whole_stream: bool) -> EdgeRequest {
+    EdgeRequest { whole_stream, ..rig.request(viewer, Some(Purpose::Repair)) }
+}
+
+#[test]
+fn a_repair_takes_the_room_that_is_kept_for_repairs_and_not_the_last_place() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    let mut inside = Vec::new();
+    for _ in 0..15 {
+        assert!([500, 501].into_iter().all(|it| rig.send(it, 0, repair(&rig, it, false))));
+        inside = rig.run(1, [INSIDE, QUEUE]);
+    }
+    assert!(inside.into_iter().eq(INSIDE));
+}
+
+#[test]
+fn a_member_that_needs_more_than_a_repair_gets_some_of_what_a_full_edge_has_left() {
+    let mut rig = Rig::full(Some(BUDGET));
+    let [part, more] = [false, true].map(|whole_stream| {
+        let request = repair(&rig, 500, whole_stream);
+        match rig.server.on_request(rig.now, (address(500), 0), 0, request).decision {
+            EdgeDecision::Granted(grant) => grant.terms.rate,
+            _ => Rate::ZERO,
+        }
+    });
+    assert!(part > Rate::ZERO && more > part.scaled(2.0), "{part:?}, and then {more:?}");
+}
+
+#[test]
+fn a_tracker_wants_room_for_as_long_as_one_whom_it_refused_may_take_to_ask_again() {
+    let mut rig = Rig::full(Some(BUDGET));
+    let request = EdgeRequest { waited: u8::MAX, ..rig.request(500, Some(Purpose::NoPath)) };
+    assert!(!rig.send(500, 0, request));
+    let wants_room = [37, 3].map(|seconds| {
+        rig.run(seconds, [INSIDE]);
+        rig.server.lease_use(rig.now).is_refusing
+    });
+    assert_eq!(wants_room, [true, false]);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn parted_origins_keep_to_the_budget_though_viewers_move_between_them() {
+    let [mut one, mut other] = [false, true].map(|is_later| {
+        let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+        if is_later {
+            rig.restart();
+        }
+        rig.server.follow_partner(rig.now, false, Rate::ZERO);
+        rig
+    });
+    assert!(one.run(6, [INSIDE]).len() + other.run(6, [QUEUE]).len() <= INSIDE.len());
+    other.places.append(&mut one.places);
+    let served = one.run(60, [QUEUE]).len() + other.run(60, [INSIDE, QUEUE]).len();
+    assert!(served <= INSIDE.len() * 3 / 2, "{served}");
+    assert!(served <= INSIDE.len(), "known issue: {served} have places");
+}
+
+#[test]
+fn a_holder_comes_back_to_the_edge_from_the_origins_port_though_no_newcomer_would_fit() {
+    let mut rig = Rig::full(Some(BUDGET));
+    (rig.own_room, rig.excess) = (Rate::kbps(4_000), 0.3);
+    let others = 0..8;
+    for _ in 0..20 {
+        rig.run(1, [others.clone()]);
+        let request =
+            EdgeRequest { server: Server::Origin, ..rig.request(8, Some(Purpose::NoPath)) };
+        assert!(rig.send(8, 0, request));
+    }
+    rig.run(1, [INSIDE]);
+    assert_eq!(rig.places[&8].server, Server::Edge);
+}

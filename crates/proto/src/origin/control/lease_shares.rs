@@ -67,6 +67,12 @@ impl Grantor {
         };
         places.scaled(1.1).min(self.liability)
     }
+
+    /// What it owes to viewers who will not call another.
+    fn staying(&self) -> Rate {
+        let leaving = if self.is_lost { self.leases.places } else { self.places_when_lost };
+        self.leases.places.less(leaving) + self.leases.unplaced
+    }
 }
 
 /// Each one's part of whatever is free. `turn` rises every second or two.
@@ -107,6 +113,7 @@ pub(super) fn divide(
     };
     let places = sum(false, |it| it.leases.places.less(it.places_when_lost));
     let moving: Rate = all.iter().map(Grantor::moving).sum();
+    let staying: Rate = all.iter().map(Grantor::staying).sum();
     let free = pool.less(sum(true, |it| it.liability) + sum(false, |it| it.leases.taken));
     let mut liable: Rate = all.iter().map(|it| it.liability).sum();
     let share = |(it, &claim): (&Grantor, &f64)| {
@@ -124,6 +131,7 @@ pub(super) fn divide(
         liable = others + it.liability.max(for_anyone);
         EdgeShare {
             for_anyone,
+            left_by_others: pool.less(staying.less(it.staying())),
             has_lost_places: moving > Rate::ZERO,
             is_parted: false,
             lost_for: None,

@@ -63,6 +63,8 @@ pub(in crate::origin) enum ToOrigin {
         ratio: f32,
         respondent: Respondent,
     },
+    /// The holder of the place of this seniority has come to us.
+    PlaceClaimed(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,6 +93,8 @@ pub(in crate::origin) enum ToTracker {
     /// With orders, the last manifest of each rendition that has ended.
     Ended(#[serde(with = "crate::as_wire")] Manifest),
     Time(#[serde(with = "crate::as_wire")] SignedTime),
+    /// The holder of the place of this seniority has gone to another tracker.
+    PlaceClaimed(u64),
 }
 
 /// How a tracker stands.

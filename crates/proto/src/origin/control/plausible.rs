@@ -29,7 +29,7 @@ pub(super) fn is_plausible(message: &ToOrigin) -> bool {
             are_rates(&[report.edge_share, report.all_leases.0, taken, places, on_own_port, fill])
                 && (TimeDelta::ZERO..TimeDelta::secs(600)).contains(&report.leases.longest)
                 && is_time(report.all_leases.1)
-                && are_rates(&[report.leases.new_place])
+                && are_rates(&[report.leases.new_place, report.leases.unplaced])
                 && are_within(MOST, &[spare_copies])
                 && are_within(1.0, &[report.parted_share.unwrap_or(0.0).into()])
         }
@@ -64,6 +64,7 @@ pub(super) fn is_plausible(message: &ToOrigin) -> bool {
         ToOrigin::Introduce { .. }
         | ToOrigin::Invited(..)
         | ToOrigin::Claimed(_)
+        | ToOrigin::PlaceClaimed(_)
         | ToOrigin::Verdict(_)
         | ToOrigin::StaleEpoch(_) => true,
     }

@@ -177,7 +177,10 @@ impl Remote {
             ToOrigin::Respondent { round, ratio, respondent } => {
                 self.sample.add(round, ratio.into(), respondent);
             }
-            ToOrigin::LeaseAsked(_) | ToOrigin::StaleEpoch(_) | ToOrigin::Time(_) => {
+            ToOrigin::LeaseAsked(_)
+            | ToOrigin::PlaceClaimed(_)
+            | ToOrigin::StaleEpoch(_)
+            | ToOrigin::Time(_) => {
                 return Some(message);
             }
         }

@@ -60,6 +60,7 @@ impl<'a> Sums<'a> {
         all.fold(LeaseUse { fill, ..LeaseUse::default() }, |sum, it| LeaseUse {
             taken: sum.taken + it.taken,
             places: sum.places + it.places,
+            unplaced: sum.unplaced + it.unplaced,
             issued: Rate::ZERO,
             new_place: sum.new_place.max(it.new_place),
             lapsed: Rate::ZERO,

@@ -9,7 +9,7 @@ use super::greeting::TrackerRefusal;
 use super::key::TrackerKey;
 use super::lane_shares::{self, Swarm};
 use super::lease_shares::{self, Grantor};
-use super::message::{Orders, Outgoing, SHARE_LIFE, Terms, ToOrigin, ToTracker, parse};
+use super::message::{Orders, Outgoing, SHARE_LIFE, SILENCE, Terms, ToOrigin, ToTracker, parse};
 use super::plausible::is_plausible;
 use super::published_log::PublishedLog;
 use super::remote::{Remote, TrackerStatus};
@@ -58,6 +58,8 @@ pub(in crate::origin) struct Trackers {
     unheard: UnheardLeases,
     /// The edge's budget, and when it was last lowered.
     edge_budget: (Rate, Instant),
+    /// When a place last moved between trackers. Both count it until each has reported.
+    place_moved: Instant,
     /// What the origin's own frontend leaves of that. `None` while a tracker may have a share from another giver.
     for_trackers: Option<Rate>,
     /// What each of `all` is to have by its next orders.
@@ -89,6 +91,7 @@ impl Trackers {
             edge_pool: EdgePool::new(now),
             unheard: UnheardLeases::new(now),
             edge_budget: (Rate::ZERO, Instant::LONG_AGO),
+            place_moved: Instant::LONG_AGO,
             for_trackers: None,
             lease_shares: Vec::new(),
             fetched: Usage::default(),
@@ -257,6 +260,14 @@ impl Trackers {
         send_now(conn, &ToTracker::Time(time), net);
     }
 
+    /// Tells all others that the holder of a `place` has come to the tracker `at` a connection, or else to the origin.
+    pub fn on_place_claimed(&mut self, now: Instant, place: u64, at: Option<ConnectionId>) {
+        self.place_moved = now;
+        for remote in self.all.iter_mut().filter(|it| it.conn != at) {
+            remote.outgoing.push(&ToTracker::PlaceClaimed(place));
+        }
+    }
+
     pub fn on_published(&mut self, published: &Published) {
         self.published.push(published.clone());
     }
@@ -389,6 +400,9 @@ impl Trackers {
         let turn = (now.as_micros() / TURN.as_micros()) as usize;
         let claims = lease_shares::claims_on_edge(pool, &all, turn);
         let mut on_edge = lease_shares::divide(pool, for_places, &all, &claims);
+        if !is_lowered && now - self.place_moved < SILENCE {
+            on_edge.iter_mut().for_each(|share| share.cut_to = None);
+        }
         on_edge.iter_mut().for_each(|share| share.is_parted = parted.is_some());
         let lost_for = self.all.iter().filter(|it| !it.is_alive).map(|it| now - it.heard).min();
         on_edge.iter_mut().for_each(|share| share.lost_for = lost_for);
@@ -396,7 +410,16 @@ impl Trackers {
         let doubted = self.all.iter().map(|it| it.doubted).sum::<Rate>() + self.unheard.rate(now);
         on_edge.iter_mut().for_each(|share| share.for_anyone = share.for_anyone.less(doubted));
         for (share, it) in on_edge[1..].iter_mut().zip(&self.all) {
-            share.cut_to = share.cut_to.or(it.most_believed.filter(|_| it.doubted > Rate::ZERO));
+            // Places that have come to it are still in the liability of the tracker that they left.
+            let most = it.most_believed.map(|it| it.max(share.left_by_others));
+            share.cut_to = share.cut_to.or(most.filter(|_| it.doubted > Rate::ZERO));
+        }
+        let claimed = |it: &Remote| if it.is_alive { it.doubted } else { Rate::ZERO };
+        let all_claimed: Rate = self.all.iter().map(claimed).sum();
+        for (share, own) in
+            on_edge.iter_mut().zip([Rate::ZERO].into_iter().chain(self.all.iter().map(claimed)))
+        {
+            share.left_by_others = share.left_by_others.less(all_claimed.less(own));
         }
         self.for_trackers = self.edge_pool.may_raise(now).then(|| budget.less(own.taken));
         if !self.edge_pool.may_raise(now) {

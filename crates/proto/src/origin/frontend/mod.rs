@@ -141,6 +141,16 @@ impl Frontend {
         self.edge.set_share(now, share);
     }
 
+    /// See [`EdgeServer::claimed_places`].
+    pub fn take_claimed_places(&mut self) -> impl Iterator<Item = u64> + use<> {
+        std::mem::take(&mut self.edge.claimed_places).into_iter()
+    }
+
+    /// The holder of `place` has gone to another tracker.
+    pub fn on_place_claimed(&mut self, now: Instant, place: u64) {
+        self.edge.on_place_claimed(now, place);
+    }
+
     /// At a separate tracker, says which origin its invitations are to.
     pub fn set_standby_active(&mut self, is_active: bool) {
         (self.tracker.is_passive, self.tracker.follows_standby) = (false, is_active);

@@ -13,6 +13,8 @@ const MOST_RETRIES: u32 = 30;
 const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
 /// A holder in a crowd begins this much sooner: time to give up on a silent tracker, and get in at a busy one.
 const MOVING_TIME: TimeDelta = TimeDelta::secs(10);
+/// Any other at a separate tracker needs only this long, since the next is not busy.
+const QUIET_MOVING_TIME: TimeDelta = TimeDelta::secs(5);
 /// A holder whose fetches bring nothing calls its tracker within this long, however large the crowd.
 const LONGEST_SILENCE: TimeDelta = TimeDelta::secs(24);
 
@@ -68,6 +70,8 @@ pub(in crate::viewer) struct Lease {
     pub is_revoked: bool,
     /// See [`EdgeRequest::is_served`].
     pub is_served: bool,
+    /// Its tracker is a separate one, which may fail while the stream goes on.
+    pub may_have_to_move: bool,
 }
 
 impl Lease {
@@ -102,6 +106,7 @@ impl Lease {
             place: None,
             is_revoked: false,
             is_served: false,
+            may_have_to_move: false,
         }
     }
 
@@ -172,7 +177,11 @@ impl Lease {
         let share = f64::from(self.holder % 256 + 256) / 8_192.0;
         let length = self.ends - self.began;
         let is_in_crowd = self.holders() >= lease_length::CROWD as f64;
-        let for_moving = if is_in_crowd { MOVING_TIME.min(length / 4) } else { TimeDelta::ZERO };
+        let for_moving = match self.place {
+            Some(_) if is_in_crowd => MOVING_TIME.min(length / 4),
+            Some(_) if self.may_have_to_move => QUIET_MOVING_TIME.min(length / 3),
+            _ => TimeDelta::ZERO,
+        };
         (self.ends - RENEWAL_LEAD.max(for_moving + length.scaled(share))).min(self.shows_place)
     }
 
@@ -250,7 +259,9 @@ impl Lease {
         let first = if now - first > RETRY * 2 { now } else { first };
         self.unanswered = Some((count + 1, first, (purpose, whole_stream)));
         self.vain_since = self.vain_since.min(now);
-        self.next_request = now + RETRY * (1 << count.min(2));
+        // A tracker is left only after several requests, and that must be before the lease ends.
+        let is_pressed = self.may_have_to_move && self.place.is_some() && now < self.ends;
+        self.next_request = now + RETRY * if is_pressed { 1 } else { 1 << count.min(2) };
         Some(self.describe(now, (purpose, whole_stream), server, is_behind))
     }
 
