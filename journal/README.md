@@ -963,6 +963,11 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2602. A join left out part of a group that came through two muxers](2602-a-group-from-two-muxers.md)
 - [2603. Retention had lost its crash tests](2603-crashing-retention.md)
 - [2604. A full disk trimmed matches on another disk](2604-trimming-on-another-disk.md)
+- [2606. A takeover over a still picture stood still for 8 s](2606-what-is-new-over-a-slate.md)
+- [2607. `verify` passed a hole in the copies of the other origin's log](2607-a-hole-in-the-copies.md)
+- [2608. Unlike encoders were lined up by the worst case, or by clocks](2608-lining-up-by-decoding.md)
+- [2609. The check's own reader was late](2609-the-checks-own-reader-was-late.md)
+- [2610. Inputs that cannot be told apart](2610-inputs-that-cannot-be-told-apart.md)
 - [2650. Two more ways to give an HLS number again](2650-numbers-given-again.md)
 - [2651. GStreamer and Shaka stopped when numbers jumped](2651-placeholders-after-a-jump.md)
 - [2652. A segment that died with its origin held players up](2652-a-dead-segment-is-a-gap.md)
@@ -971,8 +976,30 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2655. An edge that could reach only the standby had no HLS](2655-an-edge-cut-off-from-the-origin.md)
 - [2656. Chromium's own player failed at a takeover](2656-chromium-and-a-short-segment.md)
 - [2657. A corrected clock stopped the standby's copy](2657-a-corrected-clock-stopped-the-copy.md)
+- [2658. With no edge, an HLS player stopped with its origin](2658-a-backup-for-players-with-no-edge.md)
+- [2659. The last third of a second at a takeover](2659-room-for-the-standbys-hls.md)
+- [2660. A run's last HLS segment could end within a picture](2660-part-of-a-picture-in-hls.md)
+- [2661. Late sound that is not AAC made the HLS replay unplayable](2661-silence-in-the-sounds-codec.md)
+- [2662. Rare keyframes gave `stream.m3u8` segments with none](2662-rare-keyframes-at-low-latency.md)
+- [2663. A playlist of HEVC had no `CODECS`](2663-hevc-had-no-codecs.md)
 - [2700. nginx reports what HLS players fetch](2700-nginx-reports-what-players-fetch.md)
 - [2701. A buyer who was behind was refused at the end of a full match](2701-places-at-the-end-of-a-match.md)
 - [2702. nginx repeated a yes without limit](2702-nginx-repeated-a-yes-for-ever.md)
+- [2750. A place brings its room](2750-a-place-brings-its-room.md)
+- [2751. The last place on the edge](2751-the-last-place-on-the-edge.md)
+- [2752. A tracker that runs for moments](2752-a-tracker-that-runs-for-moments.md)
+- [2753. Leaving a small tracker in time](2753-leaving-a-small-tracker-in-time.md)
+- [2754. A closed pipe is not the end](2754-a-closed-pipe-is-not-the-end.md)
+- [2755. A replay in mid-match](2755-a-replay-in-mid-match.md)
+- [2756. The last second of a half](2756-the-last-second-of-a-half.md)
+- [2757. Places through half-time](2757-places-through-half-time.md)
+- [2758. Two syncs at a new segment](2758-two-syncs-at-a-new-segment.md)
+- [2900. A shared slate proved another match](2900-a-shared-slate-proved-another-match.md)
+- [2901. Room that was kept free was billed](2901-room-kept-free-was-billed.md)
+- [2902. A ticket renewed in a pause moved the picture](2902-a-ticket-renewed-in-a-pause.md)
+- [2903. A file's link was taken for the name of a player](2903-a-files-link-taken-for-a-player.md)
+- [2904. A tracker was listed as `[::1]`](2904-a-tracker-listed-as-loopback.md)
+- [2905. RTMPS listened before it had its certificate](2905-rtmps-before-its-certificate.md)
+- [2906. Null packets passed for input](2906-null-packets-passed-for-input.md)
 
 <!-- End of the list. -->
