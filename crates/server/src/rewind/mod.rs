@@ -33,6 +33,8 @@ use crate::{Egress, clock};
 
 /// An edge is taken to hold an object for this long after anyone was last sent there for it.
 const CACHED_TIME: TimeDelta = TimeDelta::secs(1_800);
+/// A reply to the other origin that is shorter than this has no generation in it.
+const EMPTY_COPY_BYTES: u64 = 100;
 
 /// How to set up one stream's [`Rewind`].
 pub struct RewindConfig {
@@ -63,7 +65,9 @@ pub struct RewindStats {
     pub edge_requests: u64,
     /// The bytes that the origin has sent, to viewers or to the edge.
     pub sent_bytes: u64,
-    /// The same for all of the server's streams.
+    /// Those that the other origin has copied.
+    pub copied_bytes: u64,
+    /// The last two together, for all of the server's streams.
     pub all_sent_bytes: u64,
     /// Leases that there was no room for.
     pub refusals: u64,
@@ -93,6 +97,7 @@ struct Shared {
     edge_bytes: AtomicU64,
     edge_requests: AtomicU64,
     sent_bytes: AtomicU64,
+    copied_bytes: AtomicU64,
     refusals: AtomicU64,
 }
 
@@ -102,7 +107,7 @@ impl Rewind {
         let RewindConfig { key, server_key, tickets, archive, budget, egress, partner, is_standby } =
             config;
         let (is_active, is_partner_active, ticket_uses, cached) = Default::default();
-        let [edge_bytes, edge_requests, sent_bytes, refusals] = Default::default();
+        let [edge_bytes, edge_requests, sent_bytes, copied_bytes, refusals] = Default::default();
         Self(Arc::new(Shared {
             namer: Namer::new(&key, &server_key),
             partner: partner.as_ref().map(|(server, path)| format!("{server}{path}")),
@@ -121,6 +126,7 @@ impl Rewind {
             edge_bytes,
             edge_requests,
             sent_bytes,
+            copied_bytes,
             refusals,
         }))
     }
@@ -163,6 +169,7 @@ impl Rewind {
             edge_bytes: self.0.edge_bytes.load(Relaxed),
             edge_requests: self.0.edge_requests.load(Relaxed),
             sent_bytes: self.0.sent_bytes.load(Relaxed),
+            copied_bytes: self.0.copied_bytes.load(Relaxed),
             all_sent_bytes: self.0.budget.sent_bytes(),
             refusals: self.0.refusals.load(Relaxed),
             is_copy_failing: self.0.mirror.as_ref().is_some_and(|it| it.progress().is_failing),
@@ -255,6 +262,12 @@ impl Rewind {
     /// Answers the other origin's request for what it lacks, and says whether the cap has room kept for that.
     /// It waits for the disk.
     pub(crate) fn copy(&self, query: &str) -> Result<(Paced, bool), Refusal> {
-        self.0.mirror.as_ref().ok_or(Refusal::NotHere)?.answer(query)
+        let (reply, is_promised) = self.0.mirror.as_ref().ok_or(Refusal::NotHere)?.answer(query)?;
+        // A reply with no video comes every second, and would have a finished match's bill saved as often.
+        if let bytes @ EMPTY_COPY_BYTES.. = reply.body.len() as u64 {
+            self.0.copied_bytes.fetch_add(bytes, Relaxed);
+            self.0.budget.note_sent(bytes);
+        }
+        Ok((reply, is_promised))
     }
 }
