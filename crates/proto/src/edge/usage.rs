@@ -73,6 +73,8 @@ pub(super) struct UsageMeter {
     pub made: Usage,
     /// What it lately fetched, as a share of the bytes and of the objects that were made meanwhile.
     shares: [f64; 2],
+    /// What it is expected to fetch of video that was made before its lease, until it reports.
+    backlog: Usage,
     /// It has reported the backlog that it began with.
     is_settled: bool,
     /// Its count of the bytes that it paid for and never got: at its last report, and by its latest word.
@@ -82,10 +84,24 @@ pub(super) struct UsageMeter {
 }
 
 impl UsageMeter {
-    /// For a holder with these counts so far, which is expected to fetch this `share` of the stream.
-    pub fn new(now: Instant, (requests, lost): (u64, u32), made: Usage, share: f64) -> Self {
+    /// For a holder with these counts so far, which is expected to fetch a `backlog`, and then this `share` of the stream.
+    pub fn new(
+        now: Instant,
+        (requests, lost): (u64, u32),
+        made: Usage,
+        (backlog, share): (Usage, f64),
+    ) -> Self {
         let (shares, lost) = ([share; 2], [lost; 2]);
-        Self { reported: now, requests, made, shares, is_settled: false, lost, has_left: false }
+        Self {
+            reported: now,
+            requests,
+            made,
+            shares,
+            backlog,
+            is_settled: false,
+            lost,
+            has_left: false,
+        }
     }
 
     /// See [`EdgeRequest::lost_bytes`](crate::wire::EdgeRequest::lost_bytes).
@@ -98,6 +114,7 @@ impl UsageMeter {
         if self.has_left {
             return Usage::default();
         }
+        self.backlog = Usage::default();
         let span = now - std::mem::replace(&mut self.reported, now);
         let more = requests.saturating_sub(self.requests);
         let bytes = bytes.saturating_sub(self.lost[1].wrapping_sub(self.lost[0]).into());
@@ -114,7 +131,11 @@ impl UsageMeter {
 
     /// What it has fetched since its last report, if it has kept to its shares.
     pub fn unreported(&self, made: Usage) -> Usage {
-        made.less(self.made).scaled(if self.has_left { [0.0; 2] } else { self.shares })
+        if self.has_left {
+            Usage::default()
+        } else {
+            self.backlog + made.less(self.made).scaled(self.shares)
+        }
     }
 
     /// The same for a lease that `ended` unrenewed. Its holder had no cause to renew if the stream had

@@ -139,6 +139,7 @@ fn application(viewer: u16, purpose: Purpose) -> Application {
         drawn: Usage::default(),
         lost: 0,
         unbilled: Usage::default(),
+        expected: Default::default(),
         rate: BITRATE,
         usual: BITRATE,
         burst,
