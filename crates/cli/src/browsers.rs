@@ -81,10 +81,15 @@ impl Args {
             // A renewal on air cures an expired one, and the link must outlast that.
             _ => return true,
         };
+        let who = if self.has_proxy() { "Apps" } else { "Apps of release 0.5" };
         status.note(format!(
-            "Apps that need HTTP will fetch this paid stream in the clear, since --tls-cert {flaw}. {remedy}."
+            "{who} that need HTTP will fetch this paid stream in the clear, since --tls-cert {flaw}. {remedy}."
         ));
         false
+    }
+
+    pub fn has_proxy(&self) -> bool {
+        !self.trusted_proxies.is_empty()
     }
 
     /// With `acme`, the server gets its own.

@@ -1,9 +1,10 @@
-//! The certificate that an origin shows to its edge, and to nobody else. See journal 315.
+//! The certificate that an origin shows to its edge, and to apps whose link pins it. See journals 315 and 2705.
 
 use std::io;
 use std::time::Duration;
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use swarmcast_node::http_client::{PINNED_NAME, pin_of_pem};
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
 
 /// What precedes the seed of an Ed25519 key in PKCS #8 (RFC 8410, section 10.3).
@@ -22,11 +23,16 @@ pub struct EdgeCertificate {
 
 impl EdgeCertificate {
     /// The name that an edge asks for. No such host can exist.
-    pub const NAME: &str = "origin.swarmcast.invalid";
+    pub const NAME: &str = PINNED_NAME;
 
     /// The one that `secret` defines.
     pub fn derive(secret: &[u8; 32]) -> io::Result<Self> {
         Self::issue(secret, secret, None)
+    }
+
+    /// See [`StreamUrl::pin`](swarmcast_proto::StreamUrl::pin).
+    pub fn pin(&self) -> Option<[u8; 16]> {
+        pin_of_pem(&self.pair)
     }
 
     /// The certificate of the key with this `seed`, from the authority that `secret` defines.

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use swarmcast_node::http_client::probe;
 use swarmcast_proto::edge::{EdgeStats, Purpose, UNLIMITED, object_key_prefix};
 use swarmcast_proto::{Rate, SigningKey, StreamUrl, TimeDelta};
 use swarmcast_server::Snapshot;
@@ -66,10 +67,8 @@ pub fn prepare(
     (paths, bitrates): (Paths, &[Rate]),
     status: &Status,
 ) -> Result<(Objects, Option<NginxFile>)> {
-    // They follow from the stream's key, so a standby or a restart needs no change at the cache.
-    let derive = |context| blake3::derive_key(context, &key.sign(b"edge key"));
-    let secret = hex::encode(&derive("swarmcast edge key 2")[..16]);
-    let certificate = EdgeCertificate::derive(&derive("swarmcast edge certificate"))?;
+    let secret = hex::encode(&derive(key, "swarmcast edge key 2")[..16]);
+    let certificate = certificate_of(key)?;
     let authority = std::path::absolute(folder.join(AUTHORITY_FILE))?;
     let admission = HlsAuthority::of(key);
     let nginx = args.edge.clone().map(|url| NginxFile {
@@ -95,9 +94,9 @@ pub fn prepare(
         if nginx.asks_trackers() {
             write_secret(&folder.join(TRACKERS_AUTHORITY_FILE), &admission.certificate()?)?;
         }
-        objects.edge_certificate = Some(certificate);
         status.note(nginx.write(budget)?);
     }
+    objects.edge_certificate = Some(certificate);
     objects.status = PublicStatus::of(link);
     objects.status.serves_hls = args.hls;
     if args.hls && paths == Paths::Unnamed {
@@ -107,6 +106,22 @@ pub fn prepare(
         status.note(format!("Watch on a screen that can run no peer: {server}{path}{query}"));
     }
     Ok((objects, nginx))
+}
+
+/// Secrets follow from the stream's key, so a standby or a restart needs no change at the cache.
+fn derive(key: &SigningKey, context: &str) -> [u8; 32] {
+    blake3::derive_key(context, &key.sign(b"edge key"))
+}
+
+fn certificate_of(key: &SigningKey) -> std::io::Result<EdgeCertificate> {
+    EdgeCertificate::derive(&derive(key, "swarmcast edge certificate"))
+}
+
+/// The `link`, with a pin if apps would otherwise fetch a paid stream in the clear. A reverse proxy could not show that key.
+pub fn pinned(link: StreamUrl, args: &super::ServerArgs, key: &SigningKey) -> Result<StreamUrl> {
+    let is_plain = probe::origin_url_for(&link, &link.origin).starts_with("http:");
+    let is_wanted = link.paid && is_plain && !args.browsers.has_proxy();
+    Ok(StreamUrl { pin: certificate_of(key)?.pin().filter(|_| is_wanted), ..link })
 }
 
 /// The configuration for nginx at the edge, whose limits follow from the budget.

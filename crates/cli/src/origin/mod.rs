@@ -198,6 +198,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let name = own_name(args, socket.local_addr()?);
     let status = Status::start_as(args.log.log_format);
     let link = make_link(args, (stream, tickets.required), name.clone(), &status)?;
+    let link = edge::pinned(link, args, &key)?;
     let shared = args
         .standby
         .other()
@@ -441,6 +442,7 @@ pub fn make_link(
         trackers,
         paid,
         tls,
+        pin: None,
         edge: args.edge.edge.clone(),
         ticket: None,
     }

@@ -83,6 +83,7 @@ impl Host {
             name: Some(id.name.clone()),
             paid: settings.tickets,
             tls: settings.tickets && self.link.tls,
+            pin: self.link.pin.filter(|_| settings.tickets),
             edge: self.link.edge.as_ref().map(|edge| format!("{edge}/{}", id.name)),
             ..self.link.clone()
         }

@@ -292,7 +292,7 @@ impl Front {
             budget: SharedBudget::new(server.cap, server.edge.edge_budget),
             store,
             secret,
-            link: self.link.clone(),
+            link: edge::pinned(self.link.clone(), server, &key)?,
             port: self.port.clone(),
             gateway: self.gateway.clone(),
             page: self.page.clone(),

@@ -188,7 +188,7 @@ fn a_paid_stream_plays_for_tickets_from_the_origin_or_its_shop_and_for_nobody_el
     for (link, complaint) in [
         (ticket(&rig, "--valid 0s").replace("?paid&", "?"), "has expired"),
         (rig.link(), "needs a ticket"),
-        (rig.link().replace("?paid", ""), "needs a ticket"),
+        (rig.link().replace("?paid&", "?"), "needs a ticket"),
         (sold_by(3), "not good for this broadcast"),
     ] {
         let mut viewer = Viewer::recording(&link, "");

@@ -256,6 +256,7 @@ impl Plan {
             trackers: self.addresses.trackers.iter().map(ToString::to_string).collect(),
             paid: self.load.paid,
             tls: false,
+            pin: None,
             edge: self.addresses.edge.map(|it| format!("http://{it}")),
             ticket: None,
         }

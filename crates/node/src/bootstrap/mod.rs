@@ -91,6 +91,7 @@ mod tests {
                 trackers: Vec::new(),
                 paid: false,
                 tls: false,
+                pin: None,
                 edge: None,
                 ticket: None,
             };

@@ -52,18 +52,29 @@ pub(super) async fn connect(url: &Uri) -> io::Result<Box<dyn Stream>> {
     connect_with(url, || TLS.clone()).await
 }
 
+fn is_secure(url: &Uri) -> bool {
+    url.scheme_str() == Some("https")
+}
+
+fn host_of(url: &Uri) -> &str {
+    url.host().unwrap_or_default().trim_matches(['[', ']'])
+}
+
+pub(super) async fn connect_tcp(url: &Uri) -> io::Result<TcpStream> {
+    let port = url.port_u16().unwrap_or(if is_secure(url) { 443 } else { 80 });
+    let stream = TcpStream::connect((host_of(url), port)).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
 pub(super) async fn connect_with(
     url: &Uri,
     tls: impl FnOnce() -> TlsConnector,
 ) -> io::Result<Box<dyn Stream>> {
-    let is_secure = url.scheme_str() == Some("https");
-    let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
-    let port = url.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
-    let stream = TcpStream::connect((host, port)).await?;
-    stream.set_nodelay(true)?;
-    if !is_secure {
+    let stream = connect_tcp(url).await?;
+    if !is_secure(url) {
         return Ok(Box::new(stream));
     }
-    let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    let name = ServerName::try_from(host_of(url).to_owned()).map_err(io::Error::other)?;
     Ok(Box::new(tls().connect(name, stream).await?))
 }

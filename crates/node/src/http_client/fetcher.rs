@@ -17,6 +17,7 @@ use swarmcast_proto::{StreamUrl, Viewer};
 use tokio::time::timeout;
 
 use super::connect::{connect, origin_url_for};
+use super::pinned::PinnedConnector;
 use super::{HttpThread, get_request};
 use crate::clock;
 
@@ -26,6 +27,8 @@ const TIMEOUT: Duration = Duration::from_micros(FETCH_TIMEOUT.as_micros() as u64
 pub struct Fetcher {
     thread: HttpThread,
     link: StreamUrl,
+    /// For the origins, if the link pins their key.
+    pinned: Option<PinnedConnector>,
     shared: Arc<Shared>,
 }
 
@@ -45,7 +48,7 @@ impl Fetcher {
             tracker_list: Mutex::default(),
             driver,
         });
-        Self { thread, link: link.clone(), shared }
+        Self { thread, link: link.clone(), pinned: link.pin.map(PinnedConnector::new), shared }
     }
 
     /// What to tell the viewer.
@@ -56,6 +59,7 @@ impl Fetcher {
     /// Begins one.
     pub fn fetch(&self, fetch: Fetch) {
         let edge = self.link.edge.clone().filter(|_| fetch.server == Server::Edge);
+        let pinned = self.pinned.clone().filter(|_| edge.is_none());
         let server = edge
             .unwrap_or_else(|| origin_url_for(&self.link, self.link.origin_of(fetch.name.epoch)));
         let shared = self.shared.clone();
@@ -63,7 +67,7 @@ impl Fetcher {
             let outcome = timeout(
                 TIMEOUT,
                 shared.get(
-                    server,
+                    (server, pinned),
                     &fetch.name.to_string(),
                     (fetch.range_header(), fetch.max_body_len()),
                 ),
@@ -80,9 +84,11 @@ impl Fetcher {
     pub fn fetch_tracker_list(&self) {
         let (Some(edge), shared) = (self.link.edge.clone(), self.shared.clone()) else { return };
         self.thread.spawn(async move {
-            if let Ok(Ok(file)) =
-                timeout(TIMEOUT, shared.get(edge, TrackerList::PATH, (None, Fetch::MAX_BODY_LEN)))
-                    .await
+            if let Ok(Ok(file)) = timeout(
+                TIMEOUT,
+                shared.get((edge, None), TrackerList::PATH, (None, Fetch::MAX_BODY_LEN)),
+            )
+            .await
             {
                 *shared.tracker_list.lock() = Some(file.body);
                 shared.driver.wake_by_ref();
@@ -106,7 +112,7 @@ impl Fetcher {
 impl Shared {
     async fn get(
         &self,
-        server: String,
+        (server, pinned): (String, Option<PinnedConnector>),
         path: &str,
         (range, most_bytes): (Option<String>, usize),
     ) -> Result<Response, Box<dyn Error + Send + Sync>> {
@@ -114,7 +120,11 @@ impl Shared {
         let mut connection = match self.take_idle(&server) {
             Some(connection) => connection,
             None => {
-                let (connection, task) = handshake(TokioIo::new(connect(&url).await?)).await?;
+                let stream = match pinned {
+                    Some(pinned) => pinned.connect(&url).await?,
+                    None => connect(&url).await?,
+                };
+                let (connection, task) = handshake(TokioIo::new(stream)).await?;
                 tokio::spawn(task);
                 connection
             }

@@ -5,6 +5,7 @@
 mod connect;
 mod fetcher;
 pub mod metered;
+mod pinned;
 mod poller;
 pub mod probe;
 mod tunnel;
@@ -18,6 +19,7 @@ use hyper::{Request, Uri, header};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::fetcher::Fetcher;
+pub use self::pinned::{PINNED_NAME, pin_of_pem};
 pub use self::poller::{Poller, Pool};
 pub use self::tunnel::Tunnelled;
 

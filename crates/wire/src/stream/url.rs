@@ -1,4 +1,4 @@
-//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?name=NAME&paid&tls&standby=HOST:PORT&edge=URL&ticket=TICKET`.
+//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?name=NAME&paid&tls&pin=HASH&standby=HOST:PORT&edge=URL&ticket=TICKET`.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -29,6 +29,8 @@ pub struct StreamUrl {
     pub paid: bool,
     /// An app's HTTP to the origins goes over TLS, whatever their ports.
     pub tls: bool,
+    /// An app fetches video from the origins over TLS, and knows them by this hash of their public key.
+    pub pin: Option<[u8; 16]>,
     /// An HTTP cache in front of the origin. An object's path is appended to it.
     pub edge: Option<String>,
     /// The ticket of whoever the link was made for.
@@ -44,6 +46,9 @@ pub enum StreamUrlError {
     /// The key is damaged.
     #[error("the link's key must be 64 hexadecimal digits; copy the link again")]
     Key,
+    /// Its pin is damaged.
+    #[error("the link's pin must be 32 hexadecimal digits; copy the link again")]
+    Pin,
     /// This address is damaged.
     #[error("{0:?} in the link is not HOST:PORT, such as example.org:7000 or [2001:db8::1]:7000")]
     Address(String),
@@ -75,6 +80,7 @@ impl fmt::Display for StreamUrl {
         let options = (self.name.iter().map(|name| format!("name={name}")))
             .chain(self.paid.then(|| "paid".to_owned()))
             .chain(self.tls.then(|| "tls".to_owned()))
+            .chain(self.pin.map(|pin| format!("pin={}", hex::encode(pin))))
             .chain(standby)
             .chain(edge)
             .chain(ticket);
@@ -111,6 +117,7 @@ impl FromStr for StreamUrl {
             trackers,
             paid: false,
             tls: false,
+            pin: None,
             edge: None,
             ticket: None,
         };
@@ -121,6 +128,9 @@ impl FromStr for StreamUrl {
                 Some(("name", name)) => url.name = Some(Self::parse_name(name)?),
                 Some(("standby", address)) => url.standby = Some(host_and_port(address)?),
                 Some(("edge", edge)) => url.edge = Some(Self::parse_edge(edge)?),
+                Some(("pin", pin)) => {
+                    url.pin = Some(hex::FromHex::from_hex(pin).map_err(|_| StreamUrlError::Pin)?)
+                }
                 None if option == "paid" => url.paid = true,
                 None if option == "tls" => url.tls = true,
                 // An option from a later version, which this one can do without.
@@ -214,6 +224,7 @@ mod tests {
         for (options, paid, ticket) in [
             ("?paid", true, None),
             ("?paid&tls", true, None),
+            ("?paid&pin=000102030405060708090a0b0c0d0e0f", true, None),
             ("?name=derby-2&paid", true, None),
             ("?ticket=a.b.c", false, Some("a.b.c")),
             ("?paid&ticket=a.b.c", true, Some("a.b.c")),
