@@ -165,6 +165,11 @@ def trial(name, trackers):
     return [f"{name}: {fault}" for fault, holds in checks.items() if not holds]
 
 
+def last_answerers(name):
+    log = [it.split() for it in Path(path(f"{name}1/swarmcast.log")).read_text().splitlines()]
+    return [it[-1] for it in log if "ask" in it[4] and it[3] != "HIT" and float(it[0]) > time.time() - 12]
+
+
 def lose_trackers(name, trackers):
     start(name, trackers)
     made = [run("stream", "ticket", "derby", "--data", f"{name}1", "--json") for _ in range(PLAYERS)]
@@ -185,8 +190,16 @@ def lose_trackers(name, trackers):
     time.sleep(45)
     lost = [it.refusal for it in playing if it.last() < time.time() - 8]
     counted = metrics("127.0.0.1:7391").get('hls_players{stream="derby"}', 0)
-    log = [it.split() for it in Path(path(f"{name}1/swarmcast.log")).read_text().splitlines()]
-    answerers = [it[-1] for it in log if "ask" in it[4] and it[3] != "HIT" and float(it[0]) > time.time() - 12]
+    answerers = last_answerers(name)
+    # One that has come back may be a spare. So each must now take all the players, when the other is lost.
+    is_able = []
+    for tracker in [it for it in PROCESSES if it.args[1] == "tracker" and it.poll() is None]:
+        stop(tracker)
+        time.sleep(35)
+        is_able.append(set(last_answerers(name)) == set(trackers) - set(tracker.args))
+        spawn("restarted", tracker.args)
+        time.sleep(30)
+    lost += [it.refusal for it in playing if it.last() < time.time() - 8 and not lost]
     for it in crowd:
         it.is_over = True
     stop(*PROCESSES)
@@ -194,6 +207,7 @@ def lose_trackers(name, trackers):
     checks = {
         f"{len(lost)} were lost: {set(lost)}": not lost,
         "some play with no lease": counted >= len(playing) - len(lost),
+        f"whether each restarted tracker took the players back: {is_able}": is_able == [True, True],
         "an origin still answers for some": bool(answerers) and set(answerers) <= set(trackers),
     }
     return [f"{name}: {fault}" for fault, holds in checks.items() if not holds]

@@ -67,7 +67,7 @@ impl Add for Usage {
 /// One holder's reports. `made` is always what fetching all of its rendition would have come to so far.
 #[derive(Clone, Copy)]
 pub(super) struct UsageMeter {
-    reported: Instant,
+    pub reported: Instant,
     /// Its count of requests then, and what had been made.
     requests: u64,
     pub made: Usage,

@@ -6,8 +6,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::control::{
-    BillSplit, Identity, KnownChildren, Orders, OriginClient, Report, Terms, ToOrigin, ToTracker,
-    TrackerKey, TrackerRefusal,
+    BillSplit, Identity, KnownChildren, Orders, OriginClient, Report, SILENCE, Terms, ToOrigin,
+    ToTracker, TrackerKey, TrackerRefusal,
 };
 use super::exchange::{FrontendFigures, FrontendShare, SeedOffer, StreamStatus, SwarmReport};
 use super::frontend::{Frontend, PlayerGrant, PlayerRefusal, PlayerRequest};
@@ -229,6 +229,7 @@ impl SeparateTracker {
     }
 
     fn tick(&mut self, now: Instant, net: &mut impl Net) {
+        self.note_any_absence(now);
         (self.next_tick, self.next_flush) = (now + TICK, now);
         (self.lease_samples, self.claims, self.has_passed_manifest) = Default::default();
         self.origins.iter_mut().for_each(|it| it.tick(now, net));
@@ -260,6 +261,13 @@ impl SeparateTracker {
         if now >= self.next_figures {
             self.next_figures = now + FIGURES_INTERVAL;
             self.send_figures(now);
+        }
+    }
+
+    /// Call it before taking news of any video.
+    fn note_any_absence(&mut self, now: Instant) {
+        if now - self.had_orders > SILENCE {
+            self.frontend.note_absence(self.had_orders);
         }
     }
 
@@ -478,6 +486,7 @@ impl Role for SeparateTracker {
 
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         let Some(index) = self.origins.iter().position(|it| it.owns(conn)) else { return };
+        self.note_any_absence(now);
         let messages = self.origins[index].on_datagram(now, message);
         self.choose_origin(now);
         if self.followed == Some(index) {

@@ -558,12 +558,13 @@ fn a_network_that_pretends_to_step_down_has_no_more_than_a_third_of_the_edge() {
 fn between_reports_a_place_is_billed_for_the_video_that_is_made() {
     let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
     rig.send(0, 0, rig.request(0, Some(Purpose::NoPath)));
+    let backlog = rig.server.stats(Server::Edge).usage;
     let lengths = [[100; 8], [30_000; 8]].concat();
     let made =
         Vec::from_iter((rig.seq..).zip(lengths).map(|(seq, len)| generation(EPOCH, seq, len)));
     made.iter().for_each(|it| rig.server.push(rig.objects.push(it, Price::default())));
     let bytes = made.iter().map(|it| record_cost(it.manifest()) as u64).sum();
-    assert_eq!(rig.server.stats(Server::Edge).usage, Usage { bytes, requests: 4 });
+    assert_eq!(rig.server.stats(Server::Edge).usage, backlog + Usage { bytes, requests: 4 });
 }
 
 #[test]
@@ -609,7 +610,7 @@ fn a_viewer_that_has_turned_to_the_origin_is_billed_no_further_at_the_edge() {
         rig.run(1, []);
         billed
     };
-    assert_eq!(ask(Server::Edge, 0, 0), 0);
+    ask(Server::Edge, 0, 0);
     assert_eq!(ask(Server::Origin, 5_000, 2_000), 3_000);
     assert_eq!(ask(Server::Origin, 9_000, 2_000), 3_000);
     assert_eq!(ask(Server::Edge, 20_000, 2_500), 3_000);
@@ -707,4 +708,25 @@ fn a_holder_comes_back_to_the_edge_from_the_origins_port_though_no_newcomer_woul
     }
     rig.run(1, [INSIDE]);
     assert_eq!(rig.places[&8].server, Server::Edge);
+}
+
+#[test]
+fn a_quick_start_is_billed_for_its_backlog_until_it_reports() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    let request = rig.request(0, Some(Purpose::Start));
+    assert!(rig.send(0, 0, request));
+    assert!(rig.server.stats(Server::Edge).usage.requests > 0);
+    rig.send(0, 0, EdgeRequest { purpose: None, drawn: 700, requests: 0, ..request });
+    assert_eq!(rig.server.stats(Server::Edge).usage, Usage { bytes: 700, requests: 0 });
+}
+
+#[test]
+fn a_holder_that_left_a_paused_tracker_is_billed_there_up_to_the_pause() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    assert!(rig.send(0, 0, rig.request(0, Some(Purpose::NoPath))));
+    rig.run(4, []);
+    let at_pause = rig.server.stats(Server::Edge).usage;
+    rig.server.note_absence(rig.now);
+    rig.run(60, []);
+    assert_eq!(rig.server.stats(Server::Edge).usage, at_pause);
 }

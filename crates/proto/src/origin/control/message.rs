@@ -23,7 +23,7 @@ use crate::{
 /// Every datagram begins with this. It is the kind of no message between a parent and a child.
 const KIND: u8 = 0xfc;
 /// Either end takes the other for lost after this much silence.
-pub(super) const SILENCE: TimeDelta = TimeDelta::millis(1_500);
+pub(in crate::origin) const SILENCE: TimeDelta = TimeDelta::millis(1_500);
 /// A share is good for this long from the report that its orders answer, by the tracker's own clock.
 pub(super) const SHARE_LIFE: TimeDelta = TimeDelta::secs(3);
 /// The most bytes of [`Terms`] in one message.

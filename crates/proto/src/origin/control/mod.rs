@@ -29,6 +29,6 @@ pub(super) use self::children::KnownChildren;
 pub(super) use self::client::{Identity, OriginClient};
 pub use self::greeting::TrackerRefusal;
 pub use self::key::{MalformedTrackerKey, TrackerKey};
-pub(super) use self::message::{Orders, Report, Terms, ToOrigin, ToTracker};
+pub(super) use self::message::{Orders, Report, SILENCE, Terms, ToOrigin, ToTracker};
 pub use self::remote::TrackerStatus;
 pub(super) use self::trackers::{OriginState, Trackers};

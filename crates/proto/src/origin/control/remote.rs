@@ -69,6 +69,8 @@ pub(super) struct Remote {
     figures_since_stats: u8,
     /// Its running total for this origin's bill, as far as that is billed. Its first covers earlier runs.
     billed: Option<Usage>,
+    /// When it was last heard before its latest silence.
+    silent_since: Instant,
     pub sample: RemoteSample,
     pub children: ClaimedChildren,
     pub own_leases: BTreeMap<SocketAddr, (Rate, Instant)>,
@@ -125,6 +127,7 @@ impl Remote {
             leases_before: LeaseUse::default(),
             orders: (0, Instant::LONG_AGO),
             passive_orders: 0,
+            silent_since: Instant::LONG_AGO,
             next_published: 0,
             rewound: Instant::LONG_AGO,
             terms: (0, Vec::new(), Instant::LONG_AGO),
@@ -140,6 +143,15 @@ impl Remote {
     pub fn note_silence(&mut self, now: Instant) {
         let LeaseUse { places, longest, .. } = self.report.leases;
         self.when_lost = (places.max(self.places_when_lost(now)), now + longest + FETCH_TIMEOUT);
+        self.silent_since = self.heard;
+    }
+
+    /// The time since its latest silence began, while holders may still be moving because of that.
+    pub fn lost_for(&self, now: Instant) -> Option<TimeDelta> {
+        match self.is_alive {
+            true => (self.places_when_lost(now) > Rate::ZERO).then(|| now - self.silent_since),
+            false => Some(now - self.heard),
+        }
     }
 
     pub fn places_when_lost(&self, now: Instant) -> Rate {

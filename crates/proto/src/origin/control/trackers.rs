@@ -404,7 +404,7 @@ impl Trackers {
             on_edge.iter_mut().for_each(|share| share.cut_to = None);
         }
         on_edge.iter_mut().for_each(|share| share.is_parted = parted.is_some());
-        let lost_for = self.all.iter().filter(|it| !it.is_alive).map(|it| now - it.heard).min();
+        let lost_for = self.all.iter().filter_map(|it| it.lost_for(now)).min();
         on_edge.iter_mut().for_each(|share| share.lost_for = lost_for);
         // What is doubted may be true, so it is kept from newcomers. Only its claimant loses places by it.
         let doubted = self.all.iter().map(|it| it.doubted).sum::<Rate>() + self.unheard.rate(now);

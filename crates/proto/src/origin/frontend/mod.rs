@@ -333,6 +333,11 @@ impl Frontend {
         &mut self.tracker.authorizer
     }
 
+    /// See [`EdgeServer::note_absence`].
+    pub fn note_absence(&mut self, since: Instant) {
+        self.edge.note_absence(since);
+    }
+
     pub fn hls_players(&self) -> usize {
         self.players.count()
     }
