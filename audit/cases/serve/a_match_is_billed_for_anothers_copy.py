@@ -1,7 +1,6 @@
-"""With --rewind and a standby, what the standby copies of one live match is put on another match's bill (P192; edge.md: "Old
-video counts for its own match"). The derby has one viewer, and the cup, at a higher bitrate, has none.
+"""With --rewind and a standby, what the standby copies of one live match is put on another match's bill (P192).
 
-Control: the derby by itself. It belongs in audit/cases/serve.
+The derby has one viewer, and the cup, at a higher bitrate, has none. The control is the derby by itself.
 """
 
 import time

@@ -102,6 +102,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn another_customer_of_its_carriers_nat_cannot_aim_a_browser_at_its_lan() {
+        let is_checked = checks_in_office(("192.168.1.1", 1_900), "64.0.2.1:6000", TRACKER);
+        assert!(!is_checked, "known issue: it looks just like a colleague");
+    }
+
+    #[test]
     fn not_even_a_tracker_can_aim_a_browser_at_its_own_machine_a_service_or_a_group() {
         let hosts = ["127.0.0.1", "::1", "::ffff:10.0.0.1", "169.254.169.254", "224.0.0.251"];
         for host in hosts.into_iter().chain(["printer.local", "spy.example.org"]) {

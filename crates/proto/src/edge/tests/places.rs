@@ -730,3 +730,15 @@ fn a_holder_that_left_a_paused_tracker_is_billed_there_up_to_the_pause() {
     rig.run(60, []);
     assert_eq!(rig.server.stats(Server::Edge).usage, at_pause);
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn one_liar_cannot_have_the_origin_count_on_an_edge_that_fails_everyone_else() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    rig.run(20, [1..3, 3..5]);
+    assert_eq!(rig.server.room(rig.now), Rate::ZERO);
+    for _ in 0..2 {
+        rig.send(0, 0, EdgeRequest { is_served: true, ..rig.request(0, Some(Purpose::NoPath)) });
+    }
+    assert!(rig.server.room(rig.now) == Rate::ZERO, "known issue: its word is taken");
+}

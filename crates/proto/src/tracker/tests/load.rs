@@ -223,3 +223,13 @@ fn so_does_one_that_never_proves_its_address() {
     }
     assert!(sent < budget.bytes_in(TimeDelta::secs(4)), "{sent}");
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn one_caller_that_asks_again_and_again_is_one_in_the_queue() {
+    let mut harness = Harness { admitted: false, ..Harness::with_upload(WIDE, 1, 0) };
+    let answers = harness.serve(&[address(POOL); 100], TimeDelta::millis(50));
+    assert!(matches!(answers[answers.len() - 1].decision, AdmissionDecision::Queued(_)));
+    let queued = harness.tracker.handlers[0].turned_away();
+    assert!(queued < 2.0, "known issue: it counts as {queued}");
+}
