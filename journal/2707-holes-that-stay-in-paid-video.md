@@ -15,7 +15,7 @@ Each row has a marked test. The options were argued, and none was built.
 
 ## Seven at once on one ticket
 
-Journal 1909 closed this on a model's word alone. `seven_at_once_leave_a_ticket_under_five.py` tries 25 tickets with two trackers, and 25 with three. Release 0.5.0 left 22 of those 50 with three or four players. Now all have five.
+Journal 1909 closed this on a model's word alone. `seven_at_once_leave_a_ticket_under_five.py` tries 25 tickets with two trackers, and 25 with three. Release 0.5.0 left 23 of those 50 with three or four players. Now all have five.
 
 ## `real_ip_header`
 
