@@ -12,7 +12,7 @@
 | `post_action`, which knows the bytes sent | It is not documented. |
 | **`mirror` names each file, and the origin knows its length** | A request that is cut short, or is for a range, is billed whole. |
 
-Only the last was built. A report goes to one origin, as a question does, and a passive one bills it too. A lease is not billed if its question says that nginx reports.
+Only the last was built. A report goes to one origin, as a question does. At first a passive one took it too. The fourth outside check found that 4 to 15% low, since it did not know the lengths: `passive_origin_bills_players_too_little.py`. A lease is not billed if its question says that nginx reports.
 A segment that nginx has from another run is made from the log once, to be measured.
 
 A mirror holds up the next request on its connection. So it goes to nginx's own loopback port, which answers at once and mirrors it again.
@@ -27,6 +27,6 @@ We first had `limit_req` delay that second mirror, to smooth bursts. nginx never
 
 **The cost.** An origin answers up to 200 more small requests a second, and one for every 256 beyond 1,700, even with trackers. By calculation the sample's error is worst at 200 requests a second: about 1% after ten minutes.
 
-**What stays.** Behind a CDN or Varnish, live players are still estimated.
+**What stays.** Behind a CDN or Varnish, live players are still estimated. A refused player's requests for playlists are not reported.
 
 `make paired` passed all 54 comparisons, with the same figures overall.

@@ -251,6 +251,10 @@ impl Hls {
     ) -> Result<Response, Refusal> {
         let (shared, &Request { uri, caller, .. }) = (&self.0, request);
         if request.is_in_edge_folder && name == tally::NAME {
+            // Only the origin that broadcasts knows the lengths of its playlists.
+            if let Some(referral) = self.refer(request) {
+                return referral;
+            }
             self.bill(uri.query().and_then(Report::parse).ok_or(Refusal::NOT_FOUND)?);
             return Ok(Response::default());
         }
