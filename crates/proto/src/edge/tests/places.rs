@@ -15,6 +15,8 @@ use crate::{Epoch, Instant, Rate, TimeDelta};
 const BUDGET: Rate = Rate::kbps(26_000);
 /// Under this one, nginx allows 1,160 requests a minute.
 const LIMITED_BUDGET: Rate = Rate::kbps(30_000);
+/// What a new rig has already made.
+const BACKLOG: Usage = Usage { bytes: 2_250, requests: 2 };
 const INSIDE: Range<u16> = 0..9;
 const QUEUE: Range<u16> = 100..130;
 const OFFICE: Range<u16> = 300..320;
@@ -558,13 +560,12 @@ fn a_network_that_pretends_to_step_down_has_no_more_than_a_third_of_the_edge() {
 fn between_reports_a_place_is_billed_for_the_video_that_is_made() {
     let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
     rig.send(0, 0, rig.request(0, Some(Purpose::NoPath)));
-    let backlog = rig.server.stats(Server::Edge).usage;
     let lengths = [[100; 8], [30_000; 8]].concat();
     let made =
         Vec::from_iter((rig.seq..).zip(lengths).map(|(seq, len)| generation(EPOCH, seq, len)));
     made.iter().for_each(|it| rig.server.push(rig.objects.push(it, Price::default())));
     let bytes = made.iter().map(|it| record_cost(it.manifest()) as u64).sum();
-    assert_eq!(rig.server.stats(Server::Edge).usage, backlog + Usage { bytes, requests: 4 });
+    assert_eq!(rig.server.stats(Server::Edge).usage, BACKLOG + Usage { bytes, requests: 4 });
 }
 
 #[test]
@@ -610,7 +611,7 @@ fn a_viewer_that_has_turned_to_the_origin_is_billed_no_further_at_the_edge() {
         rig.run(1, []);
         billed
     };
-    ask(Server::Edge, 0, 0);
+    assert_eq!(ask(Server::Edge, 0, 0), BACKLOG.bytes);
     assert_eq!(ask(Server::Origin, 5_000, 2_000), 3_000);
     assert_eq!(ask(Server::Origin, 9_000, 2_000), 3_000);
     assert_eq!(ask(Server::Edge, 20_000, 2_500), 3_000);
@@ -715,7 +716,7 @@ fn a_quick_start_is_billed_for_its_backlog_until_it_reports() {
     let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
     let request = rig.request(0, Some(Purpose::Start));
     assert!(rig.send(0, 0, request));
-    assert!(rig.server.stats(Server::Edge).usage.requests > 0);
+    assert_eq!(rig.server.stats(Server::Edge).usage, BACKLOG);
     rig.send(0, 0, EdgeRequest { purpose: None, drawn: 700, requests: 0, ..request });
     assert_eq!(rig.server.stats(Server::Edge).usage, Usage { bytes: 700, requests: 0 });
 }
