@@ -43,7 +43,7 @@ use swarmcast_media::{
     Damage, FrameSizeReader, InputHealth, InputWarning, KeyframeReader, NoveltyReader, Part,
     TsHandling,
 };
-use swarmcast_proto::{Instant, Rate, TimeDelta, UNKNOWN_FEED_LAG};
+use swarmcast_proto::{Instant, MAX_RENDITIONS, Rate, TimeDelta, UNKNOWN_FEED_LAG};
 
 use self::dating::{Dates, HangUp};
 use self::encoder_delays::EncoderDelays;
@@ -395,6 +395,8 @@ pub struct Ingest {
     has_new_source: bool,
     /// Input that lags by this much is not sent to viewers.
     too_old: Option<TimeDelta>,
+    /// By rendition.
+    withheld: [bool; MAX_RENDITIONS],
     health: InputHealth,
     encoders: Vec<Encoders>,
     tap: Option<InputTap>,
@@ -428,6 +430,7 @@ impl Ingest {
             subtitles: Subtitles::default(),
             has_new_source: false,
             too_old: None,
+            withheld: Default::default(),
             health: InputHealth::default(),
             encoders: Vec::new(),
             tap: None,
@@ -604,6 +607,16 @@ impl Ingest {
     pub fn is_too_old(&self) -> bool {
         let least = self.dates.iter().filter_map(Dates::lag).min();
         least.zip(self.too_old).is_some_and(|(lag, too_old)| lag >= too_old)
+    }
+
+    /// Whether an origin with a partner should leave this `part` to the saved input. The partner can begin
+    /// only after the last video that we sign, so a trickle that is too old to play would keep it off air.
+    pub fn withholds(&mut self, part: &Part, partner_has_input: bool) -> bool {
+        let is_hopeless =
+            partner_has_input && self.dates.iter().any(Dates::is_given_up) && self.is_too_old();
+        let is_withheld = &mut self.withheld[usize::from(part.rendition)];
+        *is_withheld = is_hopeless || (*is_withheld && !part.keyframe);
+        *is_withheld
     }
 
     /// How many encoders are connected, if it takes any that show a key.

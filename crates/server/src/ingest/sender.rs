@@ -149,6 +149,9 @@ impl IngestSender {
     /// Reads one pipe or encoder, which is dated by its timestamps.
     pub fn read_live(&mut self, input: Box<dyn Source>, ts: TsHandling) -> Result<(), IngestError> {
         let first = self.joint.map(|it| it.first);
+        if self.joint.is_some_and(|it| !it.is_return) {
+            self.dates.forget_parting();
+        }
         let pause = self.is_datagrams.then(PauseWatch::default);
         let remedies =
             Remedies { hang_up: self.hang_up, call_reserve: self.call_reserve.take(), pause };

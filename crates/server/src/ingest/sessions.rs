@@ -20,8 +20,9 @@ pub(super) struct Session {
     pub call_reserve: Option<CallReserve>,
 }
 
-/// Asks that a prompt encoder take over as soon as that loses nothing. Tells whether any other is connected.
-pub(super) type CallReserve = Box<dyn Fn() -> bool + Send>;
+/// Asks that a prompt encoder take over from one with this lag, as soon as that loses nothing.
+/// Tells whether any other is connected.
+pub(super) type CallReserve = Box<dyn Fn(TimeDelta) -> bool + Send>;
 
 /// How an encoder that has been in reserve follows the one before.
 #[derive(Clone, Copy)]
@@ -32,6 +33,8 @@ pub(super) struct Joint {
     pub aired_until: Instant,
     /// Its first keyframe is known to come after that picture. If not, it may have any more delay.
     pub is_measured: bool,
+    /// It is taken for the one before, which has connected again.
+    pub is_return: bool,
 }
 
 impl Joint {

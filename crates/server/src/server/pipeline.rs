@@ -142,6 +142,9 @@ impl Pipeline {
             self.describe_rendition(origin, part);
         }
         if let Some(ingest) = self.ingest.as_mut().filter(|_| has_partner) {
+            if ingest.withholds(part, origin.partner_has_input(clock::now())) {
+                return self.arrivals.note(clock::now());
+            }
             if ingest.take_new_source() {
                 origin.on_new_source();
             }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_media::{MediaTime, Piece, Splitter};
+use swarmcast_media::{MediaTime, Piece, Splitter, WORRYING_LAG};
 use swarmcast_proto::{Instant, OtherClock, TimeDelta};
 
 pub use self::hang_up::{HangUp, too_old};
@@ -51,6 +51,7 @@ struct Table {
     new_source: Option<Instant>,
     /// Where the last connection that had a picture broke off.
     parting: Option<Parting>,
+    is_given_up: bool,
 }
 
 /// In the order of their arrival.
@@ -86,6 +87,16 @@ impl Dates {
     /// How late the latest input came, by its timestamps, while a live source is connected.
     pub fn lag(&self) -> Option<TimeDelta> {
         self.0.lock().lag
+    }
+
+    /// Whether its encoder has been found too far behind to catch up soon, and still lags.
+    pub fn is_given_up(&self) -> bool {
+        self.0.lock().is_given_up
+    }
+
+    /// The next connection is another encoder's, whatever its timestamps.
+    pub fn forget_parting(&self) {
+        self.0.lock().parting = None;
     }
 
     fn note(&self, entry: Entry) {
@@ -151,7 +162,11 @@ pub fn follow(
                 operator.note_leap();
             }
             operator.warn_of_lag(dater.dates.lag().unwrap_or_default());
-            let call_reserve = || call_reserve.as_ref().is_some_and(|ask| ask());
+            dater.dates.0.lock().is_given_up &= dater.lag > WORRYING_LAG;
+            let call_reserve = || {
+                dater.dates.0.lock().is_given_up = true;
+                call_reserve.as_ref().is_some_and(|ask| ask(dater.lag))
+            };
             if hang_up.as_mut().is_some_and(|it| it.is_due(now, came, dater.lag, call_reserve)) {
                 operator.notify(format!(
                     "Hung up on the encoder, which was {:.0} s behind and not catching up, so that it \
@@ -179,6 +194,8 @@ struct Dater {
     keeps_lag: bool,
     /// A timestamp and its date, which the first picture goes by.
     first: Option<(MediaTime, Instant)>,
+    /// How far its timestamps had run on earlier connections.
+    earlier: TimeDelta,
     pause: Option<PauseWatch>,
     picture: Option<Track>,
     /// Sound dates the input while the picture is still. Each track may jump at its own moment.
@@ -203,6 +220,7 @@ impl Dater {
             splitter,
             keeps_lag,
             first: None,
+            earlier: TimeDelta::ZERO,
             pause: None,
             picture,
             sounds,
@@ -293,9 +311,13 @@ impl Dater {
             let parting = self.dates.0.lock().parting.take();
             if let Some((known, date)) = self.first.take() {
                 self.lag = (now - date - time_between(known, time)).max(TimeDelta::ZERO);
-            } else if let Some(lag) =
-                parting.and_then(|it| it.lag_of_sequel(now, time_between(it.time, time)))
+            }
+            if let Some(parting) = parting
+                && let step = time_between(parting.time, time)
+                && let Some(lag) =
+                    parting.lag_of_sequel(now, step).filter(|&it| it > self.lag + DOUBTFUL_LEAP)
             {
+                self.earlier = parting.length + step;
                 self.take_on_lag(now, lag);
             }
             let track = self.picture.get_or_insert_with(|| Track::new(now, time, self.lag));
@@ -335,9 +357,9 @@ impl Dater {
 impl Drop for Dater {
     fn drop(&mut self) {
         let table = &mut *self.dates.0.lock();
-        table.lag = None;
+        (table.lag, table.is_given_up) = (None, false);
         if let Some(track) = self.picture.as_ref().filter(|_| self.keeps_lag) {
-            let length = TimeDelta::millis(track.ticks / 90);
+            let length = self.earlier + TimeDelta::millis(track.ticks / 90);
             let made = track.latest_came - track.clock.lag();
             table.parting = Some(Parting { time: track.latest, made, length });
         }

@@ -192,8 +192,8 @@ impl Connection {
         let role = if self.claim.is_backup { ", as the backup" } else { "" };
         let encoders = self.claim.encoders.clone();
         let number = self.number;
-        let call_reserve = Box::new(move || {
-            encoders.0.state.lock().switcher.give_up_on(number);
+        let call_reserve = Box::new(move |lag| {
+            encoders.0.state.lock().switcher.give_up_on(number, lag);
             encoders.count() > 1
         });
         sessions

@@ -184,7 +184,8 @@ impl Switcher {
     }
 
     /// If that one is on air, it yields to any that is prompt, as soon as it has reached what that holds.
-    pub fn give_up_on(&mut self, number: u64) {
+    pub fn give_up_on(&mut self, number: u64, lag: TimeDelta) {
+        self.feeds.entry(number).and_modify(|it| it.reserve.timeline.lag_by_at_least(lag));
         self.on_air.iter_mut().for_each(|it| it.is_late |= it.number == number);
     }
 
@@ -247,6 +248,7 @@ impl Switcher {
         let joint = Joint {
             first: (start.keyframe.time, next.reserve.timeline.date(start.keyframe.position)),
             aired_until: aired.unwrap_or(Instant::LONG_AGO),
+            is_return: next.is_return_of(last),
             is_measured: measured.is_some() || aired.is_none(),
         };
         let takeover = Some((last.reserve.end_at(end), joint));

@@ -289,7 +289,7 @@ fn a_late_encoder_stays_on_air_until_it_has_sent_all_that_its_successor_lacks() 
         let (mut recorded, mut is_hung_up_on) = (Vec::new(), false);
         for (ms, connection, number) in reads {
             if ms >= 20_000 {
-                switcher.give_up_on(late);
+                switcher.give_up_on(late, TimeDelta::ZERO);
             }
             let read = (at(ms), case.frame(MAIN, number));
             let Some(turn) = switcher.on_read(at(ms), connection, read) else {

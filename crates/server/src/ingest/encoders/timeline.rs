@@ -83,6 +83,13 @@ impl Timeline {
         self.clock.lag()
     }
 
+    /// It may have brought a `lag` from an earlier connection, which this one's timestamps do not show.
+    pub fn lag_by_at_least(&mut self, lag: TimeDelta) {
+        if let Some(latest) = self.latest.filter(|_| lag > self.lag() + JUMP) {
+            self.clock = OtherClock::lagging(latest.came, latest.position.as_micros(), lag);
+        }
+    }
+
     /// When the frame at `position` would have come, had nothing held it up.
     pub fn date(&self, position: Instant) -> Instant {
         position - self.lead()
