@@ -35,11 +35,14 @@ impl Quality {
         Ceiling { bitrate, screen: None }
     }
 
-    /// `renditions` has the highest first.
-    pub(crate) fn pick(self, renditions: &[Rendition]) -> Option<u8> {
+    /// `renditions` has the highest first. A local player's choice counts only within the owner's.
+    pub(crate) fn pick(self, renditions: &[Rendition], players_choice: Option<u8>) -> Option<u8> {
         let distance = |a: Rate, b: Rate| a.as_bytes_per_sec().abs_diff(b.as_bytes_per_sec());
         let picked = match self {
-            Self::Auto | Self::AtMost(_) => None,
+            Self::Auto => return players_choice,
+            Self::AtMost(rate) => {
+                renditions.iter().find(|it| Some(it.id) == players_choice && it.bitrate <= rate)
+            }
             Self::Best => renditions.first(),
             Self::Lowest => renditions.last(),
             Self::Nearest(rate) => renditions.iter().min_by_key(|it| distance(it.bitrate, rate)),
@@ -52,6 +55,14 @@ impl Quality {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_player_may_choose_below_the_ceiling_and_not_above_it() {
+        let renditions = [(0, 1_200), (1, 600), (2, 300), (3, 150)];
+        let renditions = renditions.map(|(id, kbps)| Rendition { id, bitrate: Rate::kbps(kbps) });
+        let pick = |id| Quality::AtMost(Rate::kbps(400)).pick(&renditions, Some(id));
+        assert_eq!([1, 2, 3].map(pick), [None, Some(2), Some(3)]);
+    }
 
     #[test]
     fn a_low_choice_binds_before_the_renditions_are_known() {

@@ -253,7 +253,7 @@ impl Session {
     /// Pins the rendition that the owner wants, or else the one that a local player does.
     pub fn follow_quality(&mut self, players_choice: Option<u8>) {
         self.driver.role_mut().set_ceiling(self.settings.quality.ceiling());
-        let pinned = self.settings.quality.pick(&self.renditions()).or(players_choice);
+        let pinned = self.settings.quality.pick(&self.renditions(), players_choice);
         if std::mem::replace(&mut self.pinned, pinned) != pinned {
             self.driver.role_mut().pin_rendition(pinned);
         }
