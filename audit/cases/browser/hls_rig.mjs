@@ -58,6 +58,13 @@ export async function broadcast(path, cache, more = []) {
   return { first, second, url: `${server}/hls/master.m3u8?${/ticket=\S+/.exec(link)}` };
 }
 
+/** Starts `watch`, and returns the address of its own HLS. */
+export function localHls(origin, port) {
+  const flags = ["--no-port-mapping", "--http", `${IP}:${port}`, "--allow-origin", `http://${IP}`];
+  spawn(SWARMCAST, ["watch", origin.link, ...flags], { stdio: "ignore" });
+  return `http://${IP}:${port}/stream.m3u8`;
+}
+
 /** Notes the number on each picture of `size` bytes that comes from `stream`, after any header that ends in a line. */
 function readPictures(stream, size, sightings, hasHeaders = false) {
   let held = Buffer.alloc(0);

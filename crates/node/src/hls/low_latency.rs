@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use super::parts::{PART_TARGET, Parts};
-use super::{Lengths, Segmenter};
+use super::{LEAST_DURATION, Lengths, Segmenter};
 
 /// How far behind the newest part players are told to stay.
 const PART_HOLD_BACK: Duration = Duration::from_secs(2);
@@ -44,7 +44,7 @@ impl Segmenter {
     /// The playlist, whose files are in `folder`, of a stream that `began` then.
     pub fn low_latency_playlist(&self, folder: &str, began: SystemTime) -> Option<String> {
         let edge = self.next_start() + self.open_parts.as_ref()?.duration();
-        let (listed, mut text) = self.playlist_head(6, edge.saturating_sub(PART_HOLD_BACK))?;
+        let (listed, mut text) = self.playlist_head(6, 0, edge.saturating_sub(PART_HOLD_BACK))?;
         let _ = writeln!(
             text,
             "#EXT-X-PART-INF:PART-TARGET={:.3}\n\
@@ -64,7 +64,8 @@ impl Segmenter {
             if segment.number + LISTED_IN_PARTS >= next {
                 segment.parts.list(&mut text, segment.number, segment.begins_at_keyframe, folder);
             }
-            let (duration, number) = (segment.duration.as_secs_f64(), segment.number);
+            let (duration, number) =
+                (segment.duration.max(LEAST_DURATION).as_secs_f64(), segment.number);
             let _ = writeln!(text, "#EXTINF:{duration:.3},\n{folder}/{number}.ts");
         }
         if self.ended {

@@ -25,10 +25,14 @@ const MAX_BYTES: usize = 16 << 20;
 const LISTED: usize = 12;
 /// Some players keep a segment's number in 31 bits.
 const FIRST_NUMBERS: u64 = 1 << 30;
+/// Players begin this many segments from the end.
+const HELD_BACK: usize = 3;
 /// A player adds up rounded durations, and may take a segment's very start to be in the one before.
 const START_MARGIN: Duration = Duration::from_millis(50);
 /// hls.js takes a time within 250 ms of a segment's end to mean the next segment.
 const END_MARGIN: Duration = Duration::from_millis(300);
+/// ffmpeg rejects a shorter duration. A segment of one frame has none, until the next frame comes.
+const LEAST_DURATION: Duration = Duration::from_millis(1);
 
 struct Segment {
     number: u64,
@@ -84,11 +88,17 @@ pub struct Segmenter {
 
 impl Segmenter {
     /// One whose numbers are above those of any that began well before `now`, so that a player
-    /// which outlasts a restart never finds other video at an address that it knows.
+    /// which outlasts a restart never finds other video at an address that it knows. Nor does it
+    /// take the new timestamps for the old timeline, since the count of breaks has risen too.
     pub fn starting(now: SystemTime) -> Self {
         let elapsed = now.duration_since(UNIX_EPOCH).unwrap_or_default();
         let first = (elapsed.as_millis() / MIN_DURATION.as_millis()) as u64 % FIRST_NUMBERS;
-        Self { first, ..Self::default() }
+        Self { first, first_breaks: first, first_fresh: first, broken: true, ..Self::default() }
+    }
+
+    /// The same, but its segments run from keyframe to keyframe, if those are up to 4 s apart.
+    pub fn cutting_at_keyframes(self) -> Self {
+        Self { lengths: Lengths::Measuring, ..self }
     }
 
     /// Stops listing all that it holds. Players begin a few segments from the end, whatever their age.
@@ -103,7 +113,7 @@ impl Segmenter {
         self.push_bytes(generation.id(), keyframe, generation.bytes());
     }
 
-    fn push_bytes(&mut self, id: GenerationId, keyframe: bool, bytes: &[u8]) {
+    pub(crate) fn push_bytes(&mut self, id: GenerationId, keyframe: bool, bytes: &[u8]) {
         let follows = self.last.replace(id).map(GenerationId::next) == Some(id);
         let output = self.remuxer.push_bytes(bytes, keyframe, follows);
         // CMAF begins afresh at each keyframe, where its timestamps tell whether anything was missed.
@@ -123,7 +133,7 @@ impl Segmenter {
             steps.iter().chain([&first_step]).any(|&it| it == Some(PcrStep::Discontinuity));
         if std::mem::take(&mut self.has_missed) || has_jumped || !self.has_started {
             self.cut();
-            (self.has_started, self.broken) = (keyframe, !self.done.is_empty());
+            (self.has_started, self.broken) = (keyframe, self.broken || !self.done.is_empty());
             if !keyframe {
                 return;
             }
@@ -163,7 +173,8 @@ impl Segmenter {
         self.frame = step;
     }
 
-    fn cut(&mut self) {
+    /// Ends the segment that is growing.
+    pub fn cut(&mut self) {
         if self.open.is_empty() {
             return;
         }
@@ -212,9 +223,10 @@ impl Segmenter {
     fn playlist_head(
         &self,
         version: u8,
+        first: u64,
         latest_start: Duration,
     ) -> Option<(impl Iterator<Item = &Segment>, String)> {
-        let expired = self.done.partition_point(|it| it.number < self.first_fresh);
+        let expired = self.done.partition_point(|it| it.number < self.first_fresh.max(first));
         // Players give up on an empty playlist.
         let expired = expired.min(self.done.len().saturating_sub(1));
         let listed = self.done.range(self.done.len().saturating_sub(LISTED).max(expired)..);
@@ -236,13 +248,30 @@ impl Segmenter {
         Some((listed, text))
     }
 
-    /// The playlist, once there is enough to play.
-    pub fn playlist(&self) -> Option<String> {
-        let (listed, mut text) =
-            self.playlist_head(3, self.next_start().saturating_sub(self.lengths.hold_back()))?;
+    /// The first segment to tell a newcomer of, if none before `fresh` may be. `None` while there are too few.
+    pub fn first_to_start_at(&self, fresh: u64) -> Option<u64> {
+        if self.ended || fresh <= self.first || fresh + LISTED as u64 <= self.next_number() {
+            return Some(fresh);
+        }
+        let mut early = self.done.iter().take((self.done.len() + 1).saturating_sub(HELD_BACK));
+        let first = early.find(|it| it.number >= fresh && it.starting_point(it.start).is_some());
+        first.map(|it| it.number)
+    }
+
+    /// The playlist without the segments before `first`, once there is enough to play.
+    pub fn playlist_from(&self, first: u64) -> Option<String> {
+        if self.ended && self.done.back().is_none_or(|last| last.number < first) {
+            return Some("#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-ENDLIST\n".into());
+        }
+        let (listed, mut text) = self.playlist_head(
+            3,
+            first,
+            self.next_start().saturating_sub(self.lengths.hold_back()),
+        )?;
         for Segment { number, follows_break, duration, .. } in listed {
             let mark = if *follows_break { "#EXT-X-DISCONTINUITY\n" } else { "" };
-            let _ = write!(text, "{mark}#EXTINF:{:.3},\nhls/{number}.ts\n", duration.as_secs_f64());
+            let seconds = LEAST_DURATION.max(*duration).as_secs_f64();
+            let _ = write!(text, "{mark}#EXTINF:{seconds:.3},\nhls/{number}.ts\n");
         }
         Some(text + if self.ended { "#EXT-X-ENDLIST\n" } else { "" })
     }
@@ -259,6 +288,12 @@ mod tests {
 
     use super::*;
     use swarmcast_media::ts::samples::clock_reading;
+
+    impl Segmenter {
+        fn playlist(&self) -> Option<String> {
+            self.playlist_from(0)
+        }
+    }
 
     /// A quarter of a second for each letter: `K` is a keyframe, `-` was skipped, and `R` is a keyframe
     /// from an encoder that has started again.
@@ -364,6 +399,33 @@ mod tests {
         }
         let second = Segmenter::starting(began + Duration::from_secs(60));
         assert!(second.next_number() >= first.next_number());
+    }
+
+    fn fed(mut segmenter: Segmenter) -> Segmenter {
+        for seq in 0..33 {
+            let id = GenerationId { epoch: Epoch::default(), seq };
+            segmenter.push_bytes(id, seq % 8 == 0, &clock_reading(u64::from(seq) * 250 * 90));
+        }
+        segmenter
+    }
+
+    #[test]
+    fn one_that_starts_later_begins_a_new_timeline() {
+        let [first, second] = [0, 60].map(|seconds| {
+            fed(Segmenter::starting(UNIX_EPOCH + Duration::from_secs(1_800_000_000 + seconds)))
+        });
+        assert!(second.done[0].breaks > first.done.back().unwrap().breaks);
+        assert!(outline(&second).starts_with("|1.250,"));
+    }
+
+    #[test]
+    fn a_browsers_segments_run_from_keyframe_to_keyframe() {
+        assert_eq!(outline(&fed(Segmenter::default().cutting_at_keyframes())), "2.000,".repeat(4));
+    }
+
+    #[test]
+    fn a_segment_of_one_frame_has_a_duration() {
+        assert_eq!(outline(&segmented("KpKpK-KpKp")), "0.500,0.500,0.001,|0.500,");
     }
 
     #[test]

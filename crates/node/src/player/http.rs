@@ -1,6 +1,5 @@
 //! Serves the stream to media players, as one endless HTTP response each, or as HLS.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -15,8 +14,10 @@ use swarmcast_media::Format;
 use swarmcast_media::ts::{PACKET_BYTES, SYNC};
 use swarmcast_proto::{Instant, Rendition, TimeDelta};
 
+use super::hls_feed::{ABSENCE, HlsFeed, Poll};
 use super::request::{Method, Request, Resource, refuse};
 use super::sink::{wait_for_room, write_by};
+use super::user_agent::UserAgent;
 use super::variants::Variants;
 use super::{Access, Cause, Outcome, PlayerCommand, Queue, Sink, queue};
 use crate::clock;
@@ -30,17 +31,8 @@ const SEND_BUFFER_BYTES: usize = 128 << 10;
 const MAX_WRITE_BYTES: usize = 256 * PACKET_BYTES;
 /// The longest run since a keyframe that is kept for newcomers. It must fit in their queues.
 const MAX_RECENT: usize = 128;
-/// A player that asks for the playlist before there is one, or while the stream has stalled, is kept
-/// waiting this long. It then hears of the next segment at once, and not at its next poll.
+/// A player that asks for the playlist before there has been any video is kept waiting this long.
 const PLAYLIST_PATIENCE: TimeDelta = TimeDelta::secs(30);
-/// A poll that just misses a segment would cost a player a whole interval, so it waits this long.
-const RELOAD_PATIENCE: TimeDelta = TimeDelta::millis(1_000);
-/// With no video for this long, the stream has stalled.
-const STALL: TimeDelta = TimeDelta::secs(3);
-/// Players begin this many segments from the end.
-const HELD_BACK: u64 = 3;
-/// An HLS player that has asked for nothing for this long has gone.
-const HLS_ABSENCE: TimeDelta = TimeDelta::secs(8);
 const MPEG_TS: &str = "video/mp2t";
 const PLAYLIST: &str = "application/vnd.apple.mpegurl";
 
@@ -61,28 +53,30 @@ struct Audience {
     /// Everything since the last keyframe, so that a newcomer has a picture at once.
     recent: Vec<PlayerCommand>,
     closed: bool,
-    segments: Segmenter,
+    has_had_video: bool,
+    short_segments: HlsFeed,
+    keyframe_segments: HlsFeed,
     /// When an HLS player was last heard from.
     hls_heard: Option<Instant>,
-    /// Since when there has always been one.
-    hls_since: Option<Instant>,
-    last_video: Option<Instant>,
-    /// When the newest video becomes too old to give to a player.
-    fresh_until: Option<Instant>,
-    /// After a stall, playlists wait for the end of this segment.
-    resumes_with: u64,
-    /// How many segments there were when each host was last given each playlist.
-    listed_to: BTreeMap<(IpAddr, Option<u8>), u64>,
     variants: Variants,
     /// When a player last got segments listed at the top address. It would not expect variants there.
     gave_single: Option<Instant>,
 }
 
 impl Audience {
-    fn playlist(&mut self, now: Instant, host: IpAddr, variant: Option<u8>) -> Option<String> {
-        self.expire(now);
-        let segments = self.segments.playlist()?;
-        if variant.is_none() {
+    /// The feed for an HLS player that has just been heard from.
+    fn feed(&mut self, now: Instant, request: &Request) -> &mut HlsFeed {
+        self.hls_heard = Some(now);
+        if request.user_agent.is_browser {
+            &mut self.keyframe_segments
+        } else {
+            &mut self.short_segments
+        }
+    }
+
+    fn playlist(&mut self, now: Instant, request: &Request, poll: Poll) -> Option<String> {
+        let segments = self.feed(now, request).playlist(now, poll)?;
+        if poll.variant.is_none() {
             let must_be_single =
                 self.gave_single.is_some_and(|at| now - at < PLAYLIST_PATIENCE * 2);
             match self.variants.playlist().filter(|_| !must_be_single) {
@@ -90,38 +84,7 @@ impl Audience {
                 None => self.gave_single = Some(now),
             }
         }
-        let listed = self.segments.next_number();
-        self.listed_to.retain(|_, earlier| *earlier == listed);
-        self.listed_to.insert((host, variant), listed);
         Some(segments)
-    }
-
-    fn hear_hls(&mut self, now: Instant) {
-        if self.hls_heard.replace(now).is_none_or(|heard| now - heard > HLS_ABSENCE) {
-            self.hls_since = Some(now);
-        }
-    }
-
-    /// Stops listing the segments if even the newest is too old, and returns whether it did. A player
-    /// that has followed them all along needs them listed, or it takes seconds longer to go on.
-    fn expire(&mut self, now: Instant) -> bool {
-        let is_followed = self.hls_heard.is_some_and(|heard| now - heard <= HLS_ABSENCE)
-            && self.hls_since <= self.last_video;
-        let is_old = !is_followed
-            && self.is_silent(now)
-            && self.fresh_until.is_some_and(|until| now > until);
-        if is_old && !self.closed {
-            self.segments.expire();
-        }
-        is_old
-    }
-
-    fn is_silent(&self, now: Instant) -> bool {
-        self.last_video.is_some_and(|at| now - at > STALL)
-    }
-
-    fn is_stalled(&self, now: Instant) -> bool {
-        !self.closed && (self.is_silent(now) || self.segments.next_number() <= self.resumes_with)
     }
 }
 
@@ -132,10 +95,15 @@ impl HttpServer {
         access: Access,
         report: impl Fn(SocketAddr, Outcome) + Send + Sync + 'static,
     ) -> Self {
-        let segments = Segmenter::starting(SystemTime::now());
+        let segments = || Segmenter::starting(SystemTime::now());
+        let audience = Audience {
+            short_segments: HlsFeed::new(segments()),
+            keyframe_segments: HlsFeed::new(segments().cutting_at_keyframes()),
+            ..Audience::default()
+        };
         let shared = Arc::new(Shared {
             access,
-            audience: Mutex::new(Audience { segments, ..Audience::default() }),
+            audience: Mutex::new(audience),
             connections: Arc::default(),
             is_dropped: AtomicBool::new(false),
             report: Box::new(report),
@@ -149,13 +117,10 @@ impl HttpServer {
     pub fn push(&self, command: &PlayerCommand) {
         let PlayerCommand::Play { generation, deadline, .. } = command else { return };
         let (now, audience) = (clock::now(), &mut *self.0.audience.lock());
-        if audience.is_silent(now) {
-            let wanted = if audience.expire(now) { HELD_BACK - 1 } else { 1 };
-            audience.resumes_with = audience.segments.next_number() + wanted;
-        }
-        (audience.last_video, audience.fresh_until) = (Some(now), Some(*deadline));
-        let Audience { players, recent, segments, .. } = audience;
-        segments.push(generation);
+        audience.has_had_video = true;
+        audience.short_segments.push(now, generation, *deadline);
+        audience.keyframe_segments.push(now, generation, *deadline);
+        let Audience { players, recent, .. } = audience;
         let keyframe = generation.manifest().keyframe;
         if keyframe || recent.len() == MAX_RECENT {
             recent.clear();
@@ -177,12 +142,13 @@ impl HttpServer {
     pub fn close(&self) {
         let mut audience = self.0.audience.lock();
         (audience.players, audience.recent, audience.closed) = (Vec::new(), Vec::new(), true);
-        audience.segments.end();
+        audience.short_segments.end();
+        audience.keyframe_segments.end();
     }
 
     /// Whether any player is still fetching.
     pub fn is_busy(&self) -> bool {
-        self.0.audience.lock().hls_heard.is_some_and(|heard| clock::now() - heard < HLS_ABSENCE)
+        self.0.audience.lock().hls_heard.is_some_and(|heard| clock::now() - heard < ABSENCE)
             || self.0.connections.load(Ordering::Relaxed) > 0
     }
 }
@@ -241,12 +207,9 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
         Resource::Playlist => serve_playlist(stream, &request, peer, shared),
         Resource::Segment(number) => {
             let mut audience = shared.audience.lock();
-            let segment = audience.segments.segment(number);
-            audience.hear_hls(clock::now());
-            request
-                .variant
-                .into_iter()
-                .for_each(|id| audience.variants.on_request(clock::now(), id));
+            let (now, player) = (clock::now(), (peer.ip(), request.user_agent.hash));
+            let segment = audience.feed(now, &request).segment(now, player, number);
+            request.variant.into_iter().for_each(|id| audience.variants.on_request(now, id));
             drop(audience);
             match segment {
                 Some(bytes) => request.answer(&mut stream, MPEG_TS, &bytes),
@@ -262,25 +225,35 @@ fn serve_playlist(
     peer: SocketAddr,
     shared: &Shared,
 ) -> io::Result<()> {
-    let began = clock::now();
-    let listed = shared.audience.lock().listed_to.get(&(peer.ip(), request.variant)).copied();
-    let give_up = began + PLAYLIST_PATIENCE;
-    loop {
-        let (now, mut audience) = (clock::now(), shared.audience.lock());
-        audience.hear_hls(now);
-        let has_news =
-            audience.segments.next_number() > listed.unwrap_or(0) || now - began > RELOAD_PATIENCE;
-        let is_due = (has_news && !audience.is_stalled(now)) || now >= give_up;
-        let playlist = is_due.then(|| audience.playlist(now, peer.ip(), request.variant)).flatten();
+    let UserAgent { hash, patience, .. } = request.user_agent;
+    let (began, player, variant) = (clock::now(), (peer.ip(), hash), request.variant);
+    let listed = shared.audience.lock().feed(began, request).listed(player, variant);
+    let poll = Poll { player, variant, began, listed, patience };
+    while !has_left(&stream, &shared.connections)? {
+        let (mut audience, now) = (shared.audience.lock(), clock::now());
+        let playlist = audience.playlist(now, request, poll);
+        // A newcomer waits out a break, however long: there is only old video to give it.
+        let gives_up = !audience.has_had_video && now - began >= PLAYLIST_PATIENCE;
         drop(audience);
         match playlist {
             Some(text) => return request.answer(&mut stream, PLAYLIST, text.as_bytes()),
-            None if now >= give_up || shared.is_dropped.load(Ordering::Relaxed) => {
-                return request.fail(&mut stream, "503 Service Unavailable");
-            }
+            None if gives_up => return request.fail(&mut stream, "503 Service Unavailable"),
             None => thread::sleep(Duration::from_millis(50)),
         }
     }
+    Ok(())
+}
+
+/// Whether a player has hung up, of a server that has so many `connections`.
+fn has_left(stream: &TcpStream, connections: &AtomicUsize) -> io::Result<bool> {
+    // One that has closed only its sending half looks the same, so ask only if places are short.
+    if connections.load(Ordering::Relaxed) <= MAX_CONNECTIONS / 2 {
+        return Ok(false);
+    }
+    stream.set_nonblocking(true)?;
+    let peeked = stream.peek(&mut [0]);
+    stream.set_nonblocking(false)?;
+    Ok(peeked.map_or_else(|error| error.kind() != io::ErrorKind::WouldBlock, |len| len == 0))
 }
 
 fn serve_stream(
@@ -364,14 +337,7 @@ impl Sink for Response {
     }
 
     fn has_left(&mut self) -> io::Result<bool> {
-        // One that has closed only its sending half looks the same, so ask only if places are short.
-        if self.connections.load(Ordering::Relaxed) <= MAX_CONNECTIONS / 2 {
-            return Ok(false);
-        }
-        self.stream.set_nonblocking(true)?;
-        let peeked = self.stream.peek(&mut [0]);
-        self.stream.set_nonblocking(false)?;
-        Ok(peeked.map_or_else(|error| error.kind() != io::ErrorKind::WouldBlock, |len| len == 0))
+        has_left(&self.stream, &self.connections)
     }
 }
 

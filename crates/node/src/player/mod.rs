@@ -7,9 +7,11 @@ mod access;
 mod catch_up;
 #[cfg(target_os = "linux")]
 mod cutoff;
+mod hls_feed;
 mod http;
 mod request;
 mod sink;
+mod user_agent;
 mod variants;
 mod writer;
 
@@ -88,7 +90,8 @@ impl PlayerCommand {
         }
     }
 
-    fn generations(&self) -> Range<GenerationId> {
+    /// Those that it accounts for.
+    pub fn generations(&self) -> Range<GenerationId> {
         match self {
             Self::Play { generation, .. } => generation.id()..generation.id().next(),
             Self::Skip(range, _) => range.clone(),

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use swarmcast_media::Format;
 
 use super::Access;
+use super::user_agent::UserAgent;
 
 pub const MAX_REQUEST_BYTES: usize = 8 << 10;
 /// For the whole request, so that a trickle of bytes cannot hold a connection.
@@ -23,6 +24,7 @@ pub struct Request {
     pub(super) variant: Option<u8>,
     pub(super) method: Method,
     pub(super) knows_chunks: bool,
+    pub(super) user_agent: UserAgent,
     /// The web origin that asks, which is one of those allowed.
     pub origin: Option<String>,
 }
@@ -112,7 +114,9 @@ impl Request {
         let (variant, path) = split_variant(request.path.unwrap_or_default());
         let resource = Resource::at(path).ok_or("404 Not Found")?;
         let (knows_chunks, origin) = (request.version > Some(0), origin.map(String::from));
-        Ok(Some(Self { resource, variant, method, knows_chunks, origin }))
+        let [name, icy] = ["User-Agent", "Icy-MetaData"].map(|it| header(it).ok().flatten());
+        let user_agent = UserAgent::new(name.unwrap_or_default(), icy.is_some());
+        Ok(Some(Self { resource, variant, method, knows_chunks, user_agent, origin }))
     }
 
     /// Replies with a body that is complete.

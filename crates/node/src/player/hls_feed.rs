@@ -1,0 +1,230 @@
+//! What each HLS player is given, and when.
+//!
+//! Video grows too old during a break. A player that has followed all along still needs its segments
+//! listed, or it takes seconds longer to go on, while a newcomer must not begin on them. See journal 2852.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use swarmcast_proto::{Generation, Instant, TimeDelta};
+
+use crate::hls::Segmenter;
+
+/// With no video for this long, the stream has stalled.
+const STALL: TimeDelta = TimeDelta::secs(3);
+/// A player that has asked for nothing for this long has gone.
+pub const ABSENCE: TimeDelta = TimeDelta::secs(8);
+/// A poll that just misses a segment would cost a player a whole interval, so it waits this long.
+const RELOAD_PATIENCE: TimeDelta = TimeDelta::millis(1_000);
+const MAX_PLAYERS: usize = 256;
+
+/// A host and a hash of the `User-Agent`. HTTP tells players apart no better.
+pub type PlayerId = (IpAddr, u64);
+
+/// A request for the playlist that is being held.
+#[derive(Clone, Copy)]
+pub struct Poll {
+    pub player: PlayerId,
+    pub variant: Option<u8>,
+    pub began: Instant,
+    /// What [`HlsFeed::listed`] said then.
+    pub listed: u64,
+    /// How long it may be held in a stall. It then hears of the next segment at once, and not at its next poll.
+    pub patience: TimeDelta,
+}
+
+/// One that has been given a playlist.
+struct Player {
+    heard: Instant,
+    /// The first segment that it is told of.
+    first: u64,
+    /// The segment after the newest that it has fetched.
+    unfetched: u64,
+    /// How many segments there were when it was last given each playlist.
+    listed: BTreeMap<Option<u8>, u64>,
+}
+
+#[derive(Default)]
+pub struct HlsFeed {
+    segments: Segmenter,
+    players: BTreeMap<PlayerId, Player>,
+    last_video: Option<Instant>,
+    /// When the newest video becomes too old to give to a player.
+    fresh_until: Option<Instant>,
+    /// Segments with lower numbers are too old.
+    first_fresh: u64,
+    /// The first segment after the latest stall.
+    resumes_with: u64,
+}
+
+impl HlsFeed {
+    pub fn new(segments: Segmenter) -> Self {
+        Self { segments, ..Self::default() }
+    }
+
+    pub fn push(&mut self, now: Instant, generation: &Generation, deadline: Instant) {
+        self.on_video(now, deadline).push(generation);
+    }
+
+    fn on_video(&mut self, now: Instant, deadline: Instant) -> &mut Segmenter {
+        self.advance(now);
+        (self.last_video, self.fresh_until) = (Some(now), Some(deadline));
+        &mut self.segments
+    }
+
+    pub fn end(&mut self) {
+        self.segments.end();
+    }
+
+    /// Comes first in every call that takes the time.
+    fn advance(&mut self, now: Instant) {
+        self.players.retain(|_, player| now - player.heard <= ABSENCE);
+        if self.last_video.is_none_or(|at| now - at <= STALL) {
+            return;
+        }
+        // Left open, the last segment would count as fresh after the break.
+        self.segments.cut();
+        self.resumes_with = self.segments.next_number();
+        if self.fresh_until.is_some_and(|until| now > until) {
+            self.first_fresh = self.segments.next_number();
+            if self.players.is_empty() {
+                self.segments.expire();
+            }
+        }
+    }
+
+    /// How many segments there were when the player last got this playlist.
+    pub fn listed(&self, player: PlayerId, variant: Option<u8>) -> u64 {
+        self.players.get(&player).and_then(|it| it.listed.get(&variant)).copied().unwrap_or(0)
+    }
+
+    /// `None` while the request is to be held.
+    pub fn playlist(&mut self, now: Instant, poll: Poll) -> Option<String> {
+        self.advance(now);
+        let next = self.segments.next_number();
+        if let Some(player) = self.players.get_mut(&poll.player) {
+            player.heard = now;
+            let is_stalled = next <= self.resumes_with && !self.segments.has_ended();
+            let patience = if is_stalled { poll.patience } else { RELOAD_PATIENCE };
+            if (is_stalled || next <= poll.listed) && now - poll.began <= patience {
+                return None;
+            }
+            player.listed.insert(poll.variant, next);
+            return self.segments.playlist_from(player.first);
+        }
+        let first = self.segments.first_to_start_at(self.first_fresh)?;
+        let playlist = self.segments.playlist_from(first)?;
+        if self.players.len() < MAX_PLAYERS {
+            let listed = [(poll.variant, next)].into();
+            self.players
+                .insert(poll.player, Player { heard: now, first, unfetched: first, listed });
+        }
+        Some(playlist)
+    }
+
+    /// One that is too old goes only to a player that was told of it and has yet to get that far.
+    /// Whoever else asks is a second player that looks like the first.
+    pub fn segment(&mut self, now: Instant, player: PlayerId, number: u64) -> Option<Arc<[u8]>> {
+        self.advance(now);
+        let bytes = self.segments.segment(number)?;
+        let mut least = self.first_fresh;
+        if let Some(player) = self.players.get_mut(&player) {
+            // After the end there is nothing newer to go on with, for the slower of two that look alike.
+            least =
+                least.min(if self.segments.has_ended() { player.first } else { player.unfetched });
+            (player.heard, player.unfetched) = (now, player.unfetched.max(number + 1));
+        }
+        (number >= least).then_some(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_media::ts::samples::clock_reading;
+    use swarmcast_proto::{Epoch, GenerationId};
+
+    use super::*;
+
+    const STEP: TimeDelta = TimeDelta::millis(250);
+
+    struct Rig {
+        feed: HlsFeed,
+        now: Instant,
+        seq: u32,
+    }
+
+    fn id(player: u64) -> PlayerId {
+        (IpAddr::from([127, 0, 0, 1]), player)
+    }
+
+    impl Rig {
+        /// After 10 s of video, which make segments 0 to 9.
+        fn new() -> Self {
+            let mut rig = Self { feed: HlsFeed::default(), now: Instant::ZERO, seq: 0 };
+            rig.play(10);
+            rig
+        }
+
+        fn play(&mut self, seconds: u32) {
+            for _ in 0..4 * seconds {
+                let (seq, now) = (self.seq, self.now);
+                let id = GenerationId { epoch: Epoch::default(), seq };
+                let bytes = clock_reading(u64::from(seq) * 250 * 90);
+                let segments = self.feed.on_video(now, now + TimeDelta::secs(6));
+                segments.push_bytes(id, seq % 4 == 0, &bytes);
+                (self.seq, self.now) = (seq + 1, now + STEP);
+            }
+        }
+
+        /// The segments listed, unless the request is held for a minute.
+        fn poll(&mut self, player: u64) -> Option<Vec<u64>> {
+            let (player, began, patience) = (id(player), self.now, TimeDelta::secs(5));
+            let listed = self.feed.listed(player, None);
+            let poll = Poll { player, variant: None, began, listed, patience };
+            let text = (0..240).find_map(|_| {
+                self.now += STEP;
+                self.feed.playlist(self.now, poll)
+            })?;
+            let number = |line: &str| line.strip_prefix("hls/")?.strip_suffix(".ts")?.parse().ok();
+            Some(text.lines().filter_map(number).collect())
+        }
+
+        fn gets(&mut self, player: u64, number: u64) -> bool {
+            self.feed.segment(self.now, id(player), number).is_some()
+        }
+    }
+
+    #[test]
+    fn only_a_player_that_sat_through_a_break_is_told_of_the_video_before_it() {
+        let mut rig = Rig::new();
+        assert_eq!(rig.poll(1), Some((0..9).collect()));
+        rig.now += STALL;
+        for _ in 0..10 {
+            assert_eq!(rig.poll(1), Some((0..10).collect()));
+        }
+        assert!(!rig.gets(2, 9) && rig.gets(1, 9));
+        assert!(!rig.gets(1, 7), "a second player that looks the same got old video");
+        rig.play(4);
+        assert_eq!(rig.poll(2), Some((10..13).collect()));
+        assert_eq!(rig.poll(1), Some((1..13).collect()));
+    }
+
+    #[test]
+    fn a_newcomer_waits_out_a_break() {
+        let mut rig = Rig::new();
+        rig.now += TimeDelta::secs(10);
+        assert_eq!(rig.poll(1), None);
+    }
+
+    #[test]
+    fn the_end_brings_no_old_video_back() {
+        for (pause, listed) in [(0, 10), (55, 0)] {
+            let mut rig = Rig::new();
+            rig.now += TimeDelta::secs(pause);
+            rig.feed.end();
+            assert_eq!(rig.poll(1).unwrap().len(), listed);
+            assert_eq!(rig.gets(1, 9), listed > 0);
+        }
+    }
+}

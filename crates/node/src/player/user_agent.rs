@@ -1,0 +1,33 @@
+//! How HLS players differ, as far as their requests show. No one answer suits all: see journal 2853 and 2855.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use swarmcast_proto::TimeDelta;
+
+/// hls.js waits 10 s for a playlist, and ExoPlayer 8 s.
+const SHORT_PATIENCE: TimeDelta = TimeDelta::secs(5);
+/// ffmpeg waits for ever, but ends after 100 playlists with nothing new. They must outlast half-time.
+const LONG_PATIENCE: TimeDelta = TimeDelta::secs(30);
+
+#[derive(Clone, Copy, Debug)]
+pub struct UserAgent {
+    pub hash: u64,
+    /// It may show nothing of a segment that has no keyframe, as Shaka does.
+    pub is_browser: bool,
+    /// How long its request for a playlist may be held.
+    pub patience: TimeDelta,
+}
+
+impl UserAgent {
+    /// Players that are built on ffmpeg have names of their own, but all send `Icy-MetaData`.
+    pub fn new(name: &str, sends_icy: bool) -> Self {
+        let is_ffmpeg = sends_icy && !name.contains("GStreamer");
+        // VLC goes on sooner if it is not answered in a stall. See journal 73.
+        let is_patient = is_ffmpeg || name.contains("VLC");
+        Self {
+            hash: BuildHasherDefault::<DefaultHasher>::default().hash_one(name),
+            is_browser: name.starts_with("Mozilla/"),
+            patience: if is_patient { LONG_PATIENCE } else { SHORT_PATIENCE },
+        }
+    }
+}
