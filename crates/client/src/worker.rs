@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use swarmcast_node::clock;
-use swarmcast_proto::{Event, Instant, Played, StreamUrl, TimeDelta};
+use swarmcast_proto::{Event, GenerationId, Instant, Played, SkipReason, StreamUrl, TimeDelta};
 
 use crate::local_server::LocalServer;
 use crate::off_air::OffAirWatch;
@@ -58,6 +58,8 @@ struct Playback {
     outputs: Outputs,
     /// It is here only between sessions.
     played: Played,
+    /// The first generation that has been neither played nor reported skipped.
+    expected: Option<GenerationId>,
     /// Its byte counts are those of the sessions that have ended.
     stats: Stats,
 }
@@ -87,7 +89,12 @@ impl Worker {
             settings,
             session: Some(session),
             is_suspended: false,
-            playback: Playback { outputs, played: Played::default(), stats: Stats::default() },
+            playback: Playback {
+                outputs,
+                played: Played::default(),
+                expected: None,
+                stats: Stats::default(),
+            },
             shared: Finishing(shared),
             next_network_check: clock::now() + NETWORK_CHECK_INTERVAL,
             next_stats: clock::now(),
@@ -155,7 +162,7 @@ impl Worker {
             self.off_air.update(&self.playback.stats);
             self.playback.stats.off_air = self.off_air.cause();
             if self.off_air.is_over() {
-                return self.playback.handle(Event::State(State::Ended), now);
+                return self.playback.end_unseen(now);
             }
             *self.shared.0.stats.lock() =
                 self.playback.outputs.correct(session.add_to(self.playback.stats));
@@ -231,6 +238,15 @@ impl Playback {
         }
     }
 
+    /// The broadcast is over, but its signed end never came, so nobody can say how much was missed.
+    fn end_unseen(&mut self, now: Instant) {
+        if let Some(from) = self.expected {
+            let until = GenerationId { seq: u32::MAX, ..from };
+            self.handle(Event::Skip { from, until, reason: SkipReason::Outage }, now);
+        }
+        self.handle(Event::State(State::Ended), now);
+    }
+
     fn play(&mut self, command: PlayerCommand, now: Instant) {
         match command {
             PlayerCommand::Play { ingest_time, ref generation, .. } => {
@@ -241,6 +257,7 @@ impl Playback {
             }
             PlayerCommand::Skip(..) => self.stats.gaps += 1,
         }
+        self.expected = Some(command.generations().end);
         self.outputs.push(command);
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `event` | `played` or `skipped`; `http_skipped` if just one HTTP player missed it; `late` if it was written, but the write was held up beyond the limit on delay |
 //! | `generation` | Its number. Those of one rendition sort as text |
-//! | `until` | Only for a gap whose generations cannot be listed: the first number after it |
+//! | `until` | Only for a gap whose generations cannot be listed: the first number after it, or the greatest if the broadcast ended unseen |
 //! | `rendition`, `hash`, `bytes`, `keyframe` | From its signed manifest; `null` if it never arrived. Of CMAF, other bytes than these are written |
 //! | `origin_ms` | When it reached the origin, since that origin started; likewise |
 //! | `delay_ms` | How far behind the origin it was played |
