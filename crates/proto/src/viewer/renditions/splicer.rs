@@ -52,6 +52,13 @@ struct Cut {
     is_resumption: bool,
 }
 
+impl Cut {
+    fn gap(self, last: LastPlay, until: GenerationId) -> Event {
+        let reason = if self.is_resumption { SkipReason::Outage } else { SkipReason::Switch };
+        Event::Skip { from: last.expected, until, reason }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Splicer {
     last: Option<LastPlay>,
@@ -226,6 +233,16 @@ impl Splicer {
         self.record(now, event, out);
     }
 
+    /// The broadcast has nothing from `end` on, so no keyframe will close a gap that is open.
+    pub fn end(&mut self, now: Instant, end: GenerationId, out: &mut VecDeque<Event>) {
+        self.play_remainder(now, Instant::NEVER, out);
+        if let Some((cut, last)) = self.cut.take().zip(self.last)
+            && last.expected != end
+        {
+            self.record(now, cut.gap(last, end), out);
+        }
+    }
+
     /// Passes an event on, after the gap that it ends, if any.
     #[inline]
     fn record(&mut self, now: Instant, event: Event, out: &mut VecDeque<Event>) {
@@ -237,9 +254,7 @@ impl Splicer {
                     && (cut.at.is_none_or(|at| position > at.plus(SKEW))
                         || generation.manifest().is_date_shared())
                 {
-                    let reason =
-                        if cut.is_resumption { SkipReason::Outage } else { SkipReason::Switch };
-                    out.push_back(Event::Skip { from: last.expected, until: id, reason });
+                    out.push_back(cut.gap(last, id));
                 }
                 if generation.manifest().keyframe {
                     self.keyframe = Some(position);
