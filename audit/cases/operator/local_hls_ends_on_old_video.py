@@ -64,4 +64,5 @@ control, trigger = ThreadPoolExecutor().map(ages, files, [7350, 7360])
 if not control or max(control) > 12:
     failed("the control got old video, or none")
 old = [it for it in trigger if it > 15]
-verdict(old, f"{len(old) / 25:.1f} s of video up to {max(old, default=0):.0f} s old; the control's oldest was {max(control):.0f} s")
+shown = f"{len(old) / 25:.1f} s of video up to {max(old, default=0):.0f} s old"
+verdict(old, f"{shown}; the control's oldest was {max(control):.0f} s")

@@ -40,7 +40,8 @@ def buffer(data):
 def app(link):
     """Viewer(link, ViewerOptions(metered = true, maxBitrateKbps = 300)).hlsUrl()"""
     options = struct.pack(">5BI", 1, 0, 0, 1, 1, 300)
-    viewer = call("uniffi_swarmcast_ffi_fn_constructor_viewer_new", c.c_uint64, *map(buffer, [link.encode(), options, b"\0"]))
+    arguments = map(buffer, [link.encode(), options, b"\0"])
+    viewer = call("uniffi_swarmcast_ffi_fn_constructor_viewer_new", c.c_uint64, *arguments)
     url = call("uniffi_swarmcast_ffi_fn_method_viewer_hls_url", Buffer,
                c.c_uint64(call("uniffi_swarmcast_ffi_fn_clone_viewer", c.c_uint64, c.c_uint64(viewer))))
     return c.string_at(url.data, url.len).decode()
