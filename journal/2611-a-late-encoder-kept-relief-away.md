@@ -1,6 +1,6 @@
 # 2611. A late encoder kept a standby or a backup off air
 
-Found by the fourth outside check, in the changes of journals [2600](2600-a-backlog-is-never-dropped.md) and [2601](2601-a-backlog-after-a-reconnection.md).
+Found by the fifth outside check, in the changes of journals [2600](2600-a-backlog-is-never-dropped.md) and [2601](2601-a-backlog-after-a-reconnection.md).
 
 | What happened | Cause | Fix | Script |
 |---|---|---|---|

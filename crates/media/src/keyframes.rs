@@ -67,7 +67,15 @@ impl KeyframeReader {
             units.iter().position(|it| it.first().is_some_and(|&it| h264::is_slice(it)));
         // The rest is room for what comes before the slices.
         first_slice.map_or(whole.into(), |nth| {
-            units[nth..].concat().into_iter().take(MAX_BYTES - 2_048).collect()
+            // A timecode, which tells stills apart, stays. Parameter sets and delimiters do not.
+            let before = units[..nth]
+                .iter()
+                .filter(|it| !matches!(it.first().map(|it| it & 0x9f), Some(7..=9)));
+            Vec::from_iter(before.chain(&units[nth..]).copied())
+                .concat()
+                .into_iter()
+                .take(MAX_BYTES - 2_048)
+                .collect()
         })
     }
 
@@ -84,4 +92,19 @@ fn first_sample(bytes: &[u8]) -> Option<Vec<u8>> {
     let chunk = Chunk::parse(chunk.to_vec(), &init)?;
     let first = chunk.samples.iter().find(|it| it.kind == init.leading_kind())?;
     chunk.bytes.get(first.data.clone()).map(|it| it[..it.len().min(MAX_BYTES)].to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stills_that_differ_only_in_their_timecodes_are_told_apart() {
+        // MPEG-2's header of a group, and H.264's SEI.
+        for header in [0xb8, 6] {
+            let still = |timecode| [0, 0, 1, header, timecode, 0, 0, 1, 1, 0x55];
+            let [one, other] = [1, 2].map(|it| KeyframeReader::unframed(Container::Ts, &still(it)));
+            assert_ne!(one, other);
+        }
+    }
 }
