@@ -3,8 +3,9 @@ origin dies. The joined export should have 20 s, as the footage has. Control: th
 
 from _recording import BOX, FPS, Clock, export, failed, ffmpeg, frames_of, pair, pictures, verdict
 
+SOUND = globals().get("SOUND", "anoisesrc=seed=1")
 for name, rates in {"one.ts": "-qp 20 -b:a 96k", "other.ts": "-qp 30 -b:a 64k"}.items():
-    scene = "-f lavfi -i smptebars=s=256x144 -f lavfi -i anoisesrc=seed=1 -t 20"
+    scene = f"-f lavfi -i smptebars=s=256x144 -f lavfi -i {SOUND} -t 20"
     ffmpeg(f"{scene} -c:v libx264 -g 50 -c:a aac {rates} {name}")
 one, other, LAGS = frames_of("one.ts"), frames_of("other.ts"), {"control": 0, "behind": 3, "ahead": -3}
 pairs, clock, wrong = {tag: pair(tag) for tag in LAGS}, Clock(), {}
