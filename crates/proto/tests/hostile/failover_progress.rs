@@ -213,3 +213,13 @@ fn the_broadcast_ends_when_that_pipe_closes_too() {
     swarm.run(TimeDelta::secs(6));
     assert_eq!(ended(&swarm), 2);
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn an_input_that_is_no_pipe_and_ends_while_the_standby_stands_still_leaves_the_broadcast_to_it() {
+    let mut swarm = pair_with(2, |_| {});
+    swarm.host(STANDBY).paused = true;
+    finish(&mut swarm, ORIGIN);
+    swarm.run(TimeDelta::secs(4));
+    assert_eq!(ended(&swarm), 0, "known issue: it passes for lost");
+}

@@ -7,7 +7,9 @@ use rand_chacha::ChaCha8Rng;
 use swarmcast_proto::*;
 
 use crate::rig::*;
-use crate::trackers::{EDGE_BUDGET, TRACKER_CAP, cut, full_edge, good_key, playing, secs};
+use crate::trackers::{
+    EDGE_BUDGET, TRACKER_CAP, cut, full_edge, good_key, join_the_edge, playing, secs, servers,
+};
 
 fn was_turned_away(swarm: &Swarm, viewer: SocketAddr, since: Instant) -> bool {
     let mut later = swarm.hosts[&viewer].events.iter().filter(|(at, _)| *at > since);
@@ -118,4 +120,22 @@ fn a_tracker_that_is_lost_in_a_break_gives_no_place_to_the_queue() {
         swarm.run(secs(15));
         assert_eq!(playing(&swarm), watching, "{lost_after_s} s, {returns}");
     }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_new_lease_outlasts_the_move_from_a_small_tracker_that_falls_silent() {
+    let mut swarm = servers(1, |_| {});
+    swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
+    swarm.run(secs(12));
+    for _ in 0..6 {
+        join_the_edge(&mut swarm);
+        swarm.run(TimeDelta::millis(1_500));
+    }
+    let since = swarm.now;
+    swarm.hosts.remove(&swarm.trackers[0]);
+    swarm.run(secs(20));
+    let still = swarm.audience.iter().map(|&it| longest_still(&swarm, it, since)).max().unwrap();
+    assert!(still < secs(11), "{still:?}");
+    assert!(still < secs(1), "known issue: one stood still for {still:?}");
 }

@@ -32,7 +32,7 @@ fn ticket(name: usize) -> Option<Ticket> {
 }
 
 /// Servers that have found each other, and no viewers.
-fn servers(trackers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
+pub fn servers(trackers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
     let mut swarm = Swarm::default();
     prepare(&mut swarm);
     swarm.start_origin(ORIGIN, None, WALL_CLOCK);
@@ -274,7 +274,7 @@ fn a_ticket_is_exchanged_at_five_addresses_however_many_trackers_are_asked_or_re
     assert_eq!(swarm.audience.iter().filter(was_told).count(), 5);
 }
 
-fn join_the_edge(swarm: &mut Swarm) {
+pub fn join_the_edge(swarm: &mut Swarm) {
     swarm.http = HttpSources::Edge;
     let viewer = swarm.join_at(address(100 + swarm.audience.len() as u16, 1, 5000), ORIGIN);
     swarm.viewer(viewer).set_uses_peers(false);
