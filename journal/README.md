@@ -968,6 +968,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2608. Unlike encoders were lined up by the worst case, or by clocks](2608-lining-up-by-decoding.md)
 - [2609. The check's own reader was late](2609-the-checks-own-reader-was-late.md)
 - [2610. Inputs that cannot be told apart](2610-inputs-that-cannot-be-told-apart.md)
+- [2611. A late encoder kept a standby or a backup off air](2611-a-late-encoder-kept-relief-away.md)
 - [2650. Two more ways to give an HLS number again](2650-numbers-given-again.md)
 - [2651. GStreamer and Shaka stopped when numbers jumped](2651-placeholders-after-a-jump.md)
 - [2652. A segment that died with its origin held players up](2652-a-dead-segment-is-a-gap.md)
@@ -985,6 +986,11 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2700. nginx reports what HLS players fetch](2700-nginx-reports-what-players-fetch.md)
 - [2701. A buyer who was behind was refused at the end of a full match](2701-places-at-the-end-of-a-match.md)
 - [2702. nginx repeated a yes without limit](2702-nginx-repeated-a-yes-for-ever.md)
+- [2703. What the bill missed of leases](2703-what-the-bill-missed-of-leases.md)
+- [2704. A match was billed for the standby's copy of another](2704-a-copy-on-anothers-bill.md)
+- [2705. A link pins the origin's key](2705-a-link-pins-the-origins-key.md)
+- [2706. One address held up every HLS player](2706-one-address-held-up-hls.md)
+- [2707. Holes that stay in paid video, and two doubts](2707-holes-that-stay-in-paid-video.md)
 - [2750. A place brings its room](2750-a-place-brings-its-room.md)
 - [2751. The last place on the edge](2751-the-last-place-on-the-edge.md)
 - [2752. A tracker that runs for moments](2752-a-tracker-that-runs-for-moments.md)
@@ -994,6 +1000,13 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2756. The last second of a half](2756-the-last-second-of-a-half.md)
 - [2757. Places through half-time](2757-places-through-half-time.md)
 - [2758. Two syncs at a new segment](2758-two-syncs-at-a-new-segment.md)
+- [2850. Video that was missed just before the end was never reported](2850-a-gap-before-the-end.md)
+- [2851. A local HLS player lifted an app's ceiling on the rate](2851-a-player-lifted-the-ceiling.md)
+- [2852. The viewer's own HLS still gave old video to a second player, and after the end](2852-local-hls-for-each-player.md)
+- [2853. Half-time ended players of the viewer's own HLS](2853-half-time-ended-local-hls-players.md)
+- [2854. A restarted `watch` still froze its HLS players](2854-a-restart-begins-a-new-timeline.md)
+- [2855. Shaka showed half of the viewer's own HLS](2855-browsers-get-whole-groups-of-pictures.md)
+- [2856. An HLS segment could be listed with no duration](2856-a-segment-of-no-duration.md)
 - [2900. A shared slate proved another match](2900-a-shared-slate-proved-another-match.md)
 - [2901. Room that was kept free was billed](2901-room-kept-free-was-billed.md)
 - [2902. A ticket renewed in a pause moved the picture](2902-a-ticket-renewed-in-a-pause.md)
