@@ -1,4 +1,5 @@
-"""A viewer that misses the last seconds of a broadcast exits with 0, and reports none or only some of them. P1, P6, P418.
+"""A viewer that misses the last seconds of a broadcast exits with 0, and reports none or only some of them. P1, P6,
+P418.
 
 "moved" sleeps through the last 3 s and wakes a second after the end on another network, as a laptop or an app does.
 "asleep" sleeps through the last 12 s and wakes when only the replay is left.

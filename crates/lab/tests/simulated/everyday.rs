@@ -1,6 +1,7 @@
 //! The smaller broadcasts of `scripts/everyday.py`, as rates. `make everyday` runs those of every size.
 
 use std::process::{Command, Output};
+use std::sync::LazyLock;
 
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/everyday.py");
 /// The scenarios and reports stay here, for looking into a failure.
@@ -70,11 +71,14 @@ fn offices_share_a_small_budget_at_a_low_rendition() {
     assert_holds("budget", 6, 48);
 }
 
+/// Two of these nearly always miss. If one were allowed to, a lucky draw would pass for a cure.
+static OFFICES: LazyLock<(Output, String)> =
+    LazyLock::new(|| everyday("office", "office --count 6 --most-viewers 48 --misses 0"));
+
 #[test]
 #[should_panic = "known issue"]
 fn so_does_one_office_that_is_half_of_the_audience() {
-    // Two of these nearly always miss. If one were allowed to, a lucky draw would pass for a cure.
-    let (output, printed) = everyday("office", "office --count 6 --most-viewers 48 --misses 0");
+    let (output, printed) = &*OFFICES;
     let misses: Vec<&str> = printed.lines().filter(|line| line.starts_with("office-")).collect();
     // A line names each expectation that was missed, and then each broken promise, before its note.
     let only_waited = |line: &&str| {
@@ -83,10 +87,16 @@ fn so_does_one_office_that_is_half_of_the_audience() {
         served.is_some_and(|it| it >= 0.94)
     };
     assert!(misses.len() <= 2 && misses.iter().all(only_waited), "{printed}");
-    // A thousandth may be skipped too, as part of the known issue. See journal 1983.
+    assert!(output.status.success(), "known issue: the last of an office wait to start: {printed}");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn such_an_office_skips_nothing() {
+    let (_, printed) = &*OFFICES;
     let is_least = |share| printed.contains(&format!("least on_time {share}"));
     assert!(is_least("1.000") || is_least("0.999"), "{printed}");
-    assert!(output.status.success(), "known issue: the last of an office wait to start: {printed}");
+    assert!(is_least("1.000"), "known issue: a stall soon after a cut costs video: {printed}");
 }
 
 #[test]
