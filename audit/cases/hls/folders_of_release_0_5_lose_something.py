@@ -7,6 +7,7 @@ with WRITE=1 made it. Do not write it again with a later release.
 
 import json
 import os
+import re
 import subprocess as sp
 import time
 from pathlib import Path
@@ -46,6 +47,8 @@ def ask_servers(ticket):
     url, listed = SERVERS.url["B"], {it: SERVERS.stream(f"list {it}", "B") for it in MATCHES}
     fields = ("id", "link", "publish", "settings", "title")
     answers = {name: {field: it[field] for field in fields} for name, it in listed.items()}
+    # A paid link has gained a pin, and the rest of it must stay. See journal 2705.
+    answers["paid"]["link"] = re.sub("&pin=[0-9a-f]{32}", "", answers["paid"]["link"], count=1)
     for name in MATCHES[:2]:
         folders = [SERVERS.stream(f"list {name}", it)["recording"] for it in "AB"]
         answers[f"export of {name}"] = exported(*folders)
