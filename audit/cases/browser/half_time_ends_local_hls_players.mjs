@@ -1,7 +1,6 @@
 // The encoder is away for 90 s, as at half-time. `watch` holds each request for its playlist for 30 s, which is longer
 // than players wait, so hls.js gives up and never shows the second half. Apps use the same server. P41, P108.
 // Controls: hls.js on the origin's own HLS, and ffmpeg, which waits for ever, on that of `watch`.
-// It belongs in audit/cases/browser.
 import { spawn } from "node:child_process";
 import { PLAYERS } from "./hls_rig.mjs";
 import { FPS, IP, Origin, SWARMCAST, clip, finish, framesOf, sleep } from "./rig.mjs";

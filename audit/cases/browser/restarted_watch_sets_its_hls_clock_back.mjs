@@ -1,7 +1,6 @@
 // `watch` is killed and started again at once on its port. Its new segments' timestamps begin again at 1 s, and its
 // playlist shows no discontinuity, so hls.js, Chromium and VLC stand still or fail. P418, RFC 8216 6.2.1.
 // The stream is CMAF, as from any encoder. In the control the same players' `watch` is paused for 6 s instead.
-// It belongs in audit/cases/browser.
 import { spawn } from "node:child_process";
 import { PLAYERS } from "./hls_rig.mjs";
 import { FPS, IP, Origin, SWARMCAST, clip, finish, framesOf, sleep } from "./rig.mjs";

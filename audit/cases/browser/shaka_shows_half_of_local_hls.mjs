@@ -1,6 +1,6 @@
 // No fault at all, and keyframes 2 s apart, as advised. The HLS of `watch` and of apps has segments of 1 s, so every
 // other one has no keyframe. Shaka, the player of Chromecast and of many televisions, shows nothing of those, and
-// nothing is reported. P1, P6. The control is Shaka on the origin's own HLS. It belongs in audit/cases/browser.
+// nothing is reported. P1, P6. The control is Shaka on the origin's own HLS.
 import { spawn } from "node:child_process";
 import { PLAYERS } from "./hls_rig.mjs";
 import { FPS, IP, Origin, SWARMCAST, clip, finish, framesOf, sleep } from "./rig.mjs";

@@ -2,7 +2,7 @@
 That is given the video from before the pause, as though the match ended so. P2, P9, P418.
 
 The control resumes just as late while its broadcast goes on, and gives live video. The app is the C interface that
-Kotlin and Swift call. It belongs in audit/cases/operator.
+Kotlin and Swift call.
 """
 
 import ctypes as c

@@ -2,7 +2,7 @@
 limit of its own. The library then fetches that rendition, of about 650 kbit/s, for good. P303.
 
 The controls are the same app with a player that takes the top variant, and `watch --quality max:300kbit` with the
-first player. The app is the C interface that Kotlin and Swift call. It belongs in audit/cases/operator.
+first player. The app is the C interface that Kotlin and Swift call.
 """
 
 import ctypes as c

@@ -3,7 +3,7 @@ P418.
 
 "moved" sleeps through the last 3 s and wakes a second after the end on another network, as a laptop or an app does.
 "asleep" sleeps through the last 12 s and wakes when only the replay is left.
-The control sleeps as "moved" does, and keeps its address. It belongs in audit/cases/operator.
+The control sleeps as "moved" does, and keeps its address.
 """
 
 import signal

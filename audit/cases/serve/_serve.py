@@ -15,7 +15,9 @@ from rig import BINARY, BOX, Viewer, failed, metrics, path, run, said, sh, spawn
 os.environ["PATH"] += ":/usr/sbin:/sbin"
 TOKEN = "0123456789abcdef" * 2
 # Servers run in this group, by which the firewall tells their calls from anybody else's.
-GROUP = 4242
+# A user namespace has only one group, so there servers cannot be parted.
+with open("/proc/self/gid_map") as groups:
+    GROUP = None if groups.read().split()[2] == "1" else 4242
 
 
 class Server:

@@ -3,7 +3,7 @@ Both clocks
 are then right, but the standby never copies the second half, and nothing warns. When the first server is lost, so is
 that half of the replay (rewind.md: "the window outlasts either machine").
 
-Control: the clock is right throughout. It needs faketime, and belongs in audit/cases/serve.
+Control: the clock is right throughout. It needs faketime.
 """
 
 import time

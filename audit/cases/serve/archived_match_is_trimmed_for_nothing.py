@@ -1,7 +1,7 @@
 """An ended match is moved to a large, empty disk, and a symbolic link is left so that its replay goes on. The server's
 own disk then fills during the next match. The archived match's log is deleted, which frees nothing there (P202, P424).
 
-Control: the same move, and the disk is not filled. It belongs in audit/cases/serve.
+Control: the same move, and the disk is not filled.
 """
 
 import time

@@ -2,7 +2,7 @@
 the real one. After about half a minute the first takes its own stall for the other's absence, stops asking it, and
 sells tickets for the deleted match with 200 (P413, P458). A refusal would do.
 
-Control: no stall. It needs a C compiler, and belongs in audit/cases/serve.
+Control: no stall. It needs a C compiler.
 """
 
 import time

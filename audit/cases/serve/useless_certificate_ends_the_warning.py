@@ -1,7 +1,7 @@
 """A certificate has expired, and `no_certificate` warns. It is replaced by one for another name, or by one that is not
 valid yet. The server says that it is renewed, and the warning goes, though no browser accepts it (P78).
 
-Control: a good one ends the warning. It needs faketime, and belongs in audit/cases/serve.
+Control: a good one ends the warning. It needs faketime.
 """
 
 import os

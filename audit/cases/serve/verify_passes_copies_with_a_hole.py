@@ -2,7 +2,7 @@
 with 0,
 and `export` leaves out seconds of video without a word (P434, P435).
 
-Control: both pass the whole folder, and both tell of a file that is cut short. It belongs in audit/cases/serve.
+Control: both pass the whole folder, and both tell of a file that is cut short.
 """
 
 import time
