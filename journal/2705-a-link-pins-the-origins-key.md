@@ -15,3 +15,6 @@ Only the last was built. That certificate follows from the stream's key, or the 
 **The cost.** A TLS handshake for each such connection, from the cap. A plain reverse proxy must be named.
 
 **What stays.** Plain pages, plain edges, plain proxies, and older links.
+
+**Two faults of this fix.** Under `serve`, each match's page kept the server's link, since the text to replace had gained a pin. `matches.test.js` found that, and it is mended.
+A second reading found that an app with a pinned link cannot fetch from a server of 0.5.0. Falling back to plain HTTP would let anyone on the path undo the pin, so that is an upgrade step.

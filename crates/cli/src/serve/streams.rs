@@ -206,7 +206,9 @@ impl Stream {
         }
         if let Some(player) = &host.page {
             let link = host.link_of(id, &self.record.settings).to_string();
-            let playing = player.html()?.replace(&host.link.to_string(), &link);
+            // The page was loaded before the server had its keys.
+            let in_page = swarmcast_proto::StreamUrl { pin: None, ..host.link.clone() };
+            let playing = player.html()?.replace(&in_page.to_string(), &link);
             let playing = pages::playing(&playing, self.title(id));
             let has_replay = self.rewind().is_some() && self.summary().has_begun();
             let html = match state {
