@@ -999,7 +999,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2755. A replay in mid-match](2755-a-replay-in-mid-match.md)
 - [2756. The last second of a half](2756-the-last-second-of-a-half.md)
 - [2757. Places through half-time](2757-places-through-half-time.md)
-- [2758. Two syncs at a new segment](2758-two-syncs-at-a-new-segment.md)
 - [2850. Video that was missed just before the end was never reported](2850-a-gap-before-the-end.md)
 - [2851. A local HLS player lifted an app's ceiling on the rate](2851-a-player-lifted-the-ceiling.md)
 - [2852. The viewer's own HLS still gave old video to a second player, and after the end](2852-local-hls-for-each-player.md)

@@ -26,7 +26,6 @@ struct State {
     ends: Ends,
     /// The step after this many fails, once. A failed append writes half its bytes.
     steps_left: Option<usize>,
-    syncs: usize,
 }
 
 /// What happens to bytes that were not synced.
@@ -138,7 +137,6 @@ impl Disk for Model {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.0.borrow_mut().syncs += 1;
         self.step(|state| state.open_file().1 = state.open_file().0.len())
     }
 
@@ -280,14 +278,4 @@ fn a_start_leaves_every_byte_that_it_cannot_read() {
     assert_eq!(recovered.damaged_bytes, before.values().map(|it| it.0.len() as u64).sum::<u64>());
     assert_eq!(run(&disk, 50..53), [50, 51, 52]);
     assert!(before.len() > 2 && disk.0.borrow().files.iter().take(before.len()).eq(&before));
-}
-
-#[test]
-fn a_commit_waits_for_one_sync_of_data_even_if_it_begins_a_segment() {
-    let disk = Model::default();
-    let (mut log, _) = Segments::recover(disk.clone(), SEGMENT_BYTES).unwrap();
-    (0..20).for_each(|_| log.commit(std::iter::repeat_n(vec![0; 70], 2)).unwrap());
-    let state = disk.0.borrow();
-    assert!(state.files.len() > 5);
-    assert_eq!(state.syncs, 20);
 }

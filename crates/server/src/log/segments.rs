@@ -4,7 +4,7 @@ use std::io;
 
 use super::disk::Disk;
 use super::ends::Ends;
-use super::frame::{HEADER_BYTES, Piece, frame, pieces, unfinished_bytes};
+use super::frame::{Piece, frame, pieces, unfinished_bytes};
 
 /// Recovery and export read a segment whole, so none may be large.
 pub const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
@@ -29,8 +29,6 @@ pub struct Segments<D> {
     /// The least number for a new segment. To use that of a lost one again would hide the loss.
     least_number: u64,
     state: State,
-    /// Nothing has been appended since the last sync.
-    is_synced: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,7 +74,7 @@ impl<D: Disk> Segments<D> {
         }
         let segment_bytes = segment_bytes.min(LARGEST_SEGMENT_BYTES);
         let (newest, state) = (held.pop(), State::Fresh);
-        Ok((Self { disk, segment_bytes, newest, least_number, state, is_synced: true }, recovered))
+        Ok((Self { disk, segment_bytes, newest, least_number, state }, recovered))
     }
 
     pub fn set_segment_bytes(&mut self, bytes: u64) {
@@ -108,22 +106,10 @@ impl<D: Disk> Segments<D> {
 
     /// Appends `records`, and returns once they are durable. After one failure it always fails.
     pub fn commit(&mut self, records: impl Iterator<Item = Vec<u8>>) -> io::Result<()> {
-        let records = Vec::from_iter(records);
-        self.make_room(&records).inspect_err(|_| self.state = State::Failed)?;
         self.append(records)?;
         self.sync().inspect_err(|_| self.state = State::Failed)?;
         if let (State::Writing, Some((number, len))) = (self.state, self.newest) {
             self.disk.note_end(number, len);
-        }
-        Ok(())
-    }
-
-    /// Starts a segment now if `records` would otherwise straddle two, and so wait for a sync of each.
-    fn make_room(&mut self, records: &[Vec<u8>]) -> io::Result<()> {
-        let len: u64 = records.iter().map(|it| (HEADER_BYTES + it.len()) as u64).sum();
-        let is_full = self.newest.is_some_and(|(_, filled)| filled + len > self.segment_bytes);
-        if self.state == State::Writing && is_full && len <= self.segment_bytes {
-            self.start_segment()?;
         }
         Ok(())
     }
@@ -135,7 +121,6 @@ impl<D: Disk> Segments<D> {
             if self.state == State::Fresh || filled > self.segment_bytes {
                 self.start_segment()?;
             }
-            self.is_synced = false;
             self.disk.append(&framed)?;
             let (_, len) = self.newest.as_mut().expect("a segment was started");
             *len += framed.len() as u64;
@@ -144,11 +129,7 @@ impl<D: Disk> Segments<D> {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        if self.state == State::Writing && !self.is_synced {
-            self.disk.sync()?;
-            self.is_synced = true;
-        }
-        Ok(())
+        if self.state == State::Writing { self.disk.sync() } else { Ok(()) }
     }
 
     fn start_segment(&mut self) -> io::Result<()> {
