@@ -13,5 +13,6 @@
 | ffmpeg, GStreamer, VLC | Stop | Go on |
 
 So only a page's script is given backups. The others need an edge, since nothing in HLS can turn them to a second server.
+In a later run Shaka froze for 3.4 s, and went back by one segment.
 
 **Tests.** `a_backup_variant_takes_its_sound_from_the_other_origin_too`, `hls_players_with_no_edge_outlast_their_origin.mjs`.

@@ -158,7 +158,9 @@ impl Server {
         &mut self,
         mut control: impl FnMut(&mut Self) -> ControlFlow<()>,
     ) -> Result<(), ServerError> {
-        while control(self).is_continue() && !self.is_done(clock::now()) {
+        while control(self).is_continue()
+            && (!self.is_done(clock::now()) || self.pipeline.is_hls_awaited())
+        {
             self.turn()?;
         }
         Ok(())

@@ -201,6 +201,11 @@ impl Pipeline {
         self.hls = self.objects.hls.clone().map(|hls| HlsPackager::start(hls, driver));
     }
 
+    /// See [`HlsPackager::is_awaited`].
+    pub(super) fn is_hls_awaited(&self) -> bool {
+        self.hls.as_ref().is_some_and(HlsPackager::is_awaited)
+    }
+
     /// Leaves HLS players to the replay, if there is one.
     pub(super) fn stop_hls(&mut self) {
         self.hls = None;

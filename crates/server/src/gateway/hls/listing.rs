@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use super::super::slow_work::once;
 use super::follower::{catch_up, read_place};
 use super::handover::{avoid_numbers, conflict};
-use super::index::{Cursor, Provenance};
+use super::index::{Cursor, Provenance, TARGETS};
 use super::names::File;
 use super::state::State;
 use crate::clock;
@@ -22,7 +22,9 @@ pub(super) fn note_request(state: &Arc<State>, file: File, had: &Cursor) {
     let was_elsewhere = state.handover.lock().note_request(clock::now());
     match file {
         _ if state.index.borrow().timelines[0].heading.is_ended => {}
-        File::Playlist { track, is_replay: false, .. } => {
+        File::Playlist { track, target, is_replay: false, .. } => {
+            state.demand.lock()[usize::from(track.rendition)]
+                .expect_return(clock::now(), TARGETS[target]);
             // A cache may take the segments from the other origin's copy, which must go on being made.
             state.demand.lock()[usize::from(track.rendition)].note(false);
             state.index.send_if_modified(|index| {

@@ -123,6 +123,11 @@ impl LowLatency {
             .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
     }
 
+    /// The playlist's target duration in seconds, unless it has ended.
+    pub fn live_target(&self) -> Option<u64> {
+        self.read(|run| (!run.segments.has_ended()).then(|| run.segments.target().as_secs())).ok()
+    }
+
     /// Waits a while for the segment that is growing.
     pub async fn wait_for_segment(&self) {
         if let Ok(number) =

@@ -283,7 +283,11 @@ impl Hls {
                 {
                     it.wait_for_segment().await;
                 }
-                Ok(it.get(uri, caller.is_edge).await.unwrap_or_else(refusal))
+                let response = it.get(uri, caller.is_edge).await.unwrap_or_else(refusal);
+                if let Some(target) = it.live_target().filter(|_| response.status().is_success()) {
+                    shared.state.demand.lock()[0].expect_return(clock::now(), target);
+                }
+                Ok(response)
             }
             None if uri.path() == Self::PLAYLIST => {
                 let why = "this broadcast needs a ticket, and is at master.m3u8?ticket=TICKET";

@@ -129,6 +129,14 @@ impl HlsPackager {
         }
     }
 
+    /// Whether players may have yet to fetch the end, which with no replay goes with the origin.
+    pub fn is_awaited(&self) -> bool {
+        let state = &self.hls.0.state;
+        state.rewind.get().is_none()
+            && state.index.borrow().timelines[0].heading.is_ended
+            && state.demand.lock().iter().any(|it| it.is_awaited(clock::now()))
+    }
+
     pub fn admit_players(&self, origin: &mut Origin) {
         self.hls.0.admission.answer(|request| origin.admit_player(clock::now(), request));
     }

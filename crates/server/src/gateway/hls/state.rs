@@ -17,6 +17,8 @@ use crate::rewind::Rewind;
 
 /// A rendition is taken to be wanted for this long after a segment of it was fetched.
 const DEMAND_MEMORY: TimeDelta = TimeDelta::secs(15);
+/// Players stay this many target durations behind.
+const RETURN_TARGETS: i64 = 3;
 
 #[derive(Default)]
 pub(super) struct State {
@@ -53,6 +55,8 @@ pub(super) struct Demand {
     by_anyone: Option<Instant>,
     /// Only its picture counts.
     by_edge: Option<Instant>,
+    /// By then, whoever has had an unfinished playlist has come back for the next, and for its segments.
+    returns_by: Option<Instant>,
 }
 
 impl Demand {
@@ -63,11 +67,35 @@ impl Demand {
         }
     }
 
+    /// A player has had an unfinished playlist whose target is so many `seconds`.
+    pub fn expect_return(&mut self, now: Instant, seconds: u64) {
+        self.returns_by =
+            self.returns_by.max(Some(now + TimeDelta::secs(RETURN_TARGETS * seconds as i64)));
+    }
+
+    pub fn is_awaited(self, now: Instant) -> bool {
+        Some(now) < self.returns_by
+    }
+
     pub fn is_watched(self) -> bool {
         self.by_anyone.is_some_and(|at| clock::now() - at < DEMAND_MEMORY)
     }
 
     pub fn fills_edge(self) -> bool {
         self.by_edge.is_some_and(|at| clock::now() - at < DEMAND_MEMORY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_player_with_the_longest_segments_is_waited_for() {
+        let (mut demand, at) = (Demand::default(), |it| Instant::ZERO + TimeDelta::secs(it));
+        assert!(!demand.is_awaited(at(0)));
+        demand.expect_return(at(0), 10);
+        demand.expect_return(at(1), 2);
+        assert_eq!([29, 30].map(|it| demand.is_awaited(at(it))), [true, false]);
     }
 }
