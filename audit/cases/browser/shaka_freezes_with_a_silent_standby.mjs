@@ -1,6 +1,6 @@
 // With no edge, Shaka uses the standby's backup variants though the origin is well. When the standby falls silent, as
 // a host that has lost power does, Shaka freezes, and stays that much further behind. P488, P409.
-// The control is hls.js on the same broadcast. It belongs in audit/cases/browser.
+// The control is hls.js on the same broadcast.
 import { PLAYERS, broadcast } from "./hls_rig.mjs";
 import { clip, finish, sleep } from "./rig.mjs";
 

@@ -155,14 +155,22 @@ fn write_groups(
 /// Players turn to those when the first fail. See journal 2658.
 pub(super) fn with_backup(text: &str, folder: &str) -> String {
     let groups = ["audio", "subtitles", "closed-captions"];
-    let copies = text.split_inclusive('\n').filter_map(|line| match line.split_once(':') {
-        Some(("#EXT-X-MEDIA" | "#EXT-X-STREAM-INF", _)) => {
-            let line = line.replace("URI=\"", &format!("URI=\"{folder}/"));
-            let rename =
-                |line: String, it| line.replace(&format!("=\"{it}\""), &format!("=\"{it}-2\""));
-            Some(groups.into_iter().fold(line, rename))
-        }
-        _ => (!line.starts_with('#')).then(|| format!("{folder}/{line}")),
-    });
-    text.to_owned() + &String::from_iter(copies)
+    let rename = |line: String, it| line.replace(&format!("=\"{it}\""), &format!("=\"{it}-2\""));
+    let is_copied = |line: &&str| match line.split_once(':') {
+        Some(("#EXT-X-MEDIA" | "#EXT-X-STREAM-INF", _)) => true,
+        _ => !line.starts_with('#'),
+    };
+    let lines = text.split_inclusive('\n');
+    // Shaka tries a variant's addresses in alphabetical order, in which `./` comes before `//`.
+    let own = lines.clone().map(|line| in_folder(line, "."));
+    let copies = lines.filter(is_copied).map(|line| in_folder(line, folder));
+    own.chain(copies.map(|line| groups.into_iter().fold(line, rename))).collect()
+}
+
+/// A `line` of a master playlist, with any address that it has moved to `folder`.
+fn in_folder(line: &str, folder: &str) -> String {
+    match line.starts_with('#') {
+        true => line.replace("URI=\"", &format!("URI=\"{folder}/")),
+        false => format!("{folder}/{line}"),
+    }
 }

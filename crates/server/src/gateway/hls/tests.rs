@@ -463,6 +463,14 @@ fn a_backup_variant_takes_its_sound_from_the_other_origin_too() {
              #EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"{group}\"\n{folder}v.m3u8\n"
         )
     };
-    let own = format!("#EXTM3U\n#EXT-X-VERSION:3\n{}", variant("audio", ""));
-    assert_eq!(master::with_backup(&own, "//b/hls/p"), own + &variant("audio-2", "//b/hls/p/"));
+    let own = |folder| format!("#EXTM3U\n#EXT-X-VERSION:3\n{}", variant("audio", folder));
+    let expected = own("./") + &variant("audio-2", "//b/hls/p/");
+    assert_eq!(master::with_backup(&own(""), "//b/hls/p"), expected);
+}
+
+#[test]
+fn a_player_that_sorts_the_addresses_still_tries_its_own_origin_first() {
+    let text = master::with_backup("#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n", "//b/hls/p");
+    let addresses = Vec::from_iter(text.lines().filter(|it| !it.starts_with('#')));
+    assert!(addresses.is_sorted() && addresses[1].starts_with("//b/"), "{text}");
 }
