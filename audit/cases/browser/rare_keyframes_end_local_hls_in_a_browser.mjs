@@ -2,7 +2,7 @@
 // asks less often than the 8 s after which `watch` takes it to have gone. P41, P418.
 // "break": the encoder is away for 25 s, and the player never shows the second half.
 // "end": `watch` exits before the player has the last segment, which is never shown.
-// The controls have keyframes 2 s apart. It belongs in audit/cases/browser.
+// The controls have keyframes 2 s apart.
 import { PLAYERS, localHls } from "./hls_rig.mjs";
 import { FPS, Origin, clip, finish, framesOf, sleep } from "./rig.mjs";
 

@@ -49,9 +49,9 @@ impl LocalServer {
         self.server.close();
     }
 
-    /// Serves on while a player is fetching, for at most `limit`.
+    /// Serves on while a player is fetching, for at most `limit`, and longer if its segments are long.
     pub fn linger(self, limit: Duration) {
-        let give_up = Instant::now() + limit;
+        let give_up = Instant::now() + limit + self.server.extra_lag();
         while self.server.is_busy() && Instant::now() < give_up {
             thread::sleep(Duration::from_millis(10));
         }

@@ -99,8 +99,8 @@ pub fn run(args: &Args) -> Result<()> {
     let outcome = client.stop();
 
     let ended = stats.state == State::Ended;
-    let grace = if ended { stats.max_delay } else { GRACE_AFTER_SIGNAL };
     let players = Arc::into_inner(players).expect("the client has stopped").into_inner();
+    let grace = if ended { stats.max_delay + players.extra_lag() } else { GRACE_AFTER_SIGNAL };
     let tally = players.finish(TimeDelta::from_secs_f64(grace.as_secs_f64()), &stop)?;
     outcome?;
     let why = if ended { "The broadcast has ended" } else { "Stopped" };

@@ -147,6 +147,11 @@ impl Players {
         self.launched.as_ref().map_or(Duration::ZERO, Launched::buffer_level)
     }
 
+    /// See [`HttpServer::extra_lag`].
+    pub fn extra_lag(&self) -> Duration {
+        self.http.extra_lag()
+    }
+
     pub fn tally(&self) -> Tally {
         self.events.tally()
     }

@@ -27,6 +27,8 @@ const LISTED: usize = 12;
 const FIRST_NUMBERS: u64 = 1 << 30;
 /// Players begin this many segments from the end.
 const HELD_BACK: usize = 3;
+/// A newcomer does not wait for more than this, since Shaka gives up on a playlist after 20 s.
+const ENOUGH_HELD_BACK: Duration = Duration::from_secs(6);
 /// A player adds up rounded durations, and may take a segment's very start to be in the one before.
 const START_MARGIN: Duration = Duration::from_millis(50);
 /// hls.js takes a time within 250 ms of a segment's end to mean the next segment.
@@ -96,9 +98,14 @@ impl Segmenter {
         Self { first, first_breaks: first, first_fresh: first, broken: true, ..Self::default() }
     }
 
-    /// The same, but its segments run from keyframe to keyframe, if those are up to 4 s apart.
+    /// The same, but its segments run from keyframe to keyframe, if those are up to 10 s apart.
     pub fn cutting_at_keyframes(self) -> Self {
         Self { lengths: Lengths::Measuring, ..self }
+    }
+
+    /// The playlist's target duration. A player asks for something about once in that time.
+    pub fn target(&self) -> Duration {
+        self.lengths.target()
     }
 
     /// Stops listing all that it holds. Players begin a few segments from the end, whatever their age.
@@ -249,11 +256,15 @@ impl Segmenter {
     }
 
     /// The first segment to tell a newcomer of, if none before `fresh` may be. `None` while there are too few.
-    pub fn first_to_start_at(&self, fresh: u64) -> Option<u64> {
-        if self.ended || fresh <= self.first || fresh + LISTED as u64 <= self.next_number() {
+    /// Most players can begin with fewer if they are long, but not one that `counts_segments`.
+    pub fn first_to_start_at(&self, fresh: u64, counts_segments: bool) -> Option<u64> {
+        let is_opening = fresh <= self.first && !counts_segments;
+        if self.ended || is_opening || fresh.max(self.first) + LISTED as u64 <= self.next_number() {
             return Some(fresh);
         }
-        let mut early = self.done.iter().take((self.done.len() + 1).saturating_sub(HELD_BACK));
+        let lasting = ENOUGH_HELD_BACK.as_secs().div_ceil(self.target().as_secs()) as usize;
+        let needed = if counts_segments { HELD_BACK } else { HELD_BACK.min(lasting) };
+        let mut early = self.done.iter().take((self.done.len() + 1).saturating_sub(needed));
         let first = early.find(|it| it.number >= fresh && it.starting_point(it.start).is_some());
         first.map(|it| it.number)
     }

@@ -13,8 +13,10 @@ use crate::hls::Segmenter;
 
 /// With no video for this long, the stream has stalled.
 const STALL: TimeDelta = TimeDelta::secs(3);
-/// A player that has asked for nothing for this long has gone.
-pub const ABSENCE: TimeDelta = TimeDelta::secs(8);
+/// However short its segments are, a player may ask for nothing for this long.
+const LEAST_ABSENCE: TimeDelta = TimeDelta::secs(8);
+/// A player stays three target durations behind the newest segment, and a fourth may be growing.
+const TARGETS_BEHIND: i64 = 4;
 /// A poll that just misses a segment would cost a player a whole interval, so it waits this long.
 const RELOAD_PATIENCE: TimeDelta = TimeDelta::millis(1_000);
 const MAX_PLAYERS: usize = 256;
@@ -32,6 +34,8 @@ pub struct Poll {
     pub listed: u64,
     /// How long it may be held in a stall. It then hears of the next segment at once, and not at its next poll.
     pub patience: TimeDelta,
+    /// See [`Segmenter::first_to_start_at`].
+    pub counts_segments: bool,
 }
 
 /// One that has been given a playlist.
@@ -49,6 +53,8 @@ struct Player {
 pub struct HlsFeed {
     segments: Segmenter,
     players: BTreeMap<PlayerId, Player>,
+    /// When any player last asked for something, even in vain.
+    heard: Option<Instant>,
     last_video: Option<Instant>,
     /// When the newest video becomes too old to give to a player.
     fresh_until: Option<Instant>,
@@ -77,9 +83,25 @@ impl HlsFeed {
         self.segments.end();
     }
 
+    /// How long a player may go on playing what it was told of. If it asks for nothing in that time, it has gone.
+    pub fn absence(&self) -> TimeDelta {
+        let target = TimeDelta::from_secs_f64(self.segments.target().as_secs_f64());
+        LEAST_ABSENCE.max(target * TARGETS_BEHIND)
+    }
+
+    pub fn is_watched(&self, now: Instant) -> bool {
+        self.heard.is_some_and(|at| now - at < self.absence())
+    }
+
+    /// How much longer its players may take to reach the end, for the length of their segments.
+    pub fn extra_lag(&self, now: Instant) -> TimeDelta {
+        if self.is_watched(now) { self.absence() - LEAST_ABSENCE } else { TimeDelta::ZERO }
+    }
+
     /// Comes first in every call that takes the time.
     fn advance(&mut self, now: Instant) {
-        self.players.retain(|_, player| now - player.heard <= ABSENCE);
+        let absence = self.absence();
+        self.players.retain(|_, player| now - player.heard <= absence);
         if self.last_video.is_none_or(|at| now - at <= STALL) {
             return;
         }
@@ -102,6 +124,7 @@ impl HlsFeed {
     /// `None` while the request is to be held.
     pub fn playlist(&mut self, now: Instant, poll: Poll) -> Option<String> {
         self.advance(now);
+        self.heard = Some(now);
         let next = self.segments.next_number();
         if let Some(player) = self.players.get_mut(&poll.player) {
             player.heard = now;
@@ -113,7 +136,7 @@ impl HlsFeed {
             player.listed.insert(poll.variant, next);
             return self.segments.playlist_from(player.first);
         }
-        let first = self.segments.first_to_start_at(self.first_fresh)?;
+        let first = self.segments.first_to_start_at(self.first_fresh, poll.counts_segments)?;
         let playlist = self.segments.playlist_from(first)?;
         if self.players.len() < MAX_PLAYERS {
             let listed = [(poll.variant, next)].into();
@@ -127,6 +150,7 @@ impl HlsFeed {
     /// Whoever else asks is a second player that looks like the first.
     pub fn segment(&mut self, now: Instant, player: PlayerId, number: u64) -> Option<Arc<[u8]>> {
         self.advance(now);
+        self.heard = Some(now);
         let bytes = self.segments.segment(number)?;
         let mut least = self.first_fresh;
         if let Some(player) = self.players.get_mut(&player) {
@@ -146,12 +170,14 @@ mod tests {
 
     use super::*;
 
+    const CHROMIUM: u64 = 9;
     const STEP: TimeDelta = TimeDelta::millis(250);
 
     struct Rig {
         feed: HlsFeed,
         now: Instant,
         seq: u32,
+        keyframe_seconds: u32,
     }
 
     fn id(player: u64) -> PlayerId {
@@ -161,7 +187,12 @@ mod tests {
     impl Rig {
         /// After 10 s of video, which make segments 0 to 9.
         fn new() -> Self {
-            let mut rig = Self { feed: HlsFeed::default(), now: Instant::ZERO, seq: 0 };
+            Self::with(Segmenter::default(), 1)
+        }
+
+        fn with(segments: Segmenter, keyframe_seconds: u32) -> Self {
+            let feed = HlsFeed::new(segments);
+            let mut rig = Self { feed, now: Instant::ZERO, seq: 0, keyframe_seconds };
             rig.play(10);
             rig
         }
@@ -172,7 +203,7 @@ mod tests {
                 let id = GenerationId { epoch: Epoch::default(), seq };
                 let bytes = clock_reading(u64::from(seq) * 250 * 90);
                 let segments = self.feed.on_video(now, now + TimeDelta::secs(6));
-                segments.push_bytes(id, seq % 4 == 0, &bytes);
+                segments.push_bytes(id, seq % (4 * self.keyframe_seconds) == 0, &bytes);
                 (self.seq, self.now) = (seq + 1, now + STEP);
             }
         }
@@ -181,7 +212,14 @@ mod tests {
         fn poll(&mut self, player: u64) -> Option<Vec<u64>> {
             let (player, began, patience) = (id(player), self.now, TimeDelta::secs(5));
             let listed = self.feed.listed(player, None);
-            let poll = Poll { player, variant: None, began, listed, patience };
+            let poll = Poll {
+                player,
+                variant: None,
+                began,
+                listed,
+                patience,
+                counts_segments: player == id(CHROMIUM),
+            };
             let text = (0..240).find_map(|_| {
                 self.now += STEP;
                 self.feed.playlist(self.now, poll)
@@ -208,6 +246,32 @@ mod tests {
         rig.play(4);
         assert_eq!(rig.poll(2), Some((10..13).collect()));
         assert_eq!(rig.poll(1), Some((1..13).collect()));
+    }
+
+    #[test]
+    fn a_player_of_long_segments_is_remembered_and_waited_for_between_its_requests() {
+        let mut rig = Rig::with(Segmenter::default().cutting_at_keyframes(), 10);
+        rig.play(25);
+        assert_eq!(rig.poll(1), Some(vec![0, 1, 2]));
+        for _ in 0..3 {
+            rig.now += TimeDelta::secs(11);
+            assert!(rig.feed.is_watched(rig.now));
+            assert!(rig.feed.extra_lag(rig.now) >= TimeDelta::secs(30));
+            assert_eq!(rig.poll(1), Some(vec![0, 1, 2, 3]));
+        }
+        rig.now += TimeDelta::secs(60);
+        assert!(!rig.feed.is_watched(rig.now));
+    }
+
+    #[test]
+    fn only_a_newcomer_that_counts_segments_waits_for_three_long_ones() {
+        let mut rig = Rig::with(Segmenter::default().cutting_at_keyframes(), 10);
+        rig.play(1);
+        assert_eq!([rig.poll(1), rig.poll(CHROMIUM)], [Some(vec![0]), None]);
+        rig.play(20);
+        assert_eq!(rig.poll(2), Some(vec![2]));
+        rig.play(20);
+        assert_eq!(rig.poll(CHROMIUM), Some(vec![2, 3, 4]));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use swarmcast_media::Format;
 use swarmcast_media::ts::{PACKET_BYTES, SYNC};
 use swarmcast_proto::{Instant, Rendition, TimeDelta};
 
-use super::hls_feed::{ABSENCE, HlsFeed, Poll};
+use super::hls_feed::{HlsFeed, Poll};
 use super::request::{Method, Request, Resource, refuse};
 use super::sink::{wait_for_room, write_by};
 use super::user_agent::UserAgent;
@@ -56,17 +56,13 @@ struct Audience {
     has_had_video: bool,
     short_segments: HlsFeed,
     keyframe_segments: HlsFeed,
-    /// When an HLS player was last heard from.
-    hls_heard: Option<Instant>,
     variants: Variants,
     /// When a player last got segments listed at the top address. It would not expect variants there.
     gave_single: Option<Instant>,
 }
 
 impl Audience {
-    /// The feed for an HLS player that has just been heard from.
-    fn feed(&mut self, now: Instant, request: &Request) -> &mut HlsFeed {
-        self.hls_heard = Some(now);
+    fn feed(&mut self, request: &Request) -> &mut HlsFeed {
         if request.user_agent.is_browser {
             &mut self.keyframe_segments
         } else {
@@ -75,7 +71,7 @@ impl Audience {
     }
 
     fn playlist(&mut self, now: Instant, request: &Request, poll: Poll) -> Option<String> {
-        let segments = self.feed(now, request).playlist(now, poll)?;
+        let segments = self.feed(request).playlist(now, poll)?;
         if poll.variant.is_none() {
             let must_be_single =
                 self.gave_single.is_some_and(|at| now - at < PLAYLIST_PATIENCE * 2);
@@ -148,8 +144,16 @@ impl HttpServer {
 
     /// Whether any player is still fetching.
     pub fn is_busy(&self) -> bool {
-        self.0.audience.lock().hls_heard.is_some_and(|heard| clock::now() - heard < ABSENCE)
+        let (audience, now) = (self.0.audience.lock(), clock::now());
+        audience.short_segments.is_watched(now)
+            || audience.keyframe_segments.is_watched(now)
             || self.0.connections.load(Ordering::Relaxed) > 0
+    }
+
+    /// How much longer than usual a player may need after the end, because its segments are long.
+    pub fn extra_lag(&self) -> Duration {
+        let lag = self.0.audience.lock().keyframe_segments.extra_lag(clock::now());
+        Duration::from_secs_f64(lag.as_secs_f64())
     }
 }
 
@@ -208,8 +212,11 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
         Resource::Segment(number) => {
             let mut audience = shared.audience.lock();
             let (now, player) = (clock::now(), (peer.ip(), request.user_agent.hash));
-            let segment = audience.feed(now, &request).segment(now, player, number);
-            request.variant.into_iter().for_each(|id| audience.variants.on_request(now, id));
+            let feed = audience.feed(&request);
+            let (segment, absence) = (feed.segment(now, player, number), feed.absence());
+            if let Some(id) = request.variant {
+                audience.variants.on_request(now, id, absence);
+            }
             drop(audience);
             match segment {
                 Some(bytes) => request.answer(&mut stream, MPEG_TS, &bytes),
@@ -225,10 +232,10 @@ fn serve_playlist(
     peer: SocketAddr,
     shared: &Shared,
 ) -> io::Result<()> {
-    let UserAgent { hash, patience, .. } = request.user_agent;
+    let UserAgent { hash, patience, counts_segments, .. } = request.user_agent;
     let (began, player, variant) = (clock::now(), (peer.ip(), hash), request.variant);
-    let listed = shared.audience.lock().feed(began, request).listed(player, variant);
-    let poll = Poll { player, variant, began, listed, patience };
+    let listed = shared.audience.lock().feed(request).listed(player, variant);
+    let poll = Poll { player, variant, began, listed, patience, counts_segments };
     while !has_left(&stream, &shared.connections)? {
         let (mut audience, now) = (shared.audience.lock(), clock::now());
         let playlist = audience.playlist(now, request, poll);

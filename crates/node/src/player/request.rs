@@ -114,8 +114,10 @@ impl Request {
         let (variant, path) = split_variant(request.path.unwrap_or_default());
         let resource = Resource::at(path).ok_or("404 Not Found")?;
         let (knows_chunks, origin) = (request.version > Some(0), origin.map(String::from));
-        let [name, icy] = ["User-Agent", "Icy-MetaData"].map(|it| header(it).ok().flatten());
-        let user_agent = UserAgent::new(name.unwrap_or_default(), icy.is_some());
+        let [name, icy, encodings] =
+            ["User-Agent", "Icy-MetaData", "Accept-Encoding"].map(|it| header(it).ok().flatten());
+        let user_agent =
+            UserAgent::new(name.unwrap_or_default(), icy.is_some(), encodings.unwrap_or_default());
         Ok(Some(Self { resource, variant, method, knows_chunks, user_agent, origin }))
     }
 

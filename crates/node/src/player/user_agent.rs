@@ -14,18 +14,23 @@ pub struct UserAgent {
     pub hash: u64,
     /// It may show nothing of a segment that has no keyframe, as Shaka does.
     pub is_browser: bool,
+    /// It fails on a live playlist of fewer than three segments, as Chromium's own does.
+    pub counts_segments: bool,
     /// How long its request for a playlist may be held.
     pub patience: TimeDelta,
 }
 
 impl UserAgent {
     /// Players that are built on ffmpeg have names of their own, but all send `Icy-MetaData`.
-    pub fn new(name: &str, sends_icy: bool) -> Self {
+    /// Chromium's own player differs from a page's script in the `encodings` that it accepts for a playlist.
+    pub fn new(name: &str, sends_icy: bool, encodings: &str) -> Self {
+        let is_chromiums = encodings.contains("identity;q=1");
         let is_ffmpeg = sends_icy && !name.contains("GStreamer");
         // VLC goes on sooner if it is not answered in a stall. See journal 73.
         let is_patient = is_ffmpeg || name.contains("VLC");
         Self {
             hash: BuildHasherDefault::<DefaultHasher>::default().hash_one(name),
+            counts_segments: is_chromiums,
             is_browser: name.starts_with("Mozilla/"),
             patience: if is_patient { LONG_PATIENCE } else { SHORT_PATIENCE },
         }

@@ -18,7 +18,7 @@ const PEAK_FACTOR: f64 = 1.3;
 pub struct Variants {
     /// Highest first.
     pub renditions: Vec<Rendition>,
-    /// The first and last requests of each variant's present run of them.
+    /// When each variant's present run of requests began, and when it ends unless another comes.
     requests: BTreeMap<u8, (Instant, Instant)>,
 }
 
@@ -33,16 +33,17 @@ impl Variants {
         (self.renditions.len() > 1).then_some(text)
     }
 
-    pub fn on_request(&mut self, now: Instant, rendition: u8) {
-        let run = self.requests.get(&rendition).filter(|&&(_, last)| now - last < SETTLING);
-        self.requests.insert(rendition, (run.map_or(now, |&(first, _)| first), now));
+    /// If the player keeps to this `rendition`, it will ask again within `absence`.
+    pub fn on_request(&mut self, now: Instant, rendition: u8, absence: TimeDelta) {
+        let run = self.requests.get(&rendition).filter(|&&(_, ends)| now < ends);
+        self.requests.insert(rendition, (run.map_or(now, |&(first, _)| first), now + absence));
     }
 
     /// The highest that any player is asking for, unless that is the top one.
     pub fn wanted(&self, now: Instant) -> Option<u8> {
         let (rank, id, first) = self.renditions.iter().enumerate().find_map(|(rank, it)| {
-            let &(first, last) = self.requests.get(&it.id)?;
-            (now - last < SETTLING).then_some((rank, it.id, first))
+            let &(first, ends) = self.requests.get(&it.id)?;
+            (now < ends).then_some((rank, it.id, first))
         })?;
         (rank > 0 && now - first >= SETTLING).then_some(id)
     }
@@ -54,16 +55,29 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn only_a_lasting_choice_of_a_lower_variant_is_followed() {
+    fn variants() -> Variants {
         let renditions = [(2, 2_000), (0, 1_000), (1, 500)];
         let renditions = renditions.map(|(id, kbps)| Rendition { id, bitrate: Rate::kbps(kbps) });
-        let mut variants = Variants { renditions: renditions.into(), ..Variants::default() };
-        let mut now = Instant::ZERO;
+        Variants { renditions: renditions.into(), ..Variants::default() }
+    }
+
+    #[test]
+    fn a_choice_holds_between_the_requests_for_long_segments() {
+        let (mut variants, mut now) = (variants(), Instant::ZERO);
+        for _ in 0..3 {
+            variants.on_request(now, 1, TimeDelta::secs(40));
+            now += TimeDelta::secs(10);
+            assert_eq!(variants.wanted(now), Some(1));
+        }
+    }
+
+    #[test]
+    fn only_a_lasting_choice_of_a_lower_variant_is_followed() {
+        let (mut variants, mut now) = (variants(), Instant::ZERO);
         let mut ask_for = |ids: &[u8], seconds| {
             for _ in 0..seconds {
                 now += TimeDelta::secs(1);
-                ids.iter().for_each(|&id| variants.on_request(now, id));
+                ids.iter().for_each(|&id| variants.on_request(now, id, SETTLING));
             }
             variants.wanted(now)
         };
