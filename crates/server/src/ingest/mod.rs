@@ -14,6 +14,7 @@ mod late_sound;
 mod likeness;
 mod operator;
 mod parameter_sets;
+mod relief;
 mod replay;
 mod rtmp;
 mod rung_dates;
@@ -43,7 +44,7 @@ use swarmcast_media::{
     Damage, FrameSizeReader, InputHealth, InputWarning, KeyframeReader, NoveltyReader, Part,
     TsHandling,
 };
-use swarmcast_proto::{Instant, MAX_RENDITIONS, Rate, TimeDelta, UNKNOWN_FEED_LAG};
+use swarmcast_proto::{Instant, Origin, Rate, TimeDelta, UNKNOWN_FEED_LAG};
 
 use self::dating::{Dates, HangUp};
 use self::encoder_delays::EncoderDelays;
@@ -54,6 +55,7 @@ use self::file_start::FileStart;
 pub use self::ladder::Rung;
 pub use self::likeness::{Excerpt, lag_by_decoding};
 use self::operator::Operator;
+use self::relief::{Relief, Standing};
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::schedule::SUBTITLES;
 pub(crate) use self::schedule::Schedule;
@@ -395,8 +397,7 @@ pub struct Ingest {
     has_new_source: bool,
     /// Input that lags by this much is not sent to viewers.
     too_old: Option<TimeDelta>,
-    /// By rendition.
-    withheld: [bool; MAX_RENDITIONS],
+    relief: Relief,
     health: InputHealth,
     encoders: Vec<Encoders>,
     tap: Option<InputTap>,
@@ -430,7 +431,7 @@ impl Ingest {
             subtitles: Subtitles::default(),
             has_new_source: false,
             too_old: None,
-            withheld: Default::default(),
+            relief: Relief::default(),
             health: InputHealth::default(),
             encoders: Vec::new(),
             tap: None,
@@ -609,14 +610,18 @@ impl Ingest {
         least.zip(self.too_old).is_some_and(|(lag, too_old)| lag >= too_old)
     }
 
-    /// Whether an origin with a partner should leave this `part` to the saved input. The partner can begin
-    /// only after the last video that we sign, so a trickle that is too old to play would keep it off air.
-    pub fn withholds(&mut self, part: &Part, partner_has_input: bool) -> bool {
-        let is_hopeless =
-            partner_has_input && self.dates.iter().any(Dates::is_given_up) && self.is_too_old();
-        let is_withheld = &mut self.withheld[usize::from(part.rendition)];
-        *is_withheld = is_hopeless || (*is_withheld && !part.keyframe);
-        *is_withheld
+    /// Whether an origin with a partner should leave this `part` to the saved input.
+    pub fn withholds(&mut self, part: &Part, origin: &Origin) -> bool {
+        let now = clock::now();
+        let standing = Standing {
+            is_active: origin.is_active(),
+            is_partner_active: origin.is_partner_broadcasting(),
+            partner_has_input: origin.partner_has_input(now),
+            // Whether a pipe has input also decides when the broadcast ends.
+            is_too_old: self.is_too_old() && !self.reads_only_pipes(),
+            is_given_up: self.dates.iter().any(Dates::is_given_up),
+        };
+        self.relief.withholds(now, part, standing)
     }
 
     /// How many encoders are connected, if it takes any that show a key.

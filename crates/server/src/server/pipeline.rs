@@ -142,7 +142,9 @@ impl Pipeline {
             self.describe_rendition(origin, part);
         }
         if let Some(ingest) = self.ingest.as_mut().filter(|_| has_partner) {
-            if ingest.withholds(part, origin.partner_has_input(clock::now())) {
+            let is_withheld = ingest.withholds(part, origin);
+            // The partner would take a keyframe that we name for one that we may have signed.
+            if is_withheld && origin.is_active() {
                 return self.arrivals.note(clock::now());
             }
             if ingest.take_new_source() {
@@ -153,6 +155,9 @@ impl Pipeline {
             }
             for bytes in ingest.frame_sizes(part) {
                 origin.note_frame_size(part.came, bytes);
+            }
+            if is_withheld {
+                return self.arrivals.note(clock::now());
             }
         }
         let Part { rendition, came, ref bytes, keyframe, frames, .. } = *part;
