@@ -44,7 +44,7 @@ use swarmcast_media::{
     Damage, FrameSizeReader, InputHealth, InputWarning, KeyframeReader, NoveltyReader, Part,
     TsHandling,
 };
-use swarmcast_proto::{Instant, Origin, Rate, TimeDelta, UNKNOWN_FEED_LAG};
+use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 
 use self::dating::{Dates, HangUp};
 use self::encoder_delays::EncoderDelays;
@@ -60,7 +60,7 @@ pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::schedule::SUBTITLES;
 pub(crate) use self::schedule::Schedule;
 use self::sender::{IngestSender, Pacing, Report};
-use self::sessions::{Session, SessionQueue};
+use self::sessions::{LagLimits, Session, SessionQueue};
 use self::source::{PipeReader, QUEUE, TimestampedBytes};
 pub use self::srt::{
     Cipher as SrtCipher, Event as SrtEvent, Listener as SrtListener, UsedHandshakes,
@@ -152,7 +152,7 @@ pub enum LateEncoder {
 pub struct IngestBuilder {
     ingest: Ingest,
     repackages: bool,
-    max_feed_lag: TimeDelta,
+    limits: LagLimits,
     hang_up: Option<HangUp>,
     /// The first, if there is any.
     subtitles_file: Option<Metadata>,
@@ -182,13 +182,14 @@ impl IngestBuilder {
     /// behind for it. Call it before opening any input.
     pub fn set_max_delay(&mut self, max_delay: TimeDelta, late: LateEncoder) {
         self.ingest.too_old = Some(dating::too_old(max_delay));
+        self.limits.only_recorded = self.ingest.too_old.filter(|_| late != LateEncoder::Dropped);
         self.hang_up = (late != LateEncoder::Kept)
             .then(|| HangUp::new(max_delay, late == LateEncoder::Dropped));
     }
 
     /// Says how much more delay one encoder can have than another. Call it before opening any input.
     pub fn set_max_feed_lag(&mut self, lag: TimeDelta) {
-        self.max_feed_lag = lag;
+        self.limits.max_feed_lag = lag;
     }
 
     /// Keeps at `path` when each file went on air, and resumes one that did in an earlier run.
@@ -316,7 +317,7 @@ impl IngestBuilder {
             sender.read_sessions(&admitted, end_after);
             Ok(())
         });
-        SessionQueue { sender, operator, rendition }
+        SessionQueue { sender, operator, rendition, limits: self.limits }
     }
 
     /// Follows the live HLS stream at `url`, which must be the only input. It ends only if the
@@ -363,7 +364,7 @@ impl IngestBuilder {
             file_start: self.ingest.file_start.clone(),
             joint: None,
             call_reserve: None,
-            max_feed_lag: self.max_feed_lag,
+            max_feed_lag: self.limits.max_feed_lag,
             tap: self.ingest.tap.clone(),
             repackages: self.repackages,
             bypassed: None,
@@ -438,7 +439,7 @@ impl Ingest {
         };
         Ok(IngestBuilder {
             ingest,
-            max_feed_lag: UNKNOWN_FEED_LAG,
+            limits: LagLimits::default(),
             repackages: false,
             hang_up: None,
             subtitles_file: None,

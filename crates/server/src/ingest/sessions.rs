@@ -3,7 +3,7 @@
 use std::sync::mpsc::SyncSender;
 
 use swarmcast_media::MediaTime;
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
 use super::operator::Operator;
 use super::source::Source;
@@ -54,6 +54,22 @@ pub(super) struct SessionQueue {
     pub operator: Operator,
     /// The one that these encoders' first video track becomes.
     pub rendition: usize,
+    pub limits: LagLimits,
+}
+
+/// What the operator has said of encoders' lags.
+#[derive(Clone, Copy)]
+pub(super) struct LagLimits {
+    /// The most that one's delay can exceed another's.
+    pub max_feed_lag: TimeDelta,
+    /// Viewers get nothing of one that lags by this much, and its backlog is not to be dropped.
+    pub only_recorded: Option<TimeDelta>,
+}
+
+impl Default for LagLimits {
+    fn default() -> Self {
+        Self { max_feed_lag: UNKNOWN_FEED_LAG, only_recorded: None }
+    }
 }
 
 impl SessionQueue {

@@ -223,7 +223,12 @@ mod tests {
     /// How many datagrams each session gets, if a sender's timestamps move by `step_ms` over 14 s of silence.
     fn sessions_around_a_silence(step_ms: i64) -> Vec<usize> {
         let (sender, admitted) = mpsc::sync_channel(2);
-        let sessions = SessionQueue { sender, operator: Default::default(), rendition: 0 };
+        let sessions = SessionQueue {
+            sender,
+            operator: Default::default(),
+            rendition: 0,
+            limits: Default::default(),
+        };
         let mut input = UdpInput::new(&sessions);
         let frame = |ms: i64| timed_frame(90 * ms as u64, 90 * ms as u64);
         for (second, bytes) in
@@ -253,7 +258,12 @@ mod tests {
     #[test]
     fn a_sender_that_takes_over_loses_nothing_that_it_sent_after_the_last_ones_end() {
         let (sender, admitted) = mpsc::sync_channel(2);
-        let sessions = SessionQueue { sender, operator: Default::default(), rendition: 0 };
+        let sessions = SessionQueue {
+            sender,
+            operator: Default::default(),
+            rendition: 0,
+            limits: Default::default(),
+        };
         let mut input = UdpInput::new(&sessions);
         for (tenth, port) in [(0, 1), (1, 2), (2, 1), (3, 2), (4, 3), (5, 2), (8, 2)] {
             let now = Instant::ZERO + TimeDelta::millis(100 * i64::from(tenth));

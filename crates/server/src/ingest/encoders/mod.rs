@@ -98,6 +98,7 @@ impl Encoders {
     /// Returns when the first came of the encoders that have been waiting for this.
     pub(super) fn open(&self, sessions: SessionQueue) -> Option<Instant> {
         let mut state = self.0.state.lock();
+        state.switcher.limits = sessions.limits;
         state.sessions = Some(sessions);
         self.0.opened.notify_all();
         state.switcher.connections().next()

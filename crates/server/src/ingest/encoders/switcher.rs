@@ -13,7 +13,7 @@ use super::comparisons::{Comparison, Comparisons};
 use super::pace::Pace;
 use super::reserve::Reserve;
 use super::timeline::{Offset, REORDERING};
-use crate::ingest::sessions::Joint;
+use crate::ingest::sessions::{Joint, LagLimits};
 use crate::ingest::source::TimestampedBytes;
 
 /// A main and a backup, each with a connection that has died.
@@ -27,6 +27,7 @@ const LONGEST_FEED_LAG: TimeDelta = TimeDelta::secs(30);
 
 #[derive(Default)]
 pub struct Switcher {
+    pub limits: LagLimits,
     /// By number. One that finds itself missing hangs up.
     feeds: BTreeMap<u64, Feed>,
     last_number: u64,
@@ -134,7 +135,8 @@ impl Switcher {
         feed.bytes.on_delivery(now);
         let aired =
             self.on_air.as_ref().and_then(|it| self.feeds.get(&it.number)).or(self.gone.as_ref());
-        let lag = aired.map_or(TimeDelta::ZERO, Feed::lag);
+        let lag = aired
+            .map_or(TimeDelta::ZERO, |it| it.lag() + LONGEST_FEED_LAG.min(now - it.bytes.last));
         let recent = feed.reserve.recent.take().unwrap_or_default();
         feed.reserve.recent = Some(recent).filter(|_| !self.feeds.is_empty());
         let was_kept = feed.reserve.recent.is_some();
@@ -220,7 +222,10 @@ impl Switcher {
                     on_air.is_late && next.has_pictures(now) && next.lag() <= WORRYING_LAG;
                 (is_silent || is_blind || is_prompter || next.is_preferred_to(now, last))
                     .then_some(())?;
-                (last, is_silent)
+                // Its link may only have stalled. If that has died, its listener soon gives up on it.
+                let has_only_copy = self.limits.only_recorded.is_some_and(|it| last.lag() >= it)
+                    && !next.reaches_back_to(last);
+                (last, is_silent && !has_only_copy)
             }
         };
         let level = next.reserve.timeline.offset_if_level(&last.reserve.timeline);
@@ -269,6 +274,13 @@ impl Feed {
 
     fn has_pictures(&self, now: Instant) -> bool {
         self.pictures.is_some_and(|it| it.is_flowing(now))
+    }
+
+    /// Whether it holds what the `other` has yet to send, if both have the same delay.
+    fn reaches_back_to(&self, other: &Self) -> bool {
+        let level = self.reserve.timeline.offset_if_level(&other.reserve.timeline);
+        let oldest = self.reserve.start_after(None).map(|it| it.keyframe.position - level);
+        oldest.is_some() && oldest <= other.reserve.reached
     }
 
     /// Whether it should displace an `other` that is delivering.

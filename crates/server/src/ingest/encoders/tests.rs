@@ -277,31 +277,46 @@ fn nothing_that_a_lost_encoder_had_sent_is_sent_again() {
 
 #[test]
 fn a_late_encoder_stays_on_air_until_it_has_sent_all_that_its_successor_lacks() {
-    let case = Case::drawn(Fault::Hangs).next().unwrap();
     for joins_at in [0, 10 * GROUP, 30 * GROUP] {
-        let mut switcher = Switcher::default();
-        let [late, prompt] = [(); 2].map(|()| switcher.connect(at(0), false));
-        assert_eq!([late, prompt].map(|it| switcher.begin(at(0), it)), [Some(true), Some(false)]);
-        // Its link carries half of its rate.
-        let mut reads = Vec::from_iter((0..2_000).map(|it| (2 * it * FRAME_MS, late, it)));
-        reads.extend((joins_at..4_000).map(|it| (it * FRAME_MS, prompt, it)));
-        reads.sort_unstable();
-        let (mut recorded, mut is_hung_up_on) = (Vec::new(), false);
-        for (ms, connection, number) in reads {
-            if ms >= 20_000 {
-                switcher.give_up_on(late, TimeDelta::ZERO);
-            }
-            let read = (at(ms), case.frame(MAIN, number));
-            let Some(turn) = switcher.on_read(at(ms), connection, read) else {
-                is_hung_up_on = true;
-                continue;
-            };
-            let reads = turn.takeover.into_iter().flat_map(|(rest, _)| rest).chain(turn.reads);
-            recorded.extend(reads.flat_map(|(_, bytes)| bytes));
-            switcher.on_sent(at(ms), connection);
-        }
-        let times = ts::frame_starts(&recorded).filter(|it| it.is_video).map(|it| it.time.ticks());
-        assert_eq!(BTreeSet::from_iter(times).len(), 4_000, "{joins_at}");
-        assert!(is_hung_up_on);
+        relieve_a_late_encoder(joins_at, 0);
     }
+}
+
+#[test]
+fn a_late_encoder_whose_link_stalls_keeps_the_backlog_that_its_successor_lacks() {
+    for stall_ms in [2_000, 9_000] {
+        relieve_a_late_encoder(10 * GROUP, stall_ms);
+        relieve_a_late_encoder(15 * GROUP, stall_ms);
+    }
+}
+
+/// A second one `joins_at` that picture. The first's link stalls after 29 s.
+fn relieve_a_late_encoder(joins_at: i64, stall_ms: i64) {
+    let case = Case::drawn(Fault::Hangs).next().unwrap();
+    let mut switcher = Switcher::default();
+    switcher.limits.only_recorded = Some(TimeDelta::millis(6_400));
+    let [late, prompt] = [(); 2].map(|()| switcher.connect(at(0), false));
+    assert_eq!([late, prompt].map(|it| switcher.begin(at(0), it)), [Some(true), Some(false)]);
+    // Its link carries half of its rate.
+    let mut reads = Vec::from_iter((0..2_000).map(|it| (2 * it * FRAME_MS, late, it)));
+    reads.iter_mut().filter(|it| it.0 > 29_000).for_each(|it| it.0 += stall_ms);
+    reads.extend((joins_at..4_000).map(|it| (it * FRAME_MS, prompt, it)));
+    reads.sort_unstable();
+    let (mut recorded, mut is_hung_up_on) = (Vec::new(), false);
+    for (ms, connection, number) in reads {
+        if ms >= 20_000 {
+            switcher.give_up_on(late, TimeDelta::ZERO);
+        }
+        let read = (at(ms), case.frame(MAIN, number));
+        let Some(turn) = switcher.on_read(at(ms), connection, read) else {
+            is_hung_up_on = true;
+            continue;
+        };
+        let reads = turn.takeover.into_iter().flat_map(|(rest, _)| rest).chain(turn.reads);
+        recorded.extend(reads.flat_map(|(_, bytes)| bytes));
+        switcher.on_sent(at(ms), connection);
+    }
+    let times = ts::frame_starts(&recorded).filter(|it| it.is_video).map(|it| it.time.ticks());
+    assert_eq!(BTreeSet::from_iter(times).len(), 4_000, "{joins_at}");
+    assert!(is_hung_up_on);
 }
