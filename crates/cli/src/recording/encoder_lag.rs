@@ -4,7 +4,7 @@
 use swarmcast_media::{Container, FrameSizeReader, Part, PictureReader};
 use swarmcast_proto::{Instant, TimeDelta, lag_by_sizes};
 
-use super::index::Group;
+use super::index::{Changeover, Group};
 
 /// A lag is found if it is within about this much of what the clocks say.
 pub const REACH: TimeDelta = TimeDelta::secs(15);
@@ -12,6 +12,8 @@ pub const REACH: TimeDelta = TimeDelta::secs(15);
 const TRIES: i64 = 8;
 /// A search needs no more pictures than this.
 const MOST_PICTURES: usize = 1_024;
+/// With fewer pictures in common by the clocks, the search cannot try the clocks' own answer, and may find a replay.
+const LEAST_IN_COMMON: usize = 150;
 
 /// Follows one take.
 #[derive(Default)]
@@ -33,15 +35,20 @@ impl SizeReader {
 /// How much later the `other` groups are dated than the same moments near the end of a `take`.
 pub fn lag_at_end(take: &[Group], other: &[Group]) -> Option<TimeDelta> {
     let last = &take[take.len() - 1];
-    if let Some((id, after)) = last.neighbour
-        && let Some(next) = other.iter().find(|it| it.id == id)
-    {
-        return Some(next.start - last.start - after);
+    match last.changeover {
+        Some(Changeover::LinedUp(id, after)) => {
+            return other.iter().find(|it| it.id == id).map(|next| next.start - last.start - after);
+        }
+        Some(Changeover::Unsure) => return None,
+        None => {}
     }
     let ends = (0..TRIES).map(|nth| last.end - REACH * nth);
     ends.take_while(|&end| end > take[0].start).find_map(|end| {
         let [ours, theirs] = [sizes_until(take, end), sizes_until(other, end + REACH)];
-        lag_by_sizes(theirs.into_iter(), ours.into_iter())
+        let since = ours.first()?.0;
+        let in_common = theirs.iter().filter(|it| (since..end).contains(&it.0)).count();
+        let lag = lag_by_sizes(theirs.into_iter(), ours.into_iter())?;
+        (lag <= TimeDelta::ZERO || in_common >= LEAST_IN_COMMON).then_some(lag)
     })
 }
 

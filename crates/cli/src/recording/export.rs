@@ -168,8 +168,8 @@ fn write_plan(
         for (place, group) in plan.iter().enumerate() {
             let lead = plan[..place].last().and_then(|last| last.lead_of(group));
             // Another encoder's group takes over from the moment at which it came.
-            let next =
-                plan.get(place + 1).filter(|it| group.is_saved() && is_other_encoder(group, it));
+            let is_cut = group.is_saved() && !group.has_unsure_end();
+            let next = plan.get(place + 1).filter(|it| is_cut && is_other_encoder(group, it));
             let until = next.map(|next| group.id.came + (next.start - group.start));
             let (mut is_found, mut is_over) = (false, false);
             while let Some((_, slice)) = queues[group.folder].next_if(|it| it.0 == place) {
@@ -228,6 +228,12 @@ fn describe_breaks(plan: &[Group]) -> impl Iterator<Item = String> {
             None
         } else if missing > TimeDelta::ZERO && matches!(pair[0].id.take, Take::Saved { .. }) {
             Some(format!("Before {at:.0} s, {:.1} s was not recorded.", missing.as_secs_f64()))
+        } else if pair[0].has_unsure_end() {
+            Some(format!(
+                "At {at:.0} s it changes to the other folder. Nothing lines the two up there, so it goes back \
+                 {:.1} s by their clocks, and may repeat that. If the clocks differ by more, export each alone.",
+                missing.as_secs_f64().abs()
+            ))
         } else if is_other_encoder(&pair[0], &pair[1]) {
             Some(format!(
                 "At {at:.0} s it changes to the other folder. They have no keyframe in common there, \

@@ -74,8 +74,17 @@ pub struct Group {
     pub is_first: bool,
     /// The take of its copy in the other folder, and how many ticks ahead the clock of that is.
     pub twin: Option<(Take, i64)>,
-    /// A group of another encoder, and how long after this one decoding has shown it to begin.
-    pub neighbour: Option<(GroupId, TimeDelta)>,
+    /// If another encoder follows it, and both had to be decoded.
+    pub changeover: Option<Changeover>,
+}
+
+/// What decoding has shown of the encoder that follows a group, unless that bears the clocks out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Changeover {
+    /// This group of the other's begins so long after it.
+    LinedUp(GroupId, TimeDelta),
+    /// Nothing. So both are kept where they may overlap.
+    Unsure,
 }
 
 /// What it reads of the log is added to `logs`.
@@ -168,13 +177,17 @@ impl Group {
             is_damaged: false,
             is_first: false,
             twin: None,
-            neighbour: None,
+            changeover: None,
         }
     }
 
     /// Or else only the log has it.
     pub fn is_saved(&self) -> bool {
         matches!(self.id.take, Take::Saved { .. })
+    }
+
+    pub fn has_unsure_end(&self) -> bool {
+        self.changeover == Some(Changeover::Unsure)
     }
 
     /// Whether both are of one connection, pipe or run, and so dated by one clock.

@@ -2,13 +2,13 @@
 //!
 //! Where both have the same keyframe, the better copy of its group is taken. What only one has goes
 //! between those. Two encoders have no keyframe in common, so there the sizes of their pictures
-//! decide, or else the origins' clocks.
+//! decide, or decoding. If neither is sure, both are kept for as long as they may overlap.
 
 use std::cmp::{Ordering, Reverse};
 
 use swarmcast_proto::TimeDelta;
 
-use super::encoder_lag::lag_at_end;
+use super::encoder_lag::{REACH, lag_at_end};
 use super::index::Group;
 use super::twins::{MAX_LAG, align, move_back};
 
@@ -117,7 +117,8 @@ fn join_by_clock(sides: [&[Group]; 2], unbroken: [bool; 2], joined: &mut Vec<Gro
         goes_on = [false; 2];
         // It takes over from its keyframe, which may be several of the other's groups back.
         let is_replaced = |it: &mut Group| {
-            it.folder != first.folder && it.start > first.start && it.is_saved() && first.is_saved()
+            let is_later = it.start > first.start && !it.has_unsure_end();
+            it.folder != first.folder && is_later && it.is_saved() && first.is_saved()
         };
         while joined.len() > settled && joined.pop_if(is_replaced).is_some() {}
         let lag = lag_at_end(&sides[side][..len], &sides[other]).unwrap_or_default();
@@ -132,9 +133,9 @@ fn join_by_clock(sides: [&[Group]; 2], unbroken: [bool; 2], joined: &mut Vec<Gro
         let last = &joined[joined.len() - 1];
         // Both then run into the same keyframe, whenever they came.
         let end_alike = last.is_closed && sides[other].iter().all(|it| it.is_closed);
-        let is_covered = |it: &&Group| {
-            it.is_saved() && last.is_saved() && (end_alike || it.end <= last.end + JITTER)
-        };
+        let until = if last.has_unsure_end() { last.end - REACH } else { last.end + JITTER };
+        let is_covered =
+            |it: &&Group| it.is_saved() && last.is_saved() && (end_alike || it.end <= until);
         let covered = sides[other].iter().take_while(is_covered).count();
         sides[other].drain(..covered);
     }
@@ -150,7 +151,7 @@ mod tests {
     use swarmcast_media::MediaTime;
     use swarmcast_proto::{Epoch, Instant};
 
-    use super::super::index::GroupId;
+    use super::super::index::{Changeover, GroupId};
     use super::super::slice::Take;
     use super::*;
 
@@ -263,13 +264,22 @@ mod tests {
         assert!(joined.iter().map(|it| it.id.nth).eq((0..40).chain(39..60)));
     }
 
-    #[test]
-    fn two_encoders_are_lined_up_by_the_sizes_of_their_pictures() {
+    /// As its folder's encoder would code the group of that number.
+    fn fill_sizes(group: &mut Group, shown: u32) {
         let noise = |seed: u32, frame: u32| {
             usize::from(
                 blake3::hash([seed, frame].map(u32::to_le_bytes).as_flattened()).as_bytes()[0],
             )
         };
+        group.sizes = Vec::from_iter((1..group.frames).map(|nth| {
+            let frame = 50 * shown + nth;
+            let size = 2_000 + 20 * noise(9, frame) + 10 * noise(group.folder as u32, frame);
+            (TimeDelta::millis(40 * i64::from(nth)), Some(size))
+        }));
+    }
+
+    #[test]
+    fn two_encoders_are_lined_up_by_the_sizes_of_their_pictures() {
         for (lag_ms, dying) in
             [-7_000, -3_000, 3_000, 9_000].into_iter().flat_map(|it| [(it, 0), (it, 1)])
         {
@@ -277,18 +287,34 @@ mod tests {
                 [take(dying, 0..15, 0, |it| it), take(1 - dying, 5..30, lag_ms, |it| it + 100)];
             folders.rotate_left(dying);
             for group in folders.iter_mut().flatten() {
-                group.sizes = Vec::from_iter((1..group.frames).map(|nth| {
-                    let frame = 50 * group.id.nth + nth;
-                    let size =
-                        2_000 + 20 * noise(9, frame) + 10 * noise(group.folder as u32, frame);
-                    (TimeDelta::millis(40 * i64::from(nth)), Some(size))
-                }));
+                fill_sizes(group, group.id.nth);
             }
             let [first, second] = folders;
             let joined = join(first, second);
             assert!(joined.iter().map(|it| it.id.nth).eq((0..15).chain(14..30)), "{lag_ms}");
             assert_eq!(joined[14].start, joined[15].start);
         }
+    }
+
+    #[test]
+    fn where_nothing_lines_two_encoders_up_both_are_kept_for_as_long_as_they_may_overlap() {
+        for (start, kept_from) in [(0, 11), (18, 18), (25, 25)] {
+            let mut first = take(0, 0..20, 0, |it| it);
+            first[19].changeover = Some(Changeover::Unsure);
+            let joined = join(first, take(1, start..40, 300, |it| it + 100));
+            assert!(joined.iter().map(|it| it.id.nth).eq((0..20).chain(kept_from..40)), "{start}");
+        }
+    }
+
+    #[test]
+    fn a_long_replay_does_not_line_up_folders_that_have_no_time_in_common() {
+        let mut folders = [take(0, 0..15, 0, |it| it), take(1, 15..30, 0, |it| it + 100)];
+        for group in folders.iter_mut().flatten() {
+            let shown = group.id.nth - if (16..22).contains(&group.id.nth) { 7 } else { 0 };
+            fill_sizes(group, shown);
+        }
+        let [first, second] = folders;
+        assert!(join(first, second).iter().map(|it| it.id.nth).eq(0..30));
     }
 
     #[test]

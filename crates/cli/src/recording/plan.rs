@@ -3,7 +3,7 @@
 use anyhow::Result;
 use swarmcast_server::log::Logs;
 
-use super::decoded_lag::find_neighbours;
+use super::decoded_lag::judge_changeovers;
 use super::folder_reader::Choice;
 use super::index::{Group, index};
 use super::join::join;
@@ -39,7 +39,7 @@ impl Plan {
         if folders.len() > 1 {
             plan.notes.extend(keep_storyline(&mut lists, logs));
             let by_clocks = lists.iter().cloned().reduce(join).unwrap_or_default();
-            find_neighbours(folders, choice, &mut lists, &by_clocks)?;
+            judge_changeovers(folders, choice, &mut lists, &by_clocks)?;
         }
         Ok(Self { groups: lists.into_iter().reduce(join).unwrap_or_default(), ..plan })
     }

@@ -53,7 +53,7 @@ pub use self::error::IngestError;
 use self::file::Recording;
 use self::file_start::FileStart;
 pub use self::ladder::Rung;
-pub use self::likeness::{Excerpt, lag_by_decoding};
+pub use self::likeness::{Excerpt, Likeness};
 use self::operator::Operator;
 use self::relief::{Relief, Standing};
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};

@@ -1,31 +1,42 @@
-//! When to decode two encoders that nothing else lines up, and what that has shown. See journal 2608.
+//! When to decode two encoders that nothing else lines up, and what that has shown. See journal 3102.
+//!
+//! That is done only when one is to take over. What they showed earlier may have been a film that each had of its own.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::timeline::Timeline;
-use crate::ingest::likeness::{Excerpt, lag_by_decoding};
+use crate::ingest::likeness::{Excerpt, Likeness};
 
-/// So much of each is needed, and no more than so much is kept.
+/// So much of each is needed.
 const LEAST_SPAN: TimeDelta = TimeDelta::secs(7);
-const LONGEST_SPAN: TimeDelta = TimeDelta::secs(20);
+/// This much is kept beyond the most that their delays can differ by.
+const SPARE_SPAN: TimeDelta = TimeDelta::secs(12);
 const MAX_BYTES: usize = 32 << 20;
-/// The wait before the next try doubles, since a slate never shows anything.
-const FIRST_WAIT: TimeDelta = TimeDelta::secs(5);
-const LONGEST_WAIT: TimeDelta = TimeDelta::secs(300);
-/// A change that can be put off waits for a comparison for no longer than this.
+/// A change that can be put off has a second try this much later, since the first may have too little video.
+const RETRY: TimeDelta = TimeDelta::secs(5);
+/// How long a change waits for a try, if it can be put off, and if not.
 const PATIENCE: TimeDelta = TimeDelta::secs(20);
+const URGENT_PATIENCE: TimeDelta = TimeDelta::secs(3);
+/// An answer is forgotten at this age, if the change has still not come about.
+const LONGEST_USE: TimeDelta = TimeDelta::secs(60);
 
 /// An encoder's latest reads, whether or not they have gone on air.
-#[derive(Default)]
 pub struct Recent {
+    max_feed_lag: TimeDelta,
     /// When each stretch began to come, the headers that it needs, and its bytes.
     stretches: VecDeque<(Instant, Vec<u8>, Vec<u8>)>,
     bytes: usize,
 }
 
 impl Recent {
+    pub fn new(max_feed_lag: TimeDelta) -> Self {
+        Self { max_feed_lag, stretches: VecDeque::new(), bytes: 0 }
+    }
+
     /// A reader can begin at any `entry` in these `bytes`, after its headers.
     pub fn push(&mut self, came: Instant, mut bytes: &[u8], entry: Option<&(usize, Vec<u8>)>) {
         let is_due = self.stretches.back().is_none_or(|it| came - it.0 >= TimeDelta::millis(500));
@@ -35,7 +46,7 @@ impl Recent {
         }
         self.extend(bytes);
         while self.bytes > MAX_BYTES
-            || self.stretches.front().is_some_and(|it| came - it.0 > LONGEST_SPAN)
+            || self.stretches.front().is_some_and(|it| came - it.0 > SPARE_SPAN + self.max_feed_lag)
         {
             self.bytes -= self.stretches.pop_front().map_or(0, |it| it.2.len());
         }
@@ -54,92 +65,87 @@ impl Recent {
 
     /// With the position of its zero.
     fn excerpt(&self, now: Instant, timeline: &Timeline) -> Option<(Excerpt, Instant)> {
-        let mut bytes = self.stretches.front()?.1.clone();
+        let mut bytes = self.stretches.front().filter(|_| self.span(now) >= LEAST_SPAN)?.1.clone();
         self.stretches.iter().for_each(|it| bytes.extend(&it.2));
         let (zero, position) = timeline.before_latest(self.span(now))?;
-        Some((Excerpt { bytes, zero }, position))
+        Some((Excerpt { bytes, zero, begins_at_zero: false }, position))
     }
 }
 
 /// Work for another thread.
 pub struct Comparison {
-    /// The two connections' numbers, in order.
-    pub pair: [u64; 2],
     excerpts: [(Excerpt, Instant); 2],
+    /// The least and the most that `--max-feed-lag` lets the answer be.
+    plausible: [TimeDelta; 2],
+    answer: Answer,
 }
+
+/// How much the first's positions exceed the second's, if that is sure.
+type Answer = Arc<OnceLock<Option<TimeDelta>>>;
 
 impl Comparison {
-    /// How much the first's positions exceed the second's.
-    pub fn run(&self) -> Option<TimeDelta> {
+    fn new(now: Instant, sides: [(&Recent, &Timeline); 2]) -> Option<Self> {
+        let [own, other] = sides.map(|(recent, timeline)| recent.excerpt(now, timeline));
+        let (level, most) = (sides[0].1.offset_if_level(sides[1].1), sides[0].0.max_feed_lag);
+        let plausible = [level - most, level + most];
+        Some(Self { excerpts: [own?, other?], plausible, answer: Answer::default() })
+    }
+
+    pub fn run(self) {
         let [(own, own_zero), (other, others_zero)] = &self.excerpts;
-        Some(lag_by_decoding(own, other)? + (*own_zero - *others_zero))
+        let zeros = *own_zero - *others_zero;
+        let [least, most] = self.plausible.map(|it| it - zeros);
+        self.answer.get_or_init(|| Some(Likeness::of(own, other)?.sure_lag(least..=most)? + zeros));
     }
 }
 
-struct Record {
-    began: Instant,
-    wait: TimeDelta,
-    is_running: bool,
-    offset: Option<TimeDelta>,
+impl Drop for Comparison {
+    fn drop(&mut self) {
+        self.answer.get_or_init(|| None);
+    }
 }
 
-/// By pair.
+/// Of one encoder that is to take over, with the one that it would follow.
 #[derive(Default)]
-pub struct Comparisons(BTreeMap<[u64; 2], Record>);
+pub struct Comparisons {
+    latest: Option<Try>,
+    /// It has yet to be run.
+    pub due: Option<Comparison>,
+}
+
+struct Try {
+    began: Instant,
+    is_first: bool,
+    answer: Answer,
+}
 
 impl Comparisons {
-    /// One of these two connections, if that is due.
-    pub fn begin(
+    /// How much the first's positions exceed the second's. Call it for as long as the change is wanted.
+    pub fn poll_offset(
         &mut self,
         now: Instant,
-        mut sides: [(u64, &Recent, &Timeline); 2],
-    ) -> Option<Comparison> {
-        sides.sort_by_key(|&(number, ..)| number);
-        let pair = sides.map(|(number, ..)| number);
-        let last = self.0.get(&pair);
-        if sides.iter().any(|(_, recent, _)| recent.span(now) < LEAST_SPAN)
-            || last.is_some_and(|it| it.is_running || now < it.began + it.wait)
-        {
-            return None;
+        sides: [(&Recent, &Timeline); 2],
+        can_wait: bool,
+    ) -> Poll<Option<TimeDelta>> {
+        self.latest.take_if(|it| now - it.began > LONGEST_USE);
+        let is_due = self.latest.as_ref().is_none_or(|it| {
+            can_wait && it.is_first && it.answer.get() == Some(&None) && now - it.began >= RETRY
+        });
+        if is_due {
+            self.due = Comparison::new(now, sides);
+            let (is_first, answer) =
+                (self.latest.is_none(), self.due.as_ref().map(|it| it.answer.clone()));
+            self.latest = answer.map(|answer| Try { began: now, is_first, answer });
         }
-        let wait = last.map_or(FIRST_WAIT, |it| LONGEST_WAIT.min(it.wait * 2));
-        let record =
-            Record { began: now, wait, is_running: false, offset: last.and_then(|it| it.offset) };
-        self.0.insert(pair, record);
-        sides[0].2.offset_from(sides[1].2).is_none().then_some(())?;
-        let [own, other] = sides.map(|(_, recent, timeline)| recent.excerpt(now, timeline));
-        let excerpts = [own?, other?];
-        self.0.get_mut(&pair)?.is_running = true;
-        Some(Comparison { pair, excerpts })
-    }
-
-    pub fn finish(&mut self, pair: [u64; 2], offset: Option<TimeDelta>) {
-        if let Some(record) = self.0.get_mut(&pair).filter(|it| it.is_running) {
-            (record.is_running, record.offset) = (false, offset.or(record.offset));
+        let Some(latest) = &mut self.latest else { return Poll::Ready(None) };
+        // With no answer, viewers would wait for the whole of the lag that may be.
+        let patience =
+            if can_wait { PATIENCE } else { URGENT_PATIENCE.min(sides[0].0.max_feed_lag) };
+        let answer = latest.answer.get();
+        let may_come = answer.is_none_or(|it| it.is_none() && can_wait && latest.is_first);
+        if may_come && now - latest.began < patience {
+            return Poll::Pending;
         }
-    }
-
-    /// How much the positions of the connection of this `number` exceed the `other`'s.
-    pub fn offset(&self, number: u64, other: u64) -> Option<TimeDelta> {
-        let offset = self.of(number, other)?.offset?;
-        Some(if number < other { offset } else { TimeDelta::ZERO - offset })
-    }
-
-    /// Whether that may soon be known. The first try has too little video to show a long delay.
-    pub fn is_awaited(&self, now: Instant, number: u64, other: u64) -> bool {
-        self.of(number, other).is_some_and(|it| {
-            it.offset.is_none()
-                && (it.is_running || it.wait == FIRST_WAIT)
-                && now - it.began < PATIENCE
-        })
-    }
-
-    /// Forgets the other connections, which have gone, or whose timestamps have jumped.
-    pub fn keep_only(&mut self, is_kept: impl Fn(u64) -> bool) {
-        self.0.retain(|pair, _| pair.iter().copied().all(&is_kept));
-    }
-
-    fn of(&self, number: u64, other: u64) -> Option<&Record> {
-        self.0.get(&[number.min(other), number.max(other)])
+        Poll::Ready(answer.copied().flatten())
     }
 }

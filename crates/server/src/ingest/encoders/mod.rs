@@ -15,7 +15,7 @@ mod timeline;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender, SyncSender};
 use std::task::Waker;
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -150,17 +150,16 @@ impl Connection {
             drop(state);
             operator.notify(format!("Another encoder, {}, is held in reserve.", self.route));
         }
+        let mut comparing = None;
         loop {
             let read = source.next()?.ok()?;
             let mut state = shared.state.lock();
             let Turn { takeover, reads } =
                 state.switcher.on_read(clock::now(), self.number, read)?;
-            if let Some(comparison) = state.switcher.comparison_for(clock::now(), self.number) {
-                let shared = shared.clone();
-                thread::spawn(move || {
-                    let offset = comparison.run();
-                    shared.state.lock().switcher.on_compared(comparison.pair, offset);
-                });
+            // One at a time, however often a change is wanted and called off.
+            if comparing.as_ref().is_none_or(JoinHandle::is_finished) {
+                let due = state.switcher.take_comparison(self.number);
+                comparing = due.map(|it| thread::spawn(|| it.run()));
             }
             let output = match takeover {
                 Some((rest, joint)) => {

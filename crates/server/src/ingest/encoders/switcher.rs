@@ -5,11 +5,12 @@
 //! has been steady for a while. The next begins after the last picture that went out, whatever its delay.
 
 use std::collections::BTreeMap;
+use std::task::Poll;
 
 use swarmcast_media::WORRYING_LAG;
 use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
-use super::comparisons::{Comparison, Comparisons};
+use super::comparisons::{Comparison, Comparisons, Recent};
 use super::pace::Pace;
 use super::reserve::Reserve;
 use super::timeline::{Offset, REORDERING};
@@ -34,12 +35,10 @@ pub struct Switcher {
     on_air: Option<OnAir>,
     /// The last that was on air, if it has gone and none has followed it.
     gone: Option<Feed>,
-    comparisons: Comparisons,
 }
 
 /// One encoder's connection.
 struct Feed {
-    number: u64,
     connected: Instant,
     is_backup: bool,
     bytes: Pace,
@@ -48,6 +47,7 @@ struct Feed {
     reserve: Reserve,
     /// When it was last lined up with the one on air, and what that showed.
     measured: Option<(Instant, Option<Offset>)>,
+    comparisons: Comparisons,
 }
 
 struct OnAir {
@@ -81,17 +81,15 @@ impl Switcher {
         let (bytes, (pictures, reserve, measured)) = (Pace::since(now), Default::default());
         self.last_number += 1;
         let feed = Feed {
-            number: self.last_number,
             connected: now,
             is_backup,
             bytes,
             pictures,
             reserve,
             measured,
+            comparisons: Comparisons::default(),
         };
         self.feeds.insert(self.last_number, feed);
-        let known = Vec::from_iter(self.feeds.values().chain(&self.gone).map(|it| it.number));
-        self.comparisons.keep_only(|number| known.contains(&number));
         self.last_number
     }
 
@@ -137,12 +135,14 @@ impl Switcher {
             self.on_air.as_ref().and_then(|it| self.feeds.get(&it.number)).or(self.gone.as_ref());
         let lag = aired
             .map_or(TimeDelta::ZERO, |it| it.lag() + LONGEST_FEED_LAG.min(now - it.bytes.last));
-        let recent = feed.reserve.recent.take().unwrap_or_default();
-        feed.reserve.recent = Some(recent).filter(|_| !self.feeds.is_empty());
+        let max_feed_lag = self.limits.max_feed_lag.min(LONGEST_FEED_LAG);
+        let recent = feed.reserve.recent.take().unwrap_or_else(|| Recent::new(max_feed_lag));
+        feed.reserve.recent =
+            Some(recent).filter(|_| !self.feeds.is_empty() || self.gone.is_some());
         let was_kept = feed.reserve.recent.is_some();
         let has_picture = feed.reserve.hold(now, read, lag);
         if was_kept && feed.reserve.recent.is_none() {
-            self.comparisons.keep_only(|it| it != number);
+            self.feeds.values_mut().chain([&mut feed]).for_each(Feed::forget_offset);
         }
         if has_picture {
             feed.pictures.get_or_insert(Pace::since(now)).on_delivery(now);
@@ -164,18 +164,9 @@ impl Switcher {
         Some(turn)
     }
 
-    /// If that connection and the one on air are to be decoded now. Call [`Self::on_compared`] afterwards.
-    pub fn comparison_for(&mut self, now: Instant, number: u64) -> Option<Comparison> {
-        let aired = self.on_air.as_ref().map(|it| it.number).filter(|&it| it != number)?;
-        let [own, other] = [number, aired].map(|number| {
-            let reserve = &self.feeds.get(&number)?.reserve;
-            Some((number, reserve.recent.as_ref()?, &reserve.timeline))
-        });
-        self.comparisons.begin(now, [own?, other?])
-    }
-
-    pub fn on_compared(&mut self, pair: [u64; 2], offset: Option<TimeDelta>) {
-        self.comparisons.finish(pair, offset);
+    /// What is to be run on another thread, after a read of that connection.
+    pub fn take_comparison(&mut self, number: u64) -> Option<Comparison> {
+        self.feeds.get_mut(&number)?.comparisons.due.take()
     }
 
     pub fn on_sent(&mut self, now: Instant, number: u64) {
@@ -205,7 +196,7 @@ impl Switcher {
             held: None,
         });
         self.gone = None;
-        self.feeds.values_mut().for_each(|it| it.measured = None);
+        self.feeds.values_mut().for_each(Feed::forget_offset);
     }
 
     /// Puts the `next` on air, if it is time to and it has a keyframe to begin at.
@@ -220,8 +211,10 @@ impl Switcher {
                 let is_blind = next.pictures.is_some_and(|it| is_overdue(on_air.shown, it));
                 let is_prompter =
                     on_air.is_late && next.has_pictures(now) && next.lag() <= WORRYING_LAG;
-                (is_silent || is_blind || is_prompter || next.is_preferred_to(now, last))
-                    .then_some(())?;
+                if !(is_silent || is_blind || is_prompter || next.is_preferred_to(now, last)) {
+                    next.comparisons = Comparisons::default();
+                    return None;
+                }
                 // Its link may only have stalled. If that has died, its listener soon gives up on it.
                 let has_only_copy = self.limits.only_recorded.is_some_and(|it| last.lag() >= it)
                     && !next.reaches_back_to(last);
@@ -229,13 +222,8 @@ impl Switcher {
             }
         };
         let level = next.reserve.timeline.offset_if_level(&last.reserve.timeline);
-        let decoded = self.comparisons.offset(number, last.number);
-        let decoded = decoded.map(|likeliest| Offset { likeliest, error: REORDERING });
-        let measured = next.offset_from(now, last).or(decoded);
         let can_wait = !has_stopped && last.has_pictures(now);
-        if can_wait && measured.is_none() && self.comparisons.is_awaited(now, number, last.number) {
-            return None;
-        }
+        let Poll::Ready(measured) = next.poll_offset(now, last, can_wait) else { return None };
         let offset = measured.map_or(level, |it| it.likeliest + it.error);
         // It would take viewers further back than they may be, for no need.
         if can_wait && offset - level > UNKNOWN_FEED_LAG {
@@ -257,7 +245,7 @@ impl Switcher {
             is_measured: measured.is_some() || aired.is_none(),
         };
         let takeover = Some((last.reserve.end_at(end), joint));
-        next.measured = None;
+        next.forget_offset();
         // It can now connect again at the present, and lose nothing by that.
         if let Some(late) = self.on_air.as_ref().filter(|it| it.is_late && !has_stopped) {
             self.feeds.remove(&late.number);
@@ -268,6 +256,21 @@ impl Switcher {
 }
 
 impl Feed {
+    fn forget_offset(&mut self) {
+        (self.measured, self.comparisons) = Default::default();
+    }
+
+    fn poll_offset(&mut self, now: Instant, other: &Self, can_wait: bool) -> Poll<Option<Offset>> {
+        let measured = self.offset_from(now, other);
+        let sides =
+            [&self.reserve, &other.reserve].map(|it| Some((it.recent.as_ref()?, &it.timeline)));
+        let (None, [Some(own), Some(other)]) = (measured, sides) else {
+            return Poll::Ready(measured);
+        };
+        let decoded = self.comparisons.poll_offset(now, [own, other], can_wait);
+        decoded.map(|it| it.map(|likeliest| Offset { likeliest, error: REORDERING }))
+    }
+
     fn lag(&self) -> TimeDelta {
         self.reserve.timeline.lag()
     }

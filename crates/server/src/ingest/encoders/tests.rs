@@ -151,6 +151,8 @@ impl Case {
                 assert_eq!(switcher.begin(at(ms), numbers[encoder]), Some(false), "{self:?}");
             }
             let turn = switcher.on_read(at(ms), numbers[encoder], (at(ms), bytes)).unwrap();
+            // No decoder would make anything of these pictures.
+            drop(switcher.take_comparison(numbers[encoder]));
             if let Some((rest, joint)) = turn.takeover {
                 send(&mut takes, rest);
                 takes.push(Take { encoder, joint: Some(joint), bytes: Vec::new() });
