@@ -1,5 +1,5 @@
-"""A standby is rebuilt from a copy of the first server's data folder. Every fixture that was added by then has the
-first's `bill.side` on both, so after a takeover the API and the dashboard show only the larger of the two parts
+"""A standby is rebuilt from a copy of the first server's data folder. Every fixture that was added by then is counted
+on one side by both, so after a takeover the API and the dashboard show only the larger of the two parts
 (P192, P456).
 
 Control: it is rebuilt on an empty folder.

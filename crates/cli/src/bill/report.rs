@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 
-use super::{Bill, FILE, Prices, parse_price};
+use super::{Bill, FILE, Parts, Prices, parse_price};
 use crate::origin::summary::Summary;
 use crate::serve;
 
@@ -41,18 +41,10 @@ pub fn run(args: &Args) -> Result<()> {
         );
         bills.extend(found);
     }
-    let mut matches = BTreeMap::<_, Summary>::new();
-    for (key, bill) in &bills {
-        let total = matches.entry(key.clone()).or_default();
-        *total = total.plus(bill.summary);
-    }
-    // The list of a pair has the bills that a lost disk had.
-    for folder in args.folders.iter().filter(|_| args.folders.len() > 1) {
-        for (key, listed) in serve::summaries_in(folder)? {
-            let total = matches.entry(key.0.to_vec()).or_default();
-            *total = total.latest(listed);
-        }
-    }
+    let matches = match args.folders.len() {
+        1 => bills.iter().map(|(_, it)| it.summary).collect(),
+        _ => join(&bills, &args.folders)?,
+    };
     let last = bills.iter().map(|(_, it)| it).max_by_key(|it| it.summary.last_on_air);
     let last = last.expect("each folder has a bill").prices;
     let prices = Prices {
@@ -61,10 +53,33 @@ pub fn run(args: &Args) -> Result<()> {
             .price_per_million_requests
             .unwrap_or(last.price_per_million_requests),
     };
-    let matches = Vec::from_iter(matches.into_values());
     crate::print(
         if args.json { json(&matches, prices) } else { table(&matches, prices) }.as_bytes(),
     )
+}
+
+/// The total of each match in the `bills` of several `folders`. A part counts once, however many have it.
+fn join(bills: &[(Vec<u8>, Bill)], folders: &[PathBuf]) -> Result<Vec<Summary>> {
+    let mut matches = BTreeMap::<_, (Parts, Vec<Summary>)>::new();
+    for (key, bill) in bills {
+        let (parts, undivided) = matches.entry(key.clone()).or_default();
+        match &bill.parts {
+            Some(more) => parts.merge(more, Summary::newer),
+            None => undivided.push(bill.summary),
+        }
+    }
+    // The list of a pair has the bills that a lost disk had.
+    for folder in folders {
+        for (key, listed) in serve::bills_in(folder)? {
+            matches.entry(key.0.to_vec()).or_default().0.merge(&listed, Summary::newer);
+        }
+    }
+    let total = |(parts, undivided): (Parts, Vec<Summary>)| {
+        let unlisted =
+            |it: Summary| parts.find_old(&it, 0).map_or(it, |id| it.beyond(parts.get(id)));
+        undivided.into_iter().map(unlisted).fold(parts.total(), Summary::plus)
+    };
+    Ok(matches.into_values().map(total).collect())
 }
 
 fn json(matches: &[Summary], prices: Prices) -> String {

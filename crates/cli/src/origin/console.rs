@@ -19,7 +19,7 @@ use super::reload::Reloader;
 use super::summary::{Summary, Tally};
 use super::trackers::{Roster, TrackerWatch};
 use super::{declared_rates, rewind, screens, standby};
-use crate::bill::{Bill, BillFile, Prices};
+use crate::bill::{BillFile, Ledger, Prices};
 use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
 use crate::reporter::Reporter;
@@ -161,20 +161,21 @@ pub struct Readings {
     pub tally: Tally,
     trackers: Roster,
     prices: Prices,
+    ledger: Ledger,
     file: Option<BillFile>,
 }
 
 impl Readings {
-    /// For a stream whose earlier runs have come to this `summary`. Its bill is kept in `folder`.
-    pub fn after(summary: Summary, prices: Prices, folder: &Path) -> Self {
-        let mut readings =
-            Self { prices, file: Some(BillFile::start(folder, summary)), ..Self::default() };
-        readings.tally.summary = summary;
+    /// They add to this `ledger`, which is kept in `folder`.
+    pub fn new(ledger: Ledger, prices: Prices, folder: &Path) -> Self {
+        let file = Some(BillFile::start(&ledger, folder, prices));
+        let mut readings = Self { prices, ledger, file, ..Self::default() };
+        readings.tally.summary = readings.ledger.counted();
         readings
     }
 
     pub fn summary(&self) -> Summary {
-        self.tally.summary
+        self.ledger.share_with(self.tally.summary)
     }
 
     /// The last was taken this long ago.
@@ -196,11 +197,9 @@ impl Readings {
     /// Brings the bill up to date. Viewers make their last reports just before a run ends, so call it then too.
     pub fn count(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) {
         self.tally.add(snapshot, elapsed);
-        let bill = Bill { summary: self.tally.corrected(), prices: self.prices };
-        let is_used =
-            bill.summary.has_begun() || bill.summary.played_bytes + bill.summary.edge_bytes > 0;
-        if let Some(file) = self.file.as_mut().filter(|_| is_used) {
-            file.update(bill);
+        self.ledger.set_counted(self.tally.corrected());
+        if let Some(file) = self.file.as_mut().filter(|_| self.ledger.total().is_used()) {
+            file.update();
         }
     }
 }

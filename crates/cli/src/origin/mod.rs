@@ -1,5 +1,7 @@
 //! `swarmcast origin`: its flags, and everything that is settled before the first byte is read.
 
+mod bill_copy;
+mod calls;
 pub mod cap_file;
 pub mod console;
 pub mod dashboard;
@@ -25,6 +27,7 @@ mod withdrawals;
 use std::ffi::OsString;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail};
 use swarmcast_node::{Driver, Egress, Udp, WebRtc, clock, fresh_seed};
@@ -255,8 +258,12 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     }
     let served = (&link, Some(objects.clone()));
     let renewals = args.browsers.open(&mut socket, &name, served, certificate, &status)?;
-    if let Some(withdrawals) = withdrawals {
-        withdrawals.keep_in_touch(renewals.gateway().as_deref(), socket.egress());
+    let ledger = bill::open_for_origin(&args.data, args.standby.side())?;
+    if let Some((withdrawals, other)) = withdrawals.zip(args.standby.other()) {
+        let bill_copy = bill_copy::BillCopy::start(ledger.clone(), other, &key, socket.egress());
+        let callees = calls::Callees(vec![withdrawals.clone(), bill_copy]);
+        renewals.gateway().inspect(|it| it.set_api(Arc::new(callees)));
+        withdrawals.keep_in_touch(socket.egress());
     }
     let reloader = Reloader::start(settings, nginx, kernel_limit);
     let public_status = objects.status.clone();
@@ -266,8 +273,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let mut server = assemble((args, &args.input.encoders), parts, socket)?;
     server.apply(swarmcast_server::Change::TrackerPolicy(trackers.policy()))?;
     paid_partner.iter().for_each(|it| it.guard(&mut server));
-    let readings =
-        Readings::after(bill::earlier_runs(&args.data), args.dashboard.prices, &args.data);
+    let readings = Readings::new(ledger, args.dashboard.prices, &args.data);
     Console::new(
         status,
         (reporter, readings),

@@ -22,6 +22,11 @@ impl Args {
         self.standby_for.is_some()
     }
 
+    /// It is 0 for the first of a pair, and 1 for the standby.
+    pub fn side(&self) -> Option<usize> {
+        self.other().map(|_| self.is_standby().into())
+    }
+
     /// The other server's `HOST:PORT`.
     pub fn other(&self) -> Option<String> {
         self.standby.clone().or(self.standby_for.clone())

@@ -1,5 +1,6 @@
 //! What a broadcast has come to so far.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -37,7 +38,7 @@ impl Delivery {
 #[serde(default)]
 pub struct Summary {
     /// When it was first and last on air, in Unix seconds.
-    began: Option<u64>,
+    pub began: Option<u64>,
     pub last_on_air: Option<u64>,
     peak_viewers: u64,
     viewer_ms: u64,
@@ -86,18 +87,27 @@ impl Summary {
         self.combine(other, u64::saturating_sub)
     }
 
-    /// The later of two copies of one summary.
+    /// The most that either of two copies of one summary has of each figure.
     pub fn latest(self, other: Self) -> Self {
         self.combine(other, u64::max)
+    }
+
+    /// The copy that was made later, whose figures for the edge may have been [corrected](Tally::corrected).
+    pub fn newer(self, other: Self) -> Self {
+        match self.sent_bytes.cmp(&other.sent_bytes) {
+            Ordering::Less => other,
+            Ordering::Equal => self.latest(other),
+            Ordering::Greater => self,
+        }
     }
 
     pub fn has_begun(&self) -> bool {
         self.began.is_some()
     }
 
-    /// Whether both are copies of what one server has counted.
-    pub fn began_with(&self, other: &Self) -> bool {
-        self.has_begun() && self.began == other.began
+    /// Whether it is of more than a wait for the match.
+    pub fn is_used(&self) -> bool {
+        self.has_begun() || self.played_bytes > 0 || self.edge_bytes > 0
     }
 
     pub fn viewer_hours(&self) -> f64 {

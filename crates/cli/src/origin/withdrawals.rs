@@ -13,9 +13,8 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use swarmcast_node::Egress;
 use swarmcast_proto::SigningKey;
-use swarmcast_server::Seal;
-use swarmcast_server::gateway::{Api, ApiRequest, ApiResponse, Gateway};
 
+use super::calls::{Callee, Channel};
 use super::trackers::Withdrawn;
 use crate::directory::{Line, line_to};
 use crate::survivor::SurvivorCopy;
@@ -23,8 +22,6 @@ use crate::tracker_key::{self, CARRY_ON};
 
 const PATH: &str = "/api/withdrawn";
 const INTERVAL: Duration = Duration::from_millis(500);
-const TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 type Ids = BTreeSet<u32>;
 
@@ -42,9 +39,7 @@ pub struct Withdrawals {
     data: PathBuf,
     /// The other origin's `HOST:PORT`.
     other: String,
-    seal: Seal,
-    /// It lets a body be read, and proves nothing more.
-    authorization: String,
+    channel: Channel,
     memory: Mutex<SurvivorCopy<Ids>>,
     /// An earlier run had caught up, and left what it knew in memory.
     remembers: bool,
@@ -54,8 +49,7 @@ pub struct Withdrawals {
 impl Withdrawals {
     /// No key can have been withdrawn yet if the stream's own `key` `is_new`.
     pub fn new(data: &Path, other: String, key: &SigningKey, is_new: bool) -> Result<Arc<Self>> {
-        let derive = |context| blake3::derive_key(context, &key.sign(b"withdrawals"));
-        let secret = derive("swarmcast withdrawals copy");
+        let secret = blake3::derive_key("swarmcast withdrawals copy", &key.sign(b"withdrawals"));
         let mut memory = SurvivorCopy::of(data, &hex::encode(secret));
         memory.identify(&secret, other.as_bytes());
         let remembered: Option<Ids> = memory.read().context("cannot read the machine's memory")?;
@@ -66,8 +60,7 @@ impl Withdrawals {
         Ok(Arc::new(Self {
             data: data.into(),
             other,
-            seal: Seal(derive("swarmcast withdrawals seal")),
-            authorization: format!("Pair {}", hex::encode(derive("swarmcast withdrawals caller"))),
+            channel: Channel::new(PATH, "withdrawals", key),
             memory: memory.into(),
             remembers: remembered.is_some(),
             state: Mutex::new(State {
@@ -78,9 +71,8 @@ impl Withdrawals {
         }))
     }
 
-    /// Answers the other origin's calls, and calls it whenever it may lack something.
-    pub fn keep_in_touch(self: Arc<Self>, gateway: Option<&Gateway>, egress: &Egress) {
-        gateway.inspect(|it| it.set_api(self.clone()));
+    /// Calls the other origin whenever that may lack something.
+    pub fn keep_in_touch(self: Arc<Self>, egress: &Egress) {
         let line = line_to((self.other.clone(), PATH), egress.clone());
         thread::spawn(move || {
             loop {
@@ -124,45 +116,22 @@ impl Withdrawals {
         if self.state.lock().theirs.as_ref() == Some(&ours) {
             return;
         }
-        let theirs = self.call(line, &ours).inspect(|it| _ = self.learn(it));
+        let theirs = self.channel.call(line, &*ours).inspect(|it| _ = self.learn(it));
         let state = &mut *self.state.lock();
         state.has_caught_up |= theirs.is_ok() || self.remembers;
         state.fault = theirs.as_ref().err().map(|error| format!("{}: {error:#}", self.other));
         state.theirs = theirs.ok();
     }
+}
 
-    fn call(&self, line: &Line, ours: &Ids) -> Result<Ids> {
-        let request = self.seal.close(serde_json::to_vec(ours)?, &[])?;
-        self.open(&line(&self.authorization, &request, TIMEOUT)?, Seal::id_of(&request))
+impl Callee for Withdrawals {
+    fn channel(&self) -> &Channel {
+        &self.channel
     }
 
     /// A call may be a recording, so it lets only the caller catch up.
     fn answer(&self, request: &[u8]) -> Result<Vec<u8>> {
-        let all = self.learn(&self.open(request, &[])?);
-        Ok(self.seal.close(serde_json::to_vec(&*all)?, Seal::id_of(request))?)
-    }
-
-    fn open(&self, sealed: &[u8], context: &[u8]) -> Result<Ids> {
-        Ok(serde_json::from_slice(&self.seal.open(sealed, context).context("it is not genuine")?)?)
-    }
-}
-
-impl Api for Withdrawals {
-    fn admit(&self, request: &ApiRequest) -> Result<usize, ApiResponse> {
-        let [shown, ours] =
-            [&request.authorization, &self.authorization].map(|it| blake3::hash(it.as_bytes()));
-        match request.uri.path() {
-            PATH if shown == ours => Ok(MAX_MESSAGE_BYTES),
-            PATH => Err(ApiResponse::error(401, "it has another stream's key")),
-            _ => Err(ApiResponse::error(503, "this server is not `swarmcast serve`")),
-        }
-    }
-
-    fn respond(&self, _: &ApiRequest, body: &[u8]) -> ApiResponse {
-        match self.answer(body) {
-            Ok(body) => ApiResponse { status: 200, media_type: "application/octet-stream", body },
-            Err(error) => ApiResponse::error(400, error),
-        }
+        self.channel.answer(request, |theirs| Ids::clone(&self.learn(&theirs)))
     }
 }
 

@@ -284,8 +284,9 @@ impl Api {
     fn confirm_stream(&self, host: &Host, change: &Committed, caller: &ApiCaller) -> ApiResponse {
         let streams = self.streams(caller);
         let stream = streams.as_ref().ok().and_then(|it| it.get(&change.id));
-        let summaries = stream.map_or(&change.record, |it| &it.record).summaries;
-        let record = &Record { summaries, ..change.record.clone() };
+        let Record { summaries, parts, .. } =
+            stream.map_or(&change.record, |it| &it.record).clone();
+        let record = &Record { summaries, parts, ..change.record.clone() };
         self.confirm(change, self.describe(host, (&change.id, record, stream)))
     }
 

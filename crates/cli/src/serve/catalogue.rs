@@ -13,6 +13,7 @@ use swarmcast_proto::StreamUrl;
 use super::edits::{Author, Edits};
 use super::keys::ServerSecret;
 use super::settings::Settings;
+use crate::bill::Parts;
 use crate::origin::summary::Summary;
 
 /// No two streams have the same. Its `number` counts those that have been added under one name.
@@ -83,9 +84,11 @@ pub struct Record {
     pub restated: Edits,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Settings,
-    /// What the first server has counted, and what the standby has.
+    /// What the first server and the standby counted under release 0.5.
     #[serde(default, skip_serializing_if = "is_default")]
     pub summaries: [Summary; 2],
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub parts: Parts,
     /// One is set by each server that has deleted its recording. Whatever is there after both has been restored.
     #[serde(default, skip_serializing_if = "is_default")]
     pub deleted_by: [bool; 2],
@@ -135,7 +138,13 @@ impl Record {
     }
 
     pub fn summary(&self) -> Summary {
-        self.summaries[0].plus(self.summaries[1])
+        self.bill().total()
+    }
+
+    pub fn bill(&self) -> Parts {
+        let mut parts = self.parts.clone();
+        (0..2).for_each(|side| parts.add_old(self.summaries[side], side));
+        parts
     }
 
     fn merge(&mut self, other: Self) -> serde_json::Result<()> {
@@ -145,6 +154,7 @@ impl Record {
         self.deleted_by = [0, 1].map(|nth| self.deleted_by[nth] || other.deleted_by[nth]);
         self.settings = self.edits.applied_to((&self.settings).max(&other.settings))?;
         self.summaries = [0, 1].map(|nth| self.summaries[nth].latest(other.summaries[nth]));
+        self.parts.merge(&other.parts, Summary::latest);
         self.alias = self.alias.take().max(other.alias);
         self.advance(other.stage);
         Ok(())

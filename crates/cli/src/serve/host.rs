@@ -21,6 +21,7 @@ use super::keys::ServerSecret;
 use super::settings::Settings;
 use super::store::Store;
 use super::worker::{Changes, Order, Report, Worker};
+use crate::bill::Ledger;
 use crate::origin::rewind;
 use crate::{link_file, log};
 
@@ -72,7 +73,7 @@ impl Running {
 }
 
 impl Host {
-    /// Which of a record's summaries is this server's.
+    /// It is 0 for the first server, and 1 for the standby.
     pub fn side(&self) -> usize {
         self.args.server.standby.is_standby().into()
     }
@@ -134,7 +135,7 @@ impl Host {
         (id, record): (&StreamId, &Record),
         site: &mut Site,
         mut changes: Changes,
-        report: Arc<Mutex<Report>>,
+        (report, ledger): (Arc<Mutex<Report>>, Ledger),
     ) -> Result<Running> {
         let link = self.link_of(id, &record.settings);
         prepare_folder(&self.store.folder_of(id), self.secret.of_stream(id), &link)?;
@@ -155,6 +156,7 @@ impl Host {
             changes,
             orders: to_obey,
             report,
+            ledger,
         };
         let name = record.label(id).to_owned();
         let thread = thread::Builder::new().name(name.clone()).spawn(move || {

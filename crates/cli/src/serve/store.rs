@@ -17,8 +17,8 @@ use super::catalogue::{Catalogue, Record, StreamId};
 use super::folders::Folder;
 use super::keys::ServerSecret;
 use super::room;
+use crate::bill::Parts;
 use crate::link_file;
-use crate::origin::summary::Summary;
 
 const FILE: &str = "streams.json";
 const STREAMS: &str = "streams";
@@ -186,10 +186,10 @@ impl Store {
 }
 
 /// What both servers have counted of each stream in a `data` folder's list, if it has one.
-pub fn summaries_in(data: &Path) -> Result<Vec<(StreamKey, Summary)>> {
+pub fn bills_in(data: &Path) -> Result<Vec<(StreamKey, Parts)>> {
     let catalogue = durable::load(&data.join(FILE), decode)?.unwrap_or_default();
     let key = |id| Some(catalogue.secret?.stream_key(id).stream());
-    Ok(catalogue.listed().filter_map(|(id, it)| Some((key(id)?, it.summary()))).collect())
+    Ok(catalogue.listed().filter_map(|(id, it)| Some((key(id)?, it.bill()))).collect())
 }
 
 fn encode(catalogue: &Catalogue) -> Vec<u8> {

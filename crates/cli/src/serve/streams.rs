@@ -17,11 +17,11 @@ use swarmcast_server::rewind::Rewind;
 use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::deletions::Deletions;
 use super::host::{Host, Running};
+use super::pages;
 use super::replay_copies::ReplayCopies;
 use super::state::State;
 use super::worker::{Changes, Order, Report};
-use super::{pages, sides};
-use crate::bill::{self, IdleBill};
+use crate::bill::{self, IdleBill, Ledger};
 use crate::directory::Entry;
 use crate::origin::dashboard::Flow;
 use crate::origin::reload::Target;
@@ -48,8 +48,7 @@ pub struct Stream {
     shown: Option<(State, bool)>,
     /// It is added to only while the stream has no thread, which has its own.
     replay_bill: IdleBill,
-    /// Which of the record's summaries is this server's.
-    side: usize,
+    ledger: Ledger,
 }
 
 impl Stream {
@@ -120,6 +119,7 @@ impl Stream {
         }
         self.shown.take_if(|_| record.settings != self.record.settings);
         self.record = record.clone();
+        self.ledger.learn(&record.bill());
     }
 
     fn renew_site(&mut self, host: &Host, id: &StreamId) {
@@ -143,19 +143,17 @@ impl Stream {
         }
         let outcome = self.running.take_if(|it| it.is_finished()).map(Running::join);
         if let Some(outcome) = &outcome {
-            let summary = self.report.lock().summary;
-            *self.report.lock() = Report { summary, ..Report::default() };
+            *self.report.lock() = Report::default();
             self.renew_site(host, id);
             outcome.as_ref().err().inspect(|error| self.fail(id, error));
         }
         let is_due = self.fault.as_ref().is_none_or(|(_, at)| clock::now() - *at >= RETRY_INTERVAL);
         if self.record.stage == Stage::Open && self.running.is_none() && is_due {
             let created = host.store.folder(id).create().context("its folder cannot be made");
-            sides::keep(&host.store.folder_of(id), self.side);
             self.renew_site(host, id);
-            let (site, report) = (&mut self.site, self.report.clone());
+            let (site, outputs) = (&mut self.site, (self.report.clone(), self.ledger.clone()));
             match created
-                .and_then(|()| host.start((id, &self.record), site, changes.clone(), report))
+                .and_then(|()| host.start((id, &self.record), site, changes.clone(), outputs))
             {
                 Ok(running) => self.running = Some(running),
                 Err(error) => self.fail(id, &error),
@@ -173,7 +171,7 @@ impl Stream {
             None => {
                 let (folder, prices) =
                     (host.store.folder_of(id), host.args.server.dashboard.prices);
-                self.replay_bill.add(step, &mut self.report.lock().summary, (&folder, prices));
+                self.replay_bill.add(step, &self.ledger, (&folder, prices));
             }
         }
         // A replay has no thread to be told of changes.
@@ -187,8 +185,7 @@ impl Stream {
                 .chain(&host.changes_for(&self.record.settings))
                 .for_each(|it| rewind.apply(it));
         }
-        let own = &mut self.record.summaries[self.side];
-        *own = own.latest(self.report.lock().summary);
+        self.record.parts.merge(&self.ledger.parts(), Summary::latest);
         outcome.is_some()
     }
 
@@ -276,7 +273,7 @@ impl Streams {
         let has_changed =
             !Arc::ptr_eq(&std::mem::replace(&mut self.followed, catalogue.clone()), &catalogue);
         if has_changed {
-            catalogue.streams.iter().for_each(|(id, record)| self.follow(id, record));
+            catalogue.streams.iter().try_for_each(|(id, record)| self.follow(id, record))?;
         }
         let Self { host, all, changes, hears_partner, .. } = self;
         let (mut must_save, mut has_new_site) = (false, false);
@@ -320,7 +317,7 @@ impl Streams {
         tcp::can_reserve_descriptors(self.descriptors() + RUNNING_DESCRIPTORS)
     }
 
-    fn follow(&mut self, id: &StreamId, record: &Record) {
+    fn follow(&mut self, id: &StreamId, record: &Record) -> io::Result<()> {
         if let Some(stream) = self.all.get_mut(id) {
             stream.follow(&self.host, id, record);
         } else if record.stage < Stage::Removed {
@@ -332,11 +329,8 @@ impl Streams {
             let site = self.host.site_of(id, &record.settings);
             // After a crash, the bill is later than the catalogue.
             let folder = self.host.store.folder_of(id);
-            let billed = bill::earlier_runs(&folder);
-            let side = sides::of(&folder, (billed, record.summaries), self.host.side());
-            let summary = record.summaries[side].latest(billed);
-            let report = Report { summary, ..Report::default() };
-            let (record, report) = (record.clone(), Arc::new(report.into()));
+            let ledger = bill::open(&folder, record.bill(), self.host.args.server.standby.side())?;
+            let (record, report) = (record.clone(), Arc::default());
             self.all.insert(
                 id.clone(),
                 Stream {
@@ -347,10 +341,11 @@ impl Streams {
                     fault: None,
                     shown: None,
                     replay_bill: IdleBill::default(),
-                    side,
+                    ledger,
                 },
             );
         }
+        Ok(())
     }
 
     /// Leaves only a status where a removed stream was, so that whoever has its link learns that it is over.
@@ -408,8 +403,7 @@ impl Streams {
                 if let Some(record) =
                     catalogue.streams.get_mut(id).filter(|it| it.stage < Stage::Removed)
                 {
-                    let own = &mut record.summaries[stream.side];
-                    *own = own.latest(stream.report.lock().summary);
+                    record.parts.merge(&stream.ledger.parts(), Summary::latest);
                 }
             }
             Ok::<_, Infallible>(())

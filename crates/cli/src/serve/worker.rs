@@ -19,9 +19,9 @@ use swarmcast_server::{Change, Encoders, Ingest, Server, SharedBudget};
 
 use super::Args;
 use super::settings::Settings;
-use crate::bill::IdleBill;
+use crate::bill::{IdleBill, Ledger};
 use crate::origin::console::{self, Readings};
-use crate::origin::summary::{RewindTally, Summary};
+use crate::origin::summary::RewindTally;
 use crate::origin::{self, Parts};
 use crate::reporter::Reporter;
 use crate::status::Status;
@@ -49,7 +49,6 @@ pub enum Order {
 pub struct Report {
     /// `None` while it is idle.
     pub reading: Option<Reading>,
-    pub summary: Summary,
     /// Video is coming in, here or at the other server.
     pub is_live: bool,
     /// It has had an encoder or a viewer here lately.
@@ -85,6 +84,7 @@ pub struct Worker {
     pub changes: Changes,
     pub orders: Receiver<Order>,
     pub report: Arc<Mutex<Report>>,
+    pub ledger: Ledger,
 }
 
 /// Why a stream should run, or stop.
@@ -116,7 +116,7 @@ impl Worker {
                 .tally
                 .step(self.objects.rewind().map(Rewind::stats), self.objects.hls_usage());
             let prices = self.args.server.dashboard.prices;
-            idle_bill.add(step, &mut self.report.lock().summary, (&self.folder, prices));
+            idle_bill.add(step, &self.ledger, (&self.folder, prices));
             if cause.is_stopped || cause.ended.is_some() {
                 return Ok(());
             }
@@ -127,8 +127,7 @@ impl Worker {
                 self.report.lock().is_wanted = Cause::is_recent(cause.wanted_here);
                 idle_bill.close();
                 socket = self.serve(socket, &mut cause, &mut idle_bill.tally)?;
-                let mut report = self.report.lock();
-                *report = Report { summary: report.summary, ..Report::default() };
+                *self.report.lock() = Report::default();
             } else {
                 // The call that wakes it goes unanswered, and is soon repeated.
                 socket.wait(LONGEST_WAIT)?;
@@ -193,11 +192,8 @@ impl Worker {
     ) -> Result<WebRtc> {
         let (mut status, mut reporter) = (Status::without_line(), Reporter::new(None));
         let mut server = self.open(socket, &status)?;
-        let mut readings = Readings::after(
-            self.report.lock().summary,
-            self.args.server.dashboard.prices,
-            &self.folder,
-        );
+        let mut readings =
+            Readings::new(self.ledger.clone(), self.args.server.dashboard.prices, &self.folder);
         readings.tally.rewound = *rewound;
         server.run(|server| {
             self.take_orders(cause, Some(server));
@@ -213,8 +209,7 @@ impl Worker {
             if cause.is_stopped { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         readings.count(&server.snapshot(), TimeDelta::ZERO);
-        (self.report.lock().summary, *rewound) =
-            (readings.tally.corrected(), readings.tally.rewound);
+        *rewound = readings.tally.rewound;
         Ok(server.into_socket())
     }
 
@@ -252,7 +247,6 @@ impl Worker {
             server.last_called()
         }));
         *self.report.lock() = Report {
-            summary: readings.summary(),
             is_live: reading.ready || partner.is_some_and(|it| it.has_input),
             is_wanted: Cause::is_recent(cause.wanted_here),
             rate: snapshot.renditions.iter().map(|(it, _)| it.bitrate).sum(),

@@ -1,0 +1,209 @@
+//! Keeps a [`Ledger`] in `DIR/bill.json`.
+
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use anyhow::Result;
+use swarmcast_server::durable::LoadError;
+
+use super::{Bill, FILE, Ledger, Parts, Prices};
+
+/// An empty file that is made after the bill. Found alone, it shows that the operator has deleted
+/// the bill, and that the disk has not lost it.
+const RECEIPT: &str = "bill.begun";
+/// The disk is left to the log for at least this long after each save.
+const SAVE_PAUSE: Duration = Duration::from_millis(500);
+/// A disk that hangs must not keep the origin from exiting.
+const LAST_SAVE_TIME: Duration = Duration::from_secs(1);
+
+/// A ledger with these `parts`, and those in `folder` as far as can be read. No bill keeps a match off the air.
+pub fn open(folder: &Path, mut parts: Parts, side: Option<usize>) -> io::Result<Ledger> {
+    match saved_in(folder) {
+        Ok(bill) => bill.iter().for_each(|it| it.add_to(&mut parts, side)),
+        Err(error) => {
+            tracing::warn!("The totals leave out earlier runs, but the bill keeps them: {error}")
+        }
+    }
+    Ledger::new(parts, side)
+}
+
+/// The same for `swarmcast origin`, whose bill begins again if it has been deleted.
+pub fn open_for_origin(folder: &Path, side: Option<usize>) -> io::Result<Ledger> {
+    let ledger = open(folder, Parts::default(), side)?;
+    if folder.join(RECEIPT).exists() && matches!(folder.join(FILE).try_exists(), Ok(false)) {
+        ledger.clear();
+    }
+    Ok(ledger)
+}
+
+/// A damaged bill is put aside. One that only cannot be read just now is left alone.
+fn saved_in(folder: &Path) -> Result<Option<Bill>> {
+    match Bill::load(folder) {
+        Err(error @ LoadError::Damaged(_)) => {
+            let aside = folder.join(FILE).with_extension("damaged");
+            let _ = fs::remove_file(folder.join(RECEIPT));
+            fs::rename(folder.join(FILE), &aside)?;
+            let aside = aside.display();
+            tracing::warn!("The bill begins again, and the old one is kept as {aside}: {error}");
+            Ok(None)
+        }
+        bill => Ok(bill?),
+    }
+}
+
+/// Saves a bill whenever it changes. That is done on a thread of its own, because a disk can stall.
+pub struct BillFile {
+    ledger: Ledger,
+    latest: Option<Parts>,
+    /// Closing it ends the thread.
+    changes: Option<Sender<()>>,
+    /// It closes when the thread has ended.
+    ended: Receiver<()>,
+}
+
+impl BillFile {
+    pub fn start(ledger: &Ledger, folder: &Path, prices: Prices) -> Self {
+        let ((changes, to_save), (running, ended)) = (mpsc::channel(), mpsc::channel());
+        let saver =
+            Saver { ledger: ledger.clone(), folder: folder.into(), prices, has_read: false };
+        thread::spawn(move || {
+            keep_saving(&to_save, saver);
+            drop(running);
+        });
+        Self { ledger: ledger.clone(), latest: None, changes: Some(changes), ended }
+    }
+
+    pub fn update(&mut self) {
+        if self.latest.replace(self.ledger.parts()) != self.latest {
+            self.changes.iter().for_each(|it| _ = it.send(()));
+        }
+    }
+}
+
+impl Drop for BillFile {
+    fn drop(&mut self) {
+        self.changes = None;
+        let _ = self.ended.recv_timeout(LAST_SAVE_TIME);
+    }
+}
+
+struct Saver {
+    ledger: Ledger,
+    folder: PathBuf,
+    prices: Prices,
+    /// Until then the file is not replaced.
+    has_read: bool,
+}
+
+impl Saver {
+    fn save(&mut self) -> Result<()> {
+        if !self.has_read {
+            saved_in(&self.folder)?.inspect(|it| self.ledger.learn_from(it));
+            self.has_read = true;
+        }
+        self.ledger.bill(self.prices).save(&self.folder)?;
+        if !self.folder.join(RECEIPT).exists() {
+            fs::write(self.folder.join(RECEIPT), "")?;
+        }
+        Ok(())
+    }
+}
+
+fn keep_saving(changes: &Receiver<()>, mut saver: Saver) {
+    let (mut has_failed, mut next_save) = (false, Instant::now());
+    while changes.recv().is_ok() {
+        while changes.recv_timeout(next_save.duration_since(Instant::now())).is_ok() {}
+        let saved = saver.save();
+        if let (false, Err(error)) = (has_failed, &saved) {
+            tracing::warn!("The bill cannot be saved in {}: {error}", saver.folder.display());
+        }
+        (has_failed, next_save) = (saved.is_err(), Instant::now() + SAVE_PAUSE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::origin::summary::Summary;
+
+    fn start(folder: &Path, side: usize) -> Saver {
+        let ledger = open_for_origin(folder, Some(side)).unwrap();
+        Saver { ledger, folder: folder.into(), prices: Prices::default(), has_read: false }
+    }
+
+    fn sent(bytes: u64) -> Summary {
+        let mut summary = Summary::default();
+        summary.sent_bytes = bytes;
+        summary
+    }
+
+    fn count(saver: &mut Saver, bytes: u64) -> Result<()> {
+        saver.ledger.set_counted(sent(bytes));
+        saver.save()
+    }
+
+    fn saved(folder: &Path) -> u64 {
+        start(folder, 0).ledger.total().sent_bytes
+    }
+
+    /// Returns the total that both then have.
+    fn exchange(a: &Saver, b: &Saver) -> u64 {
+        a.ledger.learn(&b.ledger.parts());
+        b.ledger.learn(&a.ledger.parts());
+        assert_eq!(a.ledger.parts(), b.ledger.parts());
+        a.ledger.total().sent_bytes
+    }
+
+    #[test]
+    fn a_bill_that_cannot_be_read_for_a_while_is_kept_and_added_to() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [folder, aside] = folders.each_ref().map(|it| it.path());
+        let path = folder.join(FILE);
+        // A link to itself exists, and cannot be read even by root.
+        std::os::unix::fs::symlink(FILE, &path).unwrap();
+        let mut saver = start(folder, 0);
+        assert!(count(&mut saver, 1).is_err() && path.is_symlink());
+
+        count(&mut start(aside, 0), 100).unwrap();
+        fs::rename(aside.join(FILE), path).unwrap();
+        [2, 3].into_iter().for_each(|bytes| count(&mut saver, bytes).unwrap());
+        assert_eq!(saved(folder), 103);
+    }
+
+    #[test]
+    fn the_other_origin_restores_an_old_or_damaged_bill_but_not_a_deleted_one() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (folder, mut standby) = (folders[0].path(), start(folders[1].path(), 1));
+        let path = folder.join(FILE);
+        count(&mut standby, 1).unwrap();
+        let run = |bytes| {
+            let mut first = start(folder, 0);
+            count(&mut first, bytes).unwrap();
+            exchange(&first, &standby)
+        };
+        assert_eq!(run(2), 3);
+        let old = fs::read(&path).unwrap();
+        assert_eq!(run(4), 7);
+        fs::write(&path, old).unwrap();
+        assert_eq!(run(8), 15);
+        fs::write(&path, "{").unwrap();
+        assert_eq!(run(16), 31);
+        fs::remove_file(&path).unwrap();
+        assert_eq!([run(32), run(64)], [33, 97]);
+    }
+
+    #[test]
+    fn each_reading_reaches_the_disk_without_waiting_for_another_or_for_a_clean_exit() {
+        let folder = tempfile::tempdir().unwrap();
+        let (ledger, began) = (start(folder.path(), 0).ledger, Instant::now());
+        let mut file = BillFile::start(&ledger, folder.path(), Prices::default());
+        ledger.set_counted(sent(1));
+        file.update();
+        while saved(folder.path()) != 1 {
+            assert!(began.elapsed() < Duration::from_secs(120), "it was never saved");
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+}

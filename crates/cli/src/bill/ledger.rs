@@ -1,0 +1,84 @@
+//! What one process knows of a match's bill, and which part of that is its own.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use swarmcast_node::{clock, fresh_seed};
+
+use super::parts::{PartId, Parts};
+use super::{Bill, Prices};
+use crate::origin::summary::Summary;
+
+/// Clones share it.
+#[derive(Clone, Default)]
+pub struct Ledger {
+    parts: Arc<Mutex<Parts>>,
+    id: PartId,
+    /// `None` if the server is not one of a pair.
+    side: Option<usize>,
+}
+
+impl Ledger {
+    /// For a new process.
+    pub fn new(parts: Parts, side: Option<usize>) -> io::Result<Self> {
+        let random = u64::from_le_bytes(*fresh_seed()?.first_chunk().expect("it has 32 bytes"));
+        Ok(Self {
+            id: parts.draw_id(side.unwrap_or(0), random),
+            parts: Arc::new(parts.into()),
+            side,
+        })
+    }
+
+    pub fn parts(&self) -> Parts {
+        self.parts.lock().clone()
+    }
+
+    /// A copy with only this process's part.
+    pub fn news(&self) -> Parts {
+        self.parts.lock().only(self.id)
+    }
+
+    /// What is in that part.
+    pub fn counted(&self) -> Summary {
+        self.parts.lock().get(self.id)
+    }
+
+    pub fn set_counted(&self, summary: Summary) {
+        self.parts.lock().set(self.id, summary);
+    }
+
+    /// What this server answers for, with `counted` for this process. A pair's two shares add up to the bill.
+    pub fn share_with(&self, counted: Summary) -> Summary {
+        let mut parts = self.parts();
+        parts.set(self.id, counted);
+        self.side.map_or(parts.total(), |side| parts.total_of(side))
+    }
+
+    /// What all servers are known to have counted.
+    pub fn total(&self) -> Summary {
+        self.parts.lock().total()
+    }
+
+    pub fn learn(&self, other: &Parts) {
+        let mut parts = self.parts.lock();
+        let counted = parts.get(self.id);
+        parts.merge(other, Summary::newer);
+        parts.set(self.id, counted);
+    }
+
+    pub(super) fn learn_from(&self, bill: &Bill) {
+        let mut parts = self.parts();
+        bill.add_to(&mut parts, self.side);
+        self.learn(&parts);
+    }
+
+    /// Has this server's share begin again.
+    pub(super) fn clear(&self) {
+        self.parts.lock().clear(self.side.unwrap_or(0), clock::wall().as_millis() as u64);
+    }
+
+    pub(super) fn bill(&self, prices: Prices) -> Bill {
+        Bill { summary: self.share_with(self.counted()), prices, parts: Some(self.parts()) }
+    }
+}

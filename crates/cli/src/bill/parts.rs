@@ -1,0 +1,135 @@
+//! A match's bill, as one part for each process that has served it. See journal 3200.
+//!
+//! Only that process adds to its part. So copies merge to the same sum in any order, whatever has
+//! become of the disks and of the servers' roles.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::origin::summary::Summary;
+
+/// Its lowest bit is the *side*: 0 for the first server, and 1 for the standby.
+pub type PartId = u64;
+
+/// Once a side has this many parts, a new process goes on with one of those.
+const MOST_PARTS: usize = 32;
+/// Random ids are from this to twice it. Those below are dates, and JavaScript can hold them all.
+const FIRST_RANDOM_ID: PartId = 1 << 52;
+
+fn side_of(id: PartId) -> usize {
+    (id % 2) as usize
+}
+
+/// The id of all that release 0.5 counted on one `side`, which had no parts.
+fn dated_id(summary: &Summary, side: usize) -> PartId {
+    summary.began.unwrap_or(0) % (FIRST_RANDOM_ID / 2) * 2 + side as PartId
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Parts {
+    by_id: BTreeMap<PartId, Summary>,
+    /// When the operator last had each side begin again, in Unix milliseconds.
+    cleared_ms: [u64; 2],
+}
+
+impl Parts {
+    /// An id for a new process on this `side`.
+    pub fn draw_id(&self, side: usize, random: u64) -> PartId {
+        let ids = Vec::from_iter(self.by_id.keys().filter(|&&id| side_of(id) == side));
+        match ids.len() {
+            MOST_PARTS.. => *ids[random as usize % ids.len()],
+            _ => FIRST_RANDOM_ID + random % (FIRST_RANDOM_ID / 2) * 2 + side as PartId,
+        }
+    }
+
+    pub fn get(&self, id: PartId) -> Summary {
+        self.by_id.get(&id).copied().unwrap_or_default()
+    }
+
+    pub fn set(&mut self, id: PartId, summary: Summary) {
+        if summary != Summary::default() {
+            self.by_id.insert(id, summary);
+        }
+    }
+
+    /// A copy with no other part than this.
+    pub fn only(&self, id: PartId) -> Self {
+        let mut copy = Self { cleared_ms: self.cleared_ms, ..Self::default() };
+        copy.set(id, self.get(id));
+        copy
+    }
+
+    pub fn total(&self) -> Summary {
+        self.by_id.values().copied().fold(Summary::default(), Summary::plus)
+    }
+
+    pub fn total_of(&self, side: usize) -> Summary {
+        let parts = self.by_id.iter().filter(|&(&id, _)| side_of(id) == side);
+        parts.fold(Summary::default(), |total, (_, &it)| total.plus(it))
+    }
+
+    /// Voids the parts of this `side`, here and in every copy that is merged with this one.
+    pub fn clear(&mut self, side: usize, unix_ms: u64) {
+        if unix_ms > self.cleared_ms[side] {
+            self.cleared_ms[side] = unix_ms;
+            self.by_id.retain(|&id, _| side_of(id) != side);
+        }
+    }
+
+    /// `choose` makes one of two copies of a part.
+    pub fn merge(&mut self, other: &Self, choose: fn(Summary, Summary) -> Summary) {
+        (0..2).for_each(|side| self.clear(side, other.cleared_ms[side]));
+        for (&id, &theirs) in &other.by_id {
+            if other.cleared_ms[side_of(id)] == self.cleared_ms[side_of(id)] {
+                self.set(id, choose(self.get(id), theirs));
+            }
+        }
+    }
+
+    /// The part, if any, that is a copy of this `summary` of release 0.5. It looks on this `side` first.
+    pub fn find_old(&self, summary: &Summary, side: usize) -> Option<PartId> {
+        let ids = [side, 1 - side].map(|side| dated_id(summary, side));
+        ids.into_iter().find(|id| self.by_id.contains_key(id))
+    }
+
+    /// Takes in a `summary` of release 0.5, which is known to be of this `side`.
+    pub fn add_old(&mut self, summary: Summary, side: usize) {
+        let id = dated_id(&summary, side);
+        self.set(id, self.get(id).latest(summary));
+    }
+
+    /// The same from a folder, whose server may have had the other side.
+    pub fn adopt_old(&mut self, summary: Summary, side: usize) {
+        self.add_old(summary, self.find_old(&summary, side).map_or(side, side_of));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_number_of_restarts_adds_up_in_a_bounded_list() {
+        let (mut parts, mut step) = (Parts::default(), Summary::default());
+        step.sent_bytes = 1;
+        for random in 0..1_000 {
+            let id = parts.draw_id(random as usize % 2, random);
+            parts.set(id, parts.get(id).plus(step));
+        }
+        assert_eq!([0, 1].map(|side| parts.total_of(side).sent_bytes), [500, 500]);
+        assert_eq!(parts.by_id.len(), 2 * MOST_PARTS);
+    }
+
+    #[test]
+    fn a_promoted_standbys_bill_of_release_0_5_counts_once() {
+        let [mut first, mut second] = [Summary::default(); 2];
+        (first.began, first.sent_bytes, second.began, second.sent_bytes) = (Some(1), 5, Some(2), 7);
+        let mut parts = Parts::default();
+        parts.add_old(first, 0);
+        parts.add_old(second, 1);
+        parts.adopt_old(second, 0);
+        assert_eq!(parts.total().sent_bytes, 12);
+    }
+}
