@@ -6,6 +6,6 @@
 
 **The fix.** Each stream counts them, as it does [old video](2352-old-video-on-the-bill.md). They are not counted as played.
 
-**What stays.** The unwatched match now has its 2.95 MB. But the other is still billed 155 to 164% of its own, down from 231%. That is not traced.
+**What stays.** The unwatched match now has its 2.95 MB. But the other is still billed 155 to 164% of its own, down from 231%. [Journal 3201](3201-replies-to-anothers-encoder.md) has the cause.
 
-**The test,** which is marked, is `serve/a_match_is_billed_for_anothers_copy.py`.
+**The test** is `serve/a_match_is_billed_for_anothers_copy.py`.

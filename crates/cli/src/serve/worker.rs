@@ -208,9 +208,15 @@ impl Worker {
             }
             if cause.is_stopped { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
+        self.bill_earmarked(&mut readings);
         readings.count(&server.snapshot(), TimeDelta::ZERO);
         *rewound = readings.tally.rewound;
         Ok(server.into_socket())
+    }
+
+    fn bill_earmarked(&self, readings: &mut Readings) {
+        let calls = self.objects.rewind().map_or(0, |it| it.earmark().take());
+        readings.tally.summary.sent_bytes += calls + self.encoders.earmark().take();
     }
 
     fn take_reading(
@@ -221,6 +227,7 @@ impl Worker {
     ) {
         server.socket_mut().set_candidates(self.objects.status.candidates());
         let (sample, snapshot) = (server.survey(), server.snapshot());
+        self.bill_earmarked(readings);
         let has_encoder = self.encoders.count() > 0;
         let reading =
             reporter.update(status, (snapshot.sent, snapshot.cap), &snapshot.drops, |elapsed| {

@@ -38,6 +38,11 @@ impl SentMeter {
         Self { egress, peer, paid: 0, mute: Mute::default() }
     }
 
+    /// From now on, what an encoder is sent is counted in this `earmark` too.
+    pub fn earmark(&mut self, earmark: &crate::Earmark) {
+        self.egress = self.egress.earmarked(earmark);
+    }
+
     /// Call it before a read, which makes room for more to be acknowledged. It waits for 20 ms at
     /// most, so that no debt can stop the input.
     pub fn pause_while_in_debt(&self) {

@@ -22,7 +22,7 @@ impl Usage {
     pub fn update(&mut self, egress: &Egress, datagrams: (u64, u64)) -> (u64, u64) {
         (
             self.used.own(egress.used(), datagrams, self.common_share),
-            self.sent.own(egress.sent(), datagrams, self.common_share),
+            self.sent.own(egress.sent_unmarked(), datagrams, self.common_share),
         )
     }
 }
@@ -47,4 +47,19 @@ impl Split {
 pub(super) fn is_call(datagram: &[u8]) -> bool {
     let message = unconnected_payload(datagram).and_then(TrackerMessage::parse);
     message.is_some_and(|it| !matches!(it, TrackerMessage::Heartbeat(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Earmark, clock};
+
+    #[test]
+    fn what_is_sent_to_another_streams_encoder_is_not_a_streams_own() {
+        let (egress, others) = (Egress::new(None), Earmark::default());
+        egress.charge_essential(clock::now(), 100);
+        egress.earmarked(&others).charge_essential(clock::now(), 900);
+        let mut usage = Usage { common_share: 1.0, ..Usage::default() };
+        assert_eq!((usage.update(&egress, (0, 0)), others.take()), ((1_000, 100), 900));
+    }
 }

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
+use swarmcast_node::Earmark;
 use swarmcast_proto::{Instant, Params, Rate, SigningKey, TicketPolicy, TimeDelta};
 
 pub(crate) use self::budget::LiveUse;
@@ -99,6 +100,7 @@ struct Shared {
     sent_bytes: AtomicU64,
     copied_bytes: AtomicU64,
     refusals: AtomicU64,
+    earmark: Earmark,
 }
 
 impl Rewind {
@@ -108,6 +110,8 @@ impl Rewind {
             config;
         let (is_active, is_partner_active, ticket_uses, cached) = Default::default();
         let [edge_bytes, edge_requests, sent_bytes, copied_bytes, refusals] = Default::default();
+        let earmark = Earmark::default();
+        let egress = egress.earmarked(&earmark);
         Self(Arc::new(Shared {
             namer: Namer::new(&key, &server_key),
             partner: partner.as_ref().map(|(server, path)| format!("{server}{path}")),
@@ -128,6 +132,7 @@ impl Rewind {
             sent_bytes,
             copied_bytes,
             refusals,
+            earmark,
         }))
     }
 
@@ -161,6 +166,11 @@ impl Rewind {
     /// The other origin's `HOST:PORT` and path, and what calls to it are charged to.
     pub(crate) fn partner(&self) -> Option<(String, Egress)> {
         Some((self.0.partner.clone()?, self.0.egress.clone()))
+    }
+
+    /// Counts what its calls to the other origin cost.
+    pub fn earmark(&self) -> &Earmark {
+        &self.0.earmark
     }
 
     /// How it stands.

@@ -19,6 +19,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use swarmcast_node::Earmark;
 use swarmcast_proto::{Instant, Rate};
 
 pub use self::directory::EncoderDirectory;
@@ -50,6 +51,7 @@ struct Shared {
     state: Mutex<State>,
     opened: Condvar,
     waker: Option<Waker>,
+    earmark: Earmark,
 }
 
 #[derive(Default)]
@@ -72,6 +74,11 @@ impl Encoders {
     /// For an input that is opened only when needed. `waker` is woken whenever an encoder comes.
     pub fn waking(waker: Waker) -> Self {
         Self(Arc::new(Shared { waker: Some(waker), ..Shared::default() }))
+    }
+
+    /// Counts what they are sent.
+    pub fn earmark(&self) -> &Earmark {
+        &self.0.earmark
     }
 
     /// How many are connected.

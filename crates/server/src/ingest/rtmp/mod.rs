@@ -40,8 +40,9 @@ pub fn listen(
         .map_err(|error| IngestError::Listen(address, error))?;
     crate::vital::spawn(move || {
         loop {
-            let connection = listener.accept(|peer, why| operator.refuse(protocol, peer, why));
+            let mut connection = listener.accept(|peer, why| operator.refuse(protocol, peer, why));
             let claim = connection.session.claim().expect("it has shown a key");
+            connection.meter.earmark(claim.encoders.earmark());
             let route = format!("over {protocol} from {}", connection.peer);
             let timestamper = IngestTimestamper::since(clock::now());
             let publisher =

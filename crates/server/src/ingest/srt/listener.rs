@@ -384,11 +384,16 @@ impl Listener {
     }
 
     fn send_to_publisher(&mut self, now: Instant, address: SocketAddr, control: &Control) {
-        let Some(&Publisher { peer_id, connected, .. }) = self.publishers.get(&address) else {
+        let Some(&Publisher { peer_id, connected, ref claim, .. }) = self.publishers.get(&address)
+        else {
             return;
         };
         let datagram = control.encode((now - connected).as_micros() as u32, peer_id);
-        self.egress.charge_datagram(now, address, datagram.len());
+        self.egress.earmarked(claim.encoders.earmark()).charge_datagram(
+            now,
+            address,
+            datagram.len(),
+        );
         self.events.push_back(Event::Send(address, datagram));
     }
 
