@@ -1,7 +1,7 @@
 //! Checking an origin, a standby or a tracker from outside.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::thread;
+use std::{io, thread};
 
 use swarmcast_media::WORRYING_LAG;
 use swarmcast_node::http_client::probe;
@@ -92,15 +92,13 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
     let Some(&address) = addresses.first() else { return findings };
     let (port, key) = (address.port(), (role != Role::Tracker).then_some(&link.stream));
 
-    // A bad certificate is not a closed port, so what fails with TLS is tried without.
-    let reply = match probe::get(&format!("{}{}/status", probe::origin_url(name), link.path())) {
-        Err(_) if port == 443 => probe::get(&format!("http://{name}{}/status", link.path())),
-        reply => reply,
-    };
-    let status = reply.as_ref().ok().and_then(|it| serde_json::from_slice::<Status>(&it.body).ok());
-    let is_over = status.as_ref().is_some_and(|it| it.state == "over" && is_of(link, &it.stream));
-
+    let (mut reply, mut status) = ask_status(link, name, port);
     let answer = udp::ask(address, link, key);
+    // That takes several tries, during which the server may have begun to serve this stream.
+    if answer.is_ok() && reply.is_ok() && status.is_none() {
+        (reply, status) = ask_status(link, name, port);
+    }
+    let is_over = status.as_ref().is_some_and(|it| it.state == "over" && is_of(link, &it.stream));
     findings.push(match &answer {
         Ok(answer) if answer.is_genuine => {
             check("udp").ok(format!("it answers in {} ms", answer.round_trip.as_millis()))
@@ -176,6 +174,20 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
         findings.push(Check("standby", "name").skip("the link names none"));
     }
     findings
+}
+
+fn ask_status(
+    link: &StreamUrl,
+    name: &str,
+    port: u16,
+) -> (io::Result<probe::Reply>, Option<Status>) {
+    // A bad certificate is not a closed port, so what fails with TLS is tried without.
+    let reply = match probe::get(&format!("{}{}/status", probe::origin_url(name), link.path())) {
+        Err(_) if port == 443 => probe::get(&format!("http://{name}{}/status", link.path())),
+        reply => reply,
+    };
+    let status = reply.as_ref().ok().and_then(|it| serde_json::from_slice(&it.body).ok());
+    (reply, status)
 }
 
 fn check_ipv6(check: Check, all: &[SocketAddr], answers: impl Fn(SocketAddr) -> bool) -> Finding {

@@ -42,6 +42,8 @@ pub struct Api {
     pub arrivals: Mutex<Arrivals>,
     pub pair: Option<Arc<Pair>>,
     pub inlets: Vec<Inlet>,
+    /// The catalogue as it was when the other server was last answered.
+    pub shown: Mutex<Arc<Catalogue>>,
     /// These are empty until the server has caught up.
     pub host: OnceLock<Arc<Host>>,
     pub streams: OnceLock<Mutex<Streams>>,
@@ -160,10 +162,8 @@ impl Api {
             |body| ApiResponse { status: 200, media_type: "application/octet-stream", body };
         let failed = |error: anyhow::Error| ApiResponse::error(500, format!("{error:#}"));
         if let Some(pair) = self.pair.as_ref().filter(|_| request.uri.path() == pair::PATH) {
-            let (before, answer) = (self.store.read(), pair.answer(body));
-            // Once the other server has confirmed a change, this one's pages show it.
-            let streams = self.streams.get().filter(|_| self.store.read() != before);
-            let _ = streams.and_then(|it| it.try_lock_for(UPDATE_WAIT)).map(|mut it| it.update());
+            let answer = pair.answer(body);
+            self.show_changes();
             return answer.map(sealed).map_err(failed);
         }
         if let Some(directory) =
@@ -215,6 +215,17 @@ impl Api {
                 format!("this path does not take {method}; see {OPENAPI_PATH}"),
             )),
             _ => Err(ApiResponse::error(404, format!("there is no such path; see {OPENAPI_PATH}"))),
+        }
+    }
+
+    /// Once the other server has confirmed a change, this one's pages show it. That holds even if
+    /// it came in the answer to a call of our own.
+    fn show_changes(&self) {
+        let catalogue = self.store.read();
+        if *self.shown.lock() != catalogue {
+            let streams = self.streams.get().and_then(|it| it.try_lock_for(UPDATE_WAIT));
+            let _ = streams.map(|mut it| it.update());
+            *self.shown.lock() = catalogue;
         }
     }
 

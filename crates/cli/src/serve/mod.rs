@@ -237,6 +237,7 @@ impl Front {
             store,
             pair: pair.clone(),
             inlets,
+            shown: Mutex::default(),
             host: OnceLock::new(),
             streams: OnceLock::new(),
             directory: OnceLock::new(),
