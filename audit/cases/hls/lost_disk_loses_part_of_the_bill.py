@@ -34,7 +34,7 @@ def share_kept(name):
     elif name == "deleted":
         (folder / "bill.json").unlink()
     elif name == "empty":
-        shutil.rmtree(folder), folder.mkdir(), shutil.copy(Path(site.data("B"), "key"), folder)
+        shutil.rmtree(folder)
     site.start("A")
     time.sleep(6)
     return round(played() / before, 2)

@@ -8,8 +8,9 @@ Control: the standby is rebuilt on an empty folder, and takes over.
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from _serve import BOX, Server, Viewer, encode, failed, pair, run, sh, verdict
+from _serve import Server, Viewer, clip, encode, failed, pair, run, sh, verdict
 
 
 def shares_billed(how, nth):
@@ -19,40 +20,40 @@ def shares_billed(how, nth):
     def play(server, side):
         match = server.show("derby")
         viewers.extend([Viewer(f"{how}-{len(viewers) + it}", match["link"]) for it in range(2)])
-        encode("encoder", match, sides=[side], seconds=12).wait(40)
+        encode(how + "-encoder", match, sides=[side], file=FILMS[len(viewers) // 2 - 1]).wait(60)
         for viewer in viewers[-2:]:
             viewer.process.terminate()
         time.sleep(5)
-        return server.show("derby")["summary"]["played_bytes"]
 
     first.add("derby")
     if how == "promoted":
         first.kill()
-        part = play(standby, "standby")
+        play(standby, "standby")
         standby.terminate()
         first, standby = standby, Server(how + "-new", nth)
         first.role, standby.role = ["--standby", standby.address], ["--standby-for", first.address]
     else:
-        part = play(first, "main")
+        play(first, "main")
         first.terminate(), standby.terminate()
         sh(f"rm -r {standby.data}" + f" && cp -a {first.data} {standby.data}" * (how == "copied"))
     first.start(), standby.start(), first.ready(), standby.ready()
     time.sleep(2)
     play(first, "main")
-    shown = play(standby, "standby")
+    play(standby, "standby")
+    time.sleep(16)
+    played = sum(it["bytes"] for viewer in viewers for it in viewer.events() if it["event"] == "played")
+    shown = standby.show("derby")["summary"]["played_bytes"]
     report = run("report", first.data, standby.data, "--json")
     reported = json.loads(report.stdout or failed(report.stderr))["played_bytes"]
-    shares = [round(it / part, 1) for it in (shown, reported)]
-    print(f"{how}: of three equal parts, the summary and the report have {shares}")
-    BOX.stop_all()
+    shares = [round(it / played, 2) for it in (shown, reported)]
+    print(f"{how}: of what was played, the summary and the report have {shares}")
     return shares
 
 
-def is_wrong(shares):
-    return any(abs(it - 3) > 0.6 for it in shares)
-
-
-if is_wrong(shares_billed("control", 1)):
+# No server would broadcast the same film again.
+FILMS = [clip(f"{kbit}.mp4", 20, kbit) for kbit in (200, 250, 300)]
+control, *others = ThreadPoolExecutor().map(shares_billed, ["control", "promoted", "copied"], [1, 3, 5])
+if any(abs(it - 1) > 0.25 for it in control):
     failed("the control's bill is wrong")
-wrong = [how for how, nth in [("promoted", 3), ("copied", 5)] if is_wrong(shares_billed(how, nth))]
-verdict(wrong, f"the bill is wrong in {wrong}")
+shares = [round(it / control[0], 2) for each in others for it in each]
+verdict(any(abs(it - 1) > 0.15 for it in shares), f"the summaries and reports have {shares} of the control's")

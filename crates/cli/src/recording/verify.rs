@@ -107,8 +107,14 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
         }
         Ok(())
     };
-    if copied.is_empty() || has_log(&args.data) {
+    if has_log(&args.data) {
         replay(&args.data, &stream, visit)?;
+    } else {
+        ensure!(
+            !copied.is_empty(),
+            "{} has no log: its match never began on this server, or the folder `log` was not copied",
+            args.data.display()
+        );
     }
     runs.describe().try_for_each(|run| writeln!(out, "{run}"))?;
     writeln!(out, "{generations} generations ({}) are intact.", megabytes(bytes))?;

@@ -253,6 +253,52 @@ fn a_match_with_a_long_name_comes_back_by_its_id_under_that_name() {
 }
 
 #[test]
+fn verify_says_so_if_a_match_never_began() {
+    let rig = Rig::new();
+    let server = Served::start(&rig, "a", "");
+    server.put("cup", &json!({}));
+    rig.spawn("verify a/streams/cup").fails_with("its match never began");
+}
+
+#[test]
+fn an_origin_on_an_empty_disk_gets_its_bill_back_from_the_other() {
+    let rig = Rig::new();
+    let [a, b] = Pair::new(&rig, 60).addresses;
+    let start =
+        |flags: &str| rig.spawn(&format!("origin --cap 10Mbit --input udp://127.0.0.1:0 {flags}"));
+    let bill = json!({
+        "summary": {"began": 1, "played_bytes": 12_345},
+        "prices": {"price_per_gb": 1, "price_per_million_requests": 1},
+    });
+    let has_bill = |data: &str| {
+        fs::read_to_string(rig.path(data).join("bill.json"))
+            .is_ok_and(|it| it.contains(r#""played_bytes": 12345"#))
+    };
+    let lose_disk = |data: &str, other: &str| {
+        let _ = fs::remove_dir_all(rig.path(data));
+        fs::create_dir(rig.path(data)).unwrap();
+        fs::copy(rig.path(other).join("key"), rig.path(data).join("key")).unwrap();
+    };
+    fs::create_dir(rig.path("a")).unwrap();
+    fs::write(rig.path("a/bill.json"), bill.to_string()).unwrap();
+    let flags = format!("--data a --listen {a} --standby {b}");
+    let first = start(&flags);
+    first.wait_to_say("Watch with");
+    lose_disk("b", "a");
+    let _standby = start(&format!("--data b --listen {b} --standby-for {a}"));
+    wait_until("the standby has a copy", || has_bill("b"));
+    drop(first);
+    lose_disk("a", "b");
+    let _first = start(&flags);
+    wait_until("it has its part back", || has_bill("a"));
+    for (folders, played) in [("a", 12_345.0), ("b", 0.0), ("a b", 12_345.0)] {
+        let report = rig.output_of(&format!("report {folders} --json"));
+        let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+        assert_eq!(report["played_bytes"], played, "{folders}");
+    }
+}
+
+#[test]
 fn a_report_counts_each_match_once_at_the_last_ones_price() {
     let rig = Rig::new();
     let server = Served::start(&rig, "a", "");
