@@ -14,6 +14,8 @@ use crate::{ConnectionId, Generation, Instant, Net, Rate, Rendition, TimeDelta};
 
 /// With no generation this new, viewers have no stream to expect.
 const IDLE_AFTER: TimeDelta = TimeDelta::secs(1);
+/// A time in which no rendition had video counts for at most this much towards [`STOPPED_AFTER`].
+const LONGEST_STEP: TimeDelta = TimeDelta::millis(500);
 
 pub(super) struct Seeders {
     /// As it was at the start. Later renditions are set up by it.
@@ -87,9 +89,13 @@ impl Seeders {
     /// Queues a durable `generation`, whose input came at `date`.
     pub fn push(&mut self, date: Instant, generation: Generation) {
         let mark = (generation.id().epoch.run(), generation.manifest().time);
-        // Renditions begin an epoch one by one, and those yet to begin it have not stopped.
+        let latest = self.iter().filter_map(|it| it.recorded).max().filter(|it| it.0 == mark.0);
+        let gap = latest.map_or(TimeDelta::ZERO, |(_, time)| mark.1 - time);
+        let pause = (gap - LONGEST_STEP).max(TimeDelta::ZERO);
+        // Renditions begin an epoch, or end a pause, one by one. Those yet to do so have not stopped.
         for seeder in &mut self.all {
-            seeder.recorded = seeder.recorded.filter(|it| it.0 >= mark.0).or(Some(mark));
+            let recorded = seeder.recorded.filter(|it| it.0 >= mark.0);
+            seeder.recorded = Some(recorded.map_or(mark, |(run, time)| (run, time + pause)));
         }
         let seeder = self.of_rendition(generation.id().epoch.rendition);
         seeder.recorded = Some(mark);
@@ -98,11 +104,13 @@ impl Seeders {
 
     /// The rate of each rendition, or zero for one that has stopped while others go on.
     pub fn live_rates(&self) -> Vec<Rate> {
-        let latest = self.iter().filter_map(|it| it.recorded).max();
-        let stopped = latest.map(|(epoch, time)| (epoch, time - STOPPED_AFTER));
-        let rate =
-            |it: &Seeder| if it.recorded >= stopped { it.cache.bitrate() } else { Rate::ZERO };
+        let rate = |it: &Seeder| if self.has_stopped(it) { Rate::ZERO } else { it.cache.bitrate() };
         self.iter().map(rate).collect()
+    }
+
+    fn has_stopped(&self, seeder: &Seeder) -> bool {
+        let latest = self.iter().filter_map(|it| it.recorded).max();
+        seeder.recorded < latest.map(|(epoch, time)| (epoch, time - STOPPED_AFTER))
     }
 
     /// Until a rendition has published, it is priced by the `signer`'s input. That lets a standby admit viewers.
@@ -207,6 +215,15 @@ impl Seeders {
                 mean => mean,
             };
             offers.push(SeedOffer { rendition: Rendition { id, bitrate }, offer, children });
+        }
+        // A rendition that has yet to publish would be taken to have stopped, if others had rates before it.
+        let is_starting = |(seeder, offer): (&Seeder, &SeedOffer)| {
+            offer.rendition.bitrate == Rate::ZERO
+                && seeder.recorded.is_some()
+                && !self.has_stopped(seeder)
+        };
+        if self.iter().zip(&offers).any(is_starting) {
+            offers.iter_mut().for_each(|it| it.rendition.bitrate = Rate::ZERO);
         }
         offers
     }
