@@ -16,7 +16,8 @@ use crate::{Instant, TimeDelta};
 const INTERVAL: TimeDelta = TimeDelta::millis(500);
 /// A relay that nobody books for this long, while many viewers lag, is out of their reach. See journal 2307.
 const IDLE_PATIENCE: TimeDelta = TimeDelta::secs(4);
-/// It is counted again once it is booked, or else after this long, since a settled swarm tries no new parents.
+/// It is counted again once it is booked. A settled swarm tries no new parents, so after this long just
+/// enough of it is counted to let in a newcomer who will. See journal 2801.
 const DOUBT_TIME: TimeDelta = TimeDelta::secs(180);
 
 /// The relays that are out of reach, and their lanes. They are still named as parents.
@@ -76,7 +77,7 @@ impl Relays {
 
     /// Returns whether a relay has just fallen silent, or has turned out to be beyond viewers' reach.
     pub fn tick(&mut self, now: Instant, do_many_lag: bool, params: &SenderParams) -> bool {
-        let has_lost_one = !self.table.sweep(now).is_empty();
+        let mut has_lost_one = !self.table.sweep(now).is_empty();
         let (was_idle, before) =
             (std::mem::take(&mut self.idle), std::mem::take(&mut self.unreached));
         // Relays are each other's children too.
@@ -85,16 +86,19 @@ impl Relays {
             let booked = ((capacity as f32 * params.newcomer_load) as u32).saturating_sub(room);
             let since = was_idle.get(&address).copied().unwrap_or(now);
             let is_unreached = now - since >= IDLE_PATIENCE;
-            if booked < few.min(capacity / 4)
-                && now - since < DOUBT_TIME
-                && (do_many_lag || is_unreached)
-            {
-                self.idle.insert(address, since);
-                if is_unreached {
-                    self.unreached.count += 1;
-                    self.unreached.capacity += capacity;
-                    self.unreached.room += room;
-                }
+            let proof = few.min(capacity / 4);
+            if booked >= proof || !(do_many_lag || is_unreached) {
+                continue;
+            }
+            let is_on_trial = now - since >= DOUBT_TIME;
+            let has_failed = is_on_trial && do_many_lag;
+            has_lost_one |= has_failed;
+            self.idle.insert(address, if has_failed { now - IDLE_PATIENCE } else { since });
+            if is_unreached {
+                let tried = if is_on_trial && !has_failed { proof + u32::from(LANES) } else { 0 };
+                self.unreached.count += 1;
+                self.unreached.capacity += capacity.saturating_sub(tried);
+                self.unreached.room += room.saturating_sub(tried);
             }
         }
         has_lost_one || self.unreached.count > before.count
