@@ -112,15 +112,24 @@ fn softening_trades_the_quality_of_those_watching_for_a_shorter_queue() {
     assert_within(&softened, "on_time", 0.98..=1.0);
 }
 
-#[test]
-fn a_tab_whose_line_is_filled_by_its_first_fetch_starts_again_on_the_lowest_rendition() {
+fn simulate_thin_tabs(seed: u64) -> Report {
     let viewers = "viewers = [\
         { name = 'homes', count = 30, join_s = [0, 10], upload_kbps = [4000, 16_000] },\
         { name = 'thin', count = 30, join_s = [12, 22], upload_kbps = [90, 250], download_kbps = [900, 2500], transport = 'webrtc', nat = 'cone' }]";
     let world = WORLD.replace("duration_s = 70", "duration_s = 40");
-    let scenario = format!("{world}{viewers}\nedge.budget_kbps = 200_000");
-    let served =
-        |seed| simulate_seed(seed, &scenario).figure("groups.thin.served").flatten().unwrap();
+    simulate_seed(seed, &format!("{world}{viewers}\nedge.budget_kbps = 200_000"))
+}
+
+#[test]
+fn tabs_on_thin_lines_are_served_four_fifths_of_their_time_in_ten_swarms_of_twelve() {
+    let served = |seed| within(&simulate_thin_tabs(seed), "groups.thin.served", 0.8..=1.0);
+    let misses = Vec::from_iter((1..=12).filter(|&seed| served(seed).is_err()));
+    assert!(misses.len() <= 2 && !misses.contains(&1), "known issue: slow starts on {misses:?}");
+}
+
+#[test]
+fn a_tab_whose_line_is_filled_by_its_first_fetch_starts_again_on_the_lowest_rendition() {
+    let served = |seed| simulate_thin_tabs(seed).figure("groups.thin.served").flatten().unwrap();
     let served = Vec::from_iter((1..=36).map(served));
     // With this mean, about one seed in five is under 0.8. See journal 1103.
     assert!(served.iter().sum::<f64>() / 36.0 >= 0.83, "{served:?}");

@@ -113,6 +113,13 @@ fn a_dead_edge_stands_in_for_none_of_it() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn nor_does_a_dead_edge_cost_video_on_the_second_seed() {
+    let report = simulate_case("viewer/dead_edge_counts_as_source.toml", 2);
+    assert_eq!(at_least(&report, "groups.homes.on_time", 0.99), Ok(()), "known issue: homes skip");
+}
+
+#[test]
 fn strong_newcomers_get_in_though_the_only_viewer_is_out_of_their_reach() {
     let text = "
         duration_s = 30
