@@ -124,7 +124,7 @@ fn simulate_thin_tabs(seed: u64) -> Report {
 fn tabs_on_thin_lines_are_served_four_fifths_of_their_time_in_ten_swarms_of_twelve() {
     let served = |seed| within(&simulate_thin_tabs(seed), "groups.thin.served", 0.8..=1.0);
     let misses = Vec::from_iter((1..=12).filter(|&seed| served(seed).is_err()));
-    assert!(misses.len() <= 2 && !misses.contains(&1), "known issue: slow starts on {misses:?}");
+    assert!(misses.len() <= 2 && !misses.contains(&1), "slow starts on {misses:?}");
 }
 
 #[test]
