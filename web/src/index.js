@@ -1,5 +1,6 @@
 // The library: plays a link in a site's own video element. `index.d.ts` documents it.
 
+import { CHOICES } from "./choices.js";
 import { canLoadCore } from "./core.js";
 import { Diagnostics } from "./diagnostics.js";
 import { canPlay } from "./media-source.js";
@@ -109,6 +110,10 @@ export class Swarmcast {
 
   get timeline() {
     return this.#session?.rewinder?.timeline;
+  }
+
+  get [CHOICES]() {
+    return { position: this.#session?.rewinder?.place, isPaused: this.#session?.isPausedByViewer };
   }
 
   on(event, handler) {
@@ -232,11 +237,19 @@ export class Swarmcast {
     // Handlers may call anything, so they run only when the core and the session are at rest.
     const later = (tell) => (value, detail) =>
       queueMicrotask(() => signal.aborted || tell(value, detail));
+    let awaitsNext = false;
+    const onNextBroadcast = () => {
+      awaitsNext = false;
+      // A replay is not cut short by it.
+      if (this.#state === "ended") this.#rejoin();
+      else this.#session.rewinder?.askForWindow();
+    };
     const listener = {
       state: later((state, detail) => {
-        // A replay is not cut short by the next broadcast.
-        if (state === "ended" && this.#state !== state)
-          awaitNextBroadcast(this.#link, signal, () => this.#state === state && this.#rejoin());
+        if (!awaitsNext && !ERROR.test(state) && (state === "ended" || this.timeline?.isOver)) {
+          awaitsNext = true;
+          awaitNextBroadcast(this.#link, signal, onNextBroadcast);
+        }
         this.#setState(state, detail);
       }),
       stale: later((isStale) => this.#emitChange("stalechange", { isStale })),

@@ -100,6 +100,7 @@ export class RewindGate {
   #take(call) {
     if (!this.rewinder) this.#hold(call);
     const isTaken = this.rewinder?.takeLive(call);
+    if (this.rewinder?.isWithdrawn) this.#sought = undefined;
     // Whoever has asked to begin earlier is not shown the score first.
     const isEarly = this.#isWanted && Number.isFinite(this.#sought);
     return isTaken || (isEarly && !/^(appendInit|set)/.test(call[0]));

@@ -40,12 +40,12 @@ function sessionAt(t, date) {
     settings: () => ({}),
   };
   const gate = new RewindGate(session);
-  const live = gate.wrap({ appendChunk: () => seen.liveVideo++, playOld: ignore });
+  const live = gate.wrap({ appendChunk: () => seen.liveVideo++, play: ignore, playOld: ignore });
   gate.seek(date);
   // A generation with no date shows only that the stream can be rewound.
   live.keep(new Uint8Array(1), "1-a/0", -1, 0);
   gate.rewinder = new Rewinder(
-    { restart: ignore, show: ignore, servers: () => "" },
+    { restart: ignore, show: ignore, servers: () => "  origin.example", prove: () => [] },
     session,
     ignore,
   );
@@ -57,7 +57,7 @@ function sessionAt(t, date) {
     }
     gate.showState();
   };
-  return { rewinder: gate.rewinder, video, seen, bringUntil };
+  return { gate, live, rewinder: gate.rewinder, video, player, seen, bringUntil };
 }
 
 test("no live video reaches the element before the place that was sought", (t) => {
@@ -88,4 +88,47 @@ test("an element that is slow to take its video in is not started short of the p
   seen.bufferedS = 4;
   await step();
   assert.equal(video.currentTime.toFixed(1), "1.5");
+});
+
+test("a seek holds no live video back once the origin has stopped offering old video", (t) => {
+  const { gate, live, seen, bringUntil } = sessionAt(t);
+  bringUntil(101);
+  // The second was not to be kept.
+  [0, 1].forEach((time) => live.play(time, 0, 8));
+  gate.seek(0);
+  seen.liveVideo = 0;
+  live.appendChunk(new Uint8Array(1), true);
+  assert.equal(seen.liveVideo, 1);
+});
+
+test("a pause in a break, which has emptied the element, is at the last video before it", (t) => {
+  const { rewinder, video, player, bringUntil } = sessionAt(t);
+  bringUntil(104);
+  video.played = [];
+  Object.assign(player, { isStale: true, isPausedByViewer: true });
+  video.dispatchEvent(new Event("pause"));
+  bringUntil(130);
+  assert.equal(rewinder.timeline.position, 104);
+});
+
+test("whoever was live at the end has chosen no place, and is shown none again", (t) => {
+  const { gate, rewinder, bringUntil } = sessionAt(t);
+  bringUntil(104);
+  gate.showState(["ended"]);
+  assert.equal(rewinder.place, Infinity);
+  rewinder.beginAt(rewinder.place);
+  assert.deepEqual(rewinder.stateBeside(["ended"]), ["ended"]);
+  rewinder.seek(101);
+  assert.equal(rewinder.place, 101);
+});
+
+test("an origin that had nothing before kick-off is asked again at the end", async (t) => {
+  const reply = { objects: [], renditions: [], start_ms: 0, end_ms: 0 };
+  t.mock.method(globalThis, "fetch", async () => Response.json(reply));
+  const { gate, rewinder } = sessionAt(t);
+  await rewinder.lookUp(false);
+  Object.assign(reply, { start_ms: 100_000, end_ms: 120_000, is_over: true });
+  gate.showState(["ended"]);
+  for (let turns = 0; !rewinder.timeline && turns < 1000; turns++) await sleep(1);
+  assert.equal(rewinder.timeline?.end, 120);
 });

@@ -127,7 +127,7 @@ export class Rewinder {
     this.#log = new Log(replayer);
     this.#stage = new Stage(session);
     const { video, signal } = session;
-    video.addEventListener("pause", () => this.#onPause(), { signal });
+    video.addEventListener("pause", () => this.#onPause(session.player.isStale), { signal });
     video.addEventListener("play", () => this.#onPlay(), { signal });
     // A hidden page's timers are slowed, but not these.
     video.addEventListener("timeupdate", () => this.#isAway && this.#step(), { signal });
@@ -152,6 +152,15 @@ export class Rewinder {
       isLive,
       isOver,
     };
+  }
+
+  /** Where another session is to go on from. Having reached the end is no choice of a place. */
+  get place() {
+    return this.#unfinishedAt ?? (this.#isOver ? Infinity : undefined);
+  }
+
+  get isWithdrawn() {
+    return this.#isWithdrawn;
   }
 
   /** Whether the element is showing anything but live video. */
@@ -198,16 +207,21 @@ export class Rewinder {
   async lookUp(isOver) {
     const { signal } = this.#session;
     while (!this.#log.window && !this.#denial && !this.#memory.newest && !signal.aborted) {
-      await this.#log.lease("rendition=0", signal).catch((error) => {
-        if (error instanceof Refused && FATAL.test(error.message)) this.#denial = error.message;
-        else return sleep(ASK_AGAIN_MS * (0.5 + Math.random()));
-      });
+      await this.askForWindow();
     }
     if (signal.aborted || this.#memory.newest) return;
     this.#isOver ||= isOver;
     if (isOver) this.#leaveSwarm();
     if (isOver && !this.#denial) this.seek(0);
     this.#onChange();
+  }
+
+  /** Any lease says what an origin has, and whether it is on air. */
+  async askForWindow() {
+    await this.#log.lease("rendition=0", this.#session.signal).catch((error) => {
+      if (error instanceof Refused && FATAL.test(error.message)) this.#deny(error.message);
+      else return sleep(ASK_AGAIN_MS * (0.5 + Math.random()));
+    });
   }
 
   /** @param {number} date */
@@ -231,6 +245,7 @@ export class Rewinder {
   beginAt(date) {
     const [beyond, isOnAir] = [date - this.#end, !this.#isOver && !this.#denial];
     if (isOnAir && beyond > -NEAR_LIVE_S && beyond < CATCHING_UP_S) this.#playFrom(date);
+    else if (this.#isOver && date === Infinity) this.#endSpell();
     else this.seek(date);
   }
 
@@ -262,7 +277,7 @@ export class Rewinder {
    */
   stateBeside([live]) {
     const [playback, { video, player }] = [this.#playback, this.#session];
-    if (live === "ended" && !this.#hasEnded) this.#isOver = this.#hasEnded = true;
+    if (live === "ended" && !this.#hasEnded) this.#onEnd();
     if (FATAL.test(live)) return void this.#deny(live);
     if (this.#denial) return [this.#denial];
     if (this.#returningSince) return ["seeking"];
@@ -277,9 +292,21 @@ export class Rewinder {
     return [this.#isOver ? "replay" : "behind"];
   }
 
+  #onEnd() {
+    this.#isOver = this.#hasEnded = true;
+    if (this.timeline || !this.#log.window || this.#memory.newest) return;
+    // The origin was asked before it had anything.
+    this.#log.window = undefined;
+    this.lookUp(false);
+  }
+
   /** Where the viewer is, unless they are live. */
   get #chosenDate() {
     return this.#playback?.date ?? this.#pause?.date ?? this.#deniedAt;
+  }
+
+  get #unfinishedAt() {
+    return this.#playback?.hasEnded ? undefined : this.#chosenDate;
   }
 
   /** The date of the frame that a live viewer has on screen, or of the broadcast's last. */
@@ -301,10 +328,12 @@ export class Rewinder {
     return (this.#memory.newest?.date ?? NaN) - behind || undefined;
   }
 
-  #onPause() {
+  /** @param {boolean} [isInBreak] A break empties the element, which then seems never to have played. */
+  #onPause(isInBreak) {
     const { video, player } = this.#session;
-    const isOwn = player.isPausedByViewer && video.played.length > 0 && !this.#isOver;
-    const date = isOwn && !this.#isAway && !this.#isWithdrawn && !this.#pause && this.#liveDate;
+    const isOwn = player.isPausedByViewer && !this.#isOver;
+    if (!isOwn || this.#isAway || this.#isWithdrawn || this.#pause) return;
+    const date = video.played.length > 0 ? this.#liveDate : isInBreak && this.#memory.newest?.date;
     if (!date) return;
     this.#noteInHand();
     this.#pause = { date, since: performance.now() };
@@ -365,7 +394,7 @@ export class Rewinder {
   /** @param {string} state */
   #deny(state) {
     if (this.#denial) return;
-    [this.#denial, this.#deniedAt] = [state, this.#chosenDate];
+    [this.#denial, this.#deniedAt] = [state, this.#unfinishedAt];
     this.#endSpell();
     if (this.#isAway) this.#stage.clear();
   }
