@@ -116,7 +116,6 @@ impl Console {
         if self.reporter.is_due() {
             self.report(server);
         }
-        self.status.update(|elapsed| self.status_line.describe(&server.snapshot(), elapsed));
     }
 
     fn report(&mut self, server: &mut Server) {
@@ -134,6 +133,8 @@ impl Console {
             self.public_status.set(&reading, hears_partner);
             reading
         });
+        // From the same snapshot, so that the log is never ahead of `/status`.
+        self.status.update(|elapsed| self.status_line.describe(&snapshot, elapsed));
     }
 }
 

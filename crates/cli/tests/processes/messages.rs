@@ -1,6 +1,12 @@
 //! What the program tells its operator must be true.
 
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use swarmcast_node::http_client::probe;
 
 use crate::ingest::listening;
 use crate::rig::internet::Internet;
@@ -64,4 +70,20 @@ fn a_viewer_with_an_earlier_broadcasts_link_says_so() {
     let _origin = new.origin("--listen 127.0.0.1:0 --cap 12Mbit");
     let viewer = Viewer::recording(&old.link().replace(&old.address(), &new.address()), "");
     viewer.process.wait_to_say("its server now has another broadcast");
+}
+
+#[test]
+fn once_its_log_says_that_an_origin_is_live_so_does_its_status() {
+    let rig = Rig::new();
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 100Mbit");
+    origin.wait_to_say("waiting for input:");
+    // A pause puts its readings half a second out of step with its next line. Input begins between them.
+    origin.signal(Signal::STOP);
+    thread::sleep(Duration::from_millis(1_300));
+    origin.signal(Signal::CONT);
+    thread::sleep(Duration::from_millis(3_100));
+    let _encoder = Encoder::start(&mut origin);
+    origin.wait_to_say("live:");
+    let status = probe::get(&format!("http://{}/status", rig.address())).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&status.body).unwrap()["has_begun"], true);
 }

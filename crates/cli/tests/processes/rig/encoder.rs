@@ -41,7 +41,7 @@ pub fn clip(seconds: u32) -> Vec<u8> {
 
 /// Five minutes of the same, made once for all tests. Encoding it live would change its bitrate on
 /// a busy machine, where ffmpeg falls behind and then catches up at twice the speed or more.
-fn programme() -> PathBuf {
+pub fn programme() -> PathBuf {
     let recipe = format!("{PICTURE} {SOUND} -t 300 {ENCODING}");
     let name = format!("programme-{:.8}.ts", blake3::hash(recipe.as_bytes()).to_hex());
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);

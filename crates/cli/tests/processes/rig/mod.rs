@@ -52,6 +52,8 @@ pub struct Rig(TempDir);
 
 impl Rig {
     pub fn new() -> Self {
+        // On a fresh machine this takes most of a minute, for which no process must be left waiting.
+        encoder::programme();
         Self(tempfile::tempdir().unwrap())
     }
 
