@@ -127,7 +127,7 @@ dist-test:
 	dpkg-deb --extract dist/swarmcast_*_$$(dpkg --print-architecture).deb target/stage/installed
 	python3 -B audit/release/package.py target/stage/installed/usr/bin/swarmcast
 
-# Sets a broadcast up with the last release, by its own documents, and upgrades it by the changelog. It needs root.
+# make upgrade-test [BASE=commit]: sets a broadcast up with 0.4 or 0.5, by its own documents, and upgrades it by the changelog. It needs root.
 .PHONY: upgrade-test
 upgrade-test: web programs base-tree
 	@scripts/setup.sh chromium ffmpeg namespaces nginx pebble

@@ -1,4 +1,4 @@
-"""Sets up a broadcast with release 0.4, by its own documents, and then upgrades it by the changelog.
+"""Sets up a broadcast with release 0.4 or 0.5, by its own documents, and then upgrades it by the changelog.
 
     upgrade.py NEW_PROGRAM OLD_TREE
 
@@ -19,6 +19,7 @@ from stage import ENCODER, ROOT, conclude, expect, expect_app_plays, expect_page
 OLD_TREE = Path(sys.argv[2]).resolve()
 OLD, NEW, WORK = str(OLD_TREE / "target/release/swarmcast"), rig.BINARY, Path(rig.WORK)
 HOSTS = {name: f"11.{nth}.0.1" for nth, name in enumerate("live standby edge tracker relay site swarm".split(), 1)}
+IS_FROM_0_4 = json.loads((OLD_TREE / "web/package.json").read_text())["version"].startswith("0.4.")
 sh, said, wait_for = rig.sh, rig.said, rig.wait_for
 
 
@@ -41,7 +42,7 @@ domain = "{name}.test"
 listen = "{HOSTS[name]}:443"
 acme-directory = "{rig.Pebble.FLAGS[1]}"
 cap = "50Mbit"
-input = "rtmp://{HOSTS[name]}:1935"
+input = "{"rtmp" if IS_FROM_0_4 else "rtmps"}://{HOSTS[name]}:1935"
 ladder = ["360p:700kbit", "180p:300kbit"]
 edge = "https://edge.test"
 edge-budget = "500Mbit"
@@ -90,6 +91,13 @@ TRACKER = f"tracker --config live.toml first-link --listen {HOSTS['tracker']}:73
 TRACKER += "--tls-cert fullchain.pem --tls-key privkey.pem".split()
 RELAY = f"relay --config live.toml relay-link --cap 100Mbit --listen {HOSTS['relay']}:7353".split()
 RELAY += ["--metrics", "127.0.0.1:7393"]
+RTMPS = ("rtmps", ":tls_verify=1:ca_file=trusted.crt")
+
+
+def take_steps_of_0_5():
+    BESIDE_HLS.append("--public-input")
+    (WORK / "tracker-key").write_text(rig.run("tracker-key", "--data", "live").stdout)
+    TRACKER.extend(["--key", "tracker-key"])
 
 
 def publish(scheme, options=""):
@@ -193,11 +201,13 @@ rig.spawn("packager", [*ENCODER, *packaging.split()])
 page = ["--page", OLD_TREE / "web/dist"]
 servers = [start("live", "is valid until", *origin_command("live"), *page)]
 sh("cp live/key live/input-key standby && cp live/link first-link")
+if not IS_FROM_0_4:
+    take_steps_of_0_5()
 servers += [start("standby", "is valid until", *origin_command("standby"), *page)]
 servers += [start("swarm", "is valid until", *BESIDE_HLS), install_edge()]
 (WORK / "relay-link").write_text(rig.run(*"ticket --data live --relay --valid 2days".split()).stdout)
 servers += [start("tracker", "", *TRACKER), start("relay", "", *RELAY)]
-encoder = publish("rtmp")
+encoder = publish("rtmp") if IS_FROM_0_4 else publish(*RTMPS)
 link = rig.BOX.read("first-link").strip()
 ticket, sold = rig.run(*"ticket --data live --valid 3h".split()).stdout.strip(), shop_ticket(link)
 write_site(ticket, rig.BOX.read("swarm/link").strip())
@@ -208,38 +218,50 @@ wait_for(lambda: tab("left open")["frames"], 60)
 terminate(*servers)
 rig.stop(encoder)
 recorded = [export("live", "--rendition", nth) for nth in "01"]
+plain = export("live")
 if len(pictures(recorded[0])) < 250:
     rig.failed("the old release recorded next to nothing")
 
-# Two settings need a step. Each must say so, and leave the folder alone.
 rig.BOX.program = NEW
-for command, step in [(origin_command("live"), "rtmps://"), (BESIDE_HLS, "--public-input")]:
-    done = rig.run(*command)
-    expect(f"with no step taken, an origin asks for {step}", done.returncode and step in done.stderr, done.stderr)
+if IS_FROM_0_4:
+    # Two settings need a step. Each must say so, and leave the folder alone.
+    for command, step in [(origin_command("live"), "rtmps://"), (BESIDE_HLS, "--public-input")]:
+        done = rig.run(*command)
+        expect(f"with no step taken, an origin asks for {step}", done.returncode and step in done.stderr, done.stderr)
 expect("each rendition exports as it did", [export("live", "--rendition", nth) for nth in "01"] == recorded)
-expect("so does the plain command", export("live") == recorded[0])
+expect("so does the plain command", export("live") == plain)
 
 # By the changelog.
-sh("sed -i 's|^input = \"rtmp:|input = \"rtmps:|' live.toml standby.toml")
-(WORK / "tracker-key").write_text(rig.run("tracker-key", "--data", "live").stdout)
+if IS_FROM_0_4:
+    sh("sed -i 's|^input = \"rtmp:|input = \"rtmps:|' live.toml standby.toml")
+    take_steps_of_0_5()
 page = ["--page", ROOT / "web/dist"]
 origins = {name: start(name, "Watch with", *origin_command(name), *page) for name in ("live", "standby")}
-start("swarm", "Add to your page", *BESIDE_HLS, "--public-input")
-start("tracker", "", *TRACKER, "--key", "tracker-key")
+start("swarm", "Add to your page", *BESIDE_HLS)
+start("tracker", "", *TRACKER)
 start("relay", "", *RELAY)
 install_edge()
-publish("rtmps", ":tls_verify=1:ca_file=trusted.crt")
-expect("the link is the same", rig.BOX.read("live/link").strip() == link, rig.BOX.read("live/link"))
+publish(*RTMPS)
+new_link = rig.BOX.read("live/link").strip()
+expect("the link is the same, but for its pin", re.sub("&pin=[^&]+", "", new_link) == link, new_link)
 
-rig.spawn("old-newcomer", [OLD, "watch", ticket, "--no-port-mapping", "--output", "/dev/null"])
-tab("newly opened", "https://site.test/element.html")
-for name, which in [(old_app.name, "left running"), ("old-newcomer", "newly started")]:
-    is_told = wait_for(lambda name=name: "upgrade" in said(name).lower(), 60)
-    expect(f"an old app, {which}, is told to upgrade", is_told, said(name)[-500:])
-for name in ("left open", "newly opened"):
-    is_told = wait_for(lambda name=name: tab(name).get("state") == "version-too-old", 60)
-    expect(f"an old page, {name}, is told to upgrade", is_told, tab(name))
-    tab(name, "about:blank")
+if IS_FROM_0_4:
+    rig.spawn("old-newcomer", [OLD, "watch", ticket, "--no-port-mapping", "--output", "/dev/null"])
+    tab("newly opened", "https://site.test/element.html")
+    for name, which in [(old_app.name, "left running"), ("old-newcomer", "newly started")]:
+        is_told = wait_for(lambda name=name: "upgrade" in said(name).lower(), 60)
+        expect(f"an old app, {which}, is told to upgrade", is_told, said(name)[-500:])
+    for name in ("left open", "newly opened"):
+        is_told = wait_for(lambda name=name: tab(name).get("state") == "version-too-old", 60)
+        expect(f"an old page, {name}, is told to upgrade", is_told, tab(name))
+        tab(name, "about:blank")
+else:
+    upgraded = time.time()
+    expect("an old app plays on", wait_for(lambda: len(old_app.plays(upgraded)) > 20, 60), said(old_app.name)[-500:])
+    tab("left open", "about:blank")
+    rig.BOX.program = OLD
+    expect_all_to_play("old viewers", ticket, sold)
+    rig.BOX.program = NEW
 
 install_player(ROOT)
 app = expect_all_to_play("new", ticket, sold)
@@ -254,7 +276,7 @@ expect("the standby takes over", wait_for(lambda: len(app.plays(stopped + 8)) > 
 
 done = rig.run("verify", "live")
 expect("the folder verifies", done.returncode == 0, done.stdout + done.stderr)
-earlier = pictures(recorded[0])
+earlier = pictures(plain)
 for flags in ([], ["--config", "live.toml"], ["standby"]):
     now = pictures(export("live", *flags))
     is_whole = now[: len(earlier)] == earlier and len(now) > len(earlier) + 250
