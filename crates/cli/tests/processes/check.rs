@@ -142,6 +142,7 @@ fn it_warns_of_a_symmetric_nat_and_tells_a_viewer_with_no_ticket_so() {
         let ticket = || String::from_utf8(rig.output_of("ticket --data data")).unwrap();
         let peers = [open.viewer(ticket().trim(), "")];
         watch_on(&peers, 10);
+        origin.wait_to_say("live:");
         let no_tls = ("origin certificate", "warning");
         assert_only(
             problems(&strict.computer, &rig, &ticket()),
