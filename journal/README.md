@@ -983,6 +983,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2661. Late sound that is not AAC made the HLS replay unplayable](2661-silence-in-the-sounds-codec.md)
 - [2662. Rare keyframes gave `stream.m3u8` segments with none](2662-rare-keyframes-at-low-latency.md)
 - [2663. A playlist of HEVC had no `CODECS`](2663-hevc-had-no-codecs.md)
+- [2664. Without a replay, HLS players could miss the end](2664-players-missed-the-end.md)
 - [2700. nginx reports what HLS players fetch](2700-nginx-reports-what-players-fetch.md)
 - [2701. A buyer who was behind was refused at the end of a full match](2701-places-at-the-end-of-a-match.md)
 - [2702. nginx repeated a yes without limit](2702-nginx-repeated-a-yes-for-ever.md)
@@ -999,6 +1000,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2755. A replay in mid-match](2755-a-replay-in-mid-match.md)
 - [2756. The last second of a half](2756-the-last-second-of-a-half.md)
 - [2757. Places through half-time](2757-places-through-half-time.md)
+- [2800. A chosen quality after a break](2800-a-chosen-quality-after-a-break.md)
+- [2801. A trial of a relay](2801-a-trial-of-a-relay.md)
+- [2802. Where 0.5 plays less than 0.4](2802-where-0.5-plays-less-than-0.4.md)
 - [2850. Video that was missed just before the end was never reported](2850-a-gap-before-the-end.md)
 - [2851. A local HLS player lifted an app's ceiling on the rate](2851-a-player-lifted-the-ceiling.md)
 - [2852. The viewer's own HLS still gave old video to a second player, and after the end](2852-local-hls-for-each-player.md)
@@ -1013,5 +1017,23 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [2904. A tracker was listed as `[::1]`](2904-a-tracker-listed-as-loopback.md)
 - [2905. RTMPS listened before it had its certificate](2905-rtmps-before-its-certificate.md)
 - [2906. Null packets passed for input](2906-null-packets-passed-for-input.md)
+- [3000. The log was ahead of `/status`](3000-the-log-was-ahead-of-the-status.md)
+- [3001. A pause in a break lost what followed](3001-a-pause-in-a-break.md)
+- [3002. An expired ticket ended a pause](3002-an-expired-ticket-ended-a-pause.md)
+- [3003. A paused viewer never learned that the link had resumed](3003-paused-through-a-resumption.md)
+- [3004. The end was taken for a chosen place](3004-the-end-was-taken-for-a-choice.md)
+- [3005. A seek that could never be made stopped live video](3005-a-seek-that-could-never-be-made.md)
+- [3006. An early page was offered no replay](3006-no-replay-for-an-early-page.md)
+- [3100. Two late feeds left a hole in the replay](3100-two-late-feeds.md)
+- [3101. A stall beside a second encoder lost a backlog](3101-a-stall-beside-a-second-encoder.md)
+- [3102. A holding loop lined a backup up wrongly](3102-a-loop-lined-a-backup-up-wrongly.md)
+- [3103. A join took a replay for the same moment](3103-a-join-took-a-replay-for-the-same-moment.md)
+- [3150. With rare keyframes, a browser on the viewer's own HLS stopped at a break, and lost the end](3150-long-segments-and-short-timeouts.md)
+- [3151. With no edge, Shaka went through the standby, and froze with it](3151-shaka-went-through-the-standby.md)
+- [3200. A bill in parts](3200-a-bill-in-parts.md)
+- [3201. A match was billed for replies to another's encoder](3201-replies-to-anothers-encoder.md)
+- [3202. `check` blamed a standby that had just started](3202-check-blamed-a-starting-standby.md)
+- [3203. `verify` blamed the path of a match that never began](3203-verify-of-a-match-that-never-began.md)
+- [3204. Refused requests were not billed](3204-refused-requests-were-not-billed.md)
 
 <!-- End of the list. -->
