@@ -1,6 +1,6 @@
 //! One origin's pipe closes while the other origin cannot be heard.
 
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{Instant, Origin, TimeDelta};
 
 use crate::failover::{assert_all_follow, cut, pair_with};
 use crate::failover_progress::{ended, finish};
@@ -8,7 +8,10 @@ use crate::rig::*;
 use crate::successors::join_the_edge;
 
 fn piped_pair() -> Swarm {
-    let mut swarm = pair_with(2, |_| {});
+    with_pipes(pair_with(2, |_| {}))
+}
+
+fn with_pipes(mut swarm: Swarm) -> Swarm {
     [ORIGIN, STANDBY].into_iter().for_each(|at| swarm.origin_at(at).0.role.note_pipe());
     swarm
 }
@@ -114,4 +117,73 @@ fn the_standby_signs_the_end_if_the_origin_is_lost_as_both_pipes_close_in_a_brea
         swarm.run(TimeDelta::secs(40));
         assert_eq!(ended(&swarm), 2, "{lost_ms} ms");
     }
+}
+
+/// Runs until the standby would exit, and takes it away. Returns for how long it had been serving the end.
+fn run_standby_out(swarm: &mut Swarm, mut each: impl FnMut(&mut Origin, Instant)) -> TimeDelta {
+    let (limit, mut served) = (swarm.now + TimeDelta::secs(60), TimeDelta::ZERO);
+    loop {
+        let (now, step) = (swarm.now, TimeDelta::millis(50));
+        let has_signed_end = swarm.newest().manifest().last;
+        let standby = &mut swarm.origin_at(STANDBY).0.role;
+        if standby.is_done(now) {
+            swarm.hosts.remove(&STANDBY);
+            return served;
+        }
+        assert!(now < limit, "the standby does not exit");
+        each(standby, now);
+        if has_signed_end && standby.is_active() {
+            served += step;
+        }
+        swarm.run(step);
+    }
+}
+
+#[test]
+fn an_audience_that_has_only_the_edge_is_told_of_the_end() {
+    for (lost_ms, has_tracker) in [(0, false), (300, true), (1_600, false), (3_000, true)] {
+        let mut swarm = with_pipes(pair_with(0, |swarm| {
+            if has_tracker {
+                swarm.start_tracker(CAP);
+            }
+        }));
+        join_the_edge(&mut swarm, &[ORIGIN, STANDBY]);
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::millis(lost_ms));
+        finish(&mut swarm, STANDBY);
+        run_standby_out(&mut swarm, |_, _| {});
+        swarm.run(MAX_DELAY);
+        assert_eq!(ended(&swarm), 1, "{lost_ms} ms, {has_tracker}");
+    }
+}
+
+#[test]
+fn so_is_one_that_has_only_hls() {
+    for lost_ms in [0, 3_000] {
+        let mut swarm = with_pipes(pair_with(0, |_| {}));
+        swarm.origin_at(STANDBY).0.role.set_partner_has_players(true);
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::millis(lost_ms));
+        finish(&mut swarm, STANDBY);
+        let cache_turns = swarm.now + TimeDelta::secs(6);
+        let served = run_standby_out(&mut swarm, |standby, now| {
+            if now > cache_turns {
+                standby.on_playlist_request(now);
+            }
+        });
+        assert!(served >= MAX_DELAY - TimeDelta::millis(200), "{lost_ms} ms: {served:?}");
+    }
+}
+
+#[test]
+fn a_standby_that_stays_for_a_replay_signs_the_end_once_anyone_calls() {
+    let mut swarm = with_pipes(pair_with(0, |_| {}));
+    swarm.hosts.remove(&ORIGIN);
+    finish(&mut swarm, STANDBY);
+    swarm.run(TimeDelta::secs(90));
+    assert!(!swarm.newest().manifest().last);
+    let now = swarm.now;
+    swarm.origin_at(STANDBY).0.role.on_playlist_request(now);
+    swarm.run(TimeDelta::secs(4));
+    assert!(swarm.newest().manifest().last && swarm.origin_at(STANDBY).0.role.is_active());
 }

@@ -187,13 +187,14 @@ impl Server {
         self.pipeline.record(self.driver.role_mut())?;
         let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
         self.driver.turn(latest, |_, _| {})?;
+        // HLS drops what becomes durable while it takes the other origin to be broadcasting.
+        self.follow_partner();
         self.pipeline.record(self.driver.role_mut())?;
         self.share_egress();
         if let Some((now, unix_s)) = self.calendar.poll() {
             self.driver.role_mut().set_wall_clock(now, unix_s);
         }
         self.pipeline.serve_objects(self.driver.role_mut());
-        self.follow_partner();
         self.clock_file.update(self.driver.role());
         self.events.extend(self.pipeline.notices().map(Event::Notice));
         Ok(())

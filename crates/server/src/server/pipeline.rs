@@ -218,7 +218,7 @@ impl Pipeline {
 
     /// Sends HLS players to the other origin, while it is the `broadcaster`.
     pub(super) fn refer_hls_to(&mut self, broadcaster: Option<&str>) {
-        self.hls.iter_mut().for_each(|hls| hls.refer_to(broadcaster));
+        self.hls.iter_mut().for_each(|hls| hls.refer_to(broadcaster, self.ingest.is_none()));
     }
 
     pub(super) fn rewind(&self) -> Option<&Rewind> {

@@ -78,11 +78,6 @@ impl Delivery {
         !self.hears_children && (now - self.asked > RENEWING || is_starving)
     }
 
-    /// Whether any viewer reaches us.
-    pub fn is_called(&self, now: Instant) -> bool {
-        self.hears_children || now - self.asked < ASKING
-    }
-
     /// A proven address asks for a lease. If it has lived on one, its `intake` is a span of time
     /// and how much video it fetched in that.
     pub fn on_lease_request(&mut self, now: Instant, intake: Option<(TimeDelta, TimeDelta)>) {

@@ -9,6 +9,7 @@
 
 use std::net::SocketAddr;
 
+use super::callers::Callers;
 use super::delivery::Delivery;
 use super::feed_lag::FeedLag;
 use super::heartbeat_key::HeartbeatKey;
@@ -113,6 +114,8 @@ pub(super) struct Failover {
     partner_has_input: bool,
     /// Likewise of its audience.
     is_partner_deserted: bool,
+    /// Whether it had HLS players, whom that leaves out.
+    pub partner_had_players: bool,
     /// If our stream is free, whether the partner last said that its own is not. We then never take over.
     pub is_barred: Option<bool>,
     /// See [`Heartbeat::places_on_edge`].
@@ -174,6 +177,7 @@ impl Failover {
             partner_passive: Instant::LONG_AGO,
             partner_has_input: false,
             is_partner_deserted: false,
+            partner_had_players: false,
             is_barred: None,
             partners_places: Rate::ZERO,
             input_ended: None,
@@ -298,20 +302,31 @@ impl Failover {
             && !self.is_partner_deserted
     }
 
+    /// We have given way to a partner that is not heard, and will owe the end if it never is.
+    pub fn presume_partner_broadcasts(&mut self) {
+        self.hears_partner = true;
+    }
+
     pub fn on_input_ended(&mut self, now: Instant) {
         self.input_ended.get_or_insert(now);
     }
 
-    /// Whether our input has just ended, and the partner that was broadcasting has yet to outlive it.
-    pub fn may_owe_the_end(&self, now: Instant) -> bool {
+    /// Whether our input has ended, and the partner that was broadcasting has yet to outlive it.
+    fn may_owe_the_end(&self) -> bool {
         let is_open = |ended| {
             self.had_news < self.pipes.holds_partner_until(ended) + ENDING_TIME
-                && now < ended + self.ending_silence() + ENDING_PATIENCE
                 && self.is_end_of_match(ended)
         };
+        self.is_partner_broadcasting() && self.input_ended.is_some_and(is_open)
+    }
+
+    /// Whether that is a reason not to exit yet.
+    pub fn stays_for_the_end(&self, now: Instant, callers: &Callers) -> bool {
         // A partner with no audience exits as soon as it has signed the end.
-        let has_audience = !self.is_partner_deserted || self.delivery.hears_children;
-        has_audience && self.is_partner_broadcasting() && self.input_ended.is_some_and(is_open)
+        let has_audience =
+            !self.is_partner_deserted || self.partner_had_players || callers.are_heard(now);
+        let is_early = |ended| now < ended + self.ending_silence() + ENDING_PATIENCE;
+        has_audience && self.may_owe_the_end() && self.input_ended.is_some_and(is_early)
     }
 
     /// Whether an input that `ended` then says anything of the partner's. One that stopped as the
@@ -325,10 +340,10 @@ impl Failover {
     }
 
     /// Whether the partner was lost too late for us to take over at a keyframe. See journal 2306.
-    pub fn owes_the_end(&mut self, now: Instant) -> bool {
-        self.may_owe_the_end(now)
-            && self.silence(now) >= self.ending_silence()
-            && (!self.pipes.has_own || self.delivery.is_called(now))
+    pub fn owes_the_end(&mut self, now: Instant, callers: &Callers) -> bool {
+        let is_wanted = callers.rule_out_a_cut(now)
+            || (!self.pipes.has_own && self.stays_for_the_end(now, callers));
+        is_wanted && self.may_owe_the_end() && self.silence(now) >= self.ending_silence()
     }
 
     /// Our feed has brought this keyframe. Returns its [`Manifest::picture_id`].

@@ -3,6 +3,7 @@
 //! For taking over and giving way, see journals 130 and 175.
 
 mod cadence;
+mod callers;
 mod clock_ties;
 mod contract;
 mod delivery;
@@ -26,6 +27,7 @@ mod time_signer;
 
 use std::net::SocketAddr;
 
+use self::callers::Callers;
 use self::failover::Failover;
 pub use self::failover::{Partner, TakeoverCause};
 pub use self::frame_sizes::lag_by_sizes;
@@ -74,6 +76,7 @@ pub(super) struct Stream {
     seeders: Seeders,
     objects: ObjectMaker,
     failover: Option<Failover>,
+    callers: Callers,
     /// When it was last seen to be broadcasting nothing.
     off_air: Instant,
     /// When the input had ended and all of it was durable.
@@ -94,6 +97,7 @@ impl Stream {
             signer: Signer::new(config, random.epochs, now),
             time_signer: TimeSigner::new(config),
             objects: ObjectMaker::new(&config.key, config.max_delay),
+            callers: Callers::default(),
             off_air: now,
             finished: None,
         }
@@ -216,8 +220,12 @@ impl Stream {
         if self.failover.as_mut().is_some_and(|it| it.is_active && it.may_carry_on(now)) {
             return;
         }
-        if self.failover.as_ref().is_some_and(Failover::may_broadcast_in_vain) {
+        if self.failover.as_ref().is_some_and(Failover::may_broadcast_in_vain)
+            && !self.callers.rule_out_a_cut(now)
+            && !self.signer.has_ended()
+        {
             self.give_way(now);
+            self.failover.iter_mut().for_each(Failover::presume_partner_broadcasts);
         }
         self.signer.finish(now);
     }
@@ -320,7 +328,20 @@ impl Stream {
     }
 
     pub fn on_lease_asked(&mut self, now: Instant, asked: LeaseAsked) {
+        self.on_call(now);
         self.failover.iter_mut().for_each(|it| it.delivery.on_lease_request(now, asked.intake));
+    }
+
+    pub fn on_call(&mut self, now: Instant) {
+        self.callers.note(now);
+    }
+
+    pub fn is_called(&self, now: Instant) -> bool {
+        self.callers.are_heard(now)
+    }
+
+    pub fn set_partner_has_players(&mut self, has_players: bool) {
+        self.failover.iter_mut().for_each(|it| it.partner_had_players = has_players);
     }
 
     pub fn on_heartbeat(&mut self, now: Instant, from: SocketAddr, heartbeat: &Heartbeat) {
@@ -405,7 +426,7 @@ impl Stream {
             let lag = if has_sent { failover.lag.at_worst() } else { failover.lag.get() };
             let since = failover.lag.own_date(since - TAKEOVER_OVERLAP, lag);
             has_taken_over = self.signer.take_over(now, since, failover.highest);
-            if failover.owes_the_end(now) {
+            if failover.owes_the_end(now, &self.callers) {
                 self.signer.take_over_to_end(now, failover.highest);
                 (has_taken_over, self.finished) = (true, None);
             }
@@ -416,6 +437,9 @@ impl Stream {
         }
         failover.delivery.hears_children =
             self.seeders.iter().any(|it| it.sender.heard_children(now) > 0);
+        if failover.delivery.hears_children {
+            self.callers.note(now);
+        }
         failover.is_unwatched &= !leases.has_viewers;
         if let Some(is_active) = failover.poll_change() {
             net.log(Diagnostic::OriginActive { is_active });
@@ -549,7 +573,8 @@ impl Stream {
     }
 
     pub fn finished(&self, now: Instant) -> Option<Instant> {
-        self.finished.filter(|_| !self.failover.as_ref().is_some_and(|it| it.may_owe_the_end(now)))
+        let stays = |it: &Failover| it.stays_for_the_end(now, &self.callers);
+        self.finished.filter(|_| !self.failover.as_ref().is_some_and(stays))
     }
 
     pub fn max_delay(&self) -> TimeDelta {

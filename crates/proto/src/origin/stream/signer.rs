@@ -243,6 +243,10 @@ impl Signer {
         }
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.ended.is_some()
+    }
+
     /// Whether the input has ended, and all of it is durable.
     pub fn is_finished(&self) -> bool {
         self.ended.is_some() && self.unrecorded.is_empty() && self.recording.is_empty()

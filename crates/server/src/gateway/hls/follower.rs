@@ -60,6 +60,7 @@ struct Contact {
     began: Instant,
     answered: Option<Instant>,
     is_failing: bool,
+    has_players: bool,
 }
 
 /// It stops following when it is dropped.
@@ -72,6 +73,7 @@ impl Follower {
             began: clock::now(),
             answered: None,
             is_failing: false,
+            has_players: false,
         }));
         let [mut caller, mut for_video] =
             [(); 2].map(|()| Caller::new((site.clone(), egress.clone()), &state));
@@ -86,6 +88,11 @@ impl Follower {
     pub fn is_calling_first(&self) -> bool {
         let Contact { began, answered, .. } = *self.0.lock();
         answered.is_none() && clock::now() - began < PROMPT
+    }
+
+    /// Whether the other origin had players when it last answered.
+    pub fn has_players(&self) -> bool {
+        self.0.lock().has_players
     }
 
     /// Whether the other origin has only just stopped answering, so that a takeover is likely.
@@ -169,6 +176,7 @@ impl Caller {
             return Some(());
         };
         contact.lock().answered = Some(clock::now());
+        contact.lock().has_players = is_watched.contains(&true);
         edges.inspect(|it| self.note_edges(it));
         if is_stale && date <= self.state.index.borrow().end() {
             drop(contact);

@@ -222,6 +222,9 @@ impl Hls {
         }
         let path = request.uri.path().strip_prefix(Self::PREFIX).unwrap_or_default();
         let (folder, name) = path.split_once('/').unwrap_or(("", path));
+        if name.ends_with(".m3u8") {
+            self.0.state.is_asked.store(true, Ordering::Relaxed);
+        }
         let promised = Some(if request.caller.is_edge { Class::Edge } else { Class::Leased });
         let answer = match (SegmentPath::parse(path), name.parse()) {
             (Some(path), _) => self

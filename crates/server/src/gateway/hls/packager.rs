@@ -108,7 +108,8 @@ impl HlsPackager {
     }
 
     /// Names the other origin for as long as it is the one that broadcasts, and `None` otherwise.
-    pub fn refer_to(&mut self, broadcaster: Option<&str>) {
+    /// A takeover after the input `has_ended` gives no new numbers, and only ends the playlists.
+    pub fn refer_to(&mut self, broadcaster: Option<&str>, has_ended: bool) {
         if std::mem::replace(&mut self.is_following, broadcaster.is_some()) == self.is_following {
             return;
         }
@@ -124,7 +125,7 @@ impl HlsPackager {
         let heard = if shared.state.rewind.get().is_some() { self.heard } else { clock::now() };
         let Some((_, follower)) = before else { return shared.state.handover.lock().note_stop() };
         shared.state.handover.lock().note_takeover(clock::now());
-        if follower.is_behind(heard) {
+        if follower.is_behind(heard) && !has_ended {
             shared.state.index.send_modify(|index| index.skip_numbers(clock::wall()));
         }
     }
@@ -139,6 +140,9 @@ impl HlsPackager {
 
     pub fn admit_players(&self, origin: &mut Origin) {
         self.hls.0.admission.answer(|request| origin.admit_player(clock::now(), request));
+        if self.hls.0.state.is_asked.swap(false, Ordering::Relaxed) {
+            origin.on_playlist_request(clock::now());
+        }
     }
 
     /// Call it about once a second. Returns what the edge takes to fill its cache.
@@ -149,6 +153,9 @@ impl HlsPackager {
         }
         if origin.hears_partner(clock::now()) {
             self.heard = clock::now();
+        }
+        if let Some((_, follower)) = &*self.hls.0.broadcaster.lock() {
+            origin.set_partner_has_players(follower.has_players());
         }
         let wanted = self
             .renditions

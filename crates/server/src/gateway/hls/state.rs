@@ -32,6 +32,8 @@ pub(super) struct State {
     pub demand: Mutex<[Demand; MAX_RENDITIONS]>,
     /// The cap has room kept for the other origin's copy.
     pub is_copy_promised: AtomicBool,
+    /// A playlist has been asked for since the origin was last told so.
+    pub is_asked: AtomicBool,
     pub rewind: OnceLock<Rewind>,
     /// A newcomer has wanted an index that was in doubt.
     pub is_settling: OnceLock<()>,
