@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use super::edition::PLACEHOLDERS;
-use super::index::{Index, Piece, TARGETS};
+use super::index::{Index, KEPT, Piece, TARGETS};
 use super::names::{File, Secret, Track, segment_name};
 
 /// Without a window for rewinding, a playlist has this much, and at least six targets.
@@ -75,9 +75,14 @@ pub(super) fn write(
     for (segment, gap) in segments.into_iter().zip(gaps).rev() {
         let piece = &timeline.pieces[segment.start];
         let before = last.replace(piece);
-        if before.is_none_or(|it| it.breaks != piece.breaks) {
-            let mark = if before.is_some() { "#EXT-X-DISCONTINUITY\n" } else { "" };
-            text.extend([mark, &date_tag(piece.date)]);
+        let follows_break = before.is_some_and(|it| it.breaks != piece.breaks);
+        if follows_break {
+            text += "#EXT-X-DISCONTINUITY\n";
+        }
+        // Once dates have leapt, Shaka misplaces each new segment that has none. See journal 3152.
+        let may_be_new = !index.is_replay && piece.date + KEPT >= timeline.end();
+        if before.is_none() || follows_break || may_be_new {
+            text += &date_tag(piece.date);
         }
         let name @ (first, count) = segment_name(timeline.pieces.range(segment.clone()));
         let numbers = Secret::folder_numbers(piece.epoch(), track.content, name);

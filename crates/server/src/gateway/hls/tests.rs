@@ -474,3 +474,15 @@ fn a_player_that_sorts_the_addresses_still_tries_its_own_origin_first() {
     let addresses = Vec::from_iter(text.lines().filter(|it| !it.starts_with('#')));
     assert!(addresses.is_sorted() && addresses[1].starts_with("//b/"), "{text}");
 }
+
+#[test]
+fn each_new_segment_has_a_date_even_when_a_leap_has_left_the_playlist() {
+    let mut index = Index::default();
+    Run::new(1, 0, 0).send(&mut index, &[20; 5]);
+    let mut run = Run::new(2, 0, 12);
+    for _ in 0..20 {
+        run.send(&mut index, &[20; 2]);
+        let text = media(&index, 0, 0);
+        assert!(text.lines().nth_back(2).unwrap().starts_with(playlist::DATE_TAG), "{text}");
+    }
+}
