@@ -1,5 +1,5 @@
 // The encoder is away for 90 s. Every player of the origin's HLS must show the second half (P41), with --rewind and
-// without. GStreamer did not. The control is hls.js.
+// without. The control is hls.js.
 import { PLAYERS } from "./hls_rig.mjs";
 import { FPS, IP, Origin, clip, finish, framesOf, sleep } from "./rig.mjs";
 
