@@ -170,6 +170,7 @@ fn a_refusal_is_explained_and_the_broadcast_goes_on_without_browsers() {
         let said = origin.said();
         assert!(said.contains("could not verify the name") && said.contains("port 443 is open"));
         open_ports(&world.server);
+        origin.wait_to_say("live:");
         let outside = internet.server("50mbit");
         assert_only(
             problems(&outside, &world.rig, "data/link"),
