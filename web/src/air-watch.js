@@ -52,22 +52,23 @@ export class AirWatch {
   /**
    * The state to show for a viewer who would otherwise be `told` this.
    * @param {Told} told
-   * @param {{hasHadVideo: boolean, isOverdue: boolean}} viewer One that `isOverdue` was let in a while ago.
+   * @param {{hasHadVideo: boolean, isOverdue: boolean, canRewind: boolean}} viewer One that `isOverdue` was let in a while ago.
    * @returns {Told}
    */
-  decide(told, { hasHadVideo, isOverdue }) {
+  decide(told, { hasHadVideo, isOverdue, canRewind }) {
     const [state] = told;
     if (this.#finding === "removed") return ["ended", REMOVED];
     [this.#state, this.#hasHadVideo] = [state, hasHadVideo];
     const isLate = state === "connecting" && isOverdue && !hasHadVideo;
     const lacksPicture = WAITING.test(state) || EXPLAINED.test(state) || isLate;
-    // Only a named stream's servers can tell a break from the end.
-    if (lacksPicture && (this.#isNamed || !hasHadVideo)) this.#startAsking(isLate);
+    // Only a named stream's servers can tell a break from the end. One with a replay stays to tell of the end.
+    const hearsOfBreaks = this.#isNamed || !hasHadVideo;
+    if (lacksPicture && (hearsOfBreaks || canRewind)) this.#startAsking(isLate);
     // A refused viewer connects again and again, which is no news.
     else if (state !== "connecting") this.#stopAsking();
     if (this.#finding === "not-started" && !hasHadVideo) return ["not-started"];
     const isOffAir = this.#finding === "not-started" || this.#finding === "interrupted";
-    return isOffAir ? ["interrupted", this.#isNamed ? NOT_OVER : undefined] : told;
+    return isOffAir && hearsOfBreaks ? ["interrupted", this.#isNamed ? NOT_OVER : undefined] : told;
   }
 
   /** @param {boolean} isUrgent */

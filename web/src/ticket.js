@@ -7,5 +7,7 @@ export function withTicket(link, ticket) {
   return `${link}${link.includes("?") ? "&" : "?"}ticket=${encodeURIComponent(ticket.trim())}`;
 }
 
+export const isPaid = (link) => /[?&]paid/.test(link);
+
 /** Whether the `link` says that its stream needs a ticket, and has none. */
-export const lacksTicket = (link) => /[?&]paid/.test(link) && !/[?&]ticket=/.test(link);
+export const lacksTicket = (link) => isPaid(link) && !/[?&]ticket=/.test(link);

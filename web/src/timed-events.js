@@ -38,6 +38,16 @@ export class TimedEvents {
     [this.#seen, this.#waiting] = [new Map(), []];
   }
 
+  /** Returns what to call once `video` stands, on another timeline, so many seconds `earlier` than it does now. */
+  carry(video, earlier) {
+    const [events, left] = [
+      video.played.length > 0 ? [...this.#waiting] : [],
+      video.currentTime - earlier,
+    ];
+    return () =>
+      events.forEach((it) => this.add({ ...it, time: it.time - left + video.currentTime }));
+  }
+
   #reach({ currentTime, played }) {
     while (this.#waiting[0]?.time <= currentTime) {
       const event = this.#waiting.shift();

@@ -31,6 +31,11 @@ const RECOVERY_MS = 1000;
 
 export class Playback {
   reader;
+  /**
+   * Is called once, when the element stands at the place that was sought.
+   * @type {(() => void) | undefined}
+   */
+  onStart;
   /** @type {Generation | undefined} */
   #fed;
   /** @type {Generation[]} */
@@ -198,7 +203,10 @@ export class Playback {
     const isQuiet = this.#isRead || performance.now() > this.#fedAt + RECOVERY_MS;
     const hasAll = isSettled && ((this.#queue.length === 0 && isQuiet) || this.#next !== undefined);
     this.#hasStarted = (isThere || hasAll) && this.#stage.seek(this.#date);
-    if (this.#hasStarted) this.#stage.reveal();
+    if (!this.#hasStarted) return;
+    this.#stage.reveal();
+    this.onStart?.();
+    this.onStart = undefined;
   }
 
   /**

@@ -5,6 +5,7 @@
 
 // @ts-ignore: `make web` writes this file, and the lints may run first.
 import init, { Replayer } from "../../core/core.js";
+import { isPaid } from "../ticket.js";
 import { Backlog } from "./backlog.js";
 import { renditionOf } from "./generation.js";
 import { Log, Refused, sleep } from "./log.js";
@@ -25,6 +26,7 @@ import { Stage } from "./stage.js";
  * @property {() => any} settings
  * @property {() => any} swarmStats Nothing, once it is out of the swarm.
  * @property {() => void} clear The element is about to get another timeline.
+ * @property {(earlier: number) => () => void} carryCues See `TimedEvents.carry`.
  * @property {(state: string, detail?: unknown) => void} showState
  * @property {() => void} leaveSwarm
  * @property {() => void} rejoin Begins a new session.
@@ -229,6 +231,8 @@ export class Rewinder {
     const { timeline } = this;
     if (!timeline || this.#denial) return;
     if (date > timeline.end - NEAR_LIVE_S && !this.#isOver) return this.goLive();
+    // After the end only a lease tests the ticket, and what is in memory needs none.
+    if (this.#isOver && this.#memory.newest && isPaid(this.#session.link)) this.askForWindow();
     const sought = Math.max(timeline.start, Math.min(date, timeline.end - NEAR_LIVE_S));
     const stepBack = (/** @type {number} */ start, /** @type {number} */ end) => {
       const crosses = end > timeline.position - LEAST_STEP_S;
@@ -343,8 +347,12 @@ export class Rewinder {
   #onPlay() {
     const pause = this.#pause;
     this.#pause = undefined;
-    if (pause && (this.#isAway || performance.now() - pause.since > SHORT_PAUSE_MS))
+    if (pause && (this.#isAway || performance.now() - pause.since > SHORT_PAUSE_MS)) {
+      // A cue may have been announced before the keyframe that playing goes on from.
+      const restoreCues = this.#session.carryCues(OVERLAP_S);
       this.#playFrom(pause.date - OVERLAP_S);
+      if (this.#playback) this.#playback.onStart = restoreCues;
+    }
     this.#movedAt = performance.now();
     this.#onChange();
   }
