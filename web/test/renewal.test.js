@@ -44,6 +44,19 @@ describe("the element", { concurrency: true }, () => {
     assert.equal(await ask(page, (it) => it.audioTrack), 1);
   });
 
+  test("a new ticket keeps a pause whatever the state, and a script's limits", async (t) => {
+    const stage = new Stage(t);
+    const { ticket, address } = await paidBroadcast(stage, { frames });
+    const page = await visit(stage, address());
+    await playOn(page, "live");
+    await ask(page, (it) => Object.assign(it, { maxUpload: 0, maxBitrate: 9e6 }).media.pause());
+    await until(page, ({ state }) => state === "paused");
+    await ask(page, (it) => void Object.defineProperty(it, "state", { value: "ticket-expired" }));
+    await set(page, "ticket", ticket());
+    const kept = await ask(page, (it) => [it.media.autoplay, it.maxUpload, it.maxBitrate]);
+    assert.deepEqual(kept, [false, 0, 9e6]);
+  });
+
   test("a frame that is hidden is not put up at a change of source", async (t) => {
     const stage = new Stage(t);
     const page = await visit(stage, (await paidBroadcast(stage, { frames })).address());

@@ -22,3 +22,19 @@ test("a cue whose whole break was jumped over is not told", async () => {
   viewing.abort();
   assert.deepEqual(told, ["played", "under way"]);
 });
+
+test("a cue that waits is carried to another timeline, at its distance from the picture", () => {
+  const [told, viewing, video] = [[], new AbortController(), { currentTime: 100, played: [{}] }];
+  const events = new TimedEvents(
+    video,
+    { eventLoaded: ({ time }) => told.push(time) },
+    viewing.signal,
+  );
+  events.add({ scheme: "cue", id: 7, time: 105 });
+  const restore = events.carry(video, 1);
+  events.clear();
+  video.currentTime = 10;
+  restore();
+  viewing.abort();
+  assert.deepEqual(told, [105, 16]);
+});
