@@ -123,7 +123,6 @@ fn a_tracker_that_is_lost_in_a_break_gives_no_place_to_the_queue() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_new_lease_outlasts_the_move_from_a_small_tracker_that_falls_silent() {
     let mut swarm = servers(1, |_| {});
     swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
@@ -136,6 +135,5 @@ fn a_new_lease_outlasts_the_move_from_a_small_tracker_that_falls_silent() {
     swarm.hosts.remove(&swarm.trackers[0]);
     swarm.run(secs(20));
     let still = swarm.audience.iter().map(|&it| longest_still(&swarm, it, since)).max().unwrap();
-    assert!(still < secs(11), "{still:?}");
-    assert!(still < secs(1), "known issue: one stood still for {still:?}");
+    assert!(still < secs(1), "one stood still for {still:?}");
 }

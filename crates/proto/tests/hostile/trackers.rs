@@ -452,3 +452,33 @@ fn those_who_were_watching_keep_their_places_through_a_lone_origins_long_outage(
     let after = playing(&swarm);
     assert!(watching.iter().all(|it| after.contains(it)), "{watching:?}, and then {after:?}");
 }
+
+#[test]
+fn a_newcomer_whose_tracker_stalls_once_it_has_given_peers_has_the_time_from_those() {
+    let mut swarm = servers(1, |_| {});
+    gather(&mut swarm, 6);
+    let (tracker, newcomer) = (swarm.trackers[0], swarm.join());
+    swarm.meddler = Some(Box::new(move |it| {
+        let is_time = matches!(it.payload(), Some(TrackerMessage::TimeRequest { .. }));
+        Vec::from_iter((it.to != tracker || !is_time).then_some(it))
+    }));
+    swarm.run(secs(4));
+    assert!(swarm.is_playing(newcomer));
+}
+
+#[test]
+fn a_tracker_that_hears_no_origin_is_replaced_though_it_reaches_both() {
+    let mut swarm = full_edge(2, true);
+    let (watching, all) = (playing(&swarm), listed(&mut swarm, ORIGIN));
+    let (deaf, spare) = (all[0].0, all[1].0);
+    swarm.meddler = Some(Box::new(move |it| {
+        Vec::from_iter((it.to != deaf || ![ORIGIN, STANDBY].contains(&it.from)).then_some(it))
+    }));
+    swarm.run(secs(4));
+    assert_eq!(listed(&mut swarm, ORIGIN), [(spare, 1)]);
+    swarm.run(secs(60));
+    assert!(watching.iter().all(|&it| swarm.is_playing(it)));
+    swarm.meddler = None;
+    swarm.run(secs(3));
+    assert_eq!(listed(&mut swarm, ORIGIN).len(), 2);
+}

@@ -53,6 +53,8 @@ pub(in crate::origin) struct OriginClient {
     conn: Option<ConnectionId>,
     /// When the origin last spoke on `conn`.
     heard: Instant,
+    /// It has fallen silent there. It is then told nothing, or it would go on counting on us. See journal 3253.
+    is_lost: bool,
     terms_version: u32,
     parted_share: Option<f32>,
     all_leases: (Rate, TimeDelta),
@@ -83,6 +85,7 @@ impl OriginClient {
             next_hello: Instant::LONG_AGO,
             conn: None,
             heard: Instant::LONG_AGO,
+            is_lost: false,
             terms_version: 0,
             parted_share: None,
             all_leases: Default::default(),
@@ -118,6 +121,7 @@ impl OriginClient {
 
     /// Calls the origin, if it is not heard.
     pub fn tick(&mut self, now: Instant, net: &mut impl Net) {
+        self.is_lost = !self.is_heard(now) && self.heard != Instant::LONG_AGO;
         if self.is_heard(now) || self.addresses.is_empty() {
             return;
         }
@@ -198,6 +202,7 @@ impl OriginClient {
     pub fn on_closed(&mut self) {
         (self.conn, self.heard, self.orders, self.terms) = (None, Instant::LONG_AGO, None, None);
         (self.terms_version, self.coming_terms, self.next_serial, self.early) = Default::default();
+        self.is_lost = false;
     }
 
     /// Takes in a datagram, and returns the messages that are for the tracker itself. Generations
@@ -234,7 +239,7 @@ impl OriginClient {
                 other => others.push(other),
             }
         }
-        (self.heard, self.refusal) = (now, None);
+        (self.heard, self.refusal, self.is_lost) = (now, None, false);
         self.last_word =
             self.terms.as_ref().map_or(self.last_word, |it| (now, it.passes.is_some()));
         // Should it fall silent, the address that worked is tried first.
@@ -270,7 +275,7 @@ impl OriginClient {
 
     /// Queues a message, until [`Self::flush`].
     pub fn send(&mut self, message: &ToOrigin) {
-        if self.conn.is_some() {
+        if self.conn.is_some() && !self.is_lost {
             self.outgoing.push(message);
         }
     }

@@ -179,7 +179,7 @@ impl Lease {
         let is_in_crowd = self.holders() >= lease_length::CROWD as f64;
         let for_moving = match self.place {
             Some(_) if is_in_crowd => MOVING_TIME.min(length / 4),
-            Some(_) if self.may_have_to_move => QUIET_MOVING_TIME.min(length / 3),
+            Some(_) if self.may_have_to_move => QUIET_MOVING_TIME.min(length / 2),
             _ => TimeDelta::ZERO,
         };
         (self.ends - RENEWAL_LEAD.max(for_moving + length.scaled(share))).min(self.shows_place)
