@@ -1,8 +1,8 @@
-"""A tracker that reaches both origins but no longer hears them stays listed, and keeps the edge's budget, so HLS players
-are told `full` in mid-play beside an idle edge (P247, P290, P170, P188).
+"""A tracker that reaches both origins but no longer hears them stays listed, and keeps the edge's budget, so HLS
+players are told `full` in mid-play beside an idle edge (P247, P290, P170, P188).
 
-Eight televisions watch 1 Mbit/s, with a standby, two trackers and a budget of 100 Mbit/s. From 25 s, nothing from the origins
-reaches the open tracker. The control cuts that path both ways.
+Eight televisions watch 1 Mbit/s, with a standby, two trackers and a budget of 100 Mbit/s. From 25 s, nothing from the
+origins reaches the open tracker. The control cuts that path both ways.
 """
 
 import subprocess
