@@ -41,6 +41,8 @@ pub struct FlvTrackCutter {
     /// Of the sound, and of the picture.
     codecs: [Option<[u8; 4]>; 2],
     sound_frames: usize,
+    /// A picture has come that is no keyframe, so the sound since then has not been alone.
+    has_other_pictures: bool,
 }
 
 impl FlvTrackCutter {
@@ -62,13 +64,15 @@ impl FlvTrackCutter {
     }
 
     fn hold(&mut self, tag: Tag<'_>, out: &mut Vec<Stretch>) {
+        self.has_other_pictures |=
+            tag.is_video() && matches!(tag.role(), Role::Frame { keyframe: false, .. });
         if let (Role::Frame { keyframe: true, .. }, Some(codec)) = (tag.role(), codec_of(tag)) {
             let old = self.codecs[usize::from(tag.is_video())];
             if tag.is_video() && (old.is_some() || self.sound_frames >= LONE_SOUND_FRAMES) {
                 out.extend(self.release());
             }
             self.codecs[usize::from(tag.is_video())] = Some(codec);
-            self.sound_frames += usize::from(!tag.is_video());
+            self.sound_frames += usize::from(!tag.is_video() && !self.has_other_pictures);
             let is_packaged = old.is_none() && self.codecs == [Some(AAC), Some(*b"avc1")];
             self.held_has_new_tracks |= old != Some(codec) && !(is_packaged && codec == AAC);
         }
@@ -88,7 +92,9 @@ impl FlvTrackCutter {
         }
         let headers = self.headers.headers();
         held.iter().for_each(|it| _ = self.headers.push(&it.bytes));
-        if self.codecs[1].is_none() {
+        if self.codecs[1].is_none()
+            && (!self.has_other_pictures || self.sound_frames >= LONE_SOUND_FRAMES)
+        {
             // The packager would drop the sound while it waited for the picture that a header announces.
             held.retain(|it| u64::from(it.bytes[0]) != flv::VIDEO_TAG);
         }

@@ -68,7 +68,7 @@ pub fn graft(tail: &[u8], head: &[u8]) -> Option<Graft> {
     Some(Graft { kept, reads })
 }
 
-fn ticks_between(earlier: i64, later: i64) -> i64 {
+pub(crate) fn ticks_between(earlier: i64, later: i64) -> i64 {
     MediaTime::from_ticks(later).ticks_after(MediaTime::from_ticks(earlier))
 }
 

@@ -4,13 +4,15 @@
 use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::frame::millis;
-use crate::ts::{self, Packet, Restamper, Retimer};
+use crate::ts::{self, BrokenLink, Packet, Restamper, Retimer};
 use crate::{Container, Exported, Exporter, Format, MediaTime, Part};
 
 /// No file is given a longer pause than this, whatever happened.
 const MAX_PAUSE_TICKS: i64 = millis(600_000);
 /// Timestamps and arrivals differ by this much in a stream that comes in real time.
 const JITTER_TICKS: i64 = millis(1_000);
+/// A picture that is due within this of the end of the last part follows it with nothing missing.
+const NEXT_PICTURE_TICKS: i64 = millis(100);
 /// Pictures that are this far apart are slides.
 const SLIDE_TICKS: i64 = millis(1_000);
 
@@ -70,6 +72,7 @@ pub struct InputExporter {
     last: Option<LastPicture>,
     /// The last part was of a take that need not stay as it came.
     is_restamped: bool,
+    broken_link: Option<BrokenLink>,
 }
 
 /// The last part that had any picture.
@@ -90,12 +93,21 @@ impl InputExporter {
             slide_pauses: TimeDelta::ZERO,
             last: None,
             is_restamped: false,
+            broken_link: None,
         }
     }
 
     /// Takes the next part. After a break, that must be a keyframe.
     pub fn push(&mut self, mut part: Part, joint: Joint) -> Vec<Exported> {
         let lead = if let Joint::Follows(ticks) = joint { ticks } else { 0 };
+        if !matches!(joint, Joint::Follows(_)) {
+            let both = self.last.as_ref().zip(PictureTime::first_in(&part));
+            let follows_gap = both.is_some_and(|(last, next)| {
+                !(1..=last.ticks + NEXT_PICTURE_TICKS)
+                    .contains(&next.due.ticks_after(last.time.due))
+            });
+            self.broken_link = BrokenLink::at(&part.bytes).filter(|_| follows_gap);
+        }
         let is_in_time = self.is_in_time(&part, lead, matches!(joint, Joint::Follows(_)));
         if is_in_time {
             self.exporter.keep_clock(lead);
@@ -116,6 +128,7 @@ impl InputExporter {
                     self.exporter.keep_bytes();
                 }
             }
+            self.broken_link.take_if(|it| it.apply(&mut part.bytes));
             self.restamper.apply(&mut part.bytes);
             if let Some(retimer) = &mut self.retimer {
                 retimer.apply(part.came + self.slide_pauses, &mut part.bytes, part.keyframe);

@@ -45,6 +45,7 @@ mod remuxer;
 mod saved_reader;
 mod shape;
 mod sound_clock;
+mod sound_joint;
 mod sound_pace;
 mod sound_repeats;
 mod splitter;
@@ -78,6 +79,7 @@ pub use picture_weigher::PictureWeigher;
 pub use remuxer::{Format, Output, Remuxer};
 pub use saved_reader::SavedReader;
 pub use shape::PictureShape;
+pub use sound_joint::{GroupSound, SoundJoint};
 pub use splitter::{MediaTime, Piece, Splitter};
 
 /// What a stream is carried in.

@@ -45,7 +45,7 @@ impl SoundRepeats {
 }
 
 /// One of our own chunks, written again with these of its `samples`.
-fn with_only(chunk: &Chunk, init: &Init, samples: &[&Sample]) -> Option<Chunk> {
+pub(crate) fn with_only(chunk: &Chunk, init: &Init, samples: &[&Sample]) -> Option<Chunk> {
     let frames = Vec::from_iter(samples.iter().map(|&it| {
         let (came, data) = (swarmcast_proto::Instant::ZERO, chunk.bytes[it.data.clone()].into());
         let composition_offset = (it.pts - it.dts) as i32;

@@ -64,6 +64,11 @@ impl Destination {
         Ok(file.write_all(&exported.bytes)?)
     }
 
+    /// How many have been begun, unless it is a stream.
+    pub fn files(&self) -> Option<usize> {
+        if let Self::Files(files) = self { Some(files.drafts.len()) } else { None }
+    }
+
     /// Puts the files in their places, and returns the names of those after the first.
     pub fn finish(self) -> Result<Vec<PathBuf>> {
         let mut drafts = match self {

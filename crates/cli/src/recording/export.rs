@@ -14,11 +14,13 @@ use super::copies::{UnreadCopies, sources};
 use super::destination::Destination;
 use super::folder_reader::Choice;
 use super::index::{Group, GroupId};
+use super::lone_sound::LoneSound;
 use super::plan::Plan;
 use super::primer::Primer;
 use super::raw::RawWriter;
 use super::sequels::{Folder, lend};
 use super::slice::{Slice, Take};
+use super::sound_joints::sound_joints;
 use super::video::{self, Account};
 use super::window::{self, Window};
 use crate::{link_file, output};
@@ -76,6 +78,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         destination: Destination::open(&args.output, &args.data)?,
         exporter: InputExporter::new(format),
         take: None,
+        lone_sound: LoneSound::default(),
         is_empty: true,
         has_ts: false,
         is_short: false,
@@ -102,17 +105,31 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         _ => plan_and_write(&args.window, (&mut folders, unread), choice, &mut writer)?,
     };
     notes.iter().for_each(|note| say(note));
+    writer.write(InputExporter::finish)?;
+    if writer.is_empty {
+        writer.write_lone_sound()?;
+    }
     ensure!(
         !writer.is_empty,
         "{} holds no playable recording; check the folder, --input and --rendition",
         args.data[0].display()
     );
-    writer.write(InputExporter::finish)?;
     if writer.has_ts && format == Format::Mp4 && !args.raw {
         say("Some or all of it has stayed MPEG-TS; for MP4, convert that with ffmpeg.");
     }
-    for path in writer.destination.finish()? {
-        say(&format!("The encoder's settings changed, so it goes on in {}.", path.display()));
+    let files = writer.destination.files();
+    if files.is_some() {
+        writer.write_lone_sound()?;
+    } else if !writer.lone_sound.slices.is_empty() {
+        say(
+            "Sound that came before any picture was left out; with --output FILE, it gets a file of its own.",
+        );
+    }
+    for (nth, path) in (1..).zip(writer.destination.finish()?) {
+        say(&match Some(nth) < files {
+            true => format!("The encoder's settings changed, so it goes on in {}.", path.display()),
+            false => format!("Sound that came before any picture is in {}.", path.display()),
+        });
     }
     ensure!(
         !writer.is_short,
@@ -155,6 +172,7 @@ fn write_plan(
     choice: Choice,
     writer: &mut Writer,
 ) -> Result<()> {
+    let joints = sound_joints(plan, folders, choice)?;
     thread::scope(|scope| {
         let (mut queues, mut readers) = (Vec::new(), Vec::new());
         for (folder, data) in folders.iter().enumerate() {
@@ -171,7 +189,7 @@ fn write_plan(
             let is_cut = group.is_saved() && !group.has_unsure_end();
             let next = plan.get(place + 1).filter(|it| is_cut && is_other_encoder(group, it));
             let until = next.map(|next| group.id.came + (next.start - group.start));
-            let (mut is_found, mut is_over) = (false, false);
+            let (mut is_found, mut is_over, mut held) = (false, false, Vec::new());
             while let Some((_, slice)) = queues[group.folder].next_if(|it| it.0 == place) {
                 if slice.part.frames > 0
                     && until.is_some_and(|it| slice.part.came + SAME_PICTURE >= it)
@@ -179,11 +197,15 @@ fn write_plan(
                     if !std::mem::replace(&mut is_over, true) {
                         writer.write(|exporter| exporter.end_picture(slice.part))?;
                     }
+                } else if joints.contains_key(&place) {
+                    held.push(slice.part);
                 } else if !is_over {
                     writer.push(slice, lead)?;
                 }
                 is_found = true;
             }
+            joints.get(&place).into_iter().for_each(|it| it.mend(&mut held));
+            held.into_iter().try_for_each(|it| writer.push(Slice::new(group.id.take, it), lead))?;
             is_whole &= is_found;
         }
         drop(queues);
@@ -249,6 +271,7 @@ struct Writer {
     destination: Destination,
     exporter: InputExporter,
     take: Option<Take>,
+    lone_sound: LoneSound,
     is_empty: bool,
     has_ts: bool,
     /// Fewer frames were written than read, for no known reason.
@@ -257,7 +280,18 @@ struct Writer {
 
 impl Writer {
     /// If it begins another take of the same stream, the clock of that has this `lead`.
-    fn push(&mut self, Slice { take, part, .. }: Slice, lead: Option<i64>) -> Result<()> {
+    fn push(&mut self, slice: Slice, lead: Option<i64>) -> Result<()> {
+        self.lone_sound.push(slice).into_iter().try_for_each(|it| self.export(it, lead))
+    }
+
+    /// It begins a file.
+    fn write_lone_sound(&mut self) -> Result<()> {
+        (self.exporter, self.take) = (InputExporter::new(Format::Ts), None);
+        let slices = std::mem::take(&mut self.lone_sound.slices);
+        slices.into_iter().try_for_each(|it| self.export(it, None))
+    }
+
+    fn export(&mut self, Slice { take, part, .. }: Slice, lead: Option<i64>) -> Result<()> {
         let lead = if self.take.replace(take) == Some(take) { Some(0) } else { lead };
         self.write(|exporter| match (take, lead) {
             (Take::Sent(_), _) => exporter.push_sent(&part.bytes, part.keyframe),

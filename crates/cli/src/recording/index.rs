@@ -16,6 +16,9 @@ use super::sequels::Folder;
 use super::slice::{Slice, Take};
 use super::video::{self, Account};
 
+/// The search for the end of a logged keyframe stops here.
+const MAX_KEYFRAME_BYTES: usize = 8 << 20;
+
 /// Names a group in a way that holds from one reading of a folder to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GroupId {
@@ -42,6 +45,8 @@ pub struct Group {
     pub id: GroupId,
     /// A hash of the keyframe's coded picture.
     pub picture: Option<[u8; 16]>,
+    /// The same for a generation, which is never the twin of a saved group.
+    pub logged_picture: Option<[u8; 16]>,
     /// A hash of the first sound after it. Two muxers may not agree on which that is.
     pub sound: Option<[u8; 16]>,
     /// The keyframe's timestamp.
@@ -72,6 +77,7 @@ pub struct Group {
     pub is_damaged: bool,
     /// Its take begins with it.
     pub is_first: bool,
+    pub is_lone_sound: bool,
     /// The take of its copy in the other folder, and how many ticks ahead the clock of that is.
     pub twin: Option<(Take, i64)>,
     /// If another encoder follows it, and both had to be decoded.
@@ -98,6 +104,8 @@ pub fn index(
     let (mut began, mut sounds) = (TimeDelta::ZERO, SoundReader::default());
     let (mut pace, mut weigher) = (Pace::default(), PictureWeigher::default());
     let (mut restamper, mut sizes) = (Restamper::default(), SizeReader::default());
+    // A generation may end anywhere, so a logged keyframe is read once its group has ended.
+    let mut opening = None::<Part>;
     let account = video::read(data, choice, |mut slice| {
         let (take, part) = (slice.take, &slice.part);
         let [start, duration] =
@@ -112,6 +120,7 @@ pub fn index(
         }
         slice.manifest.iter().for_each(|it| logs.add(it));
         if part.keyframe {
+            identify_logged(groups.last_mut(), opening.take());
             if let Some(last) = groups.last_mut().filter(|it| it.id.take == take) {
                 // In MPEG-TS, only the next picture shows that a lone keyframe has ended.
                 last.identify(&mut keyframes, &Part { keyframe: false, ..part.clone() });
@@ -123,6 +132,7 @@ pub fn index(
                 due: PictureTime::first_in(part).map(|it| it.due),
                 generation: slice.manifest.as_ref().map(|it| it.id),
                 is_first: groups.last().is_none_or(|it| it.id.take != take),
+                is_lone_sound: slice.is_lone_sound,
                 ..Group::new(folder, id)
             });
             (keyframes, restamper, began) =
@@ -130,6 +140,14 @@ pub fn index(
         }
         let group = groups.last_mut().expect("a take begins with a keyframe");
         group.identify(&mut keyframes, part);
+        if group.generation.is_some()
+            && opening.as_ref().is_none_or(|it| it.bytes.len() < MAX_KEYFRAME_BYTES)
+        {
+            opening
+                .get_or_insert_with(|| Part { bytes: Vec::new(), ..*part })
+                .bytes
+                .extend(&part.bytes);
+        }
         group.sound = group.sound.or_else(|| short_hash(&sounds.first_in(part)?));
         (group.end, group.length) = (part.came + duration, start + duration - began);
         group.frames += part.frames;
@@ -149,6 +167,7 @@ pub fn index(
         }
         Ok(())
     })?;
+    identify_logged(groups.last_mut(), opening);
     open_holes(&mut groups);
     Ok((groups, account))
 }
@@ -159,6 +178,7 @@ impl Group {
             folder,
             id,
             picture: None,
+            logged_picture: None,
             sound: None,
             due: None,
             splice_due: None,
@@ -176,6 +196,7 @@ impl Group {
             is_closed: false,
             is_damaged: false,
             is_first: false,
+            is_lone_sound: false,
             twin: None,
             changeover: None,
         }
@@ -222,6 +243,13 @@ impl Group {
             self.picture = short_hash(&KeyframeReader::unframed(part.container(), &picture));
         }
     }
+}
+
+fn identify_logged(group: Option<&mut Group>, opening: Option<Part>) -> Option<()> {
+    let (group, opening) = (group?, opening?);
+    let (_, picture) = KeyframeReader::default().push(&opening)?;
+    group.logged_picture = short_hash(&KeyframeReader::unframed(opening.container(), &picture));
+    Some(())
 }
 
 fn short_hash(bytes: &[u8]) -> Option<[u8; 16]> {

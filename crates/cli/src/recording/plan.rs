@@ -7,6 +7,7 @@ use super::decoded_lag::judge_changeovers;
 use super::folder_reader::Choice;
 use super::index::{Group, index};
 use super::join::join;
+use super::logged_twins::keep_once;
 use super::sequels::Folder;
 use super::slice::Take;
 use super::story::keep_storyline;
@@ -38,6 +39,7 @@ impl Plan {
         }
         if folders.len() > 1 {
             plan.notes.extend(keep_storyline(&mut lists, logs));
+            keep_once(&mut lists);
             let by_clocks = lists.iter().cloned().reduce(join).unwrap_or_default();
             judge_changeovers(folders, choice, &mut lists, &by_clocks)?;
         }

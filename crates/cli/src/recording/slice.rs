@@ -33,6 +33,8 @@ pub struct Slice {
     pub part: Part,
     /// Some of the input was lost on its way to the origin, in this part or near it.
     pub is_damaged: bool,
+    /// It is of FLV that has had no picture yet.
+    pub is_lone_sound: bool,
     /// If it is its take's last: what was saved of that take, and is in no slice.
     pub omissions: Vec<Omission>,
     /// If it is a generation of the log.
@@ -41,6 +43,13 @@ pub struct Slice {
 
 impl Slice {
     pub fn new(take: Take, part: Part) -> Self {
-        Self { take, part, is_damaged: false, omissions: Vec::new(), manifest: None }
+        Self {
+            take,
+            part,
+            is_damaged: false,
+            is_lone_sound: false,
+            omissions: Vec::new(),
+            manifest: None,
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use swarmcast_media::ts::Restamper;
+use swarmcast_media::ts::{Restamper, has_only_sound};
 use swarmcast_media::{FlvTrackCutter, InputError, Omission, Part, SavedReader, TsHandling};
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -78,8 +78,10 @@ impl TakeReader {
             part.start += self.earlier;
             if self.tracks.converter.is_some() {
                 self.restamper.apply(&mut part.bytes);
+                self.tracks.is_lone_sound |= part.keyframe && has_only_sound(&part.bytes);
             }
-            slices.push(Slice { is_damaged, ..Slice::new(self.take, part) });
+            let is_lone_sound = self.tracks.is_lone_sound;
+            slices.push(Slice { is_damaged, is_lone_sound, ..Slice::new(self.take, part) });
         }
     }
 }
@@ -92,6 +94,7 @@ struct TracksReader {
     /// With the reader of its output.
     converter: Option<(Converter, SavedReader)>,
     has_keyframe: bool,
+    is_lone_sound: bool,
     /// How many places of damage have been told of.
     damaged_places: u64,
     /// Nothing is read after it.
@@ -100,9 +103,19 @@ struct TracksReader {
 
 impl TracksReader {
     fn new(began: Instant, handling: TsHandling) -> Self {
-        let (unused, converter, has_keyframe, damaged_places, failure) = Default::default();
+        let (unused, converter, has_keyframe, is_lone_sound, damaged_places, failure) =
+            Default::default();
         let reader = SavedReader::new(handling);
-        Self { began, reader, unused, converter, has_keyframe, damaged_places, failure }
+        Self {
+            began,
+            reader,
+            unused,
+            converter,
+            has_keyframe,
+            is_lone_sound,
+            damaged_places,
+            failure,
+        }
     }
 
     /// Returns the parts that are ready, and whether there was damage in or near them.

@@ -68,13 +68,18 @@ impl Window {
 
 /// How far into a whole export each group begins.
 pub fn starts(groups: &[Group]) -> Vec<TimeDelta> {
-    let mut starts = vec![TimeDelta::ZERO];
-    for (nth, pair) in groups.windows(2).enumerate() {
-        starts.push(
-            starts[nth]
-                + step(&pair[0], &pair[1]).or(splice(&pair[0], &pair[1])).unwrap_or(pair[0].length),
-        );
+    let has_pictures = groups.iter().any(|it| !it.is_lone_sound);
+    let (mut starts, mut start, mut last) = (Vec::new(), TimeDelta::ZERO, None);
+    // Sound with no picture is in a file of its own, and counts with the group after it.
+    for (nth, group) in
+        groups.iter().enumerate().filter(|(_, it)| !(has_pictures && it.is_lone_sound))
+    {
+        if let Some(last) = last.replace(group) {
+            start += step(last, group).or(splice(last, group)).unwrap_or(last.length);
+        }
+        starts.resize(nth + 1, start);
     }
+    starts.resize(groups.len(), start + last.map_or(TimeDelta::ZERO, |it| it.length));
     starts
 }
 

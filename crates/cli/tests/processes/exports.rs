@@ -140,6 +140,64 @@ fn a_track_that_begins_late_is_exported() {
 }
 
 #[test]
+fn flv_that_begins_between_keyframes_is_exported_as_one_file_from_the_next() {
+    let flv = encoded(&format!("{H264} -g 100 -f flv"));
+    for from_ms in [500, 3_000, 3_900] {
+        let input = edited(&flv, |_, ms, body| {
+            Vec::from_iter((ms > from_ms || body[1] == 0).then(|| (ms, body.into())))
+        });
+        for found in in_both_containers(&input) {
+            assert!(
+                (found.files, found.pictures, found.has_failed) == (1, 100, false),
+                "{found:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn sound_before_the_first_picture_neither_takes_the_matchs_name_nor_cuts_it_in_two() {
+    let input = edited(&encoded(&format!("{H264} -f flv")), |kind, ms, body| {
+        Vec::from_iter((kind == SOUND || body[1] == 0 || ms >= 4_000).then(|| (ms, body.into())))
+    });
+    let rig = Rig::new();
+    record(&rig, &input, "");
+    record(&rig, &input, "");
+    for container in ["ts", "mp4"] {
+        let [whole, clip] = ["", "--from 1.5 --for 1s"].map(|it| export(&rig, container, it));
+        assert!(
+            (whole.files, whole.pictures, clip.pictures) == (2, 200, 50),
+            "{whole:?}, {clip:?}"
+        );
+        assert!(
+            whole.notes.contains("before any picture is in") && whole.notes.contains("match-2.ts")
+        );
+        assert!(
+            rig.command(&format!("export data --format {container}"))
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+    }
+}
+
+#[test]
+fn h265_that_goes_on_at_an_open_group_is_shown_in_order() {
+    let input = encoded(&format!("{} -f mpegts", H265.replace("open-gop=0", "open-gop=1")));
+    let (rig, tenth) = (Rig::new(), input.len() / 1_880 * 188);
+    for take in [&input[..tenth], &input[8 * tenth..], &input[3 * tenth..6 * tenth]] {
+        record(&rig, take, "--repackage");
+    }
+    rig.output_of("export data --output match.ts");
+    let probe = "-v quiet -select_streams v -of default=nw=1:nk=1 -show_entries frame=pts";
+    let said = Command::new("ffprobe").args(probe.split(' ')).arg(rig.path("match.ts")).output();
+    let said = String::from_utf8(said.unwrap().stdout).unwrap();
+    let times = Vec::from_iter(said.lines().filter_map(|it| it.parse::<i64>().ok()));
+    assert!(times.len() > 60 && times.is_sorted(), "{times:?}");
+}
+
+#[test]
 fn sound_that_is_left_out_is_counted() {
     let input = edited(&encoded(&format!("{H264} -f flv")), |kind, ms, body| {
         let second = (kind == SOUND && (1_000..1_230).contains(&ms))

@@ -26,11 +26,22 @@ fn checksums(rig: &Rig, name: &str) -> [Vec<String>; 2] {
 
 /// The folder `a` ends within the second group of pictures, and `b` begins a little before that.
 fn record_halves(rig: &Rig, muxers: [&str; 2]) -> [Vec<String>; 2] {
-    let options = "-f lavfi -i testsrc2=s=256x144 -f lavfi -i anoisesrc=seed=1 -t 8 \
-        -c:v libx264 -threads 1 -g 50 -sc_threshold 0 -c:a aac";
+    record_parts(rig, "aac", muxers, [3.2, 2.5])
+}
+
+fn record_parts(
+    rig: &Rig,
+    codec: &str,
+    muxers: [&str; 2],
+    [end, start]: [f64; 2],
+) -> [Vec<String>; 2] {
+    let options = format!(
+        "-f lavfi -i testsrc2=s=256x144 -f lavfi -i anoisesrc=seed=1 -t 8 \
+        -c:v libx264 -threads 1 -g 50 -sc_threshold 0 -c:a {codec}"
+    );
     Command::new("ffmpeg").args(options.split(' ')).arg(rig.path("in.ts")).output().unwrap();
-    let first = converted(rig, "in.ts", &format!("-t 3.2 -c copy -f {}", muxers[0]));
-    let rest = converted(rig, "in.ts", &format!("-ss 2.5 -c copy -copyinkf -f {}", muxers[1]));
+    let first = converted(rig, "in.ts", &format!("-t {end} -c copy -f {}", muxers[0]));
+    let rest = converted(rig, "in.ts", &format!("-ss {start} -c copy -copyinkf -f {}", muxers[1]));
     for (name, input) in [("a", &first[..first.len() - 1_000]), ("b", &rest)] {
         record(rig, input, "--key key --repackage");
         fs::rename(rig.path("data"), rig.path(name)).unwrap();
@@ -58,17 +69,32 @@ fn a_group_that_came_in_halves_through_different_muxers_is_joined_whole() {
         {
             let [shown, heard] = exported(&rig, arguments);
             assert!(shown == pictures, "{muxers:?}, {arguments}: {} pictures", shown.len());
-            assert!(heard[..250] == sound[..250], "{muxers:?}, {arguments}: that group's sound");
+            assert!(
+                heard == sound,
+                "{muxers:?}, {arguments}: {} of {} sounds",
+                heard.len(),
+                sound.len()
+            );
         }
     }
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn no_sound_is_lost_where_two_muxers_put_it_on_different_sides_of_a_keyframe() {
-    let rig = Rig::new();
-    let [_, sound] = record_halves(&rig, ["mpegts", OTHER_TS]);
-    let lost = sound.len() - exported(&rig, "a b --format mp4")[1].len();
-    assert!(lost <= 8, "{lost}");
-    assert_eq!(lost, 0, "known issue: it changes folder with whole groups");
+    let pairs = [["mpegts", OTHER_TS], [OTHER_TS, "mpegts"], ["mpegts", "flv"], ["flv", "mpegts"]];
+    let others =
+        ["mp2 -b:a 64k", "ac3"].into_iter().flat_map(|it| [(it, pairs[0]), (it, pairs[1])]);
+    for (codec, muxers) in pairs.map(|it| ("aac", it)).into_iter().chain(others) {
+        // Either `b` has the group before the change, or `a` has the one after it.
+        for cuts in [[4.2, 0.0], [5.5, 3.0]] {
+            let rig = Rig::new();
+            let [pictures, sound] = record_parts(&rig, codec, muxers, cuts);
+            for arguments in ["a b --format ts", "a b --format mp4"] {
+                let [shown, heard] = exported(&rig, arguments);
+                let case = format!("{codec}, {muxers:?}, {cuts:?}, {arguments}");
+                assert!(shown == pictures, "{case}: {} pictures", shown.len());
+                assert!(heard == sound, "{case}: {} of {} sounds", heard.len(), sound.len());
+            }
+        }
+    }
 }

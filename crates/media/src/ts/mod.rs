@@ -1,6 +1,7 @@
 //! MPEG-TS (ISO/IEC 13818-1). A stream that is carried as it came is read just far enough to find
 //! its packets and the places where a player can start, and only the [`Restamper`] alters a byte.
 
+mod broken_link;
 mod continuity;
 mod demux;
 mod duplicates;
@@ -37,6 +38,7 @@ mod timestamped;
 
 pub(crate) use self::pes_end::without_unfinished;
 pub use self::silence::Silence;
+pub(crate) use broken_link::BrokenLink;
 pub(crate) use demux::{Demuxer, Program, UNLISTED};
 pub use frame_starts::{FrameStart, frame_starts};
 use framer::Framer;
@@ -82,6 +84,11 @@ pub(crate) fn has_further_tracks(keyframe: &[u8]) -> bool {
 pub fn leading_stream(packets: &[u8]) -> Option<(u8, u16)> {
     let map = program_map(packets)?;
     map.streams().find(|&(_, pid)| Some(pid) == map.leading_pid())
+}
+
+/// Whether those tables list sound, and no picture.
+pub fn has_only_sound(packets: &[u8]) -> bool {
+    leading_stream(packets).is_some_and(|(codec, _)| Codec::of_stream_type(codec) == Codec::Audio)
 }
 
 /// The first bytes of the keyframe that these packets have after their tables, if that is H.264.

@@ -92,6 +92,17 @@ impl PesList {
         Some(Self { streams, whole, unfinished, packets, tables })
     }
 
+    /// Has all that follows each of these `whole` packets in its stream count as unfinished, and nothing else.
+    pub fn end_only_with(&mut self, whole: impl Iterator<Item = usize>) {
+        let next_start = |last: &Pes| {
+            let pid = self.streams[last.track].1;
+            let is_start = |it: Packet<'_>| it.pid() == pid && it.starts_pes();
+            let mut later = last.first + 1..self.packets.len();
+            Some((pid, later.find(|&nth| is_start(Packet(&self.packets[nth].1)))?))
+        };
+        self.unfinished = whole.filter_map(|nth| next_start(&self.whole[nth])).collect();
+    }
+
     /// Takes out what may be unfinished. Returns how many of the bytes stay as they are, and what follows them.
     pub fn reopen(&self) -> (usize, Vec<u8>, Appender) {
         let cut = self.unfinished.values().copied().min().unwrap_or(self.packets.len() - 1);

@@ -22,7 +22,7 @@ impl Logs {
     /// One that it has already changes nothing.
     pub fn add(&mut self, manifest: &Manifest) {
         let (track, seq) = (self.0.entry(manifest.id.epoch).or_default(), manifest.id.seq);
-        track.entries.insert(seq, Entry::new(manifest, (Source::Log, 0, 0), 0));
+        track.entries.insert(seq, Entry::new(manifest, (Source::Log, 0, 0), manifest.len.into()));
         if manifest.keyframe && track.first_keyframe.as_ref().is_none_or(|it| seq < it.id.seq) {
             track.first_keyframe = Some(manifest.clone());
         }

@@ -65,9 +65,15 @@ impl Placed {
     }
 
     fn has_more_than(&self, twin: &Self) -> bool {
-        !twin.group.is_whole
+        let (ours, theirs) = (self.group, twin.group);
+        // A long fragment comes all at once, so its length does not show how much of it there is.
+        let is_fuller = ours.first.epoch.rendition == theirs.first.epoch.rendition
+            && ours.length + SAME_KEYFRAME >= theirs.length
+            && ours.count > theirs.count
+            && ours.bytes > theirs.bytes;
+        !theirs.is_whole
             && !twin.is_open
-            && (self.group.is_whole || self.group.length > twin.group.length + SAME_KEYFRAME)
+            && (ours.is_whole || is_fuller || ours.length > theirs.length + SAME_KEYFRAME)
     }
 
     /// How many of `story` begin before it does, were it `later` by so much.

@@ -26,6 +26,10 @@ struct Run {
     lag: TimeDelta,
     clock_error_s: i64,
     has_own_encoder: bool,
+    /// Each group comes all at once.
+    has_long_fragments: bool,
+    /// A keyframe that had not all come when it was signed.
+    unnamed: Option<i64>,
     /// How long after its last video it ends the broadcast, if it does.
     end: Option<TimeDelta>,
 }
@@ -63,7 +67,9 @@ impl Held {
     fn record(&mut self, run: &Run, rendition: u8, replaced: Option<&Run>) {
         let gaps = &run.gaps[..2 - usize::from(rendition)];
         let mut id = GenerationId { epoch: run.epoch(rendition), seq: 0 };
-        let time_of = |at| run.uptime() + run.lag + STEP * at;
+        let time_of = |at: i64| {
+            run.uptime() + run.lag + STEP * (at - at % GROUP * i64::from(run.has_long_fragments))
+        };
         let mut is_playable = true;
         for at in run.film.clone() {
             let keyframe = (at - run.film.start) % GROUP == 0;
@@ -75,8 +81,12 @@ impl Held {
             let fields = &mut manifest.extensions;
             let zero_s = START_S as i64 + run.clock_error_s - run.uptime().as_millis() / 1_000;
             fields.set(field::CLOCK_ZERO_S, &(zero_s as u64));
-            fields
-                .set(field::PICTURE_ID, &(1 + at as u32 + 10_000 * u32::from(run.has_own_encoder)));
+            if run.unnamed != Some(at) {
+                fields.set(
+                    field::PICTURE_ID,
+                    &(1 + at as u32 + 10_000 * u32::from(run.has_own_encoder)),
+                );
+            }
             if let Some(other) = replaced {
                 let (theirs, ours) = (other.uptime(), run.uptime());
                 fields.set(
@@ -192,4 +202,12 @@ fn however_a_quiet_match_is_ended_it_is_over_and_has_its_last_group() {
         assert_eq!(held.played(0), Vec::from_iter(0..105));
         assert_eq!(held.index.span().map(|it| it.end - it.start), Some(STEP * 104));
     }
+}
+
+#[test]
+fn a_run_that_stopped_within_a_long_fragment_gives_way_to_the_whole_of_it() {
+    let first = Run { film: 0..2 * GROUP + 7, has_long_fragments: true, ..Run::default() };
+    let (film, end) = (2 * GROUP..5 * GROUP, Some(STEP));
+    let second = Run { nth: 1, is_standby: true, film, end, ..first.clone() };
+    assert_eq!(Held::of(&[first, second]).played(0), Vec::from_iter(0..5 * GROUP));
 }

@@ -1,0 +1,95 @@
+//! Finds groups that one folder has only in its log, and the other as saved input. See journal 3108.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swarmcast_proto::TimeDelta;
+
+use super::index::Group;
+use super::twins::MAX_LAG;
+
+/// Removes the lesser copy of each. Only their dates tell a rehearsal of the same film from the match.
+pub fn keep_once(folders: &mut [Vec<Group>]) {
+    let mut by_picture = BTreeMap::<_, Vec<&Group>>::new();
+    for group in folders.iter().flatten() {
+        let picture = group.picture.filter(|_| group.is_saved()).or(group.logged_picture);
+        picture.into_iter().for_each(|it| by_picture.entry(it).or_default().push(group));
+    }
+    let mut pairs = Vec::new();
+    for logged in folders.iter().flatten() {
+        let alike = logged.logged_picture.into_iter().flat_map(|it| &by_picture[&it]);
+        let apart = |it: &Group| (it.start - logged.start).max(logged.start - it.start);
+        let near = Vec::from_iter(alike.copied().filter(|it| apart(it) <= MAX_LAG));
+        // A still picture is told by its sound.
+        let is_copy = |it: &&&Group| {
+            it.is_saved()
+                && it.folder != logged.folder
+                && (near.len() == 2 || it.sound == logged.sound)
+        };
+        pairs.extend(near.iter().filter(is_copy).map(|&copy| (apart(copy), [logged, copy])));
+    }
+    pairs.sort_by_key(|&(apart, _)| apart);
+    let (mut paired, mut lesser) = (BTreeSet::new(), BTreeSet::new());
+    for (_, [logged, copy]) in pairs {
+        let names = [logged, copy].map(|it| (it.folder, it.id));
+        if names.iter().all(|it| !paired.contains(it)) {
+            paired.extend(names);
+            lesser.insert(names[usize::from(merit(logged) > merit(copy))]);
+        }
+    }
+    let is_lesser = |it: &Group| lesser.contains(&(it.folder, it.id));
+    for groups in folders {
+        for nth in 1..groups.len() {
+            groups[nth - 1].is_closed &= !is_lesser(&groups[nth]);
+        }
+        groups.retain(|it| !is_lesser(it));
+    }
+}
+
+fn merit(group: &Group) -> (bool, TimeDelta) {
+    let is_whole = group.is_closed && !group.is_damaged;
+    (is_whole, if is_whole { TimeDelta::ZERO } else { group.length })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use swarmcast_proto::{Epoch, Instant};
+
+    use super::super::index::GroupId;
+    use super::super::join::join;
+    use super::super::slice::Take;
+    use super::*;
+
+    /// Groups of 2 s, of which the last breaks off.
+    fn groups(folder: usize, take: Take, numbers: Range<u32>, start_s: i64) -> Vec<Group> {
+        Vec::from_iter(numbers.clone().map(|nth| {
+            let came = Instant::ZERO + TimeDelta::secs(start_s + 2 * i64::from(nth));
+            let mut group = Group::new(folder, GroupId { take, came, nth });
+            let name = if folder == 0 { &mut group.logged_picture } else { &mut group.picture };
+            *name = Some([nth as u8; 16]);
+            let is_closed = nth + 1 < numbers.end;
+            let length = TimeDelta::secs(1 + i64::from(is_closed));
+            Group { is_closed, length, end: came + length, place: nth as usize, ..group }
+        }))
+    }
+
+    fn joined(logged: Range<u32>, logged_s: i64) -> Vec<u32> {
+        let saved = [(0, 0..10), (1, 15..30)].map(|(session, numbers)| {
+            groups(1, Take::Saved { session, gaps: 0, is_carried: false }, numbers, 1_000)
+        });
+        let mut folders =
+            [groups(0, Take::Sent(Epoch::default()), logged, logged_s), saved.concat()];
+        keep_once(&mut folders);
+        let [first, second] = folders;
+        join(first, second).iter().map(|it| it.id.nth).collect()
+    }
+
+    #[test]
+    fn a_logged_run_adds_only_what_the_other_origin_did_not_save() {
+        for (logged, late_s) in [(0..30, 0), (5..20, 2), (9..16, -2)] {
+            assert_eq!(joined(logged, 1_000 + late_s), Vec::from_iter(0..30));
+        }
+        assert_eq!(joined(0..5, 900), Vec::from_iter((0..5).chain(0..10).chain(15..30)));
+    }
+}

@@ -1,0 +1,11 @@
+# 3106. H.265 with open groups was out of order after a gap
+
+Found by the seventh outside check. After a restart of the origin, ffmpeg showed about 4 s of the export out of order.
+
+**Cause.** Such a keyframe numbers its pictures on from those before it, which were missing.
+
+**Fix.** After a break, its slices become those of a *broken link* picture, which is H.265's own mark for a splice. That changes one byte of each. An end-of-sequence unit was not tried, since the standard lets a decoder then drop the pictures that it still holds.
+
+**Tests.** `h265_that_goes_on_at_an_open_group_is_shown_in_order` and `export_of_open_gops_is_out_of_order_after_a_gap.py`.
+
+**What is left.** The log is exported as viewers got it. H.264 has no such mark.
