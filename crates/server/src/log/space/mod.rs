@@ -10,10 +10,11 @@ mod dates;
 mod listing;
 mod neighbours;
 mod recording;
+mod short_log;
 #[cfg(test)]
 mod tests;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -21,12 +22,12 @@ use std::time::Duration;
 use rustix::process::{Resource, getrlimit};
 use swarmcast_proto::StreamKey;
 
-use self::listing::{SHORT_LOG_SEGMENTS, all_but_newest, bytes_in};
+use self::listing::{SHORT_LOG_SEGMENTS, bytes_in};
 use self::neighbours::Neighbours;
 use self::recording::{Recording, Sweep};
+use self::short_log::ShortLog;
 use super::disk::Disk;
 use super::segments::LARGEST_SEGMENT_BYTES;
-use super::{segments_in, trim};
 
 /// Room to finish one segment, and for a short log after it.
 const RESERVED_SEGMENTS: u64 = SHORT_LOG_SEGMENTS as u64 + 2;
@@ -73,8 +74,7 @@ pub struct Space {
     recording: Recording,
     retention_bytes: Option<u64>,
     segment_bytes: u64,
-    /// While the disk is full: the first segment of the log that is not kept.
-    short_from: Option<u64>,
+    short_log: ShortLog,
     /// Input could not be saved for want of room, since the disk was last measured.
     has_run_out: bool,
     /// A file with no name, which is let go if another program fills the disk.
@@ -102,16 +102,14 @@ impl Space {
     ) -> Self {
         let total = Capacity::of(data).ok().flatten().map_or(u64::MAX, |it| it.total);
         let share = (total / 64).min(retention_bytes.unwrap_or(u64::MAX) / 16);
-        let names = fs::read_dir(segments_in(data)).into_iter().flatten().flatten();
-        let mut names = names.map(|entry| entry.file_name());
         let mut recording = Recording::new(data, stream);
         recording.rewind_window = rewind_window;
         Self {
             data: data.into(),
+            short_log: ShortLog::recover(&recording.log),
             recording,
             retention_bytes,
             segment_bytes: share.min(LARGEST_SEGMENT_BYTES),
-            short_from: names.find_map(|it| it.to_str()?.strip_suffix(".short")?.parse().ok()),
             has_run_out: false,
             reserve: None,
             has_had_reserve: false,
@@ -136,7 +134,7 @@ impl Space {
 
     /// Whether nothing more may be added to the recording.
     pub fn is_full(&self) -> bool {
-        self.short_from.is_some()
+        self.short_log.has_begun()
     }
 
     /// Input has found no room at all. What we then free ourselves may put the disk just above its
@@ -235,28 +233,12 @@ impl Space {
         // Our own reserve and short log must not pass for room that somebody has made.
         let has_room = free >= floor + floor / 4 + reserve_bytes;
         let has_run_out = std::mem::take(&mut self.has_run_out);
-        match self.short_from {
-            None if free < floor || (has_run_out && !has_room) => {
-                let next = self.recording.log.list()?.last().map_or(0, |&(number, _)| number + 1);
-                self.short_from = Some(next);
-                File::create(self.short_note(next))?;
-            }
-            Some(from) if has_room => {
-                // If it stayed, a later run would delete what is recorded from here on.
-                if self.short_note(from).exists() {
-                    fs::remove_file(self.short_note(from))?;
-                }
-                self.recording.log.sync_names()?;
-                self.short_from = None;
-            }
-            Some(from) => {
-                let log = self.recording.log.list()?;
-                for &(number, _) in all_but_newest(&log).iter().filter(|it| it.0 >= from) {
-                    trim::remove(&mut self.recording.log, number)?;
-                    self.has_deleted = true;
-                }
-            }
-            None => {}
+        let log = &mut self.recording.log;
+        match self.short_log.has_begun() {
+            false if free < floor || (has_run_out && !has_room) => self.short_log.begin(log)?,
+            false => {}
+            true if has_room => self.short_log.end(log)?,
+            true => self.short_log.shorten(log, || self.has_deleted = true)?,
         }
         // To ask for more than `ulimit -f` allows is fatal.
         let is_allowed = getrlimit(Resource::Fsize).current.is_none_or(|it| it >= reserve_bytes);
@@ -268,11 +250,6 @@ impl Space {
             rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, reserve_bytes)?;
         }
         Ok(())
-    }
-
-    /// Tells the next run that the log is short from this segment on.
-    fn short_note(&self, segment: u64) -> PathBuf {
-        self.recording.log.path_of(segment).with_extension("short")
     }
 
     fn say(&mut self, news: &'static str) {

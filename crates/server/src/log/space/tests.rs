@@ -2,6 +2,7 @@
 //! files are damaged and given false dates, the disk fills, and `--retain` is lowered.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::symlink;
 use std::time::SystemTime;
@@ -15,7 +16,7 @@ use tempfile::TempDir;
 use super::*;
 use crate::log::disk::Folder;
 use crate::log::input::{self, InputFinding, replay_input};
-use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay};
+use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay, segments_in};
 use crate::samples::key;
 
 const PICTURE_BYTES: usize = 100 * 188;
@@ -359,5 +360,58 @@ fn an_alias_a_copy_and_a_match_on_another_disk_are_never_trimmed() {
             assert_eq!(it.read().log, Vec::from_iter(1..21));
             fs::remove_file(it.folder.path().join("link")).unwrap();
         }
+    }
+}
+
+const FULL: Capacity = Capacity { free: 0, ..FILLING };
+
+fn run_on_a_full_disk(data: &Data, pictures: Range<u8>) {
+    let (mut log, mut space) = (data.open(DEFAULT_RETENTION_BYTES), data.space(None, None));
+    log.segments.set_segment_bytes(SEGMENT_BYTES);
+    space.tidy_on(|_| Some(FULL), 0);
+    log.record(&sign(&log, pictures)).unwrap();
+    space.tidy_on(|_| Some(FULL), 0);
+}
+
+fn notes_of_a_full_disk(data: &Data) -> Vec<PathBuf> {
+    let paths = fs::read_dir(segments_in(data.folder.path())).unwrap().map(|it| it.unwrap().path());
+    paths.filter(|it| it.extension().unwrap() == "short").collect()
+}
+
+#[test]
+fn a_restored_note_of_a_full_disk_costs_nothing_that_was_recorded_after_it() {
+    // One picture more begins no new segment.
+    for later in [1, 3, 20] {
+        let data = Data::new();
+        let (mut log, mut space) = (data.open(DEFAULT_RETENTION_BYTES), data.space(None, None));
+        log.segments.set_segment_bytes(SEGMENT_BYTES);
+        let generations = sign(&log, 1..10 + later);
+        space.tidy_on(|_| Some(FULL), 0);
+        log.record(&generations[..9]).unwrap();
+        space.tidy_on(|_| Some(FULL), 0);
+        let mut notes = notes_of_a_full_disk(&data);
+        // As release 0.5 named it.
+        notes.push(segments_in(data.folder.path()).join("000000000000.short"));
+        space.tidy_on(|_| Some(FILLING), 0);
+        log.record(&generations[9..]).unwrap();
+        drop(log);
+
+        notes.iter().for_each(|it| fs::write(it, []).unwrap());
+        run_on_a_full_disk(&data, 101..111);
+        let held = data.read();
+        assert!((10..10 + later).all(|it| held.log.contains(&it)), "{later}: {held:?}");
+        assert!(!held.log.contains(&101) && held.flaws == 0, "{later}: {held:?}");
+    }
+}
+
+#[test]
+fn restarts_on_a_full_disk_take_no_more_of_it() {
+    let mut data = Data::new();
+    data.record(Source::File, 4);
+    let kept = data.log_files();
+    for run in 1..5 {
+        run_on_a_full_disk(&data, 10 * run..10 * run + 8);
+        let files = data.log_files();
+        assert!(files.starts_with(&kept) && files.len() == kept.len() + SHORT_LOG_SEGMENTS);
     }
 }
