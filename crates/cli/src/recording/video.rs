@@ -26,7 +26,8 @@ pub fn read(
     choice: Choice,
     visit: impl FnMut(Slice) -> Result<()>,
 ) -> Result<Account> {
-    let mut reader = VideoReader { visit, take: None, segments: None, omissions: Vec::new() };
+    let mut reader =
+        VideoReader { visit, take: None, last_read: None, segments: None, omissions: Vec::new() };
     let mut notes = folder_reader::read(folder, choice, |slice| reader.push(slice))?;
     reader.end_take()?;
     let mut short_takes = Vec::new();
@@ -48,6 +49,8 @@ struct VideoReader<V> {
     visit: V,
     /// The take that is being read, and when it began.
     take: Option<(Take, Instant)>,
+    /// Of the last slice. It differs if a later run has gone on with the same HLS segments.
+    last_read: Option<Take>,
     segments: Option<RecordingReader>,
     omissions: Vec<((Take, Instant), Omission)>,
 }
@@ -55,7 +58,9 @@ struct VideoReader<V> {
 impl<V: FnMut(Slice) -> Result<()>> VideoReader<V> {
     fn push(&mut self, mut slice: Slice) -> Result<()> {
         let Slice { take, part, omissions, .. } = &mut slice;
-        if self.take.is_none_or(|(last, _)| last != *take) {
+        if self.last_read.replace(*take) != Some(*take)
+            && !self.segments.as_mut().is_some_and(|it| it.resume(&part.bytes))
+        {
             self.end_take()?;
             self.segments = is_object_stream(&part.bytes).then(RecordingReader::default);
         }
@@ -63,7 +68,7 @@ impl<V: FnMut(Slice) -> Result<()>> VideoReader<V> {
         self.omissions.extend(omissions.drain(..).map(|it| (dated, it)));
         let Some(segments) = &mut self.segments else { return (self.visit)(slice) };
         let parts = segments.push(part.came, &part.bytes, part.keyframe);
-        parts.into_iter().try_for_each(|part| (self.visit)(Slice::new(*take, part)))
+        parts.into_iter().try_for_each(|part| (self.visit)(Slice::new(dated.0, part)))
     }
 
     fn end_take(&mut self) -> Result<()> {

@@ -35,7 +35,8 @@ pub struct Object {
     pub duration: Duration,
     /// At most [`Self::MAX_BYTES`].
     pub bytes: Vec<u8>,
-    /// The digest and the bytes of its initialisation section, if it has one. Only an export needs them.
+    /// The id and the bytes of its initialisation section, if it has one. Only an export needs them.
+    /// The bytes are empty if they could not be had, and a later object may then bring them.
     pub init: Option<([u8; 8], Vec<u8>)>,
 }
 

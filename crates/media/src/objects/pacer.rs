@@ -49,7 +49,10 @@ struct Track {
     queue: VecDeque<Object>,
     /// How many bytes of the first have been sent.
     sent: usize,
-    /// The digest of the initialisation section that was last sent, and how much has been begun since.
+    /// One that had begun when it was given up, and how many of its bytes have been sent.
+    /// The recording needs the rest, which takes the time that catching up would.
+    overdue: Option<(Object, usize)>,
+    /// The id of the initialisation section that was last sent, and how much has been begun since.
     last_init: Option<([u8; 8], Duration)>,
 }
 
@@ -75,7 +78,9 @@ impl Pacer {
         }
         let track = self.tracks.entry(track).or_default();
         while track.backlog() > MAX_BACKLOG {
-            track.pop();
+            let sent = track.sent;
+            let given_up = track.pop().filter(|_| sent > 0);
+            track.overdue = track.overdue.take().or(given_up.zip(Some(sent)));
         }
         object.duration = object.duration.max(MIN_DURATION);
         track.queue.push_back(object);
@@ -83,7 +88,7 @@ impl Pacer {
 
     /// Whether everything pushed has been given out.
     pub fn is_empty(&self) -> bool {
-        self.tracks.values().all(|track| track.queue.is_empty())
+        self.tracks.values().all(|track| track.queue.is_empty() && track.overdue.is_none())
     }
 
     /// What has come due since the last call. Call it several times for each generation.
@@ -133,15 +138,27 @@ impl Track {
         self.queue.iter().map(|object| object.duration).sum::<Duration>().saturating_sub(sent)
     }
 
-    fn pop(&mut self) {
-        self.queue.pop_front();
+    fn pop(&mut self) -> Option<Object> {
         self.sent = 0;
+        self.queue.pop_front()
+    }
+
+    fn take_overdue(&mut self, step: Duration) -> Option<Vec<u8>> {
+        let (object, sent) = self.overdue.take()?;
+        let speed = if self.queue.is_empty() { 1.0 } else { CATCH_UP_SPEED - 1.0 };
+        let share = speed * step.div_duration_f64(object.duration);
+        let unsent = object.bytes.len() - sent;
+        let len = unsent.min((share * object.bytes.len() as f64).ceil() as usize);
+        let piece = object.piece(sent, len);
+        self.overdue = (len < unsent).then_some((object, sent + len));
+        Some(piece)
     }
 
     /// The pieces that are due in one `step`.
     fn take(&mut self, step: Duration) -> Vec<u8> {
-        let speed = if self.queue.len() > 1 { CATCH_UP_SPEED } else { 1.0 };
-        let (mut seconds, mut pieces) = (speed * step.as_secs_f64(), Vec::new());
+        let overdue = self.take_overdue(step);
+        let speed = if self.queue.len() > 1 && overdue.is_none() { CATCH_UP_SPEED } else { 1.0 };
+        let (mut seconds, mut pieces) = (speed * step.as_secs_f64(), overdue.unwrap_or_default());
         while let Some(object) = self.queue.front().filter(|_| seconds > 0.0) {
             let bytes_per_s = object.bytes.len() as f64 / object.duration.as_secs_f64();
             let unsent = object.bytes.len() - self.sent;
@@ -153,7 +170,8 @@ impl Track {
                     HEADING,
                     &[digest, if since.is_some() { &[] } else { init }],
                 ));
-                self.last_init = Some((*digest, since.unwrap_or_default().1 + object.duration));
+                self.last_init = Some((*digest, since.unwrap_or_default().1 + object.duration))
+                    .filter(|_| !init.is_empty());
             }
             pieces.extend(object.piece(self.sent, len));
             if len < unsent {

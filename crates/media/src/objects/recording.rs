@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use swarmcast_proto::Instant;
 
-use super::reader::ObjectReader;
+use super::reader::{ObjectReader, WholeObject};
 use super::segment::Segment;
 use crate::frame::{Elementary, millis};
 use crate::ledger::Ledger;
@@ -43,9 +43,23 @@ enum Reader {
 }
 
 impl RecordingReader {
+    /// Whether the run that has this first `keyframe` goes on where ours stopped, and so should be
+    /// pushed here. An origin that starts again fetches the playlist's newest segment again.
+    pub fn resume(&mut self, keyframe: &[u8]) -> bool {
+        self.objects.resume(keyframe)
+    }
+
     /// Takes the next generation. After a gap, that must be a keyframe.
     pub fn push(&mut self, came: Instant, bytes: &[u8], keyframe: bool) -> Vec<Part> {
-        for mut object in self.objects.push(bytes, keyframe) {
+        let objects = self.objects.push(came, bytes, keyframe);
+        self.hold(objects);
+        let videos = self.held.iter().filter(|it| it.kind == Kind::Video).count();
+        let is_known = videos >= PROBE_SEGMENTS || self.held.len() >= 4 * PROBE_SEGMENTS;
+        if is_known { self.read_held() } else { Vec::new() }
+    }
+
+    fn hold(&mut self, objects: Vec<WholeObject>) {
+        for mut object in objects {
             let mut packets = object.bytes.chunks(ts::PACKET_BYTES);
             if object.init.is_empty() && packets.all(|it| it[0] == ts::SYNC) {
                 match ts::program_tables(&object.bytes) {
@@ -53,21 +67,20 @@ impl RecordingReader {
                     None => object.init.clone_from(&self.tables),
                 }
             }
-            match Segment::of(came, object) {
+            match Segment::of(object) {
                 Ok(segment) => self.held.push(segment),
                 Err(why) => *self.left_out.entry(why).or_default() += 1,
             }
         }
-        let videos = self.held.iter().filter(|it| it.kind == Kind::Video).count();
-        let is_known = videos >= PROBE_SEGMENTS || self.held.len() >= 4 * PROBE_SEGMENTS;
-        if is_known { self.read_held() } else { Vec::new() }
     }
 
     /// The run has ended: returns what was still held, and all that was left out.
     pub fn finish(mut self) -> (Vec<Part>, Vec<Omission>) {
+        let (objects, unfinished) = self.objects.finish();
+        self.hold(objects);
         let mut parts = self.read_held();
         parts.extend(self.end_reader());
-        self.left_out.insert("only a part of each was recorded", self.objects.unfinished());
+        self.left_out.insert("only a part of each was recorded", unfinished);
         let counts = self.left_out.into_iter().filter(|&(_, count)| count > 0);
         self.omissions.extend(counts.map(|(why, count)| Omission {
             what: format!("{count} of the HLS input's segments"),

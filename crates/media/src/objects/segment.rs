@@ -22,8 +22,8 @@ pub(super) struct Segment {
 
 impl Segment {
     /// Or else why it cannot be read.
-    pub fn of(came: Instant, object: WholeObject) -> Result<Self, &'static str> {
-        let bytes = [object.init, object.bytes].concat();
+    pub fn of(WholeObject { came, init, bytes }: WholeObject) -> Result<Self, &'static str> {
+        let bytes = [init, bytes].concat();
         let map = bytes.starts_with(&[ts::SYNC]).then(|| ts::program_map(&bytes)).flatten();
         let (kind, can_be_packaged) = if let Some(map) = map {
             let (kind, wanted) = match map.lists_video() {

@@ -1,5 +1,6 @@
 //! The video of a run that followed an HLS playlist.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::*;
@@ -42,14 +43,29 @@ fn packed_sound() -> Vec<Object> {
 }
 
 fn exported(tracks: &[Vec<Object>]) -> ([usize; 2], Vec<String>) {
+    exported_runs(&[sent(tracks, 0..120)])
+}
+
+/// What an origin sends in these `ticks` of 50 ms. It begins with the newest segment.
+fn sent(tracks: &[Vec<Object>], ticks: Range<usize>) -> Vec<Part> {
     let variant = Variant { bandwidth: 0, tracks: (0..tracks.len()).collect() };
-    let (mut pacer, mut reader) = (Pacer::new(vec![variant], at_ms(0)), RecordingReader::default());
-    let mut parts = Vec::new();
-    for tick in 0..120 {
-        for (number, track) in tracks.iter().enumerate().filter(|_| tick % 20 == 0) {
-            track.get(tick / 20).into_iter().for_each(|it| pacer.push(number, it.clone()));
+    let mut pacer = Pacer::new(vec![variant], at_ms(50 * ticks.start as i64));
+    let (period, mut parts) = (tracks[0][0].duration.as_millis() as usize / 50, Vec::new());
+    for tick in ticks.clone() {
+        let is_due = tick % period == 0 || tick == ticks.start;
+        for (number, track) in tracks.iter().enumerate().filter(|_| is_due) {
+            track.get(tick / period).into_iter().for_each(|it| pacer.push(number, it.clone()));
         }
-        for sent in pacer.poll(at_ms(50 * tick as i64)) {
+        parts.extend(pacer.poll(at_ms(50 * tick as i64)));
+    }
+    parts
+}
+
+fn exported_runs(runs: &[Vec<Part>]) -> ([usize; 2], Vec<String>) {
+    let (mut reader, mut parts) = (RecordingReader::default(), Vec::new());
+    for (number, run) in runs.iter().enumerate() {
+        assert_eq!(reader.resume(run[0].bytes.chunks(1_500).next().unwrap()), number > 0);
+        for sent in run {
             for (nth, bytes) in sent.bytes.chunks(1_000).enumerate() {
                 parts.extend(reader.push(sent.came, bytes, sent.keyframe && nth == 0));
             }
@@ -69,6 +85,39 @@ fn every_frame_is_found_in_either_container_with_the_sound_in_it_or_apart() {
             assert_eq!(exported(&tracks), ([100, 188], vec![]));
         }
     }
+}
+
+#[test]
+fn a_segment_that_is_fetched_again_after_a_restart_counts_once() {
+    let silent = in_mp4(Encoder { has_sound: false, ..ENCODER });
+    for tracks in [vec![in_ts(ENCODER)], vec![silent, packed_sound()]] {
+        let stalled = Vec::from_iter(tracks.iter().map(|it| it[..2].to_vec()));
+        let runs = [sent(&stalled, 0..60), sent(&stalled, 20..25), sent(&tracks, 20..120)];
+        assert_eq!(exported_runs(&runs), ([100, 188], vec![]));
+    }
+}
+
+#[test]
+fn a_segment_that_is_played_again_counts_each_time() {
+    let track = vec![in_ts(ENCODER).remove(0); 3];
+    assert_eq!(exported(&[track]).0[0], 75);
+}
+
+#[test]
+fn a_restart_within_a_long_segment_loses_none_of_it() {
+    let lengthen = |it| Object { duration: Duration::from_secs(6), ..it };
+    let tracks = [Vec::from_iter(in_ts(ENCODER).into_iter().map(lengthen))];
+    for tick in [130, 180, 230] {
+        let runs = [sent(&tracks, 0..tick), sent(&tracks, tick + 6..700)];
+        assert_eq!(exported_runs(&runs), ([100, 188], vec![]), "{tick}");
+    }
+}
+
+#[test]
+fn an_initialisation_section_that_comes_late_serves_the_segments_before_it() {
+    let mut track = in_mp4(ENCODER);
+    track[..2].iter_mut().for_each(|it| it.init.as_mut().unwrap().1.clear());
+    assert_eq!(exported(&[track]), ([100, 188], vec![]));
 }
 
 #[test]

@@ -75,8 +75,8 @@ pub struct Track {
     grew: Instant,
     /// Whether the last entry was slow or failed. It stands until the next has been tried.
     media_problem: Option<Problem>,
-    /// The last initialisation section that was fetched.
-    init: Option<(Map, Vec<u8>)>,
+    /// The last initialisation section, its id, and its bytes, which are empty until they can be had.
+    init: Option<(Map, [u8; 8], Vec<u8>)>,
 }
 
 impl Track {
@@ -176,38 +176,49 @@ impl Track {
         let timeout = (2 * duration).max(MIN_MEDIA_TIMEOUT);
         let limit = self.allowance.available(began, target);
         let get = || self.upstream.media(&entry.url, entry.range.as_ref(), limit, timeout);
-        // A cache may have the playlist a moment before the media, or have closed our connection.
-        let bytes = get().or_else(|error| match error {
-            FetchError::Status(_) | FetchError::Connection(_) => {
-                thread::sleep(MAX_POLL_INTERVAL.min(duration / POLLS_PER_ENTRY));
-                get()
-            }
-            other => Err(other),
-        });
-        let bytes = bytes.map_err(|error| match error {
+        let bytes = with_retry(get, duration).map_err(|error| match error {
             FetchError::TooLarge => Problem::Oversized,
             other => Problem::Media(other),
         })?;
         self.allowance.spend(bytes.len());
         let is_slow = seconds_since(began) > duration.as_secs_f64();
-        let init = self.init_of(entry).map(|it| (digest_of(&it), it));
-        self.send(Event::Object(Object { name, digest: digest_of(&bytes), duration, bytes, init }));
+        let digest = digest_of(&bytes);
+        let init = self.init_of(entry, digest);
+        self.send(Event::Object(Object { name, digest, duration, bytes, init }));
         if is_slow { Err(Problem::Slow) } else { Ok(()) }
     }
 
     /// Players fetch their own, so the entry is sent even if this cannot be had.
-    fn init_of(&mut self, entry: &Entry) -> Option<Vec<u8>> {
+    /// A section's id is the `digest` of the first entry that has it, which is known in any case.
+    fn init_of(&mut self, entry: &Entry, digest: [u8; 8]) -> Option<([u8; 8], Vec<u8>)> {
         let map @ (url, range) = entry.map.as_ref()?;
-        if entry.follows_break || self.init.as_ref().is_none_or(|(last, _)| last != map) {
-            let bytes = self.upstream.media(url, range.as_ref(), MAX_INIT_BYTES, MIN_MEDIA_TIMEOUT);
-            self.init = bytes.ok().map(|it| (map.clone(), it));
+        self.init.take_if(|(last, ..)| entry.follows_break || last != map);
+        let (_, id, bytes) = self.init.get_or_insert_with(|| (map.clone(), digest, Vec::new()));
+        if bytes.is_empty() {
+            let get =
+                || self.upstream.media(url, range.as_ref(), MAX_INIT_BYTES, MIN_MEDIA_TIMEOUT);
+            *bytes = with_retry(get, entry.duration).unwrap_or_default();
         }
-        self.init.clone().map(|(_, bytes)| bytes)
+        Some((*id, bytes.clone()))
     }
 
     fn send(&self, event: Event) -> bool {
         self.events.send((self.number, event)).is_ok()
     }
+}
+
+/// A cache may have the playlist a moment before the media, or have closed our connection.
+fn with_retry(
+    get: impl Fn() -> Result<Vec<u8>, FetchError>,
+    duration: Duration,
+) -> Result<Vec<u8>, FetchError> {
+    get().or_else(|error| match error {
+        FetchError::Status(_) | FetchError::Connection(_) => {
+            thread::sleep(MAX_POLL_INTERVAL.min(duration / POLLS_PER_ENTRY));
+            get()
+        }
+        other => Err(other),
+    })
 }
 
 fn digest_of(bytes: &[u8]) -> [u8; 8] {
