@@ -1,6 +1,7 @@
 //! The origin's disk fills, or holds up the saving of its input.
 
 use std::fs;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use crate::recording::record;
@@ -14,7 +15,7 @@ const FLAGS: &str = "--listen 127.0.0.1:0 --cap 12Mbit";
 fn on_small_disk(test: impl FnOnce(&Rig)) {
     Internet::run(0, |_| {
         let rig = Rig::new();
-        let script = "ip link set lo up && mkdir data && mount -n -t tmpfs -o size=32m none data";
+        let script = "ip link set lo up && mkdir data && mount -n -t tmpfs -o size=32m,nr_inodes=1000 none data";
         Process::spawn(Command::new("sh").args(["-c", script]).current_dir(rig.path("")))
             .succeeds();
         test(&rig);
@@ -71,6 +72,18 @@ fn the_log_is_not_trimmed_where_the_saved_input_has_been_damaged() {
 
 #[test]
 fn a_disk_that_another_program_fills_stops_the_recording_and_not_the_broadcast() {
+    outlasts(|filler| assert!(fs::write(filler.join("large"), vec![1; 40 << 20]).is_err()));
+}
+
+#[test]
+fn so_does_one_whose_inodes_it_uses_up() {
+    outlasts(|filler| {
+        assert!((0..1_000).any(|it| fs::write(filler.join(it.to_string()), []).is_err()))
+    });
+}
+
+/// Another program has a folder to `fill`, until that is deleted.
+fn outlasts(fill: impl FnOnce(&Path)) {
     on_small_disk(|rig| {
         let mut origin = rig.origin(FLAGS);
         let encoder = Encoder::start(&mut origin);
@@ -78,12 +91,13 @@ fn a_disk_that_another_program_fills_stops_the_recording_and_not_the_broadcast()
         origin.wait_to_say("Warning (disk_filling)");
         let saved = rig.output_of("export data --raw");
 
-        assert!(fs::write(rig.path("data/filler"), vec![1; 40 << 20]).is_err());
+        fs::create_dir(rig.path("data/filler")).unwrap();
+        fill(&rig.path("data/filler"));
         origin.wait_to_say("Warning (not_recording)");
         // More than the room that the origin had put by.
         watch_on(&viewers, 80);
         assert_eq!(stops_reported(rig), [1, 1]);
-        fs::remove_file(rig.path("data/filler")).unwrap();
+        fs::remove_dir_all(rig.path("data/filler")).unwrap();
         origin.wait_to_say("The warning not_recording has passed");
         let tape = encoder.finish();
         origin.succeeds();

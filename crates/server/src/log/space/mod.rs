@@ -11,6 +11,7 @@ mod listing;
 mod neighbours;
 mod recording;
 mod short_log;
+mod spare_inodes;
 #[cfg(test)]
 mod tests;
 
@@ -26,11 +27,14 @@ use self::listing::{SHORT_LOG_SEGMENTS, bytes_in};
 use self::neighbours::Neighbours;
 use self::recording::{Recording, Sweep};
 use self::short_log::ShortLog;
+use self::spare_inodes::SpareInodes;
 use super::disk::Disk;
 use super::segments::LARGEST_SEGMENT_BYTES;
 
 /// Room to finish one segment, and for a short log after it.
 const RESERVED_SEGMENTS: u64 = SHORT_LOG_SEGMENTS as u64 + 2;
+/// With this many inodes free, a disk is at its floor.
+const FLOOR_INODES: u64 = 64;
 
 const TRIMMING: &str = "The disk is nearly full, so the log of what was sent is being trimmed \
     where the saved input has the same video.";
@@ -38,7 +42,7 @@ const TRIMMING_OTHERS: &str = "The disk is full, so the logs of matches that are
     trimmed where their saved input has the same video. That shortens their replays.";
 const RETAINING: &str = "The recording has reached --retain, so its oldest video is being deleted.";
 
-/// The size and free space of a disk, in bytes.
+/// The size and free space of a disk, in bytes. One that is short of inodes counts as short of space.
 #[derive(Clone, Copy)]
 pub struct Capacity {
     pub total: u64,
@@ -51,6 +55,15 @@ impl Capacity {
         let space = rustix::fs::statvfs(data)?;
         let [total, free] =
             [space.f_blocks, space.f_bavail].map(|it| it.saturating_mul(space.f_frsize));
+        let lacks_inodes = || {
+            space.f_files > 0
+                && tempfile::tempfile_in(data)
+                    .is_err_and(|it| it.kind() == io::ErrorKind::StorageFull)
+        };
+        // One that has no limit on inodes may say that none is free.
+        let inodes = if space.f_favail > 0 || lacks_inodes() { space.f_favail } else { u64::MAX };
+        let inode_bytes = Self { total, free }.floor() / FLOOR_INODES;
+        let free = free.min(inodes.saturating_mul(inode_bytes));
         Ok((total > 0).then_some(Self { total, free }))
     }
 
@@ -79,6 +92,7 @@ pub struct Space {
     has_run_out: bool,
     /// A file with no name, which is let go if another program fills the disk.
     reserve: Option<File>,
+    spare_inodes: SpareInodes,
     has_had_reserve: bool,
     /// No reserve is taken until something has been written.
     defers_reserve: bool,
@@ -112,6 +126,7 @@ impl Space {
             segment_bytes: share.min(LARGEST_SEGMENT_BYTES),
             has_run_out: false,
             reserve: None,
+            spare_inodes: SpareInodes::new(data),
             has_had_reserve: false,
             defers_reserve: false,
             neighbours: None,
@@ -178,7 +193,7 @@ impl Space {
     /// The log has found no room at all. Returns whether it may now have some, which the input's
     /// writer may have made while the log waited for its turn here.
     pub fn make_room(&mut self) -> bool {
-        let had_reserve = self.reserve.take().is_some();
+        let had_reserve = self.reserve.take().is_some() | self.spare_inodes.release();
         let _ = Capacity::of(&self.data).ok().flatten().map(|it| self.keep_room(it));
         std::mem::take(&mut self.has_deleted) || had_reserve
     }
@@ -248,6 +263,9 @@ impl Space {
             self.has_had_reserve = true;
             let file = self.reserve.insert(tempfile::tempfile_in(self.recording.log.path())?);
             rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, reserve_bytes)?;
+        }
+        if has_room && !self.defers_reserve {
+            self.spare_inodes.hold()?;
         }
         Ok(())
     }

@@ -16,7 +16,9 @@ use tempfile::TempDir;
 use super::*;
 use crate::log::disk::Folder;
 use crate::log::input::{self, InputFinding, replay_input};
-use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay, segments_in};
+use crate::log::{
+    DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay, segments_in,
+};
 use crate::samples::key;
 
 const PICTURE_BYTES: usize = 100 * 188;
