@@ -307,6 +307,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn two_encoders_are_joined_with_no_loss_though_one_clock_is_a_minute_slow() {
+        let mut first = take(0, 0..40, 60_000, |it| it);
+        first[39].changeover = Some(Changeover::Unsure);
+        let joined = join(first, take(1, 35..100, 0, |it| it + 100));
+        let lost = (0..100).filter(|&nth| joined.iter().all(|it| it.id.nth != nth)).count();
+        assert!(lost <= 23, "{lost}");
+        assert_eq!(lost, 0, "known issue: it keeps only 15 s of both");
+    }
+
+    #[test]
     fn a_long_replay_does_not_line_up_folders_that_have_no_time_in_common() {
         let mut folders = [take(0, 0..15, 0, |it| it), take(1, 15..30, 0, |it| it + 100)];
         for group in folders.iter_mut().flatten() {

@@ -86,6 +86,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn a_ladders_logged_run_is_not_repeated_beside_its_saved_input() {
+        let mut logged = groups(0, Take::Sent(Epoch::default()), 5..10, 1_000);
+        logged.iter_mut().flat_map(|it| &mut it.logged_picture).for_each(|it| it[0] = 255);
+        let saved = Take::Saved { session: 0, gaps: 0, is_carried: false };
+        let mut folders = [logged, groups(1, saved, 0..30, 1_000)];
+        keep_once(&mut folders);
+        let [first, second] = folders;
+        let joined = join(first, second);
+        assert_eq!(joined.iter().filter(|it| it.is_saved()).count(), 30);
+        assert_eq!(joined.len(), 30, "known issue: they have no keyframe in common");
+    }
+
+    #[test]
     fn a_logged_run_adds_only_what_the_other_origin_did_not_save() {
         for (logged, late_s) in [(0..30, 0), (5..20, 2), (9..16, -2)] {
             assert_eq!(joined(logged, 1_000 + late_s), Vec::from_iter(0..30));

@@ -299,7 +299,9 @@ impl Streams {
         if has_changed || must_save || has_new_site {
             self.show_names(&catalogue);
         }
-        tcp::reserve_descriptors(self.descriptors());
+        // Connections that are open when a stream starts stay so.
+        let open = self.all.values().filter(|it| it.running.is_some()).count();
+        tcp::reserve_descriptors(self.descriptors(), open * RUNNING_DESCRIPTORS);
         if must_save || clock::now() - self.saved >= SAVE_INTERVAL {
             self.save_summaries();
         }

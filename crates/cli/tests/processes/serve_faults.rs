@@ -447,3 +447,29 @@ fn neither_more_streams_nor_idle_connections_take_the_descriptors_that_logs_need
         assert!(open as u64 <= LIMIT - 50, "{open} are open");
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn idle_connections_leave_the_descriptors_that_idle_streams_will_need() {
+    use std::net::TcpStream;
+    use std::time::Duration;
+
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    const LIMIT: u64 = 700;
+    let rig = Rig::new();
+    let server = Served::start(&rig, "data", "");
+    let child = &server.process.child;
+    let limit = Rlimit { current: Some(LIMIT), maximum: Some(LIMIT) };
+    prlimit(Some(Pid::from_child(child)), Resource::Nofile, limit).unwrap();
+    for nth in 0..20 {
+        assert_eq!(server.call("PUT", &format!("/api/streams/m{nth}"), "{}").0, 201);
+    }
+    let address = server.address.trim_start_matches("http://").parse().unwrap();
+    let mut idle = Vec::new();
+    for _ in 0..550 {
+        idle.extend(TcpStream::connect_timeout(&address, Duration::from_millis(20)));
+        let open = fs::read_dir(format!("/proc/{}/fd", child.id())).unwrap().count();
+        assert!(open as u64 <= LIMIT - 220, "{open} are open");
+    }
+}

@@ -43,10 +43,12 @@ pub fn affordable_connections(wanted: usize) -> usize {
     raise_limit(wanted + RESERVED_DESCRIPTORS).saturating_sub(RESERVED_DESCRIPTORS).max(1)
 }
 
-/// From now on, connections leave `count` more descriptors alone. That replaces any earlier count.
+/// From now on, connections leave `count` more descriptors alone, or as many as may `soon` be needed,
+/// within half of the hard limit. That replaces any earlier count.
 #[cfg(unix)]
-pub fn reserve_descriptors(count: usize) {
-    let reserved = RESERVED_DESCRIPTORS + count;
+pub fn reserve_descriptors(count: usize, soon: usize) {
+    let reserved =
+        (RESERVED_DESCRIPTORS + soon).min(most_reserved()).max(RESERVED_DESCRIPTORS + count);
     let allowed = raise_limit(WANTED.load(Relaxed).max(reserved) + reserved);
     // With no connection at all, nobody could even call the API.
     ROOM.store(allowed.saturating_sub(reserved).max(allowed / 8), Relaxed);
@@ -55,8 +57,13 @@ pub fn reserve_descriptors(count: usize) {
 /// Whether to reserve so many would leave half of the hard limit for connections.
 #[cfg(unix)]
 pub fn can_reserve_descriptors(count: usize) -> bool {
+    RESERVED_DESCRIPTORS + count <= most_reserved()
+}
+
+#[cfg(unix)]
+fn most_reserved() -> usize {
     let most = getrlimit(Resource::Nofile).maximum;
-    most.is_none_or(|most| (RESERVED_DESCRIPTORS + count) as u64 <= most / 2)
+    most.and_then(|it| usize::try_from(it / 2).ok()).unwrap_or(usize::MAX)
 }
 
 /// The most connections that leave the reserved descriptors alone.

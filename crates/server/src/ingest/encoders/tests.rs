@@ -322,3 +322,29 @@ fn relieve_a_late_encoder(joins_at: i64, stall_ms: i64) {
     assert_eq!(BTreeSet::from_iter(times).len(), 4_000, "{joins_at}");
     assert!(is_hung_up_on);
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn viewers_skip_little_at_a_change_to_a_level_encoder_that_nothing_lines_up() {
+    let case = Case::drawn(Fault::Leaves).find(|it| it.backup == Backup::Unlike).unwrap();
+    let joint = Case { delays_ms: [0; 2], ..case }.takes()[1].joint.unwrap();
+    let skip = joint.live_from(UNKNOWN_FEED_LAG) - joint.aired_until;
+    assert!(skip <= TimeDelta::secs(8));
+    assert!(skip <= TimeDelta::secs(2), "known issue: they skip the most that its delay may be");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn what_a_prompt_encoder_delivers_after_a_stall_is_recorded_if_its_successor_lacks_it() {
+    let case = Case::drawn(Fault::Stalls).next().unwrap();
+    // The second one starts 2 s into the first's stall.
+    let case = Case { fault_ms: 20_000, delays_ms: [0; 2], phases: [0, 11 * GROUP], ..case };
+    let numbers = |take: Take| {
+        let times = take.pictures(&case).into_iter();
+        times.map(move |it| (it.ticks() - ticks(take.encoder, 0)) / (FRAME_MS * 90))
+    };
+    let recorded = BTreeSet::from_iter(case.takes().into_iter().flat_map(numbers));
+    let lost = (0..20 * GROUP).filter(|it| !recorded.contains(it)).count() as i64;
+    assert!(lost <= GROUP + 2, "{lost}");
+    assert_eq!(lost, 0, "known issue: only the one on air is recorded");
+}
