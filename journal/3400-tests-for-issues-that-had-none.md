@@ -19,6 +19,27 @@ The new scenarios are in `audit/cases/swarm/audiences`, so that the sets of `mak
 
 Issue 2521 is the very swarm that issue 83 has as its test, so it names that too.
 
+## On real programs
+
+The machine's load was 125 to 200 on 32 cores. `starving.py` stops and wakes programs by turns, so that a case starves only its own.
+
+| Issue | The fault | With it | The control |
+|---|---|---|---|
+| 2513 | The core comes 35 s after the first picture, and so after the opening's 30 s have run out. One run. | 19 generations skipped | None at 2, 8 or 15 s |
+| 1292 | Twenty apps run for a tenth of the time, for 12 s of a busy scene. Two runs. | 80% played, and 3 s behind a minute later | 100%, and 0.7 s |
+| 2508 | A server runs for 15% of the time, beside a flood and an input at 100 times real time. Two runs. | The swarm skipped 38 and 59 generations. | With no bad matches, none |
+
+In the last, **the viewer with no peers was then queued, and still was 30 s after the server had all its time back.** That is new, and is not traced.
+
+## Still with no test
+
+| Issue | Why |
+|---|---|
+| 1340 | Three storms with a twentieth or a hundredth of the rate proved nothing, since their links could not keep up. A small one needs 1,000 more descriptors than its share, for the sockets that stay open. |
+| 1253 | In `make first-picture` at 5% loss the median visit's longest still was about 1 s, against 0.34 s with no loss. But a visit had no picture at all, so we set no floor by that run. |
+| 1642, 2502 | They need large simulations, which we did not run to their end. |
+| 48, 89, 2511 | No run gave a verdict. |
+
 ## Figures of speed
 
 Issues 1081, 1341, 1402 and 1524 are now in [the limits](../docs/limits.md#speed), and were not measured again. That a standby takes viewers for newcomers is more than speed, and has gone from 1081 to 2501.
