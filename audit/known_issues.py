@@ -66,6 +66,8 @@ def disagreements(marks, marked):
     floored = {floor["test"] for floor in FLOORS}
     scenarios = {test for test in listed if test.endswith(".toml") and file_of(test, marked)}
     floored |= {test for test in scenarios if floors.of_scenario(CASES / test)}
+    unfailing = {test for test in scenarios if any(least <= 0 for least in floors.of_scenario(CASES / test).values())}
+    yield from (f"{test} has a floor of 0, which nothing can fall through" for test in sorted(unfailing))
     yield from (f"{test} needs a floor" for test in sorted((SOMETIMES | scenarios) - floored))
     yield from (f"{test} has a floor, but is not listed" for test in sorted(floored - listed))
     for test, path, assertions in marks:
