@@ -15,4 +15,4 @@ Comparing the sound's loudness failed. It would be cheaper, but two codings of w
 
 **Tests.** Those in `ingest/likeness.rs`, and `holding_loop_lines_a_backup_up_wrongly.py`.
 
-**Cost.** A change between unlike encoders after a failure waits for ffmpeg. If that takes over 3 s, viewers skip 8 s.
+**Cost.** A change between unlike encoders after a failure waits for ffmpeg. If that takes over 3 s, viewers skip 8 s. On an overloaded machine, one change took 2.2 s, and of five at once all skipped.
