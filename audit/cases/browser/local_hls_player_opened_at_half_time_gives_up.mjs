@@ -1,5 +1,5 @@
-// hls.js is opened on the HLS of `watch` 80 s before a break ends. There is no fresh segment to list, so its request is
-// held. It gives up after a minute, and never shows the second half. The control is ffmpeg, which waits. P41, P108.
+// hls.js is opened on the HLS of `watch` 80 s before a break ends. There is no fresh segment to list, so its request was
+// held. It gave up after a minute, and never showed the second half. The control is ffmpeg, which waits. P41, P108.
 import { PLAYERS, localHls } from "./hls_rig.mjs";
 import { FPS, Origin, clip, finish, framesOf, sleep } from "./rig.mjs";
 

@@ -287,6 +287,18 @@ impl Segmenter {
         Some(text + if self.ended { "#EXT-X-ENDLIST\n" } else { "" })
     }
 
+    /// A playlist with no video, which the segment with the number `next` can follow.
+    pub fn placeholder_before(&self, next: u64) -> String {
+        let before = self.done.iter().rfind(|it| it.number < next);
+        let (number, breaks) =
+            (next.saturating_sub(1), before.map_or(self.first_breaks, |it| it.breaks));
+        format!(
+            "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{number}\n\
+             #EXT-X-DISCONTINUITY-SEQUENCE:{breaks}\n#EXT-X-GAP\n#EXTINF:1.000,\nhls/{number}.ts\n",
+            self.target().as_secs(),
+        )
+    }
+
     /// The segment with this number, while it is kept.
     pub fn segment(&self, number: u64) -> Option<Arc<[u8]>> {
         self.done.iter().find(|it| it.number == number).map(|it| it.bytes.clone())

@@ -19,6 +19,8 @@ const LEAST_ABSENCE: TimeDelta = TimeDelta::secs(8);
 const TARGETS_BEHIND: i64 = 4;
 /// A poll that just misses a segment would cost a player a whole interval, so it waits this long.
 const RELOAD_PATIENCE: TimeDelta = TimeDelta::millis(1_000);
+/// hls.js waits 20 s for its first playlist. Shaka, which cannot begin on a placeholder, asks again after 10 s.
+const FIRST_PATIENCE: TimeDelta = TimeDelta::secs(15);
 const MAX_PLAYERS: usize = 256;
 
 /// A host and a hash of the `User-Agent`. HTTP tells players apart no better.
@@ -53,6 +55,8 @@ struct Player {
 pub struct HlsFeed {
     segments: Segmenter,
     players: BTreeMap<PlayerId, Player>,
+    /// Those that have had only placeholders, and when they last asked.
+    waiting: BTreeMap<PlayerId, Instant>,
     /// When any player last asked for something, even in vain.
     heard: Option<Instant>,
     last_video: Option<Instant>,
@@ -66,7 +70,7 @@ pub struct HlsFeed {
 
 impl HlsFeed {
     pub fn new(segments: Segmenter) -> Self {
-        Self { segments, ..Self::default() }
+        Self { first_fresh: segments.next_number(), segments, ..Self::default() }
     }
 
     pub fn push(&mut self, now: Instant, generation: &Generation, deadline: Instant) {
@@ -102,6 +106,7 @@ impl HlsFeed {
     fn advance(&mut self, now: Instant) {
         let absence = self.absence();
         self.players.retain(|_, player| now - player.heard <= absence);
+        self.waiting.retain(|_, &mut heard| now - heard <= absence);
         if self.last_video.is_none_or(|at| now - at <= STALL) {
             return;
         }
@@ -144,6 +149,19 @@ impl HlsFeed {
                 .insert(poll.player, Player { heard: now, first, unfetched: first, listed });
         }
         Some(playlist)
+    }
+
+    /// For a newcomer that has no [`Self::playlist`] yet, and would give up if it were held much longer.
+    pub fn placeholder(&mut self, now: Instant, poll: Poll) -> Option<String> {
+        let has_had_one = self.waiting.get_mut(&poll.player).map(|heard| *heard = now).is_some();
+        let patience = if has_had_one { poll.patience } else { FIRST_PATIENCE };
+        if self.players.contains_key(&poll.player) || now - poll.began <= patience {
+            return None;
+        }
+        if self.waiting.len() < MAX_PLAYERS {
+            self.waiting.insert(poll.player, now);
+        }
+        Some(self.segments.placeholder_before(self.first_fresh))
     }
 
     /// One that is too old goes only to a player that was told of it and has yet to get that far.
@@ -208,18 +226,22 @@ mod tests {
             }
         }
 
-        /// The segments listed, unless the request is held for a minute.
-        fn poll(&mut self, player: u64) -> Option<Vec<u64>> {
+        fn request(&self, player: u64) -> Poll {
             let (player, began, patience) = (id(player), self.now, TimeDelta::secs(5));
             let listed = self.feed.listed(player, None);
-            let poll = Poll {
+            Poll {
                 player,
                 variant: None,
                 began,
                 listed,
                 patience,
                 counts_segments: player == id(CHROMIUM),
-            };
+            }
+        }
+
+        /// The segments listed, unless the request is held for a minute.
+        fn poll(&mut self, player: u64) -> Option<Vec<u64>> {
+            let poll = self.request(player);
             let text = (0..240).find_map(|_| {
                 self.now += STEP;
                 self.feed.playlist(self.now, poll)
@@ -279,6 +301,22 @@ mod tests {
         let mut rig = Rig::new();
         rig.now += TimeDelta::secs(10);
         assert_eq!(rig.poll(1), None);
+    }
+
+    #[test]
+    fn a_newcomer_that_would_give_up_gets_placeholders_and_then_only_fresh_video() {
+        let mut rig = Rig::new();
+        rig.now += TimeDelta::secs(10);
+        for held in [16, 6, 6].map(TimeDelta::secs) {
+            let poll = rig.request(1);
+            assert_eq!(rig.feed.placeholder(rig.now, poll), None);
+            rig.now += held;
+            assert_eq!(rig.feed.playlist(rig.now, poll), None);
+            let text = rig.feed.placeholder(rig.now, poll).unwrap();
+            assert!(text.ends_with("#EXT-X-GAP\n#EXTINF:1.000,\nhls/9.ts\n") && !rig.gets(1, 9));
+        }
+        rig.play(4);
+        assert_eq!(rig.poll(1), Some((10..13).collect()));
     }
 
     #[test]

@@ -71,7 +71,12 @@ impl Audience {
     }
 
     fn playlist(&mut self, now: Instant, request: &Request, poll: Poll) -> Option<String> {
-        let segments = self.feed(request).playlist(now, poll)?;
+        let feed = self.feed(request);
+        let is_script = request.user_agent.is_browser && !poll.counts_segments;
+        let segments = match feed.playlist(now, poll) {
+            None if is_script => feed.placeholder(now, poll)?,
+            segments => segments?,
+        };
         if poll.variant.is_none() {
             let must_be_single =
                 self.gave_single.is_some_and(|at| now - at < PLAYLIST_PATIENCE * 2);
