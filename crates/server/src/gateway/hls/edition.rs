@@ -60,6 +60,11 @@ impl Edition {
         Self { id, since: self.since.max(oldest.date), ..*self }
     }
 
+    /// Stands for all who get the same playlists as one who `joined` under the edition with that id.
+    pub fn class_of(&self, joined: u64) -> u64 {
+        if [self.id, self.jump].contains(&joined) { joined } else { 0 }
+    }
+
     /// The media sequence number of the segment that has `piece`.
     pub fn number(&self, piece: &Piece, target: usize) -> u64 {
         piece.numbers[target] + self.shifts[target]

@@ -445,9 +445,8 @@ impl Hls {
             return Ok(None);
         }
         let (track, target, joined) = match file {
-            // All that are not this one get the same.
             File::Playlist { track, target, edition, .. } => {
-                (track, target, if edition == index.edition.id { edition } else { 0 })
+                (track, target, index.edition.class_of(edition))
             }
             File::Master { left_out } => {
                 return Ok(master::write(index, left_out).map(Playlist::new));

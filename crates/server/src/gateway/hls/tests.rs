@@ -374,6 +374,19 @@ fn a_past_that_is_listed_again_reaches_newcomers_and_changes_nothing_for_the_oth
 }
 
 #[test]
+fn a_past_that_is_listed_again_brings_no_placeholders_to_one_who_joined_after_the_jump() {
+    let window = Duration::from_secs(3_600);
+    let [mut lost, mut index] = [(); 2].map(|()| Index { window, ..Index::default() });
+    Run::new(1, 0, 0).send(&mut lost, &[20; 11]);
+    index.has_players = true;
+    Run::new(2, 0, 30).send(&mut index, &[20; 3]);
+    let joined = index.edition_to_join();
+    let before = media_of_edition(&index, 0, 0, joined);
+    backfill::prepend(&mut index, lost.timelines, Duration::from_secs(1_800_000_036));
+    assert_eq!(media_of_edition(&index, 0, 0, index.edition.class_of(joined)), before);
+}
+
+#[test]
 fn a_file_has_one_spelling() {
     for name in ["master-3.m3u8", "a0_1-10.m3u8", "m0-2-665.m3u8", "m7-1-55.ts", "s0_0-2-55.vtt"] {
         assert_eq!(name.parse::<File>().unwrap().to_string(), name);
