@@ -10,7 +10,7 @@ use crate::frame::{Elementary, millis};
 use crate::ledger::Ledger;
 use crate::mp4::Kind;
 use crate::packager::Packager;
-use crate::{Container, Omission, Part, SavedReader, TsHandling, ts};
+use crate::{Container, Omission, Part, SavedReader, TsHandling, aac, ts};
 
 /// Sound that has a playlist of its own has begun by the time that the video has this many segments or parts.
 const PROBE_SEGMENTS: usize = 8;
@@ -30,6 +30,8 @@ pub struct RecordingReader {
     reader: Option<Reader>,
     /// MPEG-TS's last tables, which a partial segment need not repeat.
     tables: Vec<u8>,
+    /// Of the last segment that had it among its pictures.
+    muxed_sound: Option<aac::Config>,
     has_keyframe: bool,
     /// How many segments, for each reason.
     left_out: BTreeMap<&'static str, u64>,
@@ -99,6 +101,14 @@ impl RecordingReader {
         }
         let leading = held.iter().map(|it| it.kind).min();
         for segment in held {
+            // Other sound needs another initialisation section, from this segment's first picture on.
+            if !matches!(self.reader, Some(Reader::Separate(_)))
+                && segment.kind == Kind::Video
+                && let Some(sound) = segment.sound_in_ts()
+                && self.muxed_sound.replace(sound.clone()).is_some_and(|last| last != sound)
+            {
+                parts.extend(self.end_reader());
+            }
             let muxed = || Reader::Muxed(Box::new(SavedReader::new(TsHandling::Package)), vec![]);
             let read = match self.reader.get_or_insert_with(muxed) {
                 Reader::Separate(both) if segment.can_be_packaged => Ok(both.push(&segment)),

@@ -44,6 +44,20 @@ impl Segment {
         Ok(Self { came, bytes, kind, can_be_packaged })
     }
 
+    /// The settings of its first AAC, if it is MPEG-TS. They come only with that, after its keyframe.
+    pub fn sound_in_ts(&self) -> Option<aac::Config> {
+        let mut demuxer = ts::Demuxer::default();
+        let bytes = Some(&self.bytes).filter(|it| it[0] == ts::SYNC)?;
+        bytes.chunks(64 * ts::PACKET_BYTES).find_map(|packets| {
+            let mut items = Vec::new();
+            demuxer.push(self.came, packets, &mut items);
+            items.into_iter().find_map(|it| match it {
+                Elementary::AudioConfig(0, config) => Some(config),
+                _ => None,
+            })
+        })
+    }
+
     /// Those of its own kind. The `demuxer` has had the earlier segments of its track.
     pub fn frames(&self, demuxer: &mut ts::Demuxer) -> Vec<Elementary> {
         let mut frames = Vec::new();

@@ -130,3 +130,29 @@ fn segments_that_cannot_be_read_are_counted() {
         assert!(pictures == 75 && said[0].starts_with("1 of") && said[0].contains(why), "{said:?}");
     }
 }
+
+#[test]
+fn other_sound_has_its_own_initialisation_section_from_its_segments_first_picture() {
+    let mut track = in_ts(ENCODER);
+    let header = aac::Config::parse(AAC_RECORD).unwrap().adts(&[7; 100]).unwrap();
+    let advert = &mut track[1].bytes;
+    for at in 0..advert.len() {
+        // The next lower sample rate.
+        if advert[at..].starts_with(&header[..3]) {
+            advert[at + 2] += 4;
+        }
+    }
+    let (mut reader, mut parts) = (RecordingReader::default(), Vec::new());
+    for it in sent(&[track], 0..120) {
+        parts.extend(reader.push(it.came, &it.bytes, it.keyframe));
+    }
+    parts.extend(reader.finish().0);
+    let mut exporter = crate::Exporter::new(crate::Format::Mp4);
+    let mut written =
+        Vec::from_iter(parts.iter().flat_map(|it| exporter.push_bytes(&it.bytes, it.keyframe)));
+    written.extend(exporter.finish());
+    let pictures = written.chunk_by(|_, next| next.begins_file.is_none()).map(|file| {
+        samples(&Vec::from_iter(file.iter().flat_map(|it| it.bytes.clone())), Kind::Video).len()
+    });
+    assert_eq!(Vec::from_iter(pictures), [25, 25, 50]);
+}
