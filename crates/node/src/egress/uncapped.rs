@@ -67,3 +67,31 @@ impl Upkeep {
         self.0.try_take(now, bytes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::TimeDelta;
+
+    use super::*;
+    use crate::egress::Class;
+
+    /// Of 50 newcomers, how many are sent a handshake's flight while so many `prefixes` draw all the answers that they can.
+    fn greeted_beside(prefixes: u8) -> usize {
+        let from = |prefix| Account::new(Class::Channel, ([64, 0, prefix, 1], 1).into());
+        let (mut budget, mut greeted) = (UncappedBudget::new(Instant::ZERO), 0);
+        for ms in 1..=50_000 {
+            let now = Instant::ZERO + TimeDelta::millis(ms);
+            (0..prefixes).for_each(|it| _ = budget.admit(now, from(it), 92));
+            let newcomer = from(200 + (ms / 1_000) as u8);
+            greeted += usize::from(ms % 1_000 == 0 && budget.admit(now, newcomer, 1_200));
+        }
+        greeted
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn many_prefixes_cannot_keep_new_links_from_an_app() {
+        assert!(greeted_beside(1) >= 40);
+        assert!(greeted_beside(200) == 50, "known issue");
+    }
+}

@@ -396,6 +396,20 @@ fn false_offers_by_way_of_many_prefixes_leave_a_place_for_a_real_tab() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn a_neighbour_cannot_pose_as_tabs_of_many_prefixes() {
+    const NEIGHBOUR: u8 = 99;
+    let mut node = node_that_has_written_to(&[NEIGHBOUR]);
+    let mut is_answered = |&prefix: &u8| {
+        let (_, offer) = call(host(NODE), NEIGHBOUR, &[]);
+        let offer = passed_on(tab_address(&[prefix; 16], host(prefix).ip()), &offer);
+        reaches(&provoke(&mut node, NEIGHBOUR, &offer), NEIGHBOUR)
+    };
+    assert!(is_answered(&NEIGHBOUR));
+    assert!((100..106).filter(is_answered).count() == 0, "known issue: each has a prefix's share");
+}
+
+#[test]
 fn what_would_break_the_cap_is_dropped_whatever_the_node_beneath_allows() {
     let (cap, began) = (Rate::kbps(1_000), clock::now());
     let mut node = WebRtc::new(FakeSocket::default(), 8, Some(cap)).unwrap();
