@@ -151,7 +151,11 @@ impl FeedHistory {
     /// before our latest. So a feed that is only delayed, by any constant time, is never behind.
     pub fn partner_behind(&self) -> Option<Instant> {
         let (_, durable) = self.partner?;
-        let due_by = self.last_input - self.bearable_lag();
+        // A slow disk publishes in steps, so unless it has stopped, it is judged as of its last. See journal 3256.
+        let has_stopped = self.last_input - self.partner_advanced >= self.params.max_lag;
+        let judged =
+            if has_stopped { self.last_input } else { self.last_input.min(self.partner_advanced) };
+        let due_by = judged - self.bearable_lag();
         let old_enough = self.samples.partition_point(|it| it.time <= due_by);
         let due = self.samples.get(old_enough.checked_sub(1)?)?;
         let frame_rate = self.frame_rate();
