@@ -21,6 +21,8 @@ Now new leases above the lowest stop at 80% of the budget.
 A place that moves from a lost tracker is counted there and at its new one, for 30 s. Adding those to the pool made the shares' sum exceed the budget,
 and rests on a tracker's word for where a place came from. It was dropped.
 
+A standby also counts a lost tracker's unused share against its own half, though the other origin gave that. We tried crediting it back. A newcomer still waited 33 s, on an edge that was 12% used, so that was dropped too.
+
 ## What is left
 
 - The survivor has only about 60% of the budget, since [it cannot tell that it is alone](529-two-faults-in-the-keeping-of-places.md). That cannot carry everyone when the uploaders crash.

@@ -9,3 +9,5 @@
 **Not done.** The origin also refers a newcomer back to the tracker that it has just left. We kept that, since the tracker's swarm has the room.
 
 **Test.** `a_newcomer_whose_tracker_stalls_once_it_has_given_peers_has_the_time_from_those`.
+
+**Left.** In the next two runs of `ailing`, on an overloaded machine, the waits were 3.5, 4.2 and 20.1 s, and then 14.7, 14.0 and 23.9 s. They had been 11.8, 13.9 and 12.7. The slow ones were queued, or took over 5 s to get any peers.

@@ -21,6 +21,7 @@ mod places;
 mod relays;
 mod renditions;
 mod rig;
+mod server_losses;
 mod successors;
 mod tickets;
 mod time;

@@ -315,3 +315,18 @@ fn a_viewer_with_no_peers_plays_all_that_came_before_a_break() {
         swarm.assert_all_play();
     }
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn viewers_with_no_peers_do_not_wait_beside_a_cap_that_is_half_idle() {
+    let mut swarm = Swarm::playing(0);
+    for _ in 0..8 {
+        swarm.join_with_no_peers();
+        swarm.run(TimeDelta::secs(4));
+    }
+    swarm.run(TimeDelta::secs(30));
+    let playing = swarm.audience.iter().filter(|&&it| swarm.is_playing(it)).count();
+    let used = swarm.newest().manifest().bitrate.scaled(playing as f64).ratio(CAP);
+    assert!(playing >= 2, "{playing} play");
+    assert!(used > 0.5, "known issue: {playing} of 8 play, on {used:.2} of the cap");
+}

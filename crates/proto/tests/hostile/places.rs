@@ -16,7 +16,7 @@ fn was_turned_away(swarm: &Swarm, viewer: SocketAddr, since: Instant) -> bool {
     later.any(|(_, it)| matches!(it, Event::State(State::Queued { .. } | State::Refused(_))))
 }
 
-fn longest_still(swarm: &Swarm, viewer: SocketAddr, since: Instant) -> TimeDelta {
+pub fn longest_still(swarm: &Swarm, viewer: SocketAddr, since: Instant) -> TimeDelta {
     let plays = swarm.hosts[&viewer].played().map(|(at, _)| at).filter(|&at| at > since);
     let times = Vec::from_iter([since].into_iter().chain(plays).chain([swarm.now]));
     times.windows(2).map(|it| it[1] - it[0]).max().unwrap()

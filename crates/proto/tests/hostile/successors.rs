@@ -140,3 +140,20 @@ fn a_run_that_the_standby_gave_up_unwatched_is_nobodys_successor() {
     }
     assert_all_follow(&swarm, ORIGIN);
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_viewer_on_the_edge_plays_on_through_a_reboot_without_calling_anyone() {
+    let mut swarm = Swarm::playing(1);
+    let viewer = join_the_edge(&mut swarm, &[ORIGIN]);
+    silence(&mut swarm, viewer);
+    let wall_clock = WALL_CLOCK + swarm.now.as_micros() as u64 / 1_000_000;
+    swarm.start_origin(ORIGIN, Some(swarm.newest().id().epoch), wall_clock);
+    swarm.origin().0.role.set_edge_budget(BUDGET);
+    swarm.run(TimeDelta::secs(7));
+    let has_played_on = swarm.is_playing(viewer);
+    swarm.meddler = None;
+    swarm.run(TimeDelta::secs(8));
+    swarm.assert_all_play();
+    assert!(has_played_on, "known issue: it had to call a tracker first");
+}

@@ -56,7 +56,7 @@ fn gather(swarm: &mut Swarm, viewers: usize) {
     swarm.gather(0);
 }
 
-fn tracker(swarm: &Swarm, at: SocketAddr) -> &SeparateTracker {
+pub fn tracker(swarm: &Swarm, at: SocketAddr) -> &SeparateTracker {
     let Program::Tracker(node) = &swarm.hosts[&at].program else { panic!("no tracker") };
     node.role()
 }

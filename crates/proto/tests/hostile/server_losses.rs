@@ -1,0 +1,125 @@
+//! What the loss of a server, or of two, costs viewers.
+
+use swarmcast_proto::*;
+
+use crate::failover::{active, pair_with};
+use crate::places::longest_still;
+use crate::rig::*;
+use crate::trackers::{
+    EDGE_BUDGET, TRACKER_CAP, cut, full_edge, good_key, join_the_edge, secs, servers, tracker,
+};
+
+/// A pair, two trackers, and four viewers on an edge that has room for fifteen. The origins' own ports serve nobody.
+fn edge_with_room() -> Swarm {
+    let mut params = Params::DEFAULT;
+    params.ledger.least_join_share = 1.0;
+    let mut swarm = servers(2, |it| {
+        it.params = Some(Box::leak(Box::new(params)));
+        it.has_standby = true;
+    });
+    for origin in [ORIGIN, STANDBY] {
+        swarm.origin_at(origin).0.role.set_edge_budget(Some(EDGE_BUDGET.scaled(2.0)));
+    }
+    swarm.run(secs(12));
+    for _ in 0..4 {
+        join_the_edge(&mut swarm);
+        swarm.run(TimeDelta::millis(2_300));
+    }
+    swarm.run(secs(40));
+    swarm.assert_all_play();
+    swarm
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_newcomer_gets_on_an_idle_edge_after_a_tracker_and_the_origin_have_died() {
+    let mut swarm = edge_with_room();
+    swarm.hosts.remove(&swarm.trackers[0]);
+    swarm.run(secs(1));
+    swarm.hosts.remove(&ORIGIN);
+    let (holders, since) = (swarm.audience.clone(), swarm.now);
+    join_the_edge(&mut swarm);
+    swarm.run(secs(45));
+    swarm.assert_all_play();
+    assert!(holders.iter().all(|&it| longest_still(&swarm, it, since) < secs(3)));
+    let wait = longest_still(&swarm, swarm.audience[holders.len()], since);
+    assert!(wait < secs(10), "known issue: it waited for {wait:?}");
+}
+
+#[test]
+fn viewers_do_not_wait_for_what_they_gave_up_in_an_outage_of_the_edge() {
+    for outage_ms in [7_400, 9_000] {
+        let mut swarm = edge_with_room();
+        let (since, outage) = (swarm.now, TimeDelta::millis(outage_ms));
+        swarm.meddler = Some(Box::new(|it| Vec::from_iter((!it.bytes.is_empty()).then_some(it))));
+        swarm.run_with(outage, |swarm| {
+            let is_stalled = swarm.now - since < secs(4);
+            [ORIGIN, STANDBY]
+                .into_iter()
+                .for_each(|at| swarm.origin_at(at).1.camera_off = is_stalled);
+        });
+        swarm.meddler = None;
+        swarm.run(secs(15));
+        let still =
+            swarm.audience.iter().map(|&it| longest_still(&swarm, it, since)).max().unwrap();
+        assert!(still < outage + secs(2), "{still:?} for {outage:?}");
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn an_origin_that_restarts_with_its_only_tracker_in_reach_does_not_grant_anothers_leases_again() {
+    let mut swarm = full_edge(2, false);
+    let [full, spare] = swarm.trackers[..] else { unreachable!() };
+    let viewers = swarm.audience.clone();
+    cut(&mut swarm, move |from, to| {
+        (from, to) == (full, ORIGIN) || (viewers.contains(&from) && to != full)
+    });
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK + 30);
+    swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
+    swarm.run_tracker(spare, TRACKER_CAP, good_key());
+    swarm.run(secs(6));
+    let share = tracker(&swarm, spare).edge_share(swarm.now).ratio(EDGE_BUDGET);
+    assert!(share <= 1.0, "{share}");
+    assert!(share < 0.25, "known issue: it has {share} of a budget that is in use");
+}
+
+#[test]
+fn an_origin_whose_syncs_take_700_ms_keeps_its_place_when_a_write_needs_two() {
+    let mut swarm = pair_with(3, |_| {});
+    let sync = TimeDelta::millis(700);
+    for (syncs, span) in [(1, secs(10)), (2, sync), (1, secs(10))] {
+        swarm.origin().1.slow_sync = Some(sync * syncs);
+        swarm.run(span);
+    }
+    assert_eq!(active(&swarm), [ORIGIN]);
+    swarm.assert_undisturbed();
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_takeover_in_a_busy_scene_loses_no_more_than_any_other() {
+    let mut swarm = pair_with(0, |_| {});
+    for _ in 0..8 {
+        let viewer = swarm.join();
+        swarm.viewer(viewer).set_max_upload(Some(Rate::kbps(2_000)));
+        swarm.run(secs(1));
+    }
+    swarm.run(secs(20));
+    let since = swarm.now;
+    swarm.run_with(secs(7), |swarm| {
+        let now = swarm.now;
+        if now.as_micros() % FRAME.as_micros() == 0 {
+            let packet = [&now.as_micros().to_be_bytes()[..], &[0; 180]].concat();
+            for at in [ORIGIN, STANDBY] {
+                swarm.origin_at(at).0.role.ingest_frames(now, 0, now, &packet.repeat(26), false, 0);
+            }
+        }
+    });
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(secs(15));
+    swarm.assert_all_play();
+    let lost = swarm.audience.iter().map(|&it| swarm.lost_since(it, since)).min().unwrap();
+    assert!(lost < secs(4), "{lost:?}");
+    assert!(lost < KEYFRAME_INTERVAL * 2, "known issue: everyone has lost {lost:?}");
+}
