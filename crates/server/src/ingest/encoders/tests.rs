@@ -297,7 +297,7 @@ fn relieve_a_late_encoder(joins_at: i64, stall_ms: i64) {
     let case = Case::drawn(Fault::Hangs).next().unwrap();
     let mut switcher = Switcher::default();
     switcher.limits.only_recorded = Some(TimeDelta::millis(6_400));
-    let [late, prompt] = [(); 2].map(|()| switcher.connect(at(0), false));
+    let [late, prompt] = [0, joins_at].map(|it| switcher.connect(at(it * FRAME_MS), false));
     assert_eq!([late, prompt].map(|it| switcher.begin(at(0), it)), [Some(true), Some(false)]);
     // Its link carries half of its rate.
     let mut reads = Vec::from_iter((0..2_000).map(|it| (2 * it * FRAME_MS, late, it)));
