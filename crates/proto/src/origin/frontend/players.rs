@@ -129,6 +129,12 @@ impl Players {
         let key = (request.address, request.session);
         let known = self.all.get(&key).and_then(|it| it.ticket);
         let ticket = authorizer.check_player(now, request.address, request.ticket.as_ref(), known);
+        // Its folder has that ticket in it, so it will never be let on again.
+        if matches!(ticket, Some(Err(Denial::Expired)))
+            && let Some(player) = self.all.remove(&key)
+        {
+            player.leave(now, edge);
+        }
         let ticket = ticket.ok_or(PlayerRefusal::Busy)?.map_err(PlayerRefusal::Ticket)?;
         let ladder = edge.live_renditions(now);
         let mut player = match self.all.remove(&key) {
@@ -411,5 +417,38 @@ mod bill_tests {
     #[test]
     fn a_player_whose_fetches_the_edge_reports_is_not_billed_by_its_lease_too() {
         assert_eq!(seconds_billed(&[5, 15, 25, 35], true), 0.0);
+    }
+}
+
+#[cfg(test)]
+mod ticket_tests {
+    use super::*;
+    use crate::Claims;
+    use crate::auth::{CredentialIssuer, CredentialVerifier, TicketPolicy};
+    use crate::fixtures::*;
+    use crate::params::EdgeParams;
+
+    #[test]
+    fn a_player_is_not_counted_once_it_has_been_told_that_its_ticket_has_expired() {
+        let mut edge = EdgeServer::new(&EdgeParams::DEFAULT, &key(), MAX_DELAY, at(0));
+        let verifier = CredentialVerifier { stream: key().stream(), wall_clock: (0, at(0)) };
+        let mut authorizer = TrackerAuthorizer::new(verifier, true, at(0));
+        let policy = TicketPolicy { required: true, ..Default::default() };
+        authorizer.issuer = Some(CredentialIssuer::new(key(), policy));
+        let claims = Claims { expires_s: 10, subject: None, relay: false };
+        let request = PlayerRequest {
+            address: address(1).ip(),
+            session: 1,
+            stage: PlayerStage::Admitted(0),
+            server: Server::Origin,
+            is_tallied: false,
+            rendition: Some(0),
+            ticket: Some(Ticket::mint(&claims, &key().stream(), &key()).unwrap()),
+        };
+        let mut players = Players::default();
+        let outcomes = [9_000, 10_000].map(|ms| {
+            (players.admit(at(ms), &request, &mut authorizer, &mut edge).err(), players.count())
+        });
+        assert_eq!(outcomes, [(None, 1), (Some(PlayerRefusal::Ticket(Denial::Expired)), 0)]);
     }
 }
