@@ -188,3 +188,15 @@ pub(super) struct FrontendFigures {
     pub awaiting_leases: u32,
     pub hls_players: u32,
 }
+
+/// An HLS player's address and session.
+pub(super) type PlayerId = (std::net::IpAddr, u64);
+
+/// An HLS player cannot carry the proof of its place, so frontends pass that to each other.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(super) enum PlayerMove {
+    /// It was let in elsewhere, and has come to the sender.
+    Came(PlayerId),
+    /// The answer of a frontend where it had this place.
+    Held(PlayerId, #[serde(with = "crate::as_wire")] crate::wire::Place),
+}

@@ -254,6 +254,9 @@ impl SeparateTracker {
         for place in self.frontend.take_claimed_places() {
             self.send_to_followed(&ToOrigin::PlaceClaimed(place));
         }
+        for news in self.frontend.take_player_moves() {
+            self.send_to_followed(&ToOrigin::PlayerMove(news));
+        }
         self.plan_seeding(now, renditions);
         let payer = self.followed.filter(|_| !self.is_cut_off);
         let heard = payer.map_or(now, |it| self.origins[it].last_word.0);
@@ -402,6 +405,7 @@ impl SeparateTracker {
             }
             ToTracker::Time(time) => self.frontend.tell_time(&time, net),
             ToTracker::PlaceClaimed(place) => self.frontend.on_place_claimed(now, place),
+            ToTracker::PlayerMove(news) => self.frontend.on_player_move(now, news),
             ToTracker::Orders(_) | ToTracker::TermsPart { .. } => {}
         }
     }

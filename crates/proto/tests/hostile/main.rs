@@ -12,6 +12,7 @@ mod failover_sources;
 mod fault_sequences;
 mod floods;
 mod forgeries;
+mod hls_players;
 mod late_feeds;
 mod memory;
 mod neighbours;

@@ -2,7 +2,7 @@
 
 use super::EdgeServer;
 use crate::edge::Usage;
-use crate::edge::leases::Holder;
+use crate::edge::leases::{Holder, Occupancy};
 use crate::wire::{Place, Server};
 use crate::{Instant, Rate};
 
@@ -28,9 +28,17 @@ impl EdgeServer {
         self.leases[server as usize].refund(usage);
     }
 
-    /// Keeps the lease that `holder` has just been granted on the edge off the bill.
-    pub fn leave_unbilled(&mut self, now: Instant, holder: Holder) {
-        self.leases[Server::Edge as usize].stop_billing(now, holder, Usage::default());
+    /// Bills the lease that `holder` has on the edge for no more than it has `drawn` so far.
+    pub fn stop_billing(&mut self, now: Instant, holder: Holder, drawn: Usage) {
+        self.leases[Server::Edge as usize].stop_billing(now, holder, drawn);
+    }
+
+    /// Whose lease is running on this `place` on the edge.
+    pub fn holder_of(&self, place: u64) -> Option<Holder> {
+        match self.leases[Server::Edge as usize].occupancy(place) {
+            Occupancy::Held(holder) => Some(holder),
+            _ => None,
+        }
     }
 
     /// Whether separate trackers share the budget.

@@ -10,8 +10,8 @@ use super::key::TrackerKey;
 use crate::auth::KeeperGroup;
 use crate::edge::{CurrentPlaceKeys, EdgeShare, LeaseUse, Published};
 use crate::origin::exchange::{
-    FrontendFigures, FrontendSettings, FrontendShare, LeaseAsked, StreamStatus, SwarmReport,
-    TimeBatch,
+    FrontendFigures, FrontendSettings, FrontendShare, LeaseAsked, PlayerMove, StreamStatus,
+    SwarmReport, TimeBatch,
 };
 use crate::tracker::OriginOffer;
 use crate::wire::{Delegation, SignedTime};
@@ -65,6 +65,8 @@ pub(in crate::origin) enum ToOrigin {
     },
     /// The holder of the place of this seniority has come to us.
     PlaceClaimed(u64),
+    /// For the origin's own frontend, and every other tracker.
+    PlayerMove(PlayerMove),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,6 +97,7 @@ pub(in crate::origin) enum ToTracker {
     Time(#[serde(with = "crate::as_wire")] SignedTime),
     /// The holder of the place of this seniority has gone to another tracker.
     PlaceClaimed(u64),
+    PlayerMove(PlayerMove),
 }
 
 /// How a tracker stands.

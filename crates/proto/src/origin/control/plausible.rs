@@ -65,6 +65,7 @@ pub(super) fn is_plausible(message: &ToOrigin) -> bool {
         | ToOrigin::Invited(..)
         | ToOrigin::Claimed(_)
         | ToOrigin::PlaceClaimed(_)
+        | ToOrigin::PlayerMove(_)
         | ToOrigin::Verdict(_)
         | ToOrigin::StaleEpoch(_) => true,
     }

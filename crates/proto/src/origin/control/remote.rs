@@ -191,6 +191,7 @@ impl Remote {
             }
             ToOrigin::LeaseAsked(_)
             | ToOrigin::PlaceClaimed(_)
+            | ToOrigin::PlayerMove(_)
             | ToOrigin::StaleEpoch(_)
             | ToOrigin::Time(_) => {
                 return Some(message);

@@ -21,7 +21,9 @@ use crate::edge::{
     EdgeShare, FETCH_TIMEOUT, GRANTORS, LeaseUse, PlaceKeys, Published, Usage, longest_under,
 };
 use crate::origin::config::OriginConfig;
-use crate::origin::exchange::{FrontendSettings, FrontendShare, SeedOffer, SeedPlan, StreamStatus};
+use crate::origin::exchange::{
+    FrontendSettings, FrontendShare, PlayerMove, SeedOffer, SeedPlan, StreamStatus,
+};
 use crate::tracker::Reliance;
 use crate::wire::{ListedTracker, ServerName, SignedTime, TrackerHello, TrackerList};
 use crate::{ConnectionId, Epoch, Instant, IssuerKey, Net, Params, Rate, Sample, TimeDelta};
@@ -263,8 +265,17 @@ impl Trackers {
     /// Tells all others that the holder of a `place` has come to the tracker `at` a connection, or else to the origin.
     pub fn on_place_claimed(&mut self, now: Instant, place: u64, at: Option<ConnectionId>) {
         self.place_moved = now;
-        for remote in self.all.iter_mut().filter(|it| it.conn != at) {
-            remote.outgoing.push(&ToTracker::PlaceClaimed(place));
+        self.tell_others(&ToTracker::PlaceClaimed(place), at);
+    }
+
+    /// The same for `news` of an HLS player.
+    pub fn on_player_move(&mut self, news: PlayerMove, at: Option<ConnectionId>) {
+        self.tell_others(&ToTracker::PlayerMove(news), at);
+    }
+
+    fn tell_others(&mut self, message: &ToTracker, sender: Option<ConnectionId>) {
+        for remote in self.all.iter_mut().filter(|it| it.conn != sender) {
+            remote.outgoing.push(message);
         }
     }
 
@@ -343,6 +354,13 @@ impl Trackers {
         lane_shares::fractions([is_alone].into_iter().chain(open).map(f64::from))
     }
 
+    /// Takes the edge's `whole` budget. Only a fall in that revokes places: one stream's part falls whenever
+    /// another's rises, but not below what is in use. See journal 3452.
+    pub fn follow_edge_budget(&mut self, now: Instant, whole: Rate) {
+        let lowered = if whole < self.edge_budget.0 { now } else { self.edge_budget.1 };
+        self.edge_budget = (whole, lowered);
+    }
+
     /// The cap now leaves only this much `room` for all leases on the origin's port. Returns the
     /// part of the origin's own frontend, which has granted `own`.
     pub fn on_cap_lowered(&mut self, room: Rate, own: LeaseUse) -> Rate {
@@ -368,10 +386,8 @@ impl Trackers {
         has_partner: bool,
     ) -> (EdgeShare, FrontendShare) {
         let pool = self.edge_pool.update(now, (budget, parted), &mut self.all);
-        let lowered = if budget < self.edge_budget.0 { now } else { self.edge_budget.1 };
-        self.edge_budget = (budget, lowered);
         self.longest_lease = self.longest_lease.max(longest_under(budget, &self.params.edge));
-        let is_lowered = now - lowered < SHARE_LIFE;
+        let is_lowered = now - self.edge_budget.1 < SHARE_LIFE;
         let for_places =
             budget.scaled(if is_lowered { self.params.edge.no_path_share } else { 1.0 });
 

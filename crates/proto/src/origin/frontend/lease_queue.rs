@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use super::players::{PlayerRequest, PlayerStage, SILENCE};
 use crate::edge::Purpose;
 use crate::wire::EdgeDecision;
 use crate::{Instant, TimeDelta};
@@ -28,6 +29,16 @@ impl LeaseQueue {
         if is_refused && self.0.len() < MOST_VIEWERS {
             let patience = (PATIENCE.0 + (now - before) * 2).min(PATIENCE.1);
             self.0.insert(viewer, (now, now + patience));
+        }
+    }
+
+    /// The same for an HLS player. A newcomer has a new session at each try, so those at one address count as one.
+    pub fn note_player(&mut self, now: Instant, request: &PlayerRequest, is_refused: bool) {
+        let port = if request.stage == PlayerStage::Joining { 0 } else { request.session as u16 };
+        let player = SocketAddr::new(request.address, port);
+        self.0.remove(&player);
+        if is_refused && self.0.len() < MOST_VIEWERS {
+            self.0.insert(player, (now, now + SILENCE));
         }
     }
 

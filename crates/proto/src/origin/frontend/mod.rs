@@ -15,8 +15,8 @@ use self::time_requests::TimeRequests;
 use super::config::{OriginConfig, WhenFull};
 use super::exchange::{
     Audience, FrontendDemand, FrontendFigures, FrontendSettings, FrontendShare, LeaseAsked,
-    LeaseStatus, PartnerStatus, SeedOffer, SeedPlan, StreamStatus, SwarmAudience, SwarmDemand,
-    TimeBatch,
+    LeaseStatus, PartnerStatus, PlayerMove, SeedOffer, SeedPlan, StreamStatus, SwarmAudience,
+    SwarmDemand, TimeBatch,
 };
 use crate::auth::{CredentialIssuer, KeeperGroup, TicketChecker};
 use crate::edge::{
@@ -148,7 +148,17 @@ impl Frontend {
 
     /// The holder of `place` has gone to another tracker.
     pub fn on_place_claimed(&mut self, now: Instant, place: u64) {
+        self.players.on_place_claimed(now, place, &mut self.edge);
         self.edge.on_place_claimed(now, place);
+    }
+
+    /// What all other frontends are to be told, by [`Self::on_player_move`].
+    pub fn take_player_moves(&mut self) -> Vec<PlayerMove> {
+        std::mem::take(&mut self.players.moves)
+    }
+
+    pub fn on_player_move(&mut self, now: Instant, news: PlayerMove) {
+        self.players.on_move(now, news, &mut self.edge);
     }
 
     /// At a separate tracker, says which origin its invitations are to.
@@ -177,7 +187,12 @@ impl Frontend {
         self.edge.lease_use(now)
     }
 
-    /// The edge's whole budget, and this origin's part if the other cannot be heard.
+    /// That of all streams together.
+    pub fn whole_edge_budget(&self) -> Rate {
+        self.edge.budget.unwrap_or_default()
+    }
+
+    /// This stream's part of the edge's budget, and this origin's part of that if the other cannot be heard.
     pub fn edge_budget(&self, now: Instant) -> (Rate, Option<Rate>) {
         (self.edge.own_part().unwrap_or_default(), self.edge.parted_budget(now))
     }
@@ -326,7 +341,9 @@ impl Frontend {
         now: Instant,
         request: &PlayerRequest,
     ) -> Result<PlayerGrant, PlayerRefusal> {
-        self.players.admit(now, request, &mut self.tracker.authorizer, &mut self.edge)
+        let answer = self.players.admit(now, request, &mut self.tracker.authorizer, &mut self.edge);
+        self.lease_queue.note_player(now, request, matches!(answer, Err(PlayerRefusal::Full(_))));
+        answer
     }
 
     pub fn authorizer(&mut self) -> &mut crate::auth::TrackerAuthorizer {

@@ -5,16 +5,18 @@ use std::net::{IpAddr, SocketAddr};
 
 use crate::auth::{CheckedTicket, TrackerAuthorizer};
 use crate::edge::{EdgeServer, LiveRendition, Usage};
+use crate::origin::exchange::{PlayerId, PlayerMove};
 use crate::wire::{Denial, EdgeDecision, EdgeRequest, Place, Purpose, Server};
 use crate::{Instant, Rate, Ticket, TimeDelta};
 
 /// A cache may repeat an answer for this long, so a player is heard from about this often.
 const ANSWER_LIFE: TimeDelta = TimeDelta::secs(10);
 /// A player that has asked for nothing for this long has gone.
-const SILENCE: TimeDelta = TimeDelta::secs(25);
+pub(super) const SILENCE: TimeDelta = TimeDelta::secs(25);
 /// The same for one that has had only the master playlist.
 const FIRST_SILENCE: TimeDelta = TimeDelta::secs(8);
-/// One that comes from another server and finds no room goes on for this long, in which that server's loss is noticed.
+/// One that comes from another server and finds no room goes on for this long, in which that server
+/// hands over its place, or is found to be lost.
 const GRACE: TimeDelta = TimeDelta::secs(4);
 const SWEEP: TimeDelta = TimeDelta::secs(1);
 /// A player asks for a playlist and a segment about every two seconds.
@@ -93,11 +95,14 @@ struct Player {
     /// When its lease is to be renewed, and when it ends.
     term: (Instant, Instant),
     ticket: Option<CheckedTicket>,
+    /// When it first asked here, and when it last did.
+    came: Instant,
     seen: Instant,
     has_played: bool,
-    /// It was let in elsewhere or earlier, and has had no lease here yet.
+    /// It was let in elsewhere or earlier, and its place is not known here.
     is_returning: bool,
-    /// It has been refused that first lease, and may go on without until then.
+    /// It has no lease here, and may go on without until then. That is [`Instant::NEVER`] from when its
+    /// place goes to another server until it asks here again.
     grace_ends: Option<Instant>,
     /// What it is taken to have fetched, and up to when.
     bytes: u64,
@@ -109,7 +114,9 @@ struct Player {
 
 #[derive(Default)]
 pub(super) struct Players {
-    all: BTreeMap<(IpAddr, u64), Player>,
+    all: BTreeMap<PlayerId, Player>,
+    /// What the other servers have yet to be told. See journal 3451.
+    pub moves: Vec<PlayerMove>,
     next_sweep: Instant,
 }
 
@@ -152,6 +159,10 @@ impl Players {
                 self.all.insert(key, Player { ticket, ..player });
                 return Err(PlayerRefusal::Uncounted);
             }
+        }
+        if player.grace_ends == Some(Instant::NEVER) {
+            (player.came, player.grace_ends) = (now, Some(now + GRACE));
+            self.moves.push(PlayerMove::Came(key));
         }
         if let Some(ends) = player.grace_ends.take().filter(|_| !player.renew(now, edge)) {
             let grant = PlayerGrant {
@@ -219,6 +230,7 @@ impl Players {
             played: leased,
             term: (now, now),
             ticket: None,
+            came: now,
             seen: now,
             has_played: false,
             is_returning: !is_joining,
@@ -228,10 +240,14 @@ impl Players {
             counted: now,
             doubtful: (0, TimeDelta::ZERO),
         };
+        let may_have_moved = !is_joining && edge.is_one_of_several();
+        if may_have_moved && server == Server::Edge {
+            self.moves.push(PlayerMove::Came((request.address, request.session)));
+        }
         if player.renew(now, edge) {
             return Ok(player);
         }
-        if !is_joining && edge.is_one_of_several() {
+        if may_have_moved {
             return Ok(Player { grace_ends: Some(now + GRACE), ..player });
         }
         // Some players fetch the master playlist twice, and the second must not be refused for the first.
@@ -242,6 +258,49 @@ impl Players {
         unused.and_then(|key| self.all.remove(&key)).ok_or(PlayerRefusal::Full(server))
     }
 
+    /// Takes in what another server says of a player.
+    pub fn on_move(&mut self, now: Instant, news: PlayerMove, edge: &mut EdgeServer) {
+        let (PlayerMove::Came(id) | PlayerMove::Held(id, _)) = news;
+        let Some(player) = self.all.get_mut(&id).filter(|it| it.server == Server::Edge) else {
+            return;
+        };
+        let came_in_a_break = player.is_returning && player.grace_ends.is_none();
+        match news {
+            PlayerMove::Came(_) => {
+                let place = player.place.filter(|_| !player.is_returning);
+                self.moves.extend(place.map(|it| PlayerMove::Held(id, it)));
+            }
+            PlayerMove::Held(_, place) if player.is_in_grace(now) || came_in_a_break => {
+                (player.place, player.is_returning) = (Some(place), false);
+                if edge.live_renditions(now).iter().any(|it| it.id == place.rendition) {
+                    player.leased = place.rendition;
+                }
+                if player.renew(now, edge) {
+                    player.grace_ends = None;
+                }
+            }
+            // There was room for it here, so it needs that place no more.
+            PlayerMove::Held(_, place) if player.grace_ends.is_none() => {
+                if now - player.came < GRACE {
+                    edge.claimed_places.insert(place.seniority);
+                }
+            }
+            PlayerMove::Held(..) => {}
+        }
+    }
+
+    /// If `place` is a player's, stops renewing and billing its lease, which another server has taken on.
+    pub fn on_place_claimed(&mut self, now: Instant, place: u64, edge: &mut EdgeServer) {
+        let Some(lease) = edge.holder_of(place) else { return };
+        let mut neighbours = self.all.range_mut((lease.0.ip(), 0)..=(lease.0.ip(), u64::MAX));
+        let Some((_, player)) = neighbours.find(|(_, it)| it.lease == lease) else { return };
+        let requests = requests_in(player.playing_time).into();
+        edge.stop_billing(now, lease, Usage { bytes: player.bytes, requests });
+        player.refund(edge);
+        (player.term, player.has_played) = ((now, now), false);
+        (player.grace_ends, player.doubtful) = (Some(Instant::NEVER), (0, TimeDelta::ZERO));
+    }
+
     /// Renews the leases of those who are still there, and gives back the rest.
     pub fn tick(&mut self, now: Instant, edge: &mut EdgeServer) {
         if now < self.next_sweep || self.all.is_empty() {
@@ -249,9 +308,12 @@ impl Players {
         }
         self.next_sweep = now + SWEEP;
         let ladder = edge.live_renditions(now);
-        self.all.retain(|_, player| {
-            // Its lease may be at another server, so it takes one here only when it asks.
+        self.all.retain(|&id, player| {
+            // Its lease may be at another server, so it takes one here only when it asks or is handed over.
             if player.grace_ends.is_some() {
+                if player.is_in_grace(now) && player.server == Server::Edge {
+                    self.moves.push(PlayerMove::Came(id));
+                }
                 return now - player.seen < SILENCE;
             }
             let rate = ladder.iter().find(|it| it.id == player.played).map(|it| it.recent_rate);
@@ -269,8 +331,16 @@ impl Players {
 }
 
 impl Player {
+    fn is_in_grace(&self, now: Instant) -> bool {
+        self.grace_ends.is_some_and(|ends| now < ends && ends != Instant::NEVER)
+    }
+
     fn leave(&self, now: Instant, edge: &mut EdgeServer) {
         self.ask(now, None, self.leased, edge);
+        self.refund(edge);
+    }
+
+    fn refund(&self, edge: &mut EdgeServer) {
         let (bytes, time) = self.doubtful;
         if !self.is_tallied {
             edge.refund(self.server, Usage { bytes, requests: requests_in(time).into() });
@@ -317,7 +387,7 @@ impl Player {
                 self.term = (now + grant.terms.duration / 2, now + grant.terms.duration);
                 (self.leased, self.place, self.is_returning) = (rendition, response.place, false);
                 if self.is_tallied {
-                    edge.leave_unbilled(now, self.lease);
+                    edge.stop_billing(now, self.lease, Usage::default());
                 }
                 Ok(())
             }
