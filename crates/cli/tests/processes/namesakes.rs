@@ -95,8 +95,8 @@ fn tickets_are_sold_and_an_abandoned_request_is_dropped_while_the_disk_stalls() 
     let [derby, _] = ["derby", "cup"].map(|name| server.put(name, &json!({"tickets": true})));
     // A deletion reads the stream's link, and reading a pipe stalls until its writer has gone.
     let link = rig.path("data/streams/derby/link");
-    fs::remove_file(&link).unwrap();
-    Process::spawn(Command::new("mkfifo").arg(&link)).succeeds();
+    Process::spawn(Command::new("mkfifo").arg(rig.path("pipe"))).succeeds();
+    fs::rename(rig.path("pipe"), &link).unwrap();
     let path = format!("/api/streams/{}?recording=delete", text(&derby["id"]));
     let mut deletion = send(&server, "DELETE", &path);
     let stall = fs::File::create(&link).unwrap();
