@@ -8,6 +8,9 @@ use crate::viewer::State;
 use crate::wire::{ScreenReport, Viewing};
 use crate::{Instant, Refusal, TimeDelta};
 
+/// A wait for video that cost none of it is remembered for this long, if it was no longer than this.
+const WAIT_MEMORY: TimeDelta = TimeDelta::secs(8);
+
 /// What a driver has found on the screen since it last looked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Picture {
@@ -33,12 +36,15 @@ pub(super) struct ScreenMeter {
     moved: Option<(Instant, TimeDelta)>,
     /// Frozen time, counted up to this moment.
     frozen: (TimeDelta, Instant),
+    /// The last such wait, and when it ended. The player has since had that much more video in hand.
+    last_wait: (TimeDelta, Instant),
 }
 
 impl ScreenMeter {
     pub fn new(params: &'static SurveyParams, began: Instant) -> Self {
         let frozen = (TimeDelta::ZERO, began);
-        Self { params, began, picture: None, first_picture: None, moved: None, frozen }
+        let last_wait = (TimeDelta::ZERO, began);
+        Self { params, began, picture: None, first_picture: None, moved: None, frozen, last_wait }
     }
 
     /// Returns whether that differs from what was found before.
@@ -72,15 +78,32 @@ impl ScreenMeter {
     }
 
     /// Follows what the player is given: when its last generation was, and how far behind.
-    pub fn on_feed(&mut self, now: Instant, last_play: Option<(Instant, TimeDelta)>) {
+    pub fn on_feed(
+        &mut self,
+        now: Instant,
+        last_play: Option<(Instant, TimeDelta)>,
+        last_skip: Option<Instant>,
+    ) {
         if self.picture.is_some() {
             return;
         }
         if let Some((at, delay)) = last_play.filter(|_| last_play != self.moved) {
-            self.on_still(at, self.params.feed_freeze);
+            self.on_still(at, self.feed_limit(last_skip));
+            let wait = self.moved.map_or(TimeDelta::ZERO, |(before, _)| at - before);
+            if wait > self.params.feed_freeze && wait <= WAIT_MEMORY {
+                self.last_wait = (wait, at);
+            }
             self.on_moved(at, delay);
         }
-        self.on_still(now, self.params.feed_freeze);
+        self.on_still(now, self.feed_limit(last_skip));
+    }
+
+    /// For how long a player that we cannot see goes on with nothing. An encoder may send in fragments.
+    fn feed_limit(&self, last_skip: Option<Instant>) -> TimeDelta {
+        let (wait, ended) = self.last_wait;
+        let is_in_hand = self.moved.is_some_and(|(at, _)| at - ended < WAIT_MEMORY)
+            && last_skip.is_none_or(|it| it < ended - wait);
+        self.params.feed_freeze + if is_in_hand { wait } else { TimeDelta::ZERO }
     }
 
     /// The part of a report that it knows. Our clock errs late by `clock_error`.
@@ -150,7 +173,7 @@ mod tests {
                 _ => Picture::Still,
             };
             meter.on_picture(now, picture);
-            meter.on_feed(now, Some((now, AGE)));
+            meter.on_feed(now, Some((now, AGE)), None);
         }
         meter.report(now, (State::Live, Some(now)), TimeDelta::ZERO)
     }
@@ -163,13 +186,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue"]
     fn a_player_that_is_fed_in_fragments_is_not_frozen() {
-        let mut meter = ScreenMeter::new(&SurveyParams::DEFAULT, at(0));
-        for ms in (0..20_000).step_by(100) {
-            meter.on_feed(at(ms), Some((at(ms - ms % 2_000), AGE)));
-        }
-        assert!(meter.frozen.0 < TimeDelta::secs(5), "known issue: it counts each wait");
+        let frozen = |skips: bool| {
+            let mut meter = ScreenMeter::new(&SurveyParams::DEFAULT, at(0));
+            for ms in (0..20_000).step_by(100) {
+                let played = at(ms - ms % 2_000);
+                meter.on_feed(at(ms), Some((played, AGE)), skips.then_some(played));
+            }
+            meter.frozen.0
+        };
+        assert!(frozen(false) < TimeDelta::secs(5), "it counts each wait");
+        assert!(frozen(true) > TimeDelta::secs(19), "it hides video that was lost");
     }
 
     #[test]
@@ -190,7 +217,7 @@ mod tests {
     fn a_player_that_we_cannot_see_is_judged_by_what_it_is_given() {
         let mut meter = ScreenMeter::new(&SurveyParams::DEFAULT, at(0));
         let mut report_at = |now, played| {
-            meter.on_feed(at(now), Some((at(played), AGE)));
+            meter.on_feed(at(now), Some((at(played), AGE)), None);
             let report = meter.report(at(now), (State::Live, Some(at(played))), TimeDelta::ZERO);
             (report.viewing, report.frozen)
         };

@@ -62,6 +62,7 @@ impl Cut {
 #[derive(Default)]
 pub(crate) struct Splicer {
     last: Option<LastPlay>,
+    pub last_skip: Option<Instant>,
     /// The latest keyframe played.
     keyframe: Option<Position>,
     /// The [`Manifest::picture_id`]s of the latest keyframes played, oldest first, and when each was.
@@ -247,7 +248,10 @@ impl Splicer {
     #[inline]
     fn record(&mut self, now: Instant, event: Event, out: &mut VecDeque<Event>) {
         match &event {
-            Event::Skip { until, .. } => self.last.iter_mut().for_each(|it| it.expected = *until),
+            Event::Skip { until, .. } => {
+                self.last_skip = Some(now);
+                self.last.iter_mut().for_each(|it| it.expected = *until);
+            }
             Event::Play { generation, delay, .. } => {
                 let (id, position) = (generation.id(), Position::of(generation.manifest()));
                 if let Some((cut, last)) = self.cut.take().zip(self.last)
