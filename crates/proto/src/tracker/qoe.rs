@@ -68,6 +68,8 @@ impl SwarmStats {
 pub(super) struct QoeAggregator {
     /// Generations played, by the delay in the sample.
     played: [f32; 256],
+    /// For each of those bins, the sum of the milliseconds that rounding the clocks' errors has added.
+    rounded_up: [f32; 256],
     missed: f32,
     /// The waiting told since the last tick, and the queue that it has added up to.
     waited_s: f32,
@@ -80,6 +82,7 @@ impl QoeAggregator {
     pub fn new() -> Self {
         Self {
             played: [0.0; 256],
+            rounded_up: [0.0; 256],
             missed: 0.0,
             waited_s: 0.0,
             queued: 0.0,
@@ -97,9 +100,11 @@ impl QoeAggregator {
         let (played, missed) = (f32::from(sample.played), f32::from(sample.missed));
         let weight = (covers_s * MOST_GENERATIONS_PER_SEC / (played + missed)).min(1.0);
         // A viewer's clock errs late by the trip of its request for the time: half its distance.
-        let error =
-            (2 * i64::from(distance) + QoeReport::DELAY_UNIT_MS / 2) / QoeReport::DELAY_UNIT_MS;
-        self.played[usize::from(sample.delay.saturating_sub(error as u8))] += played * weight;
+        let unit = QoeReport::DELAY_UNIT_MS;
+        let delay_ms = (i64::from(sample.delay) * unit - 2 * i64::from(distance)).max(0);
+        let bin = (delay_ms + unit / 2) / unit;
+        self.played[bin as usize] += played * weight;
+        self.rounded_up[bin as usize] += played * weight * (bin * unit - delay_ms) as f32;
         self.missed += missed * weight;
         self.waited_s += (f32::from(sample.waited_cs) / 100.0).min(covers_s);
     }
@@ -112,8 +117,9 @@ impl QoeAggregator {
     pub fn tick(&mut self) {
         self.stands_for = (self.stands_for - TICK).max(TimeDelta::ZERO);
         let weights = self.played.iter_mut().chain([&mut self.missed, &mut self.queued]);
+        let weights = weights.chain(&mut self.rounded_up);
         // Left to fade for ever, they would turn subnormal and slow.
-        weights.for_each(|weight| *weight = if *weight < 1e-6 { 0.0 } else { *weight * FADE });
+        weights.for_each(|weight| *weight = if weight.abs() < 1e-6 { 0.0 } else { *weight * FADE });
         // Little's law: each second of waiting told in a second is one viewer in the queue.
         self.queued +=
             (1.0 - FADE) * std::mem::take(&mut self.waited_s) / TICK.as_secs_f64() as f32;
@@ -132,7 +138,8 @@ impl QoeAggregator {
                 below >= share * played
             };
             let bin = self.played.iter().position(reaches).filter(|_| played >= least)?;
-            Some(TimeDelta::millis(bin as i64 * QoeReport::DELAY_UNIT_MS))
+            let rounded_up = (self.rounded_up[bin] / self.played[bin]).round() as i64;
+            Some(TimeDelta::millis(bin as i64 * QoeReport::DELAY_UNIT_MS - rounded_up))
         };
         SwarmStats {
             queued: self.queued.into(),
@@ -149,7 +156,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic = "known issue"]
     fn a_short_median_delay_is_right_to_a_tenth() {
         // It is 352 ms behind, by a clock that errs 24 ms late, and rounds the sum.
         let sample = QoeReport { played: 10, delay: 8, ..QoeReport::default() };
@@ -157,6 +163,6 @@ mod tests {
         all.note(&RequestHeader { sample, distance: 12, ..Default::default() }, TimeDelta::secs(2));
         let median = all.audience().delay_p50.unwrap().as_millis();
         assert!((317..=400).contains(&median), "{median}");
-        assert!(median <= 387, "known issue: it reads {median} ms");
+        assert!(median <= 387, "it reads {median} ms");
     }
 }
