@@ -1,5 +1,5 @@
-//! Whether the origin is short of processor, which makes its answers as slow as a viewer's full line
-//! does. See journal 1044.
+//! Whether the origin is short of processor or of uplink, which makes its answers as slow as a viewer's
+//! full line does. See journal 1044.
 
 use crate::edge::FETCH_TIMEOUT;
 use crate::tuning::TICK;
@@ -19,10 +19,14 @@ impl Starvation {
 
     pub fn tick(&mut self, now: Instant) {
         if self.is_tick_late(now) {
-            // Fetches that the stall has held up may be under way for this long.
-            self.until = now + FETCH_TIMEOUT;
+            self.note(now);
         }
         self.last_tick = now;
+    }
+
+    pub fn note(&mut self, now: Instant) {
+        // Fetches that it has held up may be under way for this long.
+        self.until = now + FETCH_TIMEOUT;
     }
 
     /// After a stall, the requests that waited are read before the tick that is overdue.

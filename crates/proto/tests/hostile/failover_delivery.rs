@@ -51,6 +51,27 @@ fn run_with_slow_uplinks(
 }
 
 #[test]
+fn an_origin_whose_uplink_is_full_tells_viewers_on_http_that_their_lines_are_not_to_blame() {
+    let takes_blame = |kbps| {
+        let mut swarm = pair_with(12, |_| {});
+        let line = (Rate::kbps(kbps), TimeDelta::millis(300));
+        run_with_slow_uplinks(&mut swarm, &[ORIGIN], line, TimeDelta::secs(3));
+        let said = Rc::new(Cell::new(None));
+        let tap = said.clone();
+        swarm.meddler = Some(Box::new(move |it| {
+            if let (ORIGIN, Some(TrackerMessage::EdgeResponse(answer))) = (it.from, it.payload()) {
+                tap.set(tap.get().or(Some(answer.is_starved)));
+            }
+            vec![it]
+        }));
+        swarm.join_with_no_peers();
+        swarm.run(TimeDelta::secs(1));
+        said.get()
+    };
+    assert_eq!([100_000, 400].map(takes_blame), [Some(false), Some(true)]);
+}
+
+#[test]
 fn an_origin_whose_uplink_cannot_carry_the_stream_is_replaced() {
     for viewers in [2, 4, 12] {
         for (kbps, depth_ms) in [(100, 100), (400, 100), (400, 2_000), (900, 300)] {

@@ -265,7 +265,7 @@ wire_struct! {
         pub revoked: Option<u64> = 3,
         /// No lease is granted, but of two origins this is the one that broadcasts.
         pub is_active: bool = 7,
-        /// The origin has lately been short of processor, so a slow answer says nothing of the viewer's connection.
+        /// The origin has lately been short of processor or uplink, so a slow answer says nothing of the viewer's connection.
         pub is_starved: bool = 12,
         /// In answer to a quick start: the stream is MPEG-TS, for which a page must download more of its player.
         pub is_ts: bool = 13,

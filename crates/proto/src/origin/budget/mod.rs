@@ -106,6 +106,10 @@ impl Budget {
         self.uplink.hard_limit()
     }
 
+    pub fn is_uplink_overflowing(&self) -> bool {
+        self.uplink.is_overflowing()
+    }
+
     /// If the cap has been lowered since the last call: the room that it leaves for leases on the origin's
     /// own port, beside the `swarms` and the edge's cache `fill`.
     pub fn take_lowered_room(&mut self, swarms: &[SwarmDemand], fill: Rate) -> Option<Rate> {

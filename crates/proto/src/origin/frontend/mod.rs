@@ -486,6 +486,10 @@ impl Frontend {
         FrontendDemand { promised, joins: self.tracker.egress().less(promised) }
     }
 
+    pub fn on_uplink_overflowing(&mut self, now: Instant) {
+        self.edge.on_uplink_overflowing(now);
+    }
+
     /// Keeps to `share` until the next, and tells those whose places are revoked.
     pub fn set_share(&mut self, now: Instant, share: FrontendShare, net: &mut impl Net) {
         self.joins = share.joins;
