@@ -14,6 +14,7 @@ use swarmcast_server::{Event, Server, Snapshot};
 
 use super::dashboard::{self, Flow};
 use super::edge::EdgeMeter;
+use super::offload::playing_share;
 use super::paid_partner::PaidPartner;
 use super::reload::Reloader;
 use super::summary::{Summary, Tally};
@@ -184,7 +185,10 @@ impl Readings {
         let input = self.input.read(snapshot.pipeline.read_bytes, elapsed);
         let mut reading = dashboard::reading(snapshot, input);
         screens::read(&self.screen_totals, sample, &mut reading);
-        self.edge.read(elapsed, snapshot, &mut reading);
+        let playing_share =
+            playing_share(&sample.respondents, snapshot.audience.watching, snapshot.hls_players);
+        self.tally.stopped_share = 1.0 - playing_share;
+        self.edge.read(elapsed, (snapshot, playing_share), &mut reading);
         rewind::read(snapshot.pipeline.rewind, &mut self.rewind, &mut reading);
         standby::read(snapshot, &mut reading);
         declared_rates::read(&snapshot.pipeline.declared_rates, &mut reading);

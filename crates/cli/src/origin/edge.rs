@@ -253,7 +253,12 @@ pub struct EdgeMeter {
 
 impl EdgeMeter {
     /// Adds the edge's figures and warning to `reading`.
-    pub fn read(&mut self, elapsed: TimeDelta, snapshot: &Snapshot, reading: &mut Reading) {
+    pub fn read(
+        &mut self,
+        elapsed: TimeDelta,
+        (snapshot, playing_share): (&Snapshot, f64),
+        reading: &mut Reading,
+    ) {
         let &Snapshot { edge_leases: edge, own_leases: own, sent, .. } = snapshot;
         let before = std::mem::replace(&mut self.last, edge);
         let kept = (-elapsed.as_secs_f64() / RATE_WINDOW.as_secs_f64()).exp();
@@ -263,7 +268,11 @@ impl EdgeMeter {
         }
         let [repair, no_path, start] = self.rates.map(|rate| Rate::bytes_per_sec(rate as u64));
         let (drawn, egress) = (repair + no_path + start, self.sent.read(sent, elapsed));
-        let offload = self.offload.read(snapshot.stats, &snapshot.renditions, egress + drawn);
+        let offload = self.offload.read(
+            snapshot.stats,
+            (&snapshot.renditions, playing_share),
+            egress + drawn,
+        );
         let count = |name, help, count: u64| Figure::new(name, help, count as f64);
         let refused = |it: &EdgeStats| {
             it.refused[Purpose::Repair as usize] + it.refused[Purpose::NoPath as usize]

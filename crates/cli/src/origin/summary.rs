@@ -215,6 +215,8 @@ impl Summary {
 #[derive(Default)]
 pub struct Tally {
     pub summary: Summary,
+    /// Of those who are given video, the share who do not play it, as when they have paused.
+    pub stopped_share: f64,
     /// At the last reading: the run's generations, its bytes sent, and all streams' old video.
     counts: [u64; 2],
     all_old_bytes: Option<u64>,
@@ -283,7 +285,8 @@ impl Tally {
             (Some(clock::wall().as_secs()), snapshot.audience.watching as u64);
         let mut step = Summary { began: now, last_on_air: now, peak_viewers, ..Summary::default() };
         for (rendition, swarm) in &snapshot.renditions {
-            let (viewers, on_time) = (swarm.watching as f64, swarm.on_time.unwrap_or(1.0));
+            let viewers = swarm.watching as f64 * (1.0 - self.stopped_share);
+            let on_time = swarm.on_time.unwrap_or(1.0);
             let viewer_ms = viewers * elapsed.as_millis() as f64;
             step.viewer_ms += viewer_ms as u64;
             step.missed_ms += (viewer_ms * (1.0 - on_time)) as u64;
