@@ -46,6 +46,11 @@ impl TicketUses {
         self.note_exchange(now, (it.ticket, it.expires_s), it.holder(), it.network)
     }
 
+    /// Whether that ticket has been accepted before.
+    pub fn knows(&self, it: TicketUse) -> bool {
+        self.uses.contains_key(&it.ticket)
+    }
+
     /// A `holder` has shown its pass for a `ticket`, perhaps at its `home`.
     pub(super) fn note_use(
         &mut self,

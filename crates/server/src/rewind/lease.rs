@@ -4,11 +4,13 @@ use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use serde_json::{Value, json};
-use swarmcast_proto::{IpPrefix, TimeDelta};
+use swarmcast_proto::wire::Denial;
+use swarmcast_proto::{IpPrefix, TicketPolicy, TicketUse, TimeDelta};
 
 use super::budget::{Applicant, Cost, LEASE_TIME};
 use super::name::{OldObject, parse_id};
 use super::plan::{Place, plan};
+use super::tickets::Question;
 use super::{CACHED_TIME, Refusal, Rewind};
 use crate::clock;
 
@@ -82,9 +84,24 @@ impl Rewind {
             return Ok(());
         }
         let proof = hex::decode(proof).map_err(|_| Refusal::Malformed)?;
-        let used = policy.check_proof(&self.0.key, (&proof, asked), caller, clock::calendar_s());
-        let answer = self.ticket_counter().count(clock::now(), used.map_err(Refusal::Ticket)?);
+        let question = self.question_for(policy, |policy| {
+            policy.check_proof(&self.0.key, (&proof, asked), caller, clock::calendar_s())
+        });
+        let answer = self.ticket_counter().count(clock::now(), question.map_err(Refusal::Ticket)?);
         answer.ok_or(Refusal::Uncounted)?.map_err(Refusal::Ticket)
+    }
+
+    /// Makes a `check` of a ticket by the present `policy`, or else by the sellers that it has had.
+    pub(super) fn question_for(
+        &self,
+        policy: TicketPolicy,
+        check: impl Fn(&TicketPolicy) -> Result<TicketUse, Denial>,
+    ) -> Result<Question, Denial> {
+        let (used, issuers) = (check(&policy), self.ticket_counter().former_sellers.clone());
+        let is_former_sellers = used == Err(Denial::Invalid) && !issuers.is_empty();
+        let used =
+            if is_former_sellers { check(&TicketPolicy { issuers, ..policy }) } else { used };
+        Ok(Question { used: used?, is_former_sellers })
     }
 
     /// The best rendition, up to the one `wanted`, that there is room for. Of the lowest, a part will do.

@@ -156,6 +156,15 @@ impl Rewind {
     /// Carries on from an `earlier` one of the same stream, so that no ticket gains addresses.
     pub fn take_ticket_count(&self, earlier: &Self) {
         self.ticket_counter().uses = std::mem::take(&mut earlier.ticket_counter().uses);
+        self.ticket_counter().former_sellers = earlier.ticket_counter().former_sellers.clone();
+    }
+
+    /// Tickets that are in use stay good, whoever sold them.
+    pub(crate) fn set_sellers(&self, sellers: &[swarmcast_proto::IssuerKey]) {
+        let before = std::mem::replace(&mut self.tickets().issuers, sellers.into());
+        let former = &mut self.ticket_counter().former_sellers;
+        former.extend(before);
+        former.retain(|it| !sellers.contains(it));
     }
 
     /// Says whether the stream is paid for.

@@ -10,6 +10,7 @@ use swarmcast_proto::{
 
 use super::holds::Holder;
 use super::mirror::Mirror;
+use super::tickets::Question;
 use super::{Refusal, Rewind};
 use crate::clock;
 
@@ -73,14 +74,17 @@ impl Rewind {
     }
 
     /// There is nothing to count on a free stream.
-    fn check_players_ticket(&self, request: &PlayerRequest) -> Result<Option<TicketUse>, Denial> {
-        let policy = self.0.tickets.lock().clone();
+    fn check_players_ticket(&self, request: &PlayerRequest) -> Result<Option<Question>, Denial> {
+        let policy = self.tickets().clone();
         if !policy.required {
             return Ok(None);
         }
         let ticket = request.ticket.as_ref().ok_or(Denial::Missing)?;
-        let claims = policy.check(ticket, &self.0.key.stream(), clock::calendar_s())?;
-        Ok(Some(TicketUse::new(ticket, claims.expires_s, request.address)))
+        let question = self.question_for(policy, |policy| {
+            let claims = policy.check(ticket, &self.0.key.stream(), clock::calendar_s())?;
+            Ok(TicketUse::new(ticket, claims.expires_s, request.address))
+        });
+        question.map(Some)
     }
 
     /// Players have fetched this from the edge.

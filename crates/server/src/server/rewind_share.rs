@@ -68,7 +68,7 @@ impl Rewind {
         match change {
             Change::Cap(cap) => self.budget().set_cap(*cap),
             Change::EdgeBudget(budget) => self.budget().set_edge_budget(*budget),
-            Change::TicketIssuers(issuers) => self.tickets().issuers.clone_from(issuers),
+            Change::TicketIssuers(issuers) => self.set_sellers(issuers),
             Change::TicketGroups(groups) => self.tickets().groups.clone_from(groups),
             _ => {}
         }
