@@ -9,7 +9,7 @@ import { awaitNextBroadcast } from "./next-broadcast.js";
 import { shownSize } from "./screen-size.js";
 import { Session } from "./session.js";
 import { describeState } from "./strings.js";
-import { withTicket } from "./ticket.js";
+import { RENEW_TICKET, withTicket } from "./ticket.js";
 
 const REFRESH_MS = 500;
 /** A core that has crashed is replaced after this long. The new one then begins after what the old one played. */
@@ -221,6 +221,14 @@ export class Swarmcast {
     const { state, stats, levels } = this;
     const taken = { time: Date.now(), userAgent: navigator.userAgent, state, stats, levels };
     return { ...taken, ...this.#diagnostics.export() };
+  }
+
+  /** Returns whether it has taken a new `ticket` with no break. If not, it must be replaced. */
+  [RENEW_TICKET](ticket) {
+    if (!this.#session || ERROR.test(this.state)) return false;
+    const hadTicket = /[?&]ticket=/.test(withTicket(this.#link, this.#config.ticket));
+    this.#config.ticket = ticket;
+    return hadTicket && this.#session.renewTicket(withTicket(this.#link, ticket));
   }
 
   #restart() {

@@ -67,6 +67,11 @@ export class RewindGate {
     this.#session.showState(state, detail);
   }
 
+  /** @param {string} link The same link, with a new ticket. */
+  renewTicket(link) {
+    this.#session.link = link;
+  }
+
   /** @param {number} time It is kept until there is a timeline. */
   seek(time) {
     this.#sought = this.rewinder?.timeline ? undefined : time;

@@ -11,3 +11,6 @@ export const isPaid = (link) => /[?&]paid/.test(link);
 
 /** Whether the `link` says that its stream needs a ticket, and has none. */
 export const lacksTicket = (link) => isPaid(link) && !/[?&]ticket=/.test(link);
+
+/** The key of a player's method that only the element calls. */
+export const RENEW_TICKET = Symbol();

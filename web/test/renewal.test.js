@@ -24,6 +24,7 @@ describe("the element", { concurrency: true }, () => {
     });
     const page = await visit(stage, address());
     await playOn(page, "live");
+    await ask(page, (it) => (it.isTheFirst = true));
     for (let nth = 0; nth < 3; nth++) {
       await page.evaluate("when(() => Math.abs((shown.at(-1).frame % 100) - 30) < 10)");
       await set(page, "ticket", ticket());
@@ -32,6 +33,7 @@ describe("the element", { concurrency: true }, () => {
     const shown = await page.evaluate("shown.map((it) => it.frame)");
     const repeats = shown.filter((frame, nth) => frame < shown[nth - 1]);
     assert.deepEqual(repeats, []);
+    assert(await ask(page, (it) => it.isTheFirst), "it has joined again as a newcomer");
 
     await act(page, (it) => it.seek(it.timeline.start), "behind");
     await ask(page, (it) => (it.audioTrack = 1));

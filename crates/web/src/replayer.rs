@@ -25,9 +25,9 @@ impl Replayer {
         format!("{name} {edge} {origin} {standby}")
     }
 
-    /// The link's ticket, sealed for one `request` with 32 bytes of fresh `entropy`. It is empty if there is none.
-    pub fn prove(&self, request: &str, entropy: &[u8]) -> Vec<u8> {
-        let StreamUrl { ticket, stream, .. } = &self.link;
+    /// The ticket in `link`, sealed for one `request` with 32 bytes of fresh `entropy`. It is empty if there is none.
+    pub fn prove(&self, link: &str, request: &str, entropy: &[u8]) -> Vec<u8> {
+        let (ticket, stream) = (StreamUrl::ticket_of(link), &self.link.stream);
         let prove = |ticket| prove_ticket(ticket, stream, request, entropy.try_into().ok()?);
         ticket.as_ref().and_then(prove).unwrap_or_default()
     }

@@ -35,15 +35,20 @@ export class Log {
    */
   window;
   #replayer;
+  #session;
   #edge;
   /** The one that last granted a lease comes first. */
   #origins;
 
-  /** @param {any} replayer The core's. */
-  constructor(replayer) {
+  /**
+   * @param {any} replayer The core's.
+   * @param {{link: string}} session Its link has the present ticket.
+   */
+  constructor(replayer, session) {
     /** @type {string[]} */
     const [name, edge, ...origins] = replayer.servers().split(" ");
     this.#replayer = replayer;
+    this.#session = session;
     this.#edge = edge;
     const scheme = isHttps() ? "https" : "http";
     this.#origins = origins.filter(Boolean).map((it) => `${scheme}://${it}${name && `/${name}`}`);
@@ -91,7 +96,8 @@ export class Log {
   async #ask(origin, query, signal) {
     signal.throwIfAborted();
     /** @type {Uint8Array} */
-    const sealed = this.#replayer.prove(query, crypto.getRandomValues(new Uint8Array(32)));
+    const entropy = crypto.getRandomValues(new Uint8Array(32));
+    const sealed = this.#replayer.prove(this.#session.link, query, entropy);
     const proof = Array.from(sealed, (byte) => byte.toString(16).padStart(2, "0")).join("");
     const [url, asked] = [`${origin}/rewind/lease?${query}&proof=${proof}`, performance.now()];
     const { status, body } = await get(url, MOST_LEASE_BYTES, ASK_TIMEOUT_MS, signal);

@@ -126,7 +126,7 @@ export class Rewinder {
     this.#replayer = replayer;
     this.#session = session;
     this.#onChange = onChange;
-    this.#log = new Log(replayer);
+    this.#log = new Log(replayer, session);
     this.#stage = new Stage(session);
     const { video, signal } = session;
     video.addEventListener("pause", () => this.#onPause(session.player.isStale), { signal });
@@ -428,6 +428,10 @@ export class Rewinder {
     playback?.step();
     if (wasStarting || playback?.date !== before) this.#movedAt = now;
     const trouble = playback?.reader.trouble ?? "";
+    // Its seller has been dropped, and only a tracker knows that it was let in before.
+    const isStillGoodLive = this.#isAway && !this.#hasLeftSwarm && !this.#isOver && !this.#denial;
+    if (trouble === "ticket-invalid" && wasStarting && isStillGoodLive && this.#memory.newest)
+      return this.goLive();
     if (FATAL.test(trouble)) this.#deny(trouble);
     if (this.#isAway) this.#weighSwarm(now);
     this.#onChange();

@@ -6,7 +6,7 @@
 
 use std::cell::Cell;
 
-use super::{CredentialVerifier, HolderKey, seal};
+use super::{CredentialVerifier, HolderKey, seal, ticket_id};
 use crate::wire::{
     Challenge, Credential, CredentialProof, Delegation, Message, RequestHeader, SealedReply,
     SignedTime, TrackerMessage, pass_fields,
@@ -22,6 +22,8 @@ const NEW_PASS_PAUSE: TimeDelta = TimeDelta::millis(250);
 /// A pass that a tracker signed is replaced this many seconds before it lapses, and up to 17 minutes
 /// more, so that a crowd that came together does not call together.
 const RENEWAL_MARGIN_S: u64 = 300;
+/// For this long, every report shows our parents the pass for a new ticket.
+const NEW_PASS_SHOWING: TimeDelta = TimeDelta::secs(1);
 /// A viewer deals with no more trackers than this at once. A relay may deal with all.
 const MOST_DELEGATES: usize = 40;
 
@@ -63,12 +65,16 @@ pub(crate) struct Credentials {
     /// The latest. It is the costliest step of a join, whose request is made several times.
     agreement: Cell<Option<Agreement>>,
     ticket: Ticket,
+    /// Its id, if it has replaced another.
+    new_ticket: Option<[u8; 8]>,
+    /// While this is set, parents are shown the pass that came then.
+    new_pass_at: Option<Instant>,
     key: SigningKey,
     holder_key: Option<HolderKey>,
     /// The newest first.
     delegates: Vec<Delegate>,
     next_key: NextKey,
-    /// Our pass will soon lapse, though our ticket will not.
+    /// Our pass will soon lapse, though our ticket will not, or it is for an earlier ticket.
     is_renewing: bool,
     pass: Option<Credential>,
     /// Whether the stream is paid for, by the last word that the origin signed.
@@ -96,6 +102,8 @@ impl Credentials {
         let (pass, is_paid, goes_without) = Default::default();
         Self {
             ticket,
+            new_ticket: None,
+            new_pass_at: None,
             key,
             holder_key: agreement.map(|it| it.holder_key),
             agreement: agreement.into(),
@@ -108,6 +116,16 @@ impl Credentials {
             verifier,
             next_relay_proof,
         }
+    }
+
+    /// Our pass serves until we have one for this `ticket`.
+    pub fn renew(&mut self, ticket: Ticket) {
+        (self.new_ticket, self.ticket) = (Some(ticket_id(&ticket)), ticket);
+    }
+
+    fn is_for_earlier_ticket(&self, pass: &Credential) -> bool {
+        let ids = self.new_ticket.zip(pass.extensions.value(pass_fields::TICKET_ID));
+        ids.is_some_and(|(ours, its)| ours != its)
     }
 
     /// Whether we have yet to get a pass on the stream's present terms.
@@ -163,9 +181,11 @@ impl Credentials {
     pub fn tick(&mut self, now: Instant) -> bool {
         let unix_s = self.verifier.unix_s(now);
         self.delegates.retain(|it| unix_s < it.delegation.expires_s);
+        self.new_pass_at.take_if(|at| now - *at > NEW_PASS_SHOWING);
         let is_due = |pass: &Credential| {
             let margin_s = RENEWAL_MARGIN_S + 4 * u64::from(pass.holder[0]);
             pass.lapses_s() < pass.expires_s.min(unix_s + margin_s)
+                || self.is_for_earlier_ticket(pass)
         };
         let is_new = !self.is_renewing && self.pass_in_use().is_some_and(is_due);
         self.is_renewing |= is_new;
@@ -203,11 +223,14 @@ impl Credentials {
         if self.pass.is_some() && pass.holder != self.key.stream().0 {
             return self.take_for_next_key(now, pass);
         }
+        let is_for_new_ticket = !self.is_for_earlier_ticket(&pass)
+            && self.pass.as_ref().is_some_and(|it| self.is_for_earlier_ticket(it));
         // An earlier pass of ours can be replayed, so only the first may say what the terms are.
         let ours = self.wants_pass()
             && (self.pass.is_none() || Some(pass.paid) == self.is_paid)
             && pass.holder == self.key.stream().0
             && (!self.is_renewing
+                || is_for_new_ticket
                 || self.pass.as_ref().is_none_or(|it| it.lapses_s() < pass.lapses_s()))
             && self.verifier.is_genuine(&pass);
         if ours {
@@ -216,6 +239,7 @@ impl Credentials {
                 (self.verifier.wall_clock, self.is_paid) = ((pass.issued_s, now), Some(pass.paid));
             }
             (self.pass, self.is_renewing) = (Some(pass), false);
+            self.new_pass_at = is_for_new_ticket.then_some(now);
         }
         ours
     }
@@ -336,7 +360,8 @@ impl Credentials {
         is_origin: bool,
         has_spoken: bool,
     ) -> Option<Box<CredentialProof>> {
-        let is_due = if self.is_paid() { !has_spoken } else { is_origin };
+        let is_due =
+            if self.is_paid() { !has_spoken || self.new_pass_at.is_some() } else { is_origin };
         Some(self.show(self.pass_in_use().filter(|_| is_due)?, Challenge::Parent(key)))
     }
 

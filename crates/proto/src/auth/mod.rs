@@ -59,6 +59,10 @@ impl TicketPolicy {
     }
 }
 
+fn ticket_id(ticket: &Ticket) -> [u8; 8] {
+    *blake3::hash(ticket.as_str().as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
 /// Whether `shown` proves that the node with this connection `key` is a relay.
 pub(crate) fn proves_relay(
     now: Instant,

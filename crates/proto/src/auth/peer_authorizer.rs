@@ -45,7 +45,7 @@ impl PeerAuthorizer {
         self.paid
     }
 
-    /// Checks a pass, unless this connection has shown one already. Returns whether it is good.
+    /// Checks a pass, unless this connection has shown one that lasts as long. Returns whether it is good.
     pub fn check(
         &mut self,
         now: Instant,
@@ -53,7 +53,7 @@ impl PeerAuthorizer {
         shown: &CredentialProof,
         net: &impl Net,
     ) -> bool {
-        if !self.authorized.contains_key(&conn) {
+        if self.authorized.get(&conn).is_none_or(|it| it.expires_s < shown.pass.expires_s) {
             // The holder of a pass from when the stream was free would serve anyone.
             if self.paid && !shown.pass.paid {
                 return false;

@@ -18,9 +18,7 @@ pub struct TicketUse {
 impl TicketUse {
     /// A `ticket` that `expires_s` then has come `from` there.
     pub fn new(ticket: &Ticket, expires_s: u64, from: IpAddr) -> Self {
-        let hash = blake3::hash(ticket.as_str().as_bytes());
-        let ticket = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-        Self { ticket, expires_s, network: network_of(from) }
+        Self { ticket: super::ticket_id(ticket), expires_s, network: network_of(from) }
     }
 
     /// It has no key by which to know it at another network, so each network is a holder.

@@ -34,8 +34,7 @@ impl TicketChecker {
         let (key, ticket_key) =
             HolderKey::agree_with_ticket_key(&self.key, &StreamKey(*holder), holder)?;
         let ticket = seal::open(sealed, &ticket_key, cookie)?.ticket;
-        let hash = blake3::hash(ticket.as_str().as_bytes());
-        let id = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let id = super::ticket_id(&ticket);
         Some(Opened { key, id, claims: self.policy.check(&ticket, stream, unix_s) })
     }
 
