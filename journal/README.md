@@ -1024,16 +1024,56 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3004. The end was taken for a chosen place](3004-the-end-was-taken-for-a-choice.md)
 - [3005. A seek that could never be made stopped live video](3005-a-seek-that-could-never-be-made.md)
 - [3006. An early page was offered no replay](3006-no-replay-for-an-early-page.md)
+- [3007. A page that missed the end waited beside the replay](3007-an-end-that-was-missed.md)
+- [3008. A pause lost the cues that were announced before it](3008-a-pause-lost-a-cue.md)
+- [3009. A new ticket lifted a script's limits](3009-a-new-ticket-lifted-limits.md)
+- [3010. An expired ticket played the replay from memory](3010-a-replay-from-memory.md)
 - [3100. Two late feeds left a hole in the replay](3100-two-late-feeds.md)
 - [3101. A stall beside a second encoder lost a backlog](3101-a-stall-beside-a-second-encoder.md)
 - [3102. A holding loop lined a backup up wrongly](3102-a-loop-lined-a-backup-up-wrongly.md)
 - [3103. A join took a replay for the same moment](3103-a-join-took-a-replay-for-the-same-moment.md)
+- [3104. Sound before a keyframe took the export's name](3104-sound-before-a-keyframe-took-the-exports-name.md)
+- [3105. Half a fragment kept the whole one out](3105-half-a-fragment-kept-the-whole-one-out.md)
+- [3106. H.265 with open groups was out of order after a gap](3106-open-groups-after-a-gap.md)
+- [3107. A join lost sound where two muxers had interleaved it differently](3107-sound-at-a-change-of-muxer.md)
+- [3108. A join repeated a logged run that the other origin had saved](3108-a-logged-run-that-the-other-saved.md)
+- [3109. Matches that started on a full port shared 128 descriptors](3109-matches-that-start-on-a-full-port.md)
 - [3150. With rare keyframes, a browser on the viewer's own HLS stopped at a break, and lost the end](3150-long-segments-and-short-timeouts.md)
 - [3151. With no edge, Shaka went through the standby, and froze with it](3151-shaka-went-through-the-standby.md)
+- [3152. After a takeover, Shaka could show only half of the video](3152-shaka-after-dates-leap.md)
+- [3153. With no edge, Shaka changes language when its origin dies](3153-shaka-and-a-backups-sound.md)
+- [3154. hls.js gave up if it was opened on the viewer's own HLS at half-time](3154-local-hls-opened-at-half-time.md)
+- [3155. An HLS player whose ticket had expired was still counted](3155-an-expired-player-was-counted.md)
+- [3156. A playlist's first number could fall by two](3156-a-first-number-fell.md)
 - [3200. A bill in parts](3200-a-bill-in-parts.md)
 - [3201. A match was billed for replies to another's encoder](3201-replies-to-anothers-encoder.md)
 - [3202. `check` blamed a standby that had just started](3202-check-blamed-a-starting-standby.md)
 - [3203. `verify` blamed the path of a match that never began](3203-verify-of-a-match-that-never-began.md)
 - [3204. Refused requests were not billed](3204-refused-requests-were-not-billed.md)
+- [3205. A new ticket sent a viewer to the back of the queue](3205-a-new-ticket-lost-the-seat.md)
+- [3206. Dropping a seller threw out viewers who rewound](3206-a-dropped-seller-and-old-video.md)
+- [3207. Paused browsers counted as playing](3207-paused-browsers-counted-as-played.md)
+- [3208. Video in fragments read as frozen](3208-fragments-read-as-frozen.md)
+- [3209. The median delay was rounded twice](3209-the-median-delay-was-rounded-twice.md)
+- [3210. A line is judged by its first packets: a fix that we undid](3210-a-line-judged-by-its-first-packets.md)
+- [3211. An origin whose uplink is full says so](3211-a-full-uplink-says-so.md)
+- [3250. No end for an audience on the edge](3250-no-end-for-the-edge.md)
+- [3251. A newcomer takes the time from its parents](3251-the-time-from-parents.md)
+- [3252. A first lease outlasts a move](3252-a-first-lease-outlasts-a-move.md)
+- [3253. A tracker that hears no origin](3253-a-deaf-tracker.md)
+- [3255. Waiting for what was given up](3255-waiting-for-what-was-given-up.md)
+- [3256. A slow disk publishes in steps](3256-a-slow-disk-publishes-in-steps.md)
+- [3257. A browser loses its place to a slow edge](3257-a-browser-loses-its-place.md)
+- [3350. A restored note of a full disk deleted later matches](3350-a-restored-note-of-a-full-disk.md)
+- [3351. A segment of HLS was exported twice](3351-a-segment-exported-twice.md)
+- [3352. A restart cost a whole segment of HLS](3352-a-restart-cost-a-whole-segment.md)
+- [3353. One 503 for `EXT-X-MAP` cost a logged segment](3353-a-refused-map.md)
+- [3354. A disk with no inodes left stopped the origin](3354-no-inodes-left.md)
+- [3355. An advertisement at another sample rate broke an export up](3355-an-advert-at-another-sample-rate.md)
+- [3400. Tests for known issues that had none](3400-tests-for-issues-that-had-none.md)
+- [3450. A refused HLS player counts as waiting](3450-a-refused-hls-player-waits.md)
+- [3451. An HLS player's place follows it](3451-an-hls-players-place-follows-it.md)
+- [3452. Another match's demand revoked places at trackers](3452-another-matchs-demand-revoked-places.md)
+- [3453. Moved places at a tracker that dies](3453-moved-places-at-a-tracker-that-dies.md)
 
 <!-- End of the list. -->
