@@ -187,7 +187,9 @@ fn write_plan(
             let lead = plan[..place].last().and_then(|last| last.lead_of(group));
             // Another encoder's group takes over from the moment at which it came.
             let is_cut = group.is_saved() && !group.has_unsure_end();
-            let next = plan.get(place + 1).filter(|it| is_cut && is_other_encoder(group, it));
+            let next = plan
+                .get(place + 1)
+                .filter(|it| is_cut && it.is_saved() && is_other_encoder(group, it));
             let until = next.map(|next| group.id.came + (next.start - group.start));
             let (mut is_found, mut is_over, mut held) = (false, false, Vec::new());
             while let Some((_, slice)) = queues[group.folder].next_if(|it| it.0 == place) {

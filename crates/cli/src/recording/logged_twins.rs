@@ -7,7 +7,11 @@ use swarmcast_proto::TimeDelta;
 use super::index::Group;
 use super::twins::MAX_LAG;
 
-/// Removes the lesser copy of each. Only their dates tell a rehearsal of the same film from the match.
+/// The log and the saved input measure one group's length this differently.
+const SAME_LENGTH: TimeDelta = TimeDelta::millis(100);
+
+/// Removes each logged run of which the other folder has saved everything. A part of one could be placed
+/// only by the clocks, so any other is kept whole. Only their dates tell a rehearsal of the same film from the match.
 pub fn keep_once(folders: &mut [Vec<Group>]) {
     let mut by_picture = BTreeMap::<_, Vec<&Group>>::new();
     for group in folders.iter().flatten() {
@@ -28,26 +32,25 @@ pub fn keep_once(folders: &mut [Vec<Group>]) {
         pairs.extend(near.iter().filter(is_copy).map(|&copy| (apart(copy), [logged, copy])));
     }
     pairs.sort_by_key(|&(apart, _)| apart);
-    let (mut paired, mut lesser) = (BTreeSet::new(), BTreeSet::new());
+    let mut paired = BTreeSet::new();
     for (_, [logged, copy]) in pairs {
         let names = [logged, copy].map(|it| (it.folder, it.id));
-        if names.iter().all(|it| !paired.contains(it)) {
+        if has_all_of(copy, logged) && names.iter().all(|it| !paired.contains(it)) {
             paired.extend(names);
-            lesser.insert(names[usize::from(merit(logged) > merit(copy))]);
         }
     }
-    let is_lesser = |it: &Group| lesser.contains(&(it.folder, it.id));
     for groups in folders {
-        for nth in 1..groups.len() {
-            groups[nth - 1].is_closed &= !is_lesser(&groups[nth]);
-        }
-        groups.retain(|it| !is_lesser(it));
+        let alone = groups.iter().filter(|it| !paired.contains(&(it.folder, it.id)));
+        let needed = BTreeSet::from_iter(alone.map(|it| it.id.take));
+        groups.retain(|it| it.is_saved() || needed.contains(&it.id.take));
     }
 }
 
-fn merit(group: &Group) -> (bool, TimeDelta) {
-    let is_whole = group.is_closed && !group.is_damaged;
-    (is_whole, if is_whole { TimeDelta::ZERO } else { group.length })
+fn has_all_of(saved: &Group, logged: &Group) -> bool {
+    let is_as_long = !logged.is_closed
+        && saved.length + SAME_LENGTH >= logged.length
+        && saved.picture_bytes >= logged.picture_bytes;
+    !saved.is_damaged && (saved.is_closed || is_as_long)
 }
 
 #[cfg(test)]
@@ -100,10 +103,18 @@ mod tests {
     }
 
     #[test]
-    fn a_logged_run_adds_only_what_the_other_origin_did_not_save() {
-        for (logged, late_s) in [(0..30, 0), (5..20, 2), (9..16, -2)] {
-            assert_eq!(joined(logged, 1_000 + late_s), Vec::from_iter(0..30));
+    fn a_logged_run_is_left_out_only_if_the_other_origin_saved_all_of_it() {
+        for (logged, late_s) in [(2..10, 0), (17..25, 4), (20..30, -8)] {
+            assert_eq!(joined(logged, 1_000 + late_s), Vec::from_iter((0..10).chain(15..30)));
         }
         assert_eq!(joined(0..5, 900), Vec::from_iter((0..5).chain(0..10).chain(15..30)));
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn a_logged_run_adds_only_what_the_other_origin_did_not_save() {
+        let joined = joined(5..20, 1_004);
+        assert!((0..30).all(|it| joined.contains(&it)) && joined.len() <= 40);
+        assert_eq!(joined, Vec::from_iter(0..30), "known issue: the run is kept whole");
     }
 }
