@@ -200,10 +200,7 @@ fn srt_needs_no_ffmpeg_and_loses_no_picture_to_lost_packets_or_a_change_of_key()
     Process::spawn(&mut ffmpeg(&publisher)).succeeds();
     origin.succeeds();
 
-    rig.output_of("export data --rendition 0 --output aired.ts");
-    let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
-    screen.process.exit();
-    assert!(screen.pictures().starts_with(&footage.pictures));
+    assert!(pictures_of_both_exports(&rig).iter().all(|it| it.starts_with(&footage.pictures)));
 }
 
 #[test]
@@ -218,10 +215,16 @@ fn the_srt_address_that_is_given_out_loses_nothing_as_the_encoder_ends() {
     Process::spawn(&mut ffmpeg(&publisher)).succeeds();
     origin.succeeds();
 
-    rig.output_of("export data --rendition 0 --output aired.ts");
-    let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
-    screen.process.exit();
-    assert!(screen.pictures() == footage.pictures);
+    assert!(pictures_of_both_exports(&rig).iter().all(|it| *it == footage.pictures));
+}
+
+pub fn pictures_of_both_exports(rig: &Rig) -> [Vec<String>; 2] {
+    crate::recording::EXPORTS.map(|export| {
+        std::fs::write(rig.path("aired.ts"), rig.output_of(export)).unwrap();
+        let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
+        screen.process.exit();
+        screen.pictures()
+    })
 }
 
 #[test]

@@ -94,9 +94,10 @@ fn a_log_cut_by_retention_still_exports_playable_video() {
     record(&rig, &clip, "--retain 2MB");
     let size: u64 = rig.segments().iter().map(|path| path.metadata().unwrap().len()).sum();
     assert!((700_000..=1_000_000).contains(&size), "{size} bytes");
-    let exported = rig.output_of("export data --rendition 0");
-    assert!(clip.ends_with(&exported));
-    assert_decodes(&exported);
+    for exported in EXPORTS.map(|it| rig.output_of(it)) {
+        assert!(clip.ends_with(&exported));
+        assert_decodes(&exported);
+    }
 }
 
 #[test]
@@ -337,6 +338,7 @@ fn a_run_that_is_numbered_below_the_one_before_it_is_exported_and_a_repeated_one
     fs::rename(segment(0), segment(2)).unwrap();
     rig.spawn("verify data").fails_with("has flaws");
     assert!(rig.output_of("export data --rendition 0") == [&clips[1][..], &clips[0]].concat());
+    assert!(rig.output_of("export data") == clips.concat());
 }
 
 #[test]

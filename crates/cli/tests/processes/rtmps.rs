@@ -30,10 +30,9 @@ fn publisher(rig: &Rig, footage: &Footage, authority: &str, url: &str) -> Comman
 }
 
 fn aired(rig: &Rig) -> Vec<String> {
-    rig.output_of("export data --rendition 0 --output aired.ts");
-    let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
-    screen.process.exit();
-    screen.pictures()
+    let [saved, sent] = crate::ingest::pictures_of_both_exports(rig);
+    assert!(saved == sent, "{} pictures were saved, and {} sent", saved.len(), sent.len());
+    sent
 }
 
 /// Stands in the path of one encoder to `url`, and flips a bit of the byte at `offset`. Returns the

@@ -172,13 +172,16 @@ fn every_language_of_a_file_reaches_a_native_player_with_or_without_a_ladder() {
             "match.mkv",
         );
         rig.spawn(&format!("{ORIGIN} --input match.mkv {ladder}")).succeeds();
-        rig.output_of("export data --rendition 0 --output aired.ts");
-        let decode = "-map 0:m:language:eng -map 0:m:language:fra -f framecrc -";
-        let output =
-            ffmpeg(&format!("-i {} {decode}", rig.path("aired.ts").display())).output().unwrap();
-        let frames = String::from_utf8(output.stdout).unwrap();
-        for track in ["0,", "1,"] {
-            assert!(frames.lines().filter(|it| it.starts_with(track)).count() > 70, "{frames}");
+        for export in crate::recording::EXPORTS {
+            std::fs::write(rig.path("aired.ts"), rig.output_of(export)).unwrap();
+            let decode = "-map 0:m:language:eng -map 0:m:language:fra -f framecrc -";
+            let output = ffmpeg(&format!("-i {} {decode}", rig.path("aired.ts").display()))
+                .output()
+                .unwrap();
+            let frames = String::from_utf8(output.stdout).unwrap();
+            for track in ["0,", "1,"] {
+                assert!(frames.lines().filter(|it| it.starts_with(track)).count() > 70, "{frames}");
+            }
         }
     }
 }
@@ -232,6 +235,7 @@ fn assert_ladder_is_whole(options: &str, container: &str) {
     Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap())).succeeds();
     drop(encoder);
     origin.succeeds();
+    assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 250, "{container}");
     let aired = rig.output_of("export data --rendition 0");
     let [sent, aired] =
         [sent, aired].map(|it| [PICTURE, SOUND, SOUND + 1].map(|pid| frames_in(&it, pid)));
@@ -352,7 +356,9 @@ fn a_ladder_keeps_every_picture_and_its_bitrate_when_the_frame_rate_rises() {
     Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap())).succeeds();
     drop(encoder);
     origin.succeeds();
-    assert_eq!(frames_in(&rig.output_of("export data --rendition 0"), PICTURE), 2 * 5 + 3 * 25);
+    for export in crate::recording::EXPORTS {
+        assert_eq!(frames_in(&rig.output_of(export), PICTURE), 2 * 5 + 3 * 25, "{export}");
+    }
     let bytes = rig.output_of("export data --rendition 0 --format mp4").len();
     assert!(bytes < 6 * 300_000 / 8, "{bytes}");
 }
@@ -362,7 +368,9 @@ fn a_file_whose_aac_cannot_be_packaged_is_carried() {
     let rig = Rig::new();
     record(&rig, &format!("-t 2 {H264} -c:a aac -aac_pce 1"), "match.mp4");
     rig.spawn(&format!("{ORIGIN} --input match.mp4")).succeeds();
-    assert_eq!(frames_in(&rig.output_of("export data --rendition 0"), PICTURE), 50);
+    for export in crate::recording::EXPORTS {
+        assert_eq!(frames_in(&rig.output_of(export), PICTURE), 50, "{export}");
+    }
 }
 
 #[test]
