@@ -14,7 +14,7 @@ mod timeline;
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender, SyncSender};
-use std::task::Waker;
+use std::task::{Poll, Waker};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ use crate::clock;
 
 /// How long an encoder waits for its stream to be opened.
 const OPENING_TIME: Duration = Duration::from_secs(10);
+/// How often one that has left asks whether its turn has come.
+const LAST_TURN_INTERVAL: Duration = Duration::from_millis(20);
 /// Reads that may await the input's thread. Beyond them, the encoder is made to wait.
 const QUEUE: usize = 8;
 
@@ -146,7 +148,7 @@ struct Connection {
 
 impl Connection {
     /// Returns when the encoder has gone, or is to be hung up on.
-    fn run<S: Source>(&self, mut source: S, declared_rate: fn(&S) -> Option<Rate>) -> Option<()> {
+    fn run<S: Source>(&self, source: S, declared_rate: fn(&S) -> Option<Rate>) -> Option<()> {
         let shared = &self.claim.encoders.0;
         let mut state = shared.state.lock();
         shared.opened.wait_while_for(&mut state, |it| it.sessions.is_none(), OPENING_TIME);
@@ -157,12 +159,22 @@ impl Connection {
             drop(state);
             operator.notify(format!("Another encoder, {}, is held in reserve.", self.route));
         }
-        let mut comparing = None;
+        let (mut source, mut rate, mut comparing) = (Some(source), None, None);
         loop {
-            let read = source.next()?.ok()?;
+            if source.is_none() {
+                thread::sleep(LAST_TURN_INTERVAL);
+            }
+            let read = source.as_mut().and_then(|it| it.next()?.ok());
+            rate = source.as_ref().map_or(rate, declared_rate);
+            source.take_if(|_| read.is_none());
             let mut state = shared.state.lock();
-            let Turn { takeover, reads } =
-                state.switcher.on_read(clock::now(), self.number, read)?;
+            let Turn { takeover, reads } = match read {
+                Some(read) => state.switcher.on_read(clock::now(), self.number, read)?,
+                None => match state.switcher.poll_last_turn(clock::now(), self.number) {
+                    Poll::Ready(turn) => turn?,
+                    Poll::Pending => Turn::default(),
+                },
+            };
             // One at a time, however often a change is wanted and called off.
             if comparing.as_ref().is_none_or(JoinHandle::is_finished) {
                 let due = state.switcher.take_comparison(self.number);
@@ -180,7 +192,7 @@ impl Connection {
                     output
                 }
             };
-            operator.declare_rate(rendition, declared_rate(&source));
+            operator.declare_rate(rendition, rate);
             reads.into_iter().try_for_each(|read| output.send(read)).ok()?;
             shared.state.lock().switcher.on_sent(clock::now(), self.number);
         }

@@ -12,6 +12,9 @@ use crate::ingest::source::TimestampedBytes;
 /// This much is kept beyond the lag of the encoder on air, so that the recording can go on from that one.
 const KEPT: TimeDelta = TimeDelta::secs(20);
 const MAX_BYTES: usize = 32 << 20;
+/// There is so much more room for each second of that lag, up to this many.
+const BYTES_PER_LATE_S: f64 = (8 << 20) as f64;
+const MAX_LATE_S: f64 = 28.0;
 /// The keyframes of further video tracks come at most this long before the first's.
 const LEAD: TimeDelta = TimeDelta::millis(100);
 
@@ -77,8 +80,9 @@ impl Reserve {
         let pictures = self.pictures.push(&bytes);
         self.recent.iter_mut().for_each(|it| it.push(came, &bytes, entry.as_ref()));
         let read = Read { came, bytes, entry, position: None };
+        let late_s = lag.as_secs_f64().clamp(0.0, MAX_LATE_S);
         while self.reads.front().is_some_and(|it| came - it.came > KEPT + lag)
-            || self.bytes > MAX_BYTES
+            || self.bytes > MAX_BYTES + (late_s * BYTES_PER_LATE_S) as usize
         {
             self.release(1);
         }

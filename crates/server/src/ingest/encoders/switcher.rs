@@ -48,6 +48,10 @@ struct Feed {
     /// When it was last lined up with the one on air, and what that showed.
     measured: Option<(Instant, Option<Offset>)>,
     comparisons: Comparisons,
+    /// It would have taken over, but for a comparison or for a link that may only have stalled.
+    is_kept_waiting: bool,
+    /// Its connection has ended. See [`Switcher::poll_last_turn`].
+    has_left: bool,
 }
 
 struct OnAir {
@@ -88,6 +92,8 @@ impl Switcher {
             reserve,
             measured,
             comparisons: Comparisons::default(),
+            is_kept_waiting: false,
+            has_left: false,
         };
         self.feeds.insert(self.last_number, feed);
         self.last_number
@@ -164,6 +170,30 @@ impl Switcher {
         Some(turn)
     }
 
+    /// Call it once a connection has ended, until it is ready. If the one on air has stopped, this one's
+    /// reserve may be the only copy, so it keeps its turn. See journal 3500.
+    pub fn poll_last_turn(&mut self, now: Instant, number: u64) -> Poll<Option<Turn>> {
+        let is_needed = |feed: &Feed| {
+            let has_stopped = |it: &OnAir| {
+                it.number != number
+                    && (it.is_overdue(it.delivered, feed.bytes)
+                        || self.feeds.get(&it.number).is_some_and(|it| it.has_left))
+            };
+            self.on_air.as_ref().is_none_or(has_stopped) && feed.reserve.start_after(None).is_some()
+        };
+        if !self.feeds.get(&number).is_some_and(is_needed) {
+            return Poll::Ready(None);
+        }
+        let mut feed = self.feeds.remove(&number).expect("it is needed");
+        feed.has_left = true;
+        let turn = match self.take_over(now, number, &mut feed) {
+            None if feed.is_kept_waiting => Poll::Pending,
+            turn => Poll::Ready(turn),
+        };
+        self.feeds.insert(number, feed);
+        turn
+    }
+
     /// What is to be run on another thread, after a read of that connection.
     pub fn take_comparison(&mut self, number: u64) -> Option<Comparison> {
         self.feeds.get_mut(&number)?.comparisons.due.take()
@@ -201,14 +231,17 @@ impl Switcher {
 
     /// Puts the `next` on air, if it is time to and it has a keyframe to begin at.
     fn take_over(&mut self, now: Instant, number: u64, next: &mut Feed) -> Option<Turn> {
+        // An earlier one that has left goes first, since it could not follow this one.
+        next.is_kept_waiting = self.feeds.range(..number).any(|(_, it)| it.has_left);
+        if next.is_kept_waiting {
+            return None;
+        }
         let (last, has_stopped) = match &self.on_air {
             None => (self.gone.as_mut()?, true),
             Some(on_air) => {
                 let last = self.feeds.get_mut(&on_air.number)?;
-                let is_overdue =
-                    |since, pace: Pace| !on_air.is_waiting && pace.last - since > pace.patience();
-                let is_silent = is_overdue(on_air.delivered, next.bytes);
-                let is_blind = next.pictures.is_some_and(|it| is_overdue(on_air.shown, it));
+                let is_silent = on_air.is_overdue(on_air.delivered, next.bytes);
+                let is_blind = next.pictures.is_some_and(|it| on_air.is_overdue(on_air.shown, it));
                 let is_prompter =
                     on_air.is_late && next.has_pictures(now) && next.lag() <= WORRYING_LAG;
                 if !(is_silent || is_blind || is_prompter || next.is_preferred_to(now, last)) {
@@ -218,12 +251,16 @@ impl Switcher {
                 // Its link may only have stalled. If that has died, its listener soon gives up on it.
                 let has_only_copy = self.limits.only_recorded.is_some_and(|it| last.lag() >= it)
                     && !next.reaches_back_to(last);
+                next.is_kept_waiting = is_silent && has_only_copy;
                 (last, is_silent && !has_only_copy)
             }
         };
         let level = next.reserve.timeline.offset_if_level(&last.reserve.timeline);
         let can_wait = !has_stopped && last.has_pictures(now);
-        let Poll::Ready(measured) = next.poll_offset(now, last, can_wait) else { return None };
+        let Poll::Ready(measured) = next.poll_offset(now, last, can_wait) else {
+            next.is_kept_waiting = true;
+            return None;
+        };
         let offset = measured.map_or(level, |it| it.likeliest + it.error);
         // It would take viewers further back than they may be, for no need.
         if can_wait && offset - level > UNKNOWN_FEED_LAG {
@@ -252,6 +289,13 @@ impl Switcher {
         }
         self.put_on_air(now, number, true);
         Some(Turn { takeover, reads: next.reserve.take_from(start) })
+    }
+}
+
+impl OnAir {
+    /// Whether another, at this `pace`, has gone on for too long `since` then.
+    fn is_overdue(&self, since: Instant, pace: Pace) -> bool {
+        !self.is_waiting && pace.last - since > pace.patience()
     }
 }
 

@@ -1,6 +1,8 @@
 //! Two encoders of one camera whose pictures are numbered, under drawn delays and faults.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::task::Poll;
 
 use swarmcast_media::ts::samples::{AAC, AUDIO_PID, H264, VIDEO_PID, pes, tables};
 use swarmcast_media::ts::{self, PACKET_BYTES};
@@ -321,6 +323,86 @@ fn relieve_a_late_encoder(joins_at: i64, stall_ms: i64) {
     let times = ts::frame_starts(&recorded).filter(|it| it.is_video).map(|it| it.time.ticks());
     assert_eq!(BTreeSet::from_iter(times).len(), 4_000, "{joins_at}");
     assert!(is_hung_up_on);
+}
+
+/// The first encoder needs `slowness` times as long as its video lasts. Its link dies at picture 1,000's time,
+/// and times out 10 s later. Each of the `others` sends its pictures, with so many packets of `padding`, and
+/// leaves. Returns how many of their pictures have not been given out when the input ends, at picture `end`.
+fn lost_beside_a_dead_link(
+    slowness: i64,
+    others: &[&Range<i64>],
+    padding: usize,
+    end: i64,
+) -> usize {
+    let case = Case { backup: Backup::Unlike, ..Case::drawn(Fault::Hangs).next().unwrap() };
+    let padding =
+        [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; PACKET_BYTES - 4]].concat().repeat(padding);
+    let mut switcher = Switcher::default();
+    switcher.limits.only_recorded = Some(TimeDelta::millis(6_400));
+    let first = switcher.connect(at(0), false);
+    assert_eq!(switcher.begin(at(0), first), Some(true));
+    let mut recorded = Vec::new();
+    for number in 0..end {
+        let now = at(number * FRAME_MS);
+        if number < 1_000 && number % slowness == 0 {
+            switcher.on_read(now, first, (now, case.frame(MAIN, number / slowness)));
+            switcher.on_sent(now, first);
+        } else if number == 1_250 {
+            switcher.disconnect(first);
+        }
+        // The latest is asked first.
+        for (nth, pictures) in others.iter().enumerate().rev().filter(|it| number >= it.1.start) {
+            let connection = first + 1 + nth as u64;
+            if number == pictures.start {
+                assert_eq!(switcher.connect(now, false), connection);
+                assert_eq!(switcher.begin(now, connection), Some(false));
+            }
+            let turn = if number < pictures.end {
+                let bytes = [&case.frame(1, number)[..], &padding].concat();
+                Poll::Ready(switcher.on_read(now, connection, (now, bytes)))
+            } else {
+                switcher.poll_last_turn(now, connection)
+            };
+            match turn {
+                Poll::Ready(Some(turn)) => recorded.extend(turn.reads),
+                Poll::Ready(None) => {
+                    recorded.extend(switcher.disconnect(connection).unwrap_or_default())
+                }
+                Poll::Pending => {}
+            }
+            switcher.on_sent(now, connection);
+        }
+    }
+    recorded.extend(switcher.hang_up());
+    let bytes = Vec::from_iter(recorded.into_iter().flat_map(|(_, bytes)| bytes));
+    let times = ts::frame_starts(&bytes).filter(|it| it.is_video).map(|it| it.time.ticks());
+    let times = BTreeSet::from_iter(times);
+    others.iter().flat_map(|&it| it.clone()).filter(|&it| !times.contains(&ticks(1, it))).count()
+}
+
+#[test]
+fn an_encoder_that_leaves_while_a_dead_link_is_waited_for_is_recorded() {
+    assert_eq!(lost_beside_a_dead_link(2, &[&(900..1_150)], 0, 1_500), 0);
+    assert_eq!(lost_beside_a_dead_link(2, &[&(900..1_100), &(1_150..1_220)], 0, 1_500), 0);
+    assert_eq!(lost_beside_a_dead_link(2, &[&(900..1_150), &(1_200..1_450)], 0, 1_500), 0);
+}
+
+#[test]
+fn an_encoder_that_leaves_while_it_is_being_lined_up_is_recorded() {
+    // It is needed from picture 1,000, and is given out from three before that keyframe.
+    assert_eq!(lost_beside_a_dead_link(1, &[&(500..1_090)], 0, 1_500), 497);
+}
+
+#[test]
+fn a_reserve_has_room_for_the_wait_for_a_dead_link_at_16_mbit_s() {
+    assert_eq!(lost_beside_a_dead_link(2, &[&(700..1_300)], 425, 1_500), 0);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn an_encoder_that_waits_for_its_turn_is_recorded_when_the_input_is_ended() {
+    let lost = lost_beside_a_dead_link(2, &[&(900..1_150)], 0, 1_150);
+    assert_eq!(lost, 0, "known issue: a reserve is only in memory");
 }
 
 #[test]
