@@ -139,6 +139,10 @@ impl Seeders {
         let highest_short = short.map(|(_, &rate)| rate).max().unwrap_or_default();
         let lowest = rates.iter().copied().filter(|&it| it > Rate::ZERO).min().unwrap_or_default();
 
+        // What one rendition left to the edge would go to another, and the origin learns only seconds
+        // later that an edge has failed. See journal 3300.
+        let at_edge = if self.all.len() > 1 { 0.0 } else { audience.copies_at_edge };
+
         let mut demands = Vec::new();
         for ((seeder, swarm), rate) in self.all.iter_mut().zip(&audience.swarms).zip(rates) {
             let scene = signer.onset_rate(now, seeder.sender.rendition());
@@ -149,7 +153,7 @@ impl Seeders {
             if rate < highest_short {
                 reliance.owed = reliance.owed.max(reliance.arriving);
             }
-            let needs = seeder.needs(now, reliance, audience.copies_at_edge, params);
+            let needs = seeder.needs(now, reliance, at_edge, params);
             // A prefix has one vote, or invented viewers of one rendition could starve another.
             let weight =
                 (params.rendition_floor + reliance.prefixes / prefixes) * rate.as_kbps() as f64;
