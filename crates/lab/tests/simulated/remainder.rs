@@ -42,6 +42,25 @@ fn when_the_strongest_viewers_crash_the_edge_covers_for_them_and_nobody_is_shed(
     });
 }
 
+/// The swarm alone can still carry the lowest rendition. See journals 3300 and 3301.
+#[test]
+fn viewers_play_on_when_uplinks_have_slumped_and_the_edge_then_fails() {
+    const SCENARIO: &str = "
+        duration_s = 75
+        stream = { bitrate_kbps = 1200, renditions_kbps = [1200, 550, 210] }
+        origin = { cap_kbps = 10_000, region = 'near' }
+        edge = { budget_kbps = 250_000 }
+        network = { loss = 0.03, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }
+        viewers = [{ name = 'homes', count = 100, join_s = [0, 10], upload_kbps = [1000, 3600], transport = 'webrtc', nat = 'cone' }]
+        faults = [
+          { kind = 'throttle', during_s = [20, 26], share = 0.7, factor = 0.25 },
+          { kind = 'edge_outage', during_s = [38, 38], back_after_s = [25, 25] },
+        ]";
+    let served =
+        [1, 2].map(|seed| simulate_seed(seed, SCENARIO).figure("served").flatten().unwrap());
+    assert!(served.iter().sum::<f64>() / 2.0 >= 0.98, "{served:?}");
+}
+
 #[test]
 fn a_viewer_on_http_makes_at_most_two_requests_a_second_at_any_bitrate() {
     let television = "{ name = 'tv', count = 1, join_s = [0, 0], upload_kbps = [9000, 9000], \

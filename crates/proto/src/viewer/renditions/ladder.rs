@@ -72,6 +72,11 @@ impl Ladder {
         });
     }
 
+    /// Stops counting on the edge, until the next update.
+    pub fn forget_edge(&mut self) {
+        self.0.iter_mut().for_each(|it| it.at_edge = 0.0);
+    }
+
     pub fn get(&self, id: u8) -> Option<&Rung> {
         self.0.iter().find(|it| it.id == id)
     }
