@@ -253,7 +253,7 @@ fn viewers_on_http_alone_step_down_when_their_fetches_fall_behind() {
         network = { loss = 0.05, jitter_ms = 20, regions = ['north', 'east'], rtt_ms = [[30, 200], [200, 70]] }
         viewers = [{ name = 'far', count = 12, join_s = [5, 45], upload_kbps = [4000, 4000], regions = { east = 1 }, nat = 'no_udp', download_kbps = [6000, 30000], tcp_down = 1 }]";
     let on_time = mean(20, SCENARIO, "on_time");
-    assert!(on_time >= 0.935, "they played {on_time}");
+    assert!(on_time >= 0.965, "they played {on_time}");
 }
 
 /// All the fetches that were under way are slow, and those after them are quick. See journal 784.
