@@ -437,3 +437,14 @@ fn after_a_long_run_of_skips_a_fresh_keyframe_is_played_without_waiting_for_what
     assert!(resumed - recovery < TimeDelta::secs(3), "{:?}", resumed - recovery);
     cinema.skips();
 }
+
+#[test]
+fn so_it_is_when_a_stray_keyframe_has_come_in_the_last_seconds_of_that_run() {
+    let mut cinema = Cinema::asked_at(0);
+    let (stray, fresh) = (5 * KEYFRAME_EVERY, 7 * KEYFRAME_EVERY);
+    cinema.run(TimeDelta::secs(30), |seq| (seq <= stray || seq >= fresh).then_some(LAG));
+    let (resumed, first) = cinema.plays().find(|&(_, id)| id.seq > stray).unwrap();
+    let wait = resumed - cinema.ingested(fresh);
+    assert!(first.seq == fresh && wait < TimeDelta::secs(5), "{wait:?}");
+    cinema.skips();
+}
