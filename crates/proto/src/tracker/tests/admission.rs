@@ -444,6 +444,22 @@ fn once_a_relay_is_lost_and_many_lag_the_newest_yield_though_they_keep_up() {
     assert_eq!(swarm.shortage.cutoff(swarm.now).unwrap().patience, TimeDelta::ZERO);
 }
 
+#[test]
+fn no_more_apps_yield_for_a_lost_relay_than_for_any_shortage_until_lagging_has_lasted() {
+    let beyond_capacity = |has_lost_relay: bool, browser_share, seconds| {
+        let mut swarm = Swarm::loaded(1.1, true);
+        swarm.own.browser_share = browser_share;
+        if has_lost_relay {
+            swarm.shortage.on_relay_lost(swarm.now);
+        }
+        swarm.wait(TimeDelta::secs(seconds));
+        swarm.beyond_capacity()
+    };
+    let usual = beyond_capacity(false, 0.0, 3);
+    assert!((0.5 * usual..=usual).contains(&beyond_capacity(true, 0.0, 3)));
+    assert!(beyond_capacity(true, 0.0, 6) > usual && beyond_capacity(true, 0.5, 3) > usual);
+}
+
 /// A swarm in which a quarter of the prefixes have falsely said for 5 s that they starve.
 fn among_liars() -> Swarm {
     let mut swarm = Swarm::empty();
