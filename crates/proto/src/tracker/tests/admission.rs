@@ -340,6 +340,21 @@ fn so_is_a_run_of_short_scenes_that_leaves_no_time_to_catch_up() {
 }
 
 #[test]
+fn a_scenes_first_cutoffs_spare_those_whom_only_the_origins_queue_has_put_behind() {
+    let mut swarm = Swarm::loaded(0.8, false);
+    swarm.own.present = 0.7;
+    let beyond_queue = |swarm: &Swarm| {
+        let patience = swarm.shortage.cutoff(swarm.now).unwrap().patience;
+        assert!(patience - swarm.smoother.hold() < TimeDelta::secs(3));
+        patience - SeedingParams::DEFAULT.smoothing
+    };
+    swarm.fill_queue(TimeDelta::secs(6));
+    assert!(beyond_queue(&swarm) > TimeDelta::millis(900));
+    swarm.wait(TimeDelta::secs(2));
+    assert!(beyond_queue(&swarm) < TimeDelta::millis(750));
+}
+
+#[test]
 fn upload_that_is_short_at_the_steady_price_is_waited_for_only_if_little_is_lacking() {
     // Only a part of these prefixes' demand is believed, so 1.1 counts as about 1.02.
     for (load, at_once, later) in [(1.5, true, true), (1.1, false, true), (0.9, false, false)] {
