@@ -1,6 +1,6 @@
 # 2802. Where 0.5 plays less than 0.4
 
-The outside check of 0.5.0 found these sets worse. **None is fixed.** Figures are simulated means of `on_time`, with earlier viewers' in brackets.
+The outside check of 0.5.0 found these sets worse. Nothing here fixed any: [3300](3300-lower-renditions-lived-on-the-edge.md) to [3304](3304-a-cutoff-after-its-scene.md) have the causes. Figures are simulated means of `on_time`, with earlier viewers' in brackets.
 
 | Set | Seeds | 0.4 | Now | Tried |
 |---|---|---|---|---|

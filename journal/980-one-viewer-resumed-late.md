@@ -1,6 +1,6 @@
 # 980. One viewer resumed late after a slow uplink
 
-This bug is open.
+This bug is open, though [3305](3305-a-stray-keyframe.md) narrows it.
 
 **How it showed.** In [the check of the promises](../audit/promises/README.md#verdicts) on seed 14, the origin's uplink was slow from 34 to 54 s. One viewer of 48 played again 7.2 s after that, where P32 allows 5.
 The others took a median of 1.8 s. It lost nothing that was made after the recovery, but was still 4 s behind at 97 s.
