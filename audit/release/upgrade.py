@@ -218,7 +218,7 @@ wait_for(lambda: tab("left open")["frames"], 60)
 terminate(*servers)
 rig.stop(encoder)
 recorded = [export("live", "--rendition", nth) for nth in "01"]
-plain = export("live")
+plain = recorded[0] if IS_FROM_0_4 else export("live")
 if len(pictures(recorded[0])) < 250:
     rig.failed("the old release recorded next to nothing")
 
@@ -242,8 +242,7 @@ start("tracker", "", *TRACKER)
 start("relay", "", *RELAY)
 install_edge()
 publish(*RTMPS)
-new_link = rig.BOX.read("live/link").strip()
-expect("the link is the same, but for its pin", re.sub("&pin=[^&]+", "", new_link) == link, new_link)
+expect("the link is the same", rig.BOX.read("live/link").strip() == link, rig.BOX.read("live/link"))
 
 if IS_FROM_0_4:
     rig.spawn("old-newcomer", [OLD, "watch", ticket, "--no-port-mapping", "--output", "/dev/null"])

@@ -30,10 +30,16 @@ describe("the element", { concurrency: true }, () => {
       await set(page, "ticket", ticket());
       await playOn(page, "live", 3 * FRAMES_PER_S);
     }
+    assert(await ask(page, (it) => it.isTheFirst), "it has joined again as a newcomer");
+    // An element that is moved gets a new player.
+    for (let nth = 0; nth < 3; nth++) {
+      await page.evaluate("when(() => Math.abs((shown.at(-1).frame % 100) - 30) < 10)");
+      await page.locator("swarmcast-player").evaluate((it) => it.parentNode.append(it));
+      await playOn(page, "live", 3 * FRAMES_PER_S);
+    }
     const shown = await page.evaluate("shown.map((it) => it.frame)");
     const repeats = shown.filter((frame, nth) => frame < shown[nth - 1]);
     assert.deepEqual(repeats, []);
-    assert(await ask(page, (it) => it.isTheFirst), "it has joined again as a newcomer");
 
     await act(page, (it) => it.seek(it.timeline.start), "behind");
     await ask(page, (it) => (it.audioTrack = 1));

@@ -3,6 +3,8 @@
 The control is that the player is refused, and told why.
 """
 
+from pathlib import Path
+
 from _hls import BINARY, Feed, Site, clip, failed, get, sh, variants, verdict, wait_for
 
 REFUSED = 60
@@ -16,6 +18,7 @@ for _ in range(REFUSED):
     status, body, *_ = get(playlist)
     if status != 403 or b"ticket" not in body:
         failed(f"the player was told {status} {body}")
+wait_for(Path(site.data("A"), "bill.json").exists, 30)
 wait_for(lambda: site.report()["edge_requests"] >= REFUSED, 30)
 billed = site.report()["edge_requests"]
 verdict(not REFUSED <= billed < 1.5 * REFUSED, f"the bill has {billed} requests, after {REFUSED} were refused")

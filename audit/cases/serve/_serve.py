@@ -113,6 +113,8 @@ def pair(tag, nth, *flags, start=True, **options):
 
 def part(a, b, action="drop"):
     """Cuts two servers off from each other."""
+    if GROUP is None:
+        failed("parting two servers needs real root")
     both = f"{{ {a.ip}, {b.ip} }}"
     between = f"meta skgid {GROUP} ip daddr {both}"
     rules = f"{between} tcp dport 7350 {action}; {between} udp dport 7350 drop"

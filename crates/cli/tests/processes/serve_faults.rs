@@ -472,4 +472,5 @@ fn idle_connections_leave_the_descriptors_that_idle_streams_will_need() {
         let open = fs::read_dir(format!("/proc/{}/fd", child.id())).unwrap().count();
         assert!(open as u64 <= LIMIT - 220, "{open} are open");
     }
+    assert!(idle.len() > 300, "only {} connected", idle.len());
 }
