@@ -9,3 +9,5 @@ A site set `element.player.maxUpload = 0`, and later a new ticket. Four pages th
 **Fix.** The element notes what it has set, and carries over whatever a script has changed since.
 
 **Test.** `player/new_ticket_lifts_the_upload_limit.mjs`.
+
+**The eighth outside check** found that the menu of qualities also set the upload limit. It no longer does. The test is `player/quality_menu_lifts_the_upload_limit.mjs`.

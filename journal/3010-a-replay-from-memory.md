@@ -9,3 +9,5 @@ After the end, a seek played up to five minutes that the page had got while its 
 **Fix.** After the end, a seek in a paid stream asks for one lease anyway.
 
 **Test.** `player/expired_ticket_replays_from_memory.mjs`.
+
+**The eighth outside check** found the same at the end of a pause. Every start of old video now asks. The test is `player/expired_ticket_resumes_a_pause_from_memory.mjs`.

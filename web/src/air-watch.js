@@ -94,10 +94,13 @@ export class AirWatch {
     const ours = answers.filter((it) => it?.state);
     this.#wasThere ||= this.#hasHadVideo || ours.length > 0;
     const before = this.#finding;
+    // An operator ends a named stream. A plain standby says the same if it is parted and loses its input.
+    const over = ours.filter((it) => it.state === "over");
+    const isOver = over.length > 0 && (this.#isNamed || over.length === ours.length);
     const isGone = this.#isNamed && this.#wasThere && answers.every(hasNothing);
     this.#goneSince = isGone ? Math.min(this.#goneSince, performance.now()) : Infinity;
     if (performance.now() - this.#goneSince > REMOVAL_MS) this.#finding = "removed";
-    else if (ours.some((it) => it.state === "over")) this.#finding = "over";
+    else if (isOver) this.#finding = "over";
     else if (!this.#hasHadVideo && answers.every((it) => it === OTHER_STREAM))
       this.#finding = "wrong key";
     else if (ours.length > 0 && ours.every((it) => it.state === "waiting for input"))

@@ -231,8 +231,6 @@ export class Rewinder {
     const { timeline } = this;
     if (!timeline || this.#denial) return;
     if (date > timeline.end - NEAR_LIVE_S && !this.#isOver) return this.goLive();
-    // After the end only a lease tests the ticket, and what is in memory needs none.
-    if (this.#isOver && this.#memory.newest && isPaid(this.#session.link)) this.askForWindow();
     const sought = Math.max(timeline.start, Math.min(date, timeline.end - NEAR_LIVE_S));
     const stepBack = (/** @type {number} */ start, /** @type {number} */ end) => {
       const crosses = end > timeline.position - LEAST_STEP_S;
@@ -375,6 +373,8 @@ export class Rewinder {
    * @param {import("./reader.js").Target["stepBack"]} [stepBack]
    */
   #playFrom(date, stepBack) {
+    // After the end only a lease tests the ticket, and what is in memory needs none.
+    if (this.#isOver && this.#memory.newest && isPaid(this.#session.link)) this.askForWindow();
     this.#leaveLive();
     this.#endSpell();
     const [session, { signal }] = [this.#session, this.#spell];
