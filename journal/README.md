@@ -1064,6 +1064,12 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3255. Waiting for what was given up](3255-waiting-for-what-was-given-up.md)
 - [3256. A slow disk publishes in steps](3256-a-slow-disk-publishes-in-steps.md)
 - [3257. A browser loses its place to a slow edge](3257-a-browser-loses-its-place.md)
+- [3300. Lower renditions lived on the edge](3300-lower-renditions-lived-on-the-edge.md)
+- [3301. Waiting for a dead edge](3301-waiting-for-a-dead-edge.md)
+- [3302. A slow start with no UDP](3302-a-slow-start-with-no-udp.md)
+- [3303. Too many yielded for a lost relay](3303-too-many-yielded-for-a-relay.md)
+- [3304. A cutoff that came after its scene](3304-a-cutoff-after-its-scene.md)
+- [3305. A stray keyframe put off the jump](3305-a-stray-keyframe.md)
 - [3350. A restored note of a full disk deleted later matches](3350-a-restored-note-of-a-full-disk.md)
 - [3351. A segment of HLS was exported twice](3351-a-segment-exported-twice.md)
 - [3352. A restart cost a whole segment of HLS](3352-a-restart-cost-a-whole-segment.md)
@@ -1075,5 +1081,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3451. An HLS player's place follows it](3451-an-hls-players-place-follows-it.md)
 - [3452. Another match's demand revoked places at trackers](3452-another-matchs-demand-revoked-places.md)
 - [3453. Moved places at a tracker that dies](3453-moved-places-at-a-tracker-that-dies.md)
+- [3500. An encoder that waited for its turn lost its video](3500-a-waiting-encoder-lost-its-video.md)
 
 <!-- End of the list. -->
