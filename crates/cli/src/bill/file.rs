@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use anyhow::Result;
-use swarmcast_server::durable::LoadError;
+use swarmcast_server::durable::{self, LoadError, Readers};
 
+use super::parts::Receipt;
 use super::{Bill, FILE, Ledger, Parts, Prices};
 
-/// An empty file that is made after the bill. Found alone, it shows that the operator has deleted
+/// A [`Receipt`] that is saved after the bill. Found alone, it shows that the operator has deleted
 /// the bill, and that the disk has not lost it.
 const RECEIPT: &str = "bill.begun";
 /// The disk is left to the log for at least this long after each save.
@@ -31,10 +32,14 @@ pub fn open(folder: &Path, mut parts: Parts, side: Option<usize>) -> io::Result<
 
 /// The same for `swarmcast origin`, whose bill begins again if it has been deleted.
 pub fn open_for_origin(folder: &Path, side: Option<usize>) -> io::Result<Ledger> {
-    let ledger = open(folder, Parts::default(), side)?;
-    if folder.join(RECEIPT).exists() && matches!(folder.join(FILE).try_exists(), Ok(false)) {
-        ledger.clear();
+    let earlier = durable::load(&folder.join(RECEIPT), |bytes| serde_json::from_slice(bytes).ok())
+        .inspect_err(|error| tracing::warn!("Another origin may restore a deleted bill: {error}"));
+    let (earlier, mut parts) = (earlier.ok().flatten().unwrap_or_default(), Parts::default());
+    if matches!(folder.join(FILE).try_exists(), Ok(false)) {
+        parts.clear(side.unwrap_or(0), &earlier);
     }
+    let mut ledger = open(folder, parts, side)?;
+    ledger.earlier = earlier.into();
     Ok(ledger)
 }
 
@@ -66,8 +71,13 @@ pub struct BillFile {
 impl BillFile {
     pub fn start(ledger: &Ledger, folder: &Path, prices: Prices) -> Self {
         let ((changes, to_save), (running, ended)) = (mpsc::channel(), mpsc::channel());
-        let saver =
-            Saver { ledger: ledger.clone(), folder: folder.into(), prices, has_read: false };
+        let saver = Saver {
+            ledger: ledger.clone(),
+            folder: folder.into(),
+            prices,
+            has_read: false,
+            receipt: None,
+        };
         thread::spawn(move || {
             keep_saving(&to_save, saver);
             drop(running);
@@ -95,6 +105,8 @@ struct Saver {
     prices: Prices,
     /// Until then the file is not replaced.
     has_read: bool,
+    /// The last that was saved.
+    receipt: Option<Receipt>,
 }
 
 impl Saver {
@@ -104,8 +116,11 @@ impl Saver {
             self.has_read = true;
         }
         self.ledger.bill(self.prices).save(&self.folder)?;
-        if !self.folder.join(RECEIPT).exists() {
-            fs::write(self.folder.join(RECEIPT), "")?;
+        let receipt = self.ledger.receipt();
+        if self.receipt.as_ref() != Some(&receipt) {
+            let bytes = serde_json::to_vec(&receipt)?;
+            durable::replace(&self.folder.join(RECEIPT), &bytes, Readers::Anyone)?;
+            self.receipt = Some(receipt);
         }
         Ok(())
     }
@@ -130,7 +145,13 @@ mod tests {
 
     fn start(folder: &Path, side: usize) -> Saver {
         let ledger = open_for_origin(folder, Some(side)).unwrap();
-        Saver { ledger, folder: folder.into(), prices: Prices::default(), has_read: false }
+        Saver {
+            ledger,
+            folder: folder.into(),
+            prices: Prices::default(),
+            has_read: false,
+            receipt: None,
+        }
     }
 
     fn sent(bytes: u64) -> Summary {
@@ -192,6 +213,23 @@ mod tests {
         assert_eq!(run(16), 31);
         fs::remove_file(&path).unwrap();
         assert_eq!([run(32), run(64)], [33, 97]);
+    }
+
+    #[test]
+    fn deletions_void_only_the_parts_that_were_deleted() {
+        let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let [folder, new_disk, standby] = folders.each_ref().map(|it| it.path());
+        let (mut first, standby) = (start(folder, 0), start(standby, 1));
+        count(&mut first, 1).unwrap();
+        assert_eq!(exchange(&first, &standby), 1);
+        for bytes in [2, 4] {
+            fs::remove_file(folder.join(FILE)).unwrap();
+            first = start(folder, 0);
+            count(&mut first, bytes).unwrap();
+        }
+        assert_eq!(exchange(&first, &standby), 4);
+        count(&mut start(new_disk, 0), 8).unwrap();
+        assert_eq!(exchange(&start(new_disk, 0), &standby), 12);
     }
 
     #[test]

@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_node::{clock, fresh_seed};
+use swarmcast_node::fresh_seed;
 
-use super::parts::{PartId, Parts};
+use super::parts::{PartId, Parts, Receipt};
 use super::{Bill, Prices};
 use crate::origin::summary::Summary;
 
@@ -17,6 +17,8 @@ pub struct Ledger {
     id: PartId,
     /// `None` if the server is not one of a pair.
     side: Option<usize>,
+    /// The folder's receipt at the start. It names parts that an old or damaged bill has lost.
+    pub(super) earlier: Arc<Receipt>,
 }
 
 impl Ledger {
@@ -27,6 +29,7 @@ impl Ledger {
             id: parts.draw_id(side.unwrap_or(0), random),
             parts: Arc::new(parts.into()),
             side,
+            earlier: Arc::default(),
         })
     }
 
@@ -73,9 +76,8 @@ impl Ledger {
         self.learn(&parts);
     }
 
-    /// Has this server's share begin again.
-    pub(super) fn clear(&self) {
-        self.parts.lock().clear(self.side.unwrap_or(0), clock::wall().as_millis() as u64);
+    pub(super) fn receipt(&self) -> Receipt {
+        self.parts.lock().receipt(self.id, &self.earlier)
     }
 
     pub(super) fn bill(&self, prices: Prices) -> Bill {

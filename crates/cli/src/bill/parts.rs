@@ -3,7 +3,7 @@
 //! Only that process adds to its part. So copies merge to the same sum in any order, whatever has
 //! become of the disks and of the servers' roles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -30,8 +30,15 @@ fn dated_id(summary: &Summary, side: usize) -> PartId {
 #[serde(default)]
 pub struct Parts {
     by_id: BTreeMap<PartId, Summary>,
-    /// When the operator last had each side begin again, in Unix milliseconds.
-    cleared_ms: [u64; 2],
+    /// The parts that the operator has deleted.
+    void: BTreeSet<PartId>,
+}
+
+/// Which parts a bill has, without their figures. See journal 3540.
+#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    ids: BTreeSet<PartId>,
+    void: BTreeSet<PartId>,
 }
 
 impl Parts {
@@ -44,19 +51,27 @@ impl Parts {
         }
     }
 
+    /// A process on an old disk can go on with a part that proves to be void. It then counts under this id.
+    fn valid_id(&self, mut id: PartId) -> PartId {
+        while self.void.contains(&id) {
+            id = id.wrapping_add(2);
+        }
+        id
+    }
+
     pub fn get(&self, id: PartId) -> Summary {
-        self.by_id.get(&id).copied().unwrap_or_default()
+        self.by_id.get(&self.valid_id(id)).copied().unwrap_or_default()
     }
 
     pub fn set(&mut self, id: PartId, summary: Summary) {
         if summary != Summary::default() {
-            self.by_id.insert(id, summary);
+            self.by_id.insert(self.valid_id(id), summary);
         }
     }
 
     /// A copy with no other part than this.
     pub fn only(&self, id: PartId) -> Self {
-        let mut copy = Self { cleared_ms: self.cleared_ms, ..Self::default() };
+        let mut copy = Self { void: self.void.clone(), ..Self::default() };
         copy.set(id, self.get(id));
         copy
     }
@@ -70,19 +85,28 @@ impl Parts {
         parts.fold(Summary::default(), |total, (_, &it)| total.plus(it))
     }
 
-    /// Voids the parts of this `side`, here and in every copy that is merged with this one.
-    pub fn clear(&mut self, side: usize, unix_ms: u64) {
-        if unix_ms > self.cleared_ms[side] {
-            self.cleared_ms[side] = unix_ms;
-            self.by_id.retain(|&id, _| side_of(id) != side);
-        }
+    /// It names the writer's `own` part even while that is empty, and those of an `earlier` receipt.
+    pub fn receipt(&self, own: PartId, earlier: &Receipt) -> Receipt {
+        let ids =
+            self.by_id.keys().chain(&earlier.ids).copied().chain([self.valid_id(own)]).collect();
+        Receipt { ids, void: self.void.clone() }
+    }
+
+    /// Voids this `side`'s parts of a `deleted` bill, here and in every copy that is merged with this one.
+    pub fn clear(&mut self, side: usize, deleted: &Receipt) {
+        self.make_void(deleted.ids.iter().filter(|&&id| side_of(id) == side).chain(&deleted.void));
+    }
+
+    fn make_void<'a>(&mut self, ids: impl IntoIterator<Item = &'a PartId>) {
+        self.void.extend(ids);
+        self.by_id.retain(|id, _| !self.void.contains(id));
     }
 
     /// `choose` makes one of two copies of a part.
     pub fn merge(&mut self, other: &Self, choose: fn(Summary, Summary) -> Summary) {
-        (0..2).for_each(|side| self.clear(side, other.cleared_ms[side]));
+        self.make_void(&other.void);
         for (&id, &theirs) in &other.by_id {
-            if other.cleared_ms[side_of(id)] == self.cleared_ms[side_of(id)] {
+            if !self.void.contains(&id) {
                 self.set(id, choose(self.get(id), theirs));
             }
         }
@@ -97,7 +121,9 @@ impl Parts {
     /// Takes in a `summary` of release 0.5, which is known to be of this `side`.
     pub fn add_old(&mut self, summary: Summary, side: usize) {
         let id = dated_id(&summary, side);
-        self.set(id, self.get(id).latest(summary));
+        if !self.void.contains(&id) {
+            self.set(id, self.get(id).latest(summary));
+        }
     }
 
     /// The same from a folder, whose server may have had the other side.
@@ -120,6 +146,18 @@ mod tests {
         }
         assert_eq!([0, 1].map(|side| parts.total_of(side).sent_bytes), [500, 500]);
         assert_eq!(parts.by_id.len(), 2 * MOST_PARTS);
+    }
+
+    #[test]
+    fn what_is_counted_into_a_void_part_is_kept() {
+        let (mut parts, mut counted) = (Parts::default(), Summary::default());
+        counted.sent_bytes = 5;
+        let id = parts.draw_id(0, 7);
+        parts.clear(0, &parts.receipt(id, &Receipt::default()));
+        let mut other = parts.clone();
+        parts.set(id, counted);
+        other.merge(&parts.only(id), Summary::newer);
+        assert_eq!(other.total_of(0).sent_bytes, 5);
     }
 
     #[test]
