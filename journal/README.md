@@ -1082,5 +1082,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3452. Another match's demand revoked places at trackers](3452-another-matchs-demand-revoked-places.md)
 - [3453. Moved places at a tracker that dies](3453-moved-places-at-a-tracker-that-dies.md)
 - [3500. An encoder that waited for its turn lost its video](3500-a-waiting-encoder-lost-its-video.md)
+- [3520. An outage of an HLS playlist leaves a hole in the recording](3520-an-outage-of-an-hls-playlist.md)
+- [3540. A deleted bill voided later parts](3540-a-deleted-bill-voided-later-parts.md)
+- [3541. A deleted bill voided another match's](3541-a-deleted-bill-voided-another-match.md)
 
 <!-- End of the list. -->
