@@ -1028,6 +1028,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3008. A pause lost the cues that were announced before it](3008-a-pause-lost-a-cue.md)
 - [3009. A new ticket lifted a script's limits](3009-a-new-ticket-lifted-limits.md)
 - [3010. An expired ticket played the replay from memory](3010-a-replay-from-memory.md)
+- [3011. A match's first browser is never fed](3011-a-first-browser-is-never-fed.md)
 - [3100. Two late feeds left a hole in the replay](3100-two-late-feeds.md)
 - [3101. A stall beside a second encoder lost a backlog](3101-a-stall-beside-a-second-encoder.md)
 - [3102. A holding loop lined a backup up wrongly](3102-a-loop-lined-a-backup-up-wrongly.md)
