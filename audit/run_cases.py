@@ -22,12 +22,18 @@ LIMIT_S = 900
 CRASHED = re.compile(r"Traceback \(most recent call last\)|panicked at")
 
 
+def is_rig(path: Path, neighbours: str) -> bool:
+    """Whether another script imports this one, and it has no main part of its own."""
+    is_imported = re.search(rf"^(from|import) {path.stem}\b|from ['\"]\./{path.name}", neighbours, re.M)
+    return bool(is_imported) and '__name__ == "__main__"' not in path.read_text()
+
+
 def cases(words=()):
-    """Every scenario, and every script that no other imports, whose path has one of the words."""
+    """Every scenario, and every script that is not a rig, whose path has one of the words."""
     for folder in sorted(path for path in CASES.iterdir() if path.is_dir()):
         scripts = sorted(path for path in folder.iterdir() if path.suffix in INTERPRETERS)
         text = "\n".join(path.read_text() for path in scripts)
-        scripts = [path for path in scripts if not re.search(rf"^(from|import) {path.stem}\b|from ['\"]\./{path.name}", text, re.M)]
+        scripts = [path for path in scripts if not is_rig(path, text)]
         scenarios = [path for path in sorted(folder.rglob("*.toml")) if re.search(r"(?m)^# expect:", path.read_text())]
         for name in (str(path.relative_to(CASES)) for path in scripts + scenarios):
             if not words or any(word in name for word in words):
