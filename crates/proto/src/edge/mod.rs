@@ -38,6 +38,8 @@ pub use self::store::{Lookup, ObjectStore, object_key_prefix};
 pub(crate) use self::store::{ObjectMaker, withhold_next_key};
 pub use self::usage::Usage;
 pub(crate) use crate::place_keys::{CurrentPlaceKeys, PlaceKeys};
+use crate::tuning::GENERATION_TIME;
+use crate::wire::Grant;
 pub use crate::wire::{Purpose, Server, Span};
 use crate::{Rate, TimeDelta};
 
@@ -57,6 +59,12 @@ pub const HLS_MASTER: &str = "/hls/master.m3u8";
 /// Whether `budget` is [`UNLIMITED`], or one of many streams' parts of that.
 pub fn is_unlimited(budget: Rate) -> bool {
     budget >= UNLIMITED.scaled(0.001)
+}
+
+/// The time between generations to reckon with. That of `grant` may have been measured over a burst
+/// of input, or over a pause.
+pub(crate) fn interval_of(grant: &Grant) -> TimeDelta {
+    grant.interval.clamp(TimeDelta::millis(5), GENERATION_TIME * 4)
 }
 
 /// Where a viewer's driver can fetch objects from.

@@ -9,8 +9,10 @@ use crate::{Epoch, Generation, Instant};
 pub(in crate::viewer) struct PageSupply {
     /// Verified, and in order.
     pub generations: Vec<Generation>,
-    /// About the number of the origin's newest, when the viewer came.
+    /// A guess at the number of the origin's newest, when the viewer came. It may be far too high.
     pub live: u32,
+    /// The newest that the origin had said it had made.
+    pub made: u32,
     /// All that is still to come.
     pub coming: Vec<PagePart>,
     /// Bytes to be paid for.

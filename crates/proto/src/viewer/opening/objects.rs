@@ -1,8 +1,8 @@
 //! The objects that a page fetches, one after another, and the lease that pays for them.
 
-use crate::edge::FETCH_TIMEOUT;
 use crate::edge::head_start::{self, PageFetch};
 use crate::edge::object::{record_len, records};
+use crate::edge::{FETCH_TIMEOUT, interval_of};
 use crate::stream::cache::GenerationCache;
 use crate::token_bucket::TokenBucket;
 use crate::viewer::edge::{PagePart, PageSupply};
@@ -100,8 +100,8 @@ impl Objects {
 
     /// About the number of the origin's newest generation.
     fn newest(&self, now: Instant) -> u32 {
-        let made = (now - self.granted).as_micros().checked_div(self.grant.interval.as_micros());
-        self.grant.newest.seq.saturating_add(made.unwrap_or(0) as u32)
+        let made = (now - self.granted).as_micros() / interval_of(&self.grant).as_micros();
+        self.grant.newest.seq.saturating_add(made as u32)
     }
 
     /// Whether the lease covers the next object, and that should exist by the time it is asked for.
@@ -189,6 +189,7 @@ impl Objects {
             repaid,
             requests: self.count() as u32,
             live: grant.newest.seq,
+            made: self.grant.newest.seq,
             ..Default::default()
         };
         self.viewer = Some((grant.start, supply));
@@ -204,8 +205,8 @@ impl Objects {
             self.on_fetched(now, nth, 0);
         }
         let (next, supply) = self.viewer.as_mut()?;
-        let mut supply =
-            std::mem::replace(supply, PageSupply { live: supply.live, ..Default::default() });
+        let PageSupply { live, made, .. } = *supply;
+        let mut supply = std::mem::replace(supply, PageSupply { live, made, ..Default::default() });
         let mut from = *next;
         for object in &self.all {
             if supply.coming.is_empty() {

@@ -1,5 +1,6 @@
 use crate::fixtures::*;
 use crate::viewer::host::clock_sync::ClockSync;
+use crate::viewer::playout::Playout;
 use crate::wire::{ClockTie, SignedTime, TimeNonce, manifest_fields};
 use crate::{Epoch, Instant, Manifest, SigningKey};
 
@@ -168,4 +169,19 @@ fn a_viewer_that_can_spare_its_server_calls_it_only_once_its_parents_have_failed
         let waited = (0..20_000).step_by(100).find(calls_server).unwrap();
         assert!(expected.contains(&waited), "{waited}");
     }
+}
+
+#[test]
+fn a_guess_at_where_the_live_stream_is_gives_way_to_a_manifest_of_a_later_date() {
+    let (params, mut clock) = (&crate::Params::DEFAULT.playout, ClockSync::default());
+    let mut playout = Playout::new(params, crate::Profile::Browser, MAX_DELAY, at(0));
+    exchange(&mut clock, 1_000, 10, 10);
+    playout.set_time(&clock, EPOCH);
+    playout.start_following(at(2_050), 8);
+    playout.guess_live_from(at(2_050), 400);
+    let live_from = [20, 21, 22].map(|seq| {
+        playout.check_time(at(2_500), generation(EPOCH, seq, 10).manifest(), &mut clock);
+        playout.live_from()
+    });
+    assert_eq!(live_from, [400, 21, 21]);
 }
