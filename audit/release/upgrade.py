@@ -4,6 +4,7 @@
 
 `make upgrade-test` builds both and runs this. It is a paid broadcast with a ladder, a standby, an edge, a relay and a
 tracker, and a second one beside an HLS service. The sites' code is cut out of the old tree's documents.
+From 0.5 it has televisions too, and a `swarmcast serve` that is upgraded and then taken back.
 """
 
 import base64
@@ -49,9 +50,10 @@ edge-budget = "500Mbit"
 require-tickets = true
 ticket-issuer = ["shop.pem"]
 tracker = ["tracker.test:7351"]
+hls = {"false" if IS_FROM_0_4 else "true"}
 {partner}
 """
-    defaults = re.sub("(?m)^(input|require-tickets) = .*", "", rig.run("config").stdout)
+    defaults = re.sub("(?m)^(input|require-tickets|hls) = .*", "", rig.run("config").stdout)
     (WORK / f"{name}.toml").write_text(defaults.replace("\n[origin]\n", f"\n{settings}"))
 
 
@@ -100,11 +102,11 @@ def take_steps_of_0_5():
     TRACKER.extend(["--key", "tracker-key"])
 
 
-def publish(scheme, options=""):
+def publish(scheme, options="", queue=""):
     key = (WORK / "live/input-key").read_text().strip()
     outputs = "|".join(f"[f=flv{options}]{scheme}://{name}.test:1935/live/{key}" for name in ("live", "standby"))
     retry = "attempt_recovery=1:recover_any_error=1:recovery_wait_time=1:drop_pkts_on_overflow=1"
-    return rig.spawn("encoder", [*ENCODER, "-f", "tee", "-use_fifo", "1", "-fifo_options", retry, outputs])
+    return rig.spawn("encoder", [*ENCODER, "-f", "tee", "-use_fifo", "1", "-fifo_options", retry + queue, outputs])
 
 
 def shop_ticket(link):
@@ -149,6 +151,12 @@ def install_player(tree):
         sh(f"{modules}/.bin/vite build {name} --target esnext --base ./ --outDir ../www/{name} --emptyOutDir")
 
 
+def television_plays(ticket):
+    address = f"https://edge.test/hls/master.m3u8?ticket={ticket}"
+    digests = sh(f"timeout 30 ffmpeg -nostdin -v error -i '{address}' -map 0:v:0 -frames:v 100 -f framemd5 - || true")
+    return len(re.findall("(?m)^0,", digests)) == 100
+
+
 def expect_all_to_play(release, ticket, sold):
     page_ticket = "#ticket=" + ticket.partition("ticket=")[2]
     app = expect_app_plays(f"{release}: an app plays with the origin's ticket", ticket)
@@ -166,6 +174,10 @@ def expect_all_to_play(release, ticket, sold):
     expect_page_plays(
         f"{release}: hls.js takes from the swarm", "https://site.test/loader/", lambda it: it["fromSwarm"]
     )
+    if not IS_FROM_0_4:
+        plays = wait_for(lambda: television_plays(sold.partition("ticket=")[2]), 60)
+        expect(f"{release}: a television plays from the edge", plays, said("edge")[-500:])
+        expect(f"{release}: one with no ticket does not", not television_plays(""))
     return app
 
 
@@ -186,6 +198,50 @@ def terminate(*processes):
         process.terminate()
     for process in processes:
         process.wait(30)
+
+
+def serve(program):
+    rig.BOX.program = program
+    flags = "--cap 20Mbit --listen 127.0.0.1:7360 --input rtmp://127.0.0.1:1936 --dashboard 127.0.0.1:7396"
+    return start("serve", "Dashboard at", "serve", "--data", rig.path("day"), *flags.split())
+
+
+def stream(*words):
+    done = rig.run("stream", *words, "--data", "day", "--json")
+    return json.loads(done.stdout) if done.returncode == 0 else rig.failed(done.stderr)
+
+
+def record(name):
+    """Sends a match 6 s more. Returns all the pictures in the folder that the server gives for it."""
+    match = stream("list", name)
+    sh(f"ffmpeg -nostdin -v error -re -t 6 -i clip.flv -c copy -f flv {match['publish']['main']}")
+    time.sleep(2)
+    return pictures(export(match["recording"]))
+
+
+def expect_matches_to_go_on():
+    def expect_longer(claim, earlier, now):
+        is_whole = len(earlier) > 100 and now[: len(earlier)] == earlier and len(now) > len(earlier) + 100
+        expect(claim, is_whole, f"{len(earlier)} pictures became {len(now)}")
+
+    server = serve(OLD)
+    derby, first_half = stream("add", "derby"), record("derby")
+    terminate(server)
+    sh("chmod 600 day/link")
+    server = serve(NEW)
+    now = stream("list", "derby")
+    expect("a match keeps its addresses", all(now[it] == derby[it] for it in ("page", "link", "publish")), now)
+    expect("the server's link stays private", (WORK / "day/link").stat().st_mode & 0o077 == 0)
+    expect_longer("the match's recording goes on", first_half, record("derby"))
+    stream("remove", derby["id"], "--delete-recording")
+    expect("its id deletes it", wait_for(lambda: not Path(derby["recording"]).exists(), 30))
+
+    cup, first_half = stream("add", "cup"), record("cup")
+    terminate(server)
+    sh(f"mv {cup['recording']} day/streams/{re.search('name=([^&]+)', cup['link'])[1]}")
+    serve(OLD)
+    expect("back on 0.5, a new match keeps its link", stream("list", "cup")["link"] == cup["link"])
+    expect_longer("and its recording goes on", first_half, record("cup"))
 
 
 # By the old release's documents.
@@ -219,7 +275,7 @@ terminate(*servers)
 rig.stop(encoder)
 recorded = [export("live", "--rendition", nth) for nth in "01"]
 plain = recorded[0] if IS_FROM_0_4 else export("live")
-if len(pictures(recorded[0])) < 250:
+if any(len(pictures(it)) < 250 for it in [*recorded, plain]):
     rig.failed("the old release recorded next to nothing")
 
 rig.BOX.program = NEW
@@ -241,7 +297,7 @@ start("swarm", "Add to your page", *BESIDE_HLS)
 start("tracker", "", *TRACKER)
 start("relay", "", *RELAY)
 install_edge()
-publish(*RTMPS)
+publish(*RTMPS, ":queue_size=10000")
 expect("the link is the same", rig.BOX.read("live/link").strip() == link, rig.BOX.read("live/link"))
 
 if IS_FROM_0_4:
@@ -280,4 +336,9 @@ for flags in ([], ["--config", "live.toml"], ["standby"]):
     now = pictures(export("live", *flags))
     is_whole = now[: len(earlier)] == earlier and len(now) > len(earlier) + 250
     expect(f"export {flags} has the old run, and then the new", is_whole, f"{len(earlier)} pictures became {len(now)}")
+if not IS_FROM_0_4:
+    whole = pictures(export("live"))
+    rig.BOX.program = OLD
+    expect("0.5 exports what the new release recorded", pictures(export("live")) == whole)
+    expect_matches_to_go_on()
 conclude("the old release's settings, link, tickets, sites and recording all work")
