@@ -6,9 +6,10 @@ A second encoder of 16 Mbit/s, started at 28 s, loses video though nothing is st
 Control: the second encoder goes on.
 """
 
+import glob
 import os
 
-from _camera import AAC, FPS, H264, Link, Show, Verdict, begin, clip, exported, sandbox, together
+from _camera import AAC, FPS, H264, Link, Show, Verdict, begin, clip, exported, pictures, sandbox, together
 
 box = begin()
 match = clip(box, "match.flv", 64)
@@ -31,7 +32,10 @@ def run(name):
     if name in ("encoder", "origin"):
         {"encoder": second, "origin": show.origin}[name].terminate()
     show.until(56)
-    saved = Verdict(exported(show, "all.ts")[0])
+    found = exported(show, "all.ts")[0]
+    if name == "origin":  # The second encoder never went on air.
+        found += [it for file in glob.glob(box.path("origin-all.off-air.ts")) for it in pictures(file)]
+    saved = Verdict(found)
     print(f"{name}: the export has {saved}")
     return len(set(range(start * FPS, (start + 8) * FPS)) - set(saved.numbers)) / FPS
 

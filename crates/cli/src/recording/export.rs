@@ -9,10 +9,11 @@ use std::thread;
 use anyhow::{Result, anyhow, ensure};
 use swarmcast_media::{Container, Exported, Format, InputExporter, Joint};
 use swarmcast_proto::TimeDelta;
+use swarmcast_server::log::input::Session;
 
 use super::copies::{UnreadCopies, sources};
 use super::destination::Destination;
-use super::folder_reader::Choice;
+use super::folder_reader::{Choice, HAS_OFF_AIR};
 use super::index::{Group, GroupId};
 use super::lone_sound::LoneSound;
 use super::plan::Plan;
@@ -74,17 +75,9 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     );
     let format = output::format(args.format, &args.output);
     let choice = args.rendition.map_or(Choice::Input(input, format), Choice::Rendition);
-    let mut writer = Writer {
-        destination: Destination::open(&args.output, &args.data)?,
-        exporter: InputExporter::new(format),
-        take: None,
-        lone_sound: LoneSound::default(),
-        is_empty: true,
-        has_ts: false,
-        is_short: false,
-    };
+    let mut writer = Writer::new(Destination::open(&args.output, &args.data)?, format);
     let (mut folders, unread) = sources(&args.data, choice)?;
-    let notes = match &folders[..] {
+    let mut notes = match &folders[..] {
         _ if args.raw => {
             ensure!(args.data.len() == 1, "--raw joins nothing; name one folder");
             let mut raw = RawWriter::new(&mut writer.destination);
@@ -104,6 +97,9 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         }
         _ => plan_and_write(&args.window, (&mut folders, unread), choice, &mut writer)?,
     };
+    let writes_off_air = args.window.is_everything()
+        && writer.destination.files().is_some()
+        && notes.extract_if(.., |it| it.ends_with(HAS_OFF_AIR)).count() > 0;
     notes.iter().for_each(|note| say(note));
     writer.write(InputExporter::finish)?;
     if writer.is_empty {
@@ -131,10 +127,37 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
             false => format!("Sound that came before any picture is in {}.", path.display()),
         });
     }
+    if writes_off_air {
+        write_off_air(args, input, format)?;
+    }
     ensure!(
         !writer.is_short,
         "the export is written, but lacks some of what was saved; keep the data folder"
     );
+    Ok(())
+}
+
+/// Writes what was saved of encoders that were not on air. It overlaps the match, so it has a file apart.
+fn write_off_air(args: &ExportArgs, input: u8, format: Format) -> Result<()> {
+    let extension = if format == Format::Mp4 { "off-air.mp4" } else { "off-air.ts" };
+    let path = args.output.with_extension(extension);
+    let mut writer = Writer::new(Destination::open(&path, &args.data)?, format);
+    let choice = Choice::Input(input | Session::OFF_AIR, format);
+    for data in &args.data {
+        let mut primer = Primer::default();
+        video::read(&Folder::new(data, None), choice, |mut slice| {
+            primer.push(&mut slice, true);
+            writer.export(slice, None)
+        })?;
+    }
+    writer.write(InputExporter::finish)?;
+    let first = Some(path).filter(|_| !writer.is_empty);
+    for path in first.into_iter().chain(writer.destination.finish()?) {
+        say(&format!(
+            "Video from an encoder that was not on air is in {}. It may fill a gap, and may repeat the rest.",
+            path.display()
+        ));
+    }
     Ok(())
 }
 
@@ -281,6 +304,18 @@ struct Writer {
 }
 
 impl Writer {
+    fn new(destination: Destination, format: Format) -> Self {
+        Self {
+            destination,
+            exporter: InputExporter::new(format),
+            take: None,
+            lone_sound: LoneSound::default(),
+            is_empty: true,
+            has_ts: false,
+            is_short: false,
+        }
+    }
+
     /// If it begins another take of the same stream, the clock of that has this `lead`.
     fn push(&mut self, slice: Slice, lead: Option<i64>) -> Result<()> {
         self.lone_sound.push(slice).into_iter().try_for_each(|it| self.export(it, lead))

@@ -10,7 +10,9 @@ use anyhow::Result;
 use swarmcast_media::{Format, InputError, MediaTime, Part, Remuxer, TsHandling};
 use swarmcast_proto::wire::manifest_fields::CLOCK_ZERO_S;
 use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, StreamKey, TimeDelta};
-use swarmcast_server::log::input::{Content, Cover, InputFinding, Record, SentAs, replay_input};
+use swarmcast_server::log::input::{
+    Content, Cover, InputFinding, Record, SentAs, Session, replay_input,
+};
 use swarmcast_server::log::{Finding, has_log, replay_segments, runs_by_segment};
 
 use super::runs::{Runs, Sessions, deletion, unsaved};
@@ -29,6 +31,8 @@ const TRY_THE_INPUT: &str = "The saved input may have video that the log lacks: 
     --rendition, and no `rendition` in the configuration file.";
 const ONLY_IN_THE_LOG: &str =
     "Any --subtitles are in the log only: export that with --rendition 0.";
+pub const HAS_OFF_AIR: &str = "An encoder that was not on air may have sent video that this lacks. \
+    An export of the whole input, with --output FILE, gives that a file of its own.";
 
 /// Which video is wanted.
 #[derive(Clone, Copy)]
@@ -161,6 +165,10 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
             let InputFinding::Intact(record) = finding else { return Ok(()) };
             let start = record.session.log_segment;
             if record.session.input != input {
+                if record.session.input == input | Session::OFF_AIR {
+                    self.losses.insert(HAS_OFF_AIR.into());
+                    return Ok(());
+                }
                 others_start = others_start.or(Some(start).filter(|&it| Some(it) > own_start));
                 return Ok(());
             }

@@ -84,9 +84,10 @@ impl Sessions {
 
     /// A sentence for each.
     pub fn describe(&self) -> impl Iterator<Item = String> {
-        self.0.iter().map(|SavedSession { times, bytes, has_ended, .. }| {
+        self.0.iter().map(|SavedSession { session, times, bytes, has_ended }| {
             format!(
-                "The input of {} is saved for {:.0} s ({}), {}.",
+                "The {} of {} is saved for {:.0} s ({}), {}.",
+                if session.input < Session::OFF_AIR { "input" } else { "off-air video" },
                 humantime::format_rfc3339_seconds(UNIX_EPOCH + times.start),
                 times.end.saturating_sub(times.start).as_secs_f64(),
                 megabytes(*bytes),

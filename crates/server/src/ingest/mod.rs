@@ -313,11 +313,13 @@ impl IngestBuilder {
         let hang_up = self.hang_up.filter(|_| !is_datagrams);
         let (sender, admitted) = mpsc::sync_channel(0);
         let (operator, rendition) = (self.ingest.operator.clone(), self.ingest.open);
-        IngestSender { hang_up, is_datagrams, ..self.sender() }.run(move |sender| {
+        let reader = IngestSender { hang_up, is_datagrams, ..self.sender() };
+        let tap = reader.tap_for(TsHandling::Package);
+        reader.run(move |sender| {
             sender.read_sessions(&admitted, end_after);
             Ok(())
         });
-        SessionQueue { sender, operator, rendition, limits: self.limits }
+        SessionQueue { sender, operator, rendition, limits: self.limits, tap }
     }
 
     /// Follows the live HLS stream at `url`, which must be the only input. It ends only if the

@@ -103,11 +103,15 @@ impl IngestSender {
 
     /// `input`, saved as it is read. It must come before whatever skips or alters any of it.
     pub fn saved(&self, input: impl Source, ts: TsHandling, is_pipe: bool) -> Box<dyn Source> {
-        let ts = if self.needs_cmaf() { TsHandling::Repackage } else { ts };
-        match &self.tap {
-            Some(tap) => Box::new(tap.save(input, self.index as u8, ts, is_pipe)),
+        match self.tap_for(ts) {
+            Some((tap, ts)) => Box::new(tap.save(input, self.index as u8, ts, is_pipe)),
             None => Box::new(input),
         }
+    }
+
+    /// Where an input is saved, and what its records are to say in place of `ts`.
+    pub fn tap_for(&self, ts: TsHandling) -> Option<(InputTap, TsHandling)> {
+        Some((self.tap.clone()?, if self.needs_cmaf() { TsHandling::Repackage } else { ts }))
     }
 
     /// Only CMAF has renditions that viewers can switch between, and a place for subtitles.

@@ -2,11 +2,12 @@
 
 use std::sync::mpsc::SyncSender;
 
-use swarmcast_media::MediaTime;
+use swarmcast_media::{MediaTime, TsHandling};
 use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
 use super::operator::Operator;
 use super::source::Source;
+use crate::log::input::InputTap;
 
 pub(super) const GONE_NOTICE: &str = "The encoder has gone; viewers wait for it to come back.";
 
@@ -55,6 +56,8 @@ pub(super) struct SessionQueue {
     /// The one that these encoders' first video track becomes.
     pub rendition: usize,
     pub limits: LagLimits,
+    /// Where and how to save what they send while off air.
+    pub tap: Option<(InputTap, TsHandling)>,
 }
 
 /// What the operator has said of encoders' lags.

@@ -228,6 +228,7 @@ mod tests {
             operator: Default::default(),
             rendition: 0,
             limits: Default::default(),
+            tap: None,
         };
         let mut input = UdpInput::new(&sessions);
         let frame = |ms: i64| timed_frame(90 * ms as u64, 90 * ms as u64);
@@ -263,6 +264,7 @@ mod tests {
             operator: Default::default(),
             rendition: 0,
             limits: Default::default(),
+            tap: None,
         };
         let mut input = UdpInput::new(&sessions);
         for (tenth, port) in [(0, 1), (1, 2), (2, 1), (3, 2), (4, 3), (5, 2), (8, 2)] {

@@ -5,6 +5,7 @@
 
 mod comparisons;
 mod directory;
+mod off_air;
 mod pace;
 mod reserve;
 mod switcher;
@@ -152,7 +153,7 @@ impl Connection {
         let shared = &self.claim.encoders.0;
         let mut state = shared.state.lock();
         shared.opened.wait_while_for(&mut state, |it| it.sessions.is_none(), OPENING_TIME);
-        let SessionQueue { operator, rendition, .. } = state.sessions.clone()?;
+        let SessionQueue { operator, rendition, tap, .. } = state.sessions.clone()?;
         if state.switcher.begin(clock::now(), self.number)? {
             self.go_on_air(state, None)?;
         } else {
@@ -160,6 +161,7 @@ impl Connection {
             operator.notify(format!("Another encoder, {}, is held in reserve.", self.route));
         }
         let (mut source, mut rate, mut comparing) = (Some(source), None, None);
+        let mut saving = None;
         loop {
             if source.is_none() {
                 thread::sleep(LAST_TURN_INTERVAL);
@@ -168,13 +170,20 @@ impl Connection {
             rate = source.as_ref().map_or(rate, declared_rate);
             source.take_if(|_| read.is_none());
             let mut state = shared.state.lock();
-            let Turn { takeover, reads } = match read {
+            let Turn { takeover, reads, off_air } = match read {
                 Some(read) => state.switcher.on_read(clock::now(), self.number, read)?,
                 None => match state.switcher.poll_last_turn(clock::now(), self.number) {
                     Poll::Ready(turn) => turn?,
                     Poll::Pending => Turn::default(),
                 },
             };
+            if off_air.as_ref().is_none_or(|it| it.is_start) {
+                let tap = tap.as_ref().filter(|_| off_air.is_some());
+                saving = tap.map(|(tap, handling)| tap.save_off_air(rendition as u8, *handling));
+            }
+            if let Some((saving, off_air)) = saving.as_ref().zip(off_air) {
+                let _ = off_air.reads.into_iter().try_for_each(|read| saving.send(read));
+            }
             // One at a time, however often a change is wanted and called off.
             if comparing.as_ref().is_none_or(JoinHandle::is_finished) {
                 let due = state.switcher.take_comparison(self.number);

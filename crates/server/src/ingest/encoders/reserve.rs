@@ -6,6 +6,7 @@ use swarmcast_media::{HeaderKeeper, MediaTime, PictureReader, Piece, Splitter, t
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::comparisons::Recent;
+use super::off_air::OffAir;
 use super::timeline::Timeline;
 use crate::ingest::source::TimestampedBytes;
 
@@ -53,6 +54,7 @@ pub struct Reserve {
     pub released: Option<Instant>,
     /// It is kept only while there is another encoder, and is dropped if the timestamps jump.
     pub recent: Option<Recent>,
+    pub off_air: OffAir,
     headers: HeaderKeeper,
     splitter: Splitter,
     pictures: PictureReader,
@@ -79,6 +81,7 @@ impl Reserve {
         self.splitter.take_events();
         let pictures = self.pictures.push(&bytes);
         self.recent.iter_mut().for_each(|it| it.push(came, &bytes, entry.as_ref()));
+        self.off_air.push(came, &bytes, entry.as_ref());
         let read = Read { came, bytes, entry, position: None };
         let late_s = lag.as_secs_f64().clamp(0.0, MAX_LATE_S);
         while self.reads.front().is_some_and(|it| came - it.came > KEPT + lag)
@@ -101,6 +104,7 @@ impl Reserve {
             let position = self.timeline.advance(now, time);
             if latest.replace(position).is_none() && piece.start.is_some() {
                 self.keyframes.push_back(Keyframe { came: piece.came, time, position });
+                self.off_air.note_keyframe(position, piece.came - LEAD);
             }
         }
         let latest = latest.or_else(|| self.timeline.position_of_lone_sound(now, piece.heard?));

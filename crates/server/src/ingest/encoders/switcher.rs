@@ -11,6 +11,7 @@ use swarmcast_media::WORRYING_LAG;
 use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
 use super::comparisons::{Comparison, Comparisons, Recent};
+use super::off_air::OffAirReads;
 use super::pace::Pace;
 use super::reserve::Reserve;
 use super::timeline::{Offset, REORDERING};
@@ -25,6 +26,8 @@ const STEADY: TimeDelta = TimeDelta::secs(10);
 const MEASURING_INTERVAL: TimeDelta = TimeDelta::millis(100);
 /// No encoder has this much more delay than another, whatever `--max-feed-lag` says.
 const LONGEST_FEED_LAG: TimeDelta = TimeDelta::secs(30);
+/// The end of a gap is known no better than this, even if two encoders have the same delay.
+const GAP_MARGIN: TimeDelta = TimeDelta::secs(1);
 
 #[derive(Default)]
 pub struct Switcher {
@@ -52,6 +55,8 @@ struct Feed {
     is_kept_waiting: bool,
     /// Its connection has ended. See [`Switcher::poll_last_turn`].
     has_left: bool,
+    /// It was displaced in a stall, which may have left a gap in the recording up to this position.
+    gap_end: Option<Instant>,
 }
 
 struct OnAir {
@@ -73,6 +78,8 @@ pub struct Turn {
     pub takeover: Option<(Vec<TimestampedBytes>, Joint)>,
     /// Its own that go on air. If there are any, call [`Switcher::on_sent`] once they have.
     pub reads: Vec<TimestampedBytes>,
+    /// `None` ends any stream that earlier ones began.
+    pub off_air: Option<OffAirReads>,
 }
 
 impl Switcher {
@@ -94,6 +101,7 @@ impl Switcher {
             comparisons: Comparisons::default(),
             is_kept_waiting: false,
             has_left: false,
+            gap_end: None,
         };
         self.feeds.insert(self.last_number, feed);
         self.last_number
@@ -137,9 +145,8 @@ impl Switcher {
     pub fn on_read(&mut self, now: Instant, number: u64, read: TimestampedBytes) -> Option<Turn> {
         let mut feed = self.feeds.remove(&number)?;
         feed.bytes.on_delivery(now);
-        let aired =
-            self.on_air.as_ref().and_then(|it| self.feeds.get(&it.number)).or(self.gone.as_ref());
-        let lag = aired
+        let lag = self
+            .last_on_air()
             .map_or(TimeDelta::ZERO, |it| it.lag() + LONGEST_FEED_LAG.min(now - it.bytes.last));
         let max_feed_lag = self.limits.max_feed_lag.min(LONGEST_FEED_LAG);
         let recent = feed.reserve.recent.take().unwrap_or_else(|| Recent::new(max_feed_lag));
@@ -162,12 +169,38 @@ impl Switcher {
                 (on_air.delivered, on_air.is_waiting) = (now, !reads.is_empty());
                 on_air.shown = if has_picture { now } else { on_air.shown };
                 on_air.is_late &= feed.lag() > WORRYING_LAG;
-                Turn { takeover: None, reads }
+                Turn { reads, ..Turn::default() }
             }
             None => self.take_over(now, number, &mut feed).unwrap_or_default(),
         };
+        let off_air = self.take_off_air(number, &mut feed);
         self.feeds.insert(number, feed);
-        Some(turn)
+        Some(Turn { off_air, ..turn })
+    }
+
+    /// What the recording may lack of a `feed`: all that it sends while the one on air is far behind it,
+    /// and what it sends late for a gap.
+    fn take_off_air(&self, number: u64, feed: &mut Feed) -> Option<OffAirReads> {
+        let (reserve, is_on_air) = (&mut feed.reserve, self.is_on_air(number));
+        let recorded =
+            self.last_on_air().map_or(reserve.released, |Feed { reserve: aired, .. }| {
+                Some(aired.reached? + reserve.timeline.offset_if_level(&aired.timeline))
+            });
+        let lead = reserve.reached.zip(recorded).map(|(reached, recorded)| reached - recorded);
+        let is_far_ahead = lead.zip(self.limits.only_recorded).is_some_and(|(lead, far)| {
+            match reserve.off_air.is_saving() {
+                true => lead >= far.scaled(0.5),
+                false => lead >= far && reserve.start_after(None).is_some(),
+            }
+        });
+        let reads = reserve.off_air.take(!is_on_air && (is_far_ahead || feed.gap_end.is_some()));
+        feed.gap_end.take_if(|end| is_on_air || reserve.reached > Some(*end));
+        recorded.into_iter().for_each(|it| reserve.off_air.forget_before(it));
+        reads
+    }
+
+    fn last_on_air(&self) -> Option<&Feed> {
+        self.on_air.as_ref().and_then(|it| self.feeds.get(&it.number)).or(self.gone.as_ref())
     }
 
     /// Call it once a connection has ended, until it is ready. If the one on air has stopped, this one's
@@ -282,13 +315,15 @@ impl Switcher {
             is_measured: measured.is_some() || aired.is_none(),
         };
         let takeover = Some((last.reserve.end_at(end), joint));
+        let doubt = self.limits.max_feed_lag.clamp(GAP_MARGIN, LONGEST_FEED_LAG);
+        last.gap_end = aired.filter(|_| has_stopped).map(|_| end + doubt);
         next.forget_offset();
         // It can now connect again at the present, and lose nothing by that.
         if let Some(late) = self.on_air.as_ref().filter(|it| it.is_late && !has_stopped) {
             self.feeds.remove(&late.number);
         }
         self.put_on_air(now, number, true);
-        Some(Turn { takeover, reads: next.reserve.take_from(start) })
+        Some(Turn { takeover, reads: next.reserve.take_from(start), off_air: None })
     }
 }
 

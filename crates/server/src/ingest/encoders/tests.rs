@@ -9,6 +9,7 @@ use swarmcast_media::ts::{self, PACKET_BYTES};
 use swarmcast_media::{InputReader, MediaTime, TsHandling};
 use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
+use super::off_air::OffAirReads;
 use super::switcher::Switcher;
 use crate::ingest::dating::time_between;
 use crate::ingest::sessions::Joint;
@@ -133,7 +134,13 @@ impl Case {
     }
 
     fn takes(&self) -> Vec<Take> {
-        let mut switcher = Switcher::default();
+        let [on_air, _] = self.saved();
+        on_air
+    }
+
+    /// What is saved on air, and off air.
+    fn saved(&self) -> [Vec<Take>; 2] {
+        let (mut switcher, mut off_air) = (Switcher::default(), Vec::new());
         let first_ms = [MAIN, 1].map(|it| self.arrival_ms(it, self.phases[it]).unwrap());
         let numbers = [MAIN, 1].map(|it| switcher.connect(at(first_ms[it]), it != MAIN));
         assert_eq!(switcher.begin(at(first_ms[MAIN]), numbers[MAIN]), Some(true));
@@ -160,9 +167,13 @@ impl Case {
                 takes.push(Take { encoder, joint: Some(joint), bytes: Vec::new() });
             }
             send(&mut takes, turn.reads);
+            if let Some(OffAirReads { is_start, reads }) = turn.off_air {
+                off_air.extend(is_start.then(|| Take { encoder, joint: None, bytes: Vec::new() }));
+                send(&mut off_air, reads);
+            }
             switcher.on_sent(at(ms), numbers[encoder]);
         }
-        takes
+        [takes, off_air]
     }
 
     /// Checks what is recorded and what is played, and returns the encoders in the order of their takes.
@@ -334,6 +345,17 @@ fn lost_beside_a_dead_link(
     padding: usize,
     end: i64,
 ) -> usize {
+    let [on_air, _] = missing_beside_a_dead_link(slowness, others, padding, end);
+    on_air
+}
+
+/// The same, of what is given out on air, and of what is given out off air.
+fn missing_beside_a_dead_link(
+    slowness: i64,
+    others: &[&Range<i64>],
+    padding: usize,
+    end: i64,
+) -> [usize; 2] {
     let case = Case { backup: Backup::Unlike, ..Case::drawn(Fault::Hangs).next().unwrap() };
     let padding =
         [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; PACKET_BYTES - 4]].concat().repeat(padding);
@@ -341,7 +363,7 @@ fn lost_beside_a_dead_link(
     switcher.limits.only_recorded = Some(TimeDelta::millis(6_400));
     let first = switcher.connect(at(0), false);
     assert_eq!(switcher.begin(at(0), first), Some(true));
-    let mut recorded = Vec::new();
+    let (mut recorded, mut off_air) = (Vec::new(), Vec::new());
     for number in 0..end {
         let now = at(number * FRAME_MS);
         if number < 1_000 && number % slowness == 0 {
@@ -364,7 +386,10 @@ fn lost_beside_a_dead_link(
                 switcher.poll_last_turn(now, connection)
             };
             match turn {
-                Poll::Ready(Some(turn)) => recorded.extend(turn.reads),
+                Poll::Ready(Some(turn)) => {
+                    recorded.extend(turn.reads);
+                    off_air.extend(turn.off_air.into_iter().flat_map(|it| it.reads));
+                }
                 Poll::Ready(None) => {
                     recorded.extend(switcher.disconnect(connection).unwrap_or_default())
                 }
@@ -374,10 +399,13 @@ fn lost_beside_a_dead_link(
         }
     }
     recorded.extend(switcher.hang_up());
-    let bytes = Vec::from_iter(recorded.into_iter().flat_map(|(_, bytes)| bytes));
-    let times = ts::frame_starts(&bytes).filter(|it| it.is_video).map(|it| it.time.ticks());
-    let times = BTreeSet::from_iter(times);
-    others.iter().flat_map(|&it| it.clone()).filter(|&it| !times.contains(&ticks(1, it))).count()
+    [recorded, off_air].map(|reads| {
+        let bytes = Vec::from_iter(reads.into_iter().flat_map(|(_, bytes)| bytes));
+        let times = ts::frame_starts(&bytes).filter(|it| it.is_video).map(|it| it.time.ticks());
+        let times = BTreeSet::from_iter(times);
+        let sent = others.iter().flat_map(|&it| it.clone());
+        sent.filter(|&it| !times.contains(&ticks(1, it))).count()
+    })
 }
 
 #[test]
@@ -399,10 +427,18 @@ fn a_reserve_has_room_for_the_wait_for_a_dead_link_at_16_mbit_s() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn an_encoder_that_waits_for_its_turn_is_recorded_when_the_input_is_ended() {
-    let lost = lost_beside_a_dead_link(2, &[&(900..1_150)], 0, 1_150);
-    assert_eq!(lost, 0, "known issue: a reserve is only in memory");
+    assert_eq!(missing_beside_a_dead_link(2, &[&(900..1_150)], 0, 1_150), [250, 0]);
+}
+
+#[test]
+fn an_encoder_that_leaves_while_a_late_one_delivers_is_recorded() {
+    assert_eq!(missing_beside_a_dead_link(2, &[&(700..900)], 0, 1_500), [200, 0]);
+}
+
+#[test]
+fn an_encoder_beside_a_prompt_one_is_not_recorded() {
+    assert_eq!(missing_beside_a_dead_link(1, &[&(100..900)], 0, 950), [800, 800]);
 }
 
 #[test]
@@ -416,7 +452,6 @@ fn viewers_skip_little_at_a_change_to_a_level_encoder_that_nothing_lines_up() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn what_a_prompt_encoder_delivers_after_a_stall_is_recorded_if_its_successor_lacks_it() {
     let case = Case::drawn(Fault::Stalls).next().unwrap();
     // The second one starts 2 s into the first's stall.
@@ -425,8 +460,9 @@ fn what_a_prompt_encoder_delivers_after_a_stall_is_recorded_if_its_successor_lac
         let times = take.pictures(&case).into_iter();
         times.map(move |it| (it.ticks() - ticks(take.encoder, 0)) / (FRAME_MS * 90))
     };
-    let recorded = BTreeSet::from_iter(case.takes().into_iter().flat_map(numbers));
+    let recorded = BTreeSet::from_iter(case.saved().into_iter().flatten().flat_map(numbers));
     let lost = (0..20 * GROUP).filter(|it| !recorded.contains(it)).count() as i64;
-    assert!(lost <= GROUP + 2, "{lost}");
-    assert_eq!(lost, 0, "known issue: only the one on air is recorded");
+    assert_eq!(lost, 0);
+    let [_, off_air] = case.saved();
+    assert!(off_air.into_iter().flat_map(numbers).all(|it| (9 * GROUP..16 * GROUP).contains(&it)));
 }

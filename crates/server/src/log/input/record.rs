@@ -17,12 +17,17 @@ const HANDLINGS: [TsHandling; 3] = [TsHandling::Carry, TsHandling::Package, TsHa
 pub struct Session {
     /// Drawn at random.
     pub id: u64,
-    /// Which `--input` it came by, from 0.
+    /// Which `--input` it came by, from 0, plus any [`Self::OFF_AIR`].
     pub input: u8,
     /// What the origin was to do with it, if it is MPEG-TS.
     pub handling: TsHandling,
     /// The log's segments below this number are older than it.
     pub log_segment: u64,
+}
+
+impl Session {
+    /// Marks the input of an encoder that was not on air. Its records alternate with those of the one that was.
+    pub const OFF_AIR: u8 = 128;
 }
 
 /// Something that happened in a session.

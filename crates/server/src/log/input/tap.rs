@@ -2,6 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use swarmcast_media::{HeaderKeeper, InputWarning, TsHandling};
@@ -53,6 +55,18 @@ impl InputTap {
     /// The log has something that no input has, such as subtitles, so it must not be trimmed.
     pub fn keep_log(&self) {
         self.shared.queue.lock().keeps_log = true;
+    }
+
+    /// Saves the reads that it is sent as a session of an encoder that is not on air, until it is dropped.
+    pub fn save_off_air<T: Send + 'static>(
+        &self,
+        input: u8,
+        handling: TsHandling,
+    ) -> Sender<(T, Vec<u8>)> {
+        let (sender, reads) = mpsc::channel();
+        let saved = self.save(reads.into_iter().map(Ok), input | Session::OFF_AIR, handling, false);
+        thread::spawn(|| saved.for_each(drop));
+        sender
     }
 
     /// What is wrong with the recording, or soon will be.

@@ -1,0 +1,91 @@
+//! Gives out an encoder's video to be saved while it is off air, and may be the only copy. See journal 3620.
+
+use std::collections::VecDeque;
+
+use swarmcast_proto::Instant;
+
+use crate::ingest::source::TimestampedBytes;
+
+/// It is all given out at once, and the disk's queue holds twice as much.
+const MAX_BYTES: usize = 64_000_000;
+
+/// Copies of an encoder's latest reads, from the keyframe before the first that the recording may lack.
+#[derive(Default)]
+pub struct OffAir {
+    reads: VecDeque<Read>,
+    bytes: usize,
+    /// The position of each keyframe, and when the reads that it needs began to come.
+    keyframes: VecDeque<(Instant, Instant)>,
+    is_saving: bool,
+}
+
+struct Read {
+    came: Instant,
+    bytes: Vec<u8>,
+    /// A place in `bytes` at which a reader can begin, and the headers that it needs first.
+    entry: Option<(usize, Vec<u8>)>,
+}
+
+/// Reads that are to be saved, and not played.
+pub struct OffAirReads {
+    /// They begin a stream, headers and all. If not, they follow the last.
+    pub is_start: bool,
+    pub reads: Vec<TimestampedBytes>,
+}
+
+impl OffAir {
+    pub fn push(&mut self, came: Instant, bytes: &[u8], entry: Option<&(usize, Vec<u8>)>) {
+        while self.bytes > MAX_BYTES {
+            self.forget(1);
+        }
+        let read = Read { came, bytes: bytes.into(), entry: entry.cloned() };
+        self.bytes += read.size();
+        self.reads.push_back(read);
+    }
+
+    pub fn note_keyframe(&mut self, position: Instant, needs_from: Instant) {
+        self.keyframes.push_back((position, needs_from));
+    }
+
+    /// The recording has everything up to this `position`.
+    pub fn forget_before(&mut self, position: Instant) {
+        let passed = self.keyframes.partition_point(|&(keyframe, _)| keyframe <= position);
+        let Some((_, needs_from)) = self.keyframes.drain(..passed).next_back() else { return };
+        let is_start = |it: &Read| it.entry.is_some() && it.came <= needs_from;
+        self.forget(self.reads.iter().rposition(is_start).unwrap_or(0));
+    }
+
+    fn forget(&mut self, count: usize) {
+        self.bytes -= self.reads.drain(..count).map(|it| it.size()).sum::<usize>();
+        let oldest = self.reads.front().map_or(Instant::NEVER, |it| it.came);
+        self.keyframes.drain(..self.keyframes.partition_point(|&(_, from)| from < oldest));
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.is_saving
+    }
+
+    /// Call it once after each read. The read with which the need ends is still given out.
+    pub fn take(&mut self, is_needed: bool) -> Option<OffAirReads> {
+        let copy = |it: &Read| (it.came, it.bytes.clone());
+        if self.is_saving {
+            self.is_saving = is_needed;
+            return Some(OffAirReads { is_start: false, reads: vec![copy(self.reads.back()?)] });
+        } else if !is_needed {
+            return None;
+        }
+        let mut entries = self.reads.iter().enumerate();
+        let (first, (place, headers)) =
+            entries.find_map(|(nth, read)| Some((nth, read.entry.clone()?)))?;
+        let mut reads = Vec::from_iter(self.reads.range(first..).map(copy));
+        reads[0].1.splice(..place, headers);
+        self.is_saving = true;
+        Some(OffAirReads { is_start: true, reads })
+    }
+}
+
+impl Read {
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.bytes.len() + self.entry.as_ref().map_or(0, |it| it.1.len())
+    }
+}
