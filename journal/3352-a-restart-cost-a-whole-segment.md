@@ -13,5 +13,6 @@ Finishing it first would be simpler, but the swarm would then bring the next few
 
 ## What is left
 
-A segment of which no one run logs all is still left out, and counted. That happens at a takeover, at a stop, and if the playlist moves on while the origin is down.
+A segment of which no one run logs all is still left out of an export with `--rendition`, and counted. That happens at a takeover, at a stop, and if the playlist moves on while the origin is down.
 A standby could send its last two or three segments again, but that would add a quarter to the stream for a minute after each takeover. It is not built.
+The plain export has them all, now that [the segments are saved](3640-an-hls-input-is-saved.md).

@@ -1,5 +1,6 @@
 """A site with live HLS, and origins that follow it."""
 
+import contextlib
 import glob
 import http.server
 import threading
@@ -22,9 +23,10 @@ def segments(film, seconds, kind="mpegts"):
 
 
 class Site:
-    """Lists one more of `entries` every so many `seconds`. It answers 503 to any path that `refuses` holds for."""
+    """Lists one more of `entries` every so many `seconds`. It answers 503 to any path that `refuses` holds for.
+    A `playlist` takes the place of the entries: it gives the text for a path, so many seconds in."""
 
-    def __init__(self, entries, seconds, refuses=lambda _: False):
+    def __init__(self, entries, seconds, refuses=lambda _: False, playlist=None):
         self.clock, self.port = Clock(), next(PORTS)
         began = self.clock.began
 
@@ -32,11 +34,17 @@ class Site:
             def log_message(self, *_):
                 pass
 
+            def handle(self):
+                # An origin may be killed in the middle of a request.
+                with contextlib.suppress(ConnectionError):
+                    super().handle()
+
             def do_GET(self):
                 if refuses(self.path):
                     return self.send_error(503)
                 text = f"#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:{seconds}\n"
                 text += "".join(entries[: int((time.time() - began) / seconds) + 1])
+                text = playlist(self.path, time.time() - began) if playlist else text
                 body = text.encode() if self.path.endswith("m3u8") else open(path(self.path[1:]), "rb").read()
                 self.send_response(200), self.send_header("Content-Length", len(body)), self.end_headers()
                 return self.wfile.write(body)

@@ -102,7 +102,10 @@ pub fn lend(folders: &mut [Folder], plan: &[Group], ends: &[Group]) -> Result<bo
         })?;
     }
     for ([end, _], [tail, head]) in joints.iter().zip(&records) {
-        if let Some(sequel) = same_bytes(tail, head).or_else(|| same_frames(tail, head)) {
+        // Segments of HLS are saved whole, so there is nothing to mend.
+        let is_hls = tail.iter().chain(head).any(|it| it.label().is_some());
+        if !is_hls && let Some(sequel) = same_bytes(tail, head).or_else(|| same_frames(tail, head))
+        {
             folders[end.folder].amend(tail, sequel);
         }
     }

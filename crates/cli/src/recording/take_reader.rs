@@ -4,8 +4,11 @@ use std::mem;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use swarmcast_media::objects::Label;
 use swarmcast_media::ts::{Restamper, has_only_sound};
-use swarmcast_media::{FlvTrackCutter, InputError, Omission, Part, SavedReader, TsHandling};
+use swarmcast_media::{
+    FlvTrackCutter, InputError, MediaTime, Omission, Part, SavedReader, TsHandling,
+};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::converter::Converter;
@@ -27,17 +30,25 @@ pub struct TakeReader {
     /// It waits for the next, so that the last can say what was left out.
     held: Option<Slice>,
     omissions: Vec<Omission>,
+    /// Segments of HLS are passed on as they were saved, since they are read across takes.
+    is_hls: Option<bool>,
 }
 
 impl TakeReader {
     pub fn new(take: Take, began: Instant, handling: TsHandling) -> Self {
         let (cutter, restamper, earlier, held, omissions) = Default::default();
         let tracks = TracksReader::new(began, handling);
-        Self { take, handling, cutter, tracks, restamper, earlier, held, omissions }
+        Self { take, handling, cutter, tracks, restamper, earlier, held, omissions, is_hls: None }
     }
 
     /// Takes bytes with when they came, or `None` at the end. After an error it is of no more use.
     pub fn push(&mut self, read: Option<(Instant, &[u8])>) -> Result<Vec<Slice>> {
+        if *self
+            .is_hls
+            .get_or_insert_with(|| read.is_some_and(|it| Label::first_in(it.1).is_some()))
+        {
+            return Ok(Vec::from_iter(read.map(|it| Slice::new(self.take, unread(it)))));
+        }
         let mut slices = Vec::from_iter(self.held.take());
         for stretch in self.cutter.push(read) {
             if stretch.has_new_tracks {
@@ -84,6 +95,12 @@ impl TakeReader {
             slices.push(Slice { is_damaged, is_lone_sound, ..Slice::new(self.take, part) });
         }
     }
+}
+
+fn unread((came, bytes): (Instant, &[u8])) -> Part {
+    let (time, start, duration) = (MediaTime::from_ticks(0), Duration::ZERO, Duration::ZERO);
+    let bytes = bytes.into();
+    Part { rendition: 0, came, time, bytes, keyframe: false, frames: 0, start, duration }
 }
 
 /// Reads as much of a take as has the same tracks.

@@ -1,9 +1,11 @@
 //! `swarmcast verify`.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use swarmcast_media::objects::MissingEntries;
 use swarmcast_server::log::input::{Cover, InputFinding, replay_input};
 use swarmcast_server::log::{CopiedRun, Finding, Flaw, has_log, replay};
 
@@ -55,9 +57,15 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
         .map(|name| Tally { name, flaws: 0, is_end_known: true });
 
     let mut sessions = Sessions::default();
+    let mut missing = BTreeMap::<u8, MissingEntries>::new();
     replay_input(&args.data, |finding| -> Result<()> {
         match finding {
-            InputFinding::Intact(record) => sessions.push(&record),
+            InputFinding::Intact(record) => {
+                sessions.push(&record);
+                if let Some(label) = record.label() {
+                    missing.entry(record.session.input).or_default().push(&label);
+                }
+            }
             InputFinding::SentAs(_) => {}
             InputFinding::Unsaved(time) => writeln!(out, "{}", unsaved(time))?,
             InputFinding::Other(finding) => input.report(&finding, &mut out)?,
@@ -69,6 +77,10 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
         input.report(&Finding::Flawed { file, offset: 0, flaw }, &mut out)?;
     }
     sessions.describe().try_for_each(|session| writeln!(out, "{session}"))?;
+    for (input, entries) in missing.iter().filter(|(_, it)| it.count() > 0) {
+        let count = entries.count();
+        writeln!(out, "At least {count} of the HLS segments of input {input} were NOT recorded.")?;
+    }
 
     let (copied, damage) = CopiedRun::all_in(&args.data)?;
     damage.iter().try_for_each(|it| copies.report(it, &mut out))?;

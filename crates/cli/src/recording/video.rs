@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use swarmcast_media::Omission;
-use swarmcast_media::objects::{RecordingReader, is_object_stream};
+use swarmcast_media::objects::RecordingReader;
 use swarmcast_proto::Instant;
 
 use super::folder_reader::{self, Choice, Notes, TRY_THE_LOG};
@@ -26,16 +26,25 @@ pub fn read(
     choice: Choice,
     visit: impl FnMut(Slice) -> Result<()>,
 ) -> Result<Account> {
-    let mut reader =
-        VideoReader { visit, take: None, last_read: None, segments: None, omissions: Vec::new() };
+    let mut reader = VideoReader {
+        visit,
+        take: None,
+        last_read: None,
+        segments: None,
+        of_hls: Vec::new(),
+        omissions: Vec::new(),
+    };
     let mut notes = folder_reader::read(folder, choice, |slice| reader.push(slice))?;
     reader.end_take()?;
     let mut short_takes = Vec::new();
     for ((take, began), omission) in reader.omissions {
         let began = UNIX_EPOCH + Duration::from_micros((began - Instant::ZERO).as_micros() as u64);
         let began = humantime::format_rfc3339_seconds(began);
-        let remedy =
-            if matches!(take, Take::Saved { .. }) { " --raw writes all of it." } else { "" };
+        let remedy = if matches!(take, Take::Saved { .. }) && !reader.of_hls.contains(&take) {
+            " --raw writes all of it."
+        } else {
+            ""
+        };
         notes.losses.insert(format!("Of the input of {began}, {omission}.{remedy}"));
         notes
             .losses
@@ -52,6 +61,8 @@ struct VideoReader<V> {
     /// Of the last slice. It differs if a later run has gone on with the same HLS segments.
     last_read: Option<Take>,
     segments: Option<RecordingReader>,
+    /// The takes that were read as segments.
+    of_hls: Vec<Take>,
     omissions: Vec<((Take, Instant), Omission)>,
 }
 
@@ -62,7 +73,8 @@ impl<V: FnMut(Slice) -> Result<()>> VideoReader<V> {
             && !self.segments.as_mut().is_some_and(|it| it.resume(&part.bytes))
         {
             self.end_take()?;
-            self.segments = is_object_stream(&part.bytes).then(RecordingReader::default);
+            self.segments = RecordingReader::of(&part.bytes);
+            self.of_hls.extend(self.segments.as_ref().map(|_| *take));
         }
         let dated = *self.take.get_or_insert((*take, part.came));
         self.omissions.extend(omissions.drain(..).map(|it| (dated, it)));

@@ -4,19 +4,21 @@
 //! other, so the protocol knows nothing of names. `docs/spec/hls.md` gives the format, and the
 //! reader is `web/src/hls/pieces.js`. See journal 203.
 
+mod label;
 mod pacer;
 mod reader;
 mod recording;
 #[cfg(any(test, feature = "samples"))]
 pub mod samples;
+mod saved;
 mod segment;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
+pub use self::label::{Label, LabelKind, MissingEntries};
 pub use self::pacer::{Pacer, Variant};
-pub use self::reader::is_object_stream;
 pub use self::recording::RecordingReader;
 use crate::mp4::boxes;
 

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use swarmcast_proto::Instant;
 
-use super::reader::{ObjectReader, WholeObject};
+use super::label::Label;
+use super::reader::{ObjectReader, WholeObject, is_object_stream};
+use super::saved::SavedObjects;
 use super::segment::Segment;
 use crate::frame::{Elementary, millis};
 use crate::ledger::Ledger;
@@ -14,17 +16,19 @@ use crate::{Container, Omission, Part, SavedReader, TsHandling, aac, ts};
 
 /// Sound that has a playlist of its own has begun by the time that the video has this many segments or parts.
 const PROBE_SEGMENTS: usize = 8;
-/// A track waits for the other until it holds this many frames and headers, which is about a minute.
-const MAX_WAITING: usize = 4_096;
+/// A track waits for the other until it holds this many frames and headers, which is over four minutes.
+const MAX_WAITING: usize = 16_384;
 const JUMP_TICKS: u64 = millis(2_000) as u64;
 const NOT_JOINED: &str =
     "separate sound can be joined to video only as AAC and H.264, in the clear";
 const UNREADABLE: &str = "no picture could be found in them";
 
-/// Turns the generations of one run into [`Part`]s.
+/// Turns the generations of one run, or the segments that it saved, into [`Part`]s.
 #[derive(Default)]
 pub struct RecordingReader {
     objects: ObjectReader,
+    /// It takes the place of `objects` for saved input.
+    saved: Option<SavedObjects>,
     /// The segments that have come while it is not known how to read them.
     held: Vec<Segment>,
     reader: Option<Reader>,
@@ -45,15 +49,27 @@ enum Reader {
 }
 
 impl RecordingReader {
+    /// For the stream that begins with these `bytes`, if it is one of segments.
+    pub fn of(bytes: &[u8]) -> Option<Self> {
+        let saved = Label::first_in(bytes).map(|_| SavedObjects::default());
+        (saved.is_some() || is_object_stream(bytes)).then(|| Self { saved, ..Self::default() })
+    }
+
     /// Whether the run that has this first `keyframe` goes on where ours stopped, and so should be
     /// pushed here. An origin that starts again fetches the playlist's newest segment again.
     pub fn resume(&mut self, keyframe: &[u8]) -> bool {
-        self.objects.resume(keyframe)
+        match &mut self.saved {
+            Some(saved) => Label::first_in(keyframe).is_some_and(|it| saved.resume(&it)),
+            None => self.objects.resume(keyframe),
+        }
     }
 
     /// Takes the next generation. After a gap, that must be a keyframe.
     pub fn push(&mut self, came: Instant, bytes: &[u8], keyframe: bool) -> Vec<Part> {
-        let objects = self.objects.push(came, bytes, keyframe);
+        let objects = match &mut self.saved {
+            Some(saved) => saved.push(bytes),
+            None => self.objects.push(came, bytes, keyframe),
+        };
         self.hold(objects);
         let videos = self.held.iter().filter(|it| it.kind == Kind::Video).count();
         let is_known = videos >= PROBE_SEGMENTS || self.held.len() >= 4 * PROBE_SEGMENTS;
@@ -79,7 +95,13 @@ impl RecordingReader {
     /// The run has ended: returns what was still held, and all that was left out.
     pub fn finish(mut self) -> (Vec<Part>, Vec<Omission>) {
         let (objects, unfinished) = self.objects.finish();
+        let (saved, missing) = self.saved.as_mut().map(SavedObjects::finish).unwrap_or_default();
+        self.omissions.extend((missing > 0).then(|| Omission {
+            what: format!("at least {missing} of the HLS input's segments"),
+            why: Some("the origin could not fetch and save them in time".into()),
+        }));
         self.hold(objects);
+        self.hold(saved);
         let mut parts = self.read_held();
         parts.extend(self.end_reader());
         self.left_out.insert("only a part of each was recorded", unfinished);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::*;
-use crate::objects::{Object, Pacer, RecordingReader, Variant};
+use crate::objects::{Label, LabelKind, Object, Pacer, RecordingReader, Variant};
 
 /// Segments of a second each, with their initialisation section.
 fn objects(segments: Vec<Vec<u8>>, init: Option<Vec<u8>>) -> Vec<Object> {
@@ -155,4 +155,66 @@ fn other_sound_has_its_own_initialisation_section_from_its_segments_first_pictur
         samples(&Vec::from_iter(file.iter().flat_map(|it| it.bytes.clone())), Kind::Video).len()
     });
     assert_eq!(Vec::from_iter(pictures), [25, 25, 50]);
+}
+
+fn label(nth: usize, kind: LabelKind) -> Label {
+    let (sequence, date) = (nth as u64, Duration::from_secs(nth as u64));
+    Label { kind, tracks: 1, sequence, date, digest: kind as u64, ..Label::default() }
+}
+
+/// These `numbers` of a `track`, as the origin saves them.
+fn saved(track: &[Object], numbers: Range<usize>) -> Vec<u8> {
+    let write = |nth: usize| {
+        let Object { init, bytes, .. } = &track[nth];
+        let label = Label { map: init.is_some().into(), ..label(nth, LabelKind::Fetched) };
+        label.write(&init.clone().unwrap_or_default().1, bytes)
+    };
+    numbers.flat_map(write).collect()
+}
+
+fn exported_sessions(sessions: &[Vec<u8>]) -> (usize, Vec<String>) {
+    let sessions = Vec::from_iter(sessions.iter().map(|it| [Label::HEADERS, it].concat()));
+    let (mut reader, mut parts) = (RecordingReader::of(&sessions[0]).unwrap(), Vec::new());
+    for (nth, session) in sessions.iter().enumerate() {
+        assert!(nth == 0 || reader.resume(session));
+        parts.extend(session.chunks(1_000).flat_map(|it| reader.push(at_ms(0), it, false)));
+    }
+    let (rest, omissions) = reader.finish();
+    let pictures = samples(&concat(&[parts, rest].concat()), Kind::Video).len();
+    (pictures, omissions.iter().map(ToString::to_string).collect())
+}
+
+#[test]
+fn saved_segments_count_once_though_a_restart_cuts_one_short_or_meets_a_stale_playlist() {
+    let track = in_ts(ENCODER);
+    let mut cut = saved(&track, 0..3);
+    cut.pop();
+    for from in 0..3 {
+        assert_eq!(exported_sessions(&[cut.clone(), saved(&track, from..4)]), (100, vec![]));
+    }
+}
+
+#[test]
+fn an_initialisation_section_that_comes_after_a_restart_serves_the_segments_before_it() {
+    let mut track = in_mp4(ENCODER);
+    track[..2].iter_mut().for_each(|it| it.init.as_mut().unwrap().1.clear());
+    assert_eq!(exported_sessions(&[saved(&track, 0..2), saved(&track, 2..4)]), (100, vec![]));
+}
+
+#[test]
+fn a_segment_that_was_noted_as_missing_is_named_unless_it_comes_later() {
+    let track = in_ts(ENCODER);
+    let start = [saved(&track, 0..1), label(1, LabelKind::Missing).write(&[], &[])].concat();
+    assert_eq!(exported_sessions(&[[start.clone(), saved(&track, 1..4)].concat()]), (100, vec![]));
+    let (pictures, said) = exported_sessions(&[[start, saved(&track, 2..4)].concat()]);
+    assert!(pictures == 75 && said[0].starts_with("at least 1 of"), "{pictures} {said:?}");
+}
+
+#[test]
+fn a_whole_segment_adds_only_what_follows_the_parts_that_were_saved() {
+    let mut track = in_ts(ENCODER);
+    let whole = label(1, LabelKind::Overlapping).write(&[], &track[1].bytes);
+    track[1].bytes.truncate(20 * crate::ts::PACKET_BYTES);
+    let session = [saved(&track, 0..2), whole, saved(&track, 2..4)].concat();
+    assert_eq!(exported_sessions(&[session]), (100, vec![]));
 }

@@ -34,6 +34,8 @@ pub struct News {
     pub entries: Vec<(String, Entry)>,
     /// The playlist did not follow on from the last.
     pub has_jumped: bool,
+    /// Some that are new are too old to be among the `entries`.
+    pub has_skipped: bool,
 }
 
 impl Cursor {
@@ -51,11 +53,8 @@ impl Cursor {
 
     /// Moves on to the end of `playlist`. At first, and after a jump, only its last entry is new.
     pub fn advance(&mut self, now: Instant, playlist: &Playlist) -> News {
-        // To follow a playlist, its entries must be told apart whatever their queries are.
         let is_usual = self.queries.judge(now, &playlist.entries);
-        let names = self.names(&playlist.entries, &vec![true; is_usual.len()]);
-        let names = names.into_iter().map(|it| it.replacen('?', "", 1));
-        let keys: Vec<_> = playlist.entries.iter().map(|it| it.sequence).zip(names).collect();
+        let keys = self.keys(&playlist.entries);
         let Some(newest) = keys.last() else { return News::default() };
         let patience = TimeDelta::micros(playlist.target.as_micros() as i64).scaled(STALE_TARGETS);
         let (first_new, has_jumped) = match keys.iter().rposition(|it| Some(it) == self.seen.back())
@@ -79,7 +78,14 @@ impl Cursor {
             }
             behind_s += entry.duration.as_secs_f64();
         }
-        News { entries, has_jumped }
+        News { has_skipped: entries.len() < new.len(), entries, has_jumped }
+    }
+
+    /// Sequence numbers and names that tell `entries` apart, whatever their queries are.
+    pub(super) fn keys(&self, entries: &[Entry]) -> Vec<(u64, String)> {
+        let names = self.names(entries, &vec![true; entries.len()]);
+        let names = names.into_iter().map(|it| it.replacen('?', "", 1));
+        entries.iter().map(|it| it.sequence).zip(names).collect()
     }
 
     /// A name is the whole address but for the root and the query, which is where tokens go.

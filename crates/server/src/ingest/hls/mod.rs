@@ -2,17 +2,21 @@
 //!
 //! ```text
 //! multivariant playlist → Plan → a Track for each media playlist → Pacer → one stream for each rendition
+//!                                                                → Saver → the saved input
 //! ```
 //!
 //! Nothing that the upstream does is fatal: players fall back on it directly, and so are no worse
 //! off while we wait for it. See journal 203.
 
 mod allowance;
+mod backlog;
 mod cursor;
+mod download;
 mod plan;
 mod playlist;
 mod queries;
 mod resolver;
+mod saver;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -20,6 +24,7 @@ mod track;
 mod transport;
 mod upstream;
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::Duration;
@@ -33,10 +38,12 @@ pub use self::plan::Plan;
 pub use self::playlist::Playlist;
 use self::playlist::Variables;
 use self::resolver::ScopedResolver;
+use self::saver::Saver;
 use self::timing::{PLAYLIST_TIMEOUT, seconds_since};
 use self::track::{Event, Problem, Track};
 use self::upstream::{FetchError, Upstream};
 use super::sender::IngestSender;
+use crate::log::input::HlsTap;
 use crate::{Egress, clock};
 
 /// How often the pacer gives out what is due: three times for each generation.
@@ -58,6 +65,7 @@ pub(super) fn follow(
         Planner { url: url.clone(), resolver, egress, pending: None, asked: Instant::LONG_AGO };
     let (mut following, mut plan_error) = (None::<Following>, None);
     let mut last_sent = None;
+    let mut tap = sender.tap.clone().map(|it| Arc::new(HlsTap::new(it)));
     loop {
         let is_troubled = following.as_ref().is_none_or(Following::is_troubled);
         match planner.poll(is_troubled) {
@@ -66,7 +74,7 @@ pub(super) fn follow(
                 for (rendition, &rate) in plan.mean_rates.iter().enumerate() {
                     sender.operator.declare_rate(rendition, rate);
                 }
-                following = Some(Following::start(plan, &planner));
+                following = Some(Following::start(plan, &planner, tap.as_ref()));
             }
             Some(Ok(plan)) => following.iter_mut().for_each(|it| it.readdress_troubled(&plan)),
             Some(Err(error)) if following.is_none() && plan_error.as_ref() != Some(&error) => {
@@ -89,9 +97,15 @@ pub(super) fn follow(
             let has_stopped = following.is_troubled() && following.pacer.is_empty();
             let idle_s = last_sent.filter(|_| has_stopped).map(seconds_since);
             if idle_s.zip(end_after).is_some_and(|(idle_s, limit)| idle_s > limit.as_secs_f64()) {
-                return;
+                break;
             }
         }
+        thread::sleep(TICK);
+    }
+    drop(following);
+    // The origin may exit once we return, so the savers must have finished.
+    while let Some(Err(shared)) = tap.map(Arc::try_unwrap) {
+        tap = Some(shared);
         thread::sleep(TICK);
     }
 }
@@ -135,9 +149,12 @@ struct Following {
 }
 
 impl Following {
-    fn start(plan: Plan, planner: &Planner) -> Self {
+    fn start(plan: Plan, planner: &Planner, tap: Option<&Arc<HlsTap>>) -> Self {
         let (sender, events) = mpsc::sync_channel(QUEUE);
-        let start = |it| Track::start(&plan, it, planner.upstream(), sender.clone());
+        let start = |number| {
+            let saver = tap.map(|tap| Saver::start(&plan, number, planner.upstream(), tap));
+            Track::start(&plan, number, planner.upstream(), saver, sender.clone())
+        };
         let later_plans = (0..plan.tracks.len()).map(start).collect();
         let pacer = Pacer::new(plan.variants.clone(), clock::now());
         Self { problems: vec![None; plan.tracks.len()], plan, pacer, events, later_plans }

@@ -9,25 +9,19 @@ use swarmcast_proto::Instant;
 use url::Url;
 
 use super::allowance::Allowance;
+use super::backlog::Listing;
 use super::cursor::{Cursor, without_secrets};
+use super::download::Downloader;
 use super::plan::Plan;
-use super::playlist::{Entry, Map, Playlist, Variables};
+use super::playlist::{Entry, Playlist, Variables};
+use super::saver::Saver;
+use super::timing::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, POLLS_PER_ENTRY};
 use super::upstream::{FetchError, Upstream};
 use super::{PLAYLIST_TIMEOUT, seconds_since};
 use crate::clock;
 
-/// How often a playlist is asked for, unless its server holds requests. Every viewer of the swarm
-/// is later by the wait, and a CDN does not notice one client.
-const POLLS_PER_ENTRY: u32 = 5;
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// RFC 8216 asks for a new segment every one and a half target durations.
 const STALE_TARGETS: f64 = 2.5;
-/// An entry is given up after twice its duration, or this long if that is longer.
-const MIN_MEDIA_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Real initialisation sections have about 1 kB, or a few with DRM.
-const MAX_INIT_BYTES: usize = 16 << 10;
 
 /// What is wrong with a track.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,8 +69,8 @@ pub struct Track {
     grew: Instant,
     /// Whether the last entry was slow or failed. It stands until the next has been tried.
     media_problem: Option<Problem>,
-    /// The last initialisation section, its id, and its bytes, which are empty until they can be had.
-    init: Option<(Map, [u8; 8], Vec<u8>)>,
+    downloader: Downloader,
+    saver: Option<Saver>,
 }
 
 impl Track {
@@ -86,6 +80,7 @@ impl Track {
         plan: &Plan,
         number: usize,
         upstream: Upstream,
+        saver: Option<Saver>,
         events: SyncSender<(usize, Event)>,
     ) -> Sender<Plan> {
         let (plans, later_plans) = mpsc::channel();
@@ -93,6 +88,7 @@ impl Track {
             number,
             url: plan.tracks[number].clone(),
             variables: plan.variables.clone(),
+            downloader: Downloader::new(upstream.clone()),
             upstream,
             cursor: Cursor::new(&plan.source),
             allowance: Allowance::new(plan.bandwidth_of(number)),
@@ -100,7 +96,7 @@ impl Track {
             last: None,
             grew: clock::now(),
             media_problem: None,
-            init: None,
+            saver,
         };
         thread::spawn(move || {
             loop {
@@ -130,13 +126,30 @@ impl Track {
             Err(error) => return (Some(Problem::Playlist(error)), MAX_POLL_INTERVAL),
         };
         let news = self.cursor.advance(clock::now(), &playlist);
+        let first_new = playlist.entries.len() - news.entries.len();
+        // A break among those that were passed over may have changed the initialisation section.
+        if news.has_jumped || news.has_skipped {
+            self.downloader = Downloader::new(self.upstream.clone());
+        }
         if news.has_jumped {
-            self.init = None;
             self.send(Event::Jumped);
         }
         let has_grown = !news.entries.is_empty();
-        for (name, entry) in news.entries {
-            self.media_problem = self.fetch(without_secrets(name), &entry, playlist.target).err();
+        let keys = if has_grown { self.cursor.keys(&playlist.entries) } else { Vec::new() };
+        let mut date =
+            clock::wall().saturating_sub(news.entries.iter().map(|it| it.1.duration).sum());
+        for ((name, entry), nth) in news.entries.into_iter().zip(first_new..) {
+            let fetched = self.fetch(without_secrets(name), &entry, playlist.target);
+            date += entry.duration;
+            if let Some(saver) = &self.saver {
+                let has_parts = playlist.part_target.is_some();
+                let listing = Listing::new(&keys, &playlist.entries[..=nth], has_parts, date);
+                saver.save(listing, fetched.as_ref().ok().map(|(object, _)| object.clone()));
+            }
+            self.media_problem = fetched.map_or_else(Some, |(object, problem)| {
+                self.send(Event::Object(object));
+                problem
+            });
             self.grew = clock::now();
         }
         let is_stale = seconds_since(self.grew) > STALE_TARGETS * playlist.target.as_secs_f64();
@@ -168,59 +181,28 @@ impl Track {
         (url, PLAYLIST_TIMEOUT + last.part_target.unwrap_or(last.target))
     }
 
-    fn fetch(&mut self, name: String, entry: &Entry, target: Duration) -> Result<(), Problem> {
+    /// Returns the entry, and what was amiss with fetching it.
+    fn fetch(
+        &mut self,
+        name: String,
+        entry: &Entry,
+        target: Duration,
+    ) -> Result<(Object, Option<Problem>), Problem> {
         if name.len() > Object::MAX_NAME_BYTES {
             return Err(Problem::LongName);
         }
         let (began, duration) = (clock::now(), entry.duration);
-        let timeout = (2 * duration).max(MIN_MEDIA_TIMEOUT);
         let limit = self.allowance.available(began, target);
-        let get = || self.upstream.media(&entry.url, entry.range.as_ref(), limit, timeout);
-        let bytes = with_retry(get, duration).map_err(|error| match error {
+        let bytes = self.downloader.bytes_of(entry, limit).map_err(|error| match error {
             FetchError::TooLarge => Problem::Oversized,
             other => Problem::Media(other),
         })?;
         self.allowance.spend(bytes.len());
         let is_slow = seconds_since(began) > duration.as_secs_f64();
-        let digest = digest_of(&bytes);
-        let init = self.init_of(entry, digest);
-        self.send(Event::Object(Object { name, digest, duration, bytes, init }));
-        if is_slow { Err(Problem::Slow) } else { Ok(()) }
-    }
-
-    /// Players fetch their own, so the entry is sent even if this cannot be had.
-    /// A section's id is the `digest` of the first entry that has it, which is known in any case.
-    fn init_of(&mut self, entry: &Entry, digest: [u8; 8]) -> Option<([u8; 8], Vec<u8>)> {
-        let map @ (url, range) = entry.map.as_ref()?;
-        self.init.take_if(|(last, ..)| entry.follows_break || last != map);
-        let (_, id, bytes) = self.init.get_or_insert_with(|| (map.clone(), digest, Vec::new()));
-        if bytes.is_empty() {
-            let get =
-                || self.upstream.media(url, range.as_ref(), MAX_INIT_BYTES, MIN_MEDIA_TIMEOUT);
-            *bytes = with_retry(get, entry.duration).unwrap_or_default();
-        }
-        Some((*id, bytes.clone()))
+        Ok((self.downloader.object_of(name, entry, bytes), is_slow.then_some(Problem::Slow)))
     }
 
     fn send(&self, event: Event) -> bool {
         self.events.send((self.number, event)).is_ok()
     }
-}
-
-/// A cache may have the playlist a moment before the media, or have closed our connection.
-fn with_retry(
-    get: impl Fn() -> Result<Vec<u8>, FetchError>,
-    duration: Duration,
-) -> Result<Vec<u8>, FetchError> {
-    get().or_else(|error| match error {
-        FetchError::Status(_) | FetchError::Connection(_) => {
-            thread::sleep(MAX_POLL_INTERVAL.min(duration / POLLS_PER_ENTRY));
-            get()
-        }
-        other => Err(other),
-    })
-}
-
-fn digest_of(bytes: &[u8]) -> [u8; 8] {
-    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

@@ -49,6 +49,7 @@ impl From<ureq::Error> for FetchError {
 }
 
 /// An HTTP client that keeps its connections.
+#[derive(Clone)]
 pub struct Upstream(Agent);
 
 impl Upstream {

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use swarmcast_media::TsHandling;
+use swarmcast_media::objects::Label;
 use swarmcast_proto::Epoch;
 
 /// Small reads are gathered into records of about this size. Damage costs a whole record.
-const USUAL_BYTES: usize = 32 << 10;
+pub(super) const USUAL_BYTES: usize = 32 << 10;
 /// The start of the year 9000. No clock gives a later time, and no message could print one much later.
 const LAST_TIME: Duration = Duration::from_secs(221_845_392_000);
 /// In the order of their numbers on disk.
@@ -63,6 +64,12 @@ impl Record {
     /// The stream's own bytes in it.
     pub fn bytes(&self) -> &[u8] {
         if let Content::Bytes { bytes, .. } = &self.content { bytes } else { &[] }
+    }
+
+    /// The entry of an HLS input that begins with it, if one does.
+    pub fn label(&self) -> Option<Label> {
+        let Content::Bytes { headers: Some(headers), bytes } = &self.content else { return None };
+        Label::of_box(bytes).filter(|_| headers == Label::HEADERS)
     }
 
     /// The offset of the record that follows it.

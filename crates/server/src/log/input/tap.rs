@@ -1,6 +1,7 @@
 //! Copies an input's bytes into the writer's queue as they pass.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
@@ -24,6 +25,7 @@ const FIRST_BURST_BYTES: f64 = 1_048_576.0;
 pub struct InputTap {
     pub(super) shared: Arc<Shared>,
     pub(super) log_segment: u64,
+    pub(super) data: PathBuf,
 }
 
 impl InputTap {
@@ -37,12 +39,10 @@ impl InputTap {
         is_pipe: bool,
     ) -> impl Iterator<Item = I::Item> + use<T, I> {
         let began = (clock::wall(), clock::now());
-        let random = fresh_seed().ok().and_then(|seed| seed.first_chunk().copied());
-        let id = random.map_or(began.0.as_nanos() as u64, u64::from_le_bytes);
         Tapped {
             reads,
             shared: self.shared.clone(),
-            session: Session { id, input, handling, log_segment: self.log_segment },
+            session: self.new_session(input, handling),
             began,
             is_pipe,
             waited: Duration::ZERO,
@@ -50,6 +50,12 @@ impl InputTap {
             offset: 0,
             next_headers: 0,
         }
+    }
+
+    pub(super) fn new_session(&self, input: u8, handling: TsHandling) -> Session {
+        let random = fresh_seed().ok().and_then(|seed| seed.first_chunk().copied());
+        let id = random.map_or(clock::wall().as_nanos() as u64, u64::from_le_bytes);
+        Session { id, input, handling, log_segment: self.log_segment }
     }
 
     /// The log has something that no input has, such as subtitles, so it must not be trimmed.

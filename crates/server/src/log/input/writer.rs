@@ -38,6 +38,7 @@ impl WriterThread {
         let shared = Arc::new(Shared { disk_bytes, ..Shared::default() });
         shared.news.lock().notices.extend(Forecaster::at_start(&mut space.lock()));
         let segment_bytes = space.lock().segment_bytes();
+        let tap = InputTap { shared: shared.clone(), log_segment, data: data.clone() };
         let writer = Writer {
             data,
             space,
@@ -56,7 +57,6 @@ impl WriterThread {
             last_write_bytes: 0,
             deferred_bytes: 0,
         };
-        let tap = InputTap { shared: shared.clone(), log_segment };
         (Self { shared, thread: vital::spawn(|| writer.run()), last_sent: None }, tap)
     }
 

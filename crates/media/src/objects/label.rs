@@ -1,0 +1,117 @@
+//! How a segment of an HLS input is written in the saved input. `docs/spec/data-folder.md` gives
+//! the format, and journal 3640 the reasons.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::bytes::{take_prefixed, take_uint};
+use crate::mp4::boxes;
+
+const SAVED: &boxes::FourCc = b"hlss";
+/// In the order of their numbers on disk.
+const KINDS: [LabelKind; 3] = [LabelKind::Fetched, LabelKind::Overlapping, LabelKind::Missing];
+
+/// What a [`Label`] comes with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LabelKind {
+    /// A segment or a partial segment.
+    #[default]
+    Fetched,
+    /// A whole segment, of which the first parts have been saved already.
+    Overlapping,
+    /// Nothing. The entry is lost, unless it comes later.
+    Missing,
+}
+
+/// Which entry of a playlist some saved bytes are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Label {
+    /// What it comes with.
+    pub kind: LabelKind,
+    /// Which of its rendition's tracks it is of, from 0.
+    pub track: u8,
+    /// How many of those there are.
+    pub tracks: u8,
+    /// `EXT-X-DISCONTINUITY` comes before it.
+    pub follows_break: bool,
+    /// Its segment's media sequence number.
+    pub sequence: u64,
+    /// About when it was first listed, since 1970.
+    pub date: Duration,
+    /// A hash of its name.
+    pub name: u64,
+    /// A hash of where its initialisation section is, or zero if it has none.
+    pub map: u64,
+    /// A hash of its bytes.
+    pub digest: u64,
+}
+
+impl Label {
+    /// The headers of each record that begins with a label.
+    pub const HEADERS: &[u8] = b"\0\0\0\x08hlsh";
+
+    /// The box that has this label, an initialisation section, and the entry's own `bytes`.
+    pub fn write(&self, init: &[u8], bytes: &[u8]) -> Vec<u8> {
+        let small = [self.kind as u8, self.track, self.tracks, self.follows_break.into()];
+        let large = [self.sequence, self.date.as_micros() as u64, self.name, self.map, self.digest];
+        let (large, init_len) = (large.map(u64::to_be_bytes), (init.len() as u32).to_be_bytes());
+        boxes::write(SAVED, &[&small, large.as_flattened(), &init_len, init, bytes])
+    }
+
+    /// The label with which a stream of saved segments begins. Its box need not be whole.
+    pub fn first_in(stream: &[u8]) -> Option<Self> {
+        Self::of_box(stream.strip_prefix(Self::HEADERS)?)
+    }
+
+    /// The label of the box with which `bytes` begin, which need not be whole.
+    pub fn of_box(mut bytes: &[u8]) -> Option<Self> {
+        boxes::take_header(&mut bytes).filter(|(kind, _)| kind == SAVED)?;
+        Self::take(&mut bytes)
+    }
+
+    /// The label, the initialisation section and the entry's bytes in a whole box.
+    pub(super) fn read((kind, mut body): (boxes::FourCc, &[u8])) -> Option<(Self, &[u8], &[u8])> {
+        let label = Self::take(&mut body).filter(|_| kind == *SAVED)?;
+        Some((label, take_prefixed(&mut body, 4)?, body))
+    }
+
+    /// Names do not count, since a token in them may change.
+    pub(super) fn is_same_media(&self, other: &Self) -> bool {
+        (self.sequence, self.digest) == (other.sequence, other.digest)
+    }
+
+    fn take(body: &mut &[u8]) -> Option<Self> {
+        let &[kind, track, tracks, follows_break] = body.split_off(..4)?.first_chunk()?;
+        Some(Self {
+            kind: *KINDS.get(usize::from(kind))?,
+            track,
+            tracks,
+            follows_break: follows_break != 0,
+            sequence: take_uint(body, 8)?,
+            date: Duration::from_micros(take_uint(body, 8).filter(|&it| it < 1 << 57)?),
+            name: take_uint(body, 8)?,
+            map: take_uint(body, 8)?,
+            digest: take_uint(body, 8)?,
+        })
+    }
+}
+
+/// The entries of one rendition that were noted as missing, and have not come since.
+#[derive(Default)]
+pub struct MissingEntries(BTreeSet<(u8, u64, u64)>);
+
+impl MissingEntries {
+    /// Takes the next label.
+    pub fn push(&mut self, &Label { kind, track, sequence, name, .. }: &Label) {
+        match kind {
+            LabelKind::Missing => _ = self.0.insert((track, sequence, name)),
+            LabelKind::Fetched => _ = self.0.remove(&(track, sequence, name)),
+            LabelKind::Overlapping => self.0.retain(|it| (it.0, it.1) != (track, sequence)),
+        }
+    }
+
+    /// The least that there are: all that left a playlist unseen count as one.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+}

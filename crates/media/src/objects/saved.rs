@@ -1,0 +1,151 @@
+//! Finds the segments in the saved input of an origin that followed HLS.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use swarmcast_proto::{Instant, TimeDelta};
+
+use super::Object;
+use super::label::{Label, LabelKind, MissingEntries};
+use super::reader::WholeObject;
+use crate::mp4::boxes;
+
+/// A bound on what waits for an initialisation section, or for another track to begin.
+const MAX_WAITING_BYTES: usize = 8 * Object::MAX_BYTES;
+/// A stale copy of a playlist is no more entries behind than this.
+const MAX_RECENT: usize = 8;
+/// A session that begins later than this is of another broadcast, whatever its numbers are.
+const MAX_PAUSE: Duration = Duration::from_secs(300);
+
+/// Follows one rendition's saved bytes.
+#[derive(Default)]
+pub(super) struct SavedObjects {
+    /// The start of a box.
+    pending: Vec<u8>,
+    tracks: BTreeMap<u8, Track>,
+    waiting: VecDeque<Waiting>,
+    waiting_bytes: usize,
+    missing: MissingEntries,
+}
+
+#[derive(Default)]
+struct Track {
+    /// The last that were given out, oldest first.
+    recent: VecDeque<Label>,
+    last_bytes: Vec<u8>,
+    /// This session has brought nothing new yet.
+    may_repeat: bool,
+}
+
+struct Waiting {
+    object: WholeObject,
+    track: u8,
+    /// The initialisation section that it lacks, while a later entry may bring that.
+    wanted_map: Option<u64>,
+}
+
+impl SavedObjects {
+    /// Whether the session that begins with the label `first` goes on where ours stopped.
+    pub fn resume(&mut self, first: &Label) -> bool {
+        let Some(Track { recent, .. }) = self.tracks.get(&first.track) else { return false };
+        let follows = recent.back().is_some_and(|last| {
+            let is_next = matches!(first.sequence.checked_sub(last.sequence), Some(0 | 1));
+            (is_next || recent.iter().any(|it| it.is_same_media(first)))
+                && (first.tracks, first.map == 0) == (last.tracks, last.map == 0)
+                && first.date.abs_diff(last.date) < MAX_PAUSE
+        });
+        self.drop_pending();
+        self.tracks.values_mut().for_each(|it| it.may_repeat = true);
+        follows
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) -> Vec<WholeObject> {
+        let (mut pending, mut used) = (std::mem::take(&mut self.pending), 0);
+        pending.extend(bytes);
+        for whole in boxes::children(&pending) {
+            used = whole.1.as_ptr_range().end.addr() - pending.as_ptr().addr();
+            if let Some((label, init, bytes)) = Label::read(whole) {
+                self.read(label, init, bytes);
+            }
+        }
+        pending.drain(..used);
+        self.pending = pending;
+        self.take_ready(MAX_WAITING_BYTES)
+    }
+
+    /// Returns those that were still waiting, and how many at least are missing.
+    pub fn finish(&mut self) -> (Vec<WholeObject>, usize) {
+        self.drop_pending();
+        (self.take_ready(0), self.missing.count())
+    }
+
+    fn drop_pending(&mut self) {
+        if let Some(cut) = Label::of_box(&std::mem::take(&mut self.pending)) {
+            self.missing.push(&Label { kind: LabelKind::Missing, ..cut });
+        }
+    }
+
+    fn read(&mut self, mut label: Label, init: &[u8], mut bytes: &[u8]) {
+        self.missing.push(&label);
+        self.share_init(&label, init);
+        if bytes.is_empty() {
+            return;
+        }
+        let track = self.tracks.entry(label.track).or_default();
+        let repeatable = if track.may_repeat { MAX_RECENT } else { 1 };
+        if track.recent.iter().rev().take(repeatable).any(|it| it.is_same_media(&label)) {
+            return;
+        }
+        if label.kind == LabelKind::Overlapping {
+            match after(&track.last_bytes, bytes) {
+                Some([]) => return,
+                Some(rest) => bytes = rest,
+                None => return self.missing.push(&Label { kind: LabelKind::Missing, ..label }),
+            }
+        }
+        label.date = label.date.max(track.recent.back().map_or(label.date, |it| it.date));
+        track.recent.drain(..track.recent.len().saturating_sub(MAX_RECENT - 1));
+        track.recent.push_back(label);
+        (track.last_bytes, track.may_repeat) = (bytes.into(), false);
+        let came = Instant::ZERO + TimeDelta::micros(label.date.as_micros() as i64);
+        self.waiting_bytes += bytes.len();
+        self.waiting.push_back(Waiting {
+            object: WholeObject { came, bytes: bytes.into(), init: init.into() },
+            track: label.track,
+            wanted_map: Some(label.map).filter(|&it| it != 0 && init.is_empty()),
+        });
+    }
+
+    /// Gives `init` to the earlier entries that lack it. After a break, the same address may have another.
+    fn share_init(&mut self, label: &Label, init: &[u8]) {
+        for earlier in self.waiting.iter_mut().filter(|it| it.track == label.track) {
+            earlier.wanted_map.take_if(|it| *it != label.map || label.follows_break);
+            if earlier.wanted_map.take_if(|_| !init.is_empty()).is_some() {
+                earlier.object.init = init.into();
+            }
+        }
+    }
+
+    fn take_ready(&mut self, most_waiting: usize) -> Vec<WholeObject> {
+        // Each track is saved at its own pace, and the first segments decide how all are read.
+        let mut newest = self.tracks.values().filter_map(|it| it.recent.back());
+        let have_begun = newest.all(|it| usize::from(it.tracks) <= self.tracks.len());
+        let mut ready = Vec::new();
+        while let Some(first) = self.waiting.front()
+            && ((have_begun && first.wanted_map.is_none()) || self.waiting_bytes > most_waiting)
+        {
+            self.waiting_bytes -= first.object.bytes.len();
+            ready.extend(self.waiting.pop_front().map(|it| it.object));
+        }
+        ready
+    }
+}
+
+/// What follows a `part` in its `segment`.
+fn after<'a>(part: &[u8], segment: &'a [u8]) -> Option<&'a [u8]> {
+    /// The search compares this many bytes, and then all the rest at no more than this many places.
+    const EFFORT: usize = 256;
+    let start = Some(&part[..part.len().min(EFFORT)]).filter(|it| !it.is_empty())?;
+    let likely = (0..segment.len()).map(|at| &segment[at..]).filter(|it| it.starts_with(start));
+    likely.take(EFFORT).find_map(|it| it.strip_prefix(part))
+}

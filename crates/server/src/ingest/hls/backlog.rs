@@ -1,0 +1,141 @@
+//! Which entries of a playlist lie between the last that was saved and the next that was broadcast.
+
+use std::time::Duration;
+
+use swarmcast_media::objects::{Label, LabelKind};
+
+use super::download::digest_of;
+use super::playlist::Entry;
+
+/// Nothing older is fetched. An export can hold one track back for this long while the other catches up.
+pub const MAX_AGE: Duration = Duration::from_secs(180);
+
+/// A playlist as far as the entry that its track has just tried to fetch.
+pub struct Listing {
+    /// Oldest first, and never empty.
+    entries: Vec<(Label, Entry)>,
+    has_parts: bool,
+}
+
+/// What the recording lacks before the newest entry of a [`Listing`].
+#[derive(Default)]
+pub struct Backlog {
+    /// Stands for any that can no longer be fetched.
+    pub gone: Option<Label>,
+    pub entries: Vec<(Label, Entry)>,
+}
+
+impl Listing {
+    /// The `keys` tell the `entries` apart. The last of those came out at `date`, since 1970.
+    pub fn new(keys: &[(u64, String)], entries: &[Entry], has_parts: bool, date: Duration) -> Self {
+        let hash = |text: &str| u64::from_be_bytes(digest_of(text.as_bytes()));
+        let mut age: Duration = entries.iter().map(|it| it.duration).sum();
+        let labelled = keys.iter().zip(entries).map(|((sequence, name), entry)| {
+            age -= entry.duration;
+            let map = entry.map.as_ref();
+            let label = Label {
+                follows_break: entry.follows_break,
+                sequence: *sequence,
+                date: date.saturating_sub(age),
+                name: hash(name),
+                map: map.map_or(0, |(url, range)| hash(&format!("{} {range:?}", url.path()))),
+                ..Label::default()
+            };
+            (label, entry.clone())
+        });
+        Self { entries: labelled.collect(), has_parts }
+    }
+
+    pub fn newest(&self) -> Label {
+        self.entries[self.entries.len() - 1].0
+    }
+
+    pub fn before_newest(&self) -> Option<Label> {
+        self.entries.iter().nth_back(1).map(|it| it.0)
+    }
+
+    pub fn backlog_after(&self, last: &Label) -> Backlog {
+        let (newest, earlier) = (self.newest(), &self.entries[..self.entries.len() - 1]);
+        let is_last = |it: &Label| (it.sequence, it.name) == (last.sequence, last.name);
+        if is_last(&newest) {
+            return Backlog::default();
+        }
+        let found = earlier.iter().rposition(|(it, _)| is_last(it));
+        let is_renumbered = newest.sequence < last.sequence;
+        // Another packager may list what we have under other numbers, so the dates must agree too.
+        let is_unseen = |(it, _): &(Label, Entry)| {
+            it.date >= last.date && (is_renumbered || it.sequence > last.sequence)
+        };
+        let first_unseen = || earlier.iter().position(is_unseen).unwrap_or(earlier.len());
+        // Parts are listed only for a few seconds, and then their segment stands for them.
+        let mut alike =
+            self.entries.iter().enumerate().filter(|it| it.1.0.sequence == last.sequence);
+        let whole = alike.next().map(|(nth, _)| nth).filter(|&nth| {
+            self.has_parts && found.is_none() && nth < earlier.len() && alike.next().is_none()
+        });
+        let next = found.map(|nth| nth + 1).or(whole).unwrap_or_else(first_unseen);
+
+        let is_old = |(it, _): &&(Label, Entry)| newest.date - it.date > MAX_AGE;
+        let old = earlier[next..].iter().take_while(is_old).count();
+        let mut entries = earlier[next + old..].to_vec();
+        if whole.is_some() && old == 0 {
+            entries[0].0.kind = LabelKind::Overlapping;
+        }
+        let first = self.entries[next + old].0;
+        let has_hole =
+            old > 0 || (found.is_none() && first.sequence > last.sequence.saturating_add(1));
+        let sequence = first.sequence.saturating_sub(1);
+        Backlog { gone: has_hole.then_some(Label { sequence, name: 0, ..first }), entries }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::super::cursor::Cursor;
+    use super::super::playlist::Playlist;
+    use super::*;
+
+    /// Segments of 4 s and then `more`, as listed at this `second`.
+    fn listing(numbers: Range<u64>, more: &str, second: u64) -> Listing {
+        let mut text = format!("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:{}\n", numbers.start);
+        text.extend(numbers.map(|it| format!("#EXTINF:4,\n{it}.ts\n")));
+        let url = "https://cdn.example/live.m3u8".parse().unwrap();
+        let entries = Playlist::parse(&(text + more), &url, &Default::default()).unwrap().entries;
+        let date = Duration::from_secs(10_000 + second);
+        Listing::new(&Cursor::new(&url).keys(&entries), &entries, !more.is_empty(), date)
+    }
+
+    /// Whether any have gone since segment 9 was saved at second 0, and which can be fetched.
+    fn after_nine(numbers: Range<u64>, second: u64) -> (bool, Vec<u64>) {
+        let backlog = listing(numbers, "", second).backlog_after(&listing(5..10, "", 0).newest());
+        (backlog.gone.is_some(), backlog.entries.iter().map(|it| it.0.sequence).collect())
+    }
+
+    #[test]
+    fn all_that_was_passed_over_is_fetched_and_what_has_gone_is_noted() {
+        assert_eq!(after_nine(5..10, 2), (false, vec![]));
+        assert_eq!(after_nine(6..11, 4), (false, vec![]));
+        assert_eq!(after_nine(8..13, 12), (false, vec![10, 11]));
+        assert_eq!(after_nine(10..13, 12), (false, vec![10, 11]));
+        assert_eq!(after_nine(20..23, 52), (true, vec![20, 21]));
+        assert_eq!(after_nine(0..100, 360), (true, Vec::from_iter(54..99)));
+    }
+
+    #[test]
+    fn of_a_playlist_with_other_numbers_only_what_is_newer_than_the_recording_is_fetched() {
+        assert_eq!(after_nine(0..3, 15), (false, vec![0, 1]));
+        assert_eq!(after_nine(0..8, 3).1, [0; 0]);
+        assert_eq!(after_nine(500..600, 7).1, [598]);
+    }
+
+    #[test]
+    fn a_segment_stands_for_its_parts_once_those_are_no_longer_listed() {
+        let part = |name| format!("#EXT-X-PART:DURATION=2,URI=\"{name}.ts\"\n");
+        let last = listing(5..10, &part("10.0"), 0).newest();
+        let backlog = listing(7..12, &part("12.0"), 8).backlog_after(&last);
+        let kinds = Vec::from_iter(backlog.entries.iter().map(|it| (it.0.sequence, it.0.kind)));
+        assert_eq!(kinds, [(10, LabelKind::Overlapping), (11, LabelKind::Fetched)]);
+    }
+}

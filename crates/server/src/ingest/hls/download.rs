@@ -1,0 +1,72 @@
+//! Downloads the media of one track's entries.
+
+use std::thread;
+use std::time::Duration;
+
+use swarmcast_media::objects::Object;
+
+use super::playlist::{Entry, Map};
+use super::timing::{MAX_POLL_INTERVAL, POLLS_PER_ENTRY};
+use super::upstream::{FetchError, Upstream};
+
+/// An entry is given up after twice its duration, or this long if that is longer.
+const MIN_MEDIA_TIMEOUT: Duration = Duration::from_secs(2);
+/// Real initialisation sections have about 1 kB, or a few with DRM.
+const MAX_INIT_BYTES: usize = 16 << 10;
+
+pub struct Downloader {
+    upstream: Upstream,
+    /// The last initialisation section, its id, and its bytes, which are empty until they can be had.
+    init: Option<(Map, [u8; 8], Vec<u8>)>,
+}
+
+impl Downloader {
+    pub fn new(upstream: Upstream) -> Self {
+        Self { upstream, init: None }
+    }
+
+    /// The entry's own bytes, unless they are more than `limit`.
+    pub fn bytes_of(&self, entry: &Entry, limit: usize) -> Result<Vec<u8>, FetchError> {
+        let timeout = (2 * entry.duration).max(MIN_MEDIA_TIMEOUT);
+        let get = || self.upstream.media(&entry.url, entry.range.as_ref(), limit, timeout);
+        with_retry(get, entry.duration)
+    }
+
+    /// Those `bytes` with their initialisation section.
+    pub fn object_of(&mut self, name: String, entry: &Entry, bytes: Vec<u8>) -> Object {
+        let digest = digest_of(&bytes);
+        Object { name, digest, duration: entry.duration, bytes, init: self.init_of(entry, digest) }
+    }
+
+    /// Players fetch their own, so the entry is sent even if this cannot be had.
+    /// A section's id is the `digest` of the first entry that has it, which is known in any case.
+    fn init_of(&mut self, entry: &Entry, digest: [u8; 8]) -> Option<([u8; 8], Vec<u8>)> {
+        let map @ (url, range) = entry.map.as_ref()?;
+        self.init.take_if(|(last, ..)| entry.follows_break || last != map);
+        let (_, id, bytes) = self.init.get_or_insert_with(|| (map.clone(), digest, Vec::new()));
+        if bytes.is_empty() {
+            let get =
+                || self.upstream.media(url, range.as_ref(), MAX_INIT_BYTES, MIN_MEDIA_TIMEOUT);
+            *bytes = with_retry(get, entry.duration).unwrap_or_default();
+        }
+        Some((*id, bytes.clone()))
+    }
+}
+
+/// A cache may have the playlist a moment before the media, or have closed our connection.
+fn with_retry(
+    get: impl Fn() -> Result<Vec<u8>, FetchError>,
+    duration: Duration,
+) -> Result<Vec<u8>, FetchError> {
+    get().or_else(|error| match error {
+        FetchError::Status(_) | FetchError::Connection(_) => {
+            thread::sleep(MAX_POLL_INTERVAL.min(duration / POLLS_PER_ENTRY));
+            get()
+        }
+        other => Err(other),
+    })
+}
+
+pub fn digest_of(bytes: &[u8]) -> [u8; 8] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
