@@ -1,6 +1,7 @@
 """An origin follows HLS whose playlist stands still for a while, and is restarted meanwhile. The export of its one
 folder has the last segment twice (P10, P70). Control: no restart."""
 
+import contextlib
 import http.server
 import threading
 import time
@@ -14,6 +15,11 @@ ffmpeg("-i one.ts -c copy -f hls -hls_time 2 -hls_list_size 0 -hls_segment_filen
 class Site(http.server.BaseHTTPRequestHandler):
     def log_message(self, *_):
         pass
+
+    def handle(self):
+        # An origin may be stopped in the middle of a request.
+        with contextlib.suppress(ConnectionError):
+            super().handle()
 
     def do_GET(self):
         now = time.time() - clock.began

@@ -20,7 +20,7 @@ def follow(tag, seconds, kills, pause=0, refused_until=0):
     got[tag] = [picture for file in exported(tag) for picture in film.pictures(file)]
 
 
-cases = [("twice", 6, [9.5, 19.5]), ("pause", 2, [9], 8), ("map", 2, [7], 0, 7), ("map-pause", 2, [7], 4, 7)]
+cases = [("twice", 6, [9.5, 19.5]), ("pause", 2, [9], 8), ("map", 2, [7], 0, 7), ("both", 2, [7], 4, 7)]
 together(follow, ("control", 6, []), *cases)
 if got.pop("control") != list(range(900)):
     failed("the control is not whole")
