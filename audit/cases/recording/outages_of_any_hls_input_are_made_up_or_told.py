@@ -54,6 +54,8 @@ def judge(tag, *arguments, has_hole=False):
     shape = r"0-\d+ \d+-" if has_hole else "0-"
     if status or not re.fullmatch(shape + "899", runs(pictures)) or not re.fullmatch(shape + r"168\d", runs(sounds)):
         wrong.append(tag)
+    if "s was not recorded" in said:
+        wrong.append(f"{tag}: {said}")
     return said
 
 

@@ -87,7 +87,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         }
         [data] if args.window.is_everything() => {
             let (mut primer, mut dates) = (Primer::default(), BTreeSet::new());
-            let Account { notes, short_takes } = video::read(data, choice, |mut slice| {
+            let Account { notes, short_takes, .. } = video::read(data, choice, |mut slice| {
                 primer.push(&mut slice, true);
                 dates.extend(slice.part.keyframe.then_some(slice.part.came));
                 writer.push(slice, None)

@@ -168,6 +168,14 @@ pub fn index(
         Ok(())
     })?;
     identify_logged(groups.last_mut(), opening);
+    // Segments come in bursts, so a wait for one shows nothing by itself.
+    for group in &mut groups {
+        let (since, wait) = group.longest_wait;
+        let holes = account.hls_holes.get(&group.id.take);
+        if holes.is_some_and(|holes| !holes.iter().any(|&it| since < it && it <= since + wait)) {
+            group.longest_wait.1 = TimeDelta::ZERO;
+        }
+    }
     open_holes(&mut groups);
     Ok((groups, account))
 }

@@ -1,5 +1,6 @@
 //! Reads a folder as video that can be exported, and gathers what had to be left out of it.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -17,6 +18,8 @@ pub struct Account {
     pub notes: Notes,
     /// The takes that have lost something for no known reason.
     pub short_takes: Vec<Take>,
+    /// For each take of HLS, the dates of the segments before which some may be missing.
+    pub hls_holes: BTreeMap<Take, Vec<Instant>>,
 }
 
 /// Shows `visit` each slice in turn, until it fails. A run that followed an HLS playlist is given as
@@ -31,7 +34,7 @@ pub fn read(
         take: None,
         last_read: None,
         segments: None,
-        of_hls: Vec::new(),
+        hls_holes: BTreeMap::new(),
         omissions: Vec::new(),
     };
     let mut notes = folder_reader::read(folder, choice, |slice| reader.push(slice))?;
@@ -40,7 +43,8 @@ pub fn read(
     for ((take, began), omission) in reader.omissions {
         let began = UNIX_EPOCH + Duration::from_micros((began - Instant::ZERO).as_micros() as u64);
         let began = humantime::format_rfc3339_seconds(began);
-        let remedy = if matches!(take, Take::Saved { .. }) && !reader.of_hls.contains(&take) {
+        let remedy = if matches!(take, Take::Saved { .. }) && !reader.hls_holes.contains_key(&take)
+        {
             " --raw writes all of it."
         } else {
             ""
@@ -51,7 +55,7 @@ pub fn read(
             .extend((omission.why.as_deref() == Some(NOT_COPIED)).then(|| TRY_THE_LOG.into()));
         short_takes.extend(omission.why.is_none().then_some(take));
     }
-    Ok(Account { notes, short_takes })
+    Ok(Account { notes, short_takes, hls_holes: reader.hls_holes })
 }
 
 struct VideoReader<V> {
@@ -61,8 +65,7 @@ struct VideoReader<V> {
     /// Of the last slice. It differs if a later run has gone on with the same HLS segments.
     last_read: Option<Take>,
     segments: Option<RecordingReader>,
-    /// The takes that were read as segments.
-    of_hls: Vec<Take>,
+    hls_holes: BTreeMap<Take, Vec<Instant>>,
     omissions: Vec<((Take, Instant), Omission)>,
 }
 
@@ -74,7 +77,6 @@ impl<V: FnMut(Slice) -> Result<()>> VideoReader<V> {
         {
             self.end_take()?;
             self.segments = RecordingReader::of(&part.bytes);
-            self.of_hls.extend(self.segments.as_ref().map(|_| *take));
         }
         let dated = *self.take.get_or_insert((*take, part.came));
         self.omissions.extend(omissions.drain(..).map(|it| (dated, it)));
@@ -87,6 +89,7 @@ impl<V: FnMut(Slice) -> Result<()>> VideoReader<V> {
         let Some((dated, segments)) = self.take.take().zip(self.segments.take()) else {
             return Ok(());
         };
+        self.hls_holes.insert(dated.0, segments.holes().into());
         let (parts, omissions) = segments.finish();
         self.omissions.extend(omissions.into_iter().map(|it| (dated, it)));
         parts.into_iter().try_for_each(|part| (self.visit)(Slice::new(dated.0, part)))

@@ -2,6 +2,7 @@
 //! the format, and journal 3640 the reasons.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::bytes::{take_prefixed, take_uint};
@@ -108,6 +109,11 @@ impl MissingEntries {
             LabelKind::Fetched => _ = self.0.remove(&(track, sequence, name)),
             LabelKind::Overlapping => self.0.retain(|it| (it.0, it.1) != (track, sequence)),
         }
+    }
+
+    pub(super) fn has_any(&self, track: u8, sequences: RangeInclusive<u64>) -> bool {
+        let next = self.0.range((track, *sequences.start(), 0)..).next();
+        next.is_some_and(|it| it.0 == track && sequences.contains(&it.1))
     }
 
     /// The least that there are: all that left a playlist unseen count as one.

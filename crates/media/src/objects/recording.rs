@@ -76,6 +76,11 @@ impl RecordingReader {
         if is_known { self.read_held() } else { Vec::new() }
     }
 
+    /// The dates of the saved segments before which some may be missing.
+    pub fn holes(&self) -> &[Instant] {
+        self.saved.as_ref().map_or(&[], |it| &it.holes)
+    }
+
     fn hold(&mut self, objects: Vec<WholeObject>) {
         for mut object in objects {
             let mut packets = object.bytes.chunks(ts::PACKET_BYTES);

@@ -26,6 +26,8 @@ pub(super) struct SavedObjects {
     waiting: VecDeque<Waiting>,
     waiting_bytes: usize,
     missing: MissingEntries,
+    /// The dates of the entries before which some may be missing.
+    pub holes: Vec<Instant>,
 }
 
 #[derive(Default)]
@@ -104,10 +106,14 @@ impl SavedObjects {
             }
         }
         label.date = label.date.max(track.recent.back().map_or(label.date, |it| it.date));
+        let came = Instant::ZERO + TimeDelta::micros(label.date.as_micros() as i64);
+        let between = track.recent.back().map(|last| last.sequence..=label.sequence);
+        if between.is_some_and(|it| self.missing.has_any(label.track, it)) {
+            self.holes.push(came);
+        }
         track.recent.drain(..track.recent.len().saturating_sub(MAX_RECENT - 1));
         track.recent.push_back(label);
         (track.last_bytes, track.may_repeat) = (bytes.into(), false);
-        let came = Instant::ZERO + TimeDelta::micros(label.date.as_micros() as i64);
         self.waiting_bytes += bytes.len();
         self.waiting.push_back(Waiting {
             object: WholeObject { came, bytes: bytes.into(), init: init.into() },
