@@ -298,9 +298,10 @@ impl Credentials {
         self.pass.as_ref().filter(|pass| if self.is_paid() { pass.paid } else { pass.relay })
     }
 
-    /// Whether the pass has expired and we need one.
+    /// Whether the pass has expired and we need one. A pass for an earlier ticket says nothing of ours.
     pub fn has_expired(&self, now: Instant) -> bool {
-        self.pass_in_use().is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))
+        let pass = self.pass_in_use().filter(|pass| !self.is_for_earlier_ticket(pass));
+        pass.is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))
     }
 
     /// What adds a MAC to our requests to the server that gave us `cookie`, if our pass calls for one.

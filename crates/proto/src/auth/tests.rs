@@ -364,3 +364,13 @@ fn a_tracker_cannot_make_a_relay() {
         assert_eq!(verifier().is_genuine(&pass), !relay);
     }
 }
+
+#[test]
+fn a_ticket_that_has_yet_to_be_exchanged_does_not_expire_with_the_last_ones_pass() {
+    let (mut gate, mut viewer) = delegated(&origin());
+    let pass = exchange(&mut gate, START, host(1), &viewer).unwrap();
+    let expiry = START + TimeDelta::secs((pass.expires_s - TODAY_S) as i64);
+    assert!(viewer.take(START, pass) && viewer.has_expired(expiry));
+    viewer.renew(signed(&origin(), EDDSA, r#"{"aud":"STREAM","exp":1900003600}"#));
+    assert!(viewer.tick(expiry) && viewer.wants_pass() && !viewer.has_expired(expiry));
+}
