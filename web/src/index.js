@@ -224,11 +224,11 @@ export class Swarmcast {
   }
 
   /** Returns whether it has taken a new `ticket` with no break. If not, it must be replaced. */
-  [RENEW_TICKET](ticket) {
+  [RENEW_TICKET](ticket, isOnFallback) {
     if (!this.#session || ERROR.test(this.state)) return false;
     const hadTicket = /[?&]ticket=/.test(withTicket(this.#link, this.#config.ticket));
     this.#config.ticket = ticket;
-    return hadTicket && this.#session.renewTicket(withTicket(this.#link, ticket));
+    return hadTicket && this.#session.renewTicket(withTicket(this.#link, ticket), isOnFallback);
   }
 
   #restart() {

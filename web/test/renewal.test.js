@@ -3,9 +3,10 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { until } from "./rig/browser.js";
+import { open, until } from "./rig/browser.js";
 import { FRAMES_PER_S, loadClip } from "./rig/clip.js";
 import { serve } from "./rig/matches.js";
+import { here } from "./rig/network.js";
 import { act, paidBroadcast, playOn, visit } from "./rig/rewind.js";
 import { Stage } from "./rig/stage.js";
 
@@ -63,6 +64,43 @@ describe("the element", { concurrency: true }, () => {
     await set(page, "ticket", ticket());
     const kept = await ask(page, (it) => [it.media.autoplay, it.maxUpload, it.maxBitrate]);
     assert.deepEqual(kept, [false, 0, 9e6]);
+  });
+
+  test("a new ticket does not restart a replay", async (t) => {
+    const stage = new Stage(t);
+    const { origin, ticket, address } = await paidBroadcast(stage, { frames, pastS: 60 });
+    const page = await visit(stage, address());
+    await act(page, () => {}, "live");
+    origin.process.stdin.end();
+    await until(page, ({ state }) => state === "ended");
+    await act(page, (it) => it.seek(it.timeline.start), "replay");
+    await ask(page, (it) => (it.isTheFirst = true));
+    await set(page, "ticket", ticket());
+    await playOn(page, "replay");
+    assert(await ask(page, (it) => it.isTheFirst));
+  });
+
+  test("the fallback takes a new ticket in the folder that holds its place", async (t) => {
+    const stage = new Stage(t);
+    const { origin, ticket } = await paidBroadcast(stage, { flags: ["--hls"] });
+    const site = await stage.site(here("../../node_modules/hls.js/dist"));
+    const profile = await stage.profile();
+    await profile.addInitScript("delete window.WebAssembly");
+    const [first, second] = [ticket(), ticket()];
+    const page = await open(profile, `${site}/#${origin.link}`);
+    const folderWith = async (ticket) => {
+      const end = `.${ticket}/`;
+      const response = await page.waitForResponse((it) => it.ok() && it.url().includes(end));
+      return response.url().split(end)[0];
+    };
+    await set(page, "ticket", first);
+    await set(page, "hls-js", "/hls.min.js");
+    await set(page, "fallback", "ask");
+    await page.getByRole("button", { name: "Watch an unverified copy" }).click();
+    await page.waitForFunction(() => document.querySelector("swarmcast-player").showsFallback);
+    const before = await folderWith(first);
+    const [after] = await Promise.all([folderWith(second), set(page, "ticket", second)]);
+    assert.equal(after, before);
   });
 
   test("a frame that is hidden is not put up at a change of source", async (t) => {
