@@ -23,9 +23,9 @@ CRASHED = re.compile(r"Traceback \(most recent call last\)|panicked at")
 
 
 def is_rig(path: Path, neighbours: str) -> bool:
-    """Whether another script imports this one, and it has no main part of its own."""
+    """Whether its name says so, or another script imports it and it has no main part of its own."""
     is_imported = re.search(rf"^(from|import) {path.stem}\b|from ['\"]\./{path.name}", neighbours, re.M)
-    return bool(is_imported) and '__name__ == "__main__"' not in path.read_text()
+    return path.name.startswith("_") or (bool(is_imported) and '"__main__"' not in path.read_text())
 
 
 def cases(words=()):
