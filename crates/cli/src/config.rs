@@ -67,6 +67,7 @@ fn additions(
         let (Some(command), Some(table)) = (program.find_subcommand(name), table.as_table()) else {
             bail!("`{name}` is not a command; put each option under one, such as [origin]");
         };
+        let displaced = if name == running { displaced_server(command, table, given) } else { &[] };
         for (key, value) in table {
             let Some(option) = options(command).find(|option| key_of(option) == key) else {
                 bail!("[{name}] has no option `{key}`; `swarmcast config` lists those it has");
@@ -74,6 +75,7 @@ fn additions(
             let words = spell(option, value).with_context(|| format!("[{name}] {key}"))?;
             if command.get_name() == running
                 && !words.is_empty()
+                && !displaced.contains(&key.as_str())
                 && !is_overridden(command, option, given)?
             {
                 let list = if option.is_positional() { &mut positional } else { &mut added };
@@ -94,13 +96,30 @@ fn key_of(option: &Arg) -> &str {
     option.get_long().unwrap_or(option.get_id().as_str())
 }
 
+fn typed<'a>(command: &'a Command, given: &ArgMatches) -> Vec<&'a Arg> {
+    Vec::from_iter(options(command).filter(|flag| {
+        given.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine)
+    }))
+}
+
+/// The keys about the file's server, if the command line names another by its folder.
+fn displaced_server(
+    command: &Command,
+    table: &Table,
+    given: &ArgMatches,
+) -> &'static [&'static str] {
+    let is_typed = |key| typed(command, given).into_iter().any(|flag| key_of(flag) == key);
+    match table.contains_key("server") && is_typed("data") && !is_typed("server") {
+        true => &["server", "api-token"],
+        false => &[],
+    }
+}
+
 /// The command line wins over the same setting, and over no other. A flag that cannot be used with
 /// some other key is an error: to drop that key might turn off tickets or HTTPS.
 fn is_overridden(command: &Command, option: &Arg, given: &ArgMatches) -> Result<bool> {
     let key = key_of(option);
-    let flags = Vec::from_iter(options(command).filter(|flag| {
-        given.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine)
-    }));
+    let flags = typed(command, given);
     let is_same_setting = |flag: &str| {
         flag == key || SAME_SETTING.iter().any(|pair| pair.contains(&flag) && pair.contains(&key))
     };
@@ -184,6 +203,16 @@ mod tests {
         assert_eq!(added("origin --cap 1Mbit --tracker c:3"), "--data=here");
         assert_eq!(added("watch"), "--no-upload -- there");
         assert_eq!(added("watch --max-upload 1Mbit"), "-- there");
+    }
+
+    #[test]
+    fn a_server_named_on_the_command_line_wins_over_the_files() {
+        let file = "[stream]\nserver = 'https://live.example'\napi-token = 'live'";
+        let added = |arguments| expanded(file, arguments).unwrap();
+        assert_eq!(added("stream list"), "--api-token=live --server=https://live.example");
+        assert_eq!(added("stream remove derby --data test"), "");
+        assert_eq!(added("stream --data test remove derby"), "");
+        assert_eq!(added("stream list --server https://standby.example"), "--api-token=live");
     }
 
     #[test]
