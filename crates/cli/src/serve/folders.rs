@@ -39,8 +39,16 @@ impl Folder {
         folder.join(format!("id-{}", self.id.in_full()))
     }
 
+    /// Whether it has both places, as it does once release 0.5 has run here, since that knows only the id.
+    fn is_split(&self) -> bool {
+        self.by_id.exists() && self.label_in(&self.by_name).exists()
+    }
+
     pub fn path(&self) -> &Path {
         let named = &self.by_name;
+        if self.is_split() && !self.by_id.join("log").exists() {
+            return named;
+        }
         // One that cannot be looked into may be ours, and must not pass for absent.
         let may_be_ours = || {
             self.label_in(named).try_exists().unwrap_or(self.owns_name && named.is_dir())
@@ -77,9 +85,18 @@ impl Folder {
         File::open(by_name.join(".."))?.sync_all()
     }
 
+    /// All that may hold its video, in the order in which they can be deleted.
+    fn places(&self) -> Vec<&Path> {
+        if self.is_split() { vec![&self.by_id, &self.by_name] } else { vec![self.path()] }
+    }
+
     /// Fails if it may hold another stream's recording, or if its video would outlast it.
     pub fn check_deletable(&self, secret: &ServerSecret) -> Result<()> {
-        let (folder, stream) = (self.path(), secret.stream_key(&self.id).stream());
+        self.places().into_iter().try_for_each(|folder| self.check_place(folder, secret))
+    }
+
+    fn check_place(&self, folder: &Path, secret: &ServerSecret) -> Result<()> {
+        let stream = secret.stream_key(&self.id).stream();
         for entry in WalkDir::new(folder).follow_root_links(false).into_iter().flatten() {
             ensure!(
                 !entry.path_is_symlink(),
@@ -100,9 +117,11 @@ impl Folder {
     }
 
     pub fn delete(&self, secret: &ServerSecret) -> Result<()> {
-        let folder = self.path();
         self.check_deletable(secret)?;
-        if folder.try_exists()? {
+        for folder in self.places() {
+            if !folder.try_exists()? {
+                continue;
+            }
             // There it is found again, even if its label goes first.
             fs::rename(folder, &self.by_id)?;
             fs::remove_dir_all(&self.by_id)?;

@@ -24,23 +24,31 @@ pub struct Target<'a> {
     /// Every stream that had been called so when the request arrived.
     known: Vec<StreamId>,
     was_listed: bool,
-    /// For an id that a restored list lacks, the name that its folder has.
-    name_on_disk: Option<String>,
+    /// If it is an id that a restored list may lack, that and the name which it was added under.
+    recalled: Option<(StreamId, String)>,
 }
 
 impl<'a> Target<'a> {
     /// Call it as soon as the request arrives, before any wait.
     pub fn new(name: &'a str, catalogue: &Catalogue) -> Self {
         let known = catalogue.called(name).into_iter().map(|(id, _)| id.clone()).collect();
-        Self { name, known, was_listed: !catalogue.listed_as(name).is_empty(), name_on_disk: None }
+        Self {
+            name,
+            known,
+            was_listed: !catalogue.listed_as(name).is_empty(),
+            recalled: recall_id(name),
+        }
     }
 
-    /// An id has only the start of a long name.
+    /// A drawn id has only the start of a long name. One of release 0.5 has no random ending, so only
+    /// its folder shows that it is no new stream's.
     pub fn look_up_name(self, on_disk: impl FnOnce(&StreamId) -> Option<String>) -> Self {
-        let whole = |(id, stem): (_, String)| {
-            on_disk(&id).filter(|it| format!("{it:.STEM_CHARS$}") == stem)
-        };
-        Self { name_on_disk: recall_id(self.name).and_then(whole), ..self }
+        let found = parse_id(self.name).and_then(|id| on_disk(&id).map(|name| (id, name)));
+        let found = found.filter(|(id, name)| match &self.recalled {
+            Some((_, stem)) => *name != id.name && format!("{name:.STEM_CHARS$}") == *stem,
+            None => *name == id.name,
+        });
+        Self { recalled: found.or(self.recalled), ..self }
     }
 
     /// The streams that are listed under it now, unless one has appeared that it cannot have meant.
@@ -89,6 +97,12 @@ pub fn put(
 /// Keys and paths follow from an id. No list is sure to have every id that has been used, so it is
 /// drawn. See journal 1740.
 fn draw_id(catalogue: &Catalogue, name: &str) -> Answer<(StreamId, String)> {
+    if let Some(id) = parse_id(name) {
+        let why = format!(
+            "{name} cannot name a stream; to restore one with that id, first put its folder back as streams/{id}"
+        );
+        return Err(ApiResponse::error(400, why));
+    }
     let name = StreamUrl::parse_name(name).map_err(|error| ApiResponse::error(400, error))?;
     let number = catalogue.called(&name).iter().map(|(id, _)| id.number).max().unwrap_or(0) + 1;
     let seed = fresh_seed().map_err(|error| ApiResponse::error(500, error))?;
@@ -96,9 +110,13 @@ fn draw_id(catalogue: &Catalogue, name: &str) -> Answer<(StreamId, String)> {
     Ok((StreamId { name: format!("{name:.STEM_CHARS$}-{ending}"), number }, name))
 }
 
-/// The same from an id that was drawn before, and that a restored list lacks.
+fn parse_id(text: &str) -> Option<StreamId> {
+    StreamId::try_from(text.to_owned()).ok().filter(|it| it.in_full() == text)
+}
+
+/// An id that was drawn before, with as much of its name as it shows.
 fn recall_id(text: &str) -> Option<(StreamId, String)> {
-    let id = StreamId::try_from(text.to_owned()).ok().filter(|it| it.in_full() == text)?;
+    let id = parse_id(text)?;
     let (name, ending) = id.name.rsplit_once('-')?;
     hex::decode_to_slice(ending, &mut [0; SUFFIX_BYTES]).ok()?;
     let name = StreamUrl::parse_name(name).ok()?;
@@ -106,14 +124,22 @@ fn recall_id(text: &str) -> Option<(StreamId, String)> {
 }
 
 fn add(catalogue: &mut Catalogue, target: &Target, is_alone: bool) -> Answer<StreamId> {
-    let (id, name) = recall_id(target.name).map_or_else(|| draw_id(catalogue, target.name), Ok)?;
-    let name = target.name_on_disk.clone().unwrap_or(name);
+    let (id, name) = target.recalled.clone().map_or_else(|| draw_id(catalogue, target.name), Ok)?;
     if catalogue.streams.contains_key(&id) {
         return Err(ApiResponse::error(409, "that stream has been removed for good"));
     }
+    let is_plain = name == id.name;
+    // Such streams share their paths, which lead to the last of them.
+    let is_last = catalogue.last_named(&name).is_none_or(|(last, _)| *last < id);
+    if is_plain && !(is_last && catalogue.listed_as(&name).is_empty()) {
+        let why = format!(
+            "another stream is called {name}; remove it first, and restore only the last to have had that name"
+        );
+        return Err(ApiResponse::error(409, why));
+    }
     let tag = |id| catalogue.secret.map(|secret| StreamTag::of(&secret.stream_key(id).stream()));
     let new_tag = tag(&id);
-    if catalogue.last_named(&id.name).is_some()
+    if !is_plain && catalogue.last_named(&id.name).is_some()
         || catalogue
             .listed()
             .any(|(other, record)| record.stage == Stage::Open && tag(other) == new_tag)
@@ -123,8 +149,8 @@ fn add(catalogue: &mut Catalogue, target: &Target, is_alone: bool) -> Answer<Str
             "by a rare chance its key begins as another stream's does; choose another name",
         ));
     }
-    let owns_name = !is_alone && catalogue.listed_as(&name).is_empty();
-    let record = Record { alias: Some(name), owns_name, ..Record::default() };
+    let owns_name = !is_plain && !is_alone && catalogue.listed_as(&name).is_empty();
+    let record = Record { alias: (!is_plain).then_some(name), owns_name, ..Record::default() };
     catalogue.streams.insert(id.clone(), record);
     Ok(id)
 }

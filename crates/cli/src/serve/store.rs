@@ -165,13 +165,20 @@ impl Store {
 
     /// The name that a stream was added under, if a folder is called by it.
     pub fn name_of_folder(&self, stream: &StreamId) -> Option<String> {
+        let link = link_file::read(&self.data.join(STREAMS).join(stream.to_string()));
+        let key = self.read().secret?.stream_key(stream).stream();
+        let by_id = link.is_ok_and(|it| it.stream == key).then(|| stream.name.clone());
         let entries = fs::read_dir(self.data.join(STREAMS)).ok()?.flatten();
         let names =
             entries.filter_map(|it| StreamId::try_from(it.file_name().into_string().ok()?).ok());
-        names.filter(|it| it != stream).map(|it| it.name).find(|name| {
-            let record = Record { alias: Some(name.clone()), ..Record::default() };
-            !self.folder_for(stream, &record).path().ends_with(stream.to_string())
-        })
+        names
+            .filter(|it| it != stream)
+            .map(|it| it.name)
+            .find(|name| {
+                let record = Record { alias: Some(name.clone()), ..Record::default() };
+                !self.folder_for(stream, &record).path().ends_with(stream.to_string())
+            })
+            .or(by_id)
     }
 
     /// An empty folder, which is there once this server has deleted the stream's recording.

@@ -49,6 +49,7 @@ mod screens;
 mod serve;
 #[cfg(target_os = "linux")]
 mod serve_faults;
+mod serve_upgraded;
 #[cfg(target_os = "linux")]
 mod trackers;
 #[cfg(target_os = "linux")]
