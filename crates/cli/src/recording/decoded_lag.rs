@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{Instant, TimeDelta};
 use swarmcast_server::{Excerpt, Likeness};
 
 use super::encoder_lag::{REACH, lag_at_end};
@@ -11,6 +11,7 @@ use super::folder_reader::Choice;
 use super::index::{Changeover, Group, GroupId};
 use super::primer::Primer;
 use super::sequels::Folder;
+use super::unmatched::Pair;
 use super::video;
 
 /// The video of so many joints is held in memory together.
@@ -38,19 +39,59 @@ pub fn judge_changeovers(
 ) -> Result<()> {
     let joints =
         Vec::from_iter(plan.windows(2).filter_map(|it| Joint::between(&it[0], &it[1], lists)));
-    let mut found = BTreeMap::new();
+    let judged = joints.iter().zip(judge_all(folders, choice, &joints)?);
+    let found = BTreeMap::from_iter(
+        judged.filter_map(|(joint, changeover)| Some((joint.sides[0].last()?.id, changeover?))),
+    );
+    lists.iter_mut().flatten().for_each(|it| it.changeover = found.get(&it.id).copied());
+    Ok(())
+}
+
+/// How much later the second of each pair is dated than the same moments in the first. Their time in
+/// common is tried in three places. One that is sure will do, or else all must bear the clocks out.
+pub fn decoded_lags(
+    folders: &[Folder],
+    choice: Choice,
+    pairs: &[Pair],
+) -> Result<Vec<Option<TimeDelta>>> {
+    let (mut sure, mut agrees) = (vec![None; pairs.len()], vec![None; pairs.len()]);
+    for halves_back in 0..3 {
+        let open = (0..pairs.len()).filter(|&nth| sure[nth].is_none());
+        let (places, joints): (Vec<_>, Vec<_>) =
+            open.filter_map(|nth| Some((nth, Joint::within(pairs[nth], halves_back)?))).unzip();
+        let judged = joints.iter().zip(judge_all(folders, choice, &joints)?);
+        for (nth, (joint, changeover)) in places.into_iter().zip(judged) {
+            *agrees[nth].get_or_insert(true) &= changeover.is_none();
+            if let Some(Changeover::LinedUp(_, after)) = changeover {
+                sure[nth] = Some(joint.by_clocks - after);
+            }
+        }
+    }
+    let by_clocks = agrees.into_iter().map(|it| (it == Some(true)).then_some(TimeDelta::ZERO));
+    Ok(sure.into_iter().zip(by_clocks).map(|(sure, by_clocks)| sure.or(by_clocks)).collect())
+}
+
+fn judge_all(
+    folders: &[Folder],
+    choice: Choice,
+    joints: &[Joint],
+) -> Result<Vec<Option<Changeover>>> {
+    let mut judged = Vec::new();
     for joints in joints.chunks(JOINTS_AT_ONCE) {
         let mut bytes = BTreeMap::new();
         for (nth, folder) in folders.iter().enumerate() {
             let groups = joints.iter().flat_map(|it| it.sides).flatten();
             bytes.append(&mut read(folder, choice, groups.filter(|it| it.folder == nth))?);
         }
-        found.extend(
-            joints.iter().filter_map(|it| Some((it.sides[0].last()?.id, it.judge(&bytes)?))),
-        );
+        judged.extend(joints.iter().map(|it| it.judge(&bytes)));
     }
-    lists.iter_mut().flatten().for_each(|it| it.changeover = found.get(&it.id).copied());
-    Ok(())
+    Ok(judged)
+}
+
+/// Those of a stretch that are from so long `before` a `time` to a reach after it.
+fn near(groups: &[Group], time: Instant, before: TimeDelta) -> Option<&[Group]> {
+    let first = groups.partition_point(|it| it.end < time - before);
+    groups.get(first..groups.partition_point(|it| it.start <= time + REACH))
 }
 
 fn read<'a>(
@@ -87,12 +128,21 @@ impl<'a> Joint<'a> {
             return None;
         }
         let by_clocks = by_clocks - (ours.last()?.start - last.start);
-        let near = |groups: &'a [Group], time, before: TimeDelta| {
-            let first = groups.partition_point(|it| it.end < time - before);
-            groups.get(first..groups.partition_point(|it| it.start <= time + REACH))
-        };
         let sides = [near(ours, ours.last()?.end, REACH)?, near(theirs, next.start, REACH * 2)?];
         lag_at_end(ours, theirs).is_none().then_some(Self { sides, next, by_clocks })
+    }
+
+    /// As if the plan changed encoder so many halves of their time in common before the end of that.
+    fn within([ours, theirs]: Pair<'a>, halves_back: i64) -> Option<Self> {
+        let (start, end) =
+            (ours[0].start.max(theirs[0].start), ours.last()?.end.min(theirs.last()?.end));
+        let back = TimeDelta::micros((end - start - REACH).as_micros() * halves_back / 2);
+        (back >= TimeDelta::ZERO).then_some(())?;
+        let ours = &ours[..ours.partition_point(|it| it.start < end - back)];
+        let last = ours.last()?;
+        let sides = [near(ours, last.end, REACH)?, near(theirs, last.start, REACH * 2)?];
+        let next = sides[1].iter().rfind(|it| it.start <= last.start).or(sides[1].first())?;
+        Some(Self { sides, next, by_clocks: next.start - last.start })
     }
 
     /// `None` if the clocks may decide, since what they leave out looks and sounds like what they keep.

@@ -11,7 +11,7 @@ pub const REACH: TimeDelta = TimeDelta::secs(15);
 /// The end of a take may be a quiet scene, so this many places are tried, each a reach before the last.
 const TRIES: i64 = 8;
 /// A search needs no more pictures than this.
-const MOST_PICTURES: usize = 1_024;
+pub const MOST_PICTURES: usize = 1_024;
 /// With fewer pictures in common by the clocks, the search cannot try the clocks' own answer, and may find a replay.
 const LEAST_IN_COMMON: usize = 150;
 

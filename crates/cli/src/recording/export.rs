@@ -114,6 +114,8 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         say("Some or all of it has stayed MPEG-TS; for MP4, convert that with ffmpeg.");
     }
     let files = writer.destination.files();
+    writer.write_unmatched(&folders, choice, format)?;
+    let with_unmatched = writer.destination.files();
     if files.is_some() {
         writer.write_lone_sound()?;
     } else if !writer.lone_sound.slices.is_empty() {
@@ -124,6 +126,9 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     for (nth, path) in (1..).zip(writer.destination.finish()?) {
         say(&match Some(nth) < files {
             true => format!("The encoder's settings changed, so it goes on in {}.", path.display()),
+            false if Some(nth) < with_unmatched => {
+                format!("What could not be lined up is in {}.", path.display())
+            }
             false => format!("Sound that came before any picture is in {}.", path.display()),
         });
     }
@@ -177,7 +182,7 @@ fn plan_and_write(
     if lend(folders, &whole.groups, &whole.ends)? {
         whole = Plan::of(folders, choice)?;
     }
-    let Plan { groups, mut notes, short_takes, .. } = whole;
+    let Plan { groups, unmatched, mut notes, short_takes, .. } = whole;
     notes.extend(unread.note(&groups.iter().map(|it| it.start).collect()));
     if groups.is_empty() {
         return Ok(notes);
@@ -186,6 +191,17 @@ fn plan_and_write(
     write_plan(plan, folders, choice, writer)?;
     writer.is_short = plan.iter().any(|it| short_takes.contains(&it.id.take));
     notes.extend(describe_breaks(plan));
+    notes.extend(unmatched.chunk_by(|one, next| one.folder == next.folder).map(|groups| {
+        format!(
+            "{}: {:.1} s of it could not be lined up with the other folder, and is not in the join. \
+             Only the clocks say that it is a copy, so a whole export to a FILE gives it a file of its own.",
+            folders[groups[0].folder].path.display(),
+            groups.iter().map(|it| it.length.as_secs_f64()).sum::<f64>()
+        )
+    }));
+    if window.is_everything() {
+        writer.unmatched = unmatched;
+    }
     Ok(notes)
 }
 
@@ -299,8 +315,10 @@ struct Writer {
     lone_sound: LoneSound,
     is_empty: bool,
     has_ts: bool,
-    /// Fewer frames were written than read, for no known reason.
+    /// Fewer frames were written than read, for no known reason, or only for the clocks' word.
     is_short: bool,
+    /// The plan's [`Plan::unmatched`], if the whole of that is being written.
+    unmatched: Vec<Group>,
 }
 
 impl Writer {
@@ -313,12 +331,33 @@ impl Writer {
             is_empty: true,
             has_ts: false,
             is_short: false,
+            unmatched: Vec::new(),
         }
     }
 
     /// If it begins another take of the same stream, the clock of that has this `lead`.
     fn push(&mut self, slice: Slice, lead: Option<i64>) -> Result<()> {
         self.lone_sound.push(slice).into_iter().try_for_each(|it| self.export(it, lead))
+    }
+
+    /// Each folder's begin a file. A stream cannot take them.
+    fn write_unmatched(
+        &mut self,
+        folders: &[Folder],
+        choice: Choice,
+        format: Format,
+    ) -> Result<()> {
+        let unmatched = std::mem::take(&mut self.unmatched);
+        if self.destination.files().is_none() {
+            self.is_short |= !unmatched.is_empty();
+            return Ok(());
+        }
+        for groups in unmatched.chunk_by(|one, next| one.folder == next.folder) {
+            (self.exporter, self.take) = (InputExporter::new(format), None);
+            write_plan(groups, folders, choice, self)?;
+            self.write(InputExporter::finish)?;
+        }
+        Ok(())
     }
 
     /// It begins a file.

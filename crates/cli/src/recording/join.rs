@@ -151,8 +151,10 @@ mod tests {
     use swarmcast_media::MediaTime;
     use swarmcast_proto::{Epoch, Instant};
 
+    use super::super::far_lag::far_lag;
     use super::super::index::{Changeover, GroupId};
     use super::super::slice::Take;
+    use super::super::unmatched::unmatched;
     use super::*;
 
     /// One connection's copy of these groups, of 2 s each. It breaks off in the last. Each has its
@@ -307,14 +309,39 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue"]
     fn two_encoders_are_joined_with_no_loss_though_one_clock_is_a_minute_slow() {
-        let mut first = take(0, 0..40, 60_000, |it| it);
-        first[39].changeover = Some(Changeover::Unsure);
-        let joined = join(first, take(1, 35..100, 0, |it| it + 100));
-        let lost = (0..100).filter(|&nth| joined.iter().all(|it| it.id.nth != nth)).count();
-        assert!(lost <= 23, "{lost}");
-        assert_eq!(lost, 0, "known issue: it keeps only 15 s of both");
+        // By the clocks, the shorter ends before the first folder does.
+        for end in [100, 60] {
+            let mut lists = [take(0, 0..40, 60_000, |it| it), take(1, 35..end, 0, |it| it + 100)];
+            lists[0][39].changeover = Some(Changeover::Unsure);
+            let mut all = join(lists[0].clone(), lists[1].clone());
+            all.extend(unmatched(&lists, &all, |it| Ok(vec![None; it.len()])).unwrap());
+            assert!((0..end).all(|nth| all.iter().any(|it| it.id.nth == nth)), "{end}");
+        }
+    }
+
+    #[test]
+    fn sizes_line_two_encoders_up_however_wrong_a_clock_is() {
+        for clock_ms in [-3_600_000, -60_000, 45_000] {
+            let mut lists = [take(0, 0..50, 0, |it| it), take(1, 30..70, clock_ms, |it| it + 100)];
+            lists.iter_mut().flatten().for_each(|it| fill_sizes(it, it.id.nth));
+            let lag = far_lag(&lists[0], &lists[1]).unwrap();
+            assert_eq!(lag, TimeDelta::millis(clock_ms));
+            move_back(&mut lists[1], lag);
+            let joined = join(lists[0].clone(), lists[1].clone());
+            assert!(joined.iter().map(|it| it.id.nth).eq((0..50).chain(49..70)));
+            assert!(unmatched(&lists, &joined, |it| Ok(vec![None; it.len()])).unwrap().is_empty());
+        }
+    }
+
+    #[test]
+    fn a_replay_is_not_taken_for_a_wrong_clock() {
+        let mut lists = [take(0, 0..50, 0, |it| it), take(1, 50..100, 0, |it| it + 100)];
+        for group in lists.iter_mut().flatten() {
+            let shown = group.id.nth - if (70..85).contains(&group.id.nth) { 50 } else { 0 };
+            fill_sizes(group, shown);
+        }
+        assert_eq!(far_lag(&lists[0], &lists[1]), None);
     }
 
     #[test]

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use swarmcast_server::log::Logs;
 
-use super::decoded_lag::judge_changeovers;
+use super::decoded_lag::{decoded_lags, judge_changeovers};
+use super::far_lag::far_lag;
 use super::folder_reader::Choice;
 use super::index::{Group, index};
 use super::join::join;
@@ -11,10 +12,14 @@ use super::logged_twins::keep_once;
 use super::sequels::Folder;
 use super::slice::Take;
 use super::story::keep_storyline;
+use super::twins::move_back;
+use super::unmatched::unmatched;
 
 #[derive(Default)]
 pub struct Plan {
     pub groups: Vec<Group>,
+    /// Those that were not chosen, though only the clocks say that they are copies.
+    pub unmatched: Vec<Group>,
     /// The last group of each take, chosen or not.
     pub ends: Vec<Group>,
     /// What the user should know.
@@ -37,12 +42,27 @@ impl Plan {
             plan.ends.extend(takes.filter_map(<[Group]>::last).cloned());
             lists.push(groups);
         }
-        if folders.len() > 1 {
-            plan.notes.extend(keep_storyline(&mut lists, logs));
-            keep_once(&mut lists);
-            let by_clocks = lists.iter().cloned().reduce(join).unwrap_or_default();
-            judge_changeovers(folders, choice, &mut lists, &by_clocks)?;
+        if folders.len() < 2 {
+            return Ok(Self { groups: lists.pop().unwrap_or_default(), ..plan });
         }
-        Ok(Self { groups: lists.into_iter().reduce(join).unwrap_or_default(), ..plan })
+        plan.notes.extend(keep_storyline(&mut lists, logs));
+        keep_once(&mut lists);
+        let mut joined = Self::joined(folders, choice, &mut lists)?;
+        if !joined.unmatched.is_empty()
+            && let Some(lag) = far_lag(&lists[0], &lists[1])
+        {
+            move_back(&mut lists[1], lag);
+            joined = Self::joined(folders, choice, &mut lists)?;
+        }
+        Ok(Self { groups: joined.groups, unmatched: joined.unmatched, ..plan })
+    }
+
+    fn joined(folders: &[Folder], choice: Choice, lists: &mut [Vec<Group>]) -> Result<Self> {
+        lists.iter_mut().flatten().for_each(|it| it.changeover = None);
+        let by_clocks = lists.iter().cloned().reduce(join).unwrap_or_default();
+        judge_changeovers(folders, choice, lists, &by_clocks)?;
+        let groups = lists.iter().cloned().reduce(join).unwrap_or_default();
+        let unmatched = unmatched(lists, &groups, |pairs| decoded_lags(folders, choice, pairs))?;
+        Ok(Self { groups, unmatched, ..Self::default() })
     }
 }
