@@ -75,9 +75,7 @@ fn walk_copies<E: From<LogError>>(
 ) -> Result<(), E> {
     let mut has_begun = false;
     walk(data, &copies_in(data), wanted, |step| match step {
-        Step::Found(Finding::Flawed {
-            flaw: Flaw::MissingSegments(_) | Flaw::CutShort, ..
-        }) if !has_begun => Ok(()),
+        Step::Found(Finding::Flawed { flaw: Flaw::MissingSegments(_), .. }) if !has_begun => Ok(()),
         Step::Record(..) | Step::Found(Finding::Flawed { .. }) => {
             has_begun = true;
             visit(step)

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use super::index::Source;
 use super::{Archive, folder_of, has_spare_room};
 use crate::log::disk::{Disk, Folder};
+use crate::log::ends::EndsFile;
 use crate::log::segments::Segments;
 
 /// The writing end.
@@ -32,6 +33,9 @@ impl Copies {
         let unread = self.archive.0.copies_read.load(SeqCst);
         let oldest_used = self.archive.index().oldest_copy().map_or(unread, |it| it.min(unread));
         let mut folder = self.folder();
+        // Without the newest that was noted, the folder would seem to have lost its end.
+        let noted = folder.ends().and_then(|it| it.into_keys().next_back());
+        let oldest_used = noted.map_or(oldest_used, |it| it.min(oldest_used));
         let segments = folder.list().unwrap_or_default();
         for &(number, _) in segments.iter().take_while(|&&(number, _)| number < oldest_used) {
             // The index also lacks a segment that it could not read.
@@ -47,7 +51,7 @@ impl Copies {
             return Ok(());
         }
         let (mut segments, lock) = self.open.take().map_or_else(|| self.open_folder(), Ok)?;
-        segments.append(records.iter().map(|it| it.to_vec()))?;
+        segments.commit(records.iter().map(|it| it.to_vec()))?;
         self.open = Some((segments, lock));
         Ok(())
     }
@@ -57,6 +61,8 @@ impl Copies {
         let _ = DirBuilder::new().mode(0o700).create(self.folder().path());
         let lock = File::open(self.folder().path())?;
         lock.try_lock()?;
+        // Without it, only the check of their end is lost.
+        let _ = EndsFile::beside(self.folder().path()).create();
         Ok((Segments::recover(self.folder(), u64::MAX)?.0, lock))
     }
 }

@@ -180,3 +180,17 @@ fn a_copy_that_cannot_be_read_is_not_taken_to_be_outside_the_window() {
     Copies::of(&archive).make_room();
     assert!(folder.path_of(0).exists());
 }
+
+#[test]
+fn copies_that_have_lost_their_end_or_all_their_files_are_found_to_be_damaged() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("KK"));
+    let mut copies = Copies::of(&Archive::open(data.path(), key().stream(), HOUR));
+    made.iter().for_each(|it| copies.append(&[&it.to_record()]).unwrap());
+    let is_damaged = || !crate::log::CopiedRun::all_in(data.path()).unwrap().1.is_empty();
+    assert!(!is_damaged());
+    let path = folder_of(data.path(), Source::Copies).path_of(0);
+    fs::write(&path, frame(&made[0].to_record())).unwrap();
+    assert!(is_damaged());
+    fs::remove_file(&path).unwrap();
+    assert!(is_damaged());
+}
