@@ -31,16 +31,17 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let mut bills = Vec::new();
-    for folder in &args.folders {
-        let found = Bill::all_in(folder)?;
+    let found = args.folders.iter().map(|it| Bill::all_in(it)).collect::<Result<Vec<_>>>()?;
+    let has_any = found.iter().any(|it| !it.is_empty());
+    for (folder, own) in args.folders.iter().zip(&found) {
+        // One of a pair may have bills only in its list.
         ensure!(
-            !found.is_empty(),
+            !own.is_empty() || (has_any && !serve::bills_in(folder)?.is_empty()),
             "{} has no {FILE}; name the --data folder of a server that has been on air",
             folder.display()
         );
-        bills.extend(found);
     }
+    let bills = Vec::from_iter(found.into_iter().flatten());
     let matches = match args.folders.len() {
         1 => bills.iter().map(|(_, it)| it.summary).collect(),
         _ => join(&bills, &args.folders)?,

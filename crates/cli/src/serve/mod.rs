@@ -22,6 +22,7 @@ mod model;
 mod overview;
 mod pages;
 mod pair;
+mod removed_bills;
 mod replay_copies;
 mod requests;
 mod room;

@@ -16,7 +16,7 @@ use swarmcast_server::log::create_durably;
 use super::catalogue::{Catalogue, Record, StreamId};
 use super::folders::Folder;
 use super::keys::ServerSecret;
-use super::room;
+use super::{removed_bills, room};
 use crate::bill::Parts;
 use crate::link_file;
 
@@ -97,6 +97,7 @@ impl Store {
 
     fn save(&self, draft: Arc<Catalogue>, check: impl Fn() -> io::Result<()>) -> io::Result<()> {
         if draft != self.saved() {
+            removed_bills::keep(&self.data, &self.saved(), &draft);
             let (path, bytes) = (self.data.join(FILE), encode(&draft));
             let write = || durable::replace_if(&path, &bytes, Readers::Owner, &check);
             room::spend_if_full(&self.data, write)?;
@@ -192,11 +193,14 @@ impl Store {
     }
 }
 
-/// What both servers have counted of each stream in a `data` folder's list, if it has one.
+/// What both servers have counted of each stream in a `data` folder's list, if it has one,
+/// unless the stream's recording has been deleted.
 pub fn bills_in(data: &Path) -> Result<Vec<(StreamKey, Parts)>> {
     let catalogue = durable::load(&data.join(FILE), decode)?.unwrap_or_default();
     let key = |id| Some(catalogue.secret?.stream_key(id).stream());
-    Ok(catalogue.listed().filter_map(|(id, it)| Some((key(id)?, it.bill()))).collect())
+    let listed = catalogue.listed().map(|(id, it)| (id, it.bill()));
+    let all = listed.chain(removed_bills::all_in(data, &catalogue)?);
+    Ok(all.filter_map(|(id, bill)| Some((key(id)?, bill))).collect())
 }
 
 fn encode(catalogue: &Catalogue) -> Vec<u8> {
