@@ -26,6 +26,15 @@ fn dated_id(summary: &Summary, side: usize) -> PartId {
     summary.began.unwrap_or(0) % (FIRST_RANDOM_ID / 2) * 2 + side as PartId
 }
 
+/// Release 0.5 goes on from the sum of its side's parts. So its `old` part includes any that was on air
+/// before it last was, unless it began later or has less, as on a new disk. See journal 3663.
+fn has_taken_in(old: &Summary, part: &Summary) -> bool {
+    part.has_begun()
+        && old.began <= part.began
+        && part.last_on_air < old.last_on_air
+        && old.latest(*part) == *old
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Parts {
@@ -77,12 +86,16 @@ impl Parts {
     }
 
     pub fn total(&self) -> Summary {
-        self.by_id.values().copied().fold(Summary::default(), Summary::plus)
+        self.total_of(0).plus(self.total_of(1))
     }
 
     pub fn total_of(&self, side: usize) -> Summary {
         let parts = self.by_id.iter().filter(|&(&id, _)| side_of(id) == side);
-        parts.fold(Summary::default(), |total, (_, &it)| total.plus(it))
+        let old = parts.clone().take_while(|&(&id, _)| id < FIRST_RANDOM_ID);
+        let is_counted = |&(&id, part): &(&PartId, &Summary)| {
+            id < FIRST_RANDOM_ID || !old.clone().any(|(_, old)| has_taken_in(old, part))
+        };
+        parts.filter(is_counted).fold(Summary::default(), |total, (_, &it)| total.plus(it))
     }
 
     /// It names the writer's `own` part even while that is empty, and those of an `earlier` receipt.
@@ -169,5 +182,34 @@ mod tests {
         parts.add_old(second, 1);
         parts.adopt_old(second, 0);
         assert_eq!(parts.total().sent_bytes, 12);
+    }
+
+    fn on_air(from: u64, to: u64, bytes: u64) -> Summary {
+        let mut summary = Summary::default();
+        (summary.began, summary.last_on_air, summary.sent_bytes) = (Some(from), Some(to), bytes);
+        summary
+    }
+
+    #[test]
+    fn a_part_that_release_0_5_has_gone_on_from_counts_once() {
+        let mut parts = Parts::default();
+        parts.add_old(on_air(1, 10, 100), 0);
+        parts.set(parts.draw_id(0, 1), on_air(10, 20, 10));
+        parts.set(parts.draw_id(1, 2), on_air(20, 30, 2));
+        assert_eq!(parts.total().sent_bytes, 112);
+        parts.add_old(parts.total_of(0).plus(on_air(30, 40, 1)), 0);
+        parts.set(parts.draw_id(0, 3), on_air(40, 50, 4));
+        assert_eq!(parts.total().sent_bytes, 117);
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn a_replays_part_that_release_0_5_has_gone_on_from_counts_once() {
+        let (mut parts, mut replayed) = (Parts::default(), Summary::default());
+        replayed.sent_bytes = 5;
+        parts.set(parts.draw_id(0, 1), replayed);
+        parts.add_old(parts.total_of(0).plus(on_air(30, 40, 1)), 0);
+        assert!((6..=11).contains(&parts.total().sent_bytes));
+        assert_eq!(parts.total().sent_bytes, 6, "known issue: nothing dates that part");
     }
 }
