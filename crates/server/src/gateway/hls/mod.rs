@@ -275,7 +275,7 @@ impl Hls {
         match &shared.low_latency {
             Some(_) if request.needs_lease && uri.path() == Self::PLAYLIST => {
                 let why = "its players cannot be counted; use master.m3u8, or give the origin --hls-outside-budget";
-                Err(Refusal::new(StatusCode::FORBIDDEN, "outside-budget", why))
+                Ok(Refusal::new(StatusCode::FORBIDDEN, "outside-budget", why).into_reportable())
             }
             Some(_) if request.needs_lease => Err(Refusal::NOT_FOUND),
             Some(it) => {
@@ -294,7 +294,7 @@ impl Hls {
             }
             None if uri.path() == Self::PLAYLIST => {
                 let why = "this broadcast needs a ticket, and is at master.m3u8?ticket=TICKET";
-                Err(Refusal::new(StatusCode::FORBIDDEN, "ticket-missing", why))
+                Ok(Refusal::new(StatusCode::FORBIDDEN, "ticket-missing", why).into_reportable())
             }
             None => Err(Refusal::NOT_FOUND),
         }

@@ -29,6 +29,9 @@ pub(super) struct Refusal {
     text: String,
 }
 
+/// Has a refusal's status and words, for nginx.
+const REFUSAL: HeaderName = HeaderName::from_static("swarmcast-refusal");
+
 impl Refusal {
     pub const NOT_FOUND: Self = Self { status: StatusCode::NOT_FOUND, text: String::new() };
 
@@ -41,14 +44,19 @@ impl Refusal {
         respond(self.status, &headers, (self.text + "\n").into())
     }
 
+    /// The same with its words in a header too, since nginx drops the body of one that it reports for the bill.
+    pub fn into_reportable(self) -> Response {
+        let refusal = format!("{} {}", self.status.as_u16(), self.text).parse();
+        let mut response = self.into_response();
+        response.headers_mut().extend(refusal.ok().map(|it| (REFUSAL, it)));
+        response
+    }
+
     /// The same for nginx's `auth_request`, which knows only one status for no, and drops the body.
     /// It is kept for a moment, so that it takes the place of the last yes.
     pub fn into_verdict(self) -> Response {
         let refusal = format!("{} {}", self.status.as_u16(), self.text);
-        let headers = [
-            (header::CACHE_CONTROL, "max-age=1"),
-            (HeaderName::from_static("swarmcast-refusal"), &refusal),
-        ];
+        let headers = [(header::CACHE_CONTROL, "max-age=1"), (REFUSAL, &refusal)];
         respond(StatusCode::FORBIDDEN, &headers, Bytes::new())
     }
 }
