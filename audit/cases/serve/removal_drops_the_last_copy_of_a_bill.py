@@ -36,9 +36,10 @@ play("cup", 4)
 derby, before = first.show("derby")["summary"]["played_bytes"], played()
 if not 0.3 * before < derby <= before:
     failed(f"the match has {derby} bytes, and the report {before}")
+its_id = first.show("derby")["id"]
 first.stream("remove", "derby")
 removed = played()
-first.stream("remove", "derby", "--delete-recording")
+first.stream("remove", its_id, "--delete-recording")
 deleted = played()
 verdict(
     removed != before or deleted != before - derby,
