@@ -1086,5 +1086,23 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3520. An outage of an HLS playlist leaves a hole in the recording](3520-an-outage-of-an-hls-playlist.md)
 - [3540. A deleted bill voided later parts](3540-a-deleted-bill-voided-later-parts.md)
 - [3541. A deleted bill voided another match's](3541-a-deleted-bill-voided-another-match.md)
+- [3600. A match of 0.5 could not be restored](3600-a-match-of-0.5-could-not-be-restored.md)
+- [3601. A second folder from 0.5](3601-a-second-folder-from-0.5.md)
+- [3602. The file's server won over the command line's](3602-the-files-server-won.md)
+- [3620. Only the encoder on air was recorded](3620-off-air-video.md)
+- [3621. A backup with other lip sync cost 8 s](3621-other-lip-sync.md)
+- [3640. An HLS input is saved like any other](3640-an-hls-input-is-saved.md)
+- [3641. Two restarts, or a slow one, lost segments of HLS](3641-two-restarts-lost-a-segment.md)
+- [3642. A refused `EXT-X-MAP` and a restart lost segments](3642-a-refused-map-and-a-restart.md)
+- [3660. A join of two encoders trusted a wrong clock](3660-a-join-trusted-a-wrong-clock.md)
+- [3661. A removal dropped the last copy of a bill](3661-a-removal-dropped-the-last-copy-of-a-bill.md)
+- [3662. `verify` passed copies that had lost their end](3662-verify-passed-copies-that-had-lost-their-end.md)
+- [3663. Going back to 0.5 doubled a bill](3663-going-back-to-0-5-doubled-a-bill.md)
+- [3664. Refused low-latency players were not billed](3664-refused-low-latency-players-were-not-billed.md)
+- [3680. A ticket that was renewed in an outage was said to have expired](3680-a-renewal-in-an-outage-was-told-expired.md)
+- [3681. A new ticket blacked out a replay](3681-a-new-ticket-blacked-out-a-replay.md)
+- [3682. A new ticket ended the fallback](3682-a-new-ticket-ended-the-fallback.md)
+- [3700. The upgrade from 0.5, and the way back](3700-the-upgrade-from-0.5.md)
+- [3701. HLS players are told that an empty edge is full](3701-an-empty-edge-is-full.md)
 
 <!-- End of the list. -->
