@@ -8,6 +8,7 @@ mod credentials;
 mod early_checks;
 mod first_seen;
 mod holder_key;
+mod holders;
 mod issuer;
 mod keeper_link;
 mod keepers;

@@ -338,6 +338,26 @@ fn a_trackers_pass_is_good_for_an_hour_beyond_its_delegation_and_is_renewed_befo
 }
 
 #[test]
+fn a_dropped_sellers_ticket_is_good_only_for_the_holders_that_have_had_a_pass_for_it() {
+    let sold = |exp| signed(&shop(), EDDSA, &format!(r#"{{"aud":"STREAM","exp":{exp}}}"#));
+    let mut gate = gate();
+    let mut ask = |is_dropped: bool, after_s, life_s: u64, secret| {
+        let sellers = Vec::from_iter((!is_dropped).then(|| IssuerKey(shop().stream().0)));
+        gate.issuer.as_mut().unwrap().checker.policy.issuers = sellers;
+        let viewer = Credentials::new(sold(TODAY_S + life_s), origin().stream(), &[secret; 32]);
+        let now = START + TimeDelta::secs(after_s);
+        let pass = exchange(&mut gate, now, host(1), &viewer);
+        gate.tick(now);
+        pass.map(|it| it.expires_s - TODAY_S)
+    };
+    assert_eq!([5, 6].map(|holder| ask(false, 0, 9_000, holder)), [Ok(9_000); 2]);
+    assert_eq!(ask(true, 1_000, 9_000, 7), Err(Denial::Invalid), "a new holder");
+    assert_eq!(ask(true, 2_000, 9_001, 5), Err(Denial::Invalid), "a new ticket");
+    assert_eq!([5, 6].map(|holder| ask(true, 4_000, 9_000, holder)), [Ok(9_000); 2]);
+    assert_eq!(ask(true, 9_000, 9_000, 5), Err(Denial::Expired));
+}
+
+#[test]
 fn no_ticket_is_sealed_to_a_key_whose_delegation_is_forged_or_has_expired() {
     let opens = |signer, after_s| {
         let (mut gate, mut viewer) = delegated(&signer);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::check_budget::CheckBudget;
 use super::early_checks::EarlyChecks;
+use super::holders::Holders;
 use super::issuer::beginning_of;
 use super::keeper_link::Note;
 use super::keepers::{KeeperGroup, Keepers, Waiter};
@@ -81,6 +82,7 @@ pub(crate) struct TrackerAuthorizer {
     authorized: HashMap<SocketAddr, Authorized>,
     /// The caller that is being answered, and its key if its request was made with that.
     caller: Option<(SocketAddr, Option<HolderKey>)>,
+    holders: Holders,
     whereabouts: Whereabouts,
     keepers: Keepers,
     checks: CheckBudget,
@@ -99,6 +101,7 @@ impl TrackerAuthorizer {
             keepers: Keepers::new(),
             authorized,
             caller: None,
+            holders: Holders::default(),
             whereabouts: Whereabouts::default(),
             checks,
             early_checks: EarlyChecks::default(),
@@ -244,7 +247,11 @@ impl TrackerAuthorizer {
         let (stream, issuer) = (self.verifier.stream, self.issuer.as_mut()?);
         let terms = (&stream, self.verifier.unix_s(now));
         self.checks.take(now, from)?;
-        let opened = self.early_checks.open(&issuer.checker, (sealed, cookie), terms)?;
+        let mut opened = self.early_checks.open(&issuer.checker, (sealed, cookie), terms)?;
+        let holding = (opened.id, beginning_of(&sealed.holder));
+        if opened.claims == Err(Denial::Invalid) {
+            opened.claims = self.holders.claims(holding, self.verifier.unix_s(now));
+        }
         let home = issuer.note_caller(&sealed.holder, from.ip());
         self.caller = Some((from, Some(opened.key)));
         let pass = match issuer.checker.sign(&opened, (sealed.holder, home), terms) {
@@ -260,6 +267,7 @@ impl TrackerAuthorizer {
             if let Err(why) = self.count_everywhere(now, sighting, Some(waiter)) {
                 return Some(Err(why));
             }
+            self.holders.note(holding, pass.expires_s);
         }
         self.checks.note_good(from, &opened.id);
         self.remember(from, Authorized::new(now, from, &pass, Some(opened.key)));
@@ -420,6 +428,7 @@ impl TrackerAuthorizer {
         if now >= self.next_sweep {
             self.next_sweep = now + MEMORY;
             self.authorized.retain(|_, peer| now - peer.seen < MEMORY);
+            self.holders.forget_expired(self.verifier.unix_s(now));
             self.whereabouts.forget_before(now - MEMORY);
             if let Some(issuer) = &mut self.issuer {
                 issuer.uses.forget_expired(self.verifier.unix_s(now));
