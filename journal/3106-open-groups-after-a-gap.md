@@ -8,4 +8,4 @@ Found by the seventh outside check. After a restart of the origin, ffmpeg showed
 
 **Tests.** `h265_that_goes_on_at_an_open_group_is_shown_in_order` and `export_of_open_gops_is_out_of_order_after_a_gap.py`.
 
-**What is left.** The log is exported as viewers got it. H.264 has no such mark.
+**What is left.** `--rendition` is exported as viewers got it ([journal 3665](3665-logged-open-groups-after-a-restart.md)). H.264 has no such mark.

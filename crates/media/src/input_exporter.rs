@@ -70,6 +70,8 @@ pub struct InputExporter {
     /// The pauses between slides, in all. The retimer is told that they took that long to come.
     slide_pauses: TimeDelta,
     last: Option<LastPicture>,
+    /// The timestamp of the last picture, while the log is being read.
+    last_sent: Option<MediaTime>,
     /// The last part was of a take that need not stay as it came.
     is_restamped: bool,
     broken_link: Option<BrokenLink>,
@@ -92,6 +94,7 @@ impl InputExporter {
             retimer: None,
             slide_pauses: TimeDelta::ZERO,
             last: None,
+            last_sent: None,
             is_restamped: false,
             broken_link: None,
         }
@@ -137,11 +140,26 @@ impl InputExporter {
         self.exporter.push_bytes(&part.bytes, part.keyframe)
     }
 
-    /// Takes the bytes of the next generation. After a gap, that must be a keyframe.
-    pub fn push_sent(&mut self, bytes: &[u8], keyframe: bool) -> Vec<Exported> {
-        self.last = None;
+    /// Takes the next generation. After a gap, that must be a keyframe. If it `may_mark_gap`, it need not
+    /// stay byte for byte.
+    pub fn push_sent(&mut self, mut part: Part, may_mark_gap: bool) -> Vec<Exported> {
+        let saved =
+            self.last.take().map(|it| MediaTime::from_ticks(it.time.due.ticks() + it.ticks));
+        self.last_sent = saved.or(self.last_sent);
         self.set_restamped(false);
-        self.exporter.push_bytes(bytes, keyframe)
+        if part.container() == Container::Ts {
+            let packets = part.bytes.as_chunks().0.iter().map(Packet);
+            let times =
+                packets.filter(|it| it.starts_video_frame()).filter_map(|it| it.dts_and_pts());
+            let times = Vec::from_iter(times.map(|it| MediaTime::from_ticks(it.0)));
+            let step = times.first().zip(self.last_sent).map(|(next, last)| next.ticks_after(last));
+            if may_mark_gap && step.is_some_and(|it| !(0..=NEXT_PICTURE_TICKS).contains(&it)) {
+                self.broken_link = BrokenLink::at(&part.bytes);
+            }
+            self.last_sent = times.last().copied().or(self.last_sent);
+            self.broken_link.take_if(|it| it.apply(&mut part.bytes));
+        }
+        self.exporter.push_bytes(&part.bytes, part.keyframe)
     }
 
     /// Takes only as much of the next part as completes the picture before it.

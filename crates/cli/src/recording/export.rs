@@ -76,6 +76,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     let format = output::format(args.format, &args.output);
     let choice = args.rendition.map_or(Choice::Input(input, format), Choice::Rendition);
     let mut writer = Writer::new(Destination::open(&args.output, &args.data)?, format);
+    writer.is_rendition = args.rendition.is_some();
     let (mut folders, unread) = sources(&args.data, choice)?;
     let mut notes = match &folders[..] {
         _ if args.raw => {
@@ -315,6 +316,8 @@ struct Writer {
     lone_sound: LoneSound,
     is_empty: bool,
     has_ts: bool,
+    /// It is to be just what viewers got.
+    is_rendition: bool,
     /// Fewer frames were written than read, for no known reason, or only for the clocks' word.
     is_short: bool,
     /// The plan's [`Plan::unmatched`], if the whole of that is being written.
@@ -331,6 +334,7 @@ impl Writer {
             is_empty: true,
             has_ts: false,
             is_short: false,
+            is_rendition: false,
             unmatched: Vec::new(),
         }
     }
@@ -368,9 +372,10 @@ impl Writer {
     }
 
     fn export(&mut self, Slice { take, part, .. }: Slice, lead: Option<i64>) -> Result<()> {
+        let may_mark_gap = self.take != Some(take) && !self.is_rendition;
         let lead = if self.take.replace(take) == Some(take) { Some(0) } else { lead };
         self.write(|exporter| match (take, lead) {
-            (Take::Sent(_), _) => exporter.push_sent(&part.bytes, part.keyframe),
+            (Take::Sent(_), _) => exporter.push_sent(part, may_mark_gap),
             (_, Some(lead)) => exporter.push(part, Joint::Follows(lead)),
             (Take::Saved { is_carried: true, .. }, _) => exporter.push(part, Joint::CarriedBreak),
             _ => exporter.push(part, Joint::Break),
