@@ -184,30 +184,36 @@ fn sound_before_the_first_picture_neither_takes_the_matchs_name_nor_cuts_it_in_t
 
 #[test]
 fn h265_that_goes_on_at_an_open_group_is_shown_in_order() {
-    assert_open_groups_are_in_order(|_| {});
-}
-
-#[test]
-fn h265_that_goes_on_at_an_open_group_in_the_log_is_shown_in_order() {
-    assert_open_groups_are_in_order(|rig| {
-        std::fs::remove_dir_all(rig.path("data/input")).unwrap();
-        std::fs::remove_file(rig.path("data/input.ends")).unwrap();
-    });
-}
-
-fn assert_open_groups_are_in_order(before_export: fn(&Rig)) {
     let input = encoded(&format!("{} -f mpegts", H265.replace("open-gop=0", "open-gop=1")));
     let (rig, tenth) = (Rig::new(), input.len() / 1_880 * 188);
     for take in [&input[..tenth], &input[8 * tenth..], &input[3 * tenth..6 * tenth]] {
         record(&rig, take, "--repackage");
     }
-    before_export(&rig);
-    rig.output_of("export data --output match.ts");
-    let probe = "-v quiet -select_streams v -of default=nw=1:nk=1 -show_entries frame=pts";
-    let said = Command::new("ffprobe").args(probe.split(' ')).arg(rig.path("match.ts")).output();
-    let said = String::from_utf8(said.unwrap().stdout).unwrap();
-    let times = Vec::from_iter(said.lines().filter_map(|it| it.parse::<i64>().ok()));
+    let times = shown_times(&rig, "", "match.ts");
     assert!(times.len() > 60 && times.is_sorted(), "{times:?}");
+}
+
+#[test]
+fn h265_that_goes_on_at_an_open_group_in_the_log_is_shown_in_order() {
+    let input = encoded(&format!("{} -f mpegts", H265.replace("open-gop=0", "open-gop=1")));
+    let (rig, tenth) = (Rig::new(), input.len() / 1_880 * 188);
+    // The log keeps the input's timestamps, so these only go forward.
+    for take in [&input[..tenth], &input[8 * tenth..]] {
+        record(&rig, take, "--repackage");
+    }
+    std::fs::remove_dir_all(rig.path("data/input")).unwrap();
+    std::fs::remove_file(rig.path("data/input.ends")).unwrap();
+    let times = shown_times(&rig, "", "match.ts");
+    assert!(times.len() > 40 && times.is_sorted(), "{times:?}");
+}
+
+/// The timestamps of an export's pictures, in the order in which a decoder shows them.
+fn shown_times(rig: &Rig, options: &str, name: &str) -> Vec<i64> {
+    rig.output_of(&format!("export data --output {name}{options}"));
+    let probe = "-v quiet -select_streams v -of default=nw=1:nk=1 -show_entries frame=pts";
+    let said = Command::new("ffprobe").args(probe.split(' ')).arg(rig.path(name)).output();
+    let said = String::from_utf8(said.unwrap().stdout).unwrap();
+    said.lines().filter_map(|it| it.parse().ok()).collect()
 }
 
 #[test]
