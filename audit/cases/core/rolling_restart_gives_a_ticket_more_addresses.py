@@ -30,7 +30,8 @@ r = load(c.finish())
 
 def watching(start, end):
     def times(life):
-        return [it[0] for it in life.out] + [it.got for it in life.requests if it.kind == "segment" and it.status == 200]
+        fetched = [it.got for it in life.requests if it.kind == "segment" and it.status == 200]
+        return [it[0] for it in life.out] + fetched
 
     return sum(any(start < at < end for at in times(life)) for life in r.lives)
 
