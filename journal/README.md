@@ -1099,10 +1099,20 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3662. `verify` passed copies that had lost their end](3662-verify-passed-copies-that-had-lost-their-end.md)
 - [3663. Going back to 0.5 doubled a bill](3663-going-back-to-0-5-doubled-a-bill.md)
 - [3664. Refused low-latency players were not billed](3664-refused-low-latency-players-were-not-billed.md)
+- [3665. Logged H.265 with open groups was out of order after a restart](3665-logged-open-groups-after-a-restart.md)
+- [3666. An export of the log has half a picture](3666-half-a-picture-in-the-log.md)
 - [3680. A ticket that was renewed in an outage was said to have expired](3680-a-renewal-in-an-outage-was-told-expired.md)
 - [3681. A new ticket blacked out a replay](3681-a-new-ticket-blacked-out-a-replay.md)
 - [3682. A new ticket ended the fallback](3682-a-new-ticket-ended-the-fallback.md)
 - [3700. The upgrade from 0.5, and the way back](3700-the-upgrade-from-0.5.md)
 - [3701. HLS players are told that an empty edge is full](3701-an-empty-edge-is-full.md)
+- [3740. HLS players at one address overbook a new run](3740-one-address-overbooks-a-new-run.md)
+- [3741. A paused origin gives HLS players' places away](3741-a-paused-origin-loses-hls-places.md)
+- [3742. Behind nginx, a short silence loses an HLS player's place](3742-a-short-silence-loses-an-hls-place.md)
+- [3743. An HLS player whose address changes loses its place](3743-a-new-address-loses-an-hls-place.md)
+- [3744. An idle edge is full at a takeover](3744-an-idle-edge-is-full-at-a-takeover.md)
+- [3750. A takeover stops a dropped seller's HLS players](3750-a-dropped-sellers-hls-players.md)
+- [3751. A dropped seller's viewers lasted an hour at a tracker](3751-a-dropped-seller-and-a-trackers-pass.md)
+- [3752. A dropped seller's viewer cannot go back to live](3752-a-dropped-seller-and-a-new-session.md)
 
 <!-- End of the list. -->
