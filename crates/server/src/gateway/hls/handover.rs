@@ -19,6 +19,8 @@ pub(super) struct Handover {
     asked: Option<Instant>,
     /// When the other origin's index was last known, and how far it went.
     other: Option<(Instant, Option<Cursor>)>,
+    /// When a cache first showed that it had more than this origin's ended playlist.
+    found_short: Option<Instant>,
 }
 
 impl Handover {
@@ -54,6 +56,12 @@ impl Handover {
         self.other.is_some_and(|(known, _)| {
             asked < known + PLAYERS_SILENCE && now > asked.max(known) + PLAYERS_SILENCE
         })
+    }
+
+    /// A cache has had more than this origin's ended playlist. Returns whether to leave the end to the
+    /// other origin. That lasts only until every player has asked, since the other may be dead.
+    pub fn note_short_end(&mut self, now: Instant) -> bool {
+        now - *self.found_short.get_or_insert(now) < PLAYERS_SILENCE
     }
 
     /// Returns the newest piece, as it is in `served`.

@@ -54,6 +54,12 @@ pub(super) fn is_behind(state: &State, had: &Cursor) -> bool {
     conflict(&state.index.borrow(), had).is_some()
 }
 
+/// Whether an index that [`is_behind`] has ended, and the other origin should still be asked for its own end.
+pub(super) fn defers_end(state: &State) -> bool {
+    let is_ended = state.index.borrow().timelines[0].heading.is_ended;
+    is_ended && state.handover.lock().note_short_end(clock::now())
+}
+
 /// Makes an index from the disk fit to be served, since in a break no new piece comes to do that.
 fn settle(state: &Arc<State>) {
     let Some(rewind) = state.rewind.get() else { return };

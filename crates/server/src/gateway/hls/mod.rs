@@ -12,6 +12,8 @@ mod backfill;
 mod cutter;
 mod edges;
 mod edition;
+#[cfg(test)]
+mod ending_tests;
 mod first_looks;
 mod follower;
 mod forwarding;
@@ -338,7 +340,9 @@ impl Hls {
         let had = listing::cached_piece(file, request.cached_tag);
         // The numbers are still the other origin's to give.
         let is_following = self.0.broadcaster.lock().is_some();
-        if is_following && listing::is_behind(&self.0.state, &had) {
+        if listing::is_behind(&self.0.state, &had)
+            && (is_following || (self.0.pair.is_some() && listing::defers_end(&self.0.state)))
+        {
             return Err(Refusal::NOT_FOUND);
         }
         listing::note_request(&self.0.state, file, &had);
