@@ -1,6 +1,6 @@
 //! Joins as an HLS player does, and then tries each step again without the ticket.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use swarmcast_node::http_client::probe::{self, Call, Reply};
 use swarmcast_proto::StreamUrl;
@@ -12,6 +12,10 @@ const SET_UP: &str =
     "Start the encoder, give every origin --hls, and install the newest edge-nginx.conf.";
 const OBEY: &str =
     "Have the cache obey the origin's Cache-Control under /hls/, and keep each whole path apart.";
+
+/// A live playlist must change within one and a half times its target duration, which is 10 s at most.
+const LONGEST_STILL: Duration = Duration::from_secs(15);
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What is wrong, and what to do about it.
 type Fault = (String, &'static str);
@@ -36,7 +40,8 @@ fn walk(link: &StreamUrl, edge: &str, master: &str) -> Result<(), Fault> {
     }
     let joining = ticket.map_or(master.into(), |it| format!("{master}?ticket={it}"));
     let playlist = last_address(fetch("the master playlist", &joining)?)?;
-    let segment = last_address(fetch("a rendition's playlist", &playlist)?)?;
+    let (listed, listed_at) = fetch("a rendition's playlist", &playlist)?;
+    let segment = last_address((listed.clone(), listed_at))?;
     fetch("a segment", &segment)?;
     if let Some(ticket) = ticket {
         let name = segment.rsplit('/').next().unwrap_or_default();
@@ -55,8 +60,24 @@ fn walk(link: &StreamUrl, edge: &str, master: &str) -> Result<(), Fault> {
         {
             Err((format!("the edge keeps {master}, so many players count as one"), OBEY))
         }
-        _ => Ok(()),
+        _ => advances(&playlist, &listed),
     }
+}
+
+/// A cache that no origin serves may go on answering 200, with the last playlist that it had.
+fn advances(url: &str, first: &[u8]) -> Result<(), Fault> {
+    if first.trim_ascii_end().ends_with(b"#EXT-X-ENDLIST") {
+        return Ok(());
+    }
+    let began = Instant::now();
+    while began.elapsed() < LONGEST_STILL {
+        std::thread::sleep(RELOAD_INTERVAL);
+        if fetch("a rendition's playlist", url)?.0 != first {
+            return Ok(());
+        }
+    }
+    let seconds = LONGEST_STILL.as_secs();
+    Err((format!("the edge's live playlist has had no new segment for {seconds} s"), SET_UP))
 }
 
 fn get(url: &str) -> std::io::Result<Reply> {
