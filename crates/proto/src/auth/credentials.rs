@@ -65,6 +65,8 @@ pub(crate) struct Credentials {
     /// The latest. It is the costliest step of a join, whose request is made several times.
     agreement: Cell<Option<Agreement>>,
     ticket: Ticket,
+    /// How many we have had before it.
+    renewals: u16,
     /// Its id, if it has replaced another.
     new_ticket: Option<[u8; 8]>,
     /// While this is set, parents are shown the pass that came then.
@@ -102,6 +104,7 @@ impl Credentials {
         let (pass, is_paid, goes_without) = Default::default();
         Self {
             ticket,
+            renewals: 0,
             new_ticket: None,
             new_pass_at: None,
             key,
@@ -120,6 +123,7 @@ impl Credentials {
 
     /// Our pass serves until we have one for this `ticket`.
     pub fn renew(&mut self, ticket: Ticket) {
+        self.renewals = self.renewals.wrapping_add(1);
         (self.new_ticket, self.ticket) = (Some(ticket_id(&ticket)), ticket);
     }
 
@@ -209,6 +213,7 @@ impl Credentials {
         let server = delegate.map_or(self.verifier.stream, |it| StreamKey(it.delegation.key));
         let sealed = seal::seal_with(
             &self.ticket,
+            self.renewals,
             key.stream().0,
             &self.agree(key, server)?.ticket_key,
             header.cookie,

@@ -338,6 +338,25 @@ fn a_trackers_pass_is_good_for_an_hour_beyond_its_delegation_and_is_renewed_befo
 }
 
 #[test]
+fn no_two_tickets_of_one_holder_are_sealed_with_the_same_keystream() {
+    let mut viewer = credentials(5);
+    let mut openings = std::collections::BTreeSet::new();
+    for exp in [1_800_003_600, 1_800_007_200, 1_800_009_000] {
+        if !openings.is_empty() {
+            viewer.renew(signed(&origin(), EDDSA, &format!(r#"{{"aud":"STREAM","exp":{exp}}}"#)));
+            viewer.tick(START);
+        }
+        let Some(TrackerMessage::SealedRequest(_, sealed)) = viewer.request(Default::default())
+        else {
+            panic!("it wants no pass")
+        };
+        assert!(openings.insert(sealed.ticket.0[..16].to_vec()), "their common header shows");
+        let pass = pass_for(&viewer);
+        assert!(pass.expires_s == exp && viewer.take(START, pass));
+    }
+}
+
+#[test]
 fn a_dropped_sellers_ticket_is_good_only_for_the_holders_that_have_had_a_pass_for_it() {
     let sold = |exp| signed(&shop(), EDDSA, &format!(r#"{{"aud":"STREAM","exp":{exp}}}"#));
     let mut gate = gate();

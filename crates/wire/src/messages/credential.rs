@@ -26,7 +26,7 @@ wire_struct! {
     }
 }
 
-/// An encrypted ticket, and its tag.
+/// An encrypted ticket, its tag, and any count of renewals.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SealedTicket(pub Vec<u8>);
 
@@ -109,10 +109,10 @@ pub enum Challenge {
     Relay(PeerKey),
 }
 
-/// A length, then an encrypted ticket and its 16-byte tag.
+/// A length, then an encrypted ticket, its 16-byte tag, and any 2-byte count.
 impl Field<'_> for SealedTicket {
     fn read(from: &mut Reader) -> Option<Self> {
-        from.sized().filter(|it| it.len() <= Ticket::MAX_LEN + 16).map(|it| Self(it.to_vec()))
+        from.sized().filter(|it| it.len() <= Ticket::MAX_LEN + 18).map(|it| Self(it.to_vec()))
     }
 
     fn write(&self, to: &mut Message) {
