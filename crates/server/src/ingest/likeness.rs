@@ -16,9 +16,8 @@ use swarmcast_proto::TimeDelta;
 const LONGEST_MS: i64 = 60_000;
 /// Lags that are this far apart are tried.
 const STEP_MS: i64 = 40;
-/// Two encoders may put their sound this differently against the picture: as a rule, and at most.
-const USUAL_SKEW_MS: i64 = 120;
-const MOST_SKEW_MS: i64 = 1_000;
+/// Two encoders may put their sound this differently against the picture.
+const SKEW_MS: i64 = 120;
 /// So much at each end may be cut short, or lack its sound.
 const MARGIN_MS: i64 = 320;
 /// Each stretch this long must fit by itself. A shorter overlap shows nothing.
@@ -43,14 +42,7 @@ pub struct Excerpt {
 }
 
 /// How well two excerpts agree at each *lag*: how much further into the first the same moment is.
-pub struct Likeness {
-    usual: Fits,
-    /// With the most skew. Sound then fits at many lags, so only a moving picture can single one out.
-    skewed: Fits,
-}
-
-/// By their lags, in milliseconds.
-struct Fits(Vec<(i64, Fit)>);
+pub struct Likeness(Vec<(i64, Fit)>);
 
 #[derive(Clone, Copy)]
 struct Fit {
@@ -75,30 +67,15 @@ impl Likeness {
             })?;
             Some((Vec::from_iter(lags.clone().map(|it| medium.fit(&both, it))), medium))
         }));
-        let [usual, skewed] = [USUAL_SKEW_MS, MOST_SKEW_MS].map(|skew_ms| {
-            let lags = lags.clone().enumerate().map(|(nth, lag)| {
-                let fits = media.iter().map(|(fits, medium)| medium.best_near(fits, nth, skew_ms));
-                Some((lag, fits.reduce(Fit::and)?))
-            });
-            lags.collect::<Option<_>>().map(Fits)
+        let lags = lags.enumerate().map(|(nth, lag)| {
+            let fits = media.iter().map(|(fits, medium)| medium.best_near(fits, nth));
+            Some((lag, fits.reduce(Fit::and)?))
         });
-        Some(Self { usual: usual?, skewed: skewed? })
+        lags.collect::<Option<_>>().map(Self)
     }
 
     /// The only lag that fits. Every other that is `plausible` must have been ruled out.
     pub fn sure_lag(&self, plausible: RangeInclusive<TimeDelta>) -> Option<TimeDelta> {
-        self.usual.sure_lag(&plausible).or_else(|| self.skewed.sure_lag(&plausible))
-    }
-
-    /// Whether they look and sound the same throughout at one of these `lags`, as two copies of a slate do.
-    pub fn agrees_at(&self, lags: RangeInclusive<TimeDelta>) -> bool {
-        let mut near = self.usual.0.iter().filter(|it| lags.contains(&TimeDelta::millis(it.0)));
-        near.any(|(_, fit)| fit.overlap_ms >= BLOCK_MS && fit.is_good())
-    }
-}
-
-impl Fits {
-    fn sure_lag(&self, plausible: &RangeInclusive<TimeDelta>) -> Option<TimeDelta> {
         let believed =
             self.0.iter().filter(|it| it.1.lively_ms >= LEAST_OVERLAP_MS && it.1.is_good());
         let &(best, fit) = believed.max_by(|one, other| one.1.exact.total_cmp(&other.1.exact))?;
@@ -109,6 +86,12 @@ impl Fits {
                 && fit.whole - other.whole < LEAST_LEAD
         };
         (!self.0.iter().any(is_rival)).then_some(TimeDelta::millis(best))
+    }
+
+    /// Whether they look and sound the same throughout at one of these `lags`, as two copies of a slate do.
+    pub fn agrees_at(&self, lags: RangeInclusive<TimeDelta>) -> bool {
+        let mut near = self.0.iter().filter(|it| lags.contains(&TimeDelta::millis(it.0)));
+        near.any(|(_, fit)| fit.overlap_ms >= BLOCK_MS && fit.is_good())
     }
 }
 
@@ -137,7 +120,7 @@ struct Medium {
     width: usize,
     /// Changes over so many steps are compared, since those do not depend on brightness, a logo or the volume.
     span: usize,
-    may_be_skewed: bool,
+    skew_ms: i64,
 }
 
 const PICTURE: Medium = Medium {
@@ -147,7 +130,7 @@ const PICTURE: Medium = Medium {
     steps_per_s: 25,
     width: 16 * 9,
     span: 3,
-    may_be_skewed: false,
+    skew_ms: 0,
 };
 const SOUND: Medium = Medium {
     options: "-map 0:a:0 -af asetpts=PTS-ZERO/TB,lowpass=500,aresample=2000:async=1:first_pts=0 -ac 1 -f s16le",
@@ -156,7 +139,7 @@ const SOUND: Medium = Medium {
     steps_per_s: 2_000,
     width: 1,
     span: 2,
-    may_be_skewed: true,
+    skew_ms: SKEW_MS,
 };
 
 struct Changes {
@@ -229,8 +212,8 @@ impl Medium {
     }
 
     /// The `nth` of its `fits`, or a better one that skew allows.
-    fn best_near(&self, fits: &[Fit], nth: usize, skew_ms: i64) -> Fit {
-        let reach = if self.may_be_skewed { (skew_ms / STEP_MS) as usize } else { 0 };
+    fn best_near(&self, fits: &[Fit], nth: usize) -> Fit {
+        let reach = (self.skew_ms / STEP_MS) as usize;
         let near = fits.iter().take(nth + reach + 1).skip(nth.saturating_sub(reach));
         let best = near.max_by(|one, other| one.whole.total_cmp(&other.whole));
         Fit { exact: fits[nth].exact, ..*best.expect("there is one") }
@@ -281,14 +264,6 @@ mod tests {
         for scene in [[LIFE, "anullsrc"], ["smptebars", NOISE], [LIFE, NOISE], ["testsrc2", "sine"]]
         {
             assert_eq!(lag_ms(&likeness(scene, scene, 3), 8), Some(3_000), "{scene:?}");
-        }
-    }
-
-    #[test]
-    fn encoders_with_other_lip_sync_are_lined_up_by_their_pictures() {
-        for filter in ["adelay=200", "adelay=900", "atrim=0.3,asetpts=PTS-STARTPTS"] {
-            let likeness = likeness([LIFE, NOISE], [LIFE, &format!("{NOISE},{filter}")], 3);
-            assert_eq!(lag_ms(&likeness, 8), Some(3_000), "{filter}");
         }
     }
 
