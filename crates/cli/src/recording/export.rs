@@ -15,6 +15,7 @@ use super::copies::{UnreadCopies, sources};
 use super::destination::Destination;
 use super::folder_reader::{Choice, HAS_OFF_AIR};
 use super::index::{Group, GroupId};
+use super::lanes::lanes;
 use super::lone_sound::LoneSound;
 use super::plan::Plan;
 use super::primer::Primer;
@@ -134,7 +135,9 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         });
     }
     if writes_off_air {
-        write_off_air(args, input, format)?;
+        for nth in 0..args.data.len() {
+            writer.is_short |= write_off_air(args, nth, format, &mut notes)?;
+        }
     }
     ensure!(
         !writer.is_short,
@@ -143,20 +146,37 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     Ok(())
 }
 
-/// Writes what was saved of encoders that were not on air. It overlaps the match, so it has a file apart.
-fn write_off_air(args: &ExportArgs, input: u8, format: Format) -> Result<()> {
-    let extension = if format == Format::Mp4 { "off-air.mp4" } else { "off-air.ts" };
-    let path = args.output.with_extension(extension);
+/// Writes what the `nth` folder has of encoders that were not on air. It overlaps the match, so each lane
+/// has a file apart. Says the losses that are not among the `notes`, and returns whether it is short.
+fn write_off_air(
+    args: &ExportArgs,
+    nth: usize,
+    format: Format,
+    notes: &mut Vec<String>,
+) -> Result<bool> {
+    let (data, input) = (&args.data[nth], args.input.unwrap_or(0) | Session::OFF_AIR);
+    let name = if nth == 0 { "off-air" } else { "off-air-other" };
+    let extension = if format == Format::Mp4 { "mp4" } else { "ts" };
+    let path = args.output.with_extension(format!("{name}.{extension}"));
     let mut writer = Writer::new(Destination::open(&path, &args.data)?, format);
-    let choice = Choice::Input(input | Session::OFF_AIR, format);
-    for data in &args.data {
+    let mut folder = Folder::new(data, None);
+    for lane in lanes(data, input)? {
+        folder.lane = Some(lane);
+        (writer.exporter, writer.take) = (InputExporter::new(format), None);
         let mut primer = Primer::default();
-        video::read(&Folder::new(data, None), choice, |mut slice| {
+        let account = video::read(&folder, Choice::Input(input, format), |mut slice| {
             primer.push(&mut slice, true);
             writer.export(slice, None)
         })?;
+        writer.write(InputExporter::finish)?;
+        writer.is_short |= !account.short_takes.is_empty();
+        for loss in account.notes.losses {
+            if !notes.iter().any(|it| it.ends_with(&loss)) {
+                say(&format!("Off air: {loss}"));
+                notes.push(loss);
+            }
+        }
     }
-    writer.write(InputExporter::finish)?;
     let first = Some(path).filter(|_| !writer.is_empty);
     for path in first.into_iter().chain(writer.destination.finish()?) {
         say(&format!(
@@ -164,7 +184,7 @@ fn write_off_air(args: &ExportArgs, input: u8, format: Format) -> Result<()> {
             path.display()
         ));
     }
-    Ok(())
+    Ok(writer.is_short)
 }
 
 /// A note that nobody reads must not stop the export, least of all as if its player had quit.

@@ -16,6 +16,7 @@ mod folder_reader;
 mod holes;
 mod index;
 mod join;
+mod lanes;
 mod logged_twins;
 mod lone_sound;
 mod overlap;

@@ -5,10 +5,11 @@ use std::path::Path;
 
 use anyhow::Result;
 use swarmcast_media::{Container, Exported, ts};
-use swarmcast_server::log::input::{Content, InputFinding, replay_input};
+use swarmcast_server::log::input::{Content, InputFinding, Session, replay_input};
 
 use super::destination::Destination;
 use super::folder_reader;
+use super::lanes::{Lane, lanes};
 
 /// MPEG-TS has its tables within this much.
 const OPENING_BYTES: usize = 1 << 20;
@@ -31,10 +32,34 @@ impl<'a> RawWriter<'a> {
     /// Returns what the user should know.
     pub fn write(&mut self, data: &Path, input: u8) -> Result<Vec<String>> {
         let mut losses = BTreeSet::new();
+        if input < Session::OFF_AIR {
+            self.write_lane(data, input, None, &mut losses)?;
+        } else {
+            for lane in lanes(data, input)? {
+                self.write_lane(data, input, Some(&lane), &mut losses)?;
+            }
+        }
+        Ok(Vec::from_iter(losses))
+    }
+
+    fn write_lane(
+        &mut self,
+        data: &Path,
+        input: u8,
+        lane: Option<&Lane>,
+        losses: &mut BTreeSet<String>,
+    ) -> Result<()> {
+        let off_air = input | Session::OFF_AIR;
         replay_input(data, |finding| {
             losses.extend(folder_reader::losses_in(&finding));
             let InputFinding::Intact(record) = finding else { return Ok(()) };
+            if record.session.input == off_air && input != off_air {
+                losses.insert(format!(
+                    "An encoder that was not on air was saved too: export that with --raw --input {off_air}."
+                ));
+            }
             match record.content {
+                _ if lane.is_some_and(|it| !it.contains(&record.session.id)) => Ok(()),
                 _ if record.session.input != input => Ok(()),
                 Content::Bytes { headers: Some(headers), bytes }
                     if self.session != Some(record.session.id) =>
@@ -48,8 +73,7 @@ impl<'a> RawWriter<'a> {
                 _ => Ok(()),
             }
         })?;
-        self.write_opening()?;
-        Ok(Vec::from_iter(losses))
+        self.write_opening()
     }
 
     fn push(&mut self, bytes: Vec<u8>) -> Result<()> {

@@ -16,6 +16,7 @@ use swarmcast_server::log::CopiedRun;
 use swarmcast_server::log::input::{Content, InputFinding, Record, replay_input};
 
 use super::index::Group;
+use super::lanes::Lane;
 use super::slice::Take;
 
 /// Bytes with fewer different values than this may be padding, which is alike everywhere.
@@ -26,17 +27,22 @@ pub struct Folder {
     pub path: PathBuf,
     /// If it stands for this alone.
     pub copied: Option<CopiedRun>,
+    /// If only these sessions are to be read.
+    pub lane: Option<Lane>,
     /// What stands for the record that has this session and offset.
     amended: BTreeMap<(u64, u64), Vec<Record>>,
 }
 
 impl Folder {
     pub fn new(path: &Path, copied: Option<CopiedRun>) -> Self {
-        Self { path: path.into(), copied, amended: BTreeMap::new() }
+        Self { path: path.into(), copied, lane: None, amended: BTreeMap::new() }
     }
 
     /// What stands for this `record`, which is itself unless its session has been given a sequel.
     pub fn amended<'a>(&'a self, record: &'a Record) -> &'a [Record] {
+        if self.lane.as_ref().is_some_and(|it| !it.contains(&record.session.id)) {
+            return &[];
+        }
         let amended = self.amended.get(&(record.session.id, record.offset));
         amended
             .filter(|_| !record.bytes().is_empty())
