@@ -55,7 +55,7 @@ struct Feed {
     is_kept_waiting: bool,
     /// Its connection has ended. See [`Switcher::poll_last_turn`].
     has_left: bool,
-    /// It was displaced in a stall, which may have left a gap in the recording up to this position.
+    /// The one on air stalled or left, which may have left a gap in the recording up to this position.
     gap_end: Option<Instant>,
 }
 
@@ -136,6 +136,7 @@ impl Switcher {
         };
         let is_first = self.on_air.is_none() && !self.gone.as_ref().is_some_and(may_repeat);
         if is_first {
+            self.save_reserves(now);
             self.put_on_air(now, number, false);
         }
         Some(is_first)
@@ -249,6 +250,15 @@ impl Switcher {
         self.on_air.as_ref().is_some_and(|it| it.number == number)
     }
 
+    /// A break ends `now`. Any encoder in reserve may be behind, and have yet to deliver the only copy of it.
+    fn save_reserves(&mut self, now: Instant) {
+        let on_air = self.on_air.as_ref().map(|it| it.number);
+        for (_, feed) in self.feeds.iter_mut().filter(|(number, _)| Some(**number) != on_air) {
+            let behind = feed.lag() + (now - feed.bytes.last) + gap_doubt(self.limits);
+            feed.gap_end = feed.gap_end.max(feed.reserve.reached.map(|it| it + behind));
+        }
+    }
+
     fn put_on_air(&mut self, now: Instant, number: u64, is_waiting: bool) {
         self.on_air = Some(OnAir {
             number,
@@ -315,8 +325,10 @@ impl Switcher {
             is_measured: measured.is_some() || aired.is_none(),
         };
         let takeover = Some((last.reserve.end_at(end), joint));
-        let doubt = self.limits.max_feed_lag.clamp(GAP_MARGIN, LONGEST_FEED_LAG);
-        last.gap_end = aired.filter(|_| has_stopped).map(|_| end + doubt);
+        last.gap_end = aired.filter(|_| has_stopped).map(|_| end + gap_doubt(self.limits));
+        if has_stopped {
+            self.save_reserves(now);
+        }
         next.forget_offset();
         // It can now connect again at the present, and lose nothing by that.
         if let Some(late) = self.on_air.as_ref().filter(|it| it.is_late && !has_stopped) {
@@ -325,6 +337,11 @@ impl Switcher {
         self.put_on_air(now, number, true);
         Some(Turn { takeover, reads: next.reserve.take_from(start), off_air: None })
     }
+}
+
+/// How far beyond the end of a gap an encoder is saved, since its delay is not known.
+fn gap_doubt(limits: LagLimits) -> TimeDelta {
+    limits.max_feed_lag.clamp(GAP_MARGIN, LONGEST_FEED_LAG)
 }
 
 impl OnAir {
