@@ -29,14 +29,17 @@ pub(super) struct KeeperLink {
     key: Option<[u8; 32]>,
     /// The key before that, and until when it is good.
     old_key: (Option<[u8; 32]>, Instant),
-    outgoing: BTreeMap<SocketAddr, Vec<Note>>,
+    /// That of the origin which a tracker does not follow, while that is heard. See journal 3720.
+    pub other_key: Option<[u8; 32]>,
+    /// By address, and by the key if that is not our own.
+    outgoing: BTreeMap<(SocketAddr, Option<[u8; 32]>), Vec<Note>>,
     due: Instant,
 }
 
 impl KeeperLink {
     pub fn new() -> Self {
         let old_key = (None, Instant::LONG_AGO);
-        Self { key: None, old_key, outgoing: BTreeMap::new(), due: Instant::NEVER }
+        Self { key: None, old_key, other_key: None, outgoing: BTreeMap::new(), due: Instant::NEVER }
     }
 
     pub fn set_key(&mut self, now: Instant, key: [u8; 32]) {
@@ -46,6 +49,11 @@ impl KeeperLink {
     }
 
     pub fn send(&mut self, now: Instant, to: SocketAddr, note: &Note) {
+        self.send_under(now, (to, None), note);
+    }
+
+    /// The same, under the key that [`Self::open`] has returned.
+    pub fn send_under(&mut self, now: Instant, to: (SocketAddr, Option<[u8; 32]>), note: &Note) {
         self.outgoing.entry(to).or_default().push(*note);
         self.due = self.due.min(now + BATCH_TIME);
     }
@@ -58,8 +66,9 @@ impl KeeperLink {
     pub fn flush(&mut self, now: Instant, unix_s: u64, net: &mut impl Net) {
         let Some(key) = self.key.filter(|_| now >= self.due) else { return };
         self.due = Instant::NEVER;
-        let nonce_key = blake3::derive_key("swarmcast keepers' nonces", &key);
-        for (to, notes) in std::mem::take(&mut self.outgoing) {
+        for ((to, other_key), notes) in std::mem::take(&mut self.outgoing) {
+            let key = other_key.unwrap_or(key);
+            let nonce_key = blake3::derive_key("swarmcast keepers' nonces", &key);
             for notes in notes.chunks(NOTES_PER_DATAGRAM) {
                 let mut bytes =
                     postcard::to_allocvec(&(unix_s, notes)).expect("its length is known");
@@ -75,19 +84,22 @@ impl KeeperLink {
         }
     }
 
+    /// Returns the notes, and their key if that is the other origin's.
     pub fn open(
         &self,
         (now, unix_s): (Instant, u64),
         nonce: [u8; 12],
         sealed: &[u8],
-    ) -> Option<Vec<Note>> {
+    ) -> Option<(Vec<Note>, Option<[u8; 32]>)> {
         let (sealed, &tag) = sealed.split_last_chunk::<TAG_LEN>()?;
         let old_key = self.old_key.0.filter(|_| now < self.old_key.1);
-        let bytes = self.key.into_iter().chain(old_key).find_map(|key| {
+        let mut keys = self.key.into_iter().chain(old_key).chain(self.other_key);
+        let (bytes, key) = keys.find_map(|key| {
             let mut bytes = sealed.to_vec();
-            aead::open(&key, nonce, &[], &mut bytes, tag).then_some(bytes)
+            aead::open(&key, nonce, &[], &mut bytes, tag).then_some((bytes, key))
         })?;
         let (sealed_s, notes): (u64, _) = postcard::from_bytes(&bytes).ok()?;
-        (sealed_s.abs_diff(unix_s) <= MOST_AGE_S).then_some(notes)
+        let other_key = self.other_key.filter(|&it| it == key);
+        (sealed_s.abs_diff(unix_s) <= MOST_AGE_S).then_some((notes, other_key))
     }
 }

@@ -238,9 +238,15 @@ impl Keepers {
         self.settle(now, id, is_allowed, net).filter(|_| !is_allowed)
     }
 
-    pub fn answer(&mut self, now: Instant, asker: SocketAddr, id: u64, is_allowed: bool) {
+    pub fn answer(
+        &mut self,
+        now: Instant,
+        asker: (SocketAddr, Option<[u8; 32]>),
+        id: u64,
+        is_allowed: bool,
+    ) {
         if let Some(keeper) = self.group.own {
-            self.link.send(now, asker, &Note::Answer { keeper, id, is_allowed });
+            self.link.send_under(now, asker, &Note::Answer { keeper, id, is_allowed });
         }
     }
 

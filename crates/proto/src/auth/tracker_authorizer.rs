@@ -370,6 +370,11 @@ impl TrackerAuthorizer {
         self.keepers.set_group(now, group, random);
     }
 
+    /// Has questions under the other origin's `key` answered too.
+    pub fn set_other_keepers_key(&mut self, key: Option<[u8; 32]>) {
+        self.keepers.link.other_key = key;
+    }
+
     /// See [`Keepers::holds`].
     pub fn holds(&mut self, to: SocketAddr, reply: &Message, token: u64) -> bool {
         self.keepers.holds(to, reply, token)
@@ -383,12 +388,13 @@ impl TrackerAuthorizer {
         (nonce, sealed): ([u8; 12], &[u8]),
         net: &mut impl Net,
     ) {
-        let notes = self.keepers.link.open((now, self.verifier.unix_s(now)), nonce, sealed);
-        for note in notes.into_iter().flatten() {
+        let opened = self.keepers.link.open((now, self.verifier.unix_s(now)), nonce, sealed);
+        let Some((notes, key)) = opened else { return };
+        for note in notes {
             match note {
                 Note::Ask(id, sighting) => {
                     let is_allowed = self.count(now, sighting).is_ok();
-                    self.keepers.answer(now, from, id, is_allowed);
+                    self.keepers.answer(now, (from, key), id, is_allowed);
                 }
                 Note::Answer { keeper, id, is_allowed } => {
                     self.keepers

@@ -202,6 +202,10 @@ impl SeparateTracker {
         let [ours, other] = [index, 1 - index].map(|it| &self.origins[it]);
         let [(heard, we_charge), (other_heard, other_charges)] = [ours.last_word, other.last_word];
         let is_paid = we_charge || (other_charges && heard - other_heard < AGREEMENT_TIME);
+        // A lost origin's key is not replaced, so a withdrawn tracker would still know it.
+        let heard_terms = other.terms.as_ref().filter(|_| other.is_heard(now));
+        let other_passes = heard_terms.and_then(|it| it.passes.as_ref());
+        self.frontend.set_other_keepers_key(other_passes.map(|it| it.keepers.key));
         let other = other.terms.as_ref().filter(|_| is_paid);
         let passes = ours.terms.iter().chain(other).find_map(|it| it.passes.as_ref());
         if !is_change && !has_news.contains(&true) && is_paid == self.frontend.is_paid() {
@@ -433,7 +437,10 @@ impl SeparateTracker {
                     self.send_to_both(&ToOrigin::StaleEpoch(*manifest));
                 }
             }
-            request if self.is_cut_off && !is_of_member(&request) => {}
+            request
+                if self.is_cut_off
+                    && !is_of_member(&request)
+                    && !matches!(request, TrackerMessage::TicketUses(..)) => {}
             request => {
                 let asked = self.frontend.on_request(now, from, (request, payload), net);
                 if let Some(asked) = asked.filter(|_| self.lease_samples < LEASE_SAMPLES) {

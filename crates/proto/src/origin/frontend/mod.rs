@@ -131,6 +131,10 @@ impl Frontend {
         self.tracker.authorizer.set_keepers(now, group, random);
     }
 
+    pub fn set_other_keepers_key(&mut self, key: Option<[u8; 32]>) {
+        self.tracker.authorizer.set_other_keepers_key(key);
+    }
+
     pub fn set_place_keys(&mut self, keys: PlaceKeys, grantor: u8) {
         self.edge.set_place_keys(keys, grantor);
         self.tracker.set_place_keys(keys);

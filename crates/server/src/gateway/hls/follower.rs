@@ -61,6 +61,8 @@ struct Contact {
     answered: Option<Instant>,
     is_failing: bool,
     has_players: bool,
+    /// Its heartbeats stopped when its answers did.
+    is_gone: bool,
 }
 
 /// It stops following when it is dropped.
@@ -74,6 +76,7 @@ impl Follower {
             answered: None,
             is_failing: false,
             has_players: false,
+            is_gone: false,
         }));
         let [mut caller, mut for_video] =
             [(); 2].map(|()| Caller::new((site.clone(), egress.clone()), &state));
@@ -95,12 +98,18 @@ impl Follower {
         self.0.lock().has_players
     }
 
-    /// Whether the other origin has only just stopped answering, so that a takeover is likely.
-    pub fn is_just_lost(&self) -> bool {
-        let Contact { answered, is_failing, .. } = *self.0.lock();
+    /// Whether the other origin is gone, or has only just stopped answering, so that a takeover is likely.
+    pub fn is_lost(&self) -> bool {
+        let Contact { answered, is_failing, is_gone, .. } = *self.0.lock();
         answered
             .map(|it| clock::now() - it)
-            .is_some_and(|ago| (is_failing || ago > PROMPT) && ago < STALE)
+            .is_some_and(|ago| (is_failing || ago > PROMPT) && (is_gone || ago < STALE))
+    }
+
+    /// Says when the other origin's heartbeats were last `heard`. In a break, no takeover follows their end.
+    pub fn note_heard(&self, heard: Instant) {
+        let is_gone = heard > Instant::LONG_AGO && !self.is_behind(heard);
+        self.0.lock().is_gone = is_gone;
     }
 
     /// Whether the other origin, which was last `heard` then, may have listed much that the copy lacks.

@@ -307,7 +307,7 @@ impl Hls {
     fn refer(&self, request: &Request<'_>) -> Option<Result<Response, Refusal>> {
         let (broadcaster, target) = (self.0.broadcaster.lock(), request.uri.path_and_query()?);
         // Some players give up at the first error, so until the takeover they get our copy.
-        let (site, _) = broadcaster.as_ref().filter(|(_, follower)| !follower.is_just_lost())?;
+        let (site, _) = broadcaster.as_ref().filter(|(_, follower)| !follower.is_lost())?;
         Some(match request.caller.is_edge {
             true => Err(Refusal::NOT_FOUND),
             false => Ok(reply::redirect(&format!("//{site}{target}"))),

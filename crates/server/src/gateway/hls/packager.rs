@@ -156,6 +156,9 @@ impl HlsPackager {
         }
         if let Some((_, follower)) = &*self.hls.0.broadcaster.lock() {
             origin.set_partner_has_players(follower.has_players());
+            if self.hls.0.state.rewind.get().is_some() {
+                follower.note_heard(self.heard);
+            }
         }
         let wanted = self
             .renditions
