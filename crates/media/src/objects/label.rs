@@ -10,7 +10,11 @@ use crate::mp4::boxes;
 
 const SAVED: &boxes::FourCc = b"hlss";
 /// In the order of their numbers on disk.
-const KINDS: [LabelKind; 3] = [LabelKind::Fetched, LabelKind::Overlapping, LabelKind::Missing];
+const KINDS: [LabelKind; 4] =
+    [LabelKind::Fetched, LabelKind::Overlapping, LabelKind::Missing, LabelKind::Early];
+
+/// What is listed again after this long is being played again.
+const MAX_STALENESS: Duration = Duration::from_secs(300);
 
 /// What a [`Label`] comes with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +26,8 @@ pub enum LabelKind {
     Overlapping,
     /// Nothing. The entry is lost, unless it comes later.
     Missing,
+    /// An entry ahead of its turn. It comes again in its turn, unless the origin stops first.
+    Early,
 }
 
 /// Which entry of a playlist some saved bytes are.
@@ -50,6 +56,8 @@ pub struct Label {
 impl Label {
     /// The headers of each record that begins with a label.
     pub const HEADERS: &[u8] = b"\0\0\0\x08hlsh";
+    /// How many of a track's entries are remembered, to know those of a stale playlist by.
+    pub const REMEMBERED: usize = 2048;
 
     /// The box that has this label, an initialisation section, and the entry's own `bytes`.
     pub fn write(&self, init: &[u8], bytes: &[u8]) -> Vec<u8> {
@@ -77,8 +85,12 @@ impl Label {
     }
 
     /// Names do not count, since a token in them may change.
-    pub(super) fn is_same_media(&self, other: &Self) -> bool {
-        (self.sequence, self.digest) == (other.sequence, other.digest)
+    pub fn is_same_media(&self, other: &Self) -> bool {
+        self.is_same_segment(other) && self.digest == other.digest
+    }
+
+    pub(super) fn is_same_segment(&self, other: &Self) -> bool {
+        self.sequence == other.sequence && self.date.abs_diff(other.date) < MAX_STALENESS
     }
 
     fn take(body: &mut &[u8]) -> Option<Self> {
@@ -106,7 +118,7 @@ impl MissingEntries {
     pub fn push(&mut self, &Label { kind, track, sequence, name, .. }: &Label) {
         match kind {
             LabelKind::Missing => _ = self.0.insert((track, sequence, name)),
-            LabelKind::Fetched => _ = self.0.remove(&(track, sequence, name)),
+            LabelKind::Fetched | LabelKind::Early => _ = self.0.remove(&(track, sequence, name)),
             LabelKind::Overlapping => self.0.retain(|it| (it.0, it.1) != (track, sequence)),
         }
     }

@@ -1,6 +1,7 @@
 //! Finds the segments in the saved input of an origin that followed HLS.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::{DefaultHasher, Hasher};
 use std::time::Duration;
 
 use swarmcast_proto::{Instant, TimeDelta};
@@ -12,8 +13,6 @@ use crate::mp4::boxes;
 
 /// A bound on what waits for an initialisation section, or for another track to begin.
 const MAX_WAITING_BYTES: usize = 8 * Object::MAX_BYTES;
-/// A stale copy of a playlist is no more entries behind than this.
-const MAX_RECENT: usize = 8;
 /// A session that begins later than this is of another broadcast, whatever its numbers are.
 const MAX_PAUSE: Duration = Duration::from_secs(300);
 
@@ -33,10 +32,36 @@ pub(super) struct SavedObjects {
 #[derive(Default)]
 struct Track {
     /// The last that were given out, oldest first.
-    recent: VecDeque<Label>,
+    recent: VecDeque<Given>,
     last_bytes: Vec<u8>,
-    /// This session has brought nothing new yet.
-    may_repeat: bool,
+    /// Those whose turn has not come, each with its initialisation section and its bytes.
+    early: VecDeque<(Label, Vec<u8>, Vec<u8>)>,
+}
+
+/// An entry, with the length and the hash of as much of it as was given out.
+struct Given {
+    label: Label,
+    len: usize,
+    hash: u64,
+}
+
+impl Track {
+    fn last(&self) -> Option<&Label> {
+        self.recent.back().map(|it| &it.label)
+    }
+
+    fn has_given(&self, label: &Label) -> bool {
+        self.recent.iter().any(|it| it.label.is_same_media(label))
+    }
+
+    /// What is left of a `segment` after those of its first parts that have been given out.
+    fn rest_of<'a>(&self, label: &Label, segment: &'a [u8]) -> &'a [u8] {
+        let parts = self.recent.iter().filter(|it| it.label.is_same_segment(label));
+        parts.fold(segment, |rest, part| match rest.split_at_checked(part.len) {
+            Some((first, others)) if hash_of(first) == part.hash => others,
+            _ => rest,
+        })
+    }
 }
 
 struct Waiting {
@@ -49,16 +74,14 @@ struct Waiting {
 impl SavedObjects {
     /// Whether the session that begins with the label `first` goes on where ours stopped.
     pub fn resume(&mut self, first: &Label) -> bool {
-        let Some(Track { recent, .. }) = self.tracks.get(&first.track) else { return false };
-        let follows = recent.back().is_some_and(|last| {
+        self.end_session();
+        let Some(track) = self.tracks.get(&first.track) else { return false };
+        track.last().is_some_and(|last| {
             let is_next = matches!(first.sequence.checked_sub(last.sequence), Some(0 | 1));
-            (is_next || recent.iter().any(|it| it.is_same_media(first)))
+            (is_next || track.has_given(first))
                 && (first.tracks, first.map == 0) == (last.tracks, last.map == 0)
                 && first.date.abs_diff(last.date) < MAX_PAUSE
-        });
-        self.drop_pending();
-        self.tracks.values_mut().for_each(|it| it.may_repeat = true);
-        follows
+        })
     }
 
     pub fn push(&mut self, bytes: &[u8]) -> Vec<WholeObject> {
@@ -77,11 +100,15 @@ impl SavedObjects {
 
     /// Returns those that were still waiting, and how many at least are missing.
     pub fn finish(&mut self) -> (Vec<WholeObject>, usize) {
-        self.drop_pending();
+        self.end_session();
         (self.take_ready(0), self.missing.count())
     }
 
-    fn drop_pending(&mut self) {
+    fn end_session(&mut self) {
+        let early = Vec::from_iter(self.tracks.values_mut().flat_map(|it| it.early.drain(..)));
+        for (label, init, bytes) in early {
+            self.read(Label { kind: LabelKind::Fetched, ..label }, &init, &bytes);
+        }
         if let Some(cut) = Label::of_box(&std::mem::take(&mut self.pending)) {
             self.missing.push(&Label { kind: LabelKind::Missing, ..cut });
         }
@@ -89,31 +116,38 @@ impl SavedObjects {
 
     fn read(&mut self, mut label: Label, init: &[u8], mut bytes: &[u8]) {
         self.missing.push(&label);
+        if label.kind == LabelKind::Early {
+            let track = self.tracks.entry(label.track).or_default();
+            return track.early.push_back((label, init.into(), bytes.into()));
+        }
         self.share_init(&label, init);
         if bytes.is_empty() {
             return;
         }
         let track = self.tracks.entry(label.track).or_default();
-        let repeatable = if track.may_repeat { MAX_RECENT } else { 1 };
-        if track.recent.iter().rev().take(repeatable).any(|it| it.is_same_media(&label)) {
+        track.early.retain(|it| !it.0.is_same_media(&label));
+        let rest = track.rest_of(&label, bytes);
+        if rest.is_empty() || track.has_given(&label) {
             return;
         }
-        if label.kind == LabelKind::Overlapping {
+        if rest.len() < bytes.len() {
+            bytes = rest;
+        } else if label.kind == LabelKind::Overlapping {
             match after(&track.last_bytes, bytes) {
                 Some([]) => return,
                 Some(rest) => bytes = rest,
                 None => return self.missing.push(&Label { kind: LabelKind::Missing, ..label }),
             }
         }
-        label.date = label.date.max(track.recent.back().map_or(label.date, |it| it.date));
+        label.date = label.date.max(track.last().map_or(label.date, |it| it.date));
         let came = Instant::ZERO + TimeDelta::micros(label.date.as_micros() as i64);
-        let between = track.recent.back().map(|last| last.sequence..=label.sequence);
+        let between = track.last().map(|last| last.sequence..=label.sequence);
         if between.is_some_and(|it| self.missing.has_any(label.track, it)) {
             self.holes.push(came);
         }
-        track.recent.drain(..track.recent.len().saturating_sub(MAX_RECENT - 1));
-        track.recent.push_back(label);
-        (track.last_bytes, track.may_repeat) = (bytes.into(), false);
+        track.recent.drain(..track.recent.len().saturating_sub(Label::REMEMBERED - 1));
+        track.recent.push_back(Given { label, len: bytes.len(), hash: hash_of(bytes) });
+        track.last_bytes = bytes.into();
         self.waiting_bytes += bytes.len();
         self.waiting.push_back(Waiting {
             object: WholeObject { came, bytes: bytes.into(), init: init.into() },
@@ -134,8 +168,8 @@ impl SavedObjects {
 
     fn take_ready(&mut self, most_waiting: usize) -> Vec<WholeObject> {
         // Each track is saved at its own pace, and the first segments decide how all are read.
-        let mut newest = self.tracks.values().filter_map(|it| it.recent.back());
-        let have_begun = newest.all(|it| usize::from(it.tracks) <= self.tracks.len());
+        let newest = || self.tracks.values().filter_map(Track::last);
+        let have_begun = newest().all(|it| usize::from(it.tracks) <= newest().count());
         let mut ready = Vec::new();
         while let Some(first) = self.waiting.front()
             && ((have_begun && first.wanted_map.is_none()) || self.waiting_bytes > most_waiting)
@@ -145,6 +179,12 @@ impl SavedObjects {
         }
         ready
     }
+}
+
+fn hash_of(bytes: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    hasher.write(bytes);
+    hasher.finish()
 }
 
 /// What follows a `part` in its `segment`.

@@ -218,3 +218,20 @@ fn a_whole_segment_adds_only_what_follows_the_parts_that_were_saved() {
     let session = [saved(&track, 0..2), whole, saved(&track, 2..4)].concat();
     assert_eq!(exported_sessions(&[session]), (100, vec![]));
 }
+
+#[test]
+fn a_segment_that_was_saved_early_counts_once_whether_or_not_its_turn_came() {
+    let track = in_ts(ENCODER);
+    let early = Label { digest: 0, ..label(2, LabelKind::Early) }.write(&[], &track[2].bytes);
+    let start = [saved(&track, 0..1), early].concat();
+    assert_eq!(exported_sessions(&[[start.clone(), saved(&track, 1..4)].concat()]), (100, vec![]));
+    assert_eq!(exported_sessions(&[start.clone(), saved(&track, 3..4)]).0, 75);
+    assert_eq!(exported_sessions(&[start]).0, 50);
+}
+
+#[test]
+fn segments_that_a_stale_playlist_brings_again_count_once() {
+    let track = in_ts(ENCODER);
+    let session = [saved(&track, 0..3), saved(&track, 0..4)].concat();
+    assert_eq!(exported_sessions(&[session]), (100, vec![]));
+}

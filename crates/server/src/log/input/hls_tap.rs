@@ -48,7 +48,8 @@ impl HlsTap {
         for (nth, bytes) in whole.chunks(USUAL_BYTES).enumerate() {
             self.push(&mut state, input, (nth == 0).then(|| Label::HEADERS.into()), bytes);
         }
-        if label.kind != LabelKind::Missing {
+        let last = state.last.get(&(input, label.track));
+        if label.kind != LabelKind::Missing && !last.is_some_and(|it| is_ahead(it, label)) {
             state.last.insert((input, label.track), *label);
         }
     }
@@ -95,7 +96,10 @@ impl HlsTap {
                     && label.kind != LabelKind::Missing
                     && u64::from(u32::from_be_bytes(box_len)) <= end.saturating_sub(record.offset)
                 {
-                    labels.entry((record.session.input, label.track)).or_insert(label);
+                    let last = labels.entry((record.session.input, label.track)).or_insert(label);
+                    if is_ahead(&label, last) {
+                        *last = label;
+                    }
                 }
             }
             len += bytes.len();
@@ -105,6 +109,11 @@ impl HlsTap {
         }
         labels
     }
+}
+
+/// Whether an entry follows in its playlist one that was saved `later`.
+fn is_ahead(label: &Label, later: &Label) -> bool {
+    label.kind == LabelKind::Early && later.kind != LabelKind::Early && label.date > later.date
 }
 
 impl Drop for HlsTap {
