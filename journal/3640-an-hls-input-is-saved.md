@@ -17,6 +17,6 @@ Sending the backlog to viewers was not built. It would raise the stream's rate a
 | Two origins die in turn | 100 | 0 |
 
 **The cost.** Twice the disk, until the log is trimmed, and a standby now uses its disk too. With `--retain 40MB`, the export had 17.5 MB. A backlog shares the link with the newest segment.
-An origin that is stopped for good amid a backlog has the newest segments only in its log: `export` counts them as missing, and `--rendition` has them.
+The newest segments at first waited in memory behind a backlog, which [lost them at a kill](3780-a-kill-amid-a-backlog.md).
 
 **Tests.** `outages_of_any_hls_input_are_made_up_or_told.py`, `playlist_outage_leaves_an_untold_hole.py`, `takeover_loses_a_segment_of_hls_input.py`, and those in `backlog.rs` and `hls_input.rs`.

@@ -41,6 +41,8 @@ pub struct Label {
     pub tracks: u8,
     /// `EXT-X-DISCONTINUITY` comes before it.
     pub follows_break: bool,
+    /// It is a whole segment, or is known to be the last part of one.
+    pub ends_segment: bool,
     /// Its segment's media sequence number.
     pub sequence: u64,
     /// About when it was first listed, since 1970.
@@ -61,7 +63,8 @@ impl Label {
 
     /// The box that has this label, an initialisation section, and the entry's own `bytes`.
     pub fn write(&self, init: &[u8], bytes: &[u8]) -> Vec<u8> {
-        let small = [self.kind as u8, self.track, self.tracks, self.follows_break.into()];
+        let flags = u8::from(self.follows_break) | u8::from(self.ends_segment) << 1;
+        let small = [self.kind as u8, self.track, self.tracks, flags];
         let large = [self.sequence, self.date.as_micros() as u64, self.name, self.map, self.digest];
         let (large, init_len) = (large.map(u64::to_be_bytes), (init.len() as u32).to_be_bytes());
         boxes::write(SAVED, &[&small, large.as_flattened(), &init_len, init, bytes])
@@ -94,12 +97,13 @@ impl Label {
     }
 
     fn take(body: &mut &[u8]) -> Option<Self> {
-        let &[kind, track, tracks, follows_break] = body.split_off(..4)?.first_chunk()?;
+        let &[kind, track, tracks, flags] = body.split_off(..4)?.first_chunk()?;
         Some(Self {
             kind: *KINDS.get(usize::from(kind))?,
             track,
             tracks,
-            follows_break: follows_break != 0,
+            follows_break: flags & 1 != 0,
+            ends_segment: flags & 2 != 0,
             sequence: take_uint(body, 8)?,
             date: Duration::from_micros(take_uint(body, 8).filter(|&it| it < 1 << 57)?),
             name: take_uint(body, 8)?,

@@ -36,6 +36,8 @@ pub struct RecordingReader {
     tables: Vec<u8>,
     /// Of the last segment that had it among its pictures.
     muxed_sound: Option<aac::Config>,
+    /// What would show that the last picture so far is whole.
+    end_mark: Option<(Instant, Vec<u8>)>,
     has_keyframe: bool,
     /// How many segments, for each reason.
     left_out: BTreeMap<&'static str, u64>,
@@ -108,6 +110,13 @@ impl RecordingReader {
         self.hold(objects);
         self.hold(saved);
         let mut parts = self.read_held();
+        if self.saved.as_ref().is_some_and(SavedObjects::is_between_segments)
+            && let (Some(Reader::Muxed(reader, _)), Some((came, mark))) =
+                (&mut self.reader, &self.end_mark)
+        {
+            let last = reader.push(Some((*came, mark))).unwrap_or_default();
+            parts.extend(self.playable(last));
+        }
         parts.extend(self.end_reader());
         self.left_out.insert("only a part of each was recorded", unfinished);
         let counts = self.left_out.into_iter().filter(|&(_, count)| count > 0);
@@ -140,6 +149,7 @@ impl RecordingReader {
             let read = match self.reader.get_or_insert_with(muxed) {
                 Reader::Separate(both) if segment.can_be_packaged => Ok(both.push(&segment)),
                 Reader::Muxed(reader, init) if Some(segment.kind) == leading => {
+                    self.end_mark = end_mark(&segment).map(|it| (segment.came, it));
                     let bytes = without_repeated(init, &segment.bytes);
                     reader.push(Some((segment.came, bytes))).or(Err(UNREADABLE))
                 }
@@ -167,6 +177,15 @@ impl RecordingReader {
         parts.retain(|it| it.is_playable(&mut self.has_keyframe));
         parts
     }
+}
+
+/// An empty picture to follow MPEG-TS whose last one fills its packet, and so does not show its end.
+fn end_mark(Segment { kind, bytes, .. }: &Segment) -> Option<Vec<u8>> {
+    let bytes = Some(bytes).filter(|it| *kind == Kind::Video && it.starts_with(&[ts::SYNC]))?;
+    let (_, pid) = ts::leading_stream(bytes)?;
+    let mut packets = bytes.as_chunks().0.iter().map(ts::Packet);
+    let last = packets.rfind(|it| it.pid() == pid && !it.payload().is_empty())?;
+    (!last.is_stuffed()).then(|| ts::untimed_picture(pid, last.0[3].wrapping_add(1), &[]))
 }
 
 /// A reader awaits a keyframe after each initialisation section, and a partial segment may have none.

@@ -104,6 +104,11 @@ impl SavedObjects {
         (self.take_ready(0), self.missing.count())
     }
 
+    /// Whether every track has stopped at the end of a segment. A part may end within a picture.
+    pub fn is_between_segments(&self) -> bool {
+        self.tracks.values().filter_map(Track::last).all(|it| it.ends_segment)
+    }
+
     fn end_session(&mut self) {
         let early = Vec::from_iter(self.tracks.values_mut().flat_map(|it| it.early.drain(..)));
         for (label, init, bytes) in early {

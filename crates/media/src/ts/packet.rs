@@ -133,7 +133,7 @@ impl<'a> Packet<'a> {
     }
 
     /// Whether its adaptation field takes up room that the muxer had no payload for.
-    pub(super) fn is_stuffed(self) -> bool {
+    pub(crate) fn is_stuffed(self) -> bool {
         let field = self.adaptation();
         let Some(&flags @ 1..) = field.first() else { return self.0[3] & HAS_ADAPTATION != 0 };
         // Two clocks and a countdown, and then private data and an extension, which give their lengths.

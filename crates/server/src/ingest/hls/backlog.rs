@@ -46,6 +46,14 @@ impl Listing {
         Self { entries: labelled.collect(), has_parts }
     }
 
+    /// Notes which entries end their segments, given the sequence number of the `next` entry.
+    pub fn followed_by(mut self, mut next: u64) -> Self {
+        for (label, _) in self.entries.iter_mut().rev() {
+            label.ends_segment = std::mem::replace(&mut next, label.sequence) != label.sequence;
+        }
+        self
+    }
+
     pub fn newest(&self) -> Label {
         self.entries[self.entries.len() - 1].0
     }

@@ -144,7 +144,11 @@ impl Track {
             if let Some(saver) = &self.saver {
                 let has_parts = playlist.part_target.is_some();
                 let listing = Listing::new(&keys, &playlist.entries[..=nth], has_parts, date);
-                saver.save(listing, fetched.as_ref().ok().map(|(object, _)| object.clone()));
+                let next = playlist.entries.get(nth + 1).map_or(playlist.next.0, |it| it.sequence);
+                saver.save(
+                    listing.followed_by(next),
+                    fetched.as_ref().ok().map(|(object, _)| object.clone()),
+                );
             }
             self.media_problem = fetched.map_or_else(Some, |(object, problem)| {
                 self.send(Event::Object(object));
