@@ -1,5 +1,7 @@
 # 3701. HLS players are told that an empty edge is full
 
+**Undone, and still open.** This fix was part of 61aa7748. The ninth outside check found that with that commit an origin that had been paused shut out nearly all players at its next takeover, and a player that came back to its first address lost its place. The whole commit was taken out, with its unit tests.
+
 **Found by** [rehearsing the upgrade](3700-the-upgrade-from-0.5.md). Release 0.5.0 has it too.
 
 A pair of origins had two trackers with keys, which `--tracker` did not name, so nginx asked the origin about each player. The budget was 200 Mbit/s, and the video 100 kbit/s.

@@ -1,5 +1,7 @@
 # 3740. HLS players at one address overbook a new run
 
+**Undone, and still open.** This fix was part of 61aa7748. The ninth outside check found that with that commit an origin that had been paused shut out nearly all players at its next takeover, and a player that came back to its first address lost its place. The whole commit was taken out, with its unit tests.
+
 **Found by** the ninth outside check. Just after a restart, 40 players at one address joined together. 19 stayed where 8 fit, and earlier players fell behind.
 
 **The cause.** A newcomer that finds no room takes its neighbour's unused lease, since some players fetch the master playlist twice. The neighbour was forgotten, but kept its signed folder, which a new run takes for a place. A lease was also named by its session alone, so the neighbour could renew the one that it had lost.

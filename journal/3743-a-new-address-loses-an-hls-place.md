@@ -1,5 +1,7 @@
 # 3743. An HLS player whose address changes loses its place
 
+**Undone, and still open.** This fix was part of 61aa7748. The ninth outside check found that with that commit an origin that had been paused shut out nearly all players at its next takeover, and a player that came back to its first address lost its place. The whole commit was taken out, with its unit tests.
+
 **Found by** the ninth outside check. On a full edge, a player that went on from another address was told `full`, and a newcomer got its place.
 
 **The cause.** A player is known by its address and its session, so it needed a second place.

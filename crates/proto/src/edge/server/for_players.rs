@@ -1,6 +1,6 @@
 //! What is needed to hold leases for HLS players, which see no manifests and cannot keep a place.
 
-use super::{EdgeServer, REFUSAL_MEMORY};
+use super::EdgeServer;
 use crate::edge::Usage;
 use crate::edge::leases::{Holder, Occupancy};
 use crate::wire::{Place, Server};
@@ -23,11 +23,6 @@ impl EdgeServer {
         }))
     }
 
-    /// A player has found no room on the edge, so our share of that should grow.
-    pub fn note_refusal(&mut self, now: Instant) {
-        self.refusing_until = self.refusing_until.max(now + REFUSAL_MEMORY);
-    }
-
     /// Takes off the bill what was counted for a player that had already left.
     pub fn refund(&mut self, server: Server, usage: Usage) {
         self.leases[server as usize].refund(usage);
@@ -44,11 +39,6 @@ impl EdgeServer {
             Occupancy::Held(holder) => Some(holder),
             _ => None,
         }
-    }
-
-    /// Whether it is an origin's, and not a separate tracker's.
-    pub fn is_origins(&self) -> bool {
-        self.places.grantor == 0
     }
 
     /// Whether separate trackers share the budget.

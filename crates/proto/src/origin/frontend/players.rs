@@ -19,10 +19,6 @@ const FIRST_SILENCE: TimeDelta = TimeDelta::secs(8);
 /// hands over its place, or is found to be lost.
 const GRACE: TimeDelta = TimeDelta::secs(4);
 const SWEEP: TimeDelta = TimeDelta::secs(1);
-/// A lease follows its session to a new address no more often than this, or many could share it.
-const MOVE_INTERVAL: TimeDelta = TimeDelta::secs(60);
-/// An address passes on no more unused leases while this many of its sessions have none.
-const MAX_DISPLACED: usize = 16;
 /// A player asks for a playlist and a segment about every two seconds.
 const REQUESTS_PER_S: f64 = 1.0;
 /// A player begins with three segments, and then takes each about a second after it is listed.
@@ -102,10 +98,6 @@ struct Player {
     /// When it first asked here, and when it last did.
     came: Instant,
     seen: Instant,
-    /// For how long since then this server has been paused, and so could not have heard it.
-    unheard: TimeDelta,
-    /// From then on its lease may follow it to another address.
-    next_move: Instant,
     has_played: bool,
     /// It was let in elsewhere or earlier, and its place is not known here.
     is_returning: bool,
@@ -123,20 +115,15 @@ struct Player {
 #[derive(Default)]
 pub(super) struct Players {
     all: BTreeMap<PlayerId, Player>,
-    /// Where each session last asked from, while it had a lease.
-    addresses: BTreeMap<u64, IpAddr>,
     /// What the other servers have yet to be told. See journal 3451.
     pub moves: Vec<PlayerMove>,
-    /// It goes into each lease's number, so that a session cannot renew one that it has passed on.
-    arrivals: u32,
     next_sweep: Instant,
 }
 
 impl Players {
     /// How many are playing.
     pub fn count(&self) -> usize {
-        let swept = self.next_sweep - SWEEP;
-        self.all.values().filter(|it| it.has_played && swept - it.seen < SILENCE).count()
+        self.all.values().filter(|it| it.has_played).count()
     }
 
     pub fn admit(
@@ -159,14 +146,7 @@ impl Players {
         let ladder = edge.live_renditions(now);
         let mut player = match self.all.remove(&key) {
             Some(player) => player,
-            None => self.let_in(now, request, edge, &ladder).or_else(|refusal| {
-                let former = self.former_id(now, request, edge).ok_or(refusal)?;
-                // The lease stays where it is unless the ticket allows the new address.
-                let counted = ticket.map_or(Some(Ok(())), |it| authorizer.count_use(now, it.used));
-                counted.ok_or(PlayerRefusal::Uncounted)?.map_err(PlayerRefusal::Ticket)?;
-                let player = self.all.remove(&former).ok_or(refusal)?;
-                Ok(Player { next_move: now + MOVE_INTERVAL, ..player })
-            })?,
+            None => self.let_in(now, request, edge, &ladder)?,
         };
         // Only one that there is room for takes any of its ticket's addresses.
         match ticket.map_or(Some(Ok(())), |it| authorizer.count_use(now, it.used)) {
@@ -201,7 +181,7 @@ impl Players {
         (player.ticket, player.is_tallied) = (ticket, request.is_tallied);
         if outcome.is_ok() {
             (player.seen, player.played) = (now, request.rendition.unwrap_or(player.played));
-            (player.doubtful, player.unheard) = ((0, TimeDelta::ZERO), TimeDelta::ZERO);
+            player.doubtful = (0, TimeDelta::ZERO);
             if request.rendition.is_some() && !std::mem::replace(&mut player.has_played, true) {
                 // One that comes from another run has played about as long on that run's last answer.
                 player.counted = now - BACKLOG;
@@ -209,7 +189,6 @@ impl Players {
         }
         let (rendition, server) = (player.leased, player.server);
         self.all.insert(key, player);
-        self.addresses.insert(request.session, request.address);
         outcome.map_err(|_| PlayerRefusal::Full(server))?;
         let too_dear = ladder.iter().filter(|it| Some(it.price) > price(rendition));
         Ok(PlayerGrant {
@@ -218,20 +197,6 @@ impl Players {
             lasts: ticket.map_or(ANSWER_LIFE, |it| it.left.min(ANSWER_LIFE)),
             is_billed: true,
         })
-    }
-
-    /// The same session at another address, if its lease may follow it. See journal 3743.
-    fn former_id(
-        &self,
-        now: Instant,
-        request: &PlayerRequest,
-        edge: &EdgeServer,
-    ) -> Option<PlayerId> {
-        let id = (*self.addresses.get(&request.session)?, request.session);
-        let player = self.all.get(&id)?;
-        let is_same_server = edge.budget.is_none() || player.server == request.server;
-        // Servers that share a budget find each other's players by address.
-        (is_same_server && now >= player.next_move && !edge.is_one_of_several()).then_some(id)
     }
 
     /// A player that is not known here, with a lease or a [`GRACE`].
@@ -253,11 +218,10 @@ impl Players {
             PlayerStage::Joining => best.ok_or(PlayerRefusal::OffAir)?,
         };
         let is_joining = request.stage == PlayerStage::Joining;
-        self.arrivals = self.arrivals.wrapping_add(1);
         let mut player = Player {
             lease: (
                 (request.address, request.session as u16).into(),
-                (request.session >> 16) as u32 ^ self.arrivals,
+                (request.session >> 16) as u32,
             ),
             server,
             is_tallied: request.is_tallied,
@@ -268,8 +232,6 @@ impl Players {
             ticket: None,
             came: now,
             seen: now,
-            unheard: TimeDelta::ZERO,
-            next_move: now,
             has_played: false,
             is_returning: !is_joining,
             grace_ends: None,
@@ -290,14 +252,10 @@ impl Players {
         }
         // Some players fetch the master playlist twice, and the second must not be refused for the first.
         let mut neighbours = self.all.range((request.address, 0)..=(request.address, u64::MAX));
-        let displaced = neighbours.clone().filter(|(_, it)| it.grace_ends.is_some()).count();
         let is_unused = |it: &Player| !it.has_played && it.grace_ends.is_none();
         let unused = neighbours.find(|(_, it)| is_joining && is_unused(it) && it.server == server);
-        let unused = unused.map(|(&key, _)| key).filter(|_| displaced < MAX_DISPLACED);
-        let unused =
-            unused.and_then(|key| self.all.get_mut(&key)).ok_or(PlayerRefusal::Full(server))?;
-        // The first session stays known, or its folder would pass for a place in the run before this.
-        Ok(std::mem::replace(unused, Player { grace_ends: Some(now), ..player }))
+        let unused = unused.map(|(&key, _)| key);
+        unused.and_then(|key| self.all.remove(&key)).ok_or(PlayerRefusal::Full(server))
     }
 
     /// Takes in what another server says of a player.
@@ -348,9 +306,6 @@ impl Players {
         if now < self.next_sweep || self.all.is_empty() {
             return;
         }
-        // The players of a separate tracker that is paused go to other servers.
-        let was_paused = now - self.next_sweep > SWEEP && edge.is_origins();
-        let paused_at = if was_paused { self.next_sweep } else { now };
         self.next_sweep = now + SWEEP;
         let ladder = edge.live_renditions(now);
         self.all.retain(|&id, player| {
@@ -364,28 +319,18 @@ impl Players {
             let rate = ladder.iter().find(|it| it.id == player.played).map(|it| it.recent_rate);
             player
                 .count(now, rate.map_or(Rate::ZERO, |it| it.scaled(TS_OVERHEAD.0) + TS_OVERHEAD.1));
-            player.unheard += (now - paused_at.max(player.seen)).max(TimeDelta::ZERO);
-            let stays = !player.has_gone(now) && (now < player.term.0 || player.renew(now, edge));
+            let silence = if player.has_played { SILENCE } else { FIRST_SILENCE };
+            let stays =
+                now - player.seen < silence && (now < player.term.0 || player.renew(now, edge));
             if !stays {
                 player.leave(now, edge);
             }
             stays
         });
-        self.addresses.retain(|&session, address| self.all.contains_key(&(*address, session)));
     }
 }
 
 impl Player {
-    fn has_gone(&self, now: Instant) -> bool {
-        let silence = match (self.has_played, self.server) {
-            (false, _) => FIRST_SILENCE,
-            (true, Server::Origin) => SILENCE,
-            // It may have gone on asking its cache for as long as the last answer held.
-            (true, Server::Edge) => ANSWER_LIFE + SILENCE,
-        };
-        now - self.seen >= silence + self.unheard
-    }
-
     fn is_in_grace(&self, now: Instant) -> bool {
         self.grace_ends.is_some_and(|ends| now < ends && ends != Instant::NEVER)
     }
@@ -448,7 +393,6 @@ impl Player {
             }
             // It is offered the origin's own port, where it cannot go.
             EdgeDecision::Granted(_) => {
-                edge.note_refusal(now);
                 self.ask(now, None, rendition, edge);
                 self.term = (now, now);
                 Err(edge.live_renditions(now).iter().min_by_key(|it| it.price).map(|it| it.id))
@@ -576,143 +520,5 @@ mod ticket_tests {
             (players.admit(at(ms), &request, &mut authorizer, &mut edge).err(), players.count())
         });
         assert_eq!(outcomes, [(None, 1), (Some(PlayerRefusal::Ticket(Denial::Expired)), 0)]);
-    }
-}
-
-#[cfg(test)]
-mod place_tests {
-    use super::*;
-    use crate::auth::CredentialVerifier;
-    use crate::edge::{ObjectMaker, Price};
-    use crate::fixtures::*;
-    use crate::params::EdgeParams;
-
-    /// An origin whose edge has room for a few players.
-    struct Rig {
-        edge: EdgeServer,
-        authorizer: TrackerAuthorizer,
-        objects: ObjectMaker,
-        players: Players,
-        now: Instant,
-        seq: u32,
-    }
-
-    impl Rig {
-        fn at_age(seconds: u32) -> Self {
-            let verifier = CredentialVerifier { stream: key().stream(), wall_clock: (0, at(0)) };
-            let mut rig = Self {
-                edge: EdgeServer::new(&EdgeParams::DEFAULT, &key(), MAX_DELAY, at(0)),
-                authorizer: TrackerAuthorizer::new(verifier, false, at(0)),
-                objects: ObjectMaker::new(&key(), MAX_DELAY),
-                players: Players::default(),
-                now: at(0),
-                seq: 0,
-            };
-            rig.edge.budget = Some(BITRATE.scaled(10.0));
-            rig.run(seconds);
-            rig
-        }
-
-        /// Session 1 is among those that have filled it, and is at host 1.
-        fn full() -> Self {
-            let mut rig = Self::at_age(40);
-            assert!(rig.plays(1, 1));
-            rig.run_in_a_rush(3);
-            assert!(rig.plays(1, 1) && !rig.plays(99, 99));
-            rig
-        }
-
-        fn run(&mut self, seconds: u32) {
-            for _ in 0..seconds {
-                let price = Price { rate: BITRATE, excess: 0.0, least: BITRATE };
-                for seq in self.seq..self.seq + 10 {
-                    self.edge.push(self.objects.push(&generation(EPOCH, seq, 100), price));
-                }
-                (self.now, self.seq) = (self.now + SWEEP, self.seq + 10);
-                self.edge.tick(self.now, Rate::ZERO, Rate::ZERO);
-                self.players.tick(self.now, &mut self.edge);
-            }
-        }
-
-        fn run_in_a_rush(&mut self, seconds: u32) {
-            for _ in 0..seconds {
-                self.run(1);
-                (10..30).for_each(|it| _ = self.plays(it, it.into()));
-            }
-        }
-
-        fn asks(&mut self, host: u8, session: u64, stage: PlayerStage) -> bool {
-            let request = PlayerRequest {
-                address: [12, 0, host, 1].into(),
-                session,
-                stage,
-                server: Server::Edge,
-                is_tallied: true,
-                rendition: (stage != PlayerStage::Joining).then_some(0),
-                ticket: None,
-            };
-            self.players.admit(self.now, &request, &mut self.authorizer, &mut self.edge).is_ok()
-        }
-
-        fn plays(&mut self, host: u8, session: u64) -> bool {
-            self.asks(host, session, PlayerStage::Admitted(0))
-        }
-    }
-
-    #[test]
-    fn no_more_get_into_a_new_run_by_joining_together_than_one_by_one() {
-        let (mut singly, mut together) = (Rig::at_age(8), Rig::at_age(8));
-        let room =
-            (0..40).filter(|&it| singly.asks(1, it, PlayerStage::Joining) && singly.plays(1, it));
-        let joined =
-            Vec::from_iter((0..40).filter(|&it| together.asks(1, it, PlayerStage::Joining)));
-        let playing = joined.iter().filter(|&&it| together.plays(1, it)).count();
-        assert_eq!((playing, joined.len()), (room.count(), playing + 16));
-    }
-
-    #[test]
-    fn a_place_is_kept_for_25_s_after_the_caches_last_answer_has_run_out() {
-        for (seconds, is_kept) in [(34, true), (60, false)] {
-            let mut rig = Rig::full();
-            rig.run_in_a_rush(seconds);
-            assert_eq!(rig.players.all.keys().any(|it| it.1 == 1), is_kept);
-            assert_eq!(rig.plays(1, 1), is_kept);
-        }
-    }
-
-    #[test]
-    fn a_player_that_only_the_origins_own_port_has_room_for_counts_as_refused() {
-        let mut rig = Rig::at_age(40);
-        rig.edge.set_share(rig.now, Some(Default::default()));
-        rig.edge.tick(rig.now, BITRATE.scaled(100.0), BITRATE.scaled(100.0));
-        assert!(!rig.asks(1, 1, PlayerStage::Joining));
-        assert!(rig.edge.lease_use(rig.now).is_refusing);
-    }
-
-    #[test]
-    fn the_origins_own_pause_is_not_a_players_silence() {
-        let mut rig = Rig::full();
-        rig.now += TimeDelta::secs(60);
-        rig.run_in_a_rush(20);
-        assert!(rig.plays(1, 1));
-    }
-
-    #[test]
-    fn a_lease_follows_its_session_to_a_new_address_but_is_not_shared() {
-        let mut rig = Rig::full();
-        assert_eq!([2, 1, 3, 2].map(|host| rig.plays(host, 1)), [true, false, false, true]);
-    }
-
-    #[test]
-    #[should_panic = "known issue"]
-    fn a_lease_follows_its_session_to_a_new_address_beside_separate_trackers() {
-        let mut rig = Rig::full();
-        let all = BITRATE.scaled(10.0);
-        let share =
-            crate::edge::EdgeShare { for_anyone: all, for_places: all, ..Default::default() };
-        rig.edge.set_share(rig.now, Some(share));
-        assert!(rig.plays(2, 1));
-        rig.run_in_a_rush(5);
-        assert!(rig.plays(2, 1), "known issue: it needs a second place");
     }
 }
