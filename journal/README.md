@@ -1089,6 +1089,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3600. A match of 0.5 could not be restored](3600-a-match-of-0.5-could-not-be-restored.md)
 - [3601. A second folder from 0.5](3601-a-second-folder-from-0.5.md)
 - [3602. The file's server won over the command line's](3602-the-files-server-won.md)
+- [3603. A renewed ticket reused a nonce](3603-a-renewed-ticket-reused-a-nonce.md)
+- [3604. A replay taken for a wrong clock](3604-a-replay-taken-for-a-wrong-clock.md)
+- [3605. A backup with no rewind](3605-a-backup-with-no-rewind.md)
+- [3606. A bad new ticket in a replay](3606-a-bad-new-ticket-in-a-replay.md)
 - [3620. Only the encoder on air was recorded](3620-off-air-video.md)
 - [3621. A backup with other lip sync cost 8 s](3621-other-lip-sync.md)
 - [3640. An HLS input is saved like any other](3640-an-hls-input-is-saved.md)
@@ -1106,6 +1110,14 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3682. A new ticket ended the fallback](3682-a-new-ticket-ended-the-fallback.md)
 - [3700. The upgrade from 0.5, and the way back](3700-the-upgrade-from-0.5.md)
 - [3701. HLS players are told that an empty edge is full](3701-an-empty-edge-is-full.md)
+- [3720. A ticket gained addresses at the standby during a break](3720-a-ticket-at-the-standby.md)
+- [3721. HLS was down after the origin died in a break](3721-hls-after-a-death-in-a-break.md)
+- [3722. A rolling restart of the trackers gave a ticket five more addresses](3722-a-rolling-restart-of-trackers.md)
+- [3730. Following the manual froze HLS in an upgrade from 0.5](3730-the-manual-froze-hls-in-an-upgrade.md)
+- [3731. `check` passed a frozen playlist](3731-check-passed-a-frozen-playlist.md)
+- [3732. The last playlist took back segments](3732-the-last-playlist-took-back-segments.md)
+- [3733. An old cache takes the playlist back](3733-an-old-cache-takes-the-playlist-back.md)
+- [3734. The HLS window lacks what the standby broadcast](3734-the-hls-window-lacks-a-run.md)
 - [3740. HLS players at one address overbook a new run](3740-one-address-overbooks-a-new-run.md)
 - [3741. A paused origin gives HLS players' places away](3741-a-paused-origin-loses-hls-places.md)
 - [3742. Behind nginx, a short silence loses an HLS player's place](3742-a-short-silence-loses-an-hls-place.md)
@@ -1114,5 +1126,17 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3750. A takeover stops a dropped seller's HLS players](3750-a-dropped-sellers-hls-players.md)
 - [3751. A dropped seller's viewers lasted an hour at a tracker](3751-a-dropped-seller-and-a-trackers-pass.md)
 - [3752. A dropped seller's viewer cannot go back to live](3752-a-dropped-seller-and-a-new-session.md)
+- [3760. A replay outlasts its ticket](3760-a-replay-outlasts-its-ticket.md)
+- [3770. Two encoders were off air at once, and export gave neither](3770-two-encoders-off-air.md)
+- [3771. A second export of two live folders failed](3771-a-second-export-of-off-air-video.md)
+- [3772. A backup had the only copy of a break, and was not saved](3772-a-backup-that-is-behind.md)
+- [3780. A kill amid a backlog of HLS lost segments that had been sent](3780-a-kill-amid-a-backlog.md)
+- [3781. A filling disk deleted the only copy of some HLS segments](3781-a-trimmed-log-had-the-only-copy.md)
+- [3782. A stale HLS playlist made the export repeat all since](3782-a-stale-playlist-was-saved-again.md)
+- [3783. A failed first fetch after a restart splits an HLS input](3783-a-failed-first-fetch.md)
+- [3784. Some refused HLS segments are not tried again](3784-refused-segments-are-not-tried-again.md)
+- [3785. Some holes in an HLS input are missed, and some are made up](3785-holes-in-hls-are-misjudged.md)
+- [3786. The last picture of an HLS input was dropped if it filled its packet](3786-the-last-picture-of-a-segment.md)
+- [3787. A change of an HLS ladder repeats a segment in the export](3787-a-change-of-ladder-repeats-a-segment.md)
 
 <!-- End of the list. -->

@@ -46,7 +46,8 @@ impl Folder {
 
     pub fn path(&self) -> &Path {
         let named = &self.by_name;
-        if self.is_split() && !self.by_id.join("log").exists() {
+        let has_log = || fs::read_dir(self.by_id.join("log")).is_ok_and(|it| it.count() > 0);
+        if self.is_split() && !has_log() {
             return named;
         }
         // One that cannot be looked into may be ours, and must not pass for absent.

@@ -46,7 +46,7 @@ fn a_second_folder_made_by_release_0_5_neither_hides_a_recording_nor_shields_it(
     drop(server);
     let id = text(&before["id"]);
     let second = rig.path("a/streams").join(id.trim_end_matches(".1"));
-    fs::create_dir(&second).unwrap();
+    fs::create_dir_all(second.join("log")).unwrap();
     for file in ["key", "link"] {
         fs::copy(rig.path("a/streams/derby").join(file), second.join(file)).unwrap();
     }
