@@ -174,6 +174,10 @@ impl Stream {
                 self.replay_bill.add(step, &self.ledger, (&folder, prices));
             }
         }
+        // Its site stays for as long as its thread takes to tell live viewers of the end.
+        if let Some(rewind) = self.rewind().filter(|_| self.record.stage >= Stage::Removed) {
+            rewind.take_down();
+        }
         // A replay has no thread to be told of changes.
         if let Some(rewind) = self.rewind().filter(|_| self.shown.is_none()) {
             rewind.require_tickets(self.record.settings.tickets);

@@ -191,6 +191,22 @@ fn an_app_is_told_that_a_match_has_not_begun_and_that_it_is_over_however_late_it
 }
 
 #[test]
+fn a_removed_match_offers_no_old_video_while_its_origin_winds_up() {
+    let rig = Rig::new();
+    let server = Served::start(&rig, "data", "--rewind 1h");
+    let cup = server.put("cup", &json!({}));
+    let footage = Footage::shoot(&rig, 1);
+    let _encoder = go_live(&server.process, || footage.publisher(text(&cup["publish"]["main"])));
+    let link: swarmcast_proto::StreamUrl = text(&cup["link"]).parse().unwrap();
+    let url = format!("http://{}/{}/rewind/lease?rendition=0", link.origin, link.name.unwrap());
+    let status = || probe::get(&url).unwrap().status;
+    wait_until("it gives a lease", || status() == 200);
+    server.ok("POST", "/api/streams/cup/end", "");
+    server.ok("DELETE", "/api/streams/cup", "");
+    assert_eq!(status(), 404);
+}
+
+#[test]
 fn a_put_can_be_repeated_and_bad_input_changes_nothing() {
     let rig = Rig::new();
     let server = Served::start(&rig, "data", "");

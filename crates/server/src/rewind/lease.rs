@@ -46,6 +46,7 @@ impl Request {
 impl Rewind {
     /// The lease that `caller` asks for in `query`.
     pub(crate) fn lease(&self, query: &str, caller: IpAddr) -> Result<Value, Refusal> {
+        self.check_offered()?;
         let (asked, proof) = query.split_once("&proof=").unwrap_or((query, ""));
         let request = Request::parse(asked).ok_or(Refusal::Malformed)?;
         if self.leaves_it_to_partner() {

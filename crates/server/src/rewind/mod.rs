@@ -91,6 +91,7 @@ struct Shared {
     is_standby: bool,
     is_active: AtomicBool,
     is_partner_active: AtomicBool,
+    is_taken_down: AtomicBool,
     tickets: Mutex<TicketPolicy>,
     ticket_uses: Mutex<TicketCounter>,
     /// When each object was last leased on the edge.
@@ -125,6 +126,7 @@ impl Rewind {
             is_standby,
             is_active,
             is_partner_active,
+            is_taken_down: false.into(),
             ticket_uses,
             cached,
             edge_bytes,
@@ -170,6 +172,16 @@ impl Rewind {
     /// Says whether the stream is paid for.
     pub fn require_tickets(&self, is_required: bool) {
         self.tickets().required = is_required;
+    }
+
+    /// Gives viewers nothing more. The other origin may still finish its copy.
+    pub fn take_down(&self) {
+        self.0.is_taken_down.store(true, Relaxed);
+    }
+
+    /// Refuses a viewer's request if it has been [taken down](Self::take_down).
+    pub(crate) fn check_offered(&self) -> Result<(), Refusal> {
+        if self.0.is_taken_down.load(Relaxed) { Err(Refusal::NotHere) } else { Ok(()) }
     }
 
     /// The other origin's `HOST:PORT` and path, and what calls to it are charged to.
@@ -261,6 +273,7 @@ impl Rewind {
 
     /// The object at `path`. It waits for the disk.
     pub(crate) fn object(&self, path: &str) -> Result<Paced, Refusal> {
+        self.check_offered()?;
         let Shared { namer, archive, budget, .. } = &*self.0;
         let OldObject { first, count } =
             namer.object_at(path, clock::calendar_s()).ok_or(Refusal::NotHere)?;

@@ -99,6 +99,7 @@ impl Rewind {
         (first, count): (GenerationId, u32),
         share: f64,
     ) -> Result<TimeDelta, Refusal> {
+        self.check_offered()?;
         let entries = self.0.archive.index().entries(first, count).ok_or(Refusal::NotHere)?;
         let bytes = (share * entries.iter().map(|it| f64::from(it.len)).sum::<f64>()) as u64;
         self.0.budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)

@@ -412,8 +412,8 @@ impl Hls {
     async fn update_replay(&self, file: File, caller: Caller) -> Result<bool, Refusal> {
         let is_wanted =
             matches!(file, File::Master { .. } | File::Playlist { is_replay: true, .. });
-        let Some(rewind) =
-            self.0.state.rewind.get().filter(|it| is_wanted && it.archive().is_over())
+        let has_replay = |it: &&Rewind| it.archive().is_over() && it.check_offered().is_ok();
+        let Some(rewind) = self.0.state.rewind.get().filter(|it| is_wanted && has_replay(it))
         else {
             return Ok(false);
         };
