@@ -78,6 +78,10 @@ describe("the element", { concurrency: true }, () => {
     await set(page, "ticket", ticket());
     await playOn(page, "replay");
     assert(await ask(page, (it) => it.isTheFirst));
+
+    await set(page, "ticket", ticket().slice(0, -10));
+    const { state } = await until(page, ({ state }) => /^(ticket-|bad-link)/.test(state));
+    assert.notEqual(state, "ticket-missing");
   });
 
   test("the fallback takes a new ticket in the folder that holds its place", async (t) => {

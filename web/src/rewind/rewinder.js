@@ -251,6 +251,13 @@ export class Rewinder {
     else this.seek(date);
   }
 
+  /** @param {string} link */
+  canRead(link) {
+    const replayer = Replayer.of(link);
+    replayer?.free();
+    return Boolean(replayer);
+  }
+
   /** No server has the stream any more. */
   onRemoved() {
     this.#isRemoved = true;
