@@ -30,3 +30,5 @@ So each lower one was seeded with 34 lanes, of which often under 32 were booked,
 
 `scripts/paired.py` compared 3300 to 3305 together, and two other changes to the core, with the code before them. It ran the 22 sets that they were likeliest to touch, on four seeds from 381445206, and found none worse.
 It was unsure of two. `leases_skip_in_a_busy_scene` lost 0.045 of quality for 0.054 more on time. `rate_doubles_in_a_full_swarm` played 0.016 less, and on 14 more seeds 0.001 more.
+
+A second reading found more of their cost, each on one seed. `short` serves 0.963, from 0.977, and its slowest hundredth joins in 58 s, with 74 viewers shed. `league-faults` serves 0.9185 on seed 3, from 0.9420.
