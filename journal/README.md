@@ -1138,5 +1138,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3785. Some holes in an HLS input are missed, and some are made up](3785-holes-in-hls-are-misjudged.md)
 - [3786. The last picture of an HLS input was dropped if it filled its packet](3786-the-last-picture-of-a-segment.md)
 - [3787. A change of an HLS ladder repeats a segment in the export](3787-a-change-of-ladder-repeats-a-segment.md)
+- [3800. A removed match's replay played on](3800-a-removed-replay-played-on.md)
 
 <!-- End of the list. -->
