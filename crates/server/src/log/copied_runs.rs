@@ -7,6 +7,7 @@ use std::path::Path;
 use swarmcast_proto::{Epoch, Generation, Manifest, StreamKey, TimeDelta};
 
 use super::archive::copies_in;
+use super::disk::Disk;
 use super::walk::{Step, walk};
 use super::{Finding, Flaw, LogError};
 
@@ -23,7 +24,7 @@ impl CopiedRun {
     /// All that the folder `data` has, and the damage among them.
     pub fn all_in(data: &Path) -> Result<(Vec<Self>, Vec<Finding>), LogError> {
         let (folder, mut runs, mut damage) = (copies_in(data), BTreeMap::new(), Vec::new());
-        if !folder.path().exists() {
+        if !folder.path().exists() && folder.ends().is_none() {
             return Ok(Default::default());
         }
         walk_copies(data, 0..u64::MAX, |step| -> Result<(), LogError> {

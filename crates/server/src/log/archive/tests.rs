@@ -193,4 +193,6 @@ fn copies_that_have_lost_their_end_or_all_their_files_are_found_to_be_damaged() 
     assert!(is_damaged());
     fs::remove_file(&path).unwrap();
     assert!(is_damaged());
+    fs::remove_dir(path.parent().unwrap()).unwrap();
+    assert!(is_damaged());
 }
