@@ -113,8 +113,14 @@ mod tests {
     #[test]
     #[should_panic = "known issue"]
     fn a_logged_run_adds_only_what_the_other_origin_did_not_save() {
-        let joined = joined(5..20, 1_004);
-        assert!((0..30).all(|it| joined.contains(&it)) && joined.len() <= 40);
-        assert_eq!(joined, Vec::from_iter(0..30), "known issue: the run is kept whole");
+        let joins = [(0..30, 0), (5..20, 2), (5..20, 4), (9..16, -2)].map(|(logged, late_s)| {
+            let joined = joined(logged.clone(), 1_000 + late_s);
+            assert!((0..30).all(|it| joined.contains(&it)), "{logged:?}: {joined:?}");
+            // The other origin saved 25 groups.
+            assert!(joined.len() <= 25 + logged.len(), "{logged:?}: {joined:?}");
+            joined
+        });
+        let is_once = |it: &Vec<u32>| it.iter().copied().eq(0..30);
+        assert!(joins.iter().all(is_once), "known issue: the run is kept whole: {joins:?}");
     }
 }
