@@ -2,7 +2,9 @@
 //! See journal 3660.
 //!
 //! Replays and adverts come again, so one place that fits is only a guess. It is believed if most of
-//! what it implies fits too.
+//! what it implies fits too, right to both ends. See journal 3604.
+
+use std::ops::Range;
 
 use swarmcast_proto::{Instant, TimeDelta, lag_by_sizes};
 
@@ -17,6 +19,12 @@ const GUESSES: usize = 8;
 const CHECKS: usize = 32;
 /// Two probes' lags that are this close are the same.
 const SAME_LAG: TimeDelta = TimeDelta::secs(2);
+/// So many pictures must fit by themselves at each end of what both have...
+const END: usize = 50;
+/// ...within this many of where their probe fits, since encoders reorder frames...
+const REORDERED: usize = 4;
+/// ...unless the pictures that fit are too many for a replay.
+const LONGEST_REPLAY: TimeDelta = TimeDelta::secs(180);
 
 type Picture = (Instant, Option<usize>);
 
@@ -31,11 +39,54 @@ pub fn far_lag(first: &[Group], second: &[Group]) -> Option<TimeDelta> {
     lags.dedup_by(|later, earlier| is_within(*later - *earlier, SAME_LAG));
     let mut believed = lags.into_iter().filter(|&lag| {
         let common = in_common(&first, &second, lag);
-        let found = probes(common, CHECKS).filter_map(|it| search_near(it, &second, lag));
-        let fitting = found.filter(|&it| is_within(it - lag, SAME_LAG)).count();
-        2 * fitting > probes(common, CHECKS).count()
+        2 * fitting(common, &second, lag).len() > probes(common, CHECKS).count()
     });
-    believed.next().filter(|_| believed.next().is_none())
+    let lag = believed.next().filter(|_| believed.next().is_none())?;
+    let common = in_common(&first, &second, lag);
+    let fitting = fitting(common, &second, lag);
+    let is_long = fitting[fitting.len() - 1][PROBE - 1].0 - fitting[0][0].0 > LONGEST_REPLAY;
+    (is_long || ends_fit(common, &second, lag)).then_some(lag)
+}
+
+fn fitting<'a>(common: &'a [Picture], theirs: &[Picture], lag: TimeDelta) -> Vec<&'a [Picture]> {
+    Vec::from_iter(probes(common, CHECKS).filter(|it| fits(it, theirs, lag)))
+}
+
+fn fits(probe: &[Picture], theirs: &[Picture], lag: TimeDelta) -> bool {
+    search_near(probe, theirs, lag).is_some_and(|it| is_within(it - lag, SAME_LAG))
+}
+
+/// What leads into a replay, or follows it, is not what did so the first time. A probe cannot show
+/// that, since it fits even if half of it is something else.
+fn ends_fit(common: &[Picture], theirs: &[Picture], lag: TimeDelta) -> bool {
+    let ends = [(&common[..PROBE], 0), (&common[common.len() - PROBE..], PROBE - END)];
+    ends.into_iter().all(|(probe, skipped)| {
+        let expected = theirs.partition_point(|it| it.0 < probe[0].0 + lag) as isize;
+        let best_place = |part: Range<usize>| {
+            let places = expected - PROBE as isize..expected + PROBE as isize;
+            let scores = places.map(|place| {
+                let beside = |nth| theirs.get(usize::try_from(place + nth as isize).ok()?)?.1;
+                let pairs = part.clone().filter_map(|nth| probe[nth].1.zip(beside(nth)));
+                Some((place, likeness(pairs)?))
+            });
+            scores.flatten().max_by(|one, other| one.1.total_cmp(&other.1)).map(|it| it.0)
+        };
+        let places = best_place(0..PROBE).zip(best_place(skipped..skipped + END));
+        fits(probe, theirs, lag)
+            && places.is_some_and(|(whole, end)| whole.abs_diff(end) <= REORDERED)
+    })
+}
+
+/// The correlation of these sizes' logarithms, weighted by how many they are. `None` if they do not vary.
+fn likeness(pairs: impl Iterator<Item = (usize, usize)>) -> Option<f64> {
+    let pairs = Vec::from_iter(pairs.map(|it| [it.0, it.1].map(|it| (it as f64).ln_1p())));
+    let count = pairs.len() as f64;
+    let means = [0, 1].map(|side| pairs.iter().map(|it| it[side]).sum::<f64>() / count);
+    let product = |one: usize, other: usize| -> f64 {
+        pairs.iter().map(|it| (it[one] - means[one]) * (it[other] - means[other])).sum()
+    };
+    let spread = (product(0, 0) * product(1, 1)).sqrt();
+    (spread > f64::EPSILON).then(|| product(0, 1) / spread * count.sqrt())
 }
 
 /// The same if it is within that reach, by any place in what both have.

@@ -345,6 +345,30 @@ mod tests {
     }
 
     #[test]
+    fn a_replay_of_the_last_that_a_folder_has_is_not_taken_for_a_wrong_clock() {
+        // The replay lasts 40 s. The second folder begins before it, or the first ends after what it shows.
+        for (start, back) in [(52, 33), (51, 33), (53, 34), (53, 35)] {
+            let mut lists = [take(0, 0..40, 0, |it| it), take(1, start..90, 0, |it| it + 100)];
+            for group in lists.iter_mut().flatten() {
+                let shown = group.id.nth - if (53..73).contains(&group.id.nth) { back } else { 0 };
+                fill_sizes(group, shown);
+            }
+            assert_eq!(far_lag(&lists[0], &lists[1]), None, "{start} {back}");
+            assert_eq!(far_lag(&lists[1], &lists[0]), None, "{start} {back}");
+        }
+    }
+
+    #[test]
+    fn a_slate_before_a_long_match_does_not_hide_a_wrong_clock() {
+        let mut lists = [take(0, 0..150, 0, |it| it), take(1, 0..170, 60_000, |it| it + 200)];
+        lists.iter_mut().flatten().for_each(|it| fill_sizes(it, it.id.nth));
+        for group in lists.iter_mut().flatten().filter(|it| it.id.nth < 20) {
+            group.sizes.iter_mut().for_each(|it| it.1 = Some(100));
+        }
+        assert_eq!(far_lag(&lists[0], &lists[1]), Some(TimeDelta::secs(60)));
+    }
+
+    #[test]
     fn a_long_replay_does_not_line_up_folders_that_have_no_time_in_common() {
         let mut folders = [take(0, 0..15, 0, |it| it), take(1, 15..30, 0, |it| it + 100)];
         for group in folders.iter_mut().flatten() {

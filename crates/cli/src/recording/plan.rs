@@ -52,9 +52,17 @@ impl Plan {
             && let Some(lag) = far_lag(&lists[0], &lists[1])
         {
             move_back(&mut lists[1], lag);
-            joined = Self::joined(folders, choice, &mut lists)?;
+            let moved = Self::joined(folders, choice, &mut lists)?;
+            // A wrong clock would explain what was unmatched, and a replay would not.
+            if moved.unmatched_frames() < joined.unmatched_frames() {
+                joined = moved;
+            }
         }
         Ok(Self { groups: joined.groups, unmatched: joined.unmatched, ..plan })
+    }
+
+    fn unmatched_frames(&self) -> u32 {
+        self.unmatched.iter().map(|it| it.frames).sum()
     }
 
     fn joined(folders: &[Folder], choice: Choice, lists: &mut [Vec<Group>]) -> Result<Self> {
