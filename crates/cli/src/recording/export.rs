@@ -69,6 +69,12 @@ pub fn export(args: &ExportArgs) -> Result<()> {
 fn write_recording(args: &ExportArgs) -> Result<()> {
     ensure!(args.data.len() <= 2, "only two folders can be joined; name no more");
     let input = args.input.unwrap_or(0);
+    ensure!(
+        args.raw || input < Session::OFF_AIR,
+        "--input {input} needs --raw; a whole export of --input {} to a FILE gives each encoder that \
+         was not on air a file of its own",
+        input & !Session::OFF_AIR
+    );
     let links = args.data.iter().map(|it| link_file::read(it)).collect::<Result<Vec<_>>>()?;
     ensure!(
         links.iter().all(|it| it.stream == links[0].stream),
