@@ -1,7 +1,7 @@
 //! How a segment of an HLS input is written in the saved input. `docs/spec/data-folder.md` gives
 //! the format, and journal 3640 the reasons.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ const KINDS: [LabelKind; 4] =
 
 /// What is listed again after this long is being played again.
 const MAX_STALENESS: Duration = Duration::from_secs(300);
+/// Two listings date one segment, and any of its parts, within this of each other.
+const SAME_LISTING: Duration = Duration::from_secs(60);
 
 /// What a [`Label`] comes with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,6 +45,8 @@ pub struct Label {
     pub follows_break: bool,
     /// It is a whole segment, or is known to be the last part of one.
     pub ends_segment: bool,
+    /// Which part of its segment it is, from 1 up to [`Self::MAX_PART`]. Zero for a whole segment.
+    pub part: u8,
     /// Its segment's media sequence number.
     pub sequence: u64,
     /// About when it was first listed, since 1970.
@@ -60,10 +64,13 @@ impl Label {
     pub const HEADERS: &[u8] = b"\0\0\0\x08hlsh";
     /// How many of a track's entries are remembered, to know those of a stale playlist by.
     pub const REMEMBERED: usize = 2048;
+    /// Any later part has this number too.
+    pub const MAX_PART: u8 = 63;
 
     /// The box that has this label, an initialisation section, and the entry's own `bytes`.
     pub fn write(&self, init: &[u8], bytes: &[u8]) -> Vec<u8> {
-        let flags = u8::from(self.follows_break) | u8::from(self.ends_segment) << 1;
+        let flags =
+            u8::from(self.follows_break) | u8::from(self.ends_segment) << 1 | self.part << 2;
         let small = [self.kind as u8, self.track, self.tracks, flags];
         let large = [self.sequence, self.date.as_micros() as u64, self.name, self.map, self.digest];
         let (large, init_len) = (large.map(u64::to_be_bytes), (init.len() as u32).to_be_bytes());
@@ -92,6 +99,14 @@ impl Label {
         self.is_same_segment(other) && self.digest == other.digest
     }
 
+    /// Whether it is the `other` entry, perhaps of another rendition, or the segment of which that is a part.
+    pub(super) fn stands_for(&self, other: &Self) -> bool {
+        let is_same_part = self.part == other.part && self.part < Self::MAX_PART;
+        let is_near = self.date.abs_diff(other.date) < SAME_LISTING;
+        self.sequence == other.sequence
+            && (self.name == other.name || (is_near && (self.part == 0 || is_same_part)))
+    }
+
     pub(super) fn is_same_segment(&self, other: &Self) -> bool {
         self.sequence == other.sequence && self.date.abs_diff(other.date) < MAX_STALENESS
     }
@@ -104,6 +119,7 @@ impl Label {
             tracks,
             follows_break: flags & 1 != 0,
             ends_segment: flags & 2 != 0,
+            part: flags >> 2,
             sequence: take_uint(body, 8)?,
             date: Duration::from_micros(take_uint(body, 8).filter(|&it| it < 1 << 57)?),
             name: take_uint(body, 8)?,
@@ -115,25 +131,50 @@ impl Label {
 
 /// The entries of one rendition that were noted as missing, and have not come since.
 #[derive(Default)]
-pub struct MissingEntries(BTreeSet<(u8, u64, u64)>);
+pub struct MissingEntries {
+    missing: BySegment,
+    /// Those whose turn has not come. A later run notes them as missing, and fetches them again.
+    early: BySegment,
+}
+
+/// By track and sequence number. No list is empty.
+type BySegment = BTreeMap<(u8, u64), Vec<Label>>;
 
 impl MissingEntries {
     /// Takes the next label.
-    pub fn push(&mut self, &Label { kind, track, sequence, name, .. }: &Label) {
-        match kind {
-            LabelKind::Missing => _ = self.0.insert((track, sequence, name)),
-            LabelKind::Fetched | LabelKind::Early => _ = self.0.remove(&(track, sequence, name)),
-            LabelKind::Overlapping => self.0.retain(|it| (it.0, it.1) != (track, sequence)),
+    pub fn push(&mut self, label: &Label) {
+        let key = (label.track, label.sequence);
+        let clear = |labels: &mut BySegment| {
+            let mut rest = labels.remove(&key).unwrap_or_default();
+            rest.retain(|it| label.kind != LabelKind::Overlapping && !label.stands_for(it));
+            labels.extend((!rest.is_empty()).then_some((key, rest)));
+        };
+        let is_in = |labels: &BySegment| {
+            labels.get(&key).is_some_and(|all| all.iter().any(|it| it.stands_for(label)))
+        };
+        match label.kind {
+            LabelKind::Missing if is_in(&self.early) || is_in(&self.missing) => {}
+            LabelKind::Missing => self.missing.entry(key).or_default().push(*label),
+            LabelKind::Early => {
+                clear(&mut self.missing);
+                self.early.entry(key).or_default().push(*label);
+            }
+            LabelKind::Fetched | LabelKind::Overlapping => {
+                clear(&mut self.missing);
+                clear(&mut self.early);
+            }
         }
     }
 
+    /// The `sequences` run backwards where a packager has started again.
     pub(super) fn has_any(&self, track: u8, sequences: RangeInclusive<u64>) -> bool {
-        let next = self.0.range((track, *sequences.start(), 0)..).next();
-        next.is_some_and(|it| it.0 == track && sequences.contains(&it.1))
+        let (from, to) = sequences.into_inner();
+        let has = |from, to| self.missing.range((track, from)..=(track, to)).next().is_some();
+        if from <= to { has(from, to) } else { has(from, u64::MAX) || has(0, to) }
     }
 
-    /// The least that there are: all that left a playlist unseen count as one.
+    /// The least number of segments that are not whole: all that left a playlist unseen count as one.
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.missing.len()
     }
 }

@@ -11,6 +11,8 @@ mod recording;
 #[cfg(any(test, feature = "samples"))]
 pub mod samples;
 mod saved;
+#[cfg(test)]
+mod saved_tests;
 mod segment;
 #[cfg(test)]
 mod tests;

@@ -34,8 +34,17 @@ struct Track {
     /// The last that were given out, oldest first.
     recent: VecDeque<Given>,
     last_bytes: Vec<u8>,
-    /// Those whose turn has not come, each with its initialisation section and its bytes.
-    early: VecDeque<(Label, Vec<u8>, Vec<u8>)>,
+    /// In the playlist's order.
+    early: Vec<Early>,
+}
+
+/// An entry whose turn has not come.
+struct Early {
+    label: Label,
+    init: Vec<u8>,
+    bytes: Vec<u8>,
+    /// Its session has ended. The next saves it again only if the playlist still has it.
+    is_left: bool,
 }
 
 /// An entry, with the length and the hash of as much of it as was given out.
@@ -52,6 +61,34 @@ impl Track {
 
     fn has_given(&self, label: &Label) -> bool {
         self.recent.iter().any(|it| it.label.is_same_media(label))
+    }
+
+    fn hold(&mut self, label: Label, init: &[u8], bytes: &[u8]) {
+        self.forget_left(&label);
+        let is_later = |it: &&Early| {
+            (it.label.sequence, it.label.part) > (label.sequence, label.part)
+                && it.label.date > label.date
+        };
+        let place = self.early.len() - self.early.iter().rev().take_while(is_later).count();
+        let early = Early { label, init: init.into(), bytes: bytes.into(), is_left: false };
+        self.early.insert(place, early);
+    }
+
+    /// A later run may have the whole of a segment, of which the last had parts.
+    fn forget_left(&mut self, again: &Label) {
+        self.early.retain(|it| !(it.is_left && again.stands_for(&it.label)));
+    }
+
+    /// Takes the early entries that belong before `next`, whose turn has come.
+    fn take_passed(&mut self, next: &Label) -> Vec<Early> {
+        // Counted from the last one given, so that numbers which have started again come after the others.
+        let from = self.last().map_or(0, |it| it.sequence);
+        let place = |it: &Label| (it.sequence.wrapping_sub(from), it.part);
+        let is_passed = |it: &mut Early| {
+            (place(&it.label) < place(next) && (it.is_left || it.label.date < next.date))
+                || it.label.date + MAX_PAUSE < next.date
+        };
+        self.early.extract_if(.., is_passed).collect()
     }
 
     /// What is left of a `segment` after those of its first parts that have been given out.
@@ -75,12 +112,23 @@ impl SavedObjects {
     /// Whether the session that begins with the label `first` goes on where ours stopped.
     pub fn resume(&mut self, first: &Label) -> bool {
         self.end_session();
+        let is_near =
+            |it: &Label| it.tracks == first.tracks && first.date.abs_diff(it.date) < MAX_PAUSE;
+        // A run that takes up a backlog begins by noting what that lacks.
+        let mut left = self.tracks.values().flat_map(|it| &it.early);
+        if first.kind == LabelKind::Missing && left.any(|it| is_near(&it.label)) {
+            return true;
+        }
         let Some(track) = self.tracks.get(&first.track) else { return false };
-        track.last().is_some_and(|last| {
+        let early = track.early.iter().map(|it| &it.label);
+        let is_known = |it: &Label| match first.kind {
+            LabelKind::Missing => it.is_same_segment(first) && it.name == first.name,
+            _ => it.is_same_media(first),
+        };
+        let was_given = track.recent.iter().any(|it| is_known(&it.label));
+        track.last().into_iter().chain(early).any(|last| {
             let is_next = matches!(first.sequence.checked_sub(last.sequence), Some(0 | 1));
-            (is_next || track.has_given(first))
-                && (first.tracks, first.map == 0) == (last.tracks, last.map == 0)
-                && first.date.abs_diff(last.date) < MAX_PAUSE
+            (is_next || was_given) && (first.map == 0) == (last.map == 0) && is_near(last)
         })
     }
 
@@ -101,6 +149,8 @@ impl SavedObjects {
     /// Returns those that were still waiting, and how many at least are missing.
     pub fn finish(&mut self) -> (Vec<WholeObject>, usize) {
         self.end_session();
+        let early = Vec::from_iter(self.tracks.values_mut().flat_map(|it| it.early.drain(..)));
+        early.into_iter().for_each(|it| self.give_early(it));
         (self.take_ready(0), self.missing.count())
     }
 
@@ -110,27 +160,37 @@ impl SavedObjects {
     }
 
     fn end_session(&mut self) {
-        let early = Vec::from_iter(self.tracks.values_mut().flat_map(|it| it.early.drain(..)));
-        for (label, init, bytes) in early {
-            self.read(Label { kind: LabelKind::Fetched, ..label }, &init, &bytes);
-        }
+        self.tracks.values_mut().flat_map(|it| &mut it.early).for_each(|it| it.is_left = true);
         if let Some(cut) = Label::of_box(&std::mem::take(&mut self.pending)) {
             self.missing.push(&Label { kind: LabelKind::Missing, ..cut });
         }
     }
 
-    fn read(&mut self, mut label: Label, init: &[u8], mut bytes: &[u8]) {
+    fn read(&mut self, label: Label, init: &[u8], bytes: &[u8]) {
         self.missing.push(&label);
         if label.kind == LabelKind::Early {
-            let track = self.tracks.entry(label.track).or_default();
-            return track.early.push_back((label, init.into(), bytes.into()));
+            return self.tracks.entry(label.track).or_default().hold(label, init, bytes);
         }
+        if let Some(track) = self.tracks.get_mut(&label.track).filter(|_| !bytes.is_empty()) {
+            track.early.retain(|it| !it.label.is_same_media(&label));
+            if !track.has_given(&label) && !track.rest_of(&label, bytes).is_empty() {
+                track.forget_left(&label);
+                track.take_passed(&label).into_iter().for_each(|it| self.give_early(it));
+            }
+        }
+        self.give(label, init, bytes);
+    }
+
+    fn give_early(&mut self, Early { label, init, bytes, .. }: Early) {
+        self.give(Label { kind: LabelKind::Fetched, ..label }, &init, &bytes);
+    }
+
+    fn give(&mut self, mut label: Label, init: &[u8], mut bytes: &[u8]) {
         self.share_init(&label, init);
         if bytes.is_empty() {
             return;
         }
         let track = self.tracks.entry(label.track).or_default();
-        track.early.retain(|it| !it.0.is_same_media(&label));
         let rest = track.rest_of(&label, bytes);
         if rest.is_empty() || track.has_given(&label) {
             return;

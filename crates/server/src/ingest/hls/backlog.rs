@@ -9,6 +9,10 @@ use super::playlist::Entry;
 
 /// Nothing older is fetched. An export can hold one track back for this long while the other catches up.
 pub const MAX_AGE: Duration = Duration::from_secs(180);
+/// Numbers that leap this much further than the time allows have been changed by their packager.
+const LEAST_RENUMBERING: f64 = 100.0;
+/// An entry may be seen this much later than its successor is due.
+const DATING_SLACK: Duration = Duration::from_secs(1);
 
 /// A playlist as far as the entry that its track has just tried to fetch.
 pub struct Listing {
@@ -35,6 +39,7 @@ impl Listing {
             let map = entry.map.as_ref();
             let label = Label {
                 follows_break: entry.follows_break,
+                part: entry.part.min(Label::MAX_PART.into()) as u8,
                 sequence: *sequence,
                 date: date.saturating_sub(age),
                 name: hash(name),
@@ -58,11 +63,28 @@ impl Listing {
         self.entries[self.entries.len() - 1].0
     }
 
-    pub fn before_newest(&self) -> Option<Label> {
-        self.entries.iter().nth_back(1).map(|it| it.0)
+    pub fn newest_entry(&self) -> &Entry {
+        &self.entries[self.entries.len() - 1].1
     }
 
+    /// Whether the newest entry is another rendition's copy of `last`, or of the one before it.
+    /// A packager that has started again since then lists nothing as old as `last`.
+    pub fn is_other_rendition_of(&self, last: &Label) -> bool {
+        let newest = self.newest();
+        let is_behind = match last.sequence.checked_sub(newest.sequence) {
+            Some(0) => last.part == 0 || (1..=last.part).contains(&newest.part),
+            behind => behind == Some(1),
+        };
+        let is_named = |it: &Label| it.name == last.name;
+        is_behind
+            && last.kind != LabelKind::Missing
+            && self.entries[0].0.date < last.date
+            && !self.entries.iter().any(|it| is_named(&it.0))
+    }
+
+    /// If `last` is missing, the backlog begins with it.
     pub fn backlog_after(&self, last: &Label) -> Backlog {
+        let is_owed = last.kind == LabelKind::Missing;
         let (newest, earlier) = (self.newest(), &self.entries[..self.entries.len() - 1]);
         let is_last = |it: &Label| (it.sequence, it.name) == (last.sequence, last.name);
         if is_last(&newest) {
@@ -79,21 +101,36 @@ impl Listing {
         let mut alike =
             self.entries.iter().enumerate().filter(|it| it.1.0.sequence == last.sequence);
         let whole = alike.next().map(|(nth, _)| nth).filter(|&nth| {
-            self.has_parts && found.is_none() && nth < earlier.len() && alike.next().is_none()
+            let is_whole = self.has_parts && nth < earlier.len() && alike.next().is_none();
+            is_whole && found.is_none() && (is_owed || !last.ends_segment)
         });
-        let next = found.map(|nth| nth + 1).or(whole).unwrap_or_else(first_unseen);
+        let next =
+            found.map(|nth| nth + usize::from(!is_owed)).or(whole).unwrap_or_else(first_unseen);
 
         let is_old = |(it, _): &&(Label, Entry)| newest.date - it.date > MAX_AGE;
         let old = earlier[next..].iter().take_while(is_old).count();
         let mut entries = earlier[next + old..].to_vec();
-        if whole.is_some() && old == 0 {
+        if whole.is_some() && old == 0 && !is_owed {
             entries[0].0.kind = LabelKind::Overlapping;
         }
         let first = self.entries[next + old].0;
-        let has_hole =
-            old > 0 || (found.is_none() && first.sequence > last.sequence.saturating_add(1));
+        let has_hole = old > 0 || (found.is_none() && self.lacks_any_between(last, next));
         let sequence = first.sequence.saturating_sub(1);
-        Backlog { gone: has_hole.then_some(Label { sequence, name: 0, ..first }), entries }
+        Backlog { gone: has_hole.then_some(Label { sequence, part: 0, name: 0, ..first }), entries }
+    }
+
+    /// Whether any came after `last`, which is no longer listed, and before the entry at `next`.
+    fn lacks_any_between(&self, last: &Label, next: usize) -> bool {
+        let (first, Entry { duration, .. }) = &self.entries[next];
+        let passed = first.date.saturating_sub(last.date);
+        let most = LEAST_RENUMBERING + 2.0 * passed.div_duration_f64(*duration);
+        match first.sequence.checked_sub(last.sequence) {
+            Some(0) => false,
+            Some(1) => last.part > 0 && !last.ends_segment,
+            Some(leap) if (leap as f64) < most => true,
+            // Only the dates can tell. A packager that starts again counts from 0 or 1.
+            _ => next == 0 && first.sequence > 1 && passed > 2 * *duration + DATING_SLACK,
+        }
     }
 }
 
@@ -136,6 +173,33 @@ mod tests {
         assert_eq!(after_nine(0..3, 15), (false, vec![0, 1]));
         assert_eq!(after_nine(0..8, 3).1, [0; 0]);
         assert_eq!(after_nine(500..600, 7).1, [598]);
+    }
+
+    #[test]
+    fn where_the_numbers_change_the_dates_tell_whether_any_have_gone() {
+        assert!(after_nine(3..6, 24).0);
+        assert!(!after_nine(0..3, 60).0, "the packager was down");
+        assert!(!after_nine(1_000..1_001, 4).0);
+        assert!(after_nine(1_000..1_001, 20).0);
+        assert!(after_nine(11..12, 8).0);
+    }
+
+    #[test]
+    fn the_rest_of_a_segment_that_has_left_the_playlist_is_noted() {
+        let part = |name| format!("#EXT-X-PART:DURATION=2,URI=\"{name}.ts\"\n");
+        for (next, has_gone) in [(10, true), (11, false)] {
+            let last = listing(5..10, &part("10.0"), 0).followed_by(next).newest();
+            let backlog = listing(11..13, &part("13.0"), 12).backlog_after(&last);
+            assert_eq!(backlog.gone.is_some(), has_gone);
+        }
+    }
+
+    #[test]
+    fn a_packager_that_has_started_again_is_not_taken_for_another_rendition() {
+        let last = Label { name: 1, ..listing(0..3, "", 0).newest() };
+        assert!(listing(0..3, "", 2).is_other_rendition_of(&last));
+        assert!(!listing(0..4, "", 4).is_other_rendition_of(&last));
+        assert!(!listing(0..3, "", 13).is_other_rendition_of(&last));
     }
 
     #[test]

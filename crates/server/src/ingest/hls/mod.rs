@@ -12,11 +12,15 @@ mod allowance;
 mod backlog;
 mod cursor;
 mod download;
+mod fetcher;
+mod places;
 mod plan;
 mod playlist;
 mod queries;
 mod resolver;
 mod saver;
+#[cfg(test)]
+mod saver_tests;
 #[cfg(test)]
 mod tests;
 mod timing;

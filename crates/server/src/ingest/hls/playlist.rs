@@ -69,6 +69,8 @@ pub struct VariantStream {
 pub struct Entry {
     /// Its segment's media sequence number.
     pub sequence: u64,
+    /// Which part of that segment it is, from 1. Zero for a whole segment.
+    pub part: u32,
     /// Where it is.
     pub url: Url,
     /// Which bytes there, if not all.
@@ -212,6 +214,7 @@ impl<'a> Parser<'a> {
         let (sequence, follows_break) = (self.playlist.next.0, std::mem::take(&mut self.has_break));
         self.playlist.entries.push(Entry {
             sequence,
+            part: self.playlist.next.1,
             url,
             range,
             duration,

@@ -1,30 +1,30 @@
-//! The threads that save one track, in order. See journals 3640 and 3780.
+//! The threads that save one track, in order. See journals 3640, 3780 and 3784.
 //!
 //! Viewers are sent only what can still reach them in time. This fetches the rest, so that they
 //! never wait for it.
 
 use std::collections::VecDeque;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
-use std::thread;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use swarmcast_media::objects::{Label, LabelKind, Object};
 use swarmcast_proto::Instant;
 
-use super::allowance::Allowance;
 use super::backlog::{Backlog, Listing, MAX_AGE};
 use super::download::Downloader;
+use super::fetcher::{Fetcher, RETRY_INTERVAL, Turn};
+use super::places::Places;
 use super::plan::Plan;
 use super::playlist::Entry;
 use super::timing::seconds_since;
-use super::upstream::Upstream;
+use super::upstream::{FetchError, Upstream};
 use crate::clock;
-use crate::log::input::HlsTap;
+use crate::log::input::{HlsTap, Progress};
 
-/// An entry waits in memory for this long while those before it are fetched.
-const PATIENCE_S: f64 = 30.0;
-/// A backlog is saved no faster than this many times real time, so that the disk can keep up.
-const MAX_SPEED: u32 = 20;
+/// A track that brings no entry for this many times the length of its last has stopped.
+const IDLE_ENTRIES: u32 = 2;
 
 /// An entry that a track has tried to fetch.
 struct Job {
@@ -43,19 +43,20 @@ pub struct Saver {
 
 impl Saver {
     pub fn start(plan: &Plan, track: usize, upstream: Upstream, tap: &Arc<HlsTap>) -> Self {
-        let places = plan.variants.iter().zip(0..).filter_map(|(variant, input)| {
-            let nth = variant.tracks.iter().position(|&it| it == track)?;
-            Some(Place { input, track: nth as u8, tracks: variant.tracks.len() as u8 })
-        });
-        let allowance = Allowance::new(plan.bandwidth_of(track));
-        let places = Places(places.collect());
-        let mut fetcher = Fetcher { places: places.clone(), upstream, allowance };
-        let (turns, queue) = mpsc::channel();
-        thread::spawn(move || queue.into_iter().for_each(|turn| fetcher.run(&turn)));
-        let (waiting, recent, last) = Default::default();
-        let mut worker = Worker { places, turns, waiting, recent, last };
+        let places = Places::of(plan, track);
+        let turns = Fetcher::start(places.clone(), upstream.clone(), plan.bandwidth_of(track));
+        let (waiting, recent, last, refused, probe) = Default::default();
+        let mut worker = Worker { places, upstream, turns, waiting, recent, last, refused, probe };
         let (jobs, queue) = mpsc::channel();
-        thread::spawn(move || queue.into_iter().for_each(|job| worker.run(job)));
+        thread::spawn(move || {
+            loop {
+                match queue.recv_timeout(RETRY_INTERVAL) {
+                    Ok(job) => worker.run(job),
+                    Err(RecvTimeoutError::Timeout) => worker.retry_refused(),
+                    Err(RecvTimeoutError::Disconnected) => return,
+                }
+            }
+        });
         Self { jobs, tap: Arc::downgrade(tap) }
     }
 
@@ -67,111 +68,115 @@ impl Saver {
     }
 }
 
-/// Where a track is in one of the renditions that have it.
-#[derive(Clone)]
-struct Place {
-    input: u8,
-    track: u8,
-    tracks: u8,
-}
-
-#[derive(Clone)]
-struct Places(Vec<Place>);
-
 /// Saves what viewers are sent. It never waits for the network.
 struct Worker {
     places: Places,
+    upstream: Upstream,
     turns: Sender<Turn>,
     /// Each unfinished [`Turn`] has a share in it.
     waiting: Arc<()>,
     /// The last that viewers were sent, oldest first.
     recent: VecDeque<Label>,
-    /// The last entry that it has saved.
+    /// The last entry that it has saved or given a turn, or else its first, which is missing.
     last: Option<Label>,
+    /// The newest job, if that had no object.
+    refused: Option<Job>,
+    /// Asks whether the server has that job's entries now.
+    probe: Option<JoinHandle<bool>>,
 }
 
 impl Worker {
-    fn run(&mut self, job: Job) {
+    fn run(&mut self, mut job: Job) {
         let mut newest = job.listing.newest();
-        let last = self.last.or_else(|| self.last_saved_by_another(&job.tap, &newest));
-        let Backlog { gone, entries } =
-            last.map(|it| job.listing.backlog_after(&it)).unwrap_or_default();
-        let Some(object) = job.object else {
-            // It is tried again once a later one shows that the server is back, even if it is our first.
-            self.last = last.or_else(|| job.listing.before_newest());
-            return self.places.write(&job.tap, newest, None);
-        };
+        let is_first = self.last.is_none();
+        self.last = self.last.or_else(|| self.last_saved_by_another(&job.tap, &newest));
+        if self.recent.is_empty()
+            && self.last.is_some_and(|it| job.listing.is_other_rendition_of(&it))
+        {
+            return;
+        }
+        let Some(object) = job.object.take() else { return self.refuse(job, is_first) };
         newest.digest = u64::from_be_bytes(object.digest);
         // A stale copy of the playlist must not take us back.
         if self.recent.iter().any(|it| it.is_same_media(&newest)) {
             return;
         }
+        (self.refused, self.probe) = (None, None);
         self.recent.drain(..self.recent.len().saturating_sub(Label::REMEMBERED - 1));
         self.recent.push_back(newest);
+        let backlog = self.note_backlog(&job);
         self.last = Some(newest);
-        // They are noted first, in case the origin stops before it has them.
-        let missing = gone.into_iter().chain(entries.iter().map(|it| it.0));
-        missing.for_each(|label| self.places.write(&job.tap, label, None));
-        if entries.is_empty() && Arc::get_mut(&mut self.waiting).is_some() {
+        if backlog.is_empty() && Arc::get_mut(&mut self.waiting).is_some() {
             return self.places.write(&job.tap, newest, Some(&object));
         }
         self.places.write(&job.tap, Label { kind: LabelKind::Early, ..newest }, Some(&object));
-        let (came, tap, _waiting) = (job.came, job.tap, self.waiting.clone());
-        let _ = self.turns.send(Turn { entries, newest, object, came, tap, _waiting });
+        self.queue(&job, backlog, Some(object));
+    }
+
+    /// The entry is tried again once the server is back.
+    fn refuse(&mut self, job: Job, is_first: bool) {
+        let newest = job.listing.newest();
+        let is_newest = |it: &Label| (it.sequence, it.name) == (newest.sequence, newest.name);
+        if self.last.is_some_and(|it| it.kind != LabelKind::Missing && is_newest(&it)) {
+            return;
+        }
+        // A session's first label shows `export` whether it goes on from the last.
+        if is_first {
+            self.note_backlog(&job);
+        }
+        self.places.write(&job.tap, newest, None);
+        self.last.get_or_insert(Label { kind: LabelKind::Missing, ..newest });
+        (self.refused, self.probe) = (Some(job), None);
+    }
+
+    /// If the playlist has stopped, no later entry will show that the server is back.
+    fn retry_refused(&mut self) {
+        self.refused.take_if(|it| seconds_since(it.came) > MAX_AGE.as_secs_f64());
+        let Some(job) = &self.refused else { return };
+        let is_back =
+            self.probe.take_if(|it| it.is_finished()).is_some_and(|it| it.join().unwrap_or(false));
+        let idle: Duration = IDLE_ENTRIES * job.listing.newest_entry().duration;
+        if is_back {
+            let mut job = self.refused.take().expect("it was just seen");
+            let backlog = self.note_backlog(&job);
+            (self.last, job.came) = (Some(job.listing.newest()), clock::now());
+            self.queue(&job, backlog, None);
+        } else if self.probe.is_none() && seconds_since(job.came) > idle.as_secs_f64() {
+            let before = self.backlog_of(job).entries.pop().map(|it| it.1);
+            let mut entries = [job.listing.newest_entry().clone()].into_iter().chain(before);
+            let downloader = Downloader::new(self.upstream.clone());
+            let is_served =
+                move |it| matches!(downloader.bytes_of(&it, 0), Ok(_) | Err(FetchError::TooLarge));
+            self.probe = Some(thread::spawn(move || entries.any(is_served)));
+        }
+    }
+
+    fn backlog_of(&self, job: &Job) -> Backlog {
+        self.last.map(|it| job.listing.backlog_after(&it)).unwrap_or_default()
+    }
+
+    /// Notes what is lacking before a job's entry, in case the origin stops before it has that.
+    fn note_backlog(&self, job: &Job) -> Vec<(Label, Entry)> {
+        let Backlog { gone, entries } = self.backlog_of(job);
+        let missing = gone.into_iter().chain(entries.iter().map(|it| it.0));
+        missing.for_each(|label| self.places.write(&job.tap, label, None));
+        entries
+    }
+
+    /// Gives the `backlog` its turns, and then the job's own entry.
+    fn queue(&self, job: &Job, backlog: Vec<(Label, Entry)>, object: Option<Object>) {
+        let newest = (job.listing.newest(), job.listing.newest_entry().clone());
+        let all = backlog.into_iter().map(|it| (it, None)).chain([(newest, object)]);
+        for ((label, entry), object) in all {
+            let (came, tap, _waiting) = (job.came, job.tap.clone(), self.waiting.clone());
+            let _ = self.turns.send(Turn { label, entry, object, came, tap, _waiting });
+        }
     }
 
     /// Where an earlier run or plan stopped, unless that was so long ago as to be another broadcast.
     fn last_saved_by_another(&self, tap: &HlsTap, newest: &Label) -> Option<Label> {
-        let place = self.places.0.first()?;
-        tap.last_saved(place.input, place.track).filter(|it| it.date + MAX_AGE > newest.date)
-    }
-}
-
-/// An entry that was saved early, and is saved again after the `entries` before it.
-struct Turn {
-    entries: Vec<(Label, Entry)>,
-    newest: Label,
-    object: Object,
-    came: Instant,
-    tap: Arc<HlsTap>,
-    _waiting: Arc<()>,
-}
-
-/// Fetches and saves what viewers were not sent.
-struct Fetcher {
-    places: Places,
-    upstream: Upstream,
-    allowance: Allowance,
-}
-
-impl Fetcher {
-    fn run(&mut self, Turn { entries, newest, object, came, tap, .. }: &Turn) {
-        let mut downloader = Downloader::new(self.upstream.clone());
-        for (label, entry) in entries.iter().take_while(|_| seconds_since(*came) < PATIENCE_S) {
-            let limit = self.allowance.available(clock::now(), MAX_AGE / 2);
-            let Ok(bytes) = downloader.bytes_of(entry, limit) else { continue };
-            self.allowance.spend(bytes.len());
-            self.places.write(
-                tap,
-                *label,
-                Some(&downloader.object_of(String::new(), entry, bytes)),
-            );
-            thread::sleep(entry.duration / MAX_SPEED);
-        }
-        self.places.write(tap, *newest, Some(object));
-    }
-}
-
-impl Places {
-    fn write(&self, tap: &HlsTap, mut label: Label, object: Option<&Object>) {
-        match object {
-            Some(object) => label.digest = u64::from_be_bytes(object.digest),
-            None => label.kind = LabelKind::Missing,
-        }
-        let init = object.and_then(|it| it.init.as_ref()).map_or(&[][..], |(_, bytes)| bytes);
-        let bytes = object.map_or(&[][..], |it| &it.bytes);
-        for &Place { input, track, tracks } in &self.0 {
-            tap.save(input, &Label { track, tracks, ..label }, init, bytes);
-        }
+        let (input, track) = self.places.first()?;
+        let Progress { last, date } = tap.progress(input, track)?;
+        (date + MAX_AGE > newest.date).then_some(last)
     }
 }

@@ -206,7 +206,7 @@ https://backup.example/high.m3u8"#;
 }
 
 /// What a server has at each path: a status line with any headers, and a body.
-type Files = Arc<Mutex<BTreeMap<String, (String, Vec<u8>)>>>;
+pub(super) type Files = Arc<Mutex<BTreeMap<String, (String, Vec<u8>)>>>;
 
 /// An origin's input, following a server that a test can change.
 struct Rig {
@@ -231,18 +231,24 @@ fn answer(mut stream: &TcpStream, files: &Files) -> Option<()> {
     stream.write_all(&[head.as_bytes(), b"\r\n\r\n", &body].concat()).ok()
 }
 
+/// Starts a server, and returns its address.
+pub(super) fn serve() -> (String, Files) {
+    let (files, server) = (Files::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let host = format!("http://{}", server.local_addr().unwrap());
+    let served = files.clone();
+    thread::spawn(move || {
+        for stream in server.incoming().flatten() {
+            let files = served.clone();
+            thread::spawn(move || answer(&stream, &files));
+        }
+    });
+    (host, files)
+}
+
 impl Rig {
     fn start(end_after: Option<Duration>) -> Self {
-        let (files, server) = (Files::default(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let host = format!("http://{}", server.local_addr().unwrap());
+        let (host, files) = serve();
         let url = format!("{host}/in.m3u8?token=secret");
-        let served = files.clone();
-        thread::spawn(move || {
-            for stream in server.incoming().flatten() {
-                let files = served.clone();
-                thread::spawn(move || answer(&stream, &files));
-            }
-        });
         let mut builder = Ingest::builder(Renditions::Tracks, Waker::noop().clone()).unwrap();
         builder.follow(url.parse().unwrap(), end_after, crate::Egress::new(None));
         Self {

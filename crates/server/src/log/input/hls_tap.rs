@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use swarmcast_media::TsHandling;
@@ -17,16 +18,27 @@ use crate::log::frame::{Piece, pieces};
 
 /// The last entry of every track is within this much of the end of the saved input.
 const TAIL_BYTES: usize = 64 << 20;
+/// What was noted this long before a track's newest entry is not part of its backlog.
+const MAX_BACKLOG: Duration = Duration::from_secs(600);
 
 /// A label for each input and track.
 type Labels = BTreeMap<(u8, u8), Label>;
+
+/// How far a track has been saved.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    /// The entry to go on after, or with if it is missing.
+    pub last: Label,
+    /// That of the newest entry that was noted.
+    pub date: Duration,
+}
 
 /// Its sessions end when it is dropped.
 pub struct HlsTap {
     tap: InputTap,
     state: Mutex<State>,
-    /// The last entries that earlier runs saved.
-    earlier: OnceLock<Labels>,
+    /// That of earlier runs, for each input and track.
+    earlier: OnceLock<BTreeMap<(u8, u8), Progress>>,
 }
 
 #[derive(Default)]
@@ -54,11 +66,11 @@ impl HlsTap {
         }
     }
 
-    /// The last entry of this track that was saved whole, in this run or an earlier one.
-    pub fn last_saved(&self, input: u8, track: u8) -> Option<Label> {
+    /// That of this run, or else of an earlier one. A backlog which that left is still to be fetched.
+    pub fn progress(&self, input: u8, track: u8) -> Option<Progress> {
         let mut state = self.state.lock();
         if let Some(&last) = state.last.get(&(input, track)) {
-            return Some(last);
+            return Some(Progress { last, date: last.date });
         }
         // The disk may take a while, and until a run has saved something it is exported from the log.
         if state.ends.is_empty() {
@@ -81,9 +93,9 @@ impl HlsTap {
     }
 
     /// Reads the records from the newest back. What cannot be read is taken not to be there.
-    fn read_tail(&self) -> Labels {
+    fn read_tail(&self) -> BTreeMap<(u8, u8), Progress> {
         let (disk, mut len) = (segments_of(&self.tap.data), 0);
-        let (mut labels, mut ends) = (Labels::new(), BTreeMap::new());
+        let (mut tracks, mut ends) = (BTreeMap::new(), BTreeMap::new());
         for (number, _) in disk.list().unwrap_or_default().into_iter().rev() {
             let bytes = disk.read(number).unwrap_or_default();
             let records = Vec::from_iter(pieces(&bytes).filter_map(|piece| match piece {
@@ -93,12 +105,16 @@ impl HlsTap {
             for record in records.iter().rev() {
                 let end = *ends.entry(record.session.id).or_insert(record.end());
                 if let Some((label, &box_len)) = record.label().zip(record.bytes().first_chunk())
-                    && label.kind != LabelKind::Missing
                     && u64::from(u32::from_be_bytes(box_len)) <= end.saturating_sub(record.offset)
                 {
-                    let last = labels.entry((record.session.input, label.track)).or_insert(label);
-                    if is_ahead(&label, last) {
-                        *last = label;
+                    let own = Progress { last: label, date: label.date };
+                    let track = tracks.entry((record.session.input, label.track)).or_insert(own);
+                    track.date = track.date.max(label.date);
+                    // The last that was saved in its turn, or else the first that was noted.
+                    if matches!(track.last.kind, LabelKind::Missing | LabelKind::Early)
+                        && label.date + MAX_BACKLOG > track.date
+                    {
+                        track.last = label;
                     }
                 }
             }
@@ -107,7 +123,7 @@ impl HlsTap {
                 break;
             }
         }
-        labels
+        tracks
     }
 }
 

@@ -116,7 +116,7 @@ fn an_hls_input_goes_on_after_the_last_segment_that_an_earlier_run_saved_whole()
         let folder = DataFolder::lock(data.path()).unwrap();
         let mut log = Log::open(folder, &key().stream(), DEFAULT_RETENTION_BYTES).unwrap();
         let tap = HlsTap::new(log.save_input());
-        let last = tap.last_saved(0, 0).map(|it| it.sequence);
+        let last = tap.progress(0, 0).map(|it| it.last.sequence);
         for sequence in sequences {
             tap.save(0, &Label { sequence, ..Label::default() }, &[], &[1; 100_000]);
         }
