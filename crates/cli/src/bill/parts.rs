@@ -27,11 +27,11 @@ fn dated_id(summary: &Summary, side: usize) -> PartId {
 }
 
 /// Release 0.5 goes on from the sum of its side's parts. So its `old` part includes any that was on air
-/// before it last was, unless it began later or has less, as on a new disk. See journal 3663.
+/// no later than it, unless it began later or has less, as on a new disk. See journal 3663.
 fn has_taken_in(old: &Summary, part: &Summary) -> bool {
     part.has_begun()
         && old.began <= part.began
-        && part.last_on_air < old.last_on_air
+        && part.last_on_air <= old.last_on_air
         && old.latest(*part) == *old
 }
 
@@ -125,6 +125,14 @@ impl Parts {
         }
     }
 
+    /// The parts of an `older` copy that have been deleted since, and whether those are all that it has.
+    pub fn deleted_from(&self, older: &Self) -> (Self, bool) {
+        let mut by_id = older.by_id.clone();
+        by_id.retain(|id, _| self.void.contains(id));
+        let is_all = by_id.len() == older.by_id.len();
+        (Self { by_id, ..Self::default() }, is_all)
+    }
+
     /// The part, if any, that is a copy of this `summary` of release 0.5. It looks on this `side` first.
     pub fn find_old(&self, summary: &Summary, side: usize) -> Option<PartId> {
         let ids = [side, 1 - side].map(|side| dated_id(summary, side));
@@ -200,6 +208,15 @@ mod tests {
         parts.add_old(parts.total_of(0).plus(on_air(30, 40, 1)), 0);
         parts.set(parts.draw_id(0, 3), on_air(40, 50, 4));
         assert_eq!(parts.total().sent_bytes, 117);
+    }
+
+    #[test]
+    fn a_bill_that_release_0_5_has_only_copied_counts_once() {
+        let mut parts = Parts::default();
+        parts.set(parts.draw_id(0, 1), on_air(10, 20, 10));
+        parts.set(parts.draw_id(0, 2), on_air(20, 30, 2));
+        parts.add_old(parts.total_of(0), 0);
+        assert_eq!(parts.total().sent_bytes, 12);
     }
 
     #[test]

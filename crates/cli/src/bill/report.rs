@@ -75,12 +75,33 @@ fn join(bills: &[(Vec<u8>, Bill)], folders: &[PathBuf]) -> Result<Vec<Summary>> 
             matches.entry(key.0.to_vec()).or_default().0.merge(&listed, Summary::newer);
         }
     }
+    let earlier = Vec::from_iter(matches.iter().map(|(key, (parts, _))| {
+        let copies = bills.iter().filter(|it| it.0 == *key).filter_map(|it| it.1.parts.as_ref());
+        earlier_total(parts, copies)
+    }));
     let total = |(parts, undivided): (Parts, Vec<Summary>)| {
         let unlisted =
             |it: Summary| parts.find_old(&it, 0).map_or(it, |id| it.beyond(parts.get(id)));
         undivided.into_iter().map(unlisted).fold(parts.total(), Summary::plus)
     };
-    Ok(matches.into_values().map(total).collect())
+    Ok(matches.into_values().map(total).chain(earlier).collect())
+}
+
+/// What is in those `copies` that were kept from before the `present` bill began again. See journal 3803.
+fn earlier_total<'a>(present: &Parts, copies: impl Iterator<Item = &'a Parts>) -> Summary {
+    let (mut kept, mut all) = (Parts::default(), Parts::default());
+    for (deleted, is_whole) in copies.map(|it| present.deleted_from(it)) {
+        all.merge(&deleted, Summary::newer);
+        if is_whole {
+            kept.merge(&deleted, Summary::newer);
+        }
+    }
+    if kept != all {
+        tracing::warn!(
+            "This leaves out figures that one folder has, since another origin's bill has begun again without them. Name that folder by itself to see them."
+        );
+    }
+    kept.total()
 }
 
 fn json(matches: &[Summary], prices: Prices) -> String {
@@ -109,4 +130,42 @@ fn table(matches: &[Summary], prices: Prices) -> String {
         ("Cost with no swarm", format!("{:.2}", summary.cost_without_swarm(prices))),
     ];
     rows.map(|(name, value)| format!("{name:<22}{value}\n")).concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The bill of a first origin that was begun again after `before`, and then sent so many `bytes`.
+    fn begun_again(before: &Parts, bytes: u64) -> Parts {
+        let (mut parts, mut summary) = (before.clone(), Summary::default());
+        parts.clear(0, &before.receipt(0, &Default::default()));
+        summary.sent_bytes = bytes;
+        parts.set(parts.draw_id(0, bytes), summary);
+        parts
+    }
+
+    fn sent(copies: &[&Parts]) -> u64 {
+        let (summary, prices) = Default::default();
+        let bill = |&it: &&Parts| (Vec::new(), Bill { summary, prices, parts: Some(it.clone()) });
+        let bills = Vec::from_iter(copies.iter().map(bill));
+        join(&bills, &[]).unwrap().iter().map(|it| it.sent_bytes).sum()
+    }
+
+    #[test]
+    fn copies_from_before_a_bill_began_again_count_once() {
+        let first = begun_again(&Parts::default(), 1);
+        let second = begun_again(&first, 10);
+        let third = begun_again(&second, 100);
+        assert_eq!(sent(&[&third, &first, &second, &first]), 111);
+    }
+
+    #[test]
+    fn a_standby_that_missed_the_deletion_does_not_undo_it() {
+        let (first, mut own) = (begun_again(&Parts::default(), 1), Summary::default());
+        let mut standby = first.clone();
+        own.sent_bytes = 10;
+        standby.set(standby.draw_id(1, 5), own);
+        assert_eq!(sent(&[&begun_again(&first, 100), &standby]), 110);
+    }
 }
