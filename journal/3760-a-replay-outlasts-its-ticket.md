@@ -1,9 +1,11 @@
-# 3760. A replay outlasts its ticket
+# 3760. A replay outlasted its ticket
 
-**Found by** the ninth outside check. A replay from memory played for 39 s after its ticket had expired, which breaks P66 and P532.
+**Found by** the ninth outside check. A replay from memory played for 39 s after its ticket had expired, which broke P66 and P532.
 
-**Cause.** `Rewinder.#playFrom` tests the ticket only when old video starts, and after the end nothing else does.
+**Cause.** `Rewinder` tested the ticket only when old video started, and after the end nothing else does.
 
-**Not fixed,** and no fix has been tried. `Rewinder.#step` could ask for a lease every few seconds while a paid replay plays from memory.
+**Fix.** It asks for a lease every 5 s while a paid replay plays from memory.
 
-**Test.** `player/ticket_expires_in_a_replay_from_memory.mjs`, which is marked as expected to fail.
+**Cost.** Those requests, which are no more than a replay from the log makes. A viewer whose origin does not answer plays on from memory.
+
+**Tests.** "a replay from memory stops once its ticket is refused" in `web/test/renewal.test.js`, and `player/ticket_expires_in_a_replay_from_memory.mjs`.

@@ -256,7 +256,9 @@ export class Swarmcast {
       state: later((state, detail) => {
         if (!awaitsNext && !ERROR.test(state) && (state === "ended" || this.timeline?.isOver)) {
           awaitsNext = true;
-          awaitNextBroadcast(this.#link, signal, onNextBroadcast);
+          awaitNextBroadcast(this.#link, signal, onNextBroadcast, (statuses) =>
+            this.#session.takeOffers(statuses),
+          );
         }
         this.#setState(state, detail);
       }),

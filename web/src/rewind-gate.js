@@ -91,6 +91,11 @@ export class RewindGate {
     const statuses = await askOrigins(this.#session.link);
     // Servers that are down may come back with a replay.
     if (!statuses.some(Boolean)) setTimeout(() => (this.#hasAsked = false), 3 * RETRY_MS);
+    await this.takeOffers(statuses);
+  }
+
+  /** @param {any[]} statuses What the link's origins say of themselves. */
+  async takeOffers(statuses) {
     const offers = statuses.filter((it) => it?.rewind);
     if (offers.length === 0 || this.#isWanted) return;
     this.#isWanted = true;

@@ -85,6 +85,19 @@ describe("off air", { concurrency: true }, () => {
     assert.equal(page.rewindRequests.length, length);
   });
 
+  test("a page that could not ask for the replay at first gets it", async (t) => {
+    const { stream, page } = await watchMatch(t);
+    await stream("end", "cup");
+    await until(page, ({ state }) => state === "ended");
+    // A page that joins in the origin's last second learns of the replay from its video.
+    await sleep(5000);
+    await page.route("**/status", (it) => it.abort(), { times: 1 });
+    await page.reload();
+    await page.waitForFunction(
+      () => document.querySelector("swarmcast-player").player?.timeline?.isOver,
+    );
+  });
+
   test("a pause while there is no picture holds, until the viewer goes live", async (t) => {
     const stage = new Stage(t);
     const origin = await stage.origin("--repackage");

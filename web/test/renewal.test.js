@@ -84,6 +84,24 @@ describe("the element", { concurrency: true }, () => {
     assert.notEqual(state, "ticket-missing");
   });
 
+  test("a replay from memory stops once its ticket is refused", async (t) => {
+    const stage = new Stage(t);
+    const { origin, address } = await paidBroadcast(stage, { frames });
+    const page = await visit(stage, address());
+    await act(page, () => {}, "live", 30 * FRAMES_PER_S);
+    const first = await page.evaluate("shown[0].frame");
+    origin.process.stdin.end();
+    await until(page, ({ state }) => state === "ended");
+    await act(page, (it) => it.seek(it.timeline.end - 25), "replay");
+    const from = await page.evaluate("shown.at(-1).frame");
+    assert(from > first, "the page has that video");
+    const refuse = (it) => it.fulfill({ status: 403, json: { ticket: "expired" } });
+    await page.route(/rewind\/lease/, refuse);
+    await until(page, ({ state }) => state === "ticket-expired");
+    const played = (await page.evaluate("shown.at(-1).frame")) - from;
+    assert(played < 12 * FRAMES_PER_S, `${played} frames`);
+  });
+
   test("the fallback takes a new ticket in the folder that holds its place", async (t) => {
     const stage = new Stage(t);
     const { origin, ticket } = await paidBroadcast(stage, { flags: ["--hls"] });

@@ -38,6 +38,7 @@ function sessionAt(t, date) {
   const session = {
     ...{ video, player, signal: ending.signal, showState: ignore, swarmStats: ignore },
     settings: () => ({}),
+    leaveSwarm: ignore,
   };
   const gate = new RewindGate(session);
   const live = gate.wrap({ appendChunk: () => seen.liveVideo++, play: ignore, playOld: ignore });
@@ -132,3 +133,24 @@ test("an origin that had nothing before kick-off is asked again at the end", asy
   for (let turns = 0; !rewinder.timeline && turns < 1000; turns++) await sleep(1);
   assert.equal(rewinder.timeline?.end, 120);
 });
+
+for (const [isOver, place] of [
+  [true, 90],
+  [false, undefined],
+]) {
+  test(`a newcomer who gets some video is ${isOver ? "given the replay after the end" : "left live on air"}`, async (t) => {
+    const reply = {
+      objects: [],
+      renditions: [],
+      start_ms: 90_000,
+      end_ms: 101_000,
+      is_over: isOver,
+    };
+    t.mock.method(globalThis, "fetch", async () => Response.json(reply));
+    const { rewinder, bringUntil } = sessionAt(t);
+    const lookingUp = rewinder.lookUp(true);
+    bringUntil(101);
+    await lookingUp;
+    assert.equal(rewinder.place, place);
+  });
+}

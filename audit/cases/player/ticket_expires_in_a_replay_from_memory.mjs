@@ -12,6 +12,7 @@ const page = await browser.show(ELEMENT(origin.link, `ticket="${ticket}"`));
 await page.need(canRewind);
 await at(65).then(() => origin.input.end());
 await page.need((it) => it.state === "ended");
+await rig.until(() => origin.log.includes("plays the replay"), 30);
 const control = await browser.show(ELEMENT(origin.link, `replay ticket="${ticket}"`));
 await at(78).then(() => page.evaluate("pl().seek(0)"));
 await at(80).then(() => page.evaluate("pl().seek(pl().timeline.start + 12)"));

@@ -87,6 +87,7 @@ export class Rewinder {
   #returningSince;
   #inHand = IN_HAND_S.least;
   #movedAt = 0;
+  #ticketTestedAt = 0;
   #useful = { at: 0, forwarded: 0 };
   #hasLeftSwarm = false;
   #isOver = false;
@@ -208,10 +209,12 @@ export class Rewinder {
    */
   async lookUp(isOver) {
     const { signal } = this.#session;
-    while (!this.#log.window && !this.#denial && !this.#memory.newest && !signal.aborted) {
+    // An origin goes on sending its last second for a moment after the end.
+    const isLive = () => this.#memory.newest && !(isOver && (this.#log.window?.isOver ?? true));
+    while (!this.#log.window && !this.#denial && !isLive() && !signal.aborted) {
       await this.askForWindow();
     }
-    if (signal.aborted || this.#memory.newest) return;
+    if (signal.aborted || isLive()) return;
     this.#isOver ||= isOver;
     if (isOver) this.#leaveSwarm();
     if (isOver && !this.#denial) this.seek(0);
@@ -380,8 +383,7 @@ export class Rewinder {
    * @param {import("./reader.js").Target["stepBack"]} [stepBack]
    */
   #playFrom(date, stepBack) {
-    // After the end only a lease tests the ticket, and what is in memory needs none.
-    if (this.#isOver && this.#memory.newest && isPaid(this.#session.link)) this.askForWindow();
+    this.#testTicket();
     this.#leaveLive();
     this.#endSpell();
     const [session, { signal }] = [this.#session, this.#spell];
@@ -398,6 +400,12 @@ export class Rewinder {
     const parts = { session, stage: this.#stage, replayer: this.#replayer };
     this.#playback = new Playback(parts, reader, target, signal);
     this.#step();
+  }
+
+  /** After the end only a lease tests the ticket, and what is in memory needs none. */
+  #testTicket() {
+    this.#ticketTestedAt = performance.now();
+    if (this.#isOver && this.#memory.newest && isPaid(this.#session.link)) this.askForWindow();
   }
 
   #endSpell() {
@@ -434,6 +442,8 @@ export class Rewinder {
     const wasStarting = !playback?.hasStarted;
     playback?.step();
     if (wasStarting || playback?.date !== before) this.#movedAt = now;
+    const playsMemory = playback?.date !== before && !playback?.reader.isFromLog;
+    if (playsMemory && now - this.#ticketTestedAt > ASK_AGAIN_MS) this.#testTicket();
     const trouble = playback?.reader.trouble ?? "";
     // Its seller has been dropped, and only a tracker knows that it was let in before.
     const isStillGoodLive = this.#isAway && !this.#hasLeftSwarm && !this.#isOver && !this.#denial;
