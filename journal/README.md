@@ -1126,18 +1126,25 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3750. A takeover stops a dropped seller's HLS players](3750-a-dropped-sellers-hls-players.md)
 - [3751. A dropped seller's viewers lasted an hour at a tracker](3751-a-dropped-seller-and-a-trackers-pass.md)
 - [3752. A dropped seller's viewer cannot go back to live](3752-a-dropped-seller-and-a-new-session.md)
-- [3760. A replay outlasts its ticket](3760-a-replay-outlasts-its-ticket.md)
+- [3760. A replay outlasted its ticket](3760-a-replay-outlasts-its-ticket.md)
 - [3770. Two encoders were off air at once, and export gave neither](3770-two-encoders-off-air.md)
 - [3771. A second export of two live folders failed](3771-a-second-export-of-off-air-video.md)
 - [3772. A backup had the only copy of a break, and was not saved](3772-a-backup-that-is-behind.md)
 - [3780. A kill amid a backlog of HLS lost segments that had been sent](3780-a-kill-amid-a-backlog.md)
 - [3781. A filling disk deleted the only copy of some HLS segments](3781-a-trimmed-log-had-the-only-copy.md)
 - [3782. A stale HLS playlist made the export repeat all since](3782-a-stale-playlist-was-saved-again.md)
-- [3783. A failed first fetch after a restart splits an HLS input](3783-a-failed-first-fetch.md)
-- [3784. Some refused HLS segments are not tried again](3784-refused-segments-are-not-tried-again.md)
-- [3785. Some holes in an HLS input are missed, and some are made up](3785-holes-in-hls-are-misjudged.md)
+- [3783. A failed first fetch after a restart split an HLS input](3783-a-failed-first-fetch.md)
+- [3784. Some refused HLS segments were not tried again](3784-refused-segments-are-not-tried-again.md)
+- [3785. Some holes in an HLS input were missed, and some were made up](3785-holes-in-hls-are-misjudged.md)
 - [3786. The last picture of an HLS input was dropped if it filled its packet](3786-the-last-picture-of-a-segment.md)
-- [3787. A change of an HLS ladder repeats a segment in the export](3787-a-change-of-ladder-repeats-a-segment.md)
+- [3787. A change of an HLS ladder repeated a segment in the export](3787-a-change-of-ladder-repeats-a-segment.md)
 - [3800. A removed match's replay played on](3800-a-removed-replay-played-on.md)
+- [3801. A page that was opened in a restart never got the replay](3801-a-page-opened-in-a-restart.md)
+- [3802. The step for going back to 0.5 named the wrong folder](3802-the-wrong-name-for-going-back.md)
+- [3803. A report dropped an earlier bill](3803-a-report-dropped-an-earlier-bill.md)
+- [3804. Going back to 0.5 doubled every bill](3804-going-back-doubled-every-bill.md)
+- [3805. The last second beat the replay](3805-the-last-second-beat-the-replay.md)
+- [3810. `export --input 128` mixed encoders that were off air at once](3810-off-air-video-as-an-input.md)
+- [3811. An export of the log lacks a segment of HLS that was only partly sent](3811-a-half-logged-segment.md)
 
 <!-- End of the list. -->
