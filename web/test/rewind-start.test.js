@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { buildSync } from "esbuild";
+import { Log } from "../src/rewind/log.js";
 import { Rewinder } from "../src/rewind/rewinder.js";
 
 // The gate imports files that only a bundler can read.
@@ -154,3 +155,16 @@ for (const [isOver, place] of [
     assert.equal(rewinder.place, place);
   });
 }
+
+test("an origin that has less than another told of does not end the replay", async (t) => {
+  const reply = { objects: [], renditions: [], start_ms: 30_000, end_ms: 100_000, is_over: true };
+  t.mock.method(globalThis, "fetch", async () => Response.json(reply));
+  const log = new Log({ servers: () => "  origin.example", prove: () => [] }, {});
+  const lease = () => log.lease("after=1-a/0/5", new AbortController().signal);
+  await lease();
+  reply.end_ms = 76_000;
+  await assert.rejects(lease, { message: "rewind-unreachable" });
+  assert.equal(log.window.end, 100);
+  reply.end_ms = 99_500;
+  assert.deepEqual((await lease()).objects, []);
+});

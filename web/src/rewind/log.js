@@ -17,6 +17,8 @@ const MOST_OBJECT_BYTES = 152_000;
 const ASK_TIMEOUT_MS = 5000;
 /** An origin that has not answered by then may have gone, and the other is asked too. */
 const SECOND_ORIGIN_MS = 700;
+/** Two whole copies of a broadcast end within this many seconds of each other. */
+const SAME_END_S = 2;
 const PARALLEL_FETCHES = 4;
 const RETRY_MS = 300;
 /** No reply may send a viewer to any other path. */
@@ -39,6 +41,8 @@ export class Log {
   #edge;
   /** The one that last granted a lease comes first. */
   #origins;
+  /** Where an origin has said that the broadcast ended, unless it has resumed. */
+  #finalEnd = 0;
 
   /**
    * @param {any} replayer The core's.
@@ -109,7 +113,12 @@ export class Log {
     const { objects, renditions } = reply;
     if (!objects.every(([path]) => OBJECT_PATH.test(path))) throw new Error("not a lease");
     const levels = renditions.map((it) => ({ ...it, height: it.height || undefined }));
-    const [start, end] = [reply.start_ms / 1000, reply.end_ms / 1000];
+    const [start, held] = [reply.start_ms / 1000, reply.end_ms / 1000];
+    // An origin that is still copying must not pass its own end off for the broadcast's.
+    const isShort = held < this.#finalEnd - SAME_END_S;
+    if (isShort && objects.length === 0) throw new Error("the other origin has more");
+    const end = isShort ? this.#finalEnd : held;
+    if (!isShort) this.#finalEnd = reply.is_over ? end : 0;
     this.window = { start, end, isOver: reply.is_over, levels, heardAt: performance.now() };
     if (origin !== this.#origins[0]) this.#origins.reverse();
     const server = reply.from === "edge" && this.#edge ? this.#edge : origin;

@@ -58,6 +58,11 @@ impl Rewind {
             Some(place) => self.grant(place, request.rendition, is_direct, caller)?,
             None => Vec::new(),
         };
+        // A page takes no objects for the end of the broadcast.
+        let is_copying = !self.0.is_active.load(Relaxed) && self.is_behind();
+        if is_copying && request.place.is_some() && objects.is_empty() {
+            return Err(Refusal::NotHere);
+        }
         let (index, unix_s) = (self.0.archive.index(), clock::calendar_s());
         let span = index.span().unwrap_or_default();
         let level = |(id, rate, height): (u8, swarmcast_proto::Rate, u16)| json!({ "id": id, "bitrate": rate.as_kbps() * 1_000, "height": height });
