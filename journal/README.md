@@ -1144,6 +1144,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3803. A report dropped an earlier bill](3803-a-report-dropped-an-earlier-bill.md)
 - [3804. Going back to 0.5 doubled every bill](3804-going-back-doubled-every-bill.md)
 - [3805. The last second beat the replay](3805-the-last-second-beat-the-replay.md)
+- [3806. A standby that was still copying cut a replay short](3806-a-standby-cut-a-replay-short.md)
 - [3810. `export --input 128` mixed encoders that were off air at once](3810-off-air-video-as-an-input.md)
 - [3811. An export of the log lacks a segment of HLS that was only partly sent](3811-a-half-logged-segment.md)
 
