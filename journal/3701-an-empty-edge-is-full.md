@@ -1,7 +1,5 @@
 # 3701. HLS players are told that an empty edge is full
 
-**Undone, and still open.** This fix was part of 61aa7748. The ninth outside check found that with that commit an origin that had been paused shut out nearly all players at its next takeover, and a player that came back to its first address lost its place. The whole commit was taken out, with its unit tests.
-
 **Found by** [rehearsing the upgrade](3700-the-upgrade-from-0.5.md). Release 0.5.0 has it too.
 
 A pair of origins had two trackers with keys, which `--tracker` did not name, so nginx asked the origin about each player. The budget was 200 Mbit/s, and the video 100 kbit/s.
@@ -19,3 +17,5 @@ Only the third to the sixth of sixteen players ever waited, all in about the fir
 **The fix** counts it as one. The longest wait was then 0.1 s.
 
 **The tests** are `hls/empty_edge_is_full_beside_trackers.py` and `a_player_that_only_the_origins_own_port_has_room_for_counts_as_refused`.
+
+This fix was undone once, with [another in the same commit](3741-a-paused-origin-loses-hls-places.md), and then brought back alone.

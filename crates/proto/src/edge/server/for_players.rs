@@ -1,6 +1,6 @@
 //! What is needed to hold leases for HLS players, which see no manifests and cannot keep a place.
 
-use super::EdgeServer;
+use super::{EdgeServer, REFUSAL_MEMORY};
 use crate::edge::Usage;
 use crate::edge::leases::{Holder, Occupancy};
 use crate::wire::{Place, Server};
@@ -21,6 +21,11 @@ impl EdgeServer {
             let recent_rate = feed.manifests.back()?.bitrate;
             Some(LiveRendition { id, price: feed.price.rate, recent_rate })
         }))
+    }
+
+    /// A player has found no room on the edge, so our share of that should grow.
+    pub fn note_refusal(&mut self, now: Instant) {
+        self.refusing_until = self.refusing_until.max(now + REFUSAL_MEMORY);
     }
 
     /// Takes off the bill what was counted for a player that had already left.

@@ -393,6 +393,7 @@ impl Player {
             }
             // It is offered the origin's own port, where it cannot go.
             EdgeDecision::Granted(_) => {
+                edge.note_refusal(now);
                 self.ask(now, None, rendition, edge);
                 self.term = (now, now);
                 Err(edge.live_renditions(now).iter().min_by_key(|it| it.price).map(|it| it.id))
@@ -520,5 +521,75 @@ mod ticket_tests {
             (players.admit(at(ms), &request, &mut authorizer, &mut edge).err(), players.count())
         });
         assert_eq!(outcomes, [(None, 1), (Some(PlayerRefusal::Ticket(Denial::Expired)), 0)]);
+    }
+}
+
+#[cfg(test)]
+mod place_tests {
+    use super::*;
+    use crate::auth::CredentialVerifier;
+    use crate::edge::{ObjectMaker, Price};
+    use crate::fixtures::*;
+    use crate::params::EdgeParams;
+
+    /// An origin whose edge has room for a few players.
+    struct Rig {
+        edge: EdgeServer,
+        authorizer: TrackerAuthorizer,
+        objects: ObjectMaker,
+        players: Players,
+        now: Instant,
+        seq: u32,
+    }
+
+    impl Rig {
+        fn at_age(seconds: u32) -> Self {
+            let verifier = CredentialVerifier { stream: key().stream(), wall_clock: (0, at(0)) };
+            let mut rig = Self {
+                edge: EdgeServer::new(&EdgeParams::DEFAULT, &key(), MAX_DELAY, at(0)),
+                authorizer: TrackerAuthorizer::new(verifier, false, at(0)),
+                objects: ObjectMaker::new(&key(), MAX_DELAY),
+                players: Players::default(),
+                now: at(0),
+                seq: 0,
+            };
+            rig.edge.budget = Some(BITRATE.scaled(10.0));
+            rig.run(seconds);
+            rig
+        }
+
+        fn run(&mut self, seconds: u32) {
+            for _ in 0..seconds {
+                let price = Price { rate: BITRATE, excess: 0.0, least: BITRATE };
+                for seq in self.seq..self.seq + 10 {
+                    self.edge.push(self.objects.push(&generation(EPOCH, seq, 100), price));
+                }
+                (self.now, self.seq) = (self.now + SWEEP, self.seq + 10);
+                self.edge.tick(self.now, Rate::ZERO, Rate::ZERO);
+                self.players.tick(self.now, &mut self.edge);
+            }
+        }
+
+        fn asks(&mut self, host: u8, session: u64, stage: PlayerStage) -> bool {
+            let request = PlayerRequest {
+                address: [12, 0, host, 1].into(),
+                session,
+                stage,
+                server: Server::Edge,
+                is_tallied: true,
+                rendition: (stage != PlayerStage::Joining).then_some(0),
+                ticket: None,
+            };
+            self.players.admit(self.now, &request, &mut self.authorizer, &mut self.edge).is_ok()
+        }
+    }
+
+    #[test]
+    fn a_player_that_only_the_origins_own_port_has_room_for_counts_as_refused() {
+        let mut rig = Rig::at_age(40);
+        rig.edge.set_share(rig.now, Some(Default::default()));
+        rig.edge.tick(rig.now, BITRATE.scaled(100.0), BITRATE.scaled(100.0));
+        assert!(!rig.asks(1, 1, PlayerStage::Joining));
+        assert!(rig.edge.lease_use(rig.now).is_refusing);
     }
 }
