@@ -19,6 +19,8 @@ const FIRST_SILENCE: TimeDelta = TimeDelta::secs(8);
 /// hands over its place, or is found to be lost.
 const GRACE: TimeDelta = TimeDelta::secs(4);
 const SWEEP: TimeDelta = TimeDelta::secs(1);
+/// An address passes on no more unused leases while this many of its sessions have none.
+const MAX_DISPLACED: usize = 16;
 /// A player asks for a playlist and a segment about every two seconds.
 const REQUESTS_PER_S: f64 = 1.0;
 /// A player begins with three segments, and then takes each about a second after it is listed.
@@ -98,6 +100,8 @@ struct Player {
     /// When it first asked here, and when it last did.
     came: Instant,
     seen: Instant,
+    /// It was let in here, as a newcomer.
+    has_joined: bool,
     has_played: bool,
     /// It was let in elsewhere or earlier, and its place is not known here.
     is_returning: bool,
@@ -117,6 +121,8 @@ pub(super) struct Players {
     all: BTreeMap<PlayerId, Player>,
     /// What the other servers have yet to be told. See journal 3451.
     pub moves: Vec<PlayerMove>,
+    /// It goes into each lease's number, so that a session cannot renew one that it has passed on.
+    arrivals: u32,
     next_sweep: Instant,
 }
 
@@ -218,10 +224,11 @@ impl Players {
             PlayerStage::Joining => best.ok_or(PlayerRefusal::OffAir)?,
         };
         let is_joining = request.stage == PlayerStage::Joining;
+        self.arrivals = self.arrivals.wrapping_add(1);
         let mut player = Player {
             lease: (
                 (request.address, request.session as u16).into(),
-                (request.session >> 16) as u32,
+                (request.session >> 16) as u32 ^ self.arrivals,
             ),
             server,
             is_tallied: request.is_tallied,
@@ -232,6 +239,7 @@ impl Players {
             ticket: None,
             came: now,
             seen: now,
+            has_joined: is_joining,
             has_played: false,
             is_returning: !is_joining,
             grace_ends: None,
@@ -252,10 +260,14 @@ impl Players {
         }
         // Some players fetch the master playlist twice, and the second must not be refused for the first.
         let mut neighbours = self.all.range((request.address, 0)..=(request.address, u64::MAX));
-        let is_unused = |it: &Player| !it.has_played && it.grace_ends.is_none();
+        let displaced = neighbours.clone().filter(|(_, it)| it.grace_ends.is_some()).count();
+        let is_unused = |it: &Player| it.has_joined && !it.has_played && it.grace_ends.is_none();
         let unused = neighbours.find(|(_, it)| is_joining && is_unused(it) && it.server == server);
-        let unused = unused.map(|(&key, _)| key);
-        unused.and_then(|key| self.all.remove(&key)).ok_or(PlayerRefusal::Full(server))
+        let unused = unused.map(|(&key, _)| key).filter(|_| displaced < MAX_DISPLACED);
+        let unused =
+            unused.and_then(|key| self.all.get_mut(&key)).ok_or(PlayerRefusal::Full(server))?;
+        // The first session stays known, or its folder would pass for a place in the run before this.
+        Ok(std::mem::replace(unused, Player { grace_ends: Some(now), ..player }))
     }
 
     /// Takes in what another server says of a player.
@@ -582,6 +594,10 @@ mod place_tests {
             };
             self.players.admit(self.now, &request, &mut self.authorizer, &mut self.edge).is_ok()
         }
+
+        fn plays(&mut self, host: u8, session: u64) -> bool {
+            self.asks(host, session, PlayerStage::Admitted(0))
+        }
     }
 
     #[test]
@@ -591,5 +607,25 @@ mod place_tests {
         rig.edge.tick(rig.now, BITRATE.scaled(100.0), BITRATE.scaled(100.0));
         assert!(!rig.asks(1, 1, PlayerStage::Joining));
         assert!(rig.edge.lease_use(rig.now).is_refusing);
+    }
+
+    #[test]
+    fn no_more_get_into_a_new_run_by_joining_together_than_one_by_one() {
+        let (mut singly, mut together) = (Rig::at_age(8), Rig::at_age(8));
+        let room =
+            (0..40).filter(|&it| singly.asks(1, it, PlayerStage::Joining) && singly.plays(1, it));
+        let joined =
+            Vec::from_iter((0..40).filter(|&it| together.asks(1, it, PlayerStage::Joining)));
+        let playing = joined.iter().filter(|&&it| together.plays(1, it)).count();
+        assert_eq!((playing, joined.len()), (room.count(), playing + 16));
+    }
+
+    #[test]
+    fn a_player_that_joins_twice_gets_the_last_place_and_only_that() {
+        let mut rig = Rig::at_age(40);
+        let last =
+            (1..40).take_while(|&it| rig.asks(it, it.into(), PlayerStage::Joining)).last().unwrap();
+        assert!(rig.asks(last, 99, PlayerStage::Joining));
+        assert_eq!([last.into(), 99].map(|it| rig.plays(last, it)), [false, true]);
     }
 }
