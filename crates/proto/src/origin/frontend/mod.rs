@@ -500,7 +500,7 @@ impl Frontend {
         self.tracker.set_share(share.joins, share.promised, self.edge.grants_starts());
         self.edge.lend(now, share.urgent_leases);
         self.edge.tick(now, share.leases, share.raises);
-        self.players.tick(now, &mut self.edge);
+        self.players.tick(now, self.tracker.is_passive, &mut self.edge);
         self.tracker.edge_room = self.edge.room(now);
         while let Some((to, notice)) = self.edge.poll_notice() {
             if notice.token != players::TOKEN {

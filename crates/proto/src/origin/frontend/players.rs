@@ -129,7 +129,8 @@ pub(super) struct Players {
 impl Players {
     /// How many are playing.
     pub fn count(&self) -> usize {
-        self.all.values().filter(|it| it.has_played).count()
+        let swept = self.next_sweep - SWEEP;
+        self.all.values().filter(|it| it.has_played && swept - it.seen < SILENCE).count()
     }
 
     pub fn admit(
@@ -314,7 +315,7 @@ impl Players {
     }
 
     /// Renews the leases of those who are still there, and gives back the rest.
-    pub fn tick(&mut self, now: Instant, edge: &mut EdgeServer) {
+    pub fn tick(&mut self, now: Instant, is_passive: bool, edge: &mut EdgeServer) {
         if now < self.next_sweep || self.all.is_empty() {
             return;
         }
@@ -331,7 +332,13 @@ impl Players {
             let rate = ladder.iter().find(|it| it.id == player.played).map(|it| it.recent_rate);
             player
                 .count(now, rate.map_or(Rate::ZERO, |it| it.scaled(TS_OVERHEAD.0) + TS_OVERHEAD.1));
-            let silence = if player.has_played { SILENCE } else { FIRST_SILENCE };
+            let silence = match (player.has_played, player.server) {
+                (false, _) => FIRST_SILENCE,
+                // It may have gone on asking its cache for as long as the last answer held.
+                // But those of an origin that stands by have gone to the other. See journal 3742.
+                (true, Server::Edge) if !is_passive => ANSWER_LIFE + SILENCE,
+                (true, _) => SILENCE,
+            };
             let stays =
                 now - player.seen < silence && (now < player.term.0 || player.renew(now, edge));
             if !stays {
@@ -486,7 +493,7 @@ mod bill_tests {
             if questions_s.contains(&second) {
                 players.admit(now, &request, &mut authorizer, &mut edge).unwrap();
             }
-            players.tick(now, &mut edge);
+            players.tick(now, false, &mut edge);
         }
         let rate = BITRATE.scaled(TS_OVERHEAD.0) + TS_OVERHEAD.1;
         rate.time_for(edge.stats(Server::Edge).usage.bytes).as_secs_f64()
@@ -552,6 +559,7 @@ mod place_tests {
         players: Players,
         now: Instant,
         seq: u32,
+        is_passive: bool,
     }
 
     impl Rig {
@@ -564,9 +572,19 @@ mod place_tests {
                 players: Players::default(),
                 now: at(0),
                 seq: 0,
+                is_passive: false,
             };
             rig.edge.budget = Some(BITRATE.scaled(10.0));
             rig.run(seconds);
+            rig
+        }
+
+        /// Session 1 is among those that have filled it, and is at host 1.
+        fn full() -> Self {
+            let mut rig = Self::at_age(40);
+            assert!(rig.plays(1, 1));
+            rig.run_in_a_rush(3);
+            assert!(rig.plays(1, 1) && !rig.plays(99, 99));
             rig
         }
 
@@ -578,7 +596,14 @@ mod place_tests {
                 }
                 (self.now, self.seq) = (self.now + SWEEP, self.seq + 10);
                 self.edge.tick(self.now, Rate::ZERO, Rate::ZERO);
-                self.players.tick(self.now, &mut self.edge);
+                self.players.tick(self.now, self.is_passive, &mut self.edge);
+            }
+        }
+
+        fn run_in_a_rush(&mut self, seconds: u32) {
+            for _ in 0..seconds {
+                self.run(1);
+                (10..30).for_each(|it| _ = self.plays(it, it.into()));
             }
         }
 
@@ -627,5 +652,28 @@ mod place_tests {
             (1..40).take_while(|&it| rig.asks(it, it.into(), PlayerStage::Joining)).last().unwrap();
         assert!(rig.asks(last, 99, PlayerStage::Joining));
         assert_eq!([last.into(), 99].map(|it| rig.plays(last, it)), [false, true]);
+    }
+
+    #[test]
+    fn a_place_is_kept_for_25_s_after_the_caches_last_answer_has_run_out() {
+        for (seconds, is_kept) in [(34, true), (60, false)] {
+            let mut rig = Rig::full();
+            rig.run_in_a_rush(seconds);
+            assert_eq!(rig.players.all.keys().any(|it| it.1 == 1), is_kept);
+            assert_eq!(rig.plays(1, 1), is_kept);
+        }
+    }
+
+    #[test]
+    fn a_silent_player_is_counted_for_25_s_and_kept_no_longer_by_an_origin_that_stands_by() {
+        for is_passive in [false, true] {
+            let mut rig = Rig::at_age(40);
+            assert!(rig.plays(1, 1));
+            rig.is_passive = is_passive;
+            rig.run(24);
+            assert_eq!(rig.players.count(), 1);
+            rig.run(1);
+            assert_eq!((rig.players.count(), rig.players.all.is_empty()), (0, is_passive));
+        }
     }
 }
