@@ -49,7 +49,7 @@ fn a_newcomer_gets_on_an_idle_edge_after_a_tracker_and_the_origin_have_died() {
 #[test]
 #[should_panic = "known issue"]
 fn viewers_do_not_wait_for_what_they_gave_up_in_an_outage_of_the_edge() {
-    for outage_ms in [7_400, 9_000] {
+    let waits = [7_400, 9_000].map(|outage_ms| {
         let mut swarm = edge_with_room();
         let (since, outage) = (swarm.now, TimeDelta::millis(outage_ms));
         swarm.meddler = Some(Box::new(|it| Vec::from_iter((!it.bytes.is_empty()).then_some(it))));
@@ -64,8 +64,9 @@ fn viewers_do_not_wait_for_what_they_gave_up_in_an_outage_of_the_edge() {
         let still =
             swarm.audience.iter().map(|&it| longest_still(&swarm, it, since)).max().unwrap();
         assert!(still < outage + secs(5), "{still:?} for {outage:?}");
-        assert!(still < outage + secs(2), "known issue: {still:?} for {outage:?}");
-    }
+        still - outage
+    });
+    assert!(waits.iter().all(|&it| it < secs(2)), "known issue: {waits:?} beyond the outages");
 }
 
 #[test]
