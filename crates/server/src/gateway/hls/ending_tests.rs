@@ -36,8 +36,13 @@ fn an_origin_that_missed_the_last_segments_leaves_the_end_to_the_other_for_a_whi
         };
         runtime.block_on(hls.get(&request)).0.status()
     };
+    let asked = clock::now();
     assert_eq!(status_if_cache_leads_by(2), StatusCode::NOT_FOUND);
+    assert!(state.demand.lock()[0].is_awaited(asked), "with no replay it would exit meanwhile");
     assert_eq!(status_if_cache_leads_by(0), StatusCode::OK);
     let later = clock::now() + swarmcast_proto::TimeDelta::secs(12);
-    assert!(!state.handover.lock().note_short_end(later));
+    let mut end = state.index.borrow().cursor();
+    assert!(!state.handover.lock().note_short_end(later, end));
+    end[0] = Some((number + 9, mark));
+    assert!(state.handover.lock().note_short_end(later, end), "a later end has its own while");
 }

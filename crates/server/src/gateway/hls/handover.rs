@@ -19,8 +19,8 @@ pub(super) struct Handover {
     asked: Option<Instant>,
     /// When the other origin's index was last known, and how far it went.
     other: Option<(Instant, Option<Cursor>)>,
-    /// When a cache first showed that it had more than this origin's ended playlist.
-    found_short: Option<Instant>,
+    /// Where this origin's playlists ended, and when a cache first showed that it had more than that.
+    found_short: Option<(Cursor, Instant)>,
 }
 
 impl Handover {
@@ -58,10 +58,11 @@ impl Handover {
         })
     }
 
-    /// A cache has had more than this origin's ended playlist. Returns whether to leave the end to the
-    /// other origin. That lasts only until every player has asked, since the other may be dead.
-    pub fn note_short_end(&mut self, now: Instant) -> bool {
-        now - *self.found_short.get_or_insert(now) < PLAYERS_SILENCE
+    /// A cache has had more than this origin's playlists, which have this `end`. Returns whether to leave the
+    /// end to the other origin. That lasts only until every player has asked, since the other may be dead.
+    pub fn note_short_end(&mut self, now: Instant, end: Cursor) -> bool {
+        self.found_short.take_if(|(earlier, _)| *earlier != end);
+        now - self.found_short.get_or_insert((end, now)).1 < PLAYERS_SILENCE
     }
 
     /// Returns the newest piece, as it is in `served`.

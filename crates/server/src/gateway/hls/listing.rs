@@ -55,9 +55,17 @@ pub(super) fn is_behind(state: &State, had: &Cursor) -> bool {
 }
 
 /// Whether an index that [`is_behind`] has ended, and the other origin should still be asked for its own end.
-pub(super) fn defers_end(state: &State) -> bool {
-    let is_ended = state.index.borrow().timelines[0].heading.is_ended;
-    is_ended && state.handover.lock().note_short_end(clock::now())
+/// If so, whoever wants `file` may be back for ours.
+pub(super) fn defers_end(state: &State, file: File) -> bool {
+    let end = Some(state.index.borrow())
+        .filter(|it| it.timelines[0].heading.is_ended)
+        .map(|it| it.cursor());
+    let defers = end.is_some_and(|it| state.handover.lock().note_short_end(clock::now(), it));
+    if defers && let File::Playlist { track, target, .. } = file {
+        state.demand.lock()[usize::from(track.rendition)]
+            .expect_return(clock::now(), TARGETS[target]);
+    }
+    defers
 }
 
 /// Makes an index from the disk fit to be served, since in a break no new piece comes to do that.

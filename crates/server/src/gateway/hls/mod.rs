@@ -341,7 +341,7 @@ impl Hls {
         // The numbers are still the other origin's to give.
         let is_following = self.0.broadcaster.lock().is_some();
         if listing::is_behind(&self.0.state, &had)
-            && (is_following || (self.0.pair.is_some() && listing::defers_end(&self.0.state)))
+            && (is_following || (self.0.pair.is_some() && listing::defers_end(&self.0.state, file)))
         {
             return Err(Refusal::NOT_FOUND);
         }
