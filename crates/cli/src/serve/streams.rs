@@ -31,6 +31,8 @@ use crate::origin::summary::Summary;
 const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
 /// How often summaries are copied to the catalogue, and so to the other server.
 const SAVE_INTERVAL: TimeDelta = TimeDelta::secs(15);
+/// The same while a match that is over still runs for its last viewers, since its summary looks final.
+const ENDING_SAVE_INTERVAL: TimeDelta = TimeDelta::secs(1);
 /// The file descriptors of a stream that is idle, and with room to spare those of one that runs.
 const IDLE_DESCRIPTORS: usize = 2;
 const RUNNING_DESCRIPTORS: usize = 24;
@@ -306,7 +308,10 @@ impl Streams {
         // Connections that are open when a stream starts stay so.
         let open = self.all.values().filter(|it| it.running.is_some()).count();
         tcp::reserve_descriptors(self.descriptors(), open * RUNNING_DESCRIPTORS);
-        if must_save || clock::now() - self.saved >= SAVE_INTERVAL {
+        let is_ending = |it: &Stream| it.record.stage > Stage::Open && it.running.is_some();
+        let interval =
+            if self.all.values().any(is_ending) { ENDING_SAVE_INTERVAL } else { SAVE_INTERVAL };
+        if must_save || clock::now() - self.saved >= interval {
             self.save_summaries();
         }
         Ok(self.show_front_page()?)
