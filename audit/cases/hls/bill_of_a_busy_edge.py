@@ -2,6 +2,8 @@
 
 Players make about a thousand requests a second for a minute, on connections that they keep. Half way, the first origin
 is paused for good. No request for what nginx already has may wait for it.
+
+The reports are drawn at random, so one minute's bill scatters by over 1%. The 3% is asked of four together.
 """
 
 import http.client
@@ -11,17 +13,10 @@ from urllib.parse import urlsplit
 
 from _hls import Feed, Playlist, Site, clip, failed, insist, together, variants, verdict
 
-site = Site("site", "--hls --rewind 1h")
-frames = clip(90)
-for machine in "AB":
-    site.start(machine)
-site.nginx()
-Feed(frames, site.inputs()).until(12)
-playlist = Playlist(*insist(variants(site.edge + "/hls/master.m3u8")[1][0])[1:])
-segment = urlsplit(playlist.segments[max(playlist.segments)][0])
+FRAMES = clip(90)
 
 
-def play():
+def play(segment):
     """Returns its longest wait."""
     connection, waits, ends = http.client.HTTPConnection(segment.netloc, timeout=20), [], time.time() + 60
     while (began := time.time()) < ends:
@@ -33,17 +28,34 @@ def play():
     return max(waits)
 
 
-def pause():
+def pause(site):
     time.sleep(30)
     site.process["A"].send_signal(signal.SIGSTOP)
     return 0
 
 
-longest = max(together(pause, *[play] * 16))
-time.sleep(8)
-log = site.edge_log()
-share = site.report("AB")["edge_bytes"] / sum(int(it[2]) for it in log)
+def trial(name):
+    """The longest wait, and the bill as a share of nginx's bytes."""
+    site = Site(name, "--hls --rewind 1h")
+    for machine in "AB":
+        site.start(machine)
+    site.nginx()
+    Feed(FRAMES, site.inputs()).until(12)
+    playlist = Playlist(*insist(variants(site.edge + "/hls/master.m3u8")[1][0])[1:])
+    segment = urlsplit(playlist.segments[max(playlist.segments)][0])
+    longest = max(together(lambda: pause(site), *[lambda: play(segment)] * 16))
+    time.sleep(8)
+    log = site.edge_log()
+    share = site.report("AB")["edge_bytes"] / sum(int(it[2]) for it in log)
+    print(f"{name}: of {len(log)} requests the slowest took {longest:.2f} s, and the bill has {share:.1%}")
+    for machine in "AB":
+        site.kill(machine)
+    return longest, share
+
+
+waits, shares = zip(*(trial(f"site{nth}") for nth in range(4)), strict=True)
+share = sum(shares) / len(shares)
 verdict(
-    abs(share - 1) > 0.03 or longest > 1,
-    f"of {len(log)} requests the slowest took {longest:.2f} s, and the bill has {share:.1%} of nginx's bytes",
+    abs(share - 1) > 0.03 or any(abs(it - 1) > 0.06 for it in shares) or max(waits) > 1,
+    f"the slowest request took {max(waits):.2f} s, and the bill has {share:.1%} of nginx's bytes",
 )
