@@ -6,6 +6,6 @@
 
 **The fix.** A tracker answers them while it is cut off, too. It also opens questions under the other origin's key, and answers under that key. It does so only while it hears that origin, since a dead origin's key is never replaced.
 
-**The test** is `core/standby_in_a_break_gives_a_ticket_more_addresses.py`.
+**The tests** are `a_ticket_gains_no_addresses_at_the_standby_after_the_origin_dies_in_a_break` and `core/standby_in_a_break_gives_a_ticket_more_addresses.py`.
 
 **Cost.** One more key is tried on a datagram that does not open. No format changes.

@@ -8,4 +8,4 @@
 
 **The test** is `core/origin_lost_in_a_break_leaves_hls_down.py`.
 
-**Cost.** A standby that is cut off from a living origin, and does not take over, gives players its old window and no longer refers them.
+**Cost.** A standby that was paused, or cut off from a living origin, gave players its old window as live. [3885](3885-a-stale-standby-gave-old-hls-as-live.md) replaced the rule.

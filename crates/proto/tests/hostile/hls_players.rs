@@ -6,7 +6,7 @@ use swarmcast_proto::edge::Server;
 use swarmcast_proto::*;
 
 use crate::rig::*;
-use crate::trackers::{EDGE_BUDGET, TRACKER_CAP, good_key, secs, servers};
+use crate::trackers::{EDGE_BUDGET, TRACKER_CAP, good_key, secs, servers, ticket};
 
 const OPENS_TWO_TRACKERS: Rate = Rate::kbps(200_000);
 
@@ -179,4 +179,31 @@ fn a_match_with_trackers_asks_for_no_more_of_the_edge_for_one_who_waits_than_one
         swarm.origin().0.role.demand_on_edge(now, 1).needed
     });
     assert!(alone > Rate::ZERO && tracked < alone.scaled(1.1), "{tracked:?} against {alone:?}");
+}
+
+#[test]
+fn a_ticket_gains_no_addresses_at_the_standby_after_the_origin_dies_in_a_break() {
+    let mut swarm = servers(2, |it| (it.has_standby, it.paid) = (true, true));
+    // In a break, players are let in to the window on this count alone.
+    let gets_in = |swarm: &mut Swarm, at: SocketAddr, nth: u16| {
+        let used = TicketUse::new(&ticket(0).unwrap(), WALL_CLOCK * 2, newcomer(nth).address);
+        let answer = (0..30).find_map(|_| {
+            swarm.run(TimeDelta::millis(100));
+            let now = swarm.now;
+            swarm.origin_at(at).0.role.count_use(now, used)
+        });
+        answer.expect("no server waits so long for keepers").is_ok()
+    };
+    assert!((0..5).all(|nth| gets_in(&mut swarm, ORIGIN, nth)));
+    for at in [ORIGIN, STANDBY] {
+        swarm.origin_at(at).1.camera_off = true;
+    }
+    swarm.run(secs(5));
+    assert!(!swarm.origin_at(STANDBY).0.role.have_trackers_lost_partner());
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(secs(5));
+    let standby = &swarm.origin_at(STANDBY).0.role;
+    assert!(standby.have_trackers_lost_partner() && !standby.is_active());
+    assert!(!gets_in(&mut swarm, STANDBY, 5));
+    assert!(gets_in(&mut swarm, STANDBY, 0));
 }

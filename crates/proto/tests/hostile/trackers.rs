@@ -25,7 +25,7 @@ pub fn good_key() -> Option<TrackerKey> {
     Some(TrackerKey::mint(&key(), "*", 99, u64::MAX))
 }
 
-fn ticket(name: usize) -> Option<Ticket> {
+pub fn ticket(name: usize) -> Option<Ticket> {
     let claims =
         Claims { expires_s: WALL_CLOCK * 2, subject: Some(name.to_string()), relay: false };
     Ticket::mint(&claims, &key().stream(), &key()).ok()

@@ -1,6 +1,7 @@
 //! Copies the index from the origin that broadcasts to the one that stands by, and the newest video of
 //! whatever is being watched. Players then find every segment that was listed. See journal 1421.
 
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Weak};
@@ -11,9 +12,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use swarmcast_node::http_client::Poller;
 use swarmcast_node::http_client::probe::Call;
-use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
+use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS};
 use tokio::time::timeout;
 
+use super::contact::Contact;
 use super::edges::Route;
 use super::edition::Edition;
 use super::handover::avoid_numbers;
@@ -27,10 +29,6 @@ const HOLD: Duration = Duration::from_secs(1);
 const MOST_PIECES: usize = 100;
 const TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY: Duration = Duration::from_millis(250);
-/// An answer that takes longer is overdue.
-const PROMPT: TimeDelta = TimeDelta::millis(1_800);
-/// Longer than it takes to notice that the other origin has gone.
-const STALE: TimeDelta = TimeDelta::secs(15);
 /// Players have fetched a piece by the time that it is this old.
 const FETCHED: Duration = Duration::from_secs(10);
 /// How often and how long to wait for a piece's video, before saying that the piece is here.
@@ -55,29 +53,13 @@ struct News {
     edges: Option<Vec<IpAddr>>,
 }
 
-#[derive(Clone, Copy)]
-struct Contact {
-    began: Instant,
-    answered: Option<Instant>,
-    is_failing: bool,
-    has_players: bool,
-    /// Its heartbeats stopped when its answers did.
-    is_gone: bool,
-}
-
 /// It stops following when it is dropped.
 pub(super) struct Follower(Arc<Mutex<Contact>>);
 
 impl Follower {
     /// Follows the origin whose `/hls/` is at `site`, a `HOST:PORT` and perhaps a path.
     pub fn start(site: String, state: Arc<State>, egress: Egress) -> Self {
-        let contact = Arc::new(Mutex::new(Contact {
-            began: clock::now(),
-            answered: None,
-            is_failing: false,
-            has_players: false,
-            is_gone: false,
-        }));
+        let contact = Arc::new(Mutex::new(Contact::new(clock::now())));
         let [mut caller, mut for_video] =
             [(); 2].map(|()| Caller::new((site.clone(), egress.clone()), &state));
         let (wanted, pieces) = mpsc::sync_channel(MAX_RENDITIONS);
@@ -89,8 +71,7 @@ impl Follower {
 
     /// Whether the other origin is about to hear which numbers players have had here.
     pub fn is_calling_first(&self) -> bool {
-        let Contact { began, answered, .. } = *self.0.lock();
-        answered.is_none() && clock::now() - began < PROMPT
+        self.0.lock().is_calling_first(clock::now())
     }
 
     /// Whether the other origin had players when it last answered.
@@ -98,24 +79,19 @@ impl Follower {
         self.0.lock().has_players
     }
 
-    /// Whether the other origin is gone, or has only just stopped answering, so that a takeover is likely.
+    /// See [`Contact::is_lost`].
     pub fn is_lost(&self) -> bool {
-        let Contact { answered, is_failing, is_gone, .. } = *self.0.lock();
-        answered
-            .map(|it| clock::now() - it)
-            .is_some_and(|ago| (is_failing || ago > PROMPT) && (is_gone || ago < STALE))
+        self.0.lock().is_lost(clock::now())
     }
 
-    /// Says when the other origin's heartbeats were last `heard`. In a break, no takeover follows their end.
-    pub fn note_heard(&self, heard: Instant) {
-        let is_gone = heard > Instant::LONG_AGO && !self.is_behind(heard);
-        self.0.lock().is_gone = is_gone;
+    /// See [`Contact::note_heartbeats`].
+    pub fn note_heartbeats(&self, has_input: Option<bool>, have_trackers_lost_it: bool) {
+        self.0.lock().note_heartbeats(has_input, have_trackers_lost_it);
     }
 
-    /// Whether the other origin, which was last `heard` then, may have listed much that the copy lacks.
+    /// See [`Contact::is_behind`].
     pub fn is_behind(&self, heard: Instant) -> bool {
-        let Contact { began, answered, .. } = *self.0.lock();
-        heard - answered.unwrap_or(began) > STALE
+        self.0.lock().is_behind(heard)
     }
 }
 
@@ -158,6 +134,8 @@ struct Caller {
     state: Arc<State>,
     egress: Egress,
     poller: Poller,
+    /// The last call found nothing listening.
+    was_refused: bool,
 }
 
 impl Caller {
@@ -168,6 +146,7 @@ impl Caller {
             state: state.clone(),
             egress,
             poller: Poller::default(),
+            was_refused: false,
         }
     }
 
@@ -177,14 +156,15 @@ impl Caller {
         owner: &Weak<Mutex<Contact>>,
         wanted: &SyncSender<Piece>,
     ) -> Option<()> {
+        let called = clock::now();
         let (news, contact) = (self.ask_for_news(""), owner.upgrade()?);
-        contact.lock().is_failing = news.is_none();
         let Some(News { records, is_watched, date, is_stale, edition, edges }) = news else {
+            contact.lock().note_failure(called, self.was_refused);
             drop(contact);
             thread::sleep(RETRY);
             return Some(());
         };
-        contact.lock().answered = Some(clock::now());
+        contact.lock().note_answer(clock::now());
         contact.lock().has_players = is_watched.contains(&true);
         edges.inspect(|it| self.note_edges(it));
         if is_stale && date <= self.state.index.borrow().end() {
@@ -265,7 +245,9 @@ impl Caller {
 
     fn call(&mut self, name: &str) -> Option<Vec<u8>> {
         let url = format!("{}/{name}", self.folder());
-        let sealed = self.poller.send(call_to(&url, TIMEOUT)).map(|it| it.body).unwrap_or_default();
+        let reply = self.poller.send(call_to(&url, TIMEOUT));
+        self.was_refused = matches!(&reply, Err(it) if it.kind() == ErrorKind::ConnectionRefused);
+        let sealed = reply.map(|it| it.body).unwrap_or_default();
         charge(&self.egress, name, &sealed);
         let answer = self.state.secret.seal().open(&sealed, name.as_bytes());
         if answer.is_none() {

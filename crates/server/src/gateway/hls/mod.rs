@@ -9,6 +9,7 @@
 mod admission;
 mod authority;
 mod backfill;
+mod contact;
 mod cutter;
 mod edges;
 mod edition;

@@ -151,13 +151,16 @@ impl HlsPackager {
         if std::mem::replace(&mut self.terms_expire_s, expires_s) != expires_s {
             origin.set_hls_terms(self.hls.0.authority.terms(expires_s).ok());
         }
-        if origin.hears_partner(clock::now()) {
-            self.heard = clock::now();
+        let now = clock::now();
+        let is_heard = origin.hears_partner(now);
+        if is_heard {
+            self.heard = now;
         }
         if let Some((_, follower)) = &*self.hls.0.broadcaster.lock() {
             origin.set_partner_has_players(follower.has_players());
             if self.hls.0.state.rewind.get().is_some() {
-                follower.note_heard(self.heard);
+                let has_input = is_heard.then(|| origin.partner_has_input(now));
+                follower.note_heartbeats(has_input, origin.have_trackers_lost_partner());
             }
         }
         let wanted = self
