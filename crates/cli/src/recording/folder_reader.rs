@@ -15,6 +15,7 @@ use swarmcast_server::log::input::{
 };
 use swarmcast_server::log::{Finding, has_log, replay_segments, runs_by_segment};
 
+use super::run_end::RunEnd;
 use super::runs::{Runs, Sessions, deletion, unsaved};
 use super::sequels::Folder;
 use super::slice::{Slice, Take};
@@ -29,6 +30,7 @@ pub const TRY_THE_LOG: &str =
     "The log may have video that the saved input lacks: export that with --rendition 0.";
 const TRY_THE_INPUT: &str = "The saved input may have video that the log lacks: export that with no \
     --rendition, and no `rendition` in the configuration file.";
+const HALF_A_PICTURE: &str = "Where the log breaks off within a picture, that is left out.";
 const ONLY_IN_THE_LOG: &str =
     "Any --subtitles are in the log only: export that with --rendition 0.";
 pub const HAS_OFF_AIR: &str = "An encoder that was not on air may have sent video that this lacks. \
@@ -82,6 +84,8 @@ pub fn read(
             }
         }
     }
+    reader.end_run()?;
+    reader.losses.extend(reader.log.end.has_cut.then(|| HALF_A_PICTURE.into()));
     let FolderReader { losses, log: LogPlace { runs, .. }, sessions, .. } = reader;
     let mut breaks = Vec::from_iter(runs.describe().chain(sessions.describe()));
     if breaks.len() == 1 && sessions.have_no_break() && runs.have_no_break() {
@@ -119,6 +123,7 @@ struct FolderReader<'a, V> {
 struct LogPlace {
     runs: Runs,
     last: Option<GenerationId>,
+    end: RunEnd,
     /// It only measures.
     remuxer: Option<Remuxer>,
     elapsed: Duration,
@@ -259,7 +264,8 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
             if self.covered.contains_key(&generation.id().epoch.run()) {
                 return Ok(());
             }
-            self.log.slice(&generation, rendition).map_or(Ok(()), &mut self.visit)
+            let Some(slice) = self.log.slice(&generation, rendition) else { return Ok(()) };
+            self.log.end.push(generation.id(), slice).into_iter().try_for_each(&mut self.visit)
         };
         match &folder.copied {
             Some(run) => run.replay(&folder.path, &stream, visit),
@@ -267,7 +273,12 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
         }
     }
 
+    fn end_run(&mut self) -> Result<()> {
+        self.log.end.break_off().into_iter().try_for_each(&mut self.visit)
+    }
+
     fn read_record(&mut self, record: &Record, format: Format) -> Result<()> {
+        self.end_run()?;
         self.sessions.push(record);
         let session = record.session;
         if self.open.as_ref().is_none_or(|it| (it.id, it.offset) != (session.id, record.offset)) {

@@ -23,6 +23,7 @@ mod overlap;
 mod plan;
 mod primer;
 mod raw;
+mod run_end;
 mod runs;
 mod sequels;
 mod slice;

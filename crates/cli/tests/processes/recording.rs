@@ -119,6 +119,27 @@ fn verify_finds_a_flipped_bit_and_export_goes_on_from_the_next_keyframe() {
 }
 
 #[test]
+fn an_export_of_a_log_that_breaks_off_has_no_half_picture() {
+    let (rig, clip) = (Rig::new(), clip(4));
+    record(&rig, &clip, "");
+    let segment = rig.segments().remove(0);
+    let (log, mut cuts) = (fs::read(&segment).unwrap(), 0);
+    let pid = |packet: &[u8]| [packet[1] & 0x1f, packet[2]];
+    for twentieths in 2..20 {
+        fs::write(&segment, &log[..log.len() * twentieths / 20]).unwrap();
+        // Each replaces the one before, so it must hold all of that.
+        let export = rig.command("export data --rendition 0 --output sent.ts").output().unwrap();
+        let exported = fs::read(rig.path("sent.ts")).unwrap();
+        assert!(export.status.success() && clip.starts_with(&exported), "{twentieths}");
+        assert!(exported.len() + clip.len() / 8 > clip.len() * twentieths / 20, "{twentieths}");
+        let next_video = clip[exported.len()..].chunks(188).find(|it| pid(it) == [1, 0]);
+        assert!(next_video.unwrap()[1] & 0x40 != 0, "it ends within a picture: {twentieths}");
+        cuts += usize::from(String::from_utf8_lossy(&export.stderr).contains("within a picture"));
+    }
+    assert!(cuts > 0);
+}
+
+#[test]
 fn verify_finds_segments_that_are_missing_or_repeated() {
     let rig = Rig::new();
     record(&rig, &clip(2), "--retain 2MB");
