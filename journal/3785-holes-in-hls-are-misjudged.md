@@ -9,6 +9,9 @@
 **The fix.** A label says which part it is, and a whole segment clears its parts. A part that is not known to end its segment leaves a hole when that segment has gone.
 Where the numbers go back, or leap 100 further than the time allows, the dates decide: there is a hole if over a segment and a second is unaccounted for, unless the playlist begins at 0 or 1.
 
+The first version let any entry with a missing one's number make up for it within a minute, which hid a hole if a young packager started again. It is now 12 s.
+A playlist that counts from 0 or 1, and is all newer than the recording, is taken for a new one even if it has caught up with the old numbers.
+
 **The limit.** Dates are good only to a segment, so one that is lost just as the numbers change may go unnamed. A smaller leap always counts as a hole.
 
 **Tests.** `holes_in_hls_input_are_misjudged.py`, and those in `backlog.rs` and `saved_tests.rs`.

@@ -15,8 +15,10 @@ const KINDS: [LabelKind; 4] =
 
 /// What is listed again after this long is being played again.
 const MAX_STALENESS: Duration = Duration::from_secs(300);
-/// Two listings date one segment, and any of its parts, within this of each other.
-const SAME_LISTING: Duration = Duration::from_secs(60);
+/// Two listings date one entry within this of each other. Its number may come again soon after.
+const SAME_ENTRY: Duration = Duration::from_secs(12);
+/// The same for a part and its segment, which is listed in its place some time later.
+const SAME_SEGMENT: Duration = Duration::from_secs(60);
 
 /// What a [`Label`] comes with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -101,10 +103,12 @@ impl Label {
 
     /// Whether it is the `other` entry, perhaps of another rendition, or the segment of which that is a part.
     pub(super) fn stands_for(&self, other: &Self) -> bool {
-        let is_same_part = self.part == other.part && self.part < Self::MAX_PART;
-        let is_near = self.date.abs_diff(other.date) < SAME_LISTING;
-        self.sequence == other.sequence
-            && (self.name == other.name || (is_near && (self.part == 0 || is_same_part)))
+        let apart = self.date.abs_diff(other.date);
+        let is_same_place = match (self.part, other.part) {
+            (0, 1..) => apart < SAME_SEGMENT,
+            (own, others) => own == others && own < Self::MAX_PART && apart < SAME_ENTRY,
+        };
+        self.sequence == other.sequence && (self.name == other.name || is_same_place)
     }
 
     pub(super) fn is_same_segment(&self, other: &Self) -> bool {

@@ -119,7 +119,12 @@ impl SavedObjects {
         if first.kind == LabelKind::Missing && left.any(|it| is_near(&it.label)) {
             return true;
         }
-        let Some(track) = self.tracks.get(&first.track) else { return false };
+        let Some(track) = self.tracks.get(&first.track) else {
+            // The last run could fetch none of this track, and this one goes back for it.
+            return first.kind == LabelKind::Missing
+                && self.missing.has_any(first.track, first.sequence..=first.sequence)
+                && self.tracks.values().filter_map(Track::last).all(is_near);
+        };
         let early = track.early.iter().map(|it| &it.label);
         let is_known = |it: &Label| match first.kind {
             LabelKind::Missing => it.is_same_segment(first) && it.name == first.name,

@@ -60,3 +60,18 @@ fn a_whole_segment_makes_up_for_its_missing_parts_and_one_part_not_for_another()
     assert_eq!(count_after(2, LabelKind::Fetched), 1);
     assert_eq!(count_after(0, LabelKind::Fetched), 0);
 }
+
+#[test]
+fn what_a_run_could_not_fetch_at_all_is_not_missing_once_the_next_has_it() {
+    use LabelKind::{Early, Fetched, Missing};
+    let again = [(0, Missing), (1, Early), (0, Fetched), (1, Fetched)];
+    assert_eq!(order_of(&[&again[..1], &again]), (vec![0, 1], 0));
+}
+
+#[test]
+fn a_missing_segment_is_not_made_up_for_by_a_later_one_with_its_number() {
+    let mut missing = MissingEntries::default();
+    missing.push(&label(6, LabelKind::Missing));
+    missing.push(&Label { sequence: 6, name: 1, ..label(20, LabelKind::Fetched) });
+    assert_eq!(missing.count(), 1);
+}

@@ -91,7 +91,11 @@ impl Listing {
             return Backlog::default();
         }
         let found = earlier.iter().rposition(|(it, _)| is_last(it));
-        let is_renumbered = newest.sequence < last.sequence;
+        // A packager that has started again may have caught up with its old numbers.
+        let (oldest, Entry { duration, .. }) = &self.entries[0];
+        let has_restarted =
+            oldest.sequence <= last.sequence.min(1) && oldest.date > last.date + *duration;
+        let is_renumbered = newest.sequence < last.sequence || has_restarted;
         // Another packager may list what we have under other numbers, so the dates must agree too.
         let is_unseen = |(it, _): &(Label, Entry)| {
             it.date >= last.date && (is_renumbered || it.sequence > last.sequence)
@@ -102,7 +106,7 @@ impl Listing {
             self.entries.iter().enumerate().filter(|it| it.1.0.sequence == last.sequence);
         let whole = alike.next().map(|(nth, _)| nth).filter(|&nth| {
             let is_whole = self.has_parts && nth < earlier.len() && alike.next().is_none();
-            is_whole && found.is_none() && (is_owed || !last.ends_segment)
+            is_whole && found.is_none() && !has_restarted && (is_owed || !last.ends_segment)
         });
         let next =
             found.map(|nth| nth + usize::from(!is_owed)).or(whole).unwrap_or_else(first_unseen);
@@ -173,6 +177,8 @@ mod tests {
         assert_eq!(after_nine(0..3, 15), (false, vec![0, 1]));
         assert_eq!(after_nine(0..8, 3).1, [0; 0]);
         assert_eq!(after_nine(500..600, 7).1, [598]);
+        let last = Label { name: 1, ..listing(0..3, "", 0).newest() };
+        assert_eq!(listing(0..4, "", 20).backlog_after(&last).entries.len(), 3);
     }
 
     #[test]
