@@ -109,6 +109,7 @@ impl Encoders {
     pub(super) fn open(&self, sessions: SessionQueue) -> Option<Instant> {
         let mut state = self.0.state.lock();
         state.switcher.limits = sessions.limits;
+        state.switcher.follows_a_run = sessions.tap.as_ref().is_some_and(|it| it.0.follows_a_run());
         state.sessions = Some(sessions);
         self.0.opened.notify_all();
         state.switcher.connections().next()

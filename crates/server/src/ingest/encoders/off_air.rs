@@ -47,6 +47,11 @@ impl OffAir {
         self.keyframes.push_back((position, needs_from));
     }
 
+    /// Whether the disk's queue could take this much from every encoder in reserve at once.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.bytes <= MAX_BYTES / 2
+    }
+
     /// The recording has everything up to this `position`.
     pub fn forget_before(&mut self, position: Instant) {
         let passed = self.keyframes.partition_point(|&(keyframe, _)| keyframe <= position);
@@ -67,17 +72,22 @@ impl OffAir {
 
     /// Call it once after each read. The read with which the need ends is still given out.
     pub fn take(&mut self, is_needed: bool) -> Option<OffAirReads> {
-        let copy = |it: &Read| (it.came, it.bytes.clone());
+        if !self.is_saving {
+            return if is_needed { self.start() } else { None };
+        }
+        self.is_saving = is_needed;
+        Some(OffAirReads { is_start: false, reads: vec![self.reads.back()?.copy()] })
+    }
+
+    /// Gives out all that it holds, unless it is being saved already.
+    pub fn start(&mut self) -> Option<OffAirReads> {
         if self.is_saving {
-            self.is_saving = is_needed;
-            return Some(OffAirReads { is_start: false, reads: vec![copy(self.reads.back()?)] });
-        } else if !is_needed {
             return None;
         }
         let mut entries = self.reads.iter().enumerate();
         let (first, (place, headers)) =
             entries.find_map(|(nth, read)| Some((nth, read.entry.clone()?)))?;
-        let mut reads = Vec::from_iter(self.reads.range(first..).map(copy));
+        let mut reads = Vec::from_iter(self.reads.range(first..).map(Read::copy));
         reads[0].1.splice(..place, headers);
         self.is_saving = true;
         Some(OffAirReads { is_start: true, reads })
@@ -85,6 +95,10 @@ impl OffAir {
 }
 
 impl Read {
+    fn copy(&self) -> TimestampedBytes {
+        (self.came, self.bytes.clone())
+    }
+
     fn size(&self) -> usize {
         size_of::<Self>() + self.bytes.len() + self.entry.as_ref().map_or(0, |it| it.1.len())
     }

@@ -18,6 +18,8 @@ const BYTES_PER_LATE_S: f64 = (8 << 20) as f64;
 const MAX_LATE_S: f64 = 28.0;
 /// The keyframes of further video tracks come at most this long before the first's.
 const LEAD: TimeDelta = TimeDelta::millis(100);
+/// Frames that are further apart have a gap between them. A muxer bundles less sound than this.
+const LONGEST_STEP: TimeDelta = TimeDelta::millis(500);
 
 struct Read {
     /// No other has the same.
@@ -41,6 +43,8 @@ pub struct Keyframe {
 #[derive(Clone, Copy)]
 pub struct Start {
     pub keyframe: Keyframe,
+    /// The encoder has sent no earlier keyframe.
+    pub is_first: bool,
     read: usize,
 }
 
@@ -55,6 +59,8 @@ pub struct Reserve {
     /// It is kept only while there is another encoder, and is dropped if the timestamps jump.
     pub recent: Option<Recent>,
     pub off_air: OffAir,
+    /// Frames are missing before or in the latest read, or only its sound has gone on.
+    pub has_skipped: bool,
     headers: HeaderKeeper,
     splitter: Splitter,
     pictures: PictureReader,
@@ -62,6 +68,8 @@ pub struct Reserve {
     reads: VecDeque<Read>,
     bytes: usize,
     keyframes: VecDeque<Keyframe>,
+    /// Its position, even after it has been given out.
+    first_keyframe: Option<Instant>,
 }
 
 impl Reserve {
@@ -91,6 +99,7 @@ impl Reserve {
         }
         self.bytes += read.size();
         self.reads.push_back(read);
+        self.has_skipped = false;
         pieces.iter().for_each(|piece| self.follow(now, piece));
         let has_picture = !pictures.is_empty();
         self.recent.take_if(|_| self.timeline.has_jumped);
@@ -101,13 +110,17 @@ impl Reserve {
     fn follow(&mut self, now: Instant, piece: &Piece) {
         let mut latest = None;
         for &time in &piece.decode_times {
+            let last = self.timeline.latest_position();
             let position = self.timeline.advance(now, time);
+            self.has_skipped |= last.is_some_and(|it| position - it > LONGEST_STEP);
             if latest.replace(position).is_none() && piece.start.is_some() {
                 self.keyframes.push_back(Keyframe { came: piece.came, time, position });
+                self.first_keyframe.get_or_insert(position);
                 self.off_air.note_keyframe(position, piece.came - LEAD);
             }
         }
         let latest = latest.or_else(|| self.timeline.position_of_lone_sound(now, piece.heard?));
+        self.has_skipped |= latest.is_some() && piece.decode_times.is_empty();
         self.reached = self.reached.max(latest);
         let label = match self.reads.binary_search_by_key(&piece.came, |it| it.came) {
             Ok(nth) => &mut self.reads[nth].position,
@@ -172,7 +185,8 @@ impl Reserve {
                 read.came < keyframe.came || (read.came == keyframe.came && is_at_start)
             });
             let well_before = before.clone().filter(|(_, it)| it.came <= keyframe.came - LEAD);
-            Some(Start { keyframe, read: well_before.last().or(before.next())?.0 })
+            let is_first = self.first_keyframe == Some(keyframe.position);
+            Some(Start { keyframe, is_first, read: well_before.last().or(before.next())?.0 })
         })
     }
 

@@ -28,16 +28,22 @@ const MEASURING_INTERVAL: TimeDelta = TimeDelta::millis(100);
 const LONGEST_FEED_LAG: TimeDelta = TimeDelta::secs(30);
 /// The end of a gap is known no better than this, even if two encoders have the same delay.
 const GAP_MARGIN: TimeDelta = TimeDelta::secs(1);
+/// An encoder in reserve is saved once it is this far ahead of the one on air. Healthy links jitter by less.
+const SAVED_LEAD: TimeDelta = TimeDelta::secs(1);
 
 #[derive(Default)]
 pub struct Switcher {
     pub limits: LagLimits,
+    /// The origin has been started again, so even its first encoder ends a gap.
+    pub follows_a_run: bool,
     /// By number. One that finds itself missing hangs up.
     feeds: BTreeMap<u64, Feed>,
     last_number: u64,
     on_air: Option<OnAir>,
     /// The last that was on air, if it has gone and none has followed it.
     gone: Option<Feed>,
+    /// The [`Feed::gap_end`] of any that connects before then.
+    gap_end: Option<Instant>,
 }
 
 /// One encoder's connection.
@@ -55,7 +61,7 @@ struct Feed {
     is_kept_waiting: bool,
     /// Its connection has ended. See [`Switcher::poll_last_turn`].
     has_left: bool,
-    /// The one on air stalled or left, which may have left a gap in the recording up to this position.
+    /// The recording may lack its frames up to this [date](super::timeline::Timeline::date).
     gap_end: Option<Instant>,
 }
 
@@ -101,7 +107,7 @@ impl Switcher {
             comparisons: Comparisons::default(),
             is_kept_waiting: false,
             has_left: false,
-            gap_end: None,
+            gap_end: self.gap_end.filter(|&it| now <= it),
         };
         self.feeds.insert(self.last_number, feed);
         self.last_number
@@ -136,7 +142,9 @@ impl Switcher {
         };
         let is_first = self.on_air.is_none() && !self.gone.as_ref().is_some_and(may_repeat);
         if is_first {
-            self.save_reserves(now);
+            if self.gone.is_some() || self.follows_a_run {
+                self.note_gap(now);
+            }
             self.put_on_air(now, number, false);
         }
         Some(is_first)
@@ -161,6 +169,9 @@ impl Switcher {
         if has_picture {
             feed.pictures.get_or_insert(Pace::since(now)).on_delivery(now);
         }
+        if feed.reserve.has_skipped && self.is_on_air(number) {
+            self.note_gap(now);
+        }
         let turn = match self.on_air.as_mut().filter(|it| it.number == number) {
             Some(on_air) => {
                 let reads = match on_air.held.filter(|&(_, until)| now <= until) {
@@ -174,29 +185,38 @@ impl Switcher {
             }
             None => self.take_over(now, number, &mut feed).unwrap_or_default(),
         };
-        let off_air = self.take_off_air(number, &mut feed);
+        let off_air = turn.off_air.or_else(|| self.take_off_air(now, number, &mut feed));
         self.feeds.insert(number, feed);
         Some(Turn { off_air, ..turn })
     }
 
-    /// What the recording may lack of a `feed`: all that it sends while the one on air is far behind it,
-    /// and what it sends late for a gap.
-    fn take_off_air(&self, number: u64, feed: &mut Feed) -> Option<OffAirReads> {
+    /// What the recording may lack of a `feed`: all that it sends around a gap, or while it is ahead.
+    fn take_off_air(&self, now: Instant, number: u64, feed: &mut Feed) -> Option<OffAirReads> {
         let (reserve, is_on_air) = (&mut feed.reserve, self.is_on_air(number));
         let recorded =
             self.last_on_air().map_or(reserve.released, |Feed { reserve: aired, .. }| {
                 Some(aired.reached? + reserve.timeline.offset_if_level(&aired.timeline))
             });
         let lead = reserve.reached.zip(recorded).map(|(reached, recorded)| reached - recorded);
-        let is_far_ahead = lead.zip(self.limits.only_recorded).is_some_and(|(lead, far)| {
-            match reserve.off_air.is_saving() {
-                true => lead >= far.scaled(0.5),
-                false => lead >= far && reserve.start_after(None).is_some(),
+        let doubt = gap_doubt(self.limits);
+        // It is saved for a while longer, so that a lead that comes and goes makes one stream.
+        if lead >= Some(SAVED_LEAD)
+            && (reserve.off_air.is_saving() || reserve.start_after(None).is_some())
+        {
+            feed.gap_end = Some(now + doubt);
+        }
+        let date = reserve.reached.map(|it| reserve.timeline.date(it));
+        let reads = reserve.off_air.take(!is_on_air && date.is_some() && feed.gap_end.is_some());
+        feed.gap_end.take_if(|end| is_on_air || date > Some(*end));
+        match (recorded, reserve.reached.filter(|_| reads.is_some())) {
+            (_, Some(saved)) => reserve.off_air.forget_before(saved),
+            // With less delay than the one on air, it sends a gap's video before that gap shows.
+            (Some(recorded), None) if !is_on_air && reserve.off_air.has_room_to_spare() => {
+                reserve.off_air.forget_before(recorded - doubt)
             }
-        });
-        let reads = reserve.off_air.take(!is_on_air && (is_far_ahead || feed.gap_end.is_some()));
-        feed.gap_end.take_if(|end| is_on_air || reserve.reached > Some(*end));
-        recorded.into_iter().for_each(|it| reserve.off_air.forget_before(it));
+            (Some(recorded), None) => reserve.off_air.forget_before(recorded),
+            (None, None) => {}
+        }
         reads
     }
 
@@ -250,13 +270,11 @@ impl Switcher {
         self.on_air.as_ref().is_some_and(|it| it.number == number)
     }
 
-    /// A break ends `now`. Any encoder in reserve may be behind, and have yet to deliver the only copy of it.
-    fn save_reserves(&mut self, now: Instant) {
-        let on_air = self.on_air.as_ref().map(|it| it.number);
-        for (_, feed) in self.feeds.iter_mut().filter(|(number, _)| Some(**number) != on_air) {
-            let behind = feed.lag() + (now - feed.bytes.last) + gap_doubt(self.limits);
-            feed.gap_end = feed.gap_end.max(feed.reserve.reached.map(|it| it + behind));
-        }
+    /// The recording may have a gap that ends `now`. Any other encoder may have the only copy, or have yet
+    /// to deliver it, even one that has yet to connect. See journal 3870.
+    fn note_gap(&mut self, now: Instant) {
+        self.gap_end = Some(now + gap_doubt(self.limits));
+        self.feeds.values_mut().for_each(|it| it.gap_end = self.gap_end);
     }
 
     fn put_on_air(&mut self, now: Instant, number: u64, is_waiting: bool) {
@@ -325,21 +343,23 @@ impl Switcher {
             is_measured: measured.is_some() || aired.is_none(),
         };
         let takeover = Some((last.reserve.end_at(end), joint));
-        last.gap_end = aired.filter(|_| has_stopped).map(|_| end + gap_doubt(self.limits));
-        if has_stopped {
-            self.save_reserves(now);
+        let may_leave_gap = !can_wait || measured.is_none();
+        if may_leave_gap {
+            self.note_gap(now);
         }
+        // What it sent before that keyframe does not go on air.
+        let off_air = (may_leave_gap && !start.is_first).then(|| next.reserve.off_air.start());
         next.forget_offset();
         // It can now connect again at the present, and lose nothing by that.
         if let Some(late) = self.on_air.as_ref().filter(|it| it.is_late && !has_stopped) {
             self.feeds.remove(&late.number);
         }
         self.put_on_air(now, number, true);
-        Some(Turn { takeover, reads: next.reserve.take_from(start), off_air: None })
+        Some(Turn { takeover, reads: next.reserve.take_from(start), off_air: off_air.flatten() })
     }
 }
 
-/// How far beyond the end of a gap an encoder is saved, since its delay is not known.
+/// How far to either side of a gap an encoder is saved, since its delay is not known.
 fn gap_doubt(limits: LagLimits) -> TimeDelta {
     limits.max_feed_lag.clamp(GAP_MARGIN, LONGEST_FEED_LAG)
 }

@@ -39,6 +39,10 @@ enum Fault {
     /// By 10 s, for good.
     FallsBehind,
     LosesPicture,
+    /// It leaves out this many ms, and its timestamps skip on.
+    Drops(i64),
+    /// The same, while its sound goes on.
+    DropsPictures(i64),
 }
 
 #[derive(Debug)]
@@ -92,6 +96,12 @@ impl Case {
         {
             return sound;
         }
+        let is_dropped = |ms| (0..ms).contains(&(number * FRAME_MS - self.fault_ms));
+        match (encoder, self.fault) {
+            (MAIN, Fault::Drops(ms)) if is_dropped(ms) => return Vec::new(),
+            (MAIN, Fault::DropsPictures(ms)) if is_dropped(ms) => return sound,
+            _ => {}
+        }
         let is_keyframe = (number - self.phases[encoder]) % GROUP == 0;
         let coding = if self.backup == Backup::Copy { MAIN } else { encoder } as i64;
         let scene = if self.backup == Backup::Unlike { -coding } else { 0 };
@@ -111,7 +121,7 @@ impl Case {
             Fault::Leaves | Fault::Hangs => return None,
             Fault::Stalls => made.max(self.fault_ms + 4_000),
             Fault::FallsBehind => made + (4_000 + 2 * (made - self.fault_ms)).min(10_000),
-            Fault::LosesPicture => made,
+            Fault::LosesPicture | Fault::Drops(_) | Fault::DropsPictures(_) => made,
         };
         Some(sent + self.delays_ms[encoder]).filter(|&it| it < END_MS)
     }
@@ -174,6 +184,18 @@ impl Case {
             switcher.on_sent(at(ms), numbers[encoder]);
         }
         [takes, off_air]
+    }
+
+    /// The pictures from 10 s to a minute that are saved neither on air nor off it, and the last that is off it.
+    fn lost_and_off_air(&self) -> (Vec<i64>, Option<i64>) {
+        let numbers = |take: Take| {
+            let times = take.pictures(self).into_iter();
+            times.map(move |it| (it.ticks() - ticks(take.encoder, 0)) / (FRAME_MS * 90))
+        };
+        let [on_air, off_air] =
+            self.saved().map(|takes| Vec::from_iter(takes.into_iter().flat_map(numbers)));
+        let is_lost = |it: &i64| !on_air.contains(it) && !off_air.contains(it);
+        ((5 * GROUP..30 * GROUP).filter(is_lost).collect(), off_air.iter().max().copied())
     }
 
     /// Checks what is recorded and what is played, and returns the encoders in the order of their takes.
@@ -465,4 +487,69 @@ fn what_a_prompt_encoder_delivers_after_a_stall_is_recorded_if_its_successor_lac
     assert_eq!(lost, 0);
     let [_, off_air] = case.saved();
     assert!(off_air.into_iter().flat_map(numbers).all(|it| (9 * GROUP..16 * GROUP).contains(&it)));
+}
+
+#[test]
+fn what_a_backup_delivers_around_a_fault_is_saved_whatever_its_delay() {
+    let drops = [800, 4_000].map(|ms| [Fault::Drops(ms), Fault::DropsPictures(ms)]).concat();
+    let faults = [Fault::Leaves, Fault::Hangs, Fault::LosesPicture].into_iter().chain(drops);
+    for case in faults.flat_map(Case::drawn) {
+        let (lost, last_off_air) = case.lost_and_off_air();
+        assert!(lost.is_empty(), "{lost:?}: {case:?}");
+        // The main encoder's return, 10 s after the fault, may leave a gap too.
+        assert!(last_off_air < Some(27 * GROUP), "saved until {last_off_air:?}: {case:?}");
+    }
+}
+
+#[test]
+fn a_healthy_backup_is_not_saved_whatever_its_delay() {
+    for case in Case::drawn(Fault::Drops(0)) {
+        assert_eq!(case.lost_and_off_air(), (vec![], None), "{case:?}");
+    }
+}
+
+#[test]
+fn an_encoder_that_is_a_little_ahead_is_recorded_when_the_input_is_ended() {
+    // The first is 3 s behind by then.
+    assert_eq!(missing_beside_a_dead_link(2, &[&(100..150)], 0, 150), [50, 0]);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn an_encoder_that_is_under_a_second_ahead_is_recorded_when_the_input_is_ended() {
+    // The first is 0.8 s behind by then. From 1 s on, nothing may be lost.
+    let lost = |end: i64| missing_beside_a_dead_link(2, &[&(0..end)], 0, end)[1];
+    assert_eq!(lost(60), 0);
+    assert!(lost(40) == 0, "known issue: it is not saved");
+}
+
+#[test]
+fn a_backup_that_connects_just_after_a_break_or_a_restart_is_saved() {
+    let case = Case::drawn(Fault::Hangs).next().unwrap();
+    let is_saved = |mut switcher: Switcher, backup_ms: i64| {
+        let main = switcher.connect(at(4_000), false);
+        assert_eq!(switcher.begin(at(4_000), main), Some(true));
+        let backup = switcher.connect(at(backup_ms), true);
+        assert_eq!(switcher.begin(at(backup_ms), backup), Some(false));
+        let mut reads = (0..5).flat_map(|number| [(number, main), (number, backup)]);
+        reads.any(|(number, connection)| {
+            let now = at(backup_ms + number * FRAME_MS);
+            let turn = switcher.on_read(now, connection, (now, case.frame(MAIN, number)));
+            turn.unwrap().off_air.is_some()
+        })
+    };
+    let after_a_break = || {
+        let mut switcher = Switcher::default();
+        let lost = switcher.connect(at(0), false);
+        switcher.begin(at(0), lost);
+        switcher.on_read(at(0), lost, (at(0), case.frame(MAIN, 0)));
+        switcher.disconnect(lost);
+        switcher
+    };
+    let mut restarted = Switcher::default();
+    restarted.follows_a_run = true;
+    assert!(is_saved(after_a_break(), 4_500));
+    assert!(is_saved(restarted, 4_500));
+    assert!(!is_saved(after_a_break(), 13_000));
+    assert!(!is_saved(Switcher::default(), 4_500));
 }

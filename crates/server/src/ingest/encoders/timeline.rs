@@ -65,6 +65,10 @@ impl Timeline {
         self.pictures.drain(..self.pictures.len().saturating_sub(kept));
     }
 
+    pub fn latest_position(&self) -> Option<Instant> {
+        self.latest.map(|it| it.position)
+    }
+
     pub fn position_of(&self, time: MediaTime) -> Option<Instant> {
         self.latest.map(|it| it.position + time_between(it.time, time))
     }

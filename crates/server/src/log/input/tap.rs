@@ -58,6 +58,11 @@ impl InputTap {
         Session { id, input, handling, log_segment: self.log_segment }
     }
 
+    /// Whether the folder's log has an earlier run.
+    pub fn follows_a_run(&self) -> bool {
+        self.log_segment > 0
+    }
+
     /// The log has something that no input has, such as subtitles, so it must not be trimmed.
     pub fn keep_log(&self) {
         self.shared.queue.lock().keeps_log = true;
