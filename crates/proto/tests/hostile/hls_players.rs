@@ -199,6 +199,7 @@ fn a_ticket_gains_no_addresses_at_the_standby_after_the_origin_dies_in_a_break()
         swarm.origin_at(at).1.camera_off = true;
     }
     swarm.run(secs(5));
+    assert!(!gets_in(&mut swarm, STANDBY, 6), "trackers still follow the origin");
     assert!(!swarm.origin_at(STANDBY).0.role.have_trackers_lost_partner());
     swarm.hosts.remove(&ORIGIN);
     swarm.run(secs(5));
