@@ -18,6 +18,8 @@ use crate::bill::Prices;
 /// About what the headers of a cache's response come to, in bytes.
 const RESPONSE_HEADERS: u64 = 280;
 const PEAK_TIME: TimeDelta = TimeDelta::secs(10);
+/// Readings are a second apart. For any longer than this the process stood still, and served nobody.
+const LONGEST_READING: TimeDelta = TimeDelta::secs(3);
 
 /// The bytes that viewers played in some time, and those that all the broadcaster's servers sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -254,6 +256,7 @@ impl Tally {
     }
 
     pub fn add(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) {
+        let elapsed = elapsed.min(LONGEST_READING);
         let counts = [snapshot.stats.published, snapshot.sent];
         let before = std::mem::replace(&mut self.counts, counts);
         let [published, sent_bytes] = [0, 1].map(|nth| counts[nth].saturating_sub(before[nth]));

@@ -161,3 +161,24 @@ fn idle_connections_cannot_take_the_descriptors_that_the_log_needs() {
     encoder.finish();
     origin.succeeds();
 }
+
+#[test]
+fn an_origin_does_not_bill_for_the_time_that_it_stood_still() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 20Mbit");
+    let _encoder = Encoder::start(&mut origin);
+    let came = std::time::Instant::now();
+    let viewers = rig.viewers(1);
+    watch_on(&viewers, 24);
+    origin.signal(Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    origin.signal(Signal::CONT);
+    watch_on(&viewers, 16);
+    origin.signal(Signal::TERM);
+    origin.exit();
+    let awake_s = came.elapsed().as_secs_f64() - 10.0;
+    let report: serde_json::Value =
+        serde_json::from_slice(&rig.output_of("report data --json")).unwrap();
+    let billed_s = 3600.0 * report["viewer_hours"].as_f64().unwrap();
+    assert!(billed_s > 0.0 && billed_s < awake_s + 4.0, "{billed_s} s for {awake_s} s");
+}
