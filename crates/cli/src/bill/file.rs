@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use anyhow::Result;
+use swarmcast_proto::StreamKey;
 use swarmcast_server::durable::{self, LoadError, Readers};
+use swarmcast_server::log::runs_by_segment;
 
 use super::parts::Receipt;
 use super::{Bill, FILE, Ledger, Parts, Prices};
@@ -41,6 +43,17 @@ pub fn open_for_origin(folder: &Path, side: Option<usize>) -> io::Result<Ledger>
     let mut ledger = open(folder, parts, side)?;
     ledger.earlier = earlier.into();
     Ok(ledger)
+}
+
+/// A restored `folder` may have video of the `stream` that no bill knows of. The match has then begun.
+pub fn begin_by_log(ledger: &Ledger, folder: &Path, stream: &StreamKey) {
+    if !ledger.total().has_begun() {
+        let runs = runs_by_segment(folder, stream);
+        let dates = runs.iter().filter_map(|(_, run)| Some(run.as_ref()?.count));
+        let mut counted = ledger.counted();
+        (counted.began, counted.last_on_air) = (dates.clone().min(), dates.max());
+        ledger.set_counted(counted);
+    }
 }
 
 /// A damaged bill is put aside. One that only cannot be read just now is left alone.

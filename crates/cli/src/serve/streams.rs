@@ -341,6 +341,7 @@ impl Streams {
             // After a crash, the bill is later than the catalogue.
             let folder = self.host.store.folder_of(id);
             let ledger = bill::open(&folder, record.bill(), self.host.args.server.standby.side())?;
+            bill::begin_by_log(&ledger, &folder, &self.host.secret.stream_key(id).stream());
             let (record, report) = (record.clone(), Arc::default());
             self.all.insert(
                 id.clone(),

@@ -207,6 +207,24 @@ fn a_removed_match_offers_no_old_video_while_its_origin_winds_up() {
 }
 
 #[test]
+fn a_match_that_is_restored_with_video_but_no_bill_has_begun() {
+    let rig = Rig::new();
+    let mut server = Served::start(&rig, "data", "--rewind 1h");
+    let [cup, _] = ["cup", "later"].map(|name| server.put(name, &json!({})));
+    let early_list = fs::read(rig.path("data/streams.json")).unwrap();
+    let footage = Footage::shoot(&rig, 1);
+    let _encoder = go_live(&server.process, || footage.publisher(text(&cup["publish"]["main"])));
+    wait_until("it has a bill", || rig.path("data/streams/cup/bill.json").exists());
+    server.process.signal(Signal::TERM);
+    server.process.succeeds();
+    fs::write(rig.path("data/streams.json"), early_list).unwrap();
+    fs::remove_file(rig.path("data/streams/cup/bill.json")).unwrap();
+
+    let server = Served::start(&rig, "data", "--rewind 1h");
+    assert_eq!(server.states(), ["cup interrupted", "later not-begun"]);
+}
+
+#[test]
 fn a_put_can_be_repeated_and_bad_input_changes_nothing() {
     let rig = Rig::new();
     let server = Served::start(&rig, "data", "");
