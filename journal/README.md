@@ -1104,7 +1104,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3663. Going back to 0.5 doubled a bill](3663-going-back-to-0-5-doubled-a-bill.md)
 - [3664. Refused low-latency players were not billed](3664-refused-low-latency-players-were-not-billed.md)
 - [3665. Logged H.265 with open groups was out of order after a restart](3665-logged-open-groups-after-a-restart.md)
-- [3666. An export of the log has half a picture](3666-half-a-picture-in-the-log.md)
+- [3666. An export of the log had half a picture](3666-half-a-picture-in-the-log.md)
 - [3680. A ticket that was renewed in an outage was said to have expired](3680-a-renewal-in-an-outage-was-told-expired.md)
 - [3681. A new ticket blacked out a replay](3681-a-new-ticket-blacked-out-a-replay.md)
 - [3682. A new ticket ended the fallback](3682-a-new-ticket-ended-the-fallback.md)
@@ -1145,7 +1145,15 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3804. Going back to 0.5 doubled every bill](3804-going-back-doubled-every-bill.md)
 - [3805. The last second beat the replay](3805-the-last-second-beat-the-replay.md)
 - [3806. A standby that was still copying cut a replay short](3806-a-standby-cut-a-replay-short.md)
+- [3807. A paused origin billed its pause](3807-a-pause-was-billed.md)
+- [3808. A restored match had not begun](3808-a-restored-match-had-not-begun.md)
 - [3810. `export --input 128` mixed encoders that were off air at once](3810-off-air-video-as-an-input.md)
 - [3811. An export of the log lacks a segment of HLS that was only partly sent](3811-a-half-logged-segment.md)
+- [3850. A survivor left before it had ended the playlist](3850-a-survivor-left-before-the-end.md)
+- [3851. An ended match's summary lagged at the other server](3851-an-ended-matchs-summary-lagged.md)
+- [3852. A case judged a bill from too small a sample](3852-a-bill-from-too-small-a-sample.md)
+- [3870. A backup's only copy of a gap was still not saved](3870-three-gaps-that-a-backup-could-fill.md)
+- [3871. An encoder that was a little ahead was not saved](3871-an-encoder-a-little-ahead.md)
+- [3885. A stale standby gave old HLS as live](3885-a-stale-standby-gave-old-hls-as-live.md)
 
 <!-- End of the list. -->
