@@ -1147,6 +1147,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3806. A standby that was still copying cut a replay short](3806-a-standby-cut-a-replay-short.md)
 - [3807. A paused origin billed its pause](3807-a-pause-was-billed.md)
 - [3808. A restored match had not begun](3808-a-restored-match-had-not-begun.md)
+- [3809. No HLS replay after going back to 0.5](3809-no-hls-replay-after-going-back.md)
 - [3810. `export --input 128` mixed encoders that were off air at once](3810-off-air-video-as-an-input.md)
 - [3811. An export of the log lacks a segment of HLS that was only partly sent](3811-a-half-logged-segment.md)
 - [3850. A survivor left before it had ended the playlist](3850-a-survivor-left-before-the-end.md)
