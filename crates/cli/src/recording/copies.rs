@@ -1,6 +1,7 @@
 //! What an export makes of the copies that an origin keeps of the other's log. See journal 1886.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -13,6 +14,8 @@ use super::sequels::Folder;
 
 /// Signed dates are this exact, if the two clocks are set.
 const SLACK: TimeDelta = TimeDelta::secs(4);
+/// Two takes that are this close have no picture missing between them.
+const LEAST_GAP: TimeDelta = TimeDelta::millis(100);
 const ONLY_COPIED: &str = "What was copied from the other origin may have video that the saved input \
     lacks: export that with --rendition 0.";
 
@@ -48,9 +51,28 @@ fn has_input(data: &std::path::Path) -> bool {
 }
 
 impl UnreadCopies {
-    /// A sentence if any is far from all the `dates` of which there is other video.
-    pub fn note(&self, dates: &BTreeSet<Instant>) -> Option<String> {
+    /// A sentence if any is far from all the `dates` of which there is other video, or near one of its `gaps`.
+    pub fn note(&self, dates: &BTreeSet<Instant>, gaps: &[Range<Instant>]) -> Option<String> {
+        let has_copy = |gap: &Range<Instant>| {
+            gap.end - gap.start > LEAST_GAP
+                && self.0.iter().any(|it| (gap.start - SLACK..gap.end + SLACK).contains(it))
+        };
         let is_alone = |&it: &Instant| dates.range(it - SLACK..it + SLACK).next().is_none();
-        self.0.iter().any(is_alone).then(|| ONLY_COPIED.into())
+        (self.0.iter().any(is_alone) || gaps.iter().any(has_copy)).then(|| ONLY_COPIED.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_are_mentioned_for_a_short_gap_only_if_they_are_of_its_time() {
+        let at = |seconds| Instant::ZERO + TimeDelta::secs(seconds);
+        let dates = BTreeSet::from_iter((0..=10).chain(14..40).step_by(2).map(at));
+        let is_mentioned =
+            |copied, gap| UnreadCopies(vec![at(copied)]).note(&dates, &[gap]).is_some();
+        assert!(is_mentioned(12, at(10)..at(14)));
+        assert!(!is_mentioned(30, at(10)..at(14)) && !is_mentioned(12, at(12)..at(12)));
     }
 }

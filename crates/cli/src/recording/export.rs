@@ -95,13 +95,16 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         }
         [data] if args.window.is_everything() => {
             let (mut primer, mut dates) = (Primer::default(), BTreeSet::new());
+            let (mut last, mut gaps) = (None, Vec::new());
             let Account { notes, short_takes, .. } = video::read(data, choice, |mut slice| {
                 primer.push(&mut slice, true);
+                let before = last.replace((slice.take, slice.part.came));
+                gaps.extend(before.filter(|it| it.0 != slice.take).map(|it| it.1..slice.part.came));
                 dates.extend(slice.part.keyframe.then_some(slice.part.came));
                 writer.push(slice, None)
             })?;
             writer.is_short = !short_takes.is_empty();
-            notes.losses.into_iter().chain(notes.breaks).chain(unread.note(&dates)).collect()
+            notes.losses.into_iter().chain(notes.breaks).chain(unread.note(&dates, &gaps)).collect()
         }
         _ => plan_and_write(&args.window, (&mut folders, unread), choice, &mut writer)?,
     };
@@ -210,7 +213,8 @@ fn plan_and_write(
         whole = Plan::of(folders, choice)?;
     }
     let Plan { groups, unmatched, mut notes, short_takes, .. } = whole;
-    notes.extend(unread.note(&groups.iter().map(|it| it.start).collect()));
+    let gaps = groups.windows(2).filter(|it| !it[0].is_closed).map(|it| it[0].end..it[1].start);
+    notes.extend(unread.note(&groups.iter().map(|it| it.start).collect(), &Vec::from_iter(gaps)));
     if groups.is_empty() {
         return Ok(notes);
     }
@@ -256,12 +260,16 @@ fn write_plan(
             let next = plan
                 .get(place + 1)
                 .filter(|it| is_cut && it.is_saved() && is_other_encoder(group, it));
-            let until = next.map(|next| group.id.came + (next.start - group.start));
+            let (until, mut began) = (next.map(|next| next.start - group.start), None);
             let (mut is_found, mut is_over, mut held) = (false, false, Vec::new());
             while let Some((_, slice)) = queues[group.folder].next_if(|it| it.0 == place) {
-                if slice.part.frames > 0
-                    && until.is_some_and(|it| slice.part.came + SAME_PICTURE >= it)
-                {
+                let played =
+                    slice.part.start.saturating_sub(*began.get_or_insert(slice.part.start));
+                let after = match group.is_late {
+                    true => TimeDelta::micros(played.as_micros() as i64),
+                    false => slice.part.came - group.id.came,
+                };
+                if slice.part.frames > 0 && until.is_some_and(|it| after + SAME_PICTURE >= it) {
                     if !std::mem::replace(&mut is_over, true) {
                         writer.write(|exporter| exporter.end_picture(slice.part))?;
                     }

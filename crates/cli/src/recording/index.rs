@@ -75,6 +75,8 @@ pub struct Group {
     /// Its take goes on with the next group, and no stretch of it is missing before that.
     pub is_closed: bool,
     pub is_damaged: bool,
+    /// It was held up on its way, and is dated by its timestamps.
+    pub is_late: bool,
     /// Its take begins with it.
     pub is_first: bool,
     pub is_lone_sound: bool,
@@ -203,6 +205,7 @@ impl Group {
             has_jump: false,
             is_closed: false,
             is_damaged: false,
+            is_late: false,
             is_first: false,
             is_lone_sound: false,
             twin: None,

@@ -153,6 +153,7 @@ mod tests {
 
     use super::super::far_lag::far_lag;
     use super::super::index::{Changeover, GroupId};
+    use super::super::late_ends::date_late_ends;
     use super::super::slice::Take;
     use super::super::unmatched::unmatched;
     use super::*;
@@ -295,6 +296,31 @@ mod tests {
             let joined = join(first, second);
             assert!(joined.iter().map(|it| it.id.nth).eq((0..15).chain(14..30)), "{lag_ms}");
             assert_eq!(joined[14].start, joined[15].start);
+        }
+    }
+
+    #[test]
+    fn an_end_that_was_held_up_does_not_cover_what_the_other_encoder_sent_meanwhile() {
+        // Its last group stalls, or its last few take so many times as long as they last.
+        for (slow, slowness, has_sizes) in
+            [(1, 9, true), (1, 9, false), (3, 3, true), (5, 2, false)]
+        {
+            let mut lists = [take(0, 0..15, 0, |it| it), take(1, 1..30, 0, |it| it + 100)];
+            lists
+                .iter_mut()
+                .flatten()
+                .filter(|_| has_sizes)
+                .for_each(|it| fill_sizes(it, it.id.nth));
+            let since = lists[0][15 - slow].start;
+            for group in &mut lists[0][15 - slow..] {
+                [group.start, group.end] =
+                    [group.start, group.end].map(|it| since + (it - since) * slowness);
+                group.sizes.iter_mut().for_each(|it| it.0 = it.0 * slowness);
+            }
+            date_late_ends(&mut lists);
+            let [first, second] = lists;
+            let whole = join(first, second).into_iter().filter(|it| it.is_closed);
+            assert!(whole.map(|it| it.id.nth).eq(0..29), "{slow} {slowness}");
         }
     }
 

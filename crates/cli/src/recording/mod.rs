@@ -17,6 +17,7 @@ mod holes;
 mod index;
 mod join;
 mod lanes;
+mod late_ends;
 mod logged_twins;
 mod lone_sound;
 mod overlap;

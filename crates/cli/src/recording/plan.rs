@@ -8,6 +8,7 @@ use super::far_lag::far_lag;
 use super::folder_reader::Choice;
 use super::index::{Group, index};
 use super::join::join;
+use super::late_ends::date_late_ends;
 use super::logged_twins::keep_once;
 use super::sequels::Folder;
 use super::slice::Take;
@@ -47,6 +48,7 @@ impl Plan {
         }
         plan.notes.extend(keep_storyline(&mut lists, logs));
         keep_once(&mut lists);
+        date_late_ends(&mut lists);
         let mut joined = Self::joined(folders, choice, &mut lists)?;
         if !joined.unmatched.is_empty()
             && let Some(lag) = far_lag(&lists[0], &lists[1])
