@@ -1150,6 +1150,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3809. No HLS replay after going back to 0.5](3809-no-hls-replay-after-going-back.md)
 - [3810. `export --input 128` mixed encoders that were off air at once](3810-off-air-video-as-an-input.md)
 - [3811. An export of the log lacks a segment of HLS that was only partly sent](3811-a-half-logged-segment.md)
+- [3830. A join dropped video after a hold-up](3830-a-join-after-a-hold-up.md)
+- [3831. An export was silent on the copies of a short gap](3831-copies-of-a-short-gap.md)
+- [3832. A live copy of a filling disk fails `verify`](3832-a-live-copy-of-a-filling-disk.md)
 - [3850. A survivor left before it had ended the playlist](3850-a-survivor-left-before-the-end.md)
 - [3851. An ended match's summary lagged at the other server](3851-an-ended-matchs-summary-lagged.md)
 - [3852. A case judged a bill from too small a sample](3852-a-bill-from-too-small-a-sample.md)
