@@ -74,6 +74,20 @@ def low_latency(_: str, seconds: float, length: int = 20) -> str:
     return text
 
 
+def moves(second: float, behind: int, bandwidth: int = 500000) -> Callable[[str, float], str]:
+    """From that `second` on, the ladder is that of a second packager, whose segments are called `other`."""
+    if not Path(path("other.m3u8")).exists():
+        ffmpeg(f"-i film.ts -copyts -metadata service_name=other {CUT.format('other')}")
+
+    def playlist(target: str, seconds: float) -> str:
+        if target == "/live.m3u8":
+            rate, stem = (600000, "both") if seconds < second else (bandwidth, "other")
+            return f"#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH={rate}\n{stem}.m3u8\n"
+        return window("other", seconds, 20, -behind, behind) if "other" in target else long(target, seconds)
+
+    return playlist
+
+
 def hang(seconds: float) -> bool:
     time.sleep(seconds)
     return True

@@ -82,8 +82,8 @@ impl Listing {
             && !self.entries.iter().any(|it| is_named(&it.0))
     }
 
-    /// If `last` is missing, the backlog begins with it.
-    pub fn backlog_after(&self, last: &Label) -> Backlog {
+    /// If `last` is missing, the backlog begins with it. It `is_foreign` if another packager numbered it.
+    pub fn backlog_after(&self, last: &Label, is_foreign: bool) -> Backlog {
         let is_owed = last.kind == LabelKind::Missing;
         let (newest, earlier) = (self.newest(), &self.entries[..self.entries.len() - 1]);
         let is_last = |it: &Label| (it.sequence, it.name) == (last.sequence, last.name);
@@ -97,8 +97,10 @@ impl Listing {
             oldest.sequence <= last.sequence.min(1) && oldest.date > last.date + *duration;
         let is_renumbered = newest.sequence < last.sequence || has_restarted;
         // Another packager may list what we have under other numbers, so the dates must agree too.
-        let is_unseen = |(it, _): &(Label, Entry)| {
-            it.date >= last.date && (is_renumbered || it.sequence > last.sequence)
+        // It may also list what we lack under numbers that we have. In doubt, that is saved twice.
+        let is_unseen = |(it, entry): &(Label, Entry)| {
+            let seems_later = is_foreign && it.date > last.date + entry.duration / 2;
+            it.date >= last.date && (is_renumbered || seems_later || it.sequence > last.sequence)
         };
         let first_unseen = || earlier.iter().position(is_unseen).unwrap_or(earlier.len());
         // Parts are listed only for a few seconds, and then their segment stands for them.
@@ -158,7 +160,8 @@ mod tests {
 
     /// Whether any have gone since segment 9 was saved at second 0, and which can be fetched.
     fn after_nine(numbers: Range<u64>, second: u64) -> (bool, Vec<u64>) {
-        let backlog = listing(numbers, "", second).backlog_after(&listing(5..10, "", 0).newest());
+        let backlog =
+            listing(numbers, "", second).backlog_after(&listing(5..10, "", 0).newest(), false);
         (backlog.gone.is_some(), backlog.entries.iter().map(|it| it.0.sequence).collect())
     }
 
@@ -178,7 +181,7 @@ mod tests {
         assert_eq!(after_nine(0..8, 3).1, [0; 0]);
         assert_eq!(after_nine(500..600, 7).1, [598]);
         let last = Label { name: 1, ..listing(0..3, "", 0).newest() };
-        assert_eq!(listing(0..4, "", 20).backlog_after(&last).entries.len(), 3);
+        assert_eq!(listing(0..4, "", 20).backlog_after(&last, false).entries.len(), 3);
     }
 
     #[test]
@@ -195,7 +198,7 @@ mod tests {
         let part = |name| format!("#EXT-X-PART:DURATION=2,URI=\"{name}.ts\"\n");
         for (next, has_gone) in [(10, true), (11, false)] {
             let last = listing(5..10, &part("10.0"), 0).followed_by(next).newest();
-            let backlog = listing(11..13, &part("13.0"), 12).backlog_after(&last);
+            let backlog = listing(11..13, &part("13.0"), 12).backlog_after(&last, false);
             assert_eq!(backlog.gone.is_some(), has_gone);
         }
     }
@@ -209,10 +212,24 @@ mod tests {
     }
 
     #[test]
+    fn another_packagers_segments_are_fetched_if_they_are_newer_than_their_numbers_say() {
+        let last = Label { name: 1, ..listing(5..10, "", 0).newest() };
+        let fetched = |second, is_foreign| {
+            let backlog = listing(5..12, "", second).backlog_after(&last, is_foreign);
+            assert!(backlog.gone.is_none());
+            Vec::from_iter(backlog.entries.iter().map(|it| it.0.sequence))
+        };
+        assert_eq!(fetched(9, true), [10]);
+        assert_eq!(fetched(13, true), [9, 10]);
+        assert_eq!(fetched(17, true), [8, 9, 10]);
+        assert_eq!(fetched(17, false), [10]);
+    }
+
+    #[test]
     fn a_segment_stands_for_its_parts_once_those_are_no_longer_listed() {
         let part = |name| format!("#EXT-X-PART:DURATION=2,URI=\"{name}.ts\"\n");
         let last = listing(5..10, &part("10.0"), 0).newest();
-        let backlog = listing(7..12, &part("12.0"), 8).backlog_after(&last);
+        let backlog = listing(7..12, &part("12.0"), 8).backlog_after(&last, false);
         let kinds = Vec::from_iter(backlog.entries.iter().map(|it| (it.0.sequence, it.0.kind)));
         assert_eq!(kinds, [(10, LabelKind::Overlapping), (11, LabelKind::Fetched)]);
     }

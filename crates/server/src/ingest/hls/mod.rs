@@ -38,6 +38,7 @@ use swarmcast_proto::Instant;
 use url::Url;
 
 pub use self::cursor::Cursor;
+use self::plan::Packager;
 pub use self::plan::Plan;
 pub use self::playlist::Playlist;
 use self::playlist::Variables;
@@ -78,7 +79,9 @@ pub(super) fn follow(
                 for (rendition, &rate) in plan.mean_rates.iter().enumerate() {
                     sender.operator.declare_rate(rendition, rate);
                 }
-                following = Some(Following::start(plan, &planner, tap.as_ref()));
+                let packager =
+                    following.as_ref().map_or(Packager::Same, |it| plan.packager_after(&it.plan));
+                following = Some(Following::start(plan, packager, &planner, tap.as_ref()));
             }
             Some(Ok(plan)) => following.iter_mut().for_each(|it| it.readdress_troubled(&plan)),
             Some(Err(error)) if following.is_none() && plan_error.as_ref() != Some(&error) => {
@@ -153,10 +156,11 @@ struct Following {
 }
 
 impl Following {
-    fn start(plan: Plan, planner: &Planner, tap: Option<&Arc<HlsTap>>) -> Self {
+    fn start(plan: Plan, packager: Packager, planner: &Planner, tap: Option<&Arc<HlsTap>>) -> Self {
         let (sender, events) = mpsc::sync_channel(QUEUE);
         let start = |number| {
-            let saver = tap.map(|tap| Saver::start(&plan, number, planner.upstream(), tap));
+            let saver =
+                tap.map(|tap| Saver::start(&plan, packager, number, planner.upstream(), tap));
             Track::start(&plan, number, planner.upstream(), saver, sender.clone())
         };
         let later_plans = (0..plan.tracks.len()).map(start).collect();

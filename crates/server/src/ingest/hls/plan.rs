@@ -23,6 +23,15 @@ pub struct Plan {
     pub variables: Variables,
 }
 
+/// Whether a plan's sequence numbers mean what those that were saved before it do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Packager {
+    /// It keeps a playlist of the last plan. A run's first plan is taken to do so.
+    Same,
+    /// It keeps none, so its numbers may be behind or ahead.
+    Other,
+}
+
 impl Plan {
     /// Each variant stream becomes a rendition, with its default audio. Other languages and
     /// subtitles are left to the CDN, since every viewer of a rendition receives all of it.
@@ -72,6 +81,14 @@ impl Plan {
             .map(|it| &it.tracks)
             .eq(other.variants.iter().map(|it| &it.tracks));
         self.variants == other.variants || (has_same_tracks && has_same_files)
+    }
+
+    /// Whose plan this is, if it takes the place of an `earlier` one.
+    pub fn packager_after(&self, earlier: &Self) -> Packager {
+        let is_kept = |url: &Url| {
+            earlier.tracks.iter().any(|it| it.origin() == url.origin() && it.path() == url.path())
+        };
+        if self.tracks.iter().any(is_kept) { Packager::Same } else { Packager::Other }
     }
 
     /// The `BANDWIDTH` of the highest variant that has this track, in bit/s. Zero if not known.

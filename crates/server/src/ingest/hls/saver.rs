@@ -16,7 +16,7 @@ use super::backlog::{Backlog, Listing, MAX_AGE};
 use super::download::Downloader;
 use super::fetcher::{Fetcher, RETRY_INTERVAL, Turn};
 use super::places::Places;
-use super::plan::Plan;
+use super::plan::{Packager, Plan};
 use super::playlist::Entry;
 use super::timing::seconds_since;
 use super::upstream::{FetchError, Upstream};
@@ -42,11 +42,18 @@ pub struct Saver {
 }
 
 impl Saver {
-    pub fn start(plan: &Plan, track: usize, upstream: Upstream, tap: &Arc<HlsTap>) -> Self {
+    pub fn start(
+        plan: &Plan,
+        packager: Packager,
+        track: usize,
+        upstream: Upstream,
+        tap: &Arc<HlsTap>,
+    ) -> Self {
         let places = Places::of(plan, track);
         let turns = Fetcher::start(places.clone(), upstream.clone(), plan.bandwidth_of(track));
         let (waiting, recent, last, refused, probe) = Default::default();
-        let mut worker = Worker { places, upstream, turns, waiting, recent, last, refused, probe };
+        let mut worker =
+            Worker { places, packager, upstream, turns, waiting, recent, last, refused, probe };
         let (jobs, queue) = mpsc::channel();
         thread::spawn(move || {
             loop {
@@ -71,6 +78,7 @@ impl Saver {
 /// Saves what viewers are sent. It never waits for the network.
 struct Worker {
     places: Places,
+    packager: Packager,
     upstream: Upstream,
     turns: Sender<Turn>,
     /// Each unfinished [`Turn`] has a share in it.
@@ -91,6 +99,7 @@ impl Worker {
         let is_first = self.last.is_none();
         self.last = self.last.or_else(|| self.last_saved_by_another(&job.tap, &newest));
         if self.recent.is_empty()
+            && self.packager == Packager::Same
             && self.last.is_some_and(|it| job.listing.is_other_rendition_of(&it))
         {
             return;
@@ -102,9 +111,9 @@ impl Worker {
             return;
         }
         (self.refused, self.probe) = (None, None);
+        let backlog = self.note_backlog(&job);
         self.recent.drain(..self.recent.len().saturating_sub(Label::REMEMBERED - 1));
         self.recent.push_back(newest);
-        let backlog = self.note_backlog(&job);
         self.last = Some(newest);
         if backlog.is_empty() && Arc::get_mut(&mut self.waiting).is_some() {
             return self.places.write(&job.tap, newest, Some(&object));
@@ -152,7 +161,8 @@ impl Worker {
     }
 
     fn backlog_of(&self, job: &Job) -> Backlog {
-        self.last.map(|it| job.listing.backlog_after(&it)).unwrap_or_default()
+        let is_foreign = self.packager == Packager::Other && self.recent.is_empty();
+        self.last.map(|it| job.listing.backlog_after(&it, is_foreign)).unwrap_or_default()
     }
 
     /// Notes what is lacking before a job's entry, in case the origin stops before it has that.

@@ -44,11 +44,11 @@ impl Site {
         let folder = DataFolder::lock(self.data.path()).unwrap();
         let mut log = Log::open(folder, &key().stream(), DEFAULT_RETENTION_BYTES).unwrap();
         let tap = Arc::new(HlsTap::new(log.save_input()));
-        Run { saver: self.saver(&tap), tap, _log: log }
+        Run { saver: self.saver(&tap, Packager::Same), tap, _log: log }
     }
 
-    fn saver(&self, tap: &Arc<HlsTap>) -> Saver {
-        Saver::start(&Plan::new(Playlist::default(), self.url()), 0, self.upstream(), tap)
+    fn saver(&self, tap: &Arc<HlsTap>, packager: Packager) -> Saver {
+        Saver::start(&Plan::new(Playlist::default(), self.url()), packager, 0, self.upstream(), tap)
     }
 
     fn put(&self, rendition: &str, numbers: Range<u64>) {
@@ -144,7 +144,20 @@ fn a_new_ladder_does_not_save_again_what_was_saved_of_another_rendition() {
     site.put("low", 0..7);
     site.list(&run, "high", 5);
     site.saved_until(LabelKind::Fetched, 5);
-    run.saver = site.saver(&run.tap);
+    run.saver = site.saver(&run.tap, Packager::Same);
     (4..7).for_each(|last| site.list(&run, "low", last));
     assert_eq!(site.saved_until(LabelKind::Fetched, 6), [5, 6]);
+}
+
+#[test]
+fn nothing_is_passed_over_of_a_packager_that_may_be_numbered_behind() {
+    let site = Site::new();
+    let mut run = site.start();
+    site.put("a", 0..6);
+    site.put("b", 0..7);
+    site.list(&run, "a", 5);
+    site.saved_until(LabelKind::Fetched, 5);
+    run.saver = site.saver(&run.tap, Packager::Other);
+    (4..7).for_each(|last| site.list(&run, "b", last));
+    assert_eq!(site.saved_until(LabelKind::Fetched, 6), [5, 4, 5, 6]);
 }
