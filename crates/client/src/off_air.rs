@@ -16,6 +16,8 @@ const FIRST_PAUSE: TimeDelta = TimeDelta::secs(3);
 /// A lone origin is asked only whether it is over, and must hear nothing of those whom its trackers let in.
 const FIRST_PAUSE_UNNAMED: TimeDelta = TimeDelta::secs(15);
 const LONGEST_PAUSE: TimeDelta = TimeDelta::secs(30);
+/// A queue may be far larger than the audience. But an ended match no longer tells it anything.
+const PAUSE_WHILE_REFUSED: TimeDelta = TimeDelta::secs(60);
 const PAUSE_PER_TIME_WAITED: f64 = 0.2;
 
 /// Why a match that is not over has no video.
@@ -39,6 +41,8 @@ pub(crate) struct OffAirWatch {
     /// When video last came, or the viewer began.
     since: Instant,
     asked: Instant,
+    /// When video last came, or it last asked.
+    informed: Instant,
     /// The generations played by the last update.
     played: u64,
     asking: Option<JoinHandle<Option<State>>>,
@@ -51,6 +55,7 @@ impl OffAirWatch {
             link: link.clone(),
             since: clock::now(),
             asked: clock::now(),
+            informed: clock::now(),
             played: 0,
             asking: None,
             answer: None,
@@ -60,24 +65,31 @@ impl OffAirWatch {
     /// Asks now and then, for as long as the viewer waits for video. It never blocks.
     pub fn update(&mut self, stats: &Stats) {
         let has_played = std::mem::replace(&mut self.played, stats.played) < stats.played;
-        // A server that queues us or turns us away has said why, and is spared the question.
+        // A server that queues us or turns us away has said why, and is seldom asked.
         // But it is the viewer that calls itself underfed, which with no video it always is.
         let is_waiting =
             !has_played && matches!(stats.state, Connecting | Live | Refused(Refusal::Underfed));
         let now = clock::now();
         let least = if self.link.name.is_some() { FIRST_PAUSE } else { FIRST_PAUSE_UNNAMED };
         let pause = (now - self.since).scaled(PAUSE_PER_TIME_WAITED).clamp(least, LONGEST_PAUSE);
-        if !is_waiting {
-            (self.since, self.asked, self.asking, self.answer) = (now, now, None, None);
-        } else if let Some(asking) = self.asking.take_if(|it| it.is_finished()) {
+        if has_played {
+            (self.informed, self.asking, self.answer) = (now, None, None);
+        }
+        if let Some(asking) = self.asking.take_if(|it| it.is_finished()) {
             self.answer = asking.join().ok().flatten();
-        } else if self.asking.is_none() && now - self.asked >= pause {
+        }
+        if !is_waiting {
+            (self.since, self.asked) = (now, now);
+            self.answer.take_if(|it| *it != State::Over);
+        }
+        let is_due = now - self.asked >= pause || now - self.informed >= PAUSE_WHILE_REFUSED;
+        if self.asking.is_none() && is_due {
             let link = self.link.clone();
             let ask_both = move || {
                 let servers = [&link.origin].into_iter().chain(&link.standby);
                 combine(servers.filter_map(|it| ask(&link, it)), link.name.is_some())
             };
-            (self.asked, self.asking) = (now, Some(thread::spawn(ask_both)));
+            (self.asked, self.informed, self.asking) = (now, now, Some(thread::spawn(ask_both)));
         }
     }
 
@@ -134,6 +146,25 @@ mod tests {
         let link = format!("swarmcast://{key}@127.0.0.1:7350").parse().unwrap();
         let mut watch = OffAirWatch { answer: Some(State::Over), ..OffAirWatch::new(&link) };
         watch.update(&Stats { state: Refused(Refusal::Underfed), ..Stats::default() });
+        assert!(watch.is_over());
+    }
+
+    #[test]
+    fn a_viewer_that_is_turned_away_asks_once_a_minute_and_learns_of_the_end() {
+        let key = hex::encode(swarmcast_proto::SigningKey::from_bytes(&[1; 32]).stream().0);
+        let link = format!("swarmcast://{key}@127.0.0.1:1?name=cup").parse().unwrap();
+        let refused = Stats { state: Refused(Refusal::Full), ..Stats::default() };
+        let mut watch = OffAirWatch::new(&link);
+        for (silent_s, asks) in [(40, false), (61, true)] {
+            let then = clock::now() - TimeDelta::secs(silent_s);
+            (watch.asked, watch.informed) = (then, then);
+            watch.update(&refused);
+            assert_eq!(watch.asking.is_some(), asks);
+        }
+        watch.asking = Some(thread::spawn(|| Some(State::Over)));
+        while watch.asking.is_some() {
+            watch.update(&refused);
+        }
         assert!(watch.is_over());
     }
 }
