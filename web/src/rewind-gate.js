@@ -97,7 +97,8 @@ export class RewindGate {
   /** @param {any[]} statuses What the link's origins say of themselves. */
   async takeOffers(statuses) {
     const offers = statuses.filter((it) => it?.rewind);
-    if (offers.length === 0 || this.#isWanted) return;
+    if (offers.length === 0) return;
+    if (this.#isWanted) return this.rewinder?.learnEnd();
     this.#isWanted = true;
     await this.#load();
     this.rewinder?.lookUp(offers.some((it) => it.state === "over"));

@@ -168,3 +168,26 @@ test("an origin that has less than another told of does not end the replay", asy
   reply.end_ms = 99_500;
   assert.deepEqual((await lease()).objects, []);
 });
+
+for (const [silentMs, end] of [
+  [30_000, 145],
+  [0, 115],
+]) {
+  test(`after ${silentMs} ms with no video, the timeline of an ended match goes to ${end}`, async (t) => {
+    const reply = {
+      objects: [],
+      renditions: [],
+      start_ms: 100_000,
+      end_ms: 145_000,
+      is_over: true,
+    };
+    t.mock.method(globalThis, "fetch", async () => Response.json(reply));
+    const { gate, rewinder, bringUntil } = sessionAt(t);
+    bringUntil(115);
+    const later = performance.now() + silentMs;
+    t.mock.method(performance, "now", () => later);
+    gate.showState(["ended"]);
+    await gate.takeOffers([{ state: "over", rewind: true }]);
+    assert.equal(rewinder.timeline.end, end);
+  });
+}

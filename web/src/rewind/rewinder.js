@@ -93,6 +93,7 @@ export class Rewinder {
   #isOver = false;
   /** The live stream has ended. It goes on saying so, even if the link has since resumed. */
   #hasEnded = false;
+  #mayHaveMissedEnd = false;
   /**
    * The broadcast's last date, when it was first found to be over.
    * @type {number | undefined}
@@ -221,6 +222,13 @@ export class Rewinder {
     this.#onChange();
   }
 
+  /** A viewer whose video had stopped well before the end may have missed the rest. */
+  async learnEnd() {
+    if (!this.#mayHaveMissedEnd || this.#log.window?.isOver || this.#denial) return;
+    await this.askForWindow();
+    this.#onChange();
+  }
+
   /** Any lease says what an origin has, and whether it is on air. */
   async askForWindow() {
     await this.#log.lease("rendition=0", this.#session.signal).catch((error) => {
@@ -306,6 +314,7 @@ export class Rewinder {
 
   #onEnd() {
     this.#isOver = this.#hasEnded = true;
+    this.#mayHaveMissedEnd = performance.now() - this.#keptAt > LIVE_PATIENCE_MS;
     if (this.timeline || !this.#log.window || this.#memory.newest) return;
     // The origin was asked before it had anything.
     this.#log.window = undefined;
