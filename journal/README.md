@@ -1150,6 +1150,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3809. No HLS replay after going back to 0.5](3809-no-hls-replay-after-going-back.md)
 - [3810. `export --input 128` mixed encoders that were off air at once](3810-off-air-video-as-an-input.md)
 - [3811. An export of the log lacks a segment of HLS that was only partly sent](3811-a-half-logged-segment.md)
+- [3815. The ladder of another packager lost a segment or two](3815-another-packagers-ladder.md)
+- [3816. A part that is never served is not taken from its segment](3816-a-part-that-is-never-served.md)
 - [3830. A join dropped video after a hold-up](3830-a-join-after-a-hold-up.md)
 - [3831. An export was silent on the copies of a short gap](3831-copies-of-a-short-gap.md)
 - [3832. A live copy of a filling disk fails `verify`](3832-a-live-copy-of-a-filling-disk.md)
@@ -1159,5 +1161,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3870. A backup's only copy of a gap was still not saved](3870-three-gaps-that-a-backup-could-fill.md)
 - [3871. An encoder that was a little ahead was not saved](3871-an-encoder-a-little-ahead.md)
 - [3885. A stale standby gave old HLS as live](3885-a-stale-standby-gave-old-hls-as-live.md)
+- [3920. A queue never learnt of the end](3920-a-queue-never-learnt-of-the-end.md)
+- [3921. A timeline stopped where the page was cut off](3921-a-timeline-stopped-at-a-cut.md)
+- [3922. Waiting pages are told "full" at kick-off](3922-full-at-kick-off.md)
 
 <!-- End of the list. -->
