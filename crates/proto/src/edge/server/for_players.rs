@@ -28,6 +28,13 @@ impl EdgeServer {
         self.refusing_until = self.refusing_until.max(now + REFUSAL_MEMORY);
     }
 
+    /// A player that had `place` is being forgotten, so only another tracker could show that again.
+    pub fn forget_place(&mut self, now: Instant, place: &Place) {
+        if !self.is_one_of_several() {
+            self.leases[place.server as usize].stop_keeping(now, place.seniority);
+        }
+    }
+
     /// Takes off the bill what was counted for a player that had already left.
     pub fn refund(&mut self, server: Server, usage: Usage) {
         self.leases[server as usize].refund(usage);

@@ -356,6 +356,7 @@ impl Player {
 
     fn leave(&self, now: Instant, edge: &mut EdgeServer) {
         self.ask(now, None, self.leased, edge);
+        self.place.inspect(|it| edge.forget_place(now, it));
         self.refund(edge);
     }
 
@@ -675,5 +676,16 @@ mod place_tests {
             rig.run(1);
             assert_eq!((rig.players.count(), rig.players.all.is_empty()), (0, is_passive));
         }
+    }
+
+    #[test]
+    fn no_room_is_kept_for_players_that_a_paused_origin_has_forgotten() {
+        let mut rig = Rig::full();
+        (rig.now, rig.is_passive) = (rig.now + TimeDelta::secs(60), true);
+        rig.edge.tick(rig.now, Rate::ZERO, Rate::ZERO);
+        rig.players.tick(rig.now, true, &mut rig.edge);
+        assert!(rig.players.all.is_empty());
+        rig.run(4);
+        assert!(rig.plays(1, 1));
     }
 }
