@@ -100,6 +100,8 @@ struct Player {
     /// When it first asked here, and when it last did.
     came: Instant,
     seen: Instant,
+    /// For how long since then this server has been paused, and so could not have heard it.
+    unheard: TimeDelta,
     /// It was let in here, as a newcomer.
     has_joined: bool,
     has_played: bool,
@@ -188,7 +190,7 @@ impl Players {
         (player.ticket, player.is_tallied) = (ticket, request.is_tallied);
         if outcome.is_ok() {
             (player.seen, player.played) = (now, request.rendition.unwrap_or(player.played));
-            player.doubtful = (0, TimeDelta::ZERO);
+            (player.doubtful, player.unheard) = ((0, TimeDelta::ZERO), TimeDelta::ZERO);
             if request.rendition.is_some() && !std::mem::replace(&mut player.has_played, true) {
                 // One that comes from another run has played about as long on that run's last answer.
                 player.counted = now - BACKLOG;
@@ -240,6 +242,7 @@ impl Players {
             ticket: None,
             came: now,
             seen: now,
+            unheard: TimeDelta::ZERO,
             has_joined: is_joining,
             has_played: false,
             is_returning: !is_joining,
@@ -319,6 +322,9 @@ impl Players {
         if now < self.next_sweep || self.all.is_empty() {
             return;
         }
+        // Where there are separate trackers, the players of a server that is paused go to the others.
+        let was_paused = now - self.next_sweep > SWEEP && !edge.is_one_of_several();
+        let paused_at = if was_paused { self.next_sweep } else { now };
         self.next_sweep = now + SWEEP;
         let ladder = edge.live_renditions(now);
         self.all.retain(|&id, player| {
@@ -332,12 +338,14 @@ impl Players {
             let rate = ladder.iter().find(|it| it.id == player.played).map(|it| it.recent_rate);
             player
                 .count(now, rate.map_or(Rate::ZERO, |it| it.scaled(TS_OVERHEAD.0) + TS_OVERHEAD.1));
+            player.unheard += (now - paused_at.max(player.seen)).max(TimeDelta::ZERO);
             let silence = match (player.has_played, player.server) {
                 (false, _) => FIRST_SILENCE,
+                // Those of an origin that stands by have gone to the other. See journal 3742.
+                _ if is_passive => SILENCE,
                 // It may have gone on asking its cache for as long as the last answer held.
-                // But those of an origin that stands by have gone to the other. See journal 3742.
-                (true, Server::Edge) if !is_passive => ANSWER_LIFE + SILENCE,
-                (true, _) => SILENCE,
+                (true, Server::Edge) => ANSWER_LIFE + SILENCE + player.unheard,
+                (true, Server::Origin) => SILENCE + player.unheard,
             };
             let stays =
                 now - player.seen < silence && (now < player.term.0 || player.renew(now, edge));
@@ -686,6 +694,14 @@ mod place_tests {
         rig.players.tick(rig.now, true, &mut rig.edge);
         assert!(rig.players.all.is_empty());
         rig.run(4);
+        assert!(rig.plays(1, 1));
+    }
+
+    #[test]
+    fn the_origins_own_pause_is_not_a_players_silence() {
+        let mut rig = Rig::full();
+        rig.now += TimeDelta::secs(60);
+        rig.run_in_a_rush(20);
         assert!(rig.plays(1, 1));
     }
 }
