@@ -8,6 +8,8 @@
 
 **Fix.** A removal takes the stream's `Rewind` down before it is answered. That then refuses leases, objects, HLS replays and segments from the log. Live viewers still get the end, and the other origin can finish its copy. Replacing the whole site at once would have cut off both.
 
-**Tests.** `a_removed_match_offers_no_old_video_while_its_origin_winds_up`, and that browser test, which is unchanged.
+A second check found that HLS still let newcomers in to the live window, for 6 to 8 s. They are now refused.
+
+**Tests.** `hls/removed_match_lets_newcomers_in.py`, `a_removed_match_offers_no_old_video_while_its_origin_winds_up`, and that browser test, which is unchanged.
 
 **Cost.** None.

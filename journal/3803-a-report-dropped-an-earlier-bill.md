@@ -6,6 +6,8 @@
 
 **Fix.** A named folder whose whole bill is void counts as an earlier bill. Nobody names a folder so as to add nothing.
 
+A second check found that a copy from 0.5 then counted twice, if a later copy had it too. It is now looked for in the earlier bill as well.
+
 **What is left.** A bill that is partly void may be a standby's that missed the deletion, or a kept copy from a pair of which only one began again. Nothing in it tells which. `report` leaves those parts out, and now says so.
 
 **Tests.** Those in `bill/report.rs`, and `operations/report_drops_a_copy_from_before_the_bill_began_again.py`.

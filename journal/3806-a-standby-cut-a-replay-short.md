@@ -8,6 +8,6 @@
 
 **Cost.** If the only whole copy is lost for good, a page that had heard of it ends by saying that old video cannot be reached.
 
-**Not run.** By the code, a standby that has copied only the later of two runs passes over the earlier.
+**A second check** found that a standby, which copies the newest run first, took a page past 34 s of an earlier one. An origin that has been told of more in the last minute now takes no viewer on to another run. If the other has died, a replay waits at such a place for the rest of that minute. A seek to what has yet to be copied can still land after it.
 
-**Tests.** "an origin that has less than another told of does not end the replay" in `web/test/rewind-start.test.js`, and `player/standby_that_is_behind_cuts_a_replay_short.mjs`.
+**Tests.** "an origin that has less than another told of does not end the replay" in `web/test/rewind-start.test.js`, `an_origin_whose_copy_was_interrupted_takes_no_viewer_on_to_another_run`, `player/standby_that_is_behind_cuts_a_replay_short.mjs` and `player/standby_that_is_behind_skips_a_run.mjs`.

@@ -8,7 +8,7 @@ use std::{fs, io, thread};
 use anyhow::Result;
 use swarmcast_proto::StreamKey;
 use swarmcast_server::durable::{self, LoadError, Readers};
-use swarmcast_server::log::runs_by_segment;
+use swarmcast_server::log::runs_held;
 
 use super::parts::Receipt;
 use super::{Bill, FILE, Ledger, Parts, Prices};
@@ -48,8 +48,8 @@ pub fn open_for_origin(folder: &Path, side: Option<usize>) -> io::Result<Ledger>
 /// A restored `folder` may have video of the `stream` that no bill knows of. The match has then begun.
 pub fn begin_by_log(ledger: &Ledger, folder: &Path, stream: &StreamKey) {
     if !ledger.total().has_begun() {
-        let runs = runs_by_segment(folder, stream);
-        let dates = runs.iter().filter_map(|(_, run)| Some(run.as_ref()?.count));
+        let runs = runs_held(folder, stream);
+        let dates = runs.iter().map(|it| it.count);
         let mut counted = ledger.counted();
         (counted.began, counted.last_on_air) = (dates.clone().min(), dates.max());
         ledger.set_counted(counted);

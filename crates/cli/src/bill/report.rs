@@ -75,20 +75,20 @@ fn join(bills: &[(Vec<u8>, Bill)], folders: &[PathBuf]) -> Result<Vec<Summary>> 
             matches.entry(key.0.to_vec()).or_default().0.merge(&listed, Summary::newer);
         }
     }
-    let earlier = Vec::from_iter(matches.iter().map(|(key, (parts, _))| {
-        let copies = bills.iter().filter(|it| it.0 == *key).filter_map(|it| it.1.parts.as_ref());
-        earlier_total(parts, copies)
-    }));
-    let total = |(parts, undivided): (Parts, Vec<Summary>)| {
-        let unlisted =
-            |it: Summary| parts.find_old(&it, 0).map_or(it, |id| it.beyond(parts.get(id)));
-        undivided.into_iter().map(unlisted).fold(parts.total(), Summary::plus)
+    let totals = |(key, (parts, undivided)): (Vec<u8>, (Parts, Vec<Summary>))| {
+        let copies = bills.iter().filter(|it| it.0 == key).filter_map(|it| it.1.parts.as_ref());
+        let earlier = earlier_parts(&parts, copies);
+        let unlisted = |it: Summary| {
+            let listed = |all: &Parts| Some(all.get(all.find_old(&it, 0)?));
+            listed(&parts).or(listed(&earlier)).map_or(it, |listed| it.beyond(listed))
+        };
+        [undivided.into_iter().map(unlisted).fold(parts.total(), Summary::plus), earlier.total()]
     };
-    Ok(matches.into_values().map(total).chain(earlier).collect())
+    Ok(matches.into_iter().flat_map(totals).collect())
 }
 
 /// What is in those `copies` that were kept from before the `present` bill began again. See journal 3803.
-fn earlier_total<'a>(present: &Parts, copies: impl Iterator<Item = &'a Parts>) -> Summary {
+fn earlier_parts<'a>(present: &Parts, copies: impl Iterator<Item = &'a Parts>) -> Parts {
     let (mut kept, mut all) = (Parts::default(), Parts::default());
     for (deleted, is_whole) in copies.map(|it| present.deleted_from(it)) {
         all.merge(&deleted, Summary::newer);
@@ -101,7 +101,7 @@ fn earlier_total<'a>(present: &Parts, copies: impl Iterator<Item = &'a Parts>) -
             "This leaves out figures that one folder has, since another origin's bill has begun again without them. Name that folder by itself to see them."
         );
     }
-    kept.total()
+    kept
 }
 
 fn json(matches: &[Summary], prices: Prices) -> String {
@@ -158,6 +158,17 @@ mod tests {
         let second = begun_again(&first, 10);
         let third = begun_again(&second, 100);
         assert_eq!(sent(&[&third, &first, &second, &first]), 111);
+    }
+
+    #[test]
+    fn a_week_of_release_0_5_counts_once_beside_a_later_copy() {
+        let (mut summary, mut second) = (Summary::default(), Parts::default());
+        (summary.began, summary.sent_bytes) = (Some(1), 5);
+        second.add_old(summary, 0);
+        let third = begun_again(&second, 100);
+        let bill = |parts| (Vec::new(), Bill { summary, prices: Prices::default(), parts });
+        let matches = join(&[None, Some(second), Some(third)].map(bill), &[]).unwrap();
+        assert_eq!(matches.iter().map(|it| it.sent_bytes).sum::<u64>(), 105);
     }
 
     #[test]

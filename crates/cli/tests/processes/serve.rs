@@ -193,7 +193,7 @@ fn an_app_is_told_that_a_match_has_not_begun_and_that_it_is_over_however_late_it
 #[test]
 fn a_removed_match_offers_no_old_video_while_its_origin_winds_up() {
     let rig = Rig::new();
-    let server = Served::start(&rig, "data", "--rewind 1h");
+    let server = Served::start(&rig, "data", "--rewind 1h --hls");
     let cup = server.put("cup", &json!({}));
     let footage = Footage::shoot(&rig, 1);
     let _encoder = go_live(&server.process, || footage.publisher(text(&cup["publish"]["main"])));
@@ -204,6 +204,8 @@ fn a_removed_match_offers_no_old_video_while_its_origin_winds_up() {
     server.ok("POST", "/api/streams/cup/end", "");
     server.ok("DELETE", "/api/streams/cup", "");
     assert_eq!(status(), 404);
+    let master = url.replace("rewind/lease?rendition=0", "hls/master.m3u8");
+    assert_eq!(probe::get(&master).unwrap().status, 404);
 }
 
 #[test]
@@ -217,11 +219,17 @@ fn a_match_that_is_restored_with_video_but_no_bill_has_begun() {
     wait_until("it has a bill", || rig.path("data/streams/cup/bill.json").exists());
     server.process.signal(Signal::TERM);
     server.process.succeeds();
-    fs::write(rig.path("data/streams.json"), early_list).unwrap();
-    fs::remove_file(rig.path("data/streams/cup/bill.json")).unwrap();
-
-    let server = Served::start(&rig, "data", "--rewind 1h");
-    assert_eq!(server.states(), ["cup interrupted", "later not-begun"]);
+    let folder = rig.path("data/streams/cup");
+    // A standby has the same records as copies.
+    for place in ["log", "rewind"] {
+        fs::write(rig.path("data/streams.json"), &early_list).unwrap();
+        let _ = fs::remove_file(folder.join("bill.json"));
+        fs::rename(folder.join("log"), folder.join(place)).unwrap();
+        let mut server = Served::start(&rig, "data", "--rewind 1h");
+        assert_eq!(server.states(), ["cup interrupted", "later not-begun"], "in {place}");
+        server.process.signal(Signal::TERM);
+        server.process.succeeds();
+    }
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub use finding::{Finding, Flaw};
 pub use folders::create_durably;
 use folders::{HELD, keep_private, segments_in};
 use input::{InputTap, Sent, WriterThread};
-pub use replay::{has_log, replay, replay_segments, runs_by_segment};
+pub use replay::{has_log, replay, replay_segments, runs_by_segment, runs_held};
 use segments::{Recovered, Segments};
 use space::Space;
 pub use watch::DiskWatch;

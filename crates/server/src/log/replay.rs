@@ -6,6 +6,7 @@ use std::path::Path;
 
 use swarmcast_proto::{Epoch, Generation, GenerationId, MAX_RENDITIONS, StreamKey};
 
+use super::archive::copies_in;
 use super::disk::{Disk, Folder};
 use super::walk::{Step, walk};
 use super::{Finding, Flaw, LogError, segments_in};
@@ -61,9 +62,18 @@ pub fn has_log(data: &Path) -> bool {
 
 /// Each segment of the log in the folder `data`, with the run that it begins in if that can be read.
 pub fn runs_by_segment(data: &Path, stream: &StreamKey) -> Vec<(u64, Option<Epoch>)> {
-    let disk = Folder::new(&segments_in(data));
+    runs_in(&Folder::new(&segments_in(data)), stream)
+}
+
+/// The runs that segments begin in, of the log and of the copies of the other origin's.
+pub fn runs_held(data: &Path, stream: &StreamKey) -> Vec<Epoch> {
+    let all = [runs_by_segment(data, stream), runs_in(&copies_in(data), stream)];
+    all.into_iter().flatten().filter_map(|(_, run)| run).collect()
+}
+
+fn runs_in(disk: &Folder, stream: &StreamKey) -> Vec<(u64, Option<Epoch>)> {
     let numbers = disk.list().into_iter().flatten().map(|(number, _)| number);
-    numbers.map(|number| (number, first_run_in(&disk, number, stream))).collect()
+    numbers.map(|number| (number, first_run_in(disk, number, stream))).collect()
 }
 
 /// The run of a segment's first intact generation. It reads only the start of the file.

@@ -58,9 +58,8 @@ impl Rewind {
             Some(place) => self.grant(place, request.rendition, is_direct, caller)?,
             None => Vec::new(),
         };
-        // A page takes no objects for the end of the broadcast.
-        let is_copying = !self.0.is_active.load(Relaxed) && self.is_behind();
-        if is_copying && request.place.is_some() && objects.is_empty() {
+        let first = objects.first().map(|(it, _)| it);
+        if request.place.is_some_and(|it| self.may_pass_over_video(it, first)) {
             return Err(Refusal::NotHere);
         }
         let (index, unix_s) = (self.0.archive.index(), clock::calendar_s());
@@ -82,6 +81,19 @@ impl Rewind {
     fn leaves_it_to_partner(&self) -> bool {
         let is_behind = !self.0.is_standby && self.is_behind();
         !self.0.is_active.load(Relaxed) && (self.0.is_partner_active.load(Relaxed) || is_behind)
+    }
+
+    /// Whether a lease that begins with this object may leave out what has yet to be copied.
+    /// A page takes one with no objects for the end.
+    fn may_pass_over_video(&self, place: Place, first: Option<&OldObject>) -> bool {
+        let mirror = self.0.mirror.as_ref().filter(|_| !self.0.is_active.load(Relaxed));
+        mirror.map(|it| it.progress()).is_some_and(|progress| match (place, first) {
+            (_, None) => progress.is_behind(),
+            (Place::After(last), Some(it)) => {
+                progress.may_lack_runs() && it.first.epoch.run() != last.epoch.run()
+            }
+            _ => false,
+        })
     }
 
     fn check_ticket(&self, asked: &str, proof: &str, caller: IpAddr) -> Result<(), Refusal> {

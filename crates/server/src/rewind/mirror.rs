@@ -28,6 +28,8 @@ const QUIET_TIME: TimeDelta = TimeDelta::secs(10);
 const URGENT_AGE: TimeDelta = TimeDelta::secs(30);
 /// An origin that has more is waited for this long after it last said so, since one call may fail.
 const PATIENCE: TimeDelta = TimeDelta::secs(6);
+/// And this long before a viewer is taken past what may be missing.
+const GAP_PATIENCE: TimeDelta = TimeDelta::secs(60);
 const INDEXING_TIME: TimeDelta = TimeDelta::secs(1);
 /// Later than any date.
 const NEVER: TimeDelta = TimeDelta::secs(1 << 38);
@@ -72,6 +74,11 @@ impl Progress {
     /// Whether the other origin seems to be there, and to have more than has been copied so far.
     pub fn is_behind(self) -> bool {
         self.had_more.is_some_and(|at| clock::now() - at < PATIENCE)
+    }
+
+    /// Whether the other origin had more not long ago, though it may be paused or restarting.
+    pub fn may_lack_runs(self) -> bool {
+        self.had_more.is_some_and(|at| clock::now() - at < GAP_PATIENCE)
     }
 
     fn note(&mut self, outcome: &Outcome) {

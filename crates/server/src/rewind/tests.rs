@@ -248,6 +248,21 @@ fn a_call_that_fails_is_not_taken_for_having_caught_up() {
 }
 
 #[test]
+fn an_origin_whose_copy_was_interrupted_takes_no_viewer_on_to_another_run() {
+    let data = tempfile::tempdir().unwrap();
+    let earlier = record_run(data.path(), 900, false);
+    record_run(data.path(), 2_000, true);
+    let rewind = returning_origin(data.path(), 1..usize::MAX);
+    while rewind.is_behind() {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    let mut ids = earlier.iter().map(Generation::id).filter(|it| it.epoch.rendition == 1);
+    let after = |id| paths(&rewind, &format!("after={}&rendition=1", spell(id)));
+    assert!(!after(ids.next().unwrap()).unwrap().is_empty());
+    assert!(matches!(after(ids.next_back().unwrap()), Err(Refusal::NotHere)));
+}
+
+#[test]
 fn a_copy_that_cannot_be_stored_is_reported_and_made_once_it_can_be() {
     let data = tempfile::tempdir().unwrap();
     std::fs::write(data.path().join("rewind"), "in the way").unwrap();

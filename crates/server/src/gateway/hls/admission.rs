@@ -244,6 +244,11 @@ impl HlsAdmission {
         let server = if is_edge { Server::Edge } else { Server::Origin };
         let request =
             PlayerRequest { address, session, stage, server, is_tallied, rendition, ticket };
+        let is_taken_down =
+            self.0.lock().replay.as_ref().is_some_and(|it| it.check_offered().is_err());
+        if is_taken_down && stage == PlayerStage::Joining {
+            return Err(Refusal::NOT_FOUND);
+        }
         // A role runs on for a while after the end, and lets nobody in.
         let is_for_replay = is_after_end && stage == PlayerStage::Joining;
         let replay = if is_for_replay { self.0.lock().replay.clone() } else { self.replay() };
