@@ -1158,6 +1158,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3850. A survivor left before it had ended the playlist](3850-a-survivor-left-before-the-end.md)
 - [3851. An ended match's summary lagged at the other server](3851-an-ended-matchs-summary-lagged.md)
 - [3852. A case judged a bill from too small a sample](3852-a-bill-from-too-small-a-sample.md)
+- [3853. A woken origin kept room for nobody](3853-room-kept-for-nobody.md)
 - [3870. A backup's only copy of a gap was still not saved](3870-three-gaps-that-a-backup-could-fill.md)
 - [3871. An encoder that was a little ahead was not saved](3871-an-encoder-a-little-ahead.md)
 - [3885. A stale standby gave old HLS as live](3885-a-stale-standby-gave-old-hls-as-live.md)
