@@ -284,8 +284,9 @@ impl Tally {
         if published == 0 && !awaits_fragment {
             return;
         }
-        let (now, peak_viewers) =
-            (Some(clock::wall().as_secs()), snapshot.audience.watching as u64);
+        let now = Some(clock::wall().as_secs());
+        // Whoever comes just after the end is counted beside those who have only just left.
+        let peak_viewers = if pipeline.has_ended { 0 } else { snapshot.audience.watching as u64 };
         let mut step = Summary { began: now, last_on_air: now, peak_viewers, ..Summary::default() };
         for (rendition, swarm) in &snapshot.renditions {
             let viewers = swarm.watching as f64 * (1.0 - self.stopped_share);
