@@ -1165,5 +1165,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3920. A queue never learnt of the end](3920-a-queue-never-learnt-of-the-end.md)
 - [3921. A timeline stopped where the page was cut off](3921-a-timeline-stopped-at-a-cut.md)
 - [3922. Waiting pages are told "full" at kick-off](3922-full-at-kick-off.md)
+- [3923. A latecomer raised the peak](3923-a-latecomer-raised-the-peak.md)
 
 <!-- End of the list. -->
