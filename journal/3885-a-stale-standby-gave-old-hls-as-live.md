@@ -20,5 +20,6 @@ Otherwise players are referred to the origin, as in 0.5.0. The first players in 
 **The tests** are those in `gateway/hls/contact.rs`, `core/stale_standby_gives_old_hls_as_live.py` and `core/rejected_standby_gives_old_hls_as_live.py`. The case of 3721 still passes.
 
 **Cost.** Part of 3721 is open again. If the origin's whole machine fails in a break, HLS is down from 15 s later until video comes again (`core/machine_lost_in_a_break_leaves_hls_down.py`).
+A second check showed the same if the standby is paused for 17 s after the origin's death, by the fourth condition (`core/paused_standby_leaves_hls_down_in_a_break.py`). Both stay, since old video as live is worse.
 By reading, the same holds for any death in a break on a site with no separate tracker, or where a proxy answers for the dead origin, or if the origin dies while it has input and the standby has none.
 One mistake remains possible, by reading: a firewall begins in a break to reset the standby's calls, it also parts the origin from every tracker, and only the origin's feed resumes.
