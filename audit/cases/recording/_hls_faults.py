@@ -1,6 +1,8 @@
 """A film of 900 pictures as live HLS of several kinds, and origins that follow it through faults."""
 
 import glob
+import shutil
+import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -84,6 +86,24 @@ def moves(second: float, behind: int, bandwidth: int = 500000) -> Callable[[str,
             rate, stem = (600000, "both") if seconds < second else (bandwidth, "other")
             return f"#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH={rate}\n{stem}.m3u8\n"
         return window("other", seconds, 20, -behind, behind) if "other" in target else long(target, seconds)
+
+    return playlist
+
+
+def restarting(tag: str, at_segment: int, has_same_names: bool) -> Callable[[str, float], str]:
+    """A packager that counts from 0 again. As ffmpeg does, it may name its segments by their numbers."""
+
+    def playlist(_: str, seconds: float) -> str:
+        end = min(18, int(seconds / 2) + 1)
+        first, text = at_segment * (end > at_segment), HEAD.format(0)
+        for nth in range(first, end):
+            name = f"{tag}_{nth - first}.ts" if has_same_names else f"both-{nth}.ts"
+            if has_same_names:
+                draft = path(f"{name}~{threading.get_ident()}")
+                shutil.copy(path(f"both-{nth}.ts"), draft)
+                Path(draft).rename(path(name))
+            text += f"#EXTINF:2,\n{name}\n"
+        return text
 
     return playlist
 

@@ -68,6 +68,13 @@ impl Label {
     pub const REMEMBERED: usize = 2048;
     /// Any later part has this number too.
     pub const MAX_PART: u8 = 63;
+    /// The digest of a missing entry with which its packager has started its numbers again.
+    pub const RENUMBERED: u64 = 1;
+
+    /// Whether no later entry of its track can be one that is older than this, whatever its number.
+    pub(super) fn begins_new_numbers(&self) -> bool {
+        self.kind == LabelKind::Missing && self.digest == Self::RENUMBERED
+    }
 
     /// The box that has this label, an initialisation section, and the entry's own `bytes`.
     pub fn write(&self, init: &[u8], bytes: &[u8]) -> Vec<u8> {
@@ -108,7 +115,7 @@ impl Label {
             (0, 1..) => apart < SAME_SEGMENT,
             (own, others) => own == others && own < Self::MAX_PART && apart < SAME_ENTRY,
         };
-        self.sequence == other.sequence && (self.name == other.name || is_same_place)
+        self.is_same_segment(other) && (self.name == other.name || is_same_place)
     }
 
     pub(super) fn is_same_segment(&self, other: &Self) -> bool {
@@ -139,6 +146,8 @@ pub struct MissingEntries {
     missing: BySegment,
     /// Those whose turn has not come. A later run notes them as missing, and fetches them again.
     early: BySegment,
+    /// How many segments were missing when their packager started again.
+    lost: usize,
 }
 
 /// By track and sequence number. No list is empty.
@@ -147,6 +156,13 @@ type BySegment = BTreeMap<(u8, u64), Vec<Label>>;
 impl MissingEntries {
     /// Takes the next label.
     pub fn push(&mut self, label: &Label) {
+        if label.begins_new_numbers() {
+            let is_old = |it: &Label| it.track == label.track && it.date < label.date;
+            self.early.retain(|_, all| !all.iter().all(is_old));
+            let count = self.count();
+            self.missing.retain(|_, all| !all.iter().all(is_old));
+            self.lost = count - self.missing.len();
+        }
         let key = (label.track, label.sequence);
         let clear = |labels: &mut BySegment| {
             let mut rest = labels.remove(&key).unwrap_or_default();
@@ -179,6 +195,6 @@ impl MissingEntries {
 
     /// The least number of segments that are not whole: all that left a playlist unseen count as one.
     pub fn count(&self) -> usize {
-        self.missing.len()
+        self.missing.len() + self.lost
     }
 }

@@ -172,6 +172,9 @@ impl SavedObjects {
     }
 
     fn read(&mut self, label: Label, init: &[u8], bytes: &[u8]) {
+        if label.begins_new_numbers() {
+            self.end_old_numbers(&label);
+        }
         self.missing.push(&label);
         if label.kind == LabelKind::Early {
             return self.tracks.entry(label.track).or_default().hold(label, init, bytes);
@@ -184,6 +187,17 @@ impl SavedObjects {
             }
         }
         self.give(label, init, bytes);
+    }
+
+    /// No turn will come for what is older than the `first` entry of a packager that has started again.
+    fn end_old_numbers(&mut self, first: &Label) {
+        let Some(track) = self.tracks.get_mut(&first.track) else { return };
+        let old = Vec::from_iter(track.early.extract_if(.., |it| it.label.date < first.date));
+        old.into_iter().for_each(|it| self.give_early(it));
+        let last = self.tracks[&first.track].last();
+        if last.is_some_and(|it| self.missing.has_any(it.track, it.sequence..=u64::MAX)) {
+            self.holes.push(time_of(first));
+        }
     }
 
     fn give_early(&mut self, Early { label, init, bytes, .. }: Early) {
@@ -210,7 +224,7 @@ impl SavedObjects {
             }
         }
         label.date = label.date.max(track.last().map_or(label.date, |it| it.date));
-        let came = Instant::ZERO + TimeDelta::micros(label.date.as_micros() as i64);
+        let came = time_of(&label);
         let between = track.last().map(|last| last.sequence..=label.sequence);
         if between.is_some_and(|it| self.missing.has_any(label.track, it)) {
             self.holes.push(came);
@@ -249,6 +263,10 @@ impl SavedObjects {
         }
         ready
     }
+}
+
+fn time_of(label: &Label) -> Instant {
+    Instant::ZERO + TimeDelta::micros(label.date.as_micros() as i64)
 }
 
 fn hash_of(bytes: &[u8]) -> u64 {

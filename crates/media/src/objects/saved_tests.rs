@@ -75,3 +75,29 @@ fn a_missing_segment_is_not_made_up_for_by_a_later_one_with_its_number() {
     missing.push(&Label { sequence: 6, name: 1, ..label(20, LabelKind::Fetched) });
     assert_eq!(missing.count(), 1);
 }
+
+#[test]
+fn a_missing_segment_is_not_made_up_for_by_its_namesake_an_hour_later() {
+    let mut missing = MissingEntries::default();
+    missing.push(&label(6, LabelKind::Missing));
+    missing.push(&Label { sequence: 6, ..label(3_606, LabelKind::Fetched) });
+    assert_eq!(missing.count(), 1);
+}
+
+#[test]
+fn new_numbers_neither_replace_what_was_saved_early_nor_make_up_for_what_is_missing() {
+    use LabelKind::{Early, Fetched, Missing};
+    let (mut reader, mut objects) = (SavedObjects::default(), Vec::new());
+    let mut push = |reader: &mut SavedObjects, nth: usize, kind| {
+        let digest = if kind == Missing { (nth == 3).into() } else { 10 + nth as u64 };
+        let label = Label { sequence: nth as u64 % 3, digest, ..label(nth, kind) };
+        assert!(!label.begins_new_numbers() || reader.resume(&label));
+        let bytes = Vec::from_iter((kind != Missing).then_some(nth as u8));
+        objects.extend(reader.push(&label.write(&[], &bytes)));
+    };
+    let killed = [(0, Fetched), (1, Missing), (2, Early)];
+    let next = [(3, Missing), (4, Early), (3, Fetched), (4, Fetched), (5, Fetched)];
+    killed.into_iter().chain(next).for_each(|(nth, kind)| push(&mut reader, nth, kind));
+    assert_eq!(reader.finish().1, 1);
+    assert_eq!(Vec::from_iter(objects.iter().map(|it| it.bytes[0])), [0, 2, 3, 4, 5]);
+}

@@ -59,6 +59,10 @@ impl Listing {
         self
     }
 
+    pub fn oldest(&self) -> Label {
+        self.entries[0].0
+    }
+
     pub fn newest(&self) -> Label {
         self.entries[self.entries.len() - 1].0
     }
@@ -82,6 +86,18 @@ impl Listing {
             && !self.entries.iter().any(|it| is_named(&it.0))
     }
 
+    /// Whether it counts from 0 or 1 and began after `last`, so that its packager seems to have
+    /// started again. That may have caught up with its old numbers.
+    pub fn is_all_newer_than(&self, last: &Label) -> bool {
+        let (oldest, Entry { duration, .. }) = &self.entries[0];
+        oldest.sequence <= last.sequence.min(1) && oldest.date > last.date + *duration
+    }
+
+    /// The entry with the number and the name of `last`.
+    pub fn namesake_of(&self, last: &Label) -> Option<&(Label, Entry)> {
+        self.entries.iter().find(|(it, _)| (it.sequence, it.name) == (last.sequence, last.name))
+    }
+
     /// If `last` is missing, the backlog begins with it. It `is_foreign` if another packager numbered it.
     pub fn backlog_after(&self, last: &Label, is_foreign: bool) -> Backlog {
         let is_owed = last.kind == LabelKind::Missing;
@@ -91,10 +107,7 @@ impl Listing {
             return Backlog::default();
         }
         let found = earlier.iter().rposition(|(it, _)| is_last(it));
-        // A packager that has started again may have caught up with its old numbers.
-        let (oldest, Entry { duration, .. }) = &self.entries[0];
-        let has_restarted =
-            oldest.sequence <= last.sequence.min(1) && oldest.date > last.date + *duration;
+        let has_restarted = self.is_all_newer_than(last);
         let is_renumbered = newest.sequence < last.sequence || has_restarted;
         // Another packager may list what we have under other numbers, so the dates must agree too.
         // It may also list what we lack under numbers that we have. In doubt, that is saved twice.

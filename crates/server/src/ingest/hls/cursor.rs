@@ -55,12 +55,14 @@ impl Cursor {
     pub fn advance(&mut self, now: Instant, playlist: &Playlist) -> News {
         let is_usual = self.queries.judge(now, &playlist.entries);
         let keys = self.keys(&playlist.entries);
-        let Some(newest) = keys.last() else { return News::default() };
+        if keys.is_empty() {
+            return News::default();
+        }
         let patience = TimeDelta::micros(playlist.target.as_micros() as i64).scaled(STALE_TARGETS);
         let (first_new, has_jumped) = match keys.iter().rposition(|it| Some(it) == self.seen.back())
         {
             Some(last) => (last + 1, false),
-            None if self.seen.contains(newest) && now - self.confirmed < patience => {
+            None if self.is_stale(&keys, playlist) && now - self.confirmed < patience => {
                 return News::default();
             }
             None => (keys.len() - 1, !std::mem::take(&mut self.seen).is_empty()),
@@ -79,6 +81,15 @@ impl Cursor {
             behind_s += entry.duration.as_secs_f64();
         }
         News { has_skipped: entries.len() < new.len(), entries, has_jumped }
+    }
+
+    /// Whether a `playlist` with these `keys` is an old copy of one that has been seen. It may end with
+    /// a part that was never seen, since parts are listed only for a few seconds.
+    fn is_stale(&self, keys: &[(u64, String)], playlist: &Playlist) -> bool {
+        let is_old_part =
+            |it: &Entry| it.part > 0 && self.seen.back().is_some_and(|last| it.sequence < last.0);
+        let telling = if playlist.entries.last().is_some_and(is_old_part) { keys.len() } else { 1 };
+        keys.iter().rev().take(telling).any(|it| self.seen.contains(it))
     }
 
     /// Sequence numbers and names that tell `entries` apart, whatever their queries are.

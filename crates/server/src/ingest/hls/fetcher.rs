@@ -42,13 +42,20 @@ pub struct Fetcher {
     places: Places,
     upstream: Upstream,
     allowance: Allowance,
+    /// When an entry last came.
+    served: Instant,
 }
 
 impl Fetcher {
     /// Once the sender is dropped, each entry gets one more try.
     pub fn start(places: Places, upstream: Upstream, bandwidth: u32) -> Sender<Turn> {
         let (turns, queue) = mpsc::channel();
-        let mut fetcher = Self { places, upstream, allowance: Allowance::new(bandwidth) };
+        let mut fetcher = Self {
+            places,
+            upstream,
+            allowance: Allowance::new(bandwidth),
+            served: Instant::LONG_AGO,
+        };
         thread::spawn(move || fetcher.run(&queue));
         turns
     }
@@ -78,7 +85,7 @@ impl Fetcher {
             // A break among those that are passed over may change the initialisation section.
             let last_downloader = downloader.take();
             if turn.object.is_none() {
-                if seconds_since(turn.came) >= PATIENCE_S {
+                if self.is_given_up(&turn) {
                     continue;
                 }
                 let mut own =
@@ -106,10 +113,18 @@ impl Fetcher {
         held
     }
 
+    /// A long backlog from a slow server gets more time while it comes, as long as an export can wait for it.
+    fn is_given_up(&self, turn: &Turn) -> bool {
+        let is_fresh = clock::wall().saturating_sub(turn.label.date) < MAX_AGE;
+        let since = if is_fresh { turn.came.max(self.served) } else { turn.came };
+        seconds_since(since) >= PATIENCE_S
+    }
+
     fn fetch(&mut self, downloader: &mut Downloader, entry: &Entry) -> Result<Object, FetchError> {
         let limit = self.allowance.available(clock::now(), MAX_AGE / 2);
         let bytes = downloader.bytes_of(entry, limit)?;
         self.allowance.spend(bytes.len());
+        self.served = clock::now();
         Ok(downloader.object_of(String::new(), entry, bytes))
     }
 

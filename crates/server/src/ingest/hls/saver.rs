@@ -13,7 +13,7 @@ use swarmcast_media::objects::{Label, LabelKind, Object};
 use swarmcast_proto::Instant;
 
 use super::backlog::{Backlog, Listing, MAX_AGE};
-use super::download::Downloader;
+use super::download::{Downloader, digest_of};
 use super::fetcher::{Fetcher, RETRY_INTERVAL, Turn};
 use super::places::Places;
 use super::plan::{Packager, Plan};
@@ -25,6 +25,8 @@ use crate::log::input::{HlsTap, Progress};
 
 /// A track that brings no entry for this many times the length of its last has stopped.
 const IDLE_ENTRIES: u32 = 2;
+/// Two listings of a steady playlist date an entry no further apart than its length and this.
+const MAX_DATING_ERROR: Duration = Duration::from_secs(2);
 
 /// An entry that a track has tried to fetch.
 struct Job {
@@ -75,7 +77,7 @@ impl Saver {
     }
 }
 
-/// Saves what viewers are sent. It never waits for the network.
+/// Saves what viewers are sent. It waits for the network only in [`Worker::has_restarted`].
 struct Worker {
     places: Places,
     packager: Packager,
@@ -110,6 +112,9 @@ impl Worker {
         if self.recent.iter().any(|it| it.is_same_media(&newest)) {
             return;
         }
+        if self.has_restarted(&job.listing) {
+            self.forget_numbers(&job);
+        }
         (self.refused, self.probe) = (None, None);
         let backlog = self.note_backlog(&job);
         self.recent.drain(..self.recent.len().saturating_sub(Label::REMEMBERED - 1));
@@ -122,6 +127,32 @@ impl Worker {
         self.queue(&job, backlog, Some(object));
     }
 
+    /// Whether the packager has started again since the last entry. It may use the same names, and
+    /// then only the bytes tell that from a pause in a young playlist.
+    fn has_restarted(&self, listing: &Listing) -> bool {
+        let Some(last) = self.last.filter(|it| it.digest != 0 && it.kind != LabelKind::Missing)
+        else {
+            return false;
+        };
+        let Some((label, entry)) = listing.namesake_of(&last) else {
+            return listing.is_all_newer_than(&last);
+        };
+        let fetch = || Downloader::new(self.upstream.clone()).bytes_of(entry, Object::MAX_BYTES);
+        listing.oldest().sequence <= 1
+            && label.date > last.date + entry.duration + MAX_DATING_ERROR
+            && fetch().is_ok_and(|it| u64::from_be_bytes(digest_of(&it)) != last.digest)
+    }
+
+    /// From now on only the dates say what is new. `export` must not wait for an earlier run's backlog.
+    fn forget_numbers(&mut self, job: &Job) {
+        self.last = self.last.map(|it| Label { sequence: u64::MAX, digest: 0, ..it });
+        if self.recent.is_empty() {
+            let first =
+                self.backlog_of(job).entries.first().map_or(job.listing.newest(), |it| it.0);
+            self.places.write(&job.tap, Label { digest: Label::RENUMBERED, ..first }, None);
+        }
+    }
+
     /// The entry is tried again once the server is back.
     fn refuse(&mut self, job: Job, is_first: bool) {
         let newest = job.listing.newest();
@@ -131,6 +162,9 @@ impl Worker {
         }
         // A session's first label shows `export` whether it goes on from the last.
         if is_first {
+            if self.has_restarted(&job.listing) {
+                self.forget_numbers(&job);
+            }
             self.note_backlog(&job);
         }
         self.places.write(&job.tap, newest, None);

@@ -55,6 +55,18 @@ fn each_segment_is_new_once_whatever_stale_copies_come_between() {
 }
 
 #[test]
+fn a_stale_copy_may_end_with_a_part_that_was_never_seen() {
+    let part = |name| format!("#EXT-X-PART:DURATION=1,URI=\"{name}.ts\"\n");
+    let mut follower = Follower::new();
+    assert_eq!(follower.see(0, &(segments("N.ts", 0..8) + &part("8.0"))), ["8.0.ts"]);
+    let stale = segments("N.ts", 0..5) + &part("5.0");
+    assert!(follower.see(1, &stale).is_empty());
+    assert_eq!(follower.see(9, &stale), ["jump", "5.0.ts"], "it is no copy if it stays");
+    let again = segments("again-N.ts", 0..1) + &part("again-1.0");
+    assert_eq!(follower.see(10, &again), ["jump", "again-1.0.ts"]);
+}
+
+#[test]
 fn after_an_outage_only_the_newest_segment_is_fetched() {
     let mut follower = Follower::new();
     follower.see(0, &segments("N.ts", 0..5));
