@@ -3,7 +3,7 @@
 Players make about a thousand requests a second for a minute, on connections that they keep. Half way, the first origin
 is paused for good. No request for what nginx already has may wait for it.
 
-The reports are drawn at random, so one minute's bill scatters by over 1%. The 3% is asked of four together.
+The reports are drawn at random, so one minute's bill scatters by over 1%. It runs four, and each must be within 3%.
 """
 
 import http.client
@@ -55,7 +55,8 @@ def trial(name):
 
 waits, shares = zip(*(trial(f"site{nth}") for nth in range(4)), strict=True)
 share = sum(shares) / len(shares)
+worst = max(abs(it - 1) for it in shares)
 verdict(
-    abs(share - 1) > 0.03 or any(abs(it - 1) > 0.06 for it in shares) or max(waits) > 1,
-    f"the slowest request took {max(waits):.2f} s, and the bill has {share:.1%} of nginx's bytes",
+    worst > 0.03 or max(waits) > 1,
+    f"the longest wait was {max(waits):.2f} s. The mean bill is {abs(share - 1):.1%} out, and the worst {worst:.1%}",
 )
