@@ -1152,6 +1152,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3811. An export of the log lacks a segment of HLS that was only partly sent](3811-a-half-logged-segment.md)
 - [3815. The ladder of another packager lost a segment or two](3815-another-packagers-ladder.md)
 - [3816. A part that is never served is not taken from its segment](3816-a-part-that-is-never-served.md)
+- [3817. A packager that started again cost segments, in silence](3817-a-packager-that-starts-again.md)
+- [3818. The end of a slow backlog was never asked for](3818-the-end-of-a-slow-backlog.md)
+- [3819. A stale low-latency playlist after a restart spoilt the export](3819-stale-parts-after-a-restart.md)
 - [3830. A join dropped video after a hold-up](3830-a-join-after-a-hold-up.md)
 - [3831. An export was silent on the copies of a short gap](3831-copies-of-a-short-gap.md)
 - [3832. A live copy of a filling disk fails `verify`](3832-a-live-copy-of-a-filling-disk.md)
