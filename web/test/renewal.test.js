@@ -88,7 +88,8 @@ describe("the element", { concurrency: true }, () => {
     const stage = new Stage(t);
     const { origin, address } = await paidBroadcast(stage, { frames });
     const page = await visit(stage, address());
-    await act(page, () => {}, "live", 30 * FRAMES_PER_S);
+    await act(page, () => {}, "live");
+    await page.evaluate(`when(() => shown.at(-1).frame - shown[0].frame >= ${30 * FRAMES_PER_S})`);
     const first = await page.evaluate("shown[0].frame");
     origin.process.stdin.end();
     await until(page, ({ state }) => state === "ended");

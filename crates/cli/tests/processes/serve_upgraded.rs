@@ -39,6 +39,10 @@ fn a_match_of_release_0_5_comes_back_by_its_id() {
 
 #[test]
 fn a_second_folder_made_by_release_0_5_neither_hides_a_recording_nor_shields_it() {
+    ["", "log"].into_iter().for_each(check_second_folder_with);
+}
+
+fn check_second_folder_with(empty_folder: &str) {
     let rig = Rig::new();
     let server = Served::start(&rig, "a", "");
     let before = server.put("derby", &json!({}));
@@ -46,7 +50,7 @@ fn a_second_folder_made_by_release_0_5_neither_hides_a_recording_nor_shields_it(
     drop(server);
     let id = text(&before["id"]);
     let second = rig.path("a/streams").join(id.trim_end_matches(".1"));
-    fs::create_dir_all(second.join("log")).unwrap();
+    fs::create_dir_all(second.join(empty_folder)).unwrap();
     for file in ["key", "link"] {
         fs::copy(rig.path("a/streams/derby").join(file), second.join(file)).unwrap();
     }
