@@ -25,6 +25,33 @@ fn a_standby_whose_encoder_is_replaced_by_one_with_more_delay_repeats_nothing() 
     }
 }
 
+/// The origin sends nothing while it waits for that encoder to catch up, so the standby takes over.
+#[test]
+fn a_takeover_as_the_origin_changes_to_the_standbys_later_encoder_repeats_nothing() {
+    for lag in [2_500, 3_000, 4_000].map(TimeDelta::millis) {
+        for (offset_ms, varies_sizes) in (0..1_000).step_by(230).zip([false, true].repeat(3)) {
+            let mut swarm = pair_with(2, |_| {});
+            swarm.join_with_no_peers();
+            let main = &mut swarm.origin().1;
+            (main.has_own_encoder, main.varies_sizes) = (true, varies_sizes);
+            let backup = swarm.origin_at(STANDBY).1;
+            backup.varies_sizes = varies_sizes;
+            backup.connect_with_lag(lag);
+            swarm.run(TimeDelta::millis(40_000 + offset_ms));
+
+            let past = TimeDelta::micros(swarm.now.as_micros() % KEYFRAME_INTERVAL.as_micros());
+            let keyframe = swarm.now - past + KEYFRAME_INTERVAL;
+            let (origin, studio) = swarm.origin();
+            studio.has_own_encoder = false;
+            studio.connect_with_lag(lag);
+            studio.path = Some(Box::new(move |it| (it >= keyframe).then_some(it + lag)));
+            origin.role.on_new_source();
+            swarm.run(lag + TimeDelta::secs(6));
+            assert_all_follow(&swarm, STANDBY);
+        }
+    }
+}
+
 /// No keyframe is the same at both, as with a ladder at each.
 #[test]
 fn a_standby_that_is_behind_in_the_same_file_waits_out_just_that() {

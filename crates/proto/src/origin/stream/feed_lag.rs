@@ -283,7 +283,17 @@ impl FeedLag {
     pub fn own_date(&self, since: Instant, lag: TimeDelta) -> Instant {
         let had = self.matches().find(|&(_, partners)| partners < since);
         let date = (since + lag).max(had.map_or(since, |(own, _)| own + SKEW));
-        date.max(self.file.moved.unwrap_or(date))
+        [self.file.moved, self.shared_from()].into_iter().flatten().fold(date, Instant::max)
+    }
+
+    /// From when on we have had the same video as the other, if it had something else before, such as
+    /// another encoder's. The lag since then does not say how much of our earlier video it has sent.
+    fn shared_from(&self) -> Option<Instant> {
+        let follows_unshared = |came: Instant| {
+            let before = self.partners.iter().rfind(|it| it.came < came);
+            before.is_some_and(|it| self.own.iter().all(|own| own.hash != it.hash))
+        };
+        self.matches().find(|&(_, partners)| follows_unshared(partners)).map(|(own, _)| own - SKEW)
     }
 }
 
