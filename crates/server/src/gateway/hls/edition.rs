@@ -34,6 +34,9 @@ pub(super) struct Edition {
     pub jump: u64,
     /// The date of its first piece.
     since: Duration,
+    /// So many numbers from the `jump` on went to pieces that were cut before it opened.
+    #[serde(default)]
+    passed_over: u64,
 }
 
 impl Edition {
@@ -46,6 +49,7 @@ impl Edition {
             shifts: last.numbers.map(|it| id.saturating_sub(it + 1)),
             break_shift: (id / PIECES_PER_SECOND).max(self.breaks(last) + 2) - last.breaks,
             since: last.end(),
+            passed_over: 0,
         }
     }
 
@@ -58,6 +62,18 @@ impl Edition {
     pub fn renamed(&self, oldest: &Piece) -> Self {
         let id = self.number(oldest, 0).max(self.id + 1);
         Self { id, since: self.since.max(oldest.date), ..*self }
+    }
+
+    /// Leaves out all up to the `last` piece, which was listed after it opened but was broadcast before.
+    pub fn begin_after(&mut self, last: &Piece) {
+        let numbers = (self.number(last, 0) + 1).saturating_sub(self.jump);
+        (self.since, self.passed_over) =
+            (self.since.max(last.end()), self.passed_over.max(numbers));
+    }
+
+    /// No first segment for those who joined earlier has a higher number.
+    pub fn first_number(&self) -> u64 {
+        self.jump + self.passed_over
     }
 
     /// Stands for all who get the same playlists as one who `joined` under the edition with that id.

@@ -225,6 +225,14 @@ impl Index {
         self.is_old(now) && self.provenance != Provenance::OnlyOrigin
     }
 
+    /// Whether it was only read from the disk, and yet has all that players can have had by `now`.
+    /// In a break they are then given that again, since an error would end them. See journal 3902.
+    pub fn may_be_repeated(&self, now: Duration, has_partner: bool) -> bool {
+        let may_be_behind =
+            self.provenance == Provenance::Copy || (has_partner && self.is_old(now));
+        !(self.is_current || self.end().is_zero() || may_be_behind)
+    }
+
     /// The edition in the names of a newcomer's playlists. There is none if every player gets the same.
     pub fn edition_to_join(&self) -> u64 {
         let mut oldest = self.timelines.iter().filter_map(|it| it.pieces.front());
@@ -265,6 +273,17 @@ impl Index {
             }
         }
         self.apply(Record::Piece(piece));
+    }
+
+    /// Lists the `pieces` with which a `rendition`'s last run stopped. If numbers have jumped since then,
+    /// players may have had that video from the other origin, so only newcomers get it. See journal 3900.
+    pub fn append_tail(&mut self, rendition: usize, pieces: Vec<Piece>) {
+        let last = self.timelines[rendition].pieces.back();
+        let has_jumped = self.edition.jump != 0 && last.is_some_and(|it| !self.edition.has(it));
+        pieces.into_iter().for_each(|it| self.append(it));
+        if has_jumped && let Some(last) = self.timelines[rendition].pieces.back() {
+            self.edition.begin_after(last);
+        }
     }
 
     /// Another rendition's pieces for the gap that `piece` follows, so that all go on with the same numbers.

@@ -54,6 +54,14 @@ pub(super) fn is_behind(state: &State, had: &Cursor) -> bool {
     conflict(&state.index.borrow(), had).is_some()
 }
 
+/// Opens an edition if a live index [`is_behind`]. Returns whether it has.
+pub(super) fn jump_if_behind(state: &State, had: &Cursor) -> bool {
+    is_behind(state, had)
+        && state.index.send_if_modified(|index| {
+            !index.timelines[0].heading.is_ended && avoid_numbers(index, had, clock::wall())
+        })
+}
+
 /// Whether an index that [`is_behind`] has ended, and the other origin should still be asked for its own end.
 /// If so, whoever wants `file` may be back for ours.
 pub(super) fn defers_end(state: &State, file: File) -> bool {
@@ -69,7 +77,7 @@ pub(super) fn defers_end(state: &State, file: File) -> bool {
 }
 
 /// Makes an index from the disk fit to be served, since in a break no new piece comes to do that.
-fn settle(state: &Arc<State>) {
+pub(super) fn settle(state: &Arc<State>) {
     let Some(rewind) = state.rewind.get() else { return };
     if state.index.borrow().is_old(clock::wall()) && state.is_settling.set(()).is_ok() {
         let (state, partner) = (state.clone(), rewind.partner());

@@ -35,6 +35,8 @@ mod recut;
 mod replay;
 mod reply;
 mod request;
+#[cfg(test)]
+mod restart_tests;
 mod saver;
 mod segments;
 mod signpost;
@@ -339,23 +341,23 @@ impl Hls {
         let withheld = if is_first { WITHHELD_SEGMENTS } else { 0 };
         let is_undated = request.is_undated || (is_shared && request.uri.query().is_some());
         let had = listing::cached_piece(file, request.cached_tag);
-        // The numbers are still the other origin's to give.
-        let is_following = self.0.broadcaster.lock().is_some();
-        if listing::is_behind(&self.0.state, &had)
-            && (is_following || (self.0.pair.is_some() && listing::defers_end(&self.0.state, file)))
-        {
-            return Err(Refusal::NOT_FOUND);
-        }
+        self.defer_if_behind(file, &had)?;
         listing::note_request(&self.0.state, file, &had);
+        let (look, asked) = (Look { withheld, is_undated }, clock::wall());
         let mut index = self.0.state.index.subscribe();
         let made = async {
             self.fill_window(file).await;
             loop {
                 let is_over = self.update_replay(file, request.caller).await?;
                 listing::wait_for_follower(&self.0.state, file).await;
-                match self.playlist(file, Look { withheld, is_undated }, is_over)? {
-                    Some(playlist) => return Ok::<_, Refusal>(playlist),
-                    None => index.changed().await.map_err(|_| Refusal::NOT_FOUND)?,
+                let Some(playlist) = self.playlist(file, look, is_over, |it| it.is_current)? else {
+                    index.changed().await.map_err(|_| Refusal::NOT_FOUND)?;
+                    continue;
+                };
+                // The index may have been copied meanwhile from an origin that is behind. See journal 3901.
+                self.defer_if_behind(file, &had)?;
+                if !listing::jump_if_behind(&self.0.state, &had) {
+                    return Ok::<_, Refusal>(playlist);
                 }
             }
         };
@@ -364,8 +366,12 @@ impl Hls {
             (Ok(made), _) => Some(made?),
             // Our nginx does better by repeating the last that it had.
             (_, File::Playlist { track, target, is_replay: false, .. }) if !is_shared => {
-                playlist::write_empty(&self.0.state.index.borrow(), track, target)
-                    .map(Playlist::new)
+                let is_fit = |it: &Index| it.may_be_repeated(asked, self.0.pair.is_some());
+                let repeated = self.playlist(file, look, false, is_fit)?;
+                let empty = playlist::write_empty(&self.0.state.index.borrow(), track, target);
+                // No video has come, so this may be a break.
+                listing::settle(&self.0.state);
+                repeated.or(empty.map(Playlist::new))
             }
             _ => None,
         };
@@ -380,6 +386,17 @@ impl Hls {
             playlist = Playlist::new(master::with_backup(playlist.text(), &folder));
         }
         Ok(playlist.into_response(request.takes_gzip || is_shared, is_shared))
+    }
+
+    /// Refuses a cache that has `had` more than the index, while the numbers are the other origin's to give.
+    fn defer_if_behind(&self, file: File, had: &Cursor) -> Result<(), Refusal> {
+        let is_following = self.0.broadcaster.lock().is_some();
+        if listing::is_behind(&self.0.state, had)
+            && (is_following || (self.0.pair.is_some() && listing::defers_end(&self.0.state, file)))
+        {
+            return Err(Refusal::NOT_FOUND);
+        }
+        Ok(())
     }
 
     /// The origin that stands by, if the player has no edge to turn to that for it, and can do so itself.
@@ -431,7 +448,14 @@ impl Hls {
         }
     }
 
-    fn playlist(&self, file: File, look: Look, is_over: bool) -> Result<Option<Playlist>, Refusal> {
+    /// There is none of a live index unless that `is_fit` to be served.
+    fn playlist(
+        &self,
+        file: File,
+        look: Look,
+        is_over: bool,
+        is_fit: impl Fn(&Index) -> bool,
+    ) -> Result<Option<Playlist>, Refusal> {
         let (state, mut made) = (&self.0.state, self.0.playlists.lock());
         let (replay, live) = (self.0.replay.listing.lock(), state.index.borrow());
         let index = match file {
@@ -446,7 +470,7 @@ impl Hls {
             return Err(Refusal::new(StatusCode::NOT_IMPLEMENTED, "unsupported", why));
         }
         // An index that was only read from disk may be behind what players have had from the other origin.
-        if !index.is_current && !index.timelines[0].heading.is_ended {
+        if !is_fit(index) && !index.timelines[0].heading.is_ended {
             return Ok(None);
         }
         let (track, target, joined) = match file {

@@ -56,7 +56,8 @@ pub(super) fn write(
     let first = &timeline.pieces[segments.last()?.start];
     let (number, breaks) = (edition.number(first, target), edition.breaks(first));
     let is_from_before = ![edition.id, edition.jump].contains(&joined);
-    let has_jumped = is_from_before && number <= edition.jump && !timeline.heading.is_ended;
+    let has_jumped =
+        is_from_before && number <= edition.first_number() && !timeline.heading.is_ended;
     let mut text = match (PLACEHOLDERS + 1).saturating_sub(segments.len() as u64) {
         lacking @ 1.. if has_jumped => {
             head(target, number - lacking, breaks - 1)

@@ -55,7 +55,7 @@ fn list(
     pieces.first()?;
     state.index.send_modify(|index| {
         if index.timelines[rendition].pieces.back() == Some(&last) {
-            pieces.into_iter().for_each(|piece| index.append(piece));
+            index.append_tail(rendition, pieces);
         }
     });
     Some(())
