@@ -8,8 +8,15 @@ use swarmcast_proto::{Epoch, Generation, Manifest, StreamKey, TimeDelta};
 
 use super::archive::copies_in;
 use super::disk::Disk;
+use super::replay::{runs_by_segment, runs_in};
 use super::walk::{Step, walk};
 use super::{Finding, Flaw, LogError};
+
+/// The runs that segments begin in, of the log and of the copies of the other origin's.
+pub fn runs_held(data: &Path, stream: &StreamKey) -> Vec<Epoch> {
+    let all = [runs_by_segment(data, stream), runs_in(&copies_in(data), stream)];
+    all.into_iter().flatten().filter_map(|(_, run)| run).collect()
+}
 
 /// One of the other origin's runs.
 #[derive(Clone)]

@@ -33,7 +33,7 @@ use swarmcast_proto::{Epoch, Generation, StreamKey};
 
 pub use archive::{Archive, Group, Logs};
 pub(crate) use archive::{Copies, Index, SAME_KEYFRAME};
-pub use copied_runs::CopiedRun;
+pub use copied_runs::{CopiedRun, runs_held};
 use disk::{Disk, Folder};
 use ends::EndsFile;
 pub use error::LogError;
@@ -41,7 +41,7 @@ pub use finding::{Finding, Flaw};
 pub use folders::create_durably;
 use folders::{HELD, keep_private, segments_in};
 use input::{InputTap, Sent, WriterThread};
-pub use replay::{has_log, replay, replay_segments, runs_by_segment, runs_held};
+pub use replay::{has_log, replay, replay_segments, runs_by_segment};
 use segments::{Recovered, Segments};
 use space::Space;
 pub use watch::DiskWatch;

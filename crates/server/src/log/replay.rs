@@ -6,7 +6,6 @@ use std::path::Path;
 
 use swarmcast_proto::{Epoch, Generation, GenerationId, MAX_RENDITIONS, StreamKey};
 
-use super::archive::copies_in;
 use super::disk::{Disk, Folder};
 use super::walk::{Step, walk};
 use super::{Finding, Flaw, LogError, segments_in};
@@ -65,13 +64,7 @@ pub fn runs_by_segment(data: &Path, stream: &StreamKey) -> Vec<(u64, Option<Epoc
     runs_in(&Folder::new(&segments_in(data)), stream)
 }
 
-/// The runs that segments begin in, of the log and of the copies of the other origin's.
-pub fn runs_held(data: &Path, stream: &StreamKey) -> Vec<Epoch> {
-    let all = [runs_by_segment(data, stream), runs_in(&copies_in(data), stream)];
-    all.into_iter().flatten().filter_map(|(_, run)| run).collect()
-}
-
-fn runs_in(disk: &Folder, stream: &StreamKey) -> Vec<(u64, Option<Epoch>)> {
+pub(super) fn runs_in(disk: &Folder, stream: &StreamKey) -> Vec<(u64, Option<Epoch>)> {
     let numbers = disk.list().into_iter().flatten().map(|(number, _)| number);
     numbers.map(|number| (number, first_run_in(disk, number, stream))).collect()
 }
