@@ -1165,9 +1165,13 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3870. A backup's only copy of a gap was still not saved](3870-three-gaps-that-a-backup-could-fill.md)
 - [3871. An encoder that was a little ahead was not saved](3871-an-encoder-a-little-ahead.md)
 - [3885. A stale standby gave old HLS as live](3885-a-stale-standby-gave-old-hls-as-live.md)
+- [3900. A standby that woke to a dead origin gave an old segment again](3900-a-stale-tail-opened-an-edition.md)
+- [3901. An origin on an empty disk took the playlist back](3901-a-cache-was-checked-before-the-copy.md)
+- [3902. With no edge, a restart in a break ended HLS players](3902-a-restart-in-a-break-ended-hls-players.md)
 - [3920. A queue never learnt of the end](3920-a-queue-never-learnt-of-the-end.md)
 - [3921. A timeline stopped where the page was cut off](3921-a-timeline-stopped-at-a-cut.md)
 - [3922. Waiting pages are told "full" at kick-off](3922-full-at-kick-off.md)
 - [3923. A latecomer raised the peak](3923-a-latecomer-raised-the-peak.md)
+- [3930. A takeover during a change of encoder repeated video](3930-a-takeover-during-a-change-of-encoder.md)
 
 <!-- End of the list. -->
