@@ -25,4 +25,4 @@ What goes on air and into the main export is unchanged.
 **Tests.** `what_a_backup_delivers_around_a_fault_is_saved_whatever_its_delay`, `a_backup_that_connects_just_after_a_break_or_a_restart_is_saved`, `a_healthy_backup_is_not_saved_whatever_its_delay` and `backups_only_copy_of_a_break_is_lost.py`.
 
 **Cost.** A gap takes about 16 s of each reserve on disk, where it took 8, and most of the off-air file repeats the match. A plain change of encoder now gives such a file. So does a backup that connects within 8 s of the main encoder, in a folder that has an earlier run.
-Slides that are over 0.5 s apart have their reserves saved all the time. Each reserve keeps 8 s more in memory, but drops them beyond 32 MB, so that three cannot fill the disk's queue.
+Slides that are over 0.5 s apart have their reserves saved all the time. Each reserve keeps 8 s more in memory, within [a bound](3940-a-look-back-at-a-high-rate.md) so that three cannot fill the disk's queue.

@@ -8,6 +8,8 @@ use crate::ingest::source::TimestampedBytes;
 
 /// It is all given out at once, and the disk's queue holds twice as much.
 const MAX_BYTES: usize = 64_000_000;
+/// What all reserves together may keep of video that the recording seems to have. One gap gives all of it out.
+const LOOK_BACK_BYTES: usize = 96_000_000;
 
 /// Copies of an encoder's latest reads, from the keyframe before the first that the recording may lack.
 #[derive(Default)]
@@ -47,16 +49,27 @@ impl OffAir {
         self.keyframes.push_back((position, needs_from));
     }
 
-    /// Whether the disk's queue could take this much from every encoder in reserve at once.
-    pub fn has_room_to_spare(&self) -> bool {
-        self.bytes <= MAX_BYTES / 2
+    /// Forgets the oldest groups until it is within its share as one of so many `reserves`, but none
+    /// that ends after `recorded`.
+    pub fn trim_to_share(&mut self, reserves: usize, recorded: Instant) {
+        while self.bytes > MAX_BYTES.min(LOOK_BACK_BYTES / reserves)
+            && let Some(&(keyframe, needs_from)) = self.keyframes.front()
+            && keyframe <= recorded
+        {
+            self.keyframes.pop_front();
+            self.begin_by(needs_from);
+        }
     }
 
     /// The recording has everything up to this `position`.
     pub fn forget_before(&mut self, position: Instant) {
         let passed = self.keyframes.partition_point(|&(keyframe, _)| keyframe <= position);
         let Some((_, needs_from)) = self.keyframes.drain(..passed).next_back() else { return };
-        let is_start = |it: &Read| it.entry.is_some() && it.came <= needs_from;
+        self.begin_by(needs_from);
+    }
+
+    fn begin_by(&mut self, came: Instant) {
+        let is_start = |it: &Read| it.entry.is_some() && it.came <= came;
         self.forget(self.reads.iter().rposition(is_start).unwrap_or(0));
     }
 

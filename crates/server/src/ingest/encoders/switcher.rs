@@ -211,8 +211,10 @@ impl Switcher {
         match (recorded, reserve.reached.filter(|_| reads.is_some())) {
             (_, Some(saved)) => reserve.off_air.forget_before(saved),
             // With less delay than the one on air, it sends a gap's video before that gap shows.
-            (Some(recorded), None) if !is_on_air && reserve.off_air.has_room_to_spare() => {
-                reserve.off_air.forget_before(recorded - doubt)
+            (Some(recorded), None) if !is_on_air => {
+                reserve.off_air.forget_before(recorded - doubt);
+                let others = self.feeds.keys().filter(|&&it| !self.is_on_air(it)).count();
+                reserve.off_air.trim_to_share(1 + others, recorded);
             }
             (Some(recorded), None) => reserve.off_air.forget_before(recorded),
             (None, None) => {}

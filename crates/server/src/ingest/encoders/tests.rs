@@ -553,3 +553,47 @@ fn a_backup_that_connects_just_after_a_break_or_a_restart_is_saved() {
     assert!(!is_saved(after_a_break(), 13_000));
     assert!(!is_saved(Switcher::default(), 4_500));
 }
+
+/// The one on air skips at the picture `gap`, beside so many `reserves` at this rate. Returns how many ms
+/// before it the last of them is saved from, and the bytes that they give out at once.
+fn look_back(reserves: usize, mbit_s: usize, gap: i64) -> (i64, usize) {
+    let case = Case::drawn(Fault::Hangs).next().unwrap();
+    let null = [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; PACKET_BYTES - 4]].concat();
+    let padding = null.repeat(mbit_s * 125 * FRAME_MS as usize / PACKET_BYTES);
+    let mut switcher = Switcher::default();
+    let all = Vec::from_iter((0..=reserves).map(|nth| switcher.connect(at(0), nth != MAIN)));
+    all.iter().for_each(|&it| assert_eq!(switcher.begin(at(0), it), Some(it == all[MAIN])));
+    let (mut from, mut bytes) = (None, 0);
+    for number in 0..gap + 20 {
+        let now = at(number * FRAME_MS);
+        if !(gap..gap + 15).contains(&number) {
+            switcher.on_read(now, all[MAIN], (now, case.frame(MAIN, number)));
+            switcher.on_sent(now, all[MAIN]);
+        }
+        for &connection in &all[1..] {
+            let read = [&case.frame(1, number)[..], &padding].concat();
+            let turn = switcher.on_read(now, connection, (now, read)).unwrap();
+            if let Some(OffAirReads { is_start: true, reads }) = turn.off_air {
+                from = Some(reads[0].0);
+                bytes += reads.iter().map(|(_, read)| read.len()).sum::<usize>();
+            }
+        }
+    }
+    (((at(gap * FRAME_MS) - from.unwrap()).as_secs_f64() * 1e3) as i64, bytes)
+}
+
+#[test]
+fn a_backup_at_a_high_rate_is_saved_from_well_before_a_gap() {
+    for gap in [310, 345, 380, 415] {
+        assert!(look_back(1, 40, gap).0 >= 8_000, "{gap}");
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn three_backups_at_a_high_rate_are_saved_from_well_before_a_gap() {
+    let found = [310, 345, 380].map(|gap| look_back(3, 40, gap));
+    // Each keeps its share, less a group, and the disk's queue can take it all.
+    assert!(found.iter().all(|&(ms, bytes)| ms >= 3_000 && bytes < 100_000_000), "{found:?}");
+    assert!(found.iter().all(|&(ms, _)| ms >= 8_000), "known issue: {found:?}");
+}
