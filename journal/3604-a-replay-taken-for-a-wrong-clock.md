@@ -13,4 +13,4 @@ Keeping all that the lag drops in a second file was not built: every wrong clock
 
 **Tests.** `a_replay_of_the_last_that_a_folder_has_is_not_taken_for_a_wrong_clock`, and `recording/join_takes_a_replay_for_a_wrong_clock.py`, which lost 600 pictures and now loses none.
 
-**Cost.** A clock that is over 15 s wrong is no longer corrected if the overlap is short and has a still scene at either end. The export then has a second file.
+**Cost.** A clock that is over 15 s wrong is no longer corrected if the overlap is short and has a still scene at either end. The export then has a second file. [Unlike encoders](3941-a-wrong-clock-and-unlike-encoders.md) can cause the same.
