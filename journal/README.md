@@ -1173,5 +1173,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3922. Waiting pages are told "full" at kick-off](3922-full-at-kick-off.md)
 - [3923. A latecomer raised the peak](3923-a-latecomer-raised-the-peak.md)
 - [3930. A takeover during a change of encoder repeated video](3930-a-takeover-during-a-change-of-encoder.md)
+- [3940. At a high rate, a backup was not saved from before a gap](3940-a-look-back-at-a-high-rate.md)
+- [3941. A join of unlike encoders may trust a wrong clock](3941-a-wrong-clock-and-unlike-encoders.md)
 
 <!-- End of the list. -->
