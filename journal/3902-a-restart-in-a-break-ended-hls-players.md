@@ -15,3 +15,5 @@
 The check also saw two things that have no script, and were not looked into. After such a restart and `stream end`, a live playlist lacked the last second before the break. Without `--rewind`, a restart at about the time of `stream end` left players on 503.
 
 **Tests.** `an_index_from_the_disk_is_repeated_unless_players_may_have_had_more`, `hls/restart_in_a_break_refuses_playlists.py`, `player/restart_in_a_break_ends_hls_players.mjs`. What is left shows in `hls/restart_on_a_copy_in_a_break_refuses_playlists.py`.
+
+A second check found that a pair with no edge and no `--rewind` also refuses playlists if only its first origin restarts, from 15 s after the last segment. By reading, `Index::may_be_repeated` is then false, and nothing else makes the index current. That is open, and `hls/restart_of_a_pairs_first_in_a_break_refuses_playlists.py` is marked.
