@@ -1175,5 +1175,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3930. A takeover during a change of encoder repeated video](3930-a-takeover-during-a-change-of-encoder.md)
 - [3940. At a high rate, a backup was not saved from before a gap](3940-a-look-back-at-a-high-rate.md)
 - [3941. A join of unlike encoders may trust a wrong clock](3941-a-wrong-clock-and-unlike-encoders.md)
+- [3950. A packager that passes its old numbers unseen](3950-a-packager-that-passes-its-old-numbers.md)
+- [3951. A join repeats more after two slow links](3951-a-join-after-two-slow-links.md)
+- [3952. A hidden Firefox once fed nobody](3952-a-hidden-firefox-fed-nobody.md)
 
 <!-- End of the list. -->
