@@ -1178,5 +1178,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3950. A packager that passes its old numbers unseen](3950-a-packager-that-passes-its-old-numbers.md)
 - [3951. A join repeats more after two slow links](3951-a-join-after-two-slow-links.md)
 - [3952. A hidden Firefox once fed nobody](3952-a-hidden-firefox-fed-nobody.md)
+- [3953. The check of the promises on seed 21](3953-the-check-on-seed-21.md)
 
 <!-- End of the list. -->
