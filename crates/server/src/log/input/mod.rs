@@ -25,7 +25,7 @@ pub(crate) use hls_tap::{HlsTap, Progress};
 pub(super) use queue::Sent;
 pub use record::{Content, Record, SentAs, Session};
 pub(super) use replay::first_record_from;
-pub use replay::{InputFinding, replay_input};
+pub use replay::{InputFinding, replay_input, replay_reserves};
 pub(super) use soundness::{Soundness, Verdict};
 pub use tap::InputTap;
 pub(super) use writer::WriterThread;
@@ -38,4 +38,8 @@ pub(super) fn folder_in(data: &Path) -> PathBuf {
 
 pub(super) fn segments_of(data: &Path) -> Folder {
     Folder::with_extension(&folder_in(data), "rec")
+}
+
+pub(super) fn reserves_of(data: &Path) -> Folder {
+    Folder::with_extension(&data.join("reserve"), "rec")
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use super::record::{Content, Record, SentAs};
-use super::{folder_in, segments_of};
+use super::{reserves_of, segments_of};
 use crate::log::disk::Folder;
 use crate::log::walk::{Step, walk};
 use crate::log::{Finding, Flaw, LogError};
@@ -32,15 +32,31 @@ pub fn first_record_from(input: &Folder, segment: u64) -> Option<Record> {
 /// Shows `visit` all the input that is saved in the folder `data`, oldest first, until it fails.
 pub fn replay_input<E: From<LogError>>(
     data: &Path,
+    visit: impl FnMut(InputFinding) -> Result<(), E>,
+) -> Result<(), E> {
+    replay_sessions(data, &segments_of(data), visit)
+}
+
+/// The same, for what encoders sent while they were not on air.
+pub fn replay_reserves<E: From<LogError>>(
+    data: &Path,
+    visit: impl FnMut(InputFinding) -> Result<(), E>,
+) -> Result<(), E> {
+    replay_sessions(data, &reserves_of(data), visit)
+}
+
+fn replay_sessions<E: From<LogError>>(
+    data: &Path,
+    folder: &Folder,
     mut visit: impl FnMut(InputFinding) -> Result<(), E>,
 ) -> Result<(), E> {
-    // Release 0.4 made neither.
-    if !folder_in(data).exists() && !folder_in(data).with_extension("ends").exists() {
+    // Neither is made until it is needed.
+    if !folder.path().exists() && !folder.path().with_extension("ends").exists() {
         return Ok(());
     }
     // How far each session has got, and whether a gap in it has been accounted for.
     let mut sessions = BTreeMap::<u64, (u64, bool)>::new();
-    walk(data, &segments_of(data), 0..u64::MAX, |step| {
+    walk(data, folder, 0..u64::MAX, |step| {
         let (record, place) = match step {
             Step::Record(record, place) => match SentAs::decode(record) {
                 Some(sent) => return visit(InputFinding::SentAs(sent)),
