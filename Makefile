@@ -129,6 +129,7 @@ dist-test:
 
 # make upgrade-test [BASE=commit]: sets a broadcast up with 0.4 or 0.5, by its own documents, and upgrades it by the changelog. It needs root.
 .PHONY: upgrade-test
+upgrade-test: BASE = b1cd8a3c
 upgrade-test: web programs base-tree
 	@scripts/setup.sh chromium ffmpeg namespaces nginx pebble
 	$(MAKE) --directory $(BASE_TREE) build web
@@ -300,7 +301,7 @@ everyday: build
 	scripts/everyday.py $(FAMILIES) $(FIRST:%=--first %) $(COUNT:%=--count %) $(OPTIONS)
 
 # make paired [BASE=commit] [COUNT=8] [FIRST=seed] [SETS="word ..."]: quality against a release, on fresh seeds.
-BASE ?= b1cd8a3c
+BASE ?= 201cf345
 BASE_TREE = target/paired/$(shell git rev-parse --short=8 $(BASE))
 .PHONY: base-tree paired
 base-tree:
