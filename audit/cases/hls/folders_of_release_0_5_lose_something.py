@@ -8,24 +8,16 @@ with WRITE=1 made it. Do not write it again with a later release.
 import json
 import os
 import re
-import subprocess as sp
 import time
 from pathlib import Path
 
-from _hls import BOX, Feed, Site, clip, frames_in, get, hls_replay, path, rewind, sh, together, verdict, wait_for
+from _hls import BOX, Feed, Site, clip, get, hls_replay, path, rewind, sh, together, verdict
+from _old_folders import bill, differences, piped
 
 ARCHIVE = Path(__file__).resolve().with_name("_folders-0.5.tar.xz")
 ORIGINS = Site("origin", "--hls --rewind 1h --end-after 6", edge=False)
 SERVERS = Site("serve", "--hls --rewind 1h", command="serve", edge=False)
 MATCHES = ("free", "paid", "later")
-
-
-def exported(*words):
-    return frames_in(sp.run([BOX.program, "export", *words], stdout=sp.PIPE, timeout=100).stdout)
-
-
-def bill(site):
-    return {"played_bytes": site.report("AB")["played_bytes"]}
 
 
 def start(site):
@@ -38,7 +30,7 @@ def ask_origins():
     return {
         "bill": bill(ORIGINS),  # First, since a replay adds to it.
         "link": Path(ORIGINS.data("A"), "link").read_text(),
-        "export": exported(ORIGINS.data("A"), ORIGINS.data("B")),
+        "export": piped(ORIGINS.data("A"), ORIGINS.data("B")),
         "leases": rewind(url)[0],
     }
 
@@ -51,7 +43,7 @@ def ask_servers(ticket):
     answers["paid"]["link"] = re.sub("&pin=[0-9a-f]{32}", "", answers["paid"]["link"], count=1)
     for name in MATCHES[:2]:
         folders = [SERVERS.stream(f"list {name}", it)["recording"] for it in "AB"]
-        answers[f"export of {name}"] = exported(*folders)
+        answers[f"export of {name}"] = piped(*folders)
     return answers | {
         "bill": bill(SERVERS),
         "leases": rewind(f"{url}/free")[0],
@@ -89,27 +81,6 @@ def record_servers():
     return ticket, ask_servers(ticket)
 
 
-def differences(then, ask):
-    """Servers that start must catch up first, so they are asked until they agree, or time is up."""
-    found = []
-
-    def is_kept(old, new):
-        if not isinstance(old, list):
-            return old == new
-        return set(old) <= set(new) and new == sorted(set(new))
-
-    def agrees():
-        try:
-            now = ask()
-            found[:] = [f"{name}: {str(now[name])[:200]}" for name in then if not is_kept(then[name], now[name])]
-        except RuntimeError as error:
-            found[:] = [str(error)]
-        return not found
-
-    wait_for(lambda: time.sleep(1) or agrees(), 60)
-    return found
-
-
 if os.environ.get("WRITE"):
     pictures = clip(24, kbit=40)
     origins, (ticket, servers) = together(lambda: record_origins(pictures), record_servers)
@@ -119,6 +90,7 @@ if os.environ.get("WRITE"):
 else:
     sh(f"tar --no-same-owner -xf {ARCHIVE}")
     origins, ticket, servers = json.loads(Path(path("answers.json")).read_text())
+    lost = [f"verify {it}" for it in ("originA", "originB") if BOX.run("verify", it).returncode]
     start(ORIGINS), start(SERVERS)
-    lost = differences(origins, ask_origins) + differences(servers, lambda: ask_servers(ticket))
+    lost += differences(origins, ask_origins) + differences(servers, lambda: ask_servers(ticket))
     verdict(lost, f"{len(lost)} of {len(origins) + len(servers)} answers differ {lost or ''}")

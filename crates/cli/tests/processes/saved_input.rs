@@ -382,6 +382,7 @@ fn a_folder_of_release_0_4_exports_whole_before_and_after_more_is_recorded_in_it
     record(&rig, &clip, "");
     assert!(rig.output_of("export data") == [before, clip].concat());
     assert_eq!(exported_pictures(&rig, "data --rendition 1").len(), 50);
+    rig.output_of("verify data");
     assert!(rig.logged().into_iter().take(logged.len()).eq(logged));
 }
 
