@@ -3,14 +3,19 @@
 pub mod attackers;
 pub mod check;
 pub mod configs;
+#[cfg(target_os = "linux")]
 pub mod emulation;
 pub mod histogram;
 pub mod job;
 pub mod metrics;
 pub mod network;
+#[cfg(target_os = "linux")]
+mod nginx;
 pub mod observation;
 pub mod overrides;
 mod prefetch;
+#[cfg(target_os = "linux")]
+mod process;
 pub mod report;
 pub mod rig;
 pub mod scenario;

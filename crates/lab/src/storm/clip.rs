@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use anyhow::Result;
 use swarmcast_proto::TimeDelta;
 
-use super::process::{self, Process};
+use crate::process::{self, Process};
 
 /// What the origin is told. With MPEG-TS's headers the clip comes to about this.
 pub const BITRATE: &str = "2Mbit";

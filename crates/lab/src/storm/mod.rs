@@ -12,7 +12,7 @@ mod layout;
 mod meter;
 mod part;
 mod plan;
-mod process;
+
 mod record;
 mod report;
 mod schedule;
@@ -27,11 +27,11 @@ use anyhow::{Context, Result, ensure};
 
 use self::part::Part;
 use self::plan::{Addresses, Load, Plan};
-use self::process::find_program;
 use self::report::Report;
 use self::schedule::Schedule;
 use self::stage::Stage;
 use crate::job::Outcome;
+use crate::process::find_program;
 
 /// The steps of a storm.
 #[derive(clap::Subcommand)]

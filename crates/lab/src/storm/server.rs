@@ -11,10 +11,10 @@ use swarmcast_proto::{Instant, TimeDelta};
 use super::clip;
 use super::meter::{self, Interfaces, Peak, Usage};
 use super::part::Server;
-use super::process::Process;
 use super::record::ServerRecord;
 use super::schedule::sleep_until;
 use super::stage::Stage;
+use crate::process::Process;
 
 /// The peak is understated by what is sent in this time, at most.
 const TRAFFIC_INTERVAL: TimeDelta = TimeDelta::millis(2);

@@ -9,8 +9,8 @@ use serde::Serialize;
 
 use super::part::Part;
 use super::plan::Plan;
-use super::process;
 use super::schedule::Schedule;
+use crate::process;
 
 /// One part's view of the storm.
 pub struct Stage {

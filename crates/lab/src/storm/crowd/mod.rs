@@ -32,10 +32,10 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
 use self::shard::{Shard, Share};
 use super::plan::Plan;
-use super::process::Process;
 use super::record::CrowdRecord;
 use super::schedule::sleep_until;
 use super::stage::Stage;
+use crate::process::Process;
 
 /// One process opens this many sockets a second, with its core half idle.
 const RATE_PER_SHARD: u64 = 125;

@@ -21,9 +21,9 @@ use self::link::Conditions;
 use self::network::Network;
 pub use self::spread::{MachineOptions, SpreadOptions};
 use super::plan::{Addresses, Plan};
-use super::process::find_program;
 use super::report::Report;
 use crate::job::Outcome;
+use crate::process::find_program;
 
 /// A storm, and the machines that it is to have.
 #[derive(clap::Args)]

@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 
 use super::cast::{CROWD, range_of};
 use super::link::{Conditions, Links};
+use crate::process::{self, Process};
 use crate::storm::meter;
 use crate::storm::part::Part;
 use crate::storm::plan::Plan;
-use crate::storm::process::{self, Process};
 
 const ROUTER: Ipv4Addr = Ipv4Addr::new(11, 255, 0, 1);
 /// One pair of TUN devices carries the packets of this many arrivals a second.

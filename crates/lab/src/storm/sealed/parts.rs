@@ -14,9 +14,9 @@ use swarmcast_proto::TimeDelta;
 use super::cores::Cores;
 use super::network::Network;
 use crate::job::Outcome;
+use crate::process::{self, Process};
 use crate::storm::part::Part;
 use crate::storm::plan::Plan;
-use crate::storm::process::{self, Process};
 use crate::storm::schedule::{Schedule, sleep_until};
 
 /// It is set for the copy of this program that runs inside the namespaces.

@@ -13,10 +13,10 @@ use super::network::Network;
 use super::parts;
 use super::tunnel::Tunnel;
 use crate::job::Outcome;
+use crate::process::find_program;
 use crate::storm::layout::Layout;
 use crate::storm::meter::Usage;
 use crate::storm::plan::{Addresses, Plan};
-use crate::storm::process::find_program;
 use crate::storm::record::MachineRecord;
 use crate::storm::schedule::{Schedule, sleep_until};
 

@@ -8,8 +8,8 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use super::events::{self, Event};
 use super::stills::Stills;
+use crate::process::Process;
 use crate::storm::clip;
-use crate::storm::process::Process;
 use crate::storm::record::WatcherRecord;
 use crate::storm::schedule::sleep_until;
 use crate::storm::stage::Stage;
