@@ -96,12 +96,17 @@ impl<'w> Configs<'w> {
         let config =
             TrackerConfig { stream, budget: TRACKER_CAP, paid, wall_clock: 0, seed, params };
         let name = self.world.server_address(host).to_string();
-        let key = TrackerKey::mint(&self.key, &name, host.0, u32::MAX.into());
-        let mut tracker = SeparateTracker::new(config, name, Some(key), now);
+        let mut tracker = SeparateTracker::new(config, name, Some(self.tracker_key(host)), now);
         for origin in self.world.origins() {
             tracker.set_origin(origin != HostId::ORIGIN, vec![self.world.server_address(origin)]);
         }
         tracker
+    }
+
+    /// What the broadcaster would have given the tracker on `host`.
+    pub fn tracker_key(&self, host: HostId) -> TrackerKey {
+        let name = self.world.server_address(host).to_string();
+        TrackerKey::mint(&self.key, &name, host.0, u32::MAX.into())
     }
 
     /// What the broadcaster would have given whoever is on `host`.
@@ -112,6 +117,15 @@ impl<'w> Configs<'w> {
                 Claims { expires_s: u32::MAX.into(), subject: Some(host.0.to_string()), relay };
             Ticket::mint(&claims, &self.stream(), &self.key).expect("the subject is short")
         })
+    }
+
+    /// Where the viewer or relay on `host` may fetch from.
+    pub fn http_sources(&self, host: HostId) -> HttpSources {
+        match (self.world.relay_cap(host), self.world.edge()) {
+            (Some(_), _) => HttpSources::None,
+            (None, Some(_)) => HttpSources::Edge,
+            (None, None) => HttpSources::Origin,
+        }
     }
 
     /// The viewer or relay on `host`, whose socket is at `local`.

@@ -6,8 +6,6 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use crate::emulation::RunError;
-use crate::emulation::machines::MergeError;
 use crate::metrics::{Ledger, Metrics};
 use crate::report::{Report, Run, Table, charts, page};
 use crate::scenario::{Expectation, MachineFaults, Scenario};
@@ -30,6 +28,11 @@ impl From<Outcome> for ExitCode {
         Self::from(outcome as u8)
     }
 }
+
+/// An error that is the user's to mend, and not the lab's.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct BadInput(pub Box<dyn Error>);
 
 /// A scenario to run, and where its results go.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -85,10 +88,7 @@ impl Job {
         };
         let report = match run(&scenario) {
             Ok(report) => report,
-            Err(error) if error.is::<MergeError>() => return complain(&*error, Outcome::BadInput),
-            Err(error) if matches!(error.downcast_ref(), Some(RunError::OnlySimulated(_))) => {
-                return complain(&*error, Outcome::BadInput);
-            }
+            Err(error) if error.is::<BadInput>() => return complain(&*error, Outcome::BadInput),
             Err(error) => return complain(&*error, Outcome::Failed),
         };
         let table = Table { report: &report, expectations: &expectations };

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use swarmcast_lab::emulation::machines::{self, Share};
+#[cfg(target_os = "linux")]
+use swarmcast_lab::emulation::{self, RunError, machines, machines::Share};
 use swarmcast_lab::job::{self, HostFaults, Job};
-use swarmcast_lab::{attackers, emulation, rig, sim, soak};
+use swarmcast_lab::{attackers, rig, sim, soak};
 use swarmcast_proto::Params;
 
 /// It puts the heap on huge pages, without which a big simulation spends its time walking page
@@ -32,7 +33,8 @@ enum Command {
         #[command(flatten)]
         faults: HostFaults,
     },
-    /// Run a scenario in real time, with a process and a UDP socket for each node
+    /// Run a scenario in real time, with the shipped servers and real sockets
+    #[cfg(target_os = "linux")]
     Run {
         #[command(flatten)]
         job: Job,
@@ -42,6 +44,7 @@ enum Command {
         share: Option<Share>,
     },
     /// Make one report from the records of a run on many machines
+    #[cfg(target_os = "linux")]
     Merge {
         #[command(flatten)]
         job: Job,
@@ -79,6 +82,7 @@ enum Command {
     Attack(attackers::live::Options),
     /// Print the protocol's tunables and their defaults
     Params,
+    #[cfg(target_os = "linux")]
     #[command(name = emulation::worker::COMMAND, hide = true)]
     Worker,
     /// Look for mistakes in a scenario, without running it
@@ -93,19 +97,27 @@ fn main() -> ExitCode {
         Command::Sim { job, options, faults } => {
             job.execute(|scenario| Ok(sim::run(&faults.added_to(scenario), &options)?)).into()
         }
+        #[cfg(target_os = "linux")]
         Command::Run { job, options, share: Some(share) } => {
             run_share(&job, &options, &share).into()
         }
+        #[cfg(target_os = "linux")]
         Command::Merge { job, records, faults } => {
             let text = || std::fs::read_to_string(&job.scenario);
             job.execute(|scenario| {
-                Ok(machines::merge(&faults.added_to(scenario), &text()?, &records)?)
+                let merged = machines::merge(&faults.added_to(scenario), &text()?, &records);
+                Ok(merged.map_err(|error| job::BadInput(error.into()))?)
             })
             .into()
         }
+        #[cfg(target_os = "linux")]
         Command::Run { job, options, share: None } => {
             let text = || std::fs::read_to_string(&job.scenario);
-            job.execute(|scenario| Ok(emulation::run(scenario, &text()?, &options)?)).into()
+            job.execute(|scenario| match emulation::run(scenario, &text()?, &options) {
+                Err(error @ RunError::OnlySimulated(_)) => Err(job::BadInput(error.into()).into()),
+                outcome => Ok(outcome?),
+            })
+            .into()
         }
         Command::Plan(setup) => match setup.plan() {
             Ok(plan) => {
@@ -152,6 +164,7 @@ fn main() -> ExitCode {
             print!("{}", toml::to_string(&Params::DEFAULT).expect("tunables are plain values"));
             ExitCode::SUCCESS
         }
+        #[cfg(target_os = "linux")]
         Command::Worker => match emulation::worker::run() {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => job::complain(&*error, job::Outcome::Failed).into(),
@@ -160,6 +173,7 @@ fn main() -> ExitCode {
     }
 }
 
+#[cfg(target_os = "linux")]
 fn run_share(job: &Job, options: &emulation::Options, share: &Share) -> job::Outcome {
     let input = job.prepare().and_then(|(scenario, _)| {
         share.check(&scenario)?;
@@ -167,7 +181,7 @@ fn run_share(job: &Job, options: &emulation::Options, share: &Share) -> job::Out
     });
     match input.map(|(scenario, text)| emulation::run_share(&scenario, &text, options, share)) {
         Ok(Ok(())) => job::Outcome::Kept,
-        Ok(Err(error @ emulation::RunError::OnlySimulated(_))) => {
+        Ok(Err(error @ RunError::OnlySimulated(_))) => {
             job::complain(&error, job::Outcome::BadInput)
         }
         Ok(Err(error)) => job::complain(&error, job::Outcome::Failed),

@@ -155,6 +155,13 @@ pub enum OriginObservation {
         /// Their size with IP and UDP headers.
         ip_bytes: u32,
     },
+    /// Its gateway found packets that had left since it last looked.
+    SentSince {
+        /// Their size with all headers.
+        ip_bytes: u32,
+        /// How long ago that was, in microseconds.
+        age_us: u32,
+    },
     /// It died. Frames from this moment on are lost.
     Crashed,
     /// It is back, and is given the frames from this moment on.

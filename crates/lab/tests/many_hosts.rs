@@ -96,6 +96,17 @@ fn three_hosts_make_one_report_though_two_die_and_merge_says_what_is_amiss() {
         let status = lab(folder, &format!("merge scenario.toml {wrong}")).output().unwrap().status;
         assert_eq!(status.code(), Some(2), "{wrong}");
     }
+
+    // As if the origin had sent generations that its disk then lost.
+    for segment in fs::read_dir(folder.join("records/0/servers-0/origin/log")).unwrap() {
+        let file = fs::File::options().write(true).open(segment.unwrap().path()).unwrap();
+        file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    }
+    let merge = lab(folder, "merge scenario.toml records --report report.json").output().unwrap();
+    assert_eq!(merge.status.code(), Some(1));
+    let broken: Value =
+        serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap();
+    assert!(broken["violations"]["sent_before_durable"].as_u64() > Some(0), "{broken:#}");
 }
 
 #[test]

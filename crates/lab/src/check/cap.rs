@@ -22,14 +22,20 @@ impl Cap {
 
     /// Whether sending `ip_bytes` at `at` keeps the promise.
     pub fn admits(&mut self, at: Instant, ip_bytes: u32) -> bool {
+        self.admits_between(at, at, ip_bytes)
+    }
+
+    /// The same for bytes that left at some time from `since` to `at`. They count towards a second
+    /// only if they surely left within it, so a watcher that is held up raises no false alarm.
+    pub fn admits_between(&mut self, since: Instant, at: Instant, ip_bytes: u32) -> bool {
+        self.last_second.push_back((since, ip_bytes));
+        self.last_second_bytes += u64::from(ip_bytes);
         while let Some(&(sent, bytes)) = self.last_second.front()
             && at - sent >= TimeDelta::secs(1)
         {
             self.last_second.pop_front();
             self.last_second_bytes -= u64::from(bytes);
         }
-        self.last_second.push_back((at, ip_bytes));
-        self.last_second_bytes += u64::from(ip_bytes);
         self.peak_bytes = self.peak_bytes.max(self.last_second_bytes);
         self.last_second_bytes <= self.cap_bytes
     }

@@ -38,7 +38,11 @@ impl Route {
     }
 }
 
-/// Makes an envelope: a header that says where and when a packet arrives, and then the packet.
+/// The longest IP packet whose envelope fits a tunnel's datagram.
+pub const MTU: usize = 1_400;
+
+/// Makes an envelope: a header that says where and when a packet arrives, and then the packet. For
+/// UDP that is its payload, and for TCP all of it, with its IP header.
 pub fn wrap(flight: &Flight, datagram: &[u8], out: &mut Vec<u8>) {
     let IpAddr::V4(from) = flight.from.ip() else { unreachable!("a run refuses IPv6") };
     out.extend(flight.to.0.to_be_bytes());
@@ -46,6 +50,7 @@ pub fn wrap(flight: &Flight, datagram: &[u8], out: &mut Vec<u8>) {
     out.extend(from.octets());
     out.extend(flight.from.port().to_be_bytes());
     out.extend(flight.port.to_be_bytes());
+    out.push(u8::from(flight.protocol == Protocol::Tcp));
     out.extend(datagram);
 }
 
@@ -55,12 +60,13 @@ pub fn unwrap(envelope: &[u8]) -> Option<(Flight, &[u8])> {
     let (arrives, bytes) = bytes.split_first_chunk()?;
     let (ip, bytes) = bytes.split_first_chunk::<4>()?;
     let (from_port, bytes) = bytes.split_first_chunk()?;
-    let (port, datagram) = bytes.split_first_chunk()?;
+    let (port, bytes) = bytes.split_first_chunk()?;
+    let (is_tcp, datagram) = bytes.split_first()?;
     let flight = Flight {
         to: HostId(u32::from_be_bytes(*to)),
         arrives: Instant::from_micros(i64::from_be_bytes(*arrives)),
         from: (*ip, u16::from_be_bytes(*from_port)).into(),
-        protocol: Protocol::Udp,
+        protocol: if *is_tcp == 1 { Protocol::Tcp } else { Protocol::Udp },
         port: u16::from_be_bytes(*port),
     };
     Some((flight, datagram))

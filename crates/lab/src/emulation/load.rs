@@ -18,7 +18,7 @@ pub struct Lags {
     pub packets: Lateness,
     /// The longest that a join or a fault waited for the orchestrator.
     pub action_us: i64,
-    /// The longest that a frame waited for the origin.
+    /// The longest that a frame waited to be fed to an origin.
     pub frame_us: i64,
 }
 
@@ -118,14 +118,45 @@ pub struct Usage {
 impl Usage {
     pub fn of_this_process() -> Self {
         let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-        let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-        let pages = |field| statm.split(' ').nth(field).and_then(|count| count.parse().ok());
-        let own_pages = pages(1).unwrap_or(0u64).saturating_sub(pages(2).unwrap_or(0));
-        Self {
-            cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 * 1e-9,
-            resident_bytes: own_pages * rustix::param::page_size() as u64,
-        }
+        let cpu_s = cpu.tv_sec as f64 + cpu.tv_nsec as f64 * 1e-9;
+        Self { cpu_s, resident_bytes: own_resident_bytes("self") }
     }
+
+    /// The sum over a process and those of its descendants that are alive.
+    pub fn of_family(pid: &str) -> Self {
+        let stat = read_proc(pid, "stat");
+        let after_name = stat.rsplit_once(')').unwrap_or_default().1;
+        let ticks = number_in(after_name, 11) + number_in(after_name, 12);
+        let own = Self {
+            cpu_s: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
+            resident_bytes: own_resident_bytes(pid),
+        };
+        let children = read_proc(pid, &format!("task/{pid}/children"));
+        children.split_whitespace().map(Self::of_family).fold(own, |sum, child| Self {
+            cpu_s: sum.cpu_s + child.cpu_s,
+            resident_bytes: sum.resident_bytes + child.resident_bytes,
+        })
+    }
+
+    /// Keeps the greater of each figure.
+    pub fn raise_to(&mut self, other: Self) {
+        self.cpu_s = self.cpu_s.max(other.cpu_s);
+        self.resident_bytes = self.resident_bytes.max(other.resident_bytes);
+    }
+}
+
+fn own_resident_bytes(pid: &str) -> u64 {
+    let statm = read_proc(pid, "statm");
+    number_in(&statm, 1).saturating_sub(number_in(&statm, 2)) * rustix::param::page_size() as u64
+}
+
+/// Empty if the process has gone.
+fn read_proc(pid: &str, file: &str) -> String {
+    std::fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default()
+}
+
+fn number_in(line: &str, index: usize) -> u64 {
+    line.split_whitespace().nth(index).and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
 #[cfg(test)]

@@ -9,7 +9,6 @@ use swarmcast_proto::Instant;
 
 use super::load::{Lateness, Usage};
 use super::machines::ClusterConfig;
-use super::origin_disk::LogEnd;
 use crate::metrics::Traffic;
 use crate::network::HostId;
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
@@ -24,8 +23,10 @@ pub struct WorkerSetup {
     pub zero_us: i64,
     /// The real port on which every host listens, each at a loopback address of its own.
     pub port: u16,
-    /// The origin's data folder.
-    pub data: PathBuf,
+    /// The `swarmcast` that the servers run.
+    pub program: PathBuf,
+    /// The folder for the servers' files.
+    pub servers: PathBuf,
     /// `None` if this machine is the only one.
     pub cluster: Option<ClusterConfig>,
 }
@@ -37,7 +38,7 @@ pub struct WorkerCommand {
     pub operation: Operation,
 }
 
-/// The last four are only for viewers that share a process, and so cannot be signalled singly.
+/// The last four are not for a viewer that has a process to itself, which is signalled.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Operation {
     Start(StartState),
@@ -61,12 +62,19 @@ pub struct StartState {
 /// Something that a process has seen.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notification {
-    Origin(Stamped<OriginObservation>),
-    /// The origin's log has been synced this far.
-    Synced(Stamped<LogEnd>),
+    Origin {
+        host: u32,
+        seen: Stamped<OriginObservation>,
+    },
+    /// What a server's own processes have used.
+    ServerUsage {
+        host: u32,
+        started_us: i64,
+        usage: Usage,
+    },
     /// The origin sent stream data to this host.
     Fed(Stamped<u32>),
-    /// The longest that a frame has waited for the origin, since the last such notification.
+    /// The longest that a frame has waited for the lab, since the last such notification.
     FrameLag {
         worst_us: i64,
     },

@@ -1,9 +1,10 @@
 //! Runs a scenario for real: processes, UDP sockets, cryptography, a disk and signals.
 //!
 //! The *orchestrator* follows the world's timeline, starting and signalling processes. Each process
-//! is a [`worker`] for one node, or for several viewers, behind a socket that emulates the host's
-//! link. Packets go straight from process to process; only commands and notifications pass the
-//! orchestrator, which keeps them in a record and works the report out from that alone.
+//! is a [`worker`] for one or more viewers, or the gateway of one shipped server, behind a socket
+//! that emulates the host's link. Packets go straight from process to process. Only commands and
+//! notifications pass the orchestrator, which keeps them in a record. The report is worked out from
+//! that record and the origins' logs.
 
 mod envelope;
 mod evaluator;
@@ -12,24 +13,28 @@ mod load;
 pub mod machines;
 mod message;
 mod orchestrator;
-mod origin_disk;
+mod origin_logs;
+mod packaged;
 mod process;
 mod process_group;
 mod record;
+mod server_folder;
 pub mod worker;
 
-use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::{env, fs, io};
 
 use evaluator::Evaluator;
 use machines::Share;
 use orchestrator::Orchestrator;
+pub use origin_logs::OriginLogError;
+use server_folder::ServerFolder;
 
 use crate::network::World;
 use crate::report::Report;
-use crate::scenario::{FaultKind, Group, Scenario};
+use crate::scenario::{Group, Nat, Scenario};
 
 /// How to run a scenario over real sockets.
 #[derive(Clone, Debug, clap::Args)]
@@ -38,10 +43,15 @@ pub struct Options {
     /// Viewers that share a process. With more than one, faults are commands instead of signals
     #[arg(long, value_name = "N", default_value = "1")]
     pub viewers_per_process: NonZeroUsize,
-    /// Where to keep the origin's log while the run lasts [default: --record, or the temporary
-    /// folder]
+    /// The swarmcast program that the servers run [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    pub program: Option<PathBuf>,
+    /// Where to keep the servers' files while the run lasts [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     pub disk: Option<PathBuf>,
+    /// Keep the servers' data and logs in this new folder
+    #[arg(long, value_name = "DIR", conflicts_with = "disk")]
+    pub keep: Option<PathBuf>,
 }
 
 /// Why a run has no report. Its processes and files are gone in every case.
@@ -62,9 +72,15 @@ pub enum RunError {
     /// The machine would not start or signal a process.
     #[error("cannot control a node's process: {0}; --viewers-per-process needs fewer of them")]
     Process(io::Error),
-    /// The origin's folder cannot be made or changed.
-    #[error("cannot prepare the origin's disk: {0}; choose another folder with --disk")]
+    /// The servers' folder cannot be made or changed.
+    #[error("cannot prepare the servers' disk: {0}; choose another folder")]
     Disk(io::Error),
+    /// There is no program for the servers.
+    #[error("{0:#}")]
+    Program(anyhow::Error),
+    /// What was broadcast cannot be read back.
+    #[error(transparent)]
+    OriginLog(#[from] OriginLogError),
     /// The machine would not give the run a port, or let it hear Ctrl-C.
     #[error("cannot set the run up: {0}")]
     Setup(io::Error),
@@ -83,8 +99,15 @@ pub enum RunError {
 /// which must answer the argument [`worker::COMMAND`] by calling [`worker::run`].
 pub fn run(scenario: &Scenario, text: &str, options: &Options) -> Result<Report, RunError> {
     let world = native_world_of(scenario)?;
-    let record = Orchestrator::new(&world, text, options, None)?.run()?;
-    Ok(Evaluator::new(&world, record).into_report())
+    let folder = match (&options.keep, &options.disk) {
+        (Some(path), _) => fs::create_dir(path).and_then(|()| ServerFolder::kept(path, scenario)),
+        (_, Some(parent)) => ServerFolder::temporary(parent, scenario),
+        _ => ServerFolder::temporary(&env::temp_dir(), scenario),
+    };
+    let mut folder = folder.map_err(RunError::Disk)?;
+    let record = Orchestrator::new(&world, text, options, &mut folder, None)?.run()?;
+    let logged = origin_logs::read(&world, &[folder.path().into()])?;
+    Ok(Evaluator::new(&world, record, logged).into_report())
 }
 
 /// Runs this machine's share of `scenario`, and leaves a record for [`machines::merge`].
@@ -94,23 +117,23 @@ pub fn run_share(
     options: &Options,
     share: &Share,
 ) -> Result<(), RunError> {
-    Orchestrator::new(&native_world_of(scenario)?, text, options, Some(share))?.run().map(drop)
+    let (world, path) = (native_world_of(scenario)?, format!("servers-{}", share.host));
+    let mut folder =
+        ServerFolder::kept(&share.record.join(path), scenario).map_err(RunError::Disk)?;
+    Orchestrator::new(&world, text, options, &mut folder, Some(share))?.run().map(drop)
 }
 
 fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
     let any_group = |uses: fn(&Group) -> bool| scenario.groups.iter().any(uses);
     let only_simulated = [
-        ("edge", scenario.edge.is_some()),
-        ("standby", scenario.origin.standby),
         ("cores", scenario.origin.cores.is_some()),
         ("frames", scenario.stream.frames.is_some()),
-        ("renditions_kbps", scenario.stream.renditions.len() > 1),
         ("uplink_trace", any_group(|group| group.uplink_trace.is_some())),
         ("ipv6", any_group(|group| group.ipv6 > 0.0)),
         ("lan", any_group(|group| group.lan)),
         ("tcp_up", any_group(|group| group.tcp_up > 0.0)),
         ("tcp_down", any_group(|group| group.tcp_down > 0.0)),
-        ("origin_pause", scenario.faults.iter().any(|fault| fault.kind == FaultKind::OriginPause)),
+        ("no_udp", any_group(|group| group.nat == Nat::NoUdp)),
     ];
     if let Some((key, _)) = only_simulated.into_iter().find(|(_, is_used)| *is_used) {
         return Err(RunError::OnlySimulated(key));

@@ -13,16 +13,17 @@ use swarmcast_proto::{Instant, TimeDelta};
 use super::lab_clock::LabClock;
 use super::machines::{Part, RecordHeader, Share};
 use super::message::{Notification, Operation, Reading, StartState, WorkerSetup};
-use super::origin_disk::OriginDisk;
 use super::process_group::ProcessGroup;
 use super::record::{Incarnation, Record};
+use super::server_folder::ServerFolder;
 use super::{Options, RunError};
 use crate::network::{Action, Change, HostId, HostKind, Outages, TrafficCounters, World};
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
+use crate::process::find_program;
 use crate::scenario::{MachineFault, MachineFaultKind, MachineFaults};
 
 /// The origin and the trackers are up when the run begins, so they start this much earlier.
-const HEAD_START: TimeDelta = TimeDelta::millis(500);
+const HEAD_START: TimeDelta = TimeDelta::secs(1);
 /// The longest that Ctrl-C goes unnoticed.
 const GLANCE: TimeDelta = TimeDelta::millis(50);
 /// A storm has thousands of actions a second, which need not each wake every orchestrator.
@@ -32,12 +33,12 @@ const LAST_NOTIFICATIONS: TimeDelta = TimeDelta::secs(5);
 /// A viewer that wakes from a pause is behind with its packets through no fault of the machine's.
 const WAKING: TimeDelta = TimeDelta::millis(500);
 
-/// Dropping it stops every process and then deletes the origin's folder.
+/// Dropping it stops every process.
 pub struct Orchestrator<'w> {
     world: &'w World,
     clock: LabClock,
     process_group: ProcessGroup,
-    disk: OriginDisk,
+    folder: &'w mut ServerFolder,
     hosts: Vec<HostState>,
     /// On one of many machines, only what has not been synced yet.
     record: Record,
@@ -91,6 +92,7 @@ impl<'w> Orchestrator<'w> {
         world: &'w World,
         text: &str,
         options: &Options,
+        folder: &'w mut ServerFolder,
         share: Option<&Share>,
     ) -> Result<Self, RunError> {
         let interrupted = hear_interrupts().map_err(RunError::Setup)?;
@@ -98,7 +100,7 @@ impl<'w> Orchestrator<'w> {
         let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).map_err(RunError::Setup)?;
         let port = reservation.local_addr().map_err(RunError::Setup)?.port();
         let (seed, is_interrupted) = (world.scenario.seed, || interrupted.load(Ordering::Relaxed));
-        let disk = choose_disk(options, share).map_err(RunError::Disk)?;
+        let program = find_program(options.program.as_deref()).map_err(RunError::Program)?;
         let join =
             |share| Part::join(share, RecordHeader::digest(text, seed), port, is_interrupted);
         let part = share.map(join).transpose()?;
@@ -108,7 +110,8 @@ impl<'w> Orchestrator<'w> {
             seed,
             zero_us: zero.as_micros(),
             port,
-            data: disk.path().into(),
+            program,
+            servers: folder.path().into(),
             cluster: part.as_ref().map(|part| part.cluster.clone()),
         };
         let clock = LabClock::starting_at(zero);
@@ -116,7 +119,7 @@ impl<'w> Orchestrator<'w> {
             world,
             clock,
             process_group: ProcessGroup::new(world, setup, options.viewers_per_process),
-            disk,
+            folder,
             hosts: hosts_after(world, part.as_ref().map(Part::recorded)),
             record: Record::default(),
             part,
@@ -133,10 +136,15 @@ impl<'w> Orchestrator<'w> {
         let mut timeline = Outages::new(self.world, self.time_missed());
         self.listen(Instant::LONG_AGO)?;
         if self.began <= Instant::ZERO {
-            for _ in 0..=self.world.trackers().len() {
-                let start = timeline.pop(Instant::NEVER, &self.hosts).expect("servers start first");
-                self.act(start)?;
+            let first = Instant::ZERO + TimeDelta::micros(1);
+            let (viewers, servers): (Vec<_>, _) =
+                std::iter::from_fn(|| timeline.pop(first, &self.hosts))
+                    .partition(|action| self.world.group_of(action.host).is_some());
+            servers.into_iter().try_for_each(|action| self.act(action))?;
+            while self.clock.now() < Instant::ZERO {
+                self.listen(Instant::ZERO)?;
             }
+            viewers.into_iter().try_for_each(|action| self.act(action))?;
         }
         while self.clock.now() < end {
             show_progress(self.clock.now(), end);
@@ -181,6 +189,7 @@ impl<'w> Orchestrator<'w> {
         }
         self.take_notifications()?;
         let now = self.clock.now();
+        self.folder.poll(now).map_err(RunError::Disk)?;
         let due =
             self.part.as_ref().filter(|part| part.is_sync_due(now)).map(|_| self.incarnation());
         self.part.as_mut().zip(due).map_or(Ok(()), |(part, incarnation)| {
@@ -191,8 +200,11 @@ impl<'w> Orchestrator<'w> {
     fn take_notifications(&mut self) -> Result<(), RunError> {
         while let Some(notification) = self.process_group.next_notification()? {
             match notification {
-                Notification::Origin(seen) => self.record.origin.push(seen),
-                Notification::Synced(end) => self.disk.synced(end),
+                Notification::Origin { host: 0, seen } => self.record.origin.push(seen),
+                Notification::Origin { seen, .. } => self.record.standby.push(seen),
+                Notification::ServerUsage { host, started_us, usage } => {
+                    self.record.servers.entry((host, started_us)).or_default().raise_to(usage);
+                }
                 Notification::Fed(host) => {
                     self.hosts[host.seen as usize].last_fed = Some(host.at())
                 }
@@ -236,7 +248,7 @@ impl<'w> Orchestrator<'w> {
             let died = self.clock.now();
             self.take_notifications()?;
             self.record.origin.push(Stamped::new(died, OriginObservation::Crashed));
-            self.disk.crash(died, disk).map_err(RunError::Disk)?;
+            self.folder.crash(disk).map_err(RunError::Disk)?;
         }
         Ok(())
     }
@@ -283,15 +295,6 @@ impl<'w> Orchestrator<'w> {
     }
 }
 
-/// One of many machines must find the same folder again after a loss of power.
-fn choose_disk(options: &Options, share: Option<&Share>) -> io::Result<OriginDisk> {
-    let Some(Share { record, start, host, .. }) = share else {
-        return OriginDisk::within(&options.disk.clone().unwrap_or_else(std::env::temp_dir));
-    };
-    let parent = options.disk.as_ref().unwrap_or(record);
-    OriginDisk::at(parent.join(format!("swarmcast-lab-{start}-{host}")))
-}
-
 fn hear_interrupts() -> io::Result<Arc<AtomicBool>> {
     let interrupted = Arc::default();
     for signal in [SIGINT, SIGTERM, SIGHUP] {
@@ -303,7 +306,6 @@ fn hear_interrupts() -> io::Result<Arc<AtomicBool>> {
 /// The usual limit on open files would allow 500, and huge pages would bloat every one of them.
 /// A run may well do without either change.
 fn prepare_for_many_processes() {
-    #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });

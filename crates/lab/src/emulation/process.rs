@@ -24,9 +24,11 @@ pub struct Process {
 impl Process {
     pub fn spawn(serial: usize, setup: &WorkerSetup, inbox: Sender<InboxItem>) -> io::Result<Self> {
         // In a group of its own it does not hear the terminal's Ctrl-C, which is the orchestrator's.
-        let mut child = Command::new(own_program()?)
+        // That path starts this very program even after a new build has replaced its file.
+        let mut child = Command::new("/proc/self/exe")
             .arg0("swarmcast-lab")
             .arg(worker::COMMAND)
+            .env("PATH", std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin")
             .process_group(0)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
@@ -48,6 +50,11 @@ impl Process {
         message::write(&mut self.commands, &command)
     }
 
+    /// Waits for it to end by itself. It must not be signalled afterwards.
+    pub fn wait(&mut self) -> io::Result<()> {
+        self.child.wait().map(drop)
+    }
+
     /// The id cannot have passed to a stranger, because the child is only reaped when dropped.
     pub fn signal(&self, signal: Signal) -> io::Result<()> {
         Ok(kill_process(Pid::from_child(&self.child), signal)?)
@@ -60,9 +67,4 @@ impl Drop for Process {
         let _ = self.child.wait();
         let _ = self.reader.take().map(JoinHandle::join);
     }
-}
-
-/// Linux can start this very program even after a new build has replaced its file.
-fn own_program() -> io::Result<std::path::PathBuf> {
-    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
 }

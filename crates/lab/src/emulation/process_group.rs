@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use rustix::process::Signal;
@@ -16,7 +17,8 @@ use crate::network::{HostId, World};
 /// Dropping it kills every process.
 pub struct ProcessGroup {
     setup: WorkerSetup,
-    servers: u32,
+    /// The hosts before and after these are servers.
+    viewers: Range<u32>,
     viewers_per_process: usize,
     /// How many processes the viewers are assigned to, round-robin, so that all are equally busy.
     /// It counts those of other machines too.
@@ -51,9 +53,10 @@ impl ProcessGroup {
         // The first of several has no viewers.
         let machines = (machines as usize - 1).max(1);
         let packs_each = world.viewers().len().div_ceil(viewers_per_process.get() * machines);
+        let first_viewer = 1 + world.trackers().len() as u32;
         Self {
             setup,
-            servers: 1 + world.trackers().len() as u32,
+            viewers: first_viewer..first_viewer + world.viewers().len() as u32,
             viewers_per_process: viewers_per_process.get(),
             packs: (packs_each * machines) as u32,
             members: BTreeMap::new(),
@@ -66,10 +69,11 @@ impl ProcessGroup {
     }
 
     /// Does it with a signal if the host has a process to itself and a signal can do it.
-    /// A crashed origin is gone, and all its notifications are in the inbox, when this returns.
+    /// A crashed server is gone, and all its notifications are in the inbox, when this returns.
     pub fn carry_out(&mut self, host: HostId, operation: Operation) -> io::Result<()> {
-        let nth_viewer = host.0.checked_sub(self.servers);
-        let first = nth_viewer.map_or(host, |nth| HostId(self.servers + nth % self.packs));
+        let Range { start, end } = self.viewers;
+        let nth_viewer = host.0.checked_sub(start).filter(|_| host.0 < end);
+        let first = nth_viewer.map_or(host, |nth| HostId(start + nth % self.packs));
         let is_alone = nth_viewer.is_none() || self.viewers_per_process == 1;
         if matches!(operation, Operation::Start(_))
             && (is_alone || !self.members.contains_key(&first))
@@ -79,13 +83,17 @@ impl ProcessGroup {
         // A throttle can end while its host has no program.
         let Some(member) = self.members.get_mut(&first) else { return Ok(()) };
         let may_end = &mut self.accounts[member.serial].may_end;
+        let command = WorkerCommand { host: host.0, operation };
         match operation {
             _ if *may_end => Ok(()),
-            Operation::Crash if host == HostId::ORIGIN => {
+            Operation::Crash if nth_viewer.is_none() => {
                 *may_end = true;
+                member.process.command(command)?;
+                member.process.wait()?;
                 self.members.remove(&first);
                 Ok(())
             }
+            _ if nth_viewer.is_none() => member.process.command(command),
             // Waiting for each to die would spread a mass crash over a noticeable time.
             Operation::Leave | Operation::Crash if is_alone => {
                 *may_end = true;
@@ -99,7 +107,7 @@ impl ProcessGroup {
                 member.is_stopped = matches!(operation, Operation::Pause);
                 member.process.signal(if member.is_stopped { Signal::STOP } else { Signal::CONT })
             }
-            _ => member.process.command(WorkerCommand { host: host.0, operation }),
+            _ => member.process.command(command),
         }
     }
 
@@ -156,6 +164,16 @@ impl ProcessGroup {
             viewers_per_process: self.viewers_per_process,
             cpu_s: own.cpu_s + self.accounts.iter().map(|account| account.usage.cpu_s).sum::<f64>(),
             peak_resident_bytes: own.resident_bytes + self.peak_resident_bytes,
+        }
+    }
+}
+
+/// A killed gateway would leave its server writing for a moment, in a folder that is being deleted.
+impl Drop for ProcessGroup {
+    fn drop(&mut self) {
+        let is_server = |host: &HostId| !self.viewers.contains(&host.0);
+        for server in self.members.keys().copied().filter(is_server).collect::<Vec<_>>() {
+            let _ = self.carry_out(server, Operation::Crash);
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use swarmcast_proto::Instant;
 
-use super::load::{Cost, Lags};
+use super::load::{Cost, Lags, Usage};
 use crate::metrics::Traffic;
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 
@@ -18,7 +18,11 @@ pub type Sessions = BTreeMap<(u32, u32), SessionRecord>;
 /// A whole record, or any part of one.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Record {
+    /// What was seen of the origin from outside. What it issued is in its log.
     pub origin: Vec<Stamped<OriginObservation>>,
+    pub standby: Vec<Stamped<OriginObservation>>,
+    /// The most that each server used, by host and then by when it started.
+    pub servers: BTreeMap<(u32, i64), Usage>,
     /// A file holds these in a form of its own.
     #[serde(skip)]
     pub sessions: Sessions,
@@ -79,6 +83,10 @@ impl Record {
     /// Adds a later part, or another machine's record.
     pub fn append(&mut self, part: Self) {
         self.origin.extend(part.origin);
+        self.standby.extend(part.standby);
+        for (key, usage) in part.servers {
+            self.servers.entry(key).or_default().raise_to(usage);
+        }
         for ((host, predecessors), more) in part.sessions {
             let session = self.session(host, predecessors);
             (session.asked, session.ended) =

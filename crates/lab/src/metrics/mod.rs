@@ -20,6 +20,7 @@ mod traffic;
 
 pub use ledger::Ledger;
 pub use overrun::Overrun;
+pub use rendition::Placement;
 pub use server_usage::ServerUsage;
 pub use session::{SessionOutcome, ViewerSession};
 pub(crate) use steps::TICK;

@@ -27,6 +27,7 @@ pub use host::{Host, HostId, HostKind};
 pub use nat::Protocol;
 pub use outages::Outages;
 pub use rng::{Rng, RngStream};
+use swarmcast_proto::edge::{Fetch, Server};
 use swarmcast_proto::{Carrier, Epoch, Instant, Rate, SigningKey, TimeDelta};
 pub use timeline::Timeline;
 pub use victims::TrafficCounters;
@@ -162,6 +163,14 @@ impl World {
         self.scenario.edge.map(|_| HostId(self.hosts.len() as u32 - 1))
     }
 
+    /// The host that `fetch` is addressed to.
+    pub fn server_for(&self, fetch: &Fetch) -> HostId {
+        match fetch.server {
+            Server::Edge => self.edge().expect("a viewer is told of an edge only if there is one"),
+            Server::Origin => self.origin_of(fetch.name.epoch),
+        }
+    }
+
     /// What was drawn for a host.
     pub fn host(&self, id: HostId) -> &Host {
         &self.hosts[id.index()]
@@ -217,7 +226,23 @@ impl World {
 
     /// The origin's key, which it keeps through every crash.
     pub fn origin_key(&self) -> SigningKey {
-        SigningKey::from_bytes(&self.rng(RngStream::Key, HostId::ORIGIN).bytes())
+        SigningKey::from_bytes(&self.origin_secret())
+    }
+
+    /// The same, as its key file holds it.
+    pub fn origin_secret(&self) -> [u8; 32] {
+        self.rng(RngStream::Key, HostId::ORIGIN).bytes()
+    }
+
+    /// What a server is called in reports, and in the names of its files.
+    pub fn server_name(&self, id: HostId) -> String {
+        match self.host(id).kind {
+            HostKind::Origin if id == HostId::ORIGIN => "origin".into(),
+            HostKind::Origin => "standby".into(),
+            HostKind::Tracker => format!("tracker-{}", id.0),
+            HostKind::Edge => "edge".into(),
+            HostKind::Viewer { .. } => unreachable!("a viewer is no server"),
+        }
     }
 
     /// Where the origin or a tracker listens by IPv4.

@@ -13,7 +13,7 @@ use crate::scenario::Nat;
 const IDLE_TIMEOUT: TimeDelta = TimeDelta::secs(30);
 
 /// What carries a packet over IP.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Protocol {
     /// Links, data channels, STUN, and a native viewer's dealings with trackers.
     Udp,

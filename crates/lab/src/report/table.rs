@@ -185,7 +185,13 @@ fn spread(&Percentiles { p50, p90, p99, p999, max }: &Percentiles, decimals: usi
 /// What the servers' work cost.
 fn servers(run: &super::Run) -> String {
     match run.details.get("servers") {
-        None => "real".into(),
+        None => {
+            let costs = run.details.get("server_costs").and_then(|it| it.as_object());
+            let cpu_s = |cost: &serde_json::Value| cost["cpu_s"].as_f64().unwrap_or(0.0);
+            let each =
+                costs.into_iter().flatten().map(|(name, it)| format!("  {name} {:.1}", cpu_s(it)));
+            format!("shipped; CPU s:{}", each.collect::<String>())
+        }
         Some(serde_json::Value::Object(usage)) => {
             let rounded = |it: &serde_json::Value| (it.as_f64().unwrap_or(0.0) * 1e2).round() / 1e2;
             let figures = usage.iter().map(|(name, it)| format!("{name} {}", rounded(it)));

@@ -10,6 +10,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 use super::{RecordFile, RecordHeader};
 use crate::emulation::evaluator::Evaluator;
 use crate::emulation::load::Load;
+use crate::emulation::origin_logs::{self, OriginLogError};
 use crate::emulation::record::{Incarnation, Record};
 use crate::network::World;
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
@@ -38,8 +39,11 @@ pub enum MergeError {
     #[error("{0} is a second copy of a record")]
     Repeated(PathBuf),
     /// Without it, nothing that viewers played can be judged.
-    #[error("origin.record, which host 0 writes, is not among the records")]
+    #[error("host-0.record, from the origin's host, is not among the records")]
     NoOrigin,
+    /// Nor can it without these.
+    #[error(transparent)]
+    OriginLog(#[from] OriginLogError),
     /// The faults would hit the wrong viewers.
     #[error("the host faults are for {0} hosts, but the run had {1}")]
     OtherHosts(u32, u32),
@@ -58,10 +62,11 @@ pub fn merge(scenario: &Scenario, text: &str, paths: &[PathBuf]) -> Result<Repor
         account_for_stops(&mut record, machine, faults, scenario.end(), &mut doubts);
         faults.of(machine).for_each(|fault| excuse(&mut record, fault));
         doubts.examine(machine, &record);
-        Ok(record)
+        Ok::<_, MergeError>(record)
     };
     let world = World::new(scenario);
-    let mut evaluator = Evaluator::new(&world, amended_record(0)?);
+    let mut evaluator =
+        Evaluator::new(&world, amended_record(0)?, origin_logs::read(&world, paths)?);
     for machine in 1..machines {
         evaluator.add(amended_record(machine)?);
     }
@@ -76,7 +81,6 @@ pub fn merge(scenario: &Scenario, text: &str, paths: &[PathBuf]) -> Result<Repor
 /// Where a run's records are. Unpacked all at once, a large run's would not fit in memory.
 struct Files {
     machines: u32,
-    origin: PathBuf,
     orchestrators: BTreeMap<u32, PathBuf>,
 }
 
@@ -84,39 +88,25 @@ impl Files {
     fn find(scenario: u64, paths: &[PathBuf]) -> Result<Self, MergeError> {
         let mut files = Vec::new();
         paths.iter().try_for_each(|path| find_records(path, &mut files))?;
-        let (mut run, mut origin, mut orchestrators) = (None, None, BTreeMap::new());
+        let (mut run, mut orchestrators) = (None, BTreeMap::new());
         for path in files {
             let header = RecordFile::header(&path).map_err(unreadable(&path))?;
             if header.scenario != scenario || run.get_or_insert(header).tag() != header.tag() {
                 return Err(MergeError::OtherRun(path));
             }
-            // Only the origin keeps a record without an orchestrator.
-            let earlier = if header.machine == 0 && read(&path)?.incarnations.is_empty() {
-                origin.replace(path.clone())
-            } else {
-                orchestrators.insert(header.machine, path.clone())
-            };
-            if earlier.is_some() {
+            if orchestrators.insert(header.machine, path.clone()).is_some() {
                 return Err(MergeError::Repeated(path));
             }
         }
-        let (run, origin) = run.zip(origin).ok_or(MergeError::NoOrigin)?;
-        Ok(Self { machines: run.machines, origin, orchestrators })
+        let run = run.filter(|_| orchestrators.contains_key(&0)).ok_or(MergeError::NoOrigin)?;
+        Ok(Self { machines: run.machines, orchestrators })
     }
 
     /// Empty if the machine left none.
     fn record_of(&self, machine: u32) -> Result<Record, MergeError> {
-        let mut record = Record::default();
-        let origin = (machine == 0).then_some(&self.origin);
-        for path in self.orchestrators.get(&machine).into_iter().chain(origin) {
-            record.append(read(path)?);
-        }
-        Ok(record)
+        let Some(path) = self.orchestrators.get(&machine) else { return Ok(Record::default()) };
+        Ok(RecordFile::read(path).map_err(unreadable(path))?.1)
     }
-}
-
-fn read(path: &Path) -> Result<Record, MergeError> {
-    Ok(RecordFile::read(path).map_err(unreadable(path))?.1)
 }
 
 fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> MergeError {

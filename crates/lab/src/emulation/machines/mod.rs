@@ -17,7 +17,8 @@ use std::path::PathBuf;
 pub use machine_list::MachineList;
 pub use merge::{MergeError, merge};
 pub(super) use part::{ClusterConfig, Part};
-pub(super) use record_file::{RecordFile, RecordHeader};
+use record_file::RecordFile;
+pub(super) use record_file::RecordHeader;
 use swarmcast_node::clock;
 pub(super) use tunnel::READ_GAP;
 
@@ -26,7 +27,7 @@ use crate::scenario::{Fault, FaultKind, Pick, Scenario};
 /// This machine's part in a run on many.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "share", requires_all = ["hosts", "host", "start", "record"])]
-#[group(conflicts_with_all = ["report", "html", "series", "svg"])]
+#[group(conflicts_with_all = ["report", "html", "series", "svg", "disk", "keep"])]
 #[command(next_help_heading = "On many machines (see docs/contributor/many-machines.md)")]
 pub struct Share {
     /// A file with one ADDRESS:PORT for each machine. The first runs only the origin
@@ -38,7 +39,7 @@ pub struct Share {
     /// When the run begins, in Unix seconds. After a reboot, give the same time to carry on
     #[arg(long, value_name = "TIME", required = false)]
     pub start: u64,
-    /// The folder for this machine's record, which `merge` reads
+    /// The folder for this machine's record and its servers' files, which `merge` reads
     #[arg(long, value_name = "DIR", required = false)]
     pub record: PathBuf,
     /// Let packets for the same machine share a datagram, within their emulated delay

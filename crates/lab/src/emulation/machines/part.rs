@@ -1,7 +1,5 @@
 //! What an orchestrator needs beside its own processes when it is one of many.
 
-use std::path::PathBuf;
-
 use serde::{Deserialize, Serialize};
 use swarmcast_node::Udp;
 use swarmcast_proto::{Instant, TimeDelta};
@@ -22,8 +20,6 @@ pub struct ClusterConfig {
     pub header: RecordHeader,
     /// Where to send envelopes for other machines.
     pub inlet: std::net::SocketAddr,
-    /// The folder for records.
-    pub record: PathBuf,
 }
 
 /// One machine's part in a run: its tunnel and its record.
@@ -58,7 +54,7 @@ impl Part {
             InterHostTunnel::open(outer, share, &header, clock, port).map_err(RunError::Setup)?;
         Ok(Self {
             zero: clock_sync.zero,
-            cluster: ClusterConfig { header, inlet: tunnel.inlet, record: share.record.clone() },
+            cluster: ClusterConfig { header, inlet: tunnel.inlet },
             clock_error: clock_sync.error,
             tunnel,
             file,

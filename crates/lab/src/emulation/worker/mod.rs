@@ -3,8 +3,10 @@
 //!
 //! It stops by itself when the run ends or the orchestrator goes, however that happens.
 
-mod origin;
+mod fetcher;
+mod ip;
 mod program;
+mod server;
 mod socket;
 mod viewer;
 
@@ -17,9 +19,9 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread;
 use std::time::Duration;
 
-use origin::OriginProgram;
 use program::{Notifications, Program, WorkerContext};
-use swarmcast_node::{clock, fresh_seed};
+use serde::de::DeserializeOwned;
+use server::ServerProgram;
 use swarmcast_proto::{Instant, TimeDelta};
 use viewer::ViewerProgram;
 
@@ -43,14 +45,11 @@ type Fallible<T = ()> = Result<T, Box<dyn Error>>;
 /// Does as the orchestrator says until the run is over.
 pub fn run() -> Fallible {
     // A frozen process would never see its commands end.
-    #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let told_to_leave = Arc::default();
     signal_hook::flag::register(signal_hook::consts::SIGTERM, Arc::clone(&told_to_leave))?;
 
-    let mut link = String::new();
-    io::stdin().lock().read_line(&mut link)?;
-    let setup: WorkerSetup = serde_json::from_str(&link)?;
+    let setup: WorkerSetup = read_one()?;
     let world = World::new(&Scenario { seed: setup.seed, ..setup.scenario.parse()? });
     let context = WorkerContext::new(&world, setup);
     let mut worker = Worker {
@@ -58,7 +57,15 @@ pub fn run() -> Fallible {
         slots: BTreeMap::new(),
         notifications: Notifications::default(),
     };
+    // The first command starts a program. A server must be started before there is a second thread.
+    worker.obey(read_one()?)?;
     worker.run(&read_commands(), &told_to_leave)
+}
+
+fn read_one<T: DeserializeOwned>() -> Fallible<T> {
+    let mut line = String::new();
+    io::stdin().lock().read_line(&mut line)?;
+    Ok(serde_json::from_str(&line)?)
 }
 
 fn read_commands() -> Receiver<WorkerCommand> {
@@ -89,6 +96,7 @@ impl<'w> Worker<'w> {
         let (mut next_sample, mut next_flush) = (clock.now(), clock.now());
         while clock.now() < end && !told_to_leave.load(Ordering::Relaxed) {
             match commands.try_recv() {
+                Ok(command) if self.ends_server(command) => break,
                 Ok(command) => self.obey(command)?,
                 Err(TryRecvError::Disconnected) => return Ok(()),
                 Err(TryRecvError::Empty) => {
@@ -109,14 +117,20 @@ impl<'w> Worker<'w> {
             self.slots.values_mut().for_each(|slot| slot.program.say_goodbye());
         }
         self.sample();
+        self.slots.clear();
         self.notifications.add(&Notification::Done);
         Ok(self.notifications.flush()?)
+    }
+
+    /// A server's process ends with it, since the next one needs a network that remembers nothing.
+    fn ends_server(&self, WorkerCommand { host, operation }: WorkerCommand) -> bool {
+        matches!(operation, Operation::Crash) && self.context.world.group_of(HostId(host)).is_none()
     }
 
     /// Runs the programs that are due, and says when the next one is.
     fn poll(&mut self) -> Fallible<Instant> {
         let now = self.context.clock.now();
-        let is_due = |slot: &&mut HostSlot| slot.due <= now || slot.program.may_be_woken();
+        let is_due = |slot: &&mut HostSlot| slot.due <= now;
         let mut due = Vec::with_capacity(self.slots.len());
         due.extend(self.slots.values_mut().filter(is_due));
         for turn in 0..due.len() {
@@ -155,8 +169,8 @@ impl<'w> Worker<'w> {
                     factor,
                 );
             }
-            Operation::Pause => *due = Instant::NEVER,
-            Operation::Resume => *due = Instant::LONG_AGO,
+            Operation::Pause => *due = program.pause()?,
+            Operation::Resume => *due = program.resume().map(|()| Instant::LONG_AGO)?,
             Operation::Leave | Operation::Crash => {
                 if matches!(operation, Operation::Leave) {
                     program.say_goodbye();
@@ -172,11 +186,9 @@ impl<'w> Worker<'w> {
         let context = self.context;
         let socket = context.socket(host, start_state)?;
         Ok(match context.world.host(host).kind {
-            HostKind::Origin => Box::new(OriginProgram::start(context, socket, start_state)?),
-            HostKind::Edge => unreachable!("the edge is only simulated"),
-            HostKind::Tracker => {
-                let tracker = context.configs.tracker(host, fresh_seed()?, clock::now());
-                Box::new(context.driver(tracker, socket)?)
+            HostKind::Origin | HostKind::Tracker | HostKind::Edge => {
+                let server = ServerProgram::start(context, socket, start_state);
+                Box::new(server.map_err(|error| format!("{error:#}"))?)
             }
             HostKind::Viewer { group } => {
                 Box::new(ViewerProgram::start(context, socket, group, start_state)?)
@@ -185,7 +197,7 @@ impl<'w> Worker<'w> {
     }
 }
 
-/// Sleeps in whole milliseconds, as the shipped driver does, unless an order or the disk wakes it.
+/// Sleeps in whole milliseconds, as the shipped driver does, unless an order wakes it.
 fn sleep(duration: Duration) {
     thread::park_timeout(Duration::from_millis(duration.as_micros().div_ceil(1000) as u64));
 }

@@ -2,8 +2,7 @@
 
 use std::io::{self, Write};
 
-use swarmcast_node::{Driver, fresh_seed};
-use swarmcast_proto::{Instant, Role, SeparateTracker};
+use swarmcast_proto::Instant;
 
 use super::Fallible;
 use super::socket::EmulatedSocket;
@@ -13,45 +12,26 @@ use crate::emulation::lab_clock::LabClock;
 use crate::emulation::message::{self, Notification, StartState, WorkerSetup};
 use crate::network::{HostId, World};
 
-/// A shipped role in the shipped driver, and whatever watches it.
+/// What runs on one host, and whatever watches it.
 pub trait Program<'w> {
     /// Does what is due, and says when on the lab's clock there will be more.
     fn poll(&mut self, notifications: &mut Notifications) -> Fallible<Instant>;
 
     fn socket(&mut self) -> &mut EmulatedSocket<'w>;
 
-    /// Whether another thread may have work for it before the time that it named.
-    fn may_be_woken(&self) -> bool {
-        false
+    /// Sends its running totals.
+    fn sample(&mut self, notifications: &mut Notifications);
+
+    /// Freezes it, and says when it needs polling meanwhile.
+    fn pause(&mut self) -> Fallible<Instant> {
+        Ok(Instant::NEVER)
     }
 
-    /// Sends its running totals.
-    fn sample(&mut self, notifications: &mut Notifications) {
-        notifications.add(&Notification::Reading(self.socket().take_reading()));
+    fn resume(&mut self) -> Fallible {
+        Ok(())
     }
 
     fn say_goodbye(&mut self) {}
-}
-
-pub type Driven<'w, R> = Driver<R, EmulatedSocket<'w>>;
-
-/// When, on the lab's clock, a driver next needs polling.
-pub fn next_due<R: Role>(driver: &mut Driven<'_, R>) -> Instant {
-    let timer = driver.next_timer();
-    let socket = driver.socket_mut();
-    socket.next_due().min(socket.clock.translate(timer))
-}
-
-/// A tracker has nothing to report but its traffic.
-impl<'w> Program<'w> for Driven<'w, SeparateTracker> {
-    fn poll(&mut self, _: &mut Notifications) -> Fallible<Instant> {
-        Driver::poll(self, |_, _| {})?;
-        Ok(next_due(self))
-    }
-
-    fn socket(&mut self) -> &mut EmulatedSocket<'w> {
-        self.socket_mut()
-    }
 }
 
 /// What is the same for every program of a run.
@@ -72,14 +52,6 @@ impl<'w> WorkerContext<'w> {
         let WorkerSetup { port, cluster, .. } = &self.setup;
         let route = Route { port: *port, cluster: cluster.clone() };
         EmulatedSocket::open(self.world, self.clock, route, host, start_state)
-    }
-
-    pub fn driver<R: Role>(
-        &self,
-        role: R,
-        socket: EmulatedSocket<'w>,
-    ) -> io::Result<Driven<'w, R>> {
-        Ok(Driver::new(role, self.configs.node(socket.host(), fresh_seed()?), socket))
     }
 }
 

@@ -38,18 +38,34 @@ thread_local! {
 
 /// A packet on its way. They sort by arrival.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Envelope {
+pub struct Envelope {
     arrives: Instant,
-    from: SocketAddr,
-    port: u16,
-    datagram: Vec<u8>,
+    pub from: SocketAddr,
+    pub port: u16,
+    pub protocol: Protocol,
+    /// As in [`envelope::wrap`].
+    pub bytes: Vec<u8>,
 }
 
 impl Envelope {
     fn unwrap(bytes: &[u8]) -> Option<Self> {
-        let (Flight { arrives, from, port, .. }, datagram) = envelope::unwrap(bytes)?;
-        Some(Self { arrives, from, port, datagram: datagram.into() })
+        let (Flight { arrives, from, port, protocol, .. }, bytes) = envelope::unwrap(bytes)?;
+        Some(Self { arrives, from, port, protocol, bytes: bytes.into() })
     }
+}
+
+/// A packet to send.
+pub struct Outgoing<'a> {
+    pub protocol: Protocol,
+    pub to: SocketAddr,
+    /// The port that a server's kernel gave it. A viewer's is its NAT's to choose.
+    pub from_port: Option<u16>,
+    /// As in [`envelope::wrap`].
+    pub bytes: &'a [u8],
+}
+
+fn ip_len(protocol: Protocol, bytes: &[u8]) -> usize {
+    bytes.len() + if protocol == Protocol::Udp { UDP_OVERHEAD } else { 0 }
 }
 
 pub struct EmulatedSocket<'w> {
@@ -60,13 +76,15 @@ pub struct EmulatedSocket<'w> {
     route: Route,
     read_gap: TimeDelta,
     counts_waits: bool,
+    is_server: bool,
     next_read: Instant,
     /// Packets that others may yet overtake.
     flying: BinaryHeap<Reverse<Envelope>>,
     /// Packets that have a place on the downlink, and the times at which they come off it.
     landing: VecDeque<(Instant, Envelope)>,
-    last_burst: Option<(Instant, u32)>,
-    reading: Reading,
+    /// TCP packets that have come, and that [`Socket::receive`] has no use for.
+    pub segments: VecDeque<Vec<u8>>,
+    pub reading: Reading,
 }
 
 impl<'w> EmulatedSocket<'w> {
@@ -95,10 +113,11 @@ impl<'w> EmulatedSocket<'w> {
             route,
             read_gap: (world.least_delay() / 2).min(longest_gap),
             counts_waits,
+            is_server: world.group_of(host).is_none(),
             next_read: clock.now(),
             flying: BinaryHeap::new(),
             landing: VecDeque::new(),
-            last_burst: None,
+            segments: VecDeque::new(),
             reading: Reading::blank(host, clock.now()),
         })
     }
@@ -114,20 +133,71 @@ impl<'w> EmulatedSocket<'w> {
 
     /// Starts fetching the next packet from memory, where it has lain since it was read.
     pub fn prefetch(&self) {
-        if let Some((_, Envelope { datagram, .. })) = self.landing.front() {
-            prefetch::for_reading(datagram.as_ptr(), datagram.len());
+        if let Some((_, Envelope { bytes, .. })) = self.landing.front() {
+            prefetch::for_reading(bytes.as_ptr(), bytes.len());
         }
-    }
-
-    /// When the node last sent, and how many IP bytes, if it has since the last call.
-    pub fn take_burst(&mut self) -> Option<(Instant, u32)> {
-        self.last_burst.take()
     }
 
     /// What has been measured since the last call.
     pub fn take_reading(&mut self) -> Reading {
         let blank = Reading::blank(self.host(), self.clock.now());
         std::mem::replace(&mut self.reading, blank)
+    }
+
+    /// Hands over the packets that have come down the link and through any NAT.
+    pub fn receive_packets(&mut self, mut deliver: impl FnMut(Envelope)) -> io::Result<()> {
+        let now = self.clock.now();
+        if self.next_read <= now {
+            self.read(now)?;
+        }
+        let landed = self.landing.iter().take_while(|(lands, _)| *lands <= now).count();
+        for (lands, envelope) in self.landing.drain(..landed) {
+            // A server's kernel knows which ports are open, and only viewers begin connections.
+            let gets_in = match envelope.protocol {
+                Protocol::Udp if !self.is_server => {
+                    self.link.lets_in(lands, envelope.from, envelope.port, Protocol::Udp)
+                }
+                _ => !self.link.is_cut(),
+            };
+            if gets_in {
+                self.reading.lateness.record(now - lands);
+                deliver(envelope);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns their size with all headers. What an origin sends is not in its readings.
+    pub fn send_packets<'a>(&mut self, packets: impl Iterator<Item = Outgoing<'a>>) -> u32 {
+        let now = self.clock.now();
+        let (uploaded, mut burst) = (self.link.uploaded(), 0);
+        let (mut wrapped, mut bounds) = SEND_BUFFER.take();
+        for Outgoing { protocol, to, from_port, bytes } in packets {
+            burst += ip_len(protocol, bytes) as u32;
+            let sent = self.link.send_by(protocol, self.world, now, to, ip_len(protocol, bytes));
+            if let Some(wait) = sent.waited.filter(|_| self.counts_waits) {
+                self.reading.traffic.waited(wait);
+            }
+            if let Some(mut flight) = sent.flight {
+                let start = wrapped.len();
+                flight.from.set_port(from_port.unwrap_or(flight.from.port()));
+                envelope::wrap(&flight, bytes, &mut wrapped);
+                bounds.push((self.route.next_hop(flight.to), start..wrapped.len()));
+            }
+        }
+        let envelopes = bounds.drain(..);
+        self.udp.send(envelopes.map(|(to, at)| Transmit::new(to, &wrapped[at])));
+        wrapped.clear();
+        SEND_BUFFER.set((wrapped, bounds));
+        self.reading.uploaded += self.link.uploaded() - uploaded;
+        let (host, now) = (self.host(), now.max(Instant::ZERO));
+        if self.world.host(host).kind != HostKind::Origin {
+            self.reading.traffic.sent(now, burst.into(), self.world.is_broadcasters(host));
+        }
+        if self.world.host(host).kind == HostKind::Edge {
+            self.reading.traffic.edge_sent(now, burst.into());
+        }
+        burst
     }
 
     /// No packet arrives sooner than the world's least delay after it was sent. So the real socket
@@ -145,7 +215,7 @@ impl<'w> EmulatedSocket<'w> {
         {
             let Reverse(envelope) = self.flying.pop().expect("it was just seen");
             let lands =
-                self.link.download(envelope.arrives, UDP_OVERHEAD + envelope.datagram.len());
+                self.link.download(envelope.arrives, ip_len(envelope.protocol, &envelope.bytes));
             self.landing.extend(lands.map(|lands| (lands, envelope)));
         }
         Ok(())
@@ -159,46 +229,22 @@ impl Socket for EmulatedSocket<'_> {
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
-        let now = self.clock.now();
-        if self.next_read <= now {
-            self.read(now)?;
-        }
-        let landed = self.landing.iter().take_while(|(lands, _)| *lands <= now).count();
-        for (lands, mut envelope) in self.landing.drain(..landed) {
-            if self.link.lets_in(lands, envelope.from, envelope.port, Protocol::Udp) {
-                self.reading.lateness.record(now - lands);
-                deliver(envelope.from, &mut envelope.datagram);
-            }
-        }
+        let mut segments = std::mem::take(&mut self.segments);
+        self.receive_packets(|mut envelope| match envelope.protocol {
+            Protocol::Udp => deliver(envelope.from, &mut envelope.bytes),
+            Protocol::Tcp => segments.push_back(envelope.bytes),
+        })?;
+        self.segments = segments;
         Ok(())
     }
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
-        let now = self.clock.now();
-        let (uploaded, mut burst) = (self.link.uploaded(), 0);
-        let (mut wrapped, mut bounds) = SEND_BUFFER.take();
-        for transmit in datagrams {
-            burst += transmit.ip_len() as u32;
-            let sent = self.link.send(self.world, now, transmit.to, transmit.ip_len());
-            if let Some(wait) = sent.waited.filter(|_| self.counts_waits) {
-                self.reading.traffic.waited(wait);
-            }
-            if let Some(flight) = sent.flight {
-                let start = wrapped.len();
-                envelope::wrap(&flight, transmit.datagram, &mut wrapped);
-                bounds.push((self.route.next_hop(flight.to), start..wrapped.len()));
-            }
-        }
-        let envelopes = bounds.drain(..);
-        self.udp.send(envelopes.map(|(to, at)| Transmit::new(to, &wrapped[at])));
-        wrapped.clear();
-        SEND_BUFFER.set((wrapped, bounds));
-        self.reading.uploaded += self.link.uploaded() - uploaded;
-        if self.host() != HostId::ORIGIN {
-            self.reading.traffic.sent(now, burst.into(), self.world.is_broadcasters(self.host()));
-        } else if burst > 0 {
-            self.last_burst = Some((now, burst));
-        }
+        self.send_packets(datagrams.map(|Transmit { to, datagram, .. }| Outgoing {
+            protocol: Protocol::Udp,
+            to,
+            from_port: None,
+            bytes: datagram,
+        }));
     }
 }
 

@@ -1,10 +1,12 @@
 //! A viewer, and a player that records all that it is given.
 
-use swarmcast_node::{clock, fresh_seed};
-use swarmcast_proto::{Event, Instant};
+use swarmcast_node::{Driver, clock, fresh_seed};
+use swarmcast_proto::edge::Fetch;
+use swarmcast_proto::{Event, Instant, ViewerConfig};
 
 use super::Fallible;
-use super::program::{Driven, Notifications, Program, WorkerContext, next_due};
+use super::fetcher::Fetcher;
+use super::program::{Notifications, Program, WorkerContext};
 use super::socket::EmulatedSocket;
 use crate::attackers::Actor;
 use crate::emulation::message::{Notification, StartState};
@@ -14,7 +16,9 @@ use crate::scenario::Behaviour;
 
 pub struct ViewerProgram<'w> {
     context: &'w WorkerContext<'w>,
-    driver: Driven<'w, Actor>,
+    driver: Driver<Actor, EmulatedSocket<'w>>,
+    /// Most viewers never need one.
+    fetcher: Option<Box<Fetcher>>,
     behaviour: Behaviour,
     host: u32,
     predecessors: u32,
@@ -28,8 +32,33 @@ impl<'w> ViewerProgram<'w> {
         StartState { predecessors, .. }: StartState,
     ) -> Fallible<Self> {
         let (behaviour, host) = (context.world.scenario.groups[group].behaviour, socket.host().0);
-        let driver = context.driver(ask_to_watch(context, &socket, behaviour)?, socket)?;
-        Ok(Self { context, driver, behaviour, host, predecessors })
+        let node = context.configs.node(socket.host(), fresh_seed()?);
+        let driver = Driver::new(ask_to_watch(context, &socket, behaviour)?, node, socket);
+        Ok(Self { context, driver, fetcher: None, behaviour, host, predecessors })
+    }
+
+    fn fetch(&mut self, fetch: &Fetch) {
+        let (world, socket) = (self.context.world, self.driver.socket_mut());
+        let server = world.server_for(fetch);
+        socket.reading.traffic.edge_requests += u64::from(Some(server) == world.edge());
+        let (address, now) = (world.public_address(socket.host()), socket.clock.now());
+        let fetcher = self.fetcher.get_or_insert_with(|| Fetcher::new(address, now).into());
+        fetcher.fetch(fetch, world.server_address(server), socket);
+    }
+
+    /// Hands over the fetches that have ended, and says when there is more to do.
+    fn poll_fetcher(&mut self) -> Instant {
+        let Some(fetcher) = &mut self.fetcher else {
+            self.driver.socket_mut().segments.clear();
+            return Instant::NEVER;
+        };
+        let mut ended = Vec::new();
+        let due = fetcher.poll(self.driver.socket_mut(), |id, response| ended.push((id, response)));
+        let due = if ended.is_empty() { due } else { Instant::LONG_AGO };
+        ended
+            .into_iter()
+            .for_each(|(id, response)| self.driver.role_mut().on_fetched(id, response));
+        due
     }
 
     fn notification(&self, seen: ViewerObservation) -> Notification {
@@ -44,7 +73,8 @@ fn ask_to_watch(
     behaviour: Behaviour,
 ) -> Fallible<Actor> {
     let config = context.configs.viewer(socket.host(), socket.link.local(), fresh_seed()?);
-    Ok(Actor::new(behaviour, config, clock::now()))
+    let http = context.configs.http_sources(socket.host());
+    Ok(Actor::new(behaviour, ViewerConfig { http, ..config }, clock::now()))
 }
 
 /// What a player that is handed `event` at `now` puts out. As any driver must, it skips a
@@ -64,15 +94,20 @@ fn put_out(event: &Event, now: Instant) -> Option<ViewerObservation> {
 impl<'w> Program<'w> for ViewerProgram<'w> {
     fn poll(&mut self, notifications: &mut Notifications) -> Fallible<Instant> {
         let (host, predecessors, lab_clock) = (self.host, self.predecessors, self.context.clock);
+        let mut fetches = Vec::new();
         self.driver.poll(|actor, _| {
             while let Some(event) = actor.poll_event() {
                 let now = clock::now();
                 if let Some(seen) = put_out(&event, now) {
                     let seen = Stamped::new(lab_clock.translate(now), seen);
                     notifications.add(&Notification::Viewer { host, predecessors, seen });
+                } else if let Event::Fetch(fetch) = event {
+                    fetches.push(fetch);
                 }
             }
         })?;
+        fetches.iter().for_each(|fetch| self.fetch(fetch));
+        let fetcher_due = self.poll_fetcher();
         // What it sends at the next poll leaves from this socket, which keeps each identity to one.
         let socket = self.driver.role().socket();
         self.driver.socket_mut().link.use_socket(socket);
@@ -81,8 +116,10 @@ impl<'w> Program<'w> for ViewerProgram<'w> {
             self.driver.socket_mut().link.reopen(self.context.world);
             let actor = ask_to_watch(self.context, self.driver.socket_mut(), self.behaviour)?;
             self.driver.restart(actor, self.context.configs.node(HostId(host), fresh_seed()?));
+            self.fetcher = None;
         }
-        Ok(next_due(&mut self.driver))
+        let timer = lab_clock.translate(self.driver.next_timer());
+        Ok(timer.min(fetcher_due).min(self.driver.socket_mut().next_due()))
     }
 
     fn socket(&mut self) -> &mut EmulatedSocket<'w> {
