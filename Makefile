@@ -288,6 +288,15 @@ storm: web build
 		$(if $(STANDBY:0=),--standby) $(if $(PAGE:0=),--page) $(if $(PAID:0=),--paid) \
 		$(if $(REPORT),--report "$(REPORT)") $(if $(PROGRAM),--program "$(PROGRAM)") $(OPTIONS)
 
+# make final VIEWERS=n [REPORT=file] [KBPS=500] [SEED=1] [OPTIONS=...]: the final on this machine, with the shipped servers,
+# and then in the simulator. See docs/contributor/real-sockets.md.
+.PHONY: final
+final: build
+	@scripts/setup.sh namespaces
+	scripts/final.py $(or $(VIEWERS),1000) $(KBPS:%=--kbps %) $(SEED:%=--seed %) > target/final.toml
+	target/release/swarmcast-lab run target/final.toml --viewers-per-process 100 $(if $(REPORT),--report "$(REPORT)") $(OPTIONS)
+	target/release/swarmcast-lab sim target/final.toml $(if $(REPORT),--report "$(basename $(REPORT)).simulated.json")
+
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build
 	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)
