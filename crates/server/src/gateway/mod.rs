@@ -15,6 +15,7 @@ mod inbox;
 mod mailboxes;
 mod objects;
 mod page;
+mod preflight;
 mod refusal;
 mod repeats;
 mod rewind;

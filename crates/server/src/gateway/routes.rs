@@ -18,7 +18,8 @@ use super::idle_timer::IdleTimer;
 use super::refusal::{is_navigation, no_such_page, refusal};
 use super::sites::{Site, Sites};
 use super::{
-    Callers, Hls, PublicStatus, Response, api, come_back, rewind, tracker_list, websocket,
+    Callers, Hls, PublicStatus, Response, api, come_back, preflight, rewind, tracker_list,
+    websocket,
 };
 use crate::Egress;
 use crate::tcp::Connection;
@@ -67,6 +68,7 @@ impl Routes {
             let is_signalling = request.uri().path() == "/signal";
             connection.set_class(if is_signalling { Class::Signalling } else { Class::Download });
             let response = match (request.method(), request.uri().path()) {
+                (&Method::OPTIONS, _) => Ok(preflight::answer()),
                 _ if is_signalling && site.sockets.is_none() => Err(StatusCode::GONE),
                 _ if is_signalling && !self.admits_forwarded(connection, caller) => {
                     Err(StatusCode::SERVICE_UNAVAILABLE)
