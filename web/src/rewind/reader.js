@@ -39,6 +39,8 @@ export class Reader {
   #last;
   /** Where to go on in the log. That is beyond `last` if something had to be left out. */
   #place;
+  /** After a lease with no objects, what asks for the last pictures before a break. */
+  #stopped = "";
   /** How many leases in a row have ended in damage or failure. */
   #failures = 0;
   /** At each of those, it changes between the edge and the origin's own port. */
@@ -91,10 +93,16 @@ export class Reader {
       else {
         // With no trouble, it has come to the end of a broadcast that is interrupted.
         if (!isStuck) this.trouble = "waiting";
-        await sleep(pause * (0.5 + Math.random()));
+        await this.#rest(pause * (0.5 + Math.random()));
       }
       pause = Math.min(1.5 * pause, PAUSE_MS.most);
     }
+  }
+
+  /** @param {number} ms It ends sooner if the broadcast does. */
+  async #rest(ms) {
+    const [until, wasOver] = [performance.now() + ms, this.#viewer.isOver()];
+    while (performance.now() < until && this.#viewer.isOver() === wasOver) await sleep(LOOK_MS);
   }
 
   /** @param {Generation} first */
@@ -148,9 +156,11 @@ export class Reader {
 
   async #lease() {
     const rendition = Math.max(this.#rendition, this.#viewer.bestRendition());
-    const query = `${this.#place}&rendition=${rendition}${this.#asksOrigin ? "&from=origin" : ""}`;
+    const query = `${this.#place}${this.#stopped}&rendition=${rendition}${this.#asksOrigin ? "&from=origin" : ""}`;
     try {
       const lease = await this.#log.lease(query, this.#signal);
+      const end = Math.round(1000 * (this.#log.window?.end ?? 0));
+      this.#stopped = lease.objects.length === 0 ? `&stopped=${end}` : "";
       if (lease.objects.length === 0) this.#failures = 0;
       if (this.#failures === 0) this.trouble = undefined;
       return lease;

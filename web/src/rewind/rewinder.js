@@ -307,8 +307,9 @@ export class Rewinder {
     if (this.#pause || (playback?.hasStarted && isPaused))
       return ["paused", "it will go on from here"];
     if (!playback) return undefined;
+    const { trouble } = playback.reader;
     if (!playback.hasStarted || performance.now() - this.#movedAt > STALL_MS)
-      return [playback.reader.trouble ?? "seeking"];
+      return [trouble && !(trouble === "waiting" && this.#isOver) ? trouble : "seeking"];
     return [this.#isOver ? "replay" : "behind"];
   }
 

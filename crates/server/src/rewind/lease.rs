@@ -9,7 +9,7 @@ use swarmcast_proto::{IpPrefix, TicketPolicy, TicketUse, TimeDelta};
 
 use super::budget::{Applicant, Cost, LEASE_TIME};
 use super::name::{OldObject, parse_id};
-use super::plan::{Place, plan};
+use super::plan::{Place, plan, unfinished_group};
 use super::tickets::Question;
 use super::{CACHED_TIME, Refusal, Rewind};
 use crate::clock;
@@ -20,11 +20,13 @@ struct Request {
     rendition: u8,
     /// It has no edge, or the edge has failed it.
     is_direct: bool,
+    /// The date of the newest video when it last asked, and got nothing.
+    last_end_ms: Option<i64>,
 }
 
 impl Request {
     fn parse(query: &str) -> Option<Self> {
-        let mut request = Self { place: None, rendition: 0, is_direct: false };
+        let mut request = Self { place: None, rendition: 0, is_direct: false, last_end_ms: None };
         for (name, value) in query.split('&').filter_map(|it| it.split_once('=')) {
             match name {
                 "at" => {
@@ -36,6 +38,7 @@ impl Request {
                 "after" => request.place = Some(Place::After(parse_id(value)?)),
                 "rendition" => request.rendition = value.parse().ok()?,
                 "from" => request.is_direct = value == "origin",
+                "stopped" => request.last_end_ms = Some(value.parse().ok()?),
                 _ => {}
             }
         }
@@ -55,7 +58,7 @@ impl Rewind {
         self.check_ticket(asked, proof, caller)?;
         let is_direct = request.is_direct || !self.0.budget.has_edge();
         let objects = match request.place {
-            Some(place) => self.grant(place, request.rendition, is_direct, caller)?,
+            Some(place) => self.grant(place, &request, is_direct, caller)?,
             None => Vec::new(),
         };
         let first = objects.first().map(|(it, _)| it);
@@ -126,7 +129,7 @@ impl Rewind {
     fn grant(
         &self,
         place: Place,
-        wanted: u8,
+        request: &Request,
         is_direct: bool,
         caller: IpAddr,
     ) -> Result<Vec<(OldObject, u64)>, Refusal> {
@@ -135,8 +138,13 @@ impl Rewind {
         let applicant = Applicant { prefix, is_playing: matches!(place, Place::After(_)) };
         let lowest = index.epochs().map(|it| it.rendition).max().unwrap_or(0);
         let mut cached = self.0.cached.lock();
-        for rendition in wanted.min(lowest)..=lowest {
+        let has_stopped =
+            index.span().is_some_and(|it| Some(it.end.as_millis()) == request.last_end_ms);
+        for rendition in request.rendition.min(lowest)..=lowest {
             let mut objects = plan(&index, place, rendition);
+            if objects.is_empty() && has_stopped {
+                objects = unfinished_group(&index, place);
+            }
             let cost = |&(object, bytes): &(OldObject, u64)| match is_direct {
                 true => Cost { of_cap: bytes, of_edge: 0 },
                 false => {

@@ -44,6 +44,17 @@ pub fn plan(index: &Index, place: Place, rendition: u8) -> Vec<(OldObject, u64)>
     objects
 }
 
+/// The rest of the newest group, for a viewer who has had all before it. While video still comes, each
+/// viewer would get other objects, which no cache could share. So this is for a break.
+pub fn unfinished_group(index: &Index, place: Place) -> Vec<(OldObject, u64)> {
+    let Place::After(last) = place else { return Vec::new() };
+    let is_newest_run = index.epochs().next_back().is_some_and(|it| it.run() == last.epoch.run());
+    let group = index.last_of(last.epoch).and_then(|it| index.group_near(it));
+    let group = group.filter(|it| is_newest_run && it.first.seq.saturating_sub(1) <= last.seq);
+    let objects = group.iter().flat_map(|it| cut(index, it));
+    objects.filter(|(it, _)| it.first.seq + it.count - 1 > last.seq).take(MOST_OBJECTS).collect()
+}
+
 fn cut(index: &Index, group: &Group) -> impl Iterator<Item = (OldObject, u64)> {
     let mut objects: Vec<(OldObject, u64)> = Vec::new();
     for entry in index.entries(group.first, group.count).unwrap_or_default() {

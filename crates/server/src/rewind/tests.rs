@@ -130,6 +130,23 @@ fn one_lease_after_another_gives_the_whole_broadcast_across_a_restart() {
 }
 
 #[test]
+fn the_last_group_before_a_break_is_leased_once_no_more_has_come() {
+    let data = tempfile::tempdir().unwrap();
+    let made = record_run(data.path(), 1_000, false);
+    let rewind = open(data.path(), TicketPolicy::default(), RATE);
+    let mut played = play_through(&rewind);
+    let end_ms = rewind.archive().index().span().unwrap().end.as_millis();
+    let rest = |played: &[Generation], end_ms| {
+        let last = spell(played.last().unwrap().id());
+        leased(&rewind, &format!("after={last}&rendition=1&stopped={end_ms}"))
+    };
+    assert_eq!(rest(&played, end_ms - 1), []);
+    played.extend(rest(&played, end_ms));
+    assert!(played.iter().eq(made.iter().filter(|it| it.id().epoch.rendition == 1)));
+    assert_eq!(rest(&played, end_ms), []);
+}
+
+#[test]
 fn a_seek_begins_at_the_keyframe_before_it_or_after_a_gap_at_the_next() {
     let data = tempfile::tempdir().unwrap();
     [1_000, 1_100].into_iter().for_each(|it| _ = record_run(data.path(), it, false));
