@@ -1,5 +1,5 @@
-// A browser is stopped for 12 s, as in a laptop's sleep. Its last picture is then what the screen
-// holds at the instant of waking, before any of the page can run. Needs Xvfb.
+// A browser is stopped for 12 s, as in a laptop's sleep, and the stream with it. The screen holds its last picture
+// until the page runs again, which docs/limits.md allows. Half a second after that, it must be gone. Needs Xvfb.
 // Control: the stream stops for as long, and the browser runs on.
 import { LIBRARY, Origin, clip, desktop, finish, framesOf, sh, site, sleep } from "./rig.mjs";
 
@@ -18,5 +18,11 @@ async function isPictureLeftAfter(fault) {
 if (await isPictureLeftAfter(() => (origin.edit = () => []))) finish(2, "the control kept its picture too");
 origin.edit = undefined;
 const group = -sh("ps -eo pgid,args | awk '/[-]-on-desktop/ { print $1; exit }'");
-const isLeft = await isPictureLeftAfter(() => process.kill(group, "SIGSTOP"));
-finish(isLeft ? 1 : 0, `a picture over 12 s old was ${isLeft ? "" : "not "}on the screen as the browser woke`);
+await isPictureLeftAfter(() => {
+  origin.edit = () => [];
+  process.kill(group, "SIGSTOP");
+});
+process.kill(group, "SIGCONT");
+await sleep(500);
+const isLeft = showsPicture();
+finish(isLeft ? 1 : 0, `a picture over 12 s old was ${isLeft ? "" : "not "}on the screen after the browser woke`);
