@@ -37,7 +37,7 @@ demo-hls: web
 # Installs first, since two package managers cannot run at once. Then it builds side by side.
 # The tests come last, and the browsers have the machine to themselves.
 test:
-	@scripts/setup.sh chromium ffmpeg firefox kotlin linters namespaces nginx players prometheus \
+	@scripts/setup.sh chromium engines ffmpeg firefox kotlin linters namespaces nginx players prometheus \
 		pebble recent-ffmpeg routers script-linters shaka-packager strace web windows
 	$(MAKE) --jobs --output-sync lint new-lint web-lint licences bindings test-programs
 	$(MAKE) --jobs --output-sync --keep-going --assume-old=bindings live-test simulated-test
@@ -155,7 +155,7 @@ browser-rig: web
 # Each file of tests runs a few browsers, which take up to five cores.
 BROWSER_JOBS ?= $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 15 ? 3 : cores / 5)))
 browser-test: browser-rig
-	@scripts/setup.sh firefox pebble players prometheus routers shaka-packager
+	@scripts/setup.sh engines firefox pebble players prometheus routers shaka-packager
 	$(SEALED) node --test --test-concurrency=$(BROWSER_JOBS) web/test/*.test.js
 
 # Real OBS stops and starts while tabs watch.

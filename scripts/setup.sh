@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, chromium, cross, docs, emulators, faketime, kotlin,
+# c++, chromium, cross, docs, emulators, engines, faketime, kotlin,
 # ffmpeg, firefox, hls-players, licences, linters, make, namespaces, nginx, obs, pebble, players, prometheus,
 # recent-ffmpeg, routers, script-linters, shaka-packager, strace, varnish, web, windows.
 set -euo pipefail
@@ -94,6 +94,13 @@ if wants faketime && ! has faketime; then packages+=(faketime); fi
 if wants strace && ! has strace; then packages+=(strace); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants firefox && ! has firefox-esr; then packages+=(firefox-esr); fi
+# Chromium 87 and 102, as televisions have, and WebKit.
+if wants engines && has dpkg-query; then
+    for package in python3-pyqt{5,6}.qtwebengine qt6-qpa-plugins webkit2gtk-driver xvfb libgl1-mesa-dri \
+        gstreamer1.0-{plugins-base,plugins-good,plugins-bad,libav}; do
+        [[ $(dpkg-query -Wf '${Status}' $package 2>/dev/null) == *" installed"* ]] || packages+=($package)
+    done
+fi
 if wants nginx && ! PATH=$PATH:/usr/sbin has nginx; then packages+=(nginx); fi
 if wants varnish && ! PATH=$PATH:/usr/sbin has varnishd; then packages+=(varnish); fi
 if wants pebble; then

@@ -5,6 +5,7 @@ import { copyFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { gzipSync } from "node:zlib";
 import { build } from "esbuild";
 import { notices } from "./notices.js";
+import { OLDEST, asText, plainMembers } from "./older-engines.js";
 import { trimmedMpegts } from "./trim-mpegts.js";
 
 const MOST_GZIPPED_BYTES = 400_000;
@@ -16,17 +17,18 @@ if (!readFileSync("../Cargo.toml", "utf8").includes(`\nversion = "${version}"`))
 
 const common = {
   ...trimmedMpegts,
+  plugins: [...trimmedMpegts.plugins, asText, plainMembers],
   bundle: true,
-  target: "es2022",
-  loader: { ".css": "text", ".html": "text", ".wasm": "binary", ".gz": "binary" },
+  target: OLDEST,
+  loader: { ".wasm": "binary", ".gz": "binary" },
   banner: {
     js: "/*! Swarmcast (MIT or Apache-2.0), with a modified mpegts.js (Apache-2.0) and others: see notices.txt */",
   },
 };
-// Its fallback address for the core is never used, but a site's bundler would look for the file.
+/** mpegts.js calls the window `self`, which a page's script can overwrite. */
+const pageScope = { define: { self: "globalThis" } };
+
 for (const folder of ["core", "core/opening"]) {
-  const glue = readFileSync(`${folder}/core.js`, "utf8");
-  writeFileSync(`${folder}/core.js`, glue.replace(/new URL\(.*import\.meta\.url\)/, "undefined"));
   writeFileSync(
     `${folder}/core_bg.wasm.gz`,
     gzipSync(readFileSync(`${folder}/core_bg.wasm`), { level: 9 }),
@@ -53,6 +55,7 @@ await build({
     "swarmcast-ts": "src/transmuxer-script.js",
     "swarmcast-rewind": "src/rewind/index.js",
   },
+  ...pageScope,
   outdir: "dist",
   format: "esm",
   minify: true,
@@ -61,6 +64,10 @@ rmSync("lib", { recursive: true, force: true });
 await build({
   ...common,
   entryPoints: { index: "src/index.js", element: "src/element.js", hls: "src/hls/index.js" },
+  // A site's bundler has a target of its own.
+  plugins: [...trimmedMpegts.plugins, asText],
+  target: "es2022",
+  ...pageScope,
   outdir: "lib",
   format: "esm",
   splitting: true,

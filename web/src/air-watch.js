@@ -4,11 +4,11 @@
 // last, and what the origins say comes before such a guess. See journal 1944.
 
 import { NO_STREAM, OTHER_STREAM, askOrigins, keepAsking } from "./next-broadcast.js";
-import { NOT_OVER, REMOVED } from "./strings.js";
+import { NOT_OVER, NO_SOCKET, REMOVED } from "./strings.js";
 
 /**
  * @typedef {import("./rewind/rewinder.js").Told} Told
- * @typedef {"not-started" | "interrupted" | "over" | "removed" | "wrong key"} Finding
+ * @typedef {"not-started" | "interrupted" | "over" | "live" | "removed" | "wrong key"} Finding
  */
 
 /** The states in which a picture is awaited, and those in which the swarm has given a reason for none. */
@@ -20,6 +20,9 @@ const REMOVAL_MS = 10_000;
 /** @param {any} answer */
 const hasNothing = (answer) =>
   answer === NO_STREAM || answer === OTHER_STREAM || (answer?.state === "over" && !answer.rewind);
+
+/** @param {Finding | undefined} finding */
+const isOffAir = (finding) => finding === "not-started" || finding === "interrupted";
 
 export class AirWatch {
   #link;
@@ -38,7 +41,7 @@ export class AirWatch {
 
   /**
    * @param {string} link
-   * @param {(finding: Finding | undefined) => void} onChange
+   * @param {(finding: Finding | undefined, wasOffAir: boolean) => void} onChange
    * @param {AbortSignal} signal
    */
   constructor(link, onChange, signal) {
@@ -52,23 +55,24 @@ export class AirWatch {
   /**
    * The state to show for a viewer who would otherwise be `told` this.
    * @param {Told} told
-   * @param {{hasHadVideo: boolean, isOverdue: boolean, canRewind: boolean}} viewer One that `isOverdue` was let in a while ago.
+   * @param {{hasHadVideo: boolean, isOverdue: boolean, canRewind: boolean, isStale: boolean}} viewer One that `isOverdue` was let in a while ago.
    * @returns {Told}
    */
-  decide(told, { hasHadVideo, isOverdue, canRewind }) {
+  decide(told, { hasHadVideo, isOverdue, canRewind, isStale }) {
     const [state] = told;
     if (this.#finding === "removed") return ["ended", REMOVED];
     [this.#state, this.#hasHadVideo] = [state, hasHadVideo];
     const isLate = state === "connecting" && isOverdue && !hasHadVideo;
     const lacksPicture = WAITING.test(state) || EXPLAINED.test(state) || isLate;
-    // Only a named stream's servers can tell a break from the end. One with a replay stays to tell of the end.
-    const hearsOfBreaks = this.#isNamed || !hasHadVideo;
-    if (lacksPicture && (hearsOfBreaks || canRewind)) this.#startAsking(isLate);
+    // A plain origin's whole audience stalls at a takeover. It asks only once that would be over.
+    const mayAsk = this.#isNamed || !hasHadVideo || canRewind || isStale;
+    if (lacksPicture && mayAsk) this.#startAsking(isLate);
     // A refused viewer connects again and again, which is no news.
     else if (state !== "connecting") this.#stopAsking();
     if (this.#finding === "not-started" && !hasHadVideo) return ["not-started"];
-    const isOffAir = this.#finding === "not-started" || this.#finding === "interrupted";
-    return isOffAir && hearsOfBreaks ? ["interrupted", this.#isNamed ? NOT_OVER : undefined] : told;
+    // Only a named stream's servers can tell a break from the end.
+    if (isOffAir(this.#finding)) return ["interrupted", this.#isNamed ? NOT_OVER : undefined];
+    return state === "unreachable" && this.#finding === "live" ? [state, NO_SOCKET] : told;
   }
 
   /** @param {boolean} isUrgent */
@@ -105,7 +109,7 @@ export class AirWatch {
       this.#finding = "wrong key";
     else if (ours.length > 0 && ours.every((it) => it.state === "waiting for input"))
       this.#finding = ours.some((it) => it.has_begun) ? "interrupted" : "not-started";
-    else this.#finding = undefined;
-    if (this.#finding !== before) this.#onChange(this.#finding);
+    else this.#finding = ours.some((it) => it.state === "live") ? "live" : undefined;
+    if (this.#finding !== before) this.#onChange(this.#finding, isOffAir(before));
   }
 }

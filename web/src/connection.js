@@ -1,6 +1,7 @@
 // One peer connection. Only the page can make one, but its datagrams go straight to the worker.
 
 import { CHANNEL_OPTIONS, DataChannel } from "./data-channel.js";
+import { describeLocally } from "./local-description.js";
 import { RtpTracks } from "./rtp.js";
 
 export class Connection {
@@ -37,7 +38,7 @@ export class Connection {
     this.#ice = observer.watch(peer);
     if (streams) await this.#addTracks(offer, streams);
     else if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
-    await peer.setLocalDescription();
+    await describeLocally(peer);
     const send = () => this.#port.call("onDescribed", this.#id, peer.localDescription.sdp);
     Promise.resolve(gathers && this.#ice.gathered)
       .then(send)

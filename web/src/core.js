@@ -11,17 +11,39 @@ const USES_SIMD =
 let compiling;
 let compilingOpening;
 
-export const canLoadCore = () => typeof WebAssembly === "object" && typeof Worker === "function";
+/** Chromium 69 cannot hand a compiled module to a worker, which must then compile the bytes itself. */
+function canShareModules() {
+  try {
+    const empty = new WebAssembly.Module(Uint8Array.of(0, 97, 115, 109, 1, 0, 0, 0));
+    new MessageChannel().port1.postMessage(empty);
+    return true;
+  } catch ({ name }) {
+    return name !== "DataCloneError";
+  }
+}
+
+/** `source` is a response, or bytes. */
+async function compileFrom(source) {
+  const isResponse = source instanceof Response;
+  if (isResponse && !source.ok) throw new Error(`${source.url} answers ${source.status}`);
+  const shares = canShareModules();
+  // Only a file that is served with the right type can be compiled while it downloads.
+  const isTyped = isResponse && source.headers.get("Content-Type") === "application/wasm";
+  if (shares && isTyped && WebAssembly.compileStreaming)
+    return WebAssembly.compileStreaming(source);
+  const bytes = isResponse ? await source.arrayBuffer() : source;
+  return shares ? WebAssembly.compile(bytes) : bytes;
+}
+
+export class FailedDownload extends Error {}
 
 async function compile() {
   const hasSimd = WebAssembly.validate(Uint8Array.from(USES_SIMD, (it) => it.charCodeAt(0)));
-  const source = await readCore(hasSimd);
-  if (!(source instanceof Response)) return WebAssembly.compile(source);
-  // Only a file that is served with the right type can be compiled while it downloads.
-  const canStream = source.headers.get("Content-Type") === "application/wasm";
-  return canStream
-    ? WebAssembly.compileStreaming(source)
-    : WebAssembly.compile(await source.arrayBuffer());
+  try {
+    return await compileFrom(await readCore(hasSimd));
+  } catch (error) {
+    throw error instanceof WebAssembly.CompileError ? error : new FailedDownload(error);
+  }
 }
 
 /** Resolves to the compiled module, which all the players on a page share. */
@@ -34,10 +56,7 @@ export function compileCore() {
 }
 
 /** The same for the small module that plays the opening. Without it, the first picture waits for the core. */
-export const compileOpening = () =>
-  (compilingOpening ??= readOpening().then(async (it) =>
-    WebAssembly.compile(await it.arrayBuffer()),
-  ));
+export const compileOpening = () => (compilingOpening ??= readOpening().then(compileFrom));
 
 /** The worker's source is inside this script, so that it needs no file on the page's own site. */
 export function startWorker(workerUrl, signal) {

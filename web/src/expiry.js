@@ -1,6 +1,8 @@
 // Hides a video element at a set time, even if the page's scripts are held up then.
 // It is an animation of one step, which the browser's compositor runs by itself.
 
+import { fade } from "./fade.js";
+
 /** Each change costs a new animation, so a time is put off only by this share of what is left of it. */
 const LEAST_CHANGE = 0.2;
 const ROUNDING_MS = 100;
@@ -23,14 +25,16 @@ export class Expiry {
     this.#due = now + wanted;
     // Until its end it leaves the site's own opacity. With a `delay` in its place, Chromium would wait for a script.
     const timing = { duration: wanted, easing: "step-end", fill: "forwards" };
-    this.#animation = this.#video.animate(this.#canFade() ? { opacity: 0 } : { scale: 0 }, timing);
+    this.#animation = this.#canFade()
+      ? fade(this.#video, timing)
+      : this.#video.animate({ scale: 0 }, timing);
     // It would otherwise count from the next paint, and a hidden page has none.
     this.#animation.startTime = now;
   }
 
   /** A site's `!important` opacity, or a transition of it that is under way, overrules any animation. */
   #canFade() {
-    const trial = this.#video.animate({ opacity: 0 }, { fill: "forwards" });
+    const trial = fade(this.#video, { fill: "forwards" });
     const { opacity } = this.#video.ownerDocument.defaultView.getComputedStyle(this.#video);
     trial.cancel();
     return !(opacity > 0);

@@ -1,6 +1,6 @@
 // Gets a video element across a hole in what it has buffered. See journal 681.
 
-import { isChromium } from "./media-source.js";
+import { isChromium } from "./engine.js";
 
 /** Browsers round the time of a seek, by less than this many seconds. */
 const ROUNDING_S = 0.005;

@@ -1,5 +1,6 @@
 // What ICE shows of this tab's network, for the core to choose parents that it can reach.
 
+import { describeLocally } from "./local-description.js";
 import { checkNetwork } from "./network-check.js";
 
 /** If no STUN server has answered by now, we make do with local addresses. */
@@ -70,7 +71,7 @@ export class IceObserver {
     setTimeout(() => peer.close(), 2 * GATHERING_MS);
     peer.createDataChannel("");
     this.#gather(peer, new Set());
-    await peer.setLocalDescription();
+    await describeLocally(peer);
   }
 
   /** See {@link checkNetwork}. */

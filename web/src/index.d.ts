@@ -5,7 +5,7 @@ export type PassingState =
   | "connecting"
   /** The origin has had no video since it was started. */
   | "not-started"
-  /** The origin's input has stopped. Under `origin`, only a viewer who came after that is told. */
+  /** The origin's input has stopped. Under `origin`, a viewer who was watching is told after about 10 s. */
   | "interrupted"
   | "live"
   /** The viewer has paused the element, or has yet to start it. Forwarding goes on. */
@@ -29,7 +29,7 @@ export type PassingState =
   | "shed"
   /** The connection cannot carry the stream. */
   | "too-slow"
-  /** No tracker answers. */
+  /** No tracker answers by WebSocket. */
   | "unreachable"
   /** It cannot reach other viewers, and there is no room to serve it over HTTP. */
   | "no-path"
@@ -45,7 +45,7 @@ export type ErrorState =
   | "no-video"
   /** The stream is encrypted, and no licence was to be had. */
   | "no-key"
-  /** The WebAssembly did not load. */
+  /** The player could not be downloaded, or this browser cannot run it. The explanation says which. */
   | "no-core"
   /** The page's Content Security Policy blocks the player. The explanation says what it must allow. */
   | "site-policy";
@@ -240,7 +240,7 @@ export interface Config {
 
 /** Plays a broadcast in a video element, and forwards it to other viewers. */
 export class Swarmcast {
-  /** Whether this browser has Media Source Extensions and WebAssembly. False on a server. */
+  /** Whether this browser has all that the player needs, such as Media Source Extensions and WebAssembly. False on a server. */
   static isSupported(): boolean;
 
   /** @throws RangeError if `peers` is not a mode, `maxUpload` is not a rate, or `diagnostics` is not a level. */

@@ -1,14 +1,15 @@
 // The library: plays a link in a site's own video element. `index.d.ts` documents it.
 
-import { CHOICES } from "./choices.js";
-import { canLoadCore } from "./core.js";
+import "./polyfills.js";
+import { CHOICES, IS_AT_FAULT } from "./choices.js";
 import { Diagnostics } from "./diagnostics.js";
 import { canPlay } from "./media-source.js";
 import { isMetered } from "./metered.js";
 import { awaitNextBroadcast } from "./next-broadcast.js";
 import { shownSize } from "./screen-size.js";
 import { Session } from "./session.js";
-import { describeState } from "./strings.js";
+import { BROWSER_FAULT, describeState } from "./strings.js";
+import { canRunCore } from "./support.js";
 import { RENEW_TICKET, withTicket } from "./ticket.js";
 
 const REFRESH_MS = 500;
@@ -29,7 +30,7 @@ function checkedPeers(mode) {
 
 export class Swarmcast {
   static isSupported() {
-    return canPlay() && canLoadCore();
+    return canPlay() && canRunCore();
   }
 
   #config;
@@ -52,6 +53,8 @@ export class Swarmcast {
   #told = new Map();
   #state = "idle";
   #isDestroyed = false;
+  /** A core has crashed, and there has been no live picture since. */
+  #hasCrashed = false;
 
   constructor({
     peers = "share",
@@ -114,6 +117,10 @@ export class Swarmcast {
 
   get [CHOICES]() {
     return { position: this.#session?.rewinder?.place, isPaused: this.#session?.isPausedByViewer };
+  }
+
+  get [IS_AT_FAULT]() {
+    return this.#hasCrashed || Boolean(this.#session?.isFed);
   }
 
   on(event, handler) {
@@ -268,6 +275,7 @@ export class Swarmcast {
       eventReached: later((event) => this.#emit("cue", event)),
       crashed: () => {
         this.#record("core_crashed", "");
+        this.#hasCrashed = true;
         const timer = setTimeout(() => this.#rejoin(), CRASH_PAUSE_MS);
         signal.addEventListener("abort", () => clearTimeout(timer));
       },
@@ -278,15 +286,27 @@ export class Swarmcast {
       reset: () => this.#emit("reset", {}),
     };
     const options = { ...this.#config, link: withTicket(this.#link, this.#config.ticket) };
-    this.#session = new Session(this.#media, options, listener, signal);
-    this.textTrack = this.#textTrack;
-    this.#configure();
-    navigator.connection?.addEventListener("change", () => this.#configure(), { signal });
-    const refresher = setInterval(() => this.#refresh(), REFRESH_MS);
-    signal.addEventListener("abort", () => clearInterval(refresher));
     this.#told.delete("statechange");
     this.#state = "connecting";
+    try {
+      this.#session = new Session(this.#media, options, listener, signal);
+    } catch (error) {
+      return this.#onBrowserFault(error);
+    }
+    this.textTrack = this.#textTrack;
+    this.#configure();
+    navigator.connection?.addEventListener?.("change", () => this.#configure(), { signal });
+    const refresher = setInterval(() => this.#refresh(), REFRESH_MS);
+    signal.addEventListener("abort", () => clearInterval(refresher));
     listener.state("connecting");
+  }
+
+  /** The browser lacks something that a session needs, or an extension has broken it. */
+  #onBrowserFault(error) {
+    console.error(error);
+    this.#viewing.abort();
+    const { signal } = (this.#viewing = new AbortController());
+    queueMicrotask(() => signal.aborted || this.#setState("no-core", BROWSER_FAULT));
   }
 
   /** Whoever was watching when the broadcast ended need not press play again. */
@@ -340,6 +360,7 @@ export class Swarmcast {
 
   #setState(state, detail) {
     this.#state = state;
+    this.#hasCrashed &&= state !== "live";
     const { heading, explanation } = describeState(state, detail);
     const wait = state === "queued" ? detail : undefined;
     const change = { state, heading, explanation, wait };

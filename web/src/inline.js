@@ -7,7 +7,7 @@ import { withTicket } from "./ticket.js";
 const player = document.querySelector("swarmcast-player");
 const [link, ticket] = ["link", "ticket"].map((name) => player.getAttribute(name)?.trim());
 const whole = withTicket(link, ticket);
-const { opening, expectsLease } = (globalThis.swarmcastHeadStart = new HeadStart(whole, true));
+const { opening, expectsLease } = (window.swarmcastHeadStart = new HeadStart(whole, true));
 
 const add = (name, fields) =>
   document.head.append(Object.assign(document.createElement(name), fields));

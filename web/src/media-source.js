@@ -2,10 +2,13 @@
 
 export const mediaSourceClass = () => globalThis.MediaSource ?? globalThis.ManagedMediaSource;
 
-/** Browsers differ in how they treat long frames and holes, and have no way to say so. */
-export const isChromium = () => navigator.userAgent.includes("Chrome/");
+const NEEDED = ["IntersectionObserver", "requestAnimationFrame"];
 
-export const canPlay = () => mediaSourceClass() !== undefined;
+/** Without the others, a picture that has grown too old could not be taken off the screen. */
+export const canPlay = () =>
+  mediaSourceClass() !== undefined &&
+  NEEDED.every((name) => globalThis[name]) &&
+  "animate" in Element.prototype;
 
 /** A managed source never opens on an element that offers AirPlay, so that is off until `signal`. */
 export function prepare(video, signal) {

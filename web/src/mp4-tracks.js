@@ -3,7 +3,7 @@
 // A buffer that is given a new declaration drops its picture up to the next keyframe. So only sound
 // that has a buffer to itself can change its layout between keyframes.
 
-import { isChromium } from "./media-source.js";
+import { isChromium } from "./engine.js";
 import { boxesAt, durationFields, numberIn, subtract } from "./mp4-boxes.js";
 
 /** The `ftyp` of the origin's own packager. An encoder's CMAF may be laid out in ways that cannot be parted. */

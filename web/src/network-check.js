@@ -1,5 +1,7 @@
 // Telling a change of network, which kills every link, from an outage, which they outlast.
 
+import { describeLocally } from "./local-description.js";
+
 /** A line that brings an answer this soon was working while our parents seemed silent. */
 const PROMPT_MS = 600;
 /** So many parents do not all fail at once. */
@@ -27,5 +29,5 @@ export async function checkNetwork(peer, known, parents, onChanged) {
     onChanged();
   };
   peer.createDataChannel("");
-  await peer.setLocalDescription();
+  await describeLocally(peer);
 }

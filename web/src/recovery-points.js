@@ -5,6 +5,7 @@
 // discards keyframes that say they need time to become whole, so they are made to say that they do not.
 // No coded picture changes, and but for encrypted keyframes every change is made in place.
 
+import { isChromium } from "./engine.js";
 import { readPicture, readSequence, readSlice } from "./h264.js";
 import {
   boxesAt,
@@ -60,11 +61,6 @@ export class RecoveryPoints {
   /** The number of the `first` frame, and how many have come `since`, while older ones may be named. */
   #start = {};
   #hasHadIdr = false;
-  #isChromium;
-
-  constructor(userAgent = globalThis.navigator?.userAgent) {
-    this.#isChromium = /Chrome\//.test(userAgent);
-  }
 
   /** The decoder has nothing from before the next keyframe. */
   restart() {
@@ -96,7 +92,7 @@ export class RecoveryPoints {
       if (!this.#isEncrypted) data.forEach((it) => this.#applyToRun(it));
       else if (runs.length === 1 && this.#applyToEncrypted(data[0], track)) keyframe = track;
     }
-    const isStuck = keyframe && this.#isChromium && !this.#hasHadIdr;
+    const isStuck = keyframe && isChromium() && !this.#hasHadIdr;
     return isStuck ? prefixFirstSample(bytes, keyframe, UNPARSEABLE_UNITS) : bytes;
   }
 

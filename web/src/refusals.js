@@ -4,6 +4,8 @@
 // Chromium delays each by up to 5 s, once 16 have failed in the last two to four minutes.
 // A `fetch` has no such delay, so that is what asks whether the server is back. See journals 380 and 601.
 
+import { isFirefox } from "./engine.js";
+
 /** This many failures cost under a second. */
 const FREE_FAILURES = 2;
 /** A proxy may forbid the `fetch` alone. So a socket is still tried, after a wait that doubles. */
@@ -32,7 +34,7 @@ export const noteSuccess = (authority) => failures.delete(authority);
 export function isInDoubt(authority, url) {
   const { count = 0, at } = failures.get(authority) ?? {};
   if (count < FREE_FAILURES || forbidden.has(new URL(url).href)) return false;
-  const longest = LONGEST_WAIT_MS[navigator.userAgent.includes("Firefox/") ? "firefox" : "others"];
+  const longest = LONGEST_WAIT_MS[isFirefox() ? "firefox" : "others"];
   return performance.now() - at < Math.min(FIRST_WAIT_MS * 2 ** (count - FREE_FAILURES), longest);
 }
 

@@ -1,6 +1,8 @@
 // The page's side of a link that carries each datagram in place of one frame of RTP audio.
 // The browser then adds no congestion window and no acknowledgements. See journal 185.
 
+import { isChromium, isFirefox, isHandheld, isTelevision } from "./engine.js";
+
 /** A track that runs by the clock makes 50 frames a second, so it takes this many to carry a stream. */
 const CLOCKED_TRACKS = 5;
 /** Without this, Chromium paces a connection's first packets, which spoils the core's probe of the line. */
@@ -17,11 +19,10 @@ const AUDIO = [
 /** Chromium makes frames as fast as it is given silence. Elsewhere they come by the clock. */
 const hasGenerator = () => typeof MediaStreamTrackGenerator === "function";
 
-/** The core's `RtpSupport`. A phone might take the track for a call, and none has been tried. */
+/** The core's `RtpSupport`. A phone or a television might take the track for a call, and none has been tried. */
 export function rtpSupport() {
   if (typeof RTCRtpScriptTransform !== "function") return "missing";
-  const { userAgent } = navigator;
-  const isTested = /(Chrome|Firefox)\//.test(userAgent) && !/Android|Mobile/.test(userAgent);
+  const isTested = (isChromium() || isFirefox()) && !isHandheld() && !isTelevision();
   return isTested ? "tested" : "untested";
 }
 

@@ -5,7 +5,7 @@ import { followPreference, loadPreference, savePreference } from "./preferences.
 
 const STORAGE_KEY = "swarmcast-upload";
 /** Carries a choice to this page's other players. The browser tells only other pages. */
-const choices = new EventTarget();
+const choices = globalThis.document?.createComment("");
 
 /** Keeps a `<select>`, whose values are "auto" or kbit/s, and calls `changed` when the limit does. */
 export class Sharing {
@@ -35,7 +35,7 @@ export class Sharing {
       changed();
     };
     select.addEventListener("change", chosen, { signal });
-    navigator.connection?.addEventListener("change", moved, { signal });
+    navigator.connection?.addEventListener?.("change", moved, { signal });
     this.#reset();
   }
 

@@ -5,6 +5,11 @@ export const WRONG_KEY = "its server now has another broadcast. Ask the broadcas
 export const NOT_OVER = "keep this page open, and it will carry on when the video returns";
 export const REMOVED = "the broadcaster has taken it down";
 export const DAMAGED_LINK = "part of it is missing or mistyped. Copy the whole link again";
+export const NO_DOWNLOAD = "its files couldn’t be downloaded. Reload the page";
+export const BROWSER_FAULT =
+  "this browser, or one of its extensions, stopped it. Reload the page, or try another browser";
+export const NO_SOCKET =
+  "its server answers, but no WebSocket gets through. A proxy or a filter may be blocking those, or the server may be busy. Still trying";
 const WILL_GO_ON = "It will carry on from here by itself.";
 const ticket = (heading) => ["stopped", "No entry", heading, ASK];
 
@@ -116,7 +121,7 @@ const STATES = {
     "stopped",
     "Error",
     "The player didn’t load",
-    "Reload the page. It needs a recent browser with WebAssembly turned on.",
+    "It needs a newer browser, with WebAssembly turned on.",
   ],
 };
 
@@ -139,8 +144,10 @@ export function describeSharing({ limit, spared }, { parents, children: viewers,
   // With no link to anyone, as on a network that blocks UDP, it may never upload.
   if (parents + viewers === 0) return "Not uploading at the moment";
   if (viewers === 0) return "You’ll pass the video on to other viewers";
-  const rate = (uploadRate / 1e6).toFixed(1);
-  return `Uploading ${rate} Mbit/s to ${viewers} ${viewers === 1 ? "viewer" : "viewers"}`;
+  const whom = `${viewers} ${viewers === 1 ? "viewer" : "viewers"}`;
+  // Links carry a few kbit/s even when there is no video to send.
+  if (uploadRate <= 50_000) return `Ready to upload to ${whom}`;
+  return `Uploading ${(uploadRate / 1e6).toFixed(1)} Mbit/s to ${whom}`;
 }
 
 /** A language's name in that language, so that those who want it can find it. */

@@ -9,7 +9,7 @@ const KEPT_S = 10;
 /** An element cannot lose a text track, so its tracks are used again. By element, and then by id. */
 const made = new WeakMap();
 
-const escape = (text) => text.replaceAll("&", "&amp;").replaceAll("<", "&lt;");
+const escape = (text) => text.replace(/&/g, "&amp;").replace(/</g, "&lt;");
 
 export class TextTracks {
   #video;

@@ -29,32 +29,3 @@ async function download() {
 export function loadTransmuxer() {
   return (loading ??= download().finally(() => (loading = undefined)));
 }
-
-/** Keeps the calls to a player in order while one of them waits for the library. */
-export class TransmuxerQueue {
-  /** @type {(() => void)[] | undefined} */
-  #waiting;
-  #onFailure;
-
-  /** @param {() => void} onFailure */
-  constructor(onFailure) {
-    this.#onFailure = onFailure;
-  }
-
-  /** Holds back the calls that follow, until the library has come. */
-  async awaitLibrary() {
-    if (mpegts || this.#waiting) return;
-    /** @type {(() => void)[]} */
-    const waiting = (this.#waiting = []);
-    await loadTransmuxer().catch(this.#onFailure);
-    if (!mpegts) return;
-    this.#waiting = undefined;
-    waiting.forEach((call) => call());
-  }
-
-  /** @param {() => void} call */
-  run(call) {
-    if (this.#waiting) this.#waiting.push(call);
-    else call();
-  }
-}

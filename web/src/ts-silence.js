@@ -1,7 +1,7 @@
 // Takes a track that has stopped out of a transport stream's tables, until it is back.
 // A browser plays only what all of its tracks cover, so the other would stand still meanwhile.
 
-import { isChromium } from "./media-source.js";
+import { isChromium } from "./engine.js";
 import { packetsOf, pidOf, readTimestamps, unitStart } from "./ts-packets.js";
 
 /** A track has stopped if there has been this much picture since its last packet. Muxers hold sound for up to 0.7 s. */

@@ -3,7 +3,7 @@
 // Left to itself, it hands a picture over only when two or three more have begun. The browser could
 // play no sound meanwhile, and the picture would be too old by its turn.
 
-import { isChromium } from "./media-source.js";
+import { isChromium } from "./engine.js";
 import { isPadded, pidOf } from "./ts-packets.js";
 
 /** Pictures that are at least this many seconds apart are slides. */

@@ -1,6 +1,7 @@
 // The player's markup, and the controls that concern only the video element.
 
 import { trusted } from "./content-policy.js";
+import { keyOf } from "./keys.js";
 import style from "./player.css";
 import markup from "./player.html";
 import { loadPreference, savePreference } from "./preferences.js";
@@ -31,6 +32,8 @@ export class View {
   #fallback;
   /** The last touch was to bring back hidden controls, and not to pause. */
   #isRevealing = false;
+  /** The last single click was on a button. That may be gone by the second half of a double click. */
+  #wasButtonPressed = false;
   /** Is called when the viewer asks for the swarm's video to play. */
   onPlay;
 
@@ -51,8 +54,8 @@ export class View {
     const { body } = this.video.ownerDocument;
     const pass = (event) => {
       if (event.target !== body) return;
-      const { key, altKey, ctrlKey, metaKey, shiftKey, repeat } = event;
-      const details = { key, altKey, ctrlKey, metaKey, shiftKey, repeat, cancelable: true };
+      const { key, code, altKey, ctrlKey, metaKey, shiftKey, repeat } = event;
+      const details = { key, code, altKey, ctrlKey, metaKey, shiftKey, repeat, cancelable: true };
       const copy = new KeyboardEvent("keydown", details);
       if (!this.part(".player").dispatchEvent(copy)) event.preventDefault();
     };
@@ -184,8 +187,10 @@ export class View {
       else this.onPlay();
     };
     this.part(".pause").onclick = toggle;
-    this.part(".stage").onclick = ({ target }) => {
+    this.part(".stage").onclick = ({ target, detail: clicks }) => {
+      if (clicks > 1 && this.#wasButtonPressed) return;
       const button = target.closest("button");
+      this.#wasButtonPressed = Boolean(button);
       if (button ? button.matches(".start") : !this.#isRevealing) toggle();
     };
   }
@@ -193,7 +198,7 @@ export class View {
   #connectFullscreen() {
     const [player, button] = [this.part(".player"), this.part(".fullscreen")];
     button.onclick = () => this.#toggleFullscreen();
-    this.part(".stage").ondblclick = () => this.#toggleFullscreen();
+    this.part(".stage").ondblclick = () => this.#wasButtonPressed || this.#toggleFullscreen();
     let timer;
     const wake = () => {
       player.classList.remove("idle");
@@ -243,11 +248,11 @@ export class View {
   }
 
   #onKey(event) {
-    const { key, target, altKey, ctrlKey, metaKey } = event;
+    const [key, { target, altKey, ctrlKey, metaKey }] = [keyOf(event), event];
     // In a menu, a letter picks an entry. The space bar presses whichever button has the focus.
     if (altKey || ctrlKey || metaKey || target.matches(key === " " ? "select, button" : "select"))
       return;
-    if (!Object.hasOwn(SHORTCUTS, key)) return;
+    if (!SHORTCUTS[key]) return;
     event.preventDefault();
     if (!event.repeat) this.part(SHORTCUTS[key]).click();
   }

@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Holes } from "../src/holes.js";
+import { pretendToBe } from "./rig/pretend.js";
 
 /** Where an element is made to seek, as it plays by itself across a hole from 5 to 5.1 s. */
-function seeks(userAgent) {
-  Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
+function seeks(engine) {
+  pretendToBe(engine);
   const buffered = { length: 2, start: (nth) => [1, 5.1][nth], end: (nth) => [5, 9][nth] };
   const video = Object.assign(new EventTarget(), { buffered, readyState: 4, HAVE_FUTURE_DATA: 3 });
   const [holes, sought] = [new Holes(video), []];
@@ -17,6 +18,6 @@ function seeks(userAgent) {
 }
 
 test("Chromium seeks once beyond a hole, and Firefox, which finds its own way, does not", () => {
-  assert.deepEqual(seeks("Chrome/156.0"), [5.2 + 0.1]);
-  assert.deepEqual(seeks("Firefox/153.0"), []);
+  assert.deepEqual(seeks("Chromium"), [5.2 + 0.1]);
+  assert.deepEqual(seeks("Firefox"), []);
 });

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { lanesFor } from "../src/mp4-tracks.js";
+import { pretendToBe } from "./rig/pretend.js";
 
 const words = (...all) => Buffer.from(new Uint32Array(all).buffer).swap32();
 const box = (name, ...parts) => {
@@ -14,8 +15,8 @@ function chunk(durations) {
   return box("moof", box("traf", box("tfhd", words(0, 2)), box("trun", run)));
 }
 
-function given(userAgent, durations) {
-  Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
+function given(engine, durations) {
+  pretendToBe(engine);
   const bytes = box("ftyp", Buffer.from("iso6\0\0\0\0iso6mp41"));
   const [, sound] = lanesFor({ bytes, type: 'video/mp4; codecs="avc1.64001f,mp4a.40.2"' });
   return Buffer.from(sound.pick(chunk(durations)));
@@ -23,6 +24,6 @@ function given(userAgent, durations) {
 
 test("Chromium is given a gap in the sound as a hole, and not as one long frame", () => {
   const durations = [1024, 132_300, 1100];
-  assert.deepEqual(given("Chrome/156.0", durations), chunk([1024, 1024, 1100]));
-  assert.deepEqual(given("Firefox/153.0", durations), chunk(durations));
+  assert.deepEqual(given("Chromium", durations), chunk([1024, 1024, 1100]));
+  assert.deepEqual(given("Firefox", durations), chunk(durations));
 });

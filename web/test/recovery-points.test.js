@@ -9,6 +9,7 @@ import { launch, newProfile, open, until } from "./rig/browser.js";
 import { RECENT_FFMPEG, clipPath } from "./rig/clip.js";
 import { SHAKA } from "./rig/hls/packagers.js";
 import { knownIssue } from "./rig/known-issue.js";
+import { pretendToBe } from "./rig/pretend.js";
 import { Stage } from "./rig/stage.js";
 
 const ffmpeg = (command, input) =>
@@ -203,7 +204,8 @@ test("Chromium plays encrypted video from a keyframe that is not an IDR picture"
     ["intra-refresh=1", "cenc"],
   ]) {
     const [whole, page] = [encrypted(params, scheme), await open(profile, site)];
-    const points = new RecoveryPoints(await page.evaluate(() => navigator.userAgent));
+    pretendToBe("Chromium");
+    const points = new RecoveryPoints();
     const places = chunksOf(whole);
     const init = whole.subarray(0, places[0]);
     points.readInit(init);

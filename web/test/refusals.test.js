@@ -2,15 +2,16 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
 import { TrackerSocket } from "../src/tracker-socket.js";
+import { pretendToBe } from "./rig/pretend.js";
 
-const [FIREFOX, CHROMIUM] = ["Gecko Firefox/153.0", "Chrome/156.0"];
+const [FIREFOX, CHROMIUM] = ["Firefox", "Chromium"];
 let servers = 0;
 
 /** A server that is down until it `isUp`, and that counts the browser's `sockets`. */
-function serverFor(t, userAgent, { isSilent = false, isFetchForbidden = false } = {}) {
+function serverFor(t, engine, { isSilent = false, isFetchForbidden = false } = {}) {
   const [server, authority] = [{ now: 0, sockets: 0 }, `live${(servers += 1)}.example:7350`];
   t.mock.method(performance, "now", () => server.now);
-  Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
+  pretendToBe(engine);
   globalThis.location = new URL("https://site.example/");
   globalThis.document = new EventTarget();
   globalThis.fetch = async (blockedURI) => {

@@ -2,11 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { SilenceFilter } from "../src/ts-silence.js";
 import { knownIssue } from "./rig/known-issue.js";
+import { pretendToBe } from "./rig/pretend.js";
 
 const [VIDEO, FIRST, SECOND] = [0x40, 0x41, 0x42];
-const browse = (userAgent) =>
-  Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
-browse("Chrome/156.0");
+pretendToBe("Chromium");
 const aac = (pid) => [0x0f, 0xe0, pid, 0xf0, 0];
 const privateData = (pid, name) => [0x06, 0xe0, pid, 0xf0, 6, 0x05, 4, ...Buffer.from(name)];
 
@@ -101,7 +100,7 @@ test("a picture that has stopped is left out until a keyframe, and slides that a
 });
 
 test("slides 4 s apart are shown in Chromium, unless the sound or a B-frame waits for the next", (t) => {
-  t.after(() => browse("Chrome/156.0"));
+  t.after(() => pretendToBe("Chromium"));
   const isShown = ({ soundsAtOnce = 1, slide = picture }) => {
     const [filter, map] = [new SilenceFilter(), mapOf([0x1b, 0xe0, VIDEO, 0xf0, 0, ...aac(FIRST)])];
     for (let second = 0; second <= 16; second += soundsAtOnce / 2) {
@@ -123,7 +122,7 @@ test("slides 4 s apart are shown in Chromium, unless the sound or a B-frame wait
     false,
     false,
   ]);
-  browse("Firefox/153.0");
+  pretendToBe("Firefox");
   assert(!isShown({}));
 });
 

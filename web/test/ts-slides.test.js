@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Slides } from "../src/ts-slides.js";
+import { pretendToBe } from "./rig/pretend.js";
 
-const [FIREFOX, CHROMIUM] = ["Firefox/153.0", "Chrome/156.0"];
+const [FIREFOX, CHROMIUM] = ["Firefox", "Chromium"];
 const PACKET = Uint8Array.of(0x47, 0x41, 0, 0x10);
 const SOUND = Uint8Array.of(0x47, 0x41, 1, 0x10);
 
@@ -21,8 +22,8 @@ class Remuxer {
 }
 
 /** From when to when a browser is told to show pictures that come one by one. All in milliseconds. */
-function spans(userAgent, hasSound, times, laterSound = []) {
-  Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
+function spans(engine, hasSound, times, laterSound = []) {
+  pretendToBe(engine);
   const [slides, remuxer, track] = [new Slides(), new Remuxer(), { samples: [] }];
   remuxer._audioMeta = hasSound ? {} : null;
   const _controller = { _demuxer: { video_track_: track }, _remuxer: remuxer };

@@ -1,5 +1,6 @@
 // The timeline, its buttons and its keys, in <swarmcast-player>. They use only the player's own API.
 
+import { keyOf } from "../keys.js";
 // @ts-ignore: the bundler gives its text.
 import style from "./controls.css";
 // @ts-ignore: and this one's.
@@ -151,9 +152,9 @@ export class Controls {
 
   /** @param {KeyboardEvent} event */
   #onKey(event) {
-    const { key, altKey, ctrlKey, metaKey } = event;
+    const [key, { altKey, ctrlKey, metaKey }] = [keyOf(event), event];
     const isTaken = /** @type {Element} */ (event.target).matches("select, .volume");
-    if (altKey || ctrlKey || metaKey || isTaken || !Object.hasOwn(KEYS, key)) return;
+    if (altKey || ctrlKey || metaKey || isTaken || !KEYS[key]) return;
     if (!this.#getPlayer()?.timeline) return;
     event.preventDefault();
     this.#view.part(KEYS[key]).click();

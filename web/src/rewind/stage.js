@@ -1,5 +1,7 @@
 // Starts the player afresh from a keyframe, and brings it to one frame before anything is seen or heard.
 
+import { fade } from "../fade.js";
+
 /**
  * @typedef {[name: string, details: any[]]} Call
  * @typedef {Record<string, (...details: any[]) => unknown>} Display
@@ -52,7 +54,7 @@ export class Stage {
   /** Hides the element, and holds it still. */
   hide() {
     const { video } = this.#session;
-    this.#curtain ??= video.animate({ opacity: 0 }, { fill: "forwards" });
+    this.#curtain ??= fade(video, { fill: "forwards" });
     if (video.playbackRate !== 0) video.playbackRate = 0;
   }
 

@@ -1,5 +1,6 @@
 // The worker in which the protocol core runs, so that no datagram waits for the page.
 
+import "../polyfills.js";
 import init, { Opener } from "../../core/core.js";
 import { Port } from "../port.js";
 import { Member } from "./member.js";
@@ -19,8 +20,8 @@ const lifecycle = {
     try {
       await init({ module_or_path: module });
       port.call("loaded");
-    } catch {
-      port.call("failed");
+    } catch (error) {
+      port.call("failed", String(error));
     }
   },
 
@@ -36,10 +37,13 @@ const lifecycle = {
     try {
       member = new Member(options, port, (tab) => opening.use({ Opener, tab }));
     } catch (problem) {
-      port.call("badLink", String(problem));
+      // The core throws a string. Anything else is the browser's doing.
+      port.call(typeof problem === "string" ? "badLink" : "failed", String(problem));
     }
   },
 };
+
+self.onmessageerror = () => port.call("failed", "the worker cannot take the core");
 
 self.onrtctransform = ({ transformer }) =>
   member.tellLink(transformer.options.id, "takeTransformer", transformer);

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { appendFileSync, copyFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Origin, scratchFolder } from "../broadcast.js";
+import { ENGINES } from "../engines.js";
 import { here } from "../network.js";
 import { OPENERS } from "../reporting.js";
 
@@ -25,7 +26,7 @@ export async function addSwarm(stage, service, flags = []) {
     if (options) page.options = { link: origin.link, ignoreQuery: true, ...options };
     viewer.host = host ?? (await stage.host({ filters: true, ...link }));
     const url = `${site}/#${encodeURI(JSON.stringify(page))}`;
-    await OPENERS[browser](viewer.host, url, (line) => viewer.hear(line));
+    await (OPENERS[browser] ?? ENGINES[browser])(viewer.host, url, (line) => viewer.hear(line));
     return viewer;
   };
   return { origin, watch };
