@@ -122,8 +122,8 @@ describe("RTP and its fallback", { concurrency: true }, () => {
     configure("tested");
     const { origin, watch, giver, newTaker } = await broadcast(t, {}, "--config", config);
     const safari = await newTaker({ userAgent: SAFARI });
-    // Like Safari, it cannot make frames on demand.
-    await safari.addInitScript("delete window.MediaStreamTrackGenerator");
+    // Like an iPad's Safari, it is known by its orientation, and cannot make frames on demand.
+    await safari.addInitScript("delete window.MediaStreamTrackGenerator; window.orientation = 0");
     const first = await watch(safari);
     await settlesOn("channel", giver.host);
     assert.equal((await read(first)).receivedByRtp, 0);
