@@ -50,7 +50,7 @@ const STAND_IN: Fidelity = Fidelity { signatures: Some(&StandInSignatures), bloc
 /// With fewer hosts than this, a thread spends longer waiting for the others than working.
 const LEAST_HOSTS_PER_THREAD: usize = 50;
 
-/// How to simulate. Only `full_payloads`, `page_bytes` and `overrides` can change the figures.
+/// How to simulate. Only `full_payloads`, `page_bytes`, `redraw` and `overrides` can change the figures.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {
     /// Threads to use [default: every core that the scenario is big enough to keep busy]
@@ -62,6 +62,9 @@ pub struct Options {
     /// Have each browser download a page of this size, on its first visit, before its core starts
     #[arg(long, value_name = "N")]
     pub page_bytes: Option<usize>,
+    /// Give the nodes other random draws, and keep the audience, the network and the faults
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub redraw: u8,
     /// Write a line for each viewer in each simulated second: its true uplink and its own figures
     #[arg(long, value_name = "FILE")]
     pub trace: Option<PathBuf>,

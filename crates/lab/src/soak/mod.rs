@@ -79,18 +79,20 @@ pub fn run(options: &Options, report: impl Fn(&Failure) + Sync) -> u64 {
 
 fn try_seed(seed: u64) -> Result<(), Failure> {
     let text = scenario(seed);
-    let expectations = Expectation::all_in(&text).expect("a mix has valid expectations");
-    let complaints = panic::catch_unwind(|| {
-        let report = simulate(&text);
-        let mut complaints = judge(&report, &expectations);
-        complaints.extend(match crowd::control(&text) {
-            Some(control) => crowd::harms(&report, &simulate(&control)),
-            None => Vec::from_iter(judge_recovery(&report)),
-        });
-        complaints
-    });
+    let complaints = panic::catch_unwind(|| complaints(&text, &simulate(&text)));
     let complaints = complaints.unwrap_or_else(|_| vec!["a node panicked".into()]);
     if complaints.is_empty() { Ok(()) } else { Err(Failure { seed, complaints }) }
+}
+
+/// How the run in `report` let its viewers down. `text` is its [`scenario`].
+pub fn complaints(text: &str, report: &Report) -> Vec<String> {
+    let expectations = Expectation::all_in(text).expect("a mix has valid expectations");
+    let mut complaints = judge(report, &expectations);
+    complaints.extend(match crowd::control(text) {
+        Some(control) => crowd::harms(report, &simulate(&control)),
+        None => Vec::from_iter(judge_recovery(report)),
+    });
+    complaints
 }
 
 fn simulate(text: &str) -> Report {
