@@ -165,6 +165,11 @@ def api_faults(binary, seed):
     newest, late = max(it.went for it in of_cup.log if it.length), group(of_cup, "late")
     refusals = [it for it in calls + asked if it.status >= 400]
     unexplained = [it for it in refusals if b'"error"' not in it.body]
+    unexpected = [
+        f"{it.method} on {it.side} at {it.sent:.1f} s: {it.status} {it.body!r}"
+        for it in refusals
+        if it.status not in (404, 503)
+    ]
     return r, [
         (
             "P200 P201 P240 P241",
@@ -192,8 +197,9 @@ def api_faults(binary, seed):
         ),
         (
             "P199",
-            not unexplained and {it.status for it in refusals} <= {404, 503},
-            f"{len(refusals)} of {len(calls + asked)} requests were refused, and {len(unexplained)} not told why",
+            not unexplained and not unexpected,
+            f"{len(refusals)} of {len(calls + asked)} requests were refused, and {len(unexplained)} not told why "
+            f"{unexpected[:3] or ''}",
         ),
         *of_match(cup, always(of_cup)),
     ]
