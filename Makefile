@@ -44,11 +44,25 @@ test:
 	$(MAKE) --assume-old=programs quick-cases
 	$(MAKE) --assume-old=browser-rig browser-test
 
+# Every check that needs neither the internet nor a Mac, one after another. It needs root and an idle machine, for hours.
+# It goes on after a failure, and names those that failed last.
+.PHONY: test-all slow-test
+ALL_CHECKS := test slow-test cases soak everyday paired audit promises saturday obs-test crowd match browser-lines fuzz \
+	docs 'dist dist-test' upgrade-test 'upgrade-test BASE=545eb595'
+test-all:
+	@for check in $(ALL_CHECKS); do $(MAKE) $$check || failed="$$failed, $$check"; done; \
+	test -z "$$failed" || { echo "These failed$$(echo "$$failed" | sed s/,/:/)"; exit 1; }
+
+# The core's tests that take minutes each.
+slow-test:
+	@scripts/setup.sh
+	$(CARGO) test --locked --no-fail-fast --package swarmcast-proto --lib --test hostile -- --ignored
+
 # Together these are `cargo test` and the Kotlin tests. Simulations run on virtual time, so they
 # take only the processor time that live video leaves.
 .PHONY: live-test simulated-test
 TESTS := $(notdir $(basename $(wildcard crates/*/tests/*.rs)) $(patsubst %/main.rs,%,$(wildcard crates/*/tests/*/main.rs)))
-SIMULATED := corpus hostile measuring simulated thin_tabs
+SIMULATED := corpus hostile measuring simulated
 live-test: bindings
 	$(CARGO) test --workspace --locked --no-fail-fast --lib --bins $(addprefix --test=,$(filter-out $(SIMULATED),$(TESTS)))
 	$(CARGO) test --workspace --locked --doc

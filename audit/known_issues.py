@@ -17,6 +17,12 @@ ISSUES = [tomllib.loads(path.read_text()) for path in FILES]
 ALWAYS = {test for issue in ISSUES for test in issue.get("tests", [])}
 SOMETIMES = {test for issue in ISSUES for test in issue.get("sometimes", [])}
 FLOORS = [floor for issue in ISSUES for floor in issue.get("floors", [])]
+QUALITY = ROOT / "crates/lab/tests/simulated/quality.toml"
+# Each scenario of that table that has a known issue's row, with the issue's number. The table's own tests require a floor.
+ROWS = {
+    (f"row: {scenario}", row["known_issue"])
+    for scenario, entry in tomllib.loads(QUALITY.read_text()).items() for row in entry["rows"] if "known_issue" in row
+}
 
 RUST_MARK = re.compile(r'#\[should_panic = "known issue"\]\s*fn (\w+)\(\) \{\n(.*?)\n(?:    )?\}\n(?:\n|\}|\Z)', re.S)
 JAVASCRIPT_TEST = re.compile(r'^ *test\(\s*"([^"]+)"(.*?)(?=^ *test\(|\Z)', re.S | re.M)
@@ -47,6 +53,8 @@ def file_of(test, marked):
     if test.startswith("audit: "):
         definition = f"\ndef {test.rpartition('/')[2]}("
         return next((path for path in sorted(ROOT.glob("audit/**/*.py")) if CASES not in path.parents and definition in path.read_text()), None)
+    if test.startswith("row: "):
+        return QUALITY if test in dict(ROWS) else None
     if test.startswith(("rust: ", "browser: ")):
         return marked.get(test)
     return CASES / test if (CASES / test).is_file() else None
@@ -63,7 +71,9 @@ def disagreements(marks, marked):
             yield f"an entry has `section` and `says`, and may have `summary`, `tests`, `sometimes` and `floors`: {issue}"
     yield from (f"{test} is listed, but there is no such test, or it has no mark" for test in sorted(listed) if not file_of(test, marked))
     yield from (f"{test} is under both `tests` and `sometimes`" for test in sorted(ALWAYS & SOMETIMES))
-    floored = {floor["test"] for floor in FLOORS}
+    numbered = {(test, int(path.name.partition("-")[0])) for path, issue in zip(FILES, ISSUES) for test in issue.get("sometimes", [])}
+    yield from (f"{test} is marked as issue {number}, but is not under its `sometimes`" for test, number in sorted(ROWS - numbered))
+    floored = {floor["test"] for floor in FLOORS} | {test for test, _ in ROWS}
     scenarios = {test for test in listed if test.endswith(".toml") and file_of(test, marked)}
     floored |= {test for test in scenarios if floors.of_scenario(CASES / test)}
     unfailing = {test for test in scenarios if any(least <= 0 for least in floors.of_scenario(CASES / test).values())}

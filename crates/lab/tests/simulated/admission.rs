@@ -1,46 +1,27 @@
 //! Who gets in and who is shed, in simulated swarms of the shipped core.
 
-use std::num::NonZeroUsize;
-
-use swarmcast_lab::report::Report;
-use swarmcast_lab::sim;
 use tempfile::NamedTempFile;
 
-use crate::seeds::{at_least, simulate_seed};
+use crate::gate::{Draw, Figures, judge};
 
 const STREAM: &str = "stream = { bitrate_kbps = 2000 }";
 const REGULARS: &str =
     "{ name = 'regulars', count = 80, join_s = [0, 5], upload_kbps = [500, 20_000] }";
 
-fn simulate(duration_s: u32, rtt_ms: u32, tables: &str) -> Report {
+fn simulate(draw: Draw, duration_s: u32, rtt_ms: u32, tables: &str) -> Figures {
     let scenario = format!(
         "duration_s = {duration_s}
         origin = {{ cap_kbps = 20_000, region = 'here' }}
         network = {{ loss = 0.05, regions = ['here'], rtt_ms = [[{rtt_ms}]] }}
         {tables}"
     );
-    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
-    let report = sim::run(&scenario.parse().unwrap(), &options).unwrap();
-    assert_eq!(report.violations.total(), 0);
-    report
+    draw.figures(&scenario)
 }
 
 /// A crowd with these keys arrives among the regulars.
-fn with_crowd(keys: &str) -> Report {
+fn with_crowd(draw: Draw, keys: &str) -> Figures {
     let crowd = format!("{{ name = 'crowd', join_s = [15, 25], {keys} }}");
-    simulate(45, 80, &format!("{STREAM}\nviewers = [{REGULARS}, {crowd}]"))
-}
-
-#[track_caller]
-fn assert_at_least(report: &Report, key: &str, least: f64) {
-    let figure = report.figure(key).flatten().unwrap();
-    assert!(figure >= least, "{key} is {figure}");
-}
-
-#[track_caller]
-fn assert_regulars_undisturbed(report: &Report) {
-    assert_eq!(report.figure("viewers.shed").flatten(), Some(0.0));
-    assert_at_least(report, "groups.regulars.on_time", 0.99);
+    simulate(draw, 45, 80, &format!("{STREAM}\nviewers = [{REGULARS}, {crowd}]"))
 }
 
 #[test]
@@ -61,53 +42,52 @@ fn nobody_is_shed_when_the_encoder_sends_five_times_its_rate_for_three_seconds()
         )
     };
     let viewers: String = (0..30).map(viewer).collect();
-    let report = simulate(70, 2, &format!("{stream}\nviewers = [{viewers}]"));
-    assert_eq!(report.figure("viewers.shed").flatten(), Some(0.0));
-    assert_at_least(&report, "served", 0.99);
+    judge("encoder_burst", |draw| {
+        simulate(draw, 70, 2, &format!("{stream}\nviewers = [{viewers}]"))
+    });
 }
 
 #[test]
 fn nobody_in_a_full_swarm_is_shed_for_a_hiccup_or_a_pause_of_the_origin() {
     let viewers = REGULARS.replace("[500, 20_000]", "[500, 7_000]");
-    for kind in ["hiccup", "origin_pause"] {
+    for (name, kind) in [("full_swarm_hiccup", "hiccup"), ("full_swarm_pause", "origin_pause")] {
         let fault = format!("{{ kind = '{kind}', during_s = [20, 20], back_after_s = [2, 2] }}");
         let tables = format!("{STREAM}\nviewers = [{viewers}]\nfaults = [{fault}]");
-        assert_regulars_undisturbed(&simulate(50, 80, &tables));
+        judge(name, |draw| simulate(draw, 50, 80, &tables));
     }
 }
 
 #[test]
 fn however_many_upload_nothing_those_watching_keep_watching() {
-    for transport in ["udp", "webrtc"] {
-        let report = with_crowd(&format!(
+    for (name, transport) in [("freeloading_apps", "udp"), ("freeloading_tabs", "webrtc")] {
+        let keys = format!(
             "count = 250, upload_kbps = [5000, 5000], behaviour = 'freeload', transport = '{transport}'"
-        ));
-        assert_regulars_undisturbed(&report);
-        assert_at_least(&report, "groups.crowd.on_time", 0.99);
-        assert_at_least(&report, "groups.crowd.served", 0.1);
+        );
+        judge(name, |draw| with_crowd(draw, &keys));
     }
 }
 
 #[test]
 fn a_weak_crowd_behind_one_carriers_prefix_gets_the_room_that_there_is() {
-    let report = with_crowd(
-        "count = 200, upload_kbps = [300, 1000], nat = 'cone', per_address = 20, per_prefix = 200",
-    );
-    assert_regulars_undisturbed(&report);
-    assert_at_least(&report, "groups.crowd.served", 0.3);
+    let keys =
+        "count = 200, upload_kbps = [300, 1000], nat = 'cone', per_address = 20, per_prefix = 200";
+    judge("carriers_crowd", |draw| with_crowd(draw, keys));
 }
 
 #[test]
 fn one_prefix_in_ten_that_lies_disturbs_nobody_and_keeps_nobody_out() {
-    for behaviour in ["squat", "lie_capacity", "lie_feedback", "lie_random"] {
+    for (name, behaviour) in [
+        ("squatters", "squat"),
+        ("false_capacity", "lie_capacity"),
+        ("false_feedback", "lie_feedback"),
+        ("random_lies", "lie_random"),
+    ] {
         let liars = format!(
             "{{ name = 'liars', count = 10, join_s = [0, 3], upload_kbps = [5000, 20_000], behaviour = '{behaviour}' }}"
         );
         let late = "{ name = 'late', count = 10, join_s = [20, 22], upload_kbps = [500, 1000] }";
-        let report =
-            simulate(40, 80, &format!("{STREAM}\nviewers = [{REGULARS}, {liars}, {late}]"));
-        assert_regulars_undisturbed(&report);
-        assert_at_least(&report, "groups.late.served", 0.99);
+        let tables = format!("{STREAM}\nviewers = [{REGULARS}, {liars}, {late}]");
+        judge(name, |draw| simulate(draw, 40, 80, &tables));
     }
 }
 
@@ -122,8 +102,6 @@ fn a_weak_crowd_that_comes_before_the_first_long_busy_scene_takes_nothing_from_t
             { name = 'homes', count = 18, join_s = [0, 10], upload_kbps = [3000, 10_000] },
             { name = 'crowd', count = 30, join_s = [60, 63], upload_kbps = [400, 400] },
         ]";
-    // In these, such a scene follows the crowd.
-    for seed in [4, 40] {
-        at_least(&simulate_seed(seed, text), "groups.homes.on_time", 0.99).unwrap();
-    }
+    // In the row's seeds, such a scene follows the crowd.
+    judge("crowd_before_a_scene", |draw| draw.figures(text));
 }

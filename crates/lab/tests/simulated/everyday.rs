@@ -1,112 +1,112 @@
 //! The smaller broadcasts of `scripts/everyday.py`, as rates. `make everyday` runs those of every size.
 
-use std::process::{Command, Output};
-use std::sync::LazyLock;
+use std::collections::BTreeMap;
+use std::process::Command;
 
-const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/everyday.py");
-/// The scenarios and reports stay here, for looking into a failure.
-const FOLDER: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/everyday");
+use crate::gate::judge;
 
-fn everyday(folder: &str, arguments: &str) -> (Output, String) {
-    let output = Command::new(SCRIPT)
-        .args(["--lab", env!("CARGO_BIN_EXE_swarmcast-lab"), "--jobs", "4"])
-        .args(["--out", &format!("{FOLDER}/{folder}")])
+const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts");
+/// Prints the broadcast that a family and a seed stand for, and then what is expected of it.
+const DRAW: &str = "
+import json, sys
+from everyday_families import draw
+cast = draw(sys.argv[1], int(sys.argv[2]))
+print(json.dumps([cast.scenario(), cast.expect]))";
+
+/// The row's seeds are the family's first with at most 20 viewers, or 48 where it has none so small.
+/// `margin` is the least by which a figure is over what the broadcast expects of it.
+#[track_caller]
+fn judge_family(scenario: &str) {
+    let family = scenario.strip_prefix("everyday_").unwrap();
+    judge(scenario, |draw| {
+        let arguments = ["-B", "-c", DRAW, family, &draw.seed.to_string()];
+        let drawn = Command::new("python3").current_dir(SCRIPTS).args(arguments).output().unwrap();
+        assert!(drawn.status.success(), "{}", String::from_utf8_lossy(&drawn.stderr));
+        let (text, expected): (String, BTreeMap<String, f64>) =
+            serde_json::from_slice(&drawn.stdout).unwrap();
+        let figures = draw.figures(&text);
+        let margins = expected.iter().map(|(key, least)| figures.get(key).unwrap_or(0.0) - least);
+        let margin = margins.reduce(f64::min);
+        figures.with("margin", margin)
+    });
+}
+
+/// Whether the script succeeds, and what it prints.
+fn everyday(folder: &str, arguments: &str) -> (bool, String) {
+    let output = Command::new(format!("{SCRIPTS}/everyday.py"))
+        .args(["--lab", env!("CARGO_BIN_EXE_swarmcast-lab"), "--jobs", "2"])
+        .args(["--out", &format!("{}/everyday/{folder}", env!("CARGO_TARGET_TMPDIR"))])
         .args(arguments.split(' '))
         .output()
         .expect("python3 is installed");
     let printed = [&output.stdout[..], &output.stderr].concat();
-    (output, String::from_utf8_lossy(&printed).into_owned())
-}
-
-/// Of the first `count` broadcasts with at most `viewers`, one may miss. None may break a promise.
-#[track_caller]
-fn assert_holds(family: &str, count: u32, viewers: u32) {
-    let arguments = format!("{family} --count {count} --most-viewers {viewers} --misses 1");
-    let (output, printed) = everyday(family, &arguments);
-    assert!(output.status.success(), "{printed}");
+    (output.status.success(), String::from_utf8_lossy(&printed).into_owned())
 }
 
 #[test]
 fn homes_with_ample_upload_serve_each_other() {
-    assert_holds("swarm", 12, 20);
+    judge_family("everyday_swarm");
 }
 
 #[test]
 fn so_they_do_among_black_holes() {
-    assert_holds("holes", 12, 20);
+    judge_family("everyday_holes");
 }
 
 #[test]
 fn an_ample_edge_serves_those_with_no_path() {
-    assert_holds("edge", 12, 20);
+    judge_family("everyday_edge");
 }
 
 #[test]
 fn relays_make_up_for_thin_uplinks() {
-    assert_holds("relays", 12, 20);
+    judge_family("everyday_relays");
 }
 
 #[test]
 fn a_ladder_serves_everyone_when_upload_is_short() {
-    assert_holds("ladder", 6, 48);
+    judge_family("everyday_ladder");
 }
 
 #[test]
 fn a_campus_is_served_like_as_many_homes() {
-    assert_holds("campus", 12, 20);
+    judge_family("everyday_campus");
 }
 
 #[test]
 fn an_ample_cap_serves_those_with_no_path() {
-    assert_holds("origin", 12, 20);
+    judge_family("everyday_origin");
 }
 
 #[test]
 fn viewers_step_down_when_uplinks_slump() {
-    assert_holds("slump", 6, 48);
+    judge_family("everyday_slump");
 }
 
 #[test]
 fn offices_share_a_small_budget_at_a_low_rendition() {
-    assert_holds("budget", 6, 48);
+    judge_family("everyday_budget");
 }
 
-/// Two of these nearly always miss. If one were allowed to, a lucky draw would pass for a cure.
-static OFFICES: LazyLock<(Output, String)> =
-    LazyLock::new(|| everyday("office", "office --count 6 --most-viewers 48 --misses 0"));
-
 #[test]
-#[should_panic = "known issue"]
 fn so_does_one_office_that_is_half_of_the_audience() {
-    let (output, printed) = &*OFFICES;
-    let misses: Vec<&str> = printed.lines().filter(|line| line.starts_with("office-")).collect();
-    // A line names each expectation that was missed, and then each broken promise, before its note.
-    let only_waited = |line: &&str| {
-        let missed = line.split(" (").next().and_then(|it| it.rsplit(": ").next());
-        let served = missed.and_then(|it| it.strip_prefix("served=")?.parse::<f64>().ok());
-        served.is_some_and(|it| it >= 0.94)
-    };
-    assert!(misses.len() <= 2 && misses.iter().all(only_waited), "{printed}");
-    assert!(output.status.success(), "known issue: the last of an office wait to start: {printed}");
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn such_an_office_skips_nothing() {
-    let (_, printed) = &*OFFICES;
-    let is_least = |share| printed.contains(&format!("least on_time {share}"));
-    assert!(is_least("1.000") || is_least("0.999"), "{printed}");
-    assert!(is_least("1.000"), "known issue: a stall soon after a cut costs video: {printed}");
+    judge_family("everyday_office");
 }
 
 #[test]
 fn the_origin_leaves_the_work_to_peers_who_can_do_it() {
-    assert_holds("idle", 6, 48);
+    judge_family("everyday_idle");
 }
 
 #[test]
 fn a_family_whose_runs_fail_does_not_hold() {
-    let (output, printed) =
+    let (holds, printed) =
         everyday("failing", "swarm --count 2 --most-viewers 20 --misses 2 --set no.such=1");
-    assert!(!output.status.success() && printed.contains("swarm 0/2 SHORT"), "{printed}");
+    assert!(!holds && printed.contains("swarm 0/2 SHORT"), "{printed}");
+}
+
+#[test]
+fn a_family_whose_runs_meet_their_expectations_holds() {
+    let (holds, printed) = everyday("holding", "origin --count 1 --most-viewers 20 --misses 0");
+    assert!(holds && printed.contains("origin 1/1"), "{printed}");
 }

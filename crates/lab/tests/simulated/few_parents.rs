@@ -1,17 +1,12 @@
 //! Swarms too small to feed everyone who asks. Whoever is let in must be fed.
 
-use swarmcast_lab::report::Report;
-
-use crate::seeds::{
-    Outcome, assert_at_most_two_miss, assert_rate_of_two_in, at_least, first_seeds_that_miss,
-    simulate_seed,
-};
+use crate::gate::{Draw, Figures, judge};
 
 const TABS: &str = "nat = 'cone', cross_traffic = 0.5";
 const CHURN: &str =
     "{ kind = 'crash', during_s = [10, 70], rate_per_min = 0.3, back_after_s = [5, 20] }";
 
-fn simulate(seed: u64, cap_kbps: u32, far_ms: u32, tables: &str) -> Report {
+fn simulate(draw: Draw, cap_kbps: u32, far_ms: u32, tables: &str) -> Figures {
     let rtt_ms = [[30, far_ms], [far_ms, 50]];
     let scenario = format!(
         "duration_s = 70
@@ -19,11 +14,11 @@ fn simulate(seed: u64, cap_kbps: u32, far_ms: u32, tables: &str) -> Report {
         network = {{ loss = 0.05, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = {rtt_ms:?} }}
         {tables}"
     );
-    simulate_seed(seed, &scenario)
+    draw.figures(&scenario)
 }
 
 /// Tabs with upload to spare, but few others to take it from.
-fn few_tabs(seed: u64, transport: &str, cap_kbps: u32, far_ms: u32, count: u32) -> Report {
+fn few_tabs(draw: Draw, transport: &str, cap_kbps: u32, far_ms: u32, count: u32) -> Figures {
     let keys = format!("upload_kbps = [500, 15_000], transport = '{transport}', {TABS}");
     let tables = format!(
         "stream = {{ bitrate_kbps = 2000 }}
@@ -34,37 +29,24 @@ fn few_tabs(seed: u64, transport: &str, cap_kbps: u32, far_ms: u32, count: u32) 
         ]
         faults = [{CHURN}]"
     );
-    simulate(seed, cap_kbps, far_ms, &tables)
-}
-
-fn a_handful_are_fed_or_kept_waiting(seed: u64, transport: &str) -> Outcome {
-    let report = few_tabs(seed, transport, 8_000, 110, 7);
-    at_least(&report, "on_time", 0.99)?;
-    at_least(&report, "viewers.peak_playing", 3.0)
+    simulate(draw, cap_kbps, far_ms, &tables)
 }
 
 #[test]
 fn a_handful_of_tabs_are_either_fed_or_kept_waiting() {
-    assert_at_most_two_miss(36, |seed| a_handful_are_fed_or_kept_waiting(seed, "webrtc"));
+    judge("handful_of_tabs", |draw| few_tabs(draw, "webrtc", 8_000, 110, 7));
 }
 
 #[test]
 fn so_are_a_handful_on_data_channels() {
-    // Seeds 21 and 32 each miss on every other draw, and would use up both misses of 36.
-    assert_rate_of_two_in(36, |seed| a_handful_are_fed_or_kept_waiting(seed, "webrtc_channel"));
+    judge("handful_on_channels", |draw| few_tabs(draw, "webrtc_channel", 8_000, 110, 7));
 }
 
 #[test]
 fn so_are_thirty_tabs_on_two_continents() {
-    let try_seed = |seed, transport| {
-        let report = few_tabs(seed, transport, 12_000, 200, 25);
-        at_least(&report, "on_time", 0.99)?;
-        at_least(&report, "viewers.peak_playing", 6.0)
-    };
-    assert_at_most_two_miss(24, |seed| try_seed(seed, "webrtc"));
+    judge("thirty_tabs", |draw| few_tabs(draw, "webrtc", 12_000, 200, 25));
     // Browsers fall back on the data channel, which carries only a few lanes.
-    let missed = first_seeds_that_miss(24, |seed| try_seed(seed, "webrtc_channel"));
-    assert!(missed.is_empty(), "of the first seeds, {missed:?} missed");
+    judge("thirty_on_channels", |draw| few_tabs(draw, "webrtc_channel", 12_000, 200, 25));
 }
 
 #[test]
@@ -78,14 +60,14 @@ fn five_apps_that_can_each_reach_only_some_of_the_others_share_a_narrow_origin()
             {{ name = 'old', count = 1, join_s = [4, 4], nat = 'cone', {keys} }},
         ]"
     );
-    assert_at_most_two_miss(144, |seed| {
-        at_least(&simulate(seed, 3_500, 50, &tables), "on_time", 0.99)
-    });
+    judge("five_apps", |draw| simulate(draw, 3_500, 50, &tables));
 }
 
 #[test]
 fn those_let_in_on_the_upload_of_viewers_who_have_just_left_do_not_all_starve() {
-    for transport in ["udp", "webrtc", "webrtc_channel"] {
+    for (name, transport) in
+        [("apps_leave", "udp"), ("tabs_leave", "webrtc"), ("channels_leave", "webrtc_channel")]
+    {
         let keys = format!("upload_kbps = [8_000, 10_000], transport = '{transport}'");
         let tables = format!(
             "stream = {{ bitrate_kbps = 2000 }}
@@ -95,9 +77,7 @@ fn those_let_in_on_the_upload_of_viewers_who_have_just_left_do_not_all_starve() 
             ]
             faults = [{{ kind = 'leave', during_s = [20, 20], share = 1 }}]"
         );
-        let report = simulate(1, 10_000, 30, &tables);
-        at_least(&report, "groups.takers.on_time", 0.99).unwrap();
-        at_least(&report, "groups.takers.served", 0.2).unwrap();
+        judge(name, |draw| simulate(draw, 10_000, 30, &tables));
     }
 }
 
@@ -105,14 +85,12 @@ fn those_let_in_on_the_upload_of_viewers_who_have_just_left_do_not_all_starve() 
 fn an_audience_that_is_all_in_one_prefix_makes_a_mesh() {
     let tables = "stream = { bitrate_kbps = 2000 }
         viewers = [{ name = 'office', count = 6, per_prefix = 6, join_s = [0, 1], upload_kbps = [15_000, 16_000] }]";
-    assert_at_most_two_miss(36, |seed| {
-        at_least(&simulate(seed, 5_000, 30, tables), "served", 0.99)
-    });
+    judge("one_prefix", |draw| simulate(draw, 5_000, 30, tables));
 }
 
 #[test]
 fn four_who_claim_to_have_no_other_parent_neither_starve_viewers_nor_keep_them_out() {
-    assert_at_most_two_miss(72, |seed| {
+    judge("false_shortfalls", |draw| {
         let cases = [
             ("udp", 1),
             ("udp", 25),
@@ -121,7 +99,7 @@ fn four_who_claim_to_have_no_other_parent_neither_starve_viewers_nor_keep_them_o
             ("webrtc", 1),
             ("webrtc", 25),
         ];
-        let (transport, arrival) = cases[(seed as usize - 1) % cases.len()];
+        let (transport, arrival) = cases[(draw.seed as usize - 1) % cases.len()];
         let tables = format!(
             "stream = {{ bitrate_kbps = 2000 }}
             viewers = [
@@ -129,17 +107,15 @@ fn four_who_claim_to_have_no_other_parent_neither_starve_viewers_nor_keep_them_o
                 {{ name = 'liars', count = 4, join_s = [{arrival}, {arrival}.9], upload_kbps = [5000, 9000], behaviour = 'lie_shortfall' }},
             ]"
         );
-        let report = simulate(seed, 12_000, 110, &tables);
-        at_least(&report, "on_time", 0.99)?;
-        at_least(&report, "served", 0.9)
+        simulate(draw, 12_000, 110, &tables)
     });
 }
 
 #[test]
 fn three_witnesses_take_a_small_origin_from_polluters_who_came_first() {
     // It is long enough for their first reports to lapse.
-    assert_at_most_two_miss(12, |seed| {
-        let transport = if seed % 2 == 0 { "udp" } else { "webrtc" };
+    judge("three_witnesses", |draw| {
+        let transport = if draw.seed % 2 == 0 { "udp" } else { "webrtc" };
         let scenario = format!(
             "duration_s = 150
             stream = {{ bitrate_kbps = 2000 }}
@@ -150,7 +126,7 @@ fn three_witnesses_take_a_small_origin_from_polluters_who_came_first() {
                 {{ name = 'honest', count = 3, join_s = [12, 16], upload_kbps = [50_000, 50_000], transport = '{transport}' }},
             ]"
         );
-        at_least(&simulate_seed(seed, &scenario), "groups.honest.served", 0.9)
+        draw.figures(&scenario)
     });
 }
 
@@ -171,7 +147,37 @@ fn a_quiet_passage_lets_in_no_more_than_a_busy_one_can_carry() {
         ]",
         frames.path().display()
     );
-    let report = simulate(1, 12_000, 50, &tables);
-    at_least(&report, "on_time", 0.99).unwrap();
-    at_least(&report, "groups.takers.viewers.admitted", 10.0).unwrap();
+    judge("quiet_passage", |draw| simulate(draw, 12_000, 50, &tables));
+}
+
+/// Three polluters hold the one stream that the origin can send. `told` is how many of the two
+/// honest browsers played, or were told why not.
+fn among_early_polluters(draw: Draw, scenario: &str) -> Figures {
+    let figures = draw.figures(scenario);
+    assert_eq!(figures.get("run.shunned.innocent"), Some(0.0), "an honest viewer was banned");
+    let count = |key| figures.get(&format!("groups.tabs.viewers.{key}")).unwrap();
+    let told = count("admitted") + count("refused") + count("queued_at_end");
+    figures.with("told", told)
+}
+
+const TWO_WITNESSES: &str =
+    include_str!("../../../../audit/cases/security/scenarios/polluters_hold_a_small_origin.toml");
+const NO_WITNESS: &str = include_str!(
+    "../../../../audit/cases/security/scenarios/polluters_keep_out_those_who_upload_nothing.toml"
+);
+
+#[test]
+fn polluters_who_hold_a_small_origin_are_found_out_and_their_victims_are_told() {
+    judge("two_witnesses", |draw| among_early_polluters(draw, TWO_WITNESSES));
+    judge("no_witness", |draw| among_early_polluters(draw, NO_WITNESS));
+}
+
+/// The browsers ask for about 68 s, of which the polluters are there for 26. Those that upload nothing
+/// wait about 20 s more.
+#[test]
+fn their_victims_get_in_once_they_have_left() {
+    let leave = "faults = [{ kind = 'leave', group = 'liars', share = 1, during_s = [40, 40] }]";
+    for (name, text) in [("two_witnesses_after", TWO_WITNESSES), ("no_witness_after", NO_WITNESS)] {
+        judge(name, |draw| among_early_polluters(draw, &format!("{text}{leave}")));
+    }
 }

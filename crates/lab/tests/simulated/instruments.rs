@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use swarmcast_lab::report::Report;
 use swarmcast_lab::sim;
 
-use crate::seeds::{at_least, within};
+use crate::gate::{assert_safe, judge};
 
 /// The lines of `thin` are too slow for the stream, so they go without whatever else is idle.
 const SCENARIO: &str = "
@@ -24,7 +24,10 @@ const SCENARIO: &str = "
 ";
 
 fn simulate(scenario: &str, options: sim::Options) -> Report {
-    sim::run(&scenario.parse().unwrap(), &sim::Options { quiet: true, ..options }).unwrap()
+    let report =
+        sim::run(&scenario.parse().unwrap(), &sim::Options { quiet: true, ..options }).unwrap();
+    assert_safe(&report);
+    report
 }
 
 #[test]
@@ -96,8 +99,7 @@ fn building(keys: &str) -> String {
 
 #[test]
 fn one_viewer_alone_on_a_lan_draws_one_copy_and_its_overhead() {
-    let report = simulate(&building("count = 1"), sim::Options::default());
-    within(&report, "groups.desks.copies_in", 1.0..=1.3).unwrap();
+    judge("alone_on_a_lan", |draw| draw.figures(&building("count = 1")));
 }
 
 #[test]
@@ -106,25 +108,29 @@ fn what_crosses_a_lan_is_not_a_copy_that_came_in_and_threads_change_none_of_it()
         let options = sim::Options { threads: NonZeroUsize::new(threads), ..Default::default() };
         Report { run: Default::default(), ..simulate(&building("count = 12"), options) }
     };
-    let report = on(1);
-    at_least(&report, "viewers.peak_playing", 12.0).unwrap();
-    within(&report, "groups.desks.copies_in", 1.0..=8.0).unwrap();
-    assert!(report == on(3));
+    assert!(on(1) == on(3));
+    judge("twelve_on_a_lan", |draw| draw.figures(&building("count = 12")));
 }
 
 #[test]
 fn browsers_and_apps_on_one_lan_feed_each_other_in_every_pairing() {
-    for (givers, takers) in [("webrtc", "webrtc"), ("udp", "webrtc"), ("webrtc", "udp")] {
+    for (name, givers, takers) in [
+        ("lan_tabs_to_tabs", "webrtc", "webrtc"),
+        ("lan_apps_to_tabs", "udp", "webrtc"),
+        ("lan_tabs_to_apps", "webrtc", "udp"),
+    ] {
         let guests = format!(
             "count = 2, transport = '{givers}' }},
             {{ name = 'guests', among = 'desks', count = 4, join_s = [15, 15], upload_kbps = [3000, 3000], \
                nat = 'cone', behaviour = 'freeload', transport = '{takers}'"
         );
-        let report = simulate(&building(&guests), sim::Options::default());
-        let [playing, copies_in] = ["viewers.peak_playing", "groups.desks.copies_in"]
-            .map(|key| report.figure(key).flatten().unwrap());
         // Without the LAN each would draw 1.2 copies, for five sixths of the time or more.
-        assert!(copies_in < 0.8 * playing, "{givers} to {takers}: {copies_in} for {playing}");
+        judge(name, |draw| {
+            let figures = draw.figures(&building(&guests));
+            let [playing, copies_in] = ["viewers.peak_playing", "groups.desks.copies_in"]
+                .map(|key| figures.get(key).unwrap());
+            figures.with("copies_each", copies_in / playing)
+        });
     }
 }
 

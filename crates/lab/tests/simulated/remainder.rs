@@ -1,16 +1,14 @@
 //! Peers give what they can, and servers send the rest.
 
-use swarmcast_lab::report::Report;
+use crate::gate::{Draw, Figures, judge};
 
-use crate::seeds::{assert_at_most_two_miss, simulate_seed, within};
-
-fn simulate(seed: u64, stream: &str, viewers: &str, more: &str) -> Report {
+fn simulate(draw: Draw, stream: &str, viewers: &str, more: &str) -> Figures {
     let scenario = format!(
         "duration_s = 40\nstream = {{ {stream} }}\norigin = {{ cap_kbps = 30_000, region = 'near' }}\n\
          network = {{ loss = 0.01, jitter_ms = 5, regions = ['near'], rtt_ms = [[30]] }}\n\
          viewers = [{viewers}]\n{more}"
     );
-    simulate_seed(seed, &scenario)
+    draw.figures(&scenario)
 }
 
 const AMPLE_EDGE: &str = "edge.budget_kbps = 400_000";
@@ -19,13 +17,7 @@ const AMPLE_EDGE: &str = "edge.budget_kbps = 400_000";
 fn viewers_who_upload_half_a_stream_all_get_the_best_rendition_and_go_on_uploading() {
     let stream = "bitrate_kbps = 2000, renditions_kbps = [2000, 500]";
     let phones = "{ name = 'phones', count = 60, join_s = [0, 10], upload_kbps = [1200, 1600] }";
-    assert_at_most_two_miss(6, |seed| {
-        let report = simulate(seed, stream, phones, AMPLE_EDGE);
-        within(&report, "quality", 0.95..=1.0)?;
-        within(&report, "served", 0.995..=1.0)?;
-        within(&report, "viewers.shed", 0.0..=0.0)?;
-        within(&report, "offload", 0.3..=1.0)
-    });
+    judge("half_a_stream", |draw| simulate(draw, stream, phones, AMPLE_EDGE));
 }
 
 #[test]
@@ -35,11 +27,7 @@ fn when_the_strongest_viewers_crash_the_edge_covers_for_them_and_nobody_is_shed(
     let more = format!(
         "{AMPLE_EDGE}\nfaults = [{{ kind = 'crash', group = 'strong', share = 0.7, during_s = [18, 18] }}]"
     );
-    assert_at_most_two_miss(6, |seed| {
-        let report = simulate(seed, "bitrate_kbps = 2000", viewers, &more);
-        within(&report, "groups.weak.served", 0.995..=1.0)?;
-        within(&report, "viewers.shed", 0.0..=0.0)
-    });
+    judge("strongest_crash", |draw| simulate(draw, "bitrate_kbps = 2000", viewers, &more));
 }
 
 /// The swarm alone can still carry the lowest rendition. See journals 3300 and 3301.
@@ -56,18 +44,21 @@ fn viewers_play_on_when_uplinks_have_slumped_and_the_edge_then_fails() {
           { kind = 'throttle', during_s = [20, 26], share = 0.7, factor = 0.25 },
           { kind = 'edge_outage', during_s = [38, 38], back_after_s = [25, 25] },
         ]";
-    let served =
-        [1, 2].map(|seed| simulate_seed(seed, SCENARIO).figure("served").flatten().unwrap());
-    assert!(served.iter().sum::<f64>() / 2.0 >= 0.98, "{served:?}");
+    judge("slump_then_outage", |draw| draw.figures(SCENARIO));
 }
 
 #[test]
 fn a_viewer_on_http_makes_at_most_two_requests_a_second_at_any_bitrate() {
     let television = "{ name = 'tv', count = 1, join_s = [0, 0], upload_kbps = [9000, 9000], \
         download_kbps = [90_000, 90_000], transport = 'webrtc', nat = 'no_udp' }";
-    for kbps in [2_000, 3_000, 6_000, 10_000] {
-        let report = simulate(1, &format!("bitrate_kbps = {kbps}"), television, AMPLE_EDGE);
-        within(&report, "served", 0.9..=1.0).unwrap();
-        within(&report, "edge.requests", 30.0..=80.0).unwrap();
+    for (name, kbps) in [
+        ("requests_at_2", 2_000),
+        ("requests_at_3", 3_000),
+        ("requests_at_6", 6_000),
+        ("requests_at_10", 10_000),
+    ] {
+        judge(name, |draw| {
+            simulate(draw, &format!("bitrate_kbps = {kbps}"), television, AMPLE_EDGE)
+        });
     }
 }

@@ -1,9 +1,8 @@
 //! Servers that have so many cores, and pay for their work.
 
-use swarmcast_lab::report::Report;
 use swarmcast_lab::scenario::Scenario;
 
-use crate::seeds::{at_least, simulate_seed, within};
+use crate::gate::{Draw, judge};
 
 /// Six apps are watching when 150 browsers come within 3 s. The `origin` has these keys too.
 fn rush(origin: &str) -> String {
@@ -19,27 +18,19 @@ fn rush(origin: &str) -> String {
     )
 }
 
-fn usage(report: &Report, figure: &str) -> f64 {
-    report.run.details["servers"][figure].as_f64().unwrap()
-}
-
 #[test]
 fn servers_are_free_unless_they_are_given_cores_and_the_report_says_which() {
-    assert_eq!(simulate_seed(1, &rush("")).run.details["servers"], "free");
-    let report = simulate_seed(1, &rush(", cores = 1"));
-    assert!(usage(&report, "handshakes") >= 150.0 && usage(&report, "stun_requests") >= 150.0);
-    assert!((0.01..1.0).contains(&usage(&report, "busiest_cores")));
-    at_least(&report, "groups.crowd.viewers.peak_playing", 150.0).unwrap();
+    assert_eq!(Draw::first_of(1).simulate(&rush("")).run.details["servers"], "free");
+    judge("one_core", |draw| draw.figures(&rush(", cores = 1")));
 }
 
 /// Their pages would take all of the cap for 15 s.
 #[test]
 fn pages_come_out_of_the_cap_but_never_out_of_the_stream_and_a_seed_replays() {
-    let [report, again] = [(); 2].map(|()| simulate_seed(1, &rush(", cores = 1, page_kb = 380")));
-    within(&report, "groups.crowd.viewers.peak_playing", 1.0..=100.0).unwrap();
-    within(&report, "origin_peak", 0.5..=1.0).unwrap();
-    at_least(&report, "groups.watchers.on_time", 0.999).unwrap();
+    let text = rush(", cores = 1, page_kb = 380");
+    let [report, again] = [(); 2].map(|()| Draw::first_of(1).simulate(&text));
     assert_eq!(report.run.details, again.run.details);
+    judge("pages_in_the_cap", |draw| draw.figures(&text));
 }
 
 #[test]

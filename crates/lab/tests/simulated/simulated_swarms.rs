@@ -5,6 +5,8 @@ use std::num::NonZeroUsize;
 use swarmcast_lab::report::{Report, Run};
 use swarmcast_lab::{sim, soak};
 
+use crate::gate::{Draw, Figures, assert_safe, judge};
+
 const SMALL_SWARM: &str = "
     seed = 7
     duration_s = 30
@@ -17,81 +19,61 @@ const SMALL_SWARM: &str = "
 /// The report, without the part that tells how it was made.
 fn simulate(scenario: &str, options: sim::Options) -> Report {
     let report = sim::run(&scenario.parse().unwrap(), &sim::Options { quiet: true, ..options });
-    Report { run: Run::default(), ..report.unwrap() }
+    let report = report.unwrap();
+    assert_safe(&report);
+    Report { run: Run::default(), ..report }
 }
 
-#[track_caller]
-fn assert_reaches(scenario: &str, least: [(&str, f64); 2]) {
-    let report = simulate(scenario, Default::default());
-    assert_eq!(report.violations.total(), 0);
-    for (key, least) in least {
-        let figure = report.figure(key).flatten().unwrap();
-        assert!(figure >= least, "{key} is {figure}");
-    }
+/// The soak's run of a seed. `complaints` counts all of the soak's, but for that of its latecomers' wait.
+fn soaked(draw: Draw) -> Figures {
+    let text = soak::scenario(draw.seed);
+    let report = draw.simulate(&text);
+    let mut complaints = soak::complaints(&text, &report);
+    complaints.retain(|it| !it.starts_with("groups.latecomers.served"));
+    Figures::from(&report).with("complaints", complaints.len() as f64)
 }
 
 #[test]
 fn swarms_keep_every_promise_under_random_faults_and_recover_afterwards() {
-    let seeds = soak::Options { first: 0, count: 12, threads: NonZeroUsize::new(4) };
-    assert_eq!(soak::run(&seeds, |failure| eprintln!("{failure}")), 0, "seeds failed, as above");
+    judge("soak", soaked);
 }
 
 #[test]
 fn swarms_keep_every_promise_through_bursts_competing_tcp_and_hiccups_too() {
-    let seeds = soak::Options { first: 1_000_000, count: 6, threads: NonZeroUsize::new(4) };
-    assert_eq!(soak::run(&seeds, |failure| eprintln!("{failure}")), 0, "seeds failed, as above");
+    judge("soak_with_bursts", soaked);
 }
 
-/// Its latecomers' figure varies with the nodes' draws, so that alone is a rate, as in `seeds.rs`.
 #[test]
 fn so_does_the_swarm_whose_latecomers_barely_fit() {
-    let misses = |nudge: u8| {
-        let run = std::process::Command::new(env!("CARGO_BIN_EXE_swarmcast-lab"))
-            .args(["soak", "--first=1000001", "--count=1"])
-            .env("NUDGE", nudge.to_string())
-            .output()
-            .unwrap();
-        let said = String::from_utf8([run.stdout, run.stderr].concat()).unwrap();
-        let is_only_late =
-            said.contains("1000001: groups.latecomers.served") && !said.contains(';');
-        assert!(run.status.success() || is_only_late, "draw {nudge}: {said}");
-        is_only_late
-    };
-    let missed: usize = std::thread::scope(|scope| {
-        let count = |first| move || (first..first + 3).filter(|&it| misses(it)).count();
-        [0, 3, 6, 9].map(|it| scope.spawn(count(it))).map(|it| it.join().unwrap()).iter().sum()
-    });
-    assert!(missed <= 2, "{missed} of 12 draws missed");
+    judge("latecomers_barely_fit", soaked);
 }
 
 #[test]
 fn viewers_that_were_cut_off_together_do_not_stay_content_with_each_other() {
-    let seed = soak::Options { first: 763, count: 1, threads: NonZeroUsize::new(1) };
-    assert_eq!(soak::run(&seed, |failure| eprintln!("{failure}")), 0);
+    judge("cut_off_together", soaked);
 }
 
 #[test]
 fn a_change_of_rendition_within_a_paused_origins_backlog_reports_what_it_passes_over() {
     for seed in [2_000_180, 2_002_126, 2_002_966, 2_004_365] {
-        let report = simulate(&soak::scenario(seed), Default::default());
-        assert_eq!(report.violations.total(), 0, "seed {seed}: {:?}", report.violations);
+        Draw::first_of(seed).simulate(&soak::scenario(seed));
     }
 }
 
 #[test]
 fn browsers_carry_a_stream_over_links_that_each_take_a_fifth_of_it() {
     let tabs = SMALL_SWARM.replace("count = 20", "count = 40, transport = 'webrtc_channel'");
-    let [native, tabs] = [SMALL_SWARM, &tabs].map(|it| simulate(it, Default::default()));
-    let figure = |report: &Report, key| report.figure(key).flatten().unwrap();
-    assert_eq!(tabs.violations.total(), 0);
-    assert!(figure(&tabs, "on_time") >= 0.99, "{}", figure(&tabs, "on_time"));
-    assert!(figure(&tabs, "wire_cost") > figure(&native, "wire_cost") + 0.1);
+    judge("narrow_links", |draw| {
+        let [native, tabs] = [SMALL_SWARM, &tabs].map(|it| draw.figures(it));
+        let extra =
+            tabs.get("wire_cost").zip(native.get("wire_cost")).map(|(tabs, apps)| tabs - apps);
+        tabs.with("extra_wire_cost", extra)
+    });
 }
 
 #[test]
 fn browsers_stay_on_time_through_a_rush_with_polluters_among_them() {
     let scenario = "
-        seed = 1
         duration_s = 40
         stream = { bitrate_kbps = 2000 }
         origin = { cap_kbps = 12000, region = 'near' }
@@ -103,13 +85,12 @@ fn browsers_stay_on_time_through_a_rush_with_polluters_among_them() {
         ]
         faults = [{ kind = 'cut', during_s = [10, 40], rate_per_min = 0.3, back_after_s = [5, 10] }]
     ";
-    assert_reaches(scenario, [("on_time", 0.99), ("served", 0.75)]);
+    judge("rush_with_polluters", |draw| draw.figures(scenario));
 }
 
 #[test]
 fn browsers_on_very_slim_uplinks_do_not_choke_on_their_own_requests() {
     let scenario = "
-        seed = 1
         duration_s = 50
         stream = { bitrate_kbps = 300 }
         origin = { cap_kbps = 4000, region = 'near' }
@@ -119,13 +100,12 @@ fn browsers_on_very_slim_uplinks_do_not_choke_on_their_own_requests() {
           { name = 'slim', transport = 'webrtc', count = 30, join_s = [8, 12], upload_kbps = [100, 130], cross_traffic = 0.5 },
         ]
     ";
-    assert_reaches(scenario, [("on_time", 0.999), ("served", 0.9)]);
+    judge("very_slim_uplinks", |draw| draw.figures(scenario));
 }
 
 #[test]
 fn an_origin_too_small_to_name_every_parent_still_lets_a_crowd_in() {
     let scenario = "
-        seed = 1
         duration_s = 30
         stream = { bitrate_kbps = 250 }
         origin = { cap_kbps = 1250, region = 'near' }
@@ -135,7 +115,7 @@ fn an_origin_too_small_to_name_every_parent_still_lets_a_crowd_in() {
           { name = 'crowd', nat = 'cone', count = 600, join_s = [8, 14], upload_kbps = [300, 3000] },
         ]
     ";
-    assert_reaches(scenario, [("on_time", 0.99), ("served", 0.9)]);
+    judge("tiny_origin", |draw| draw.figures(scenario));
 }
 
 #[test]
@@ -151,15 +131,16 @@ fn one_seed_gives_one_report_whatever_the_number_of_threads() {
 
 #[test]
 fn stand_ins_for_payloads_and_cryptography_leave_the_figures_much_as_they_were() {
-    let [stood_in, full] = [false, true].map(|full_payloads| {
-        simulate(SMALL_SWARM, sim::Options { full_payloads, ..Default::default() })
+    judge("stand_ins", |draw| {
+        let [stood_in, full] = [false, true].map(|full_payloads| {
+            let options = sim::Options { full_payloads, ..draw.options() };
+            Figures::from(&draw.simulate_with(SMALL_SWARM, &options))
+        });
+        let error = |key| (stood_in.get(key).unwrap() / full.get(key).unwrap() - 1.0).abs();
+        Figures::default()
+            .with("error.on_time", error("on_time"))
+            .with("error.wire_cost", error("wire_cost"))
     });
-    assert_eq!(stood_in.violations.total() + full.violations.total(), 0);
-    for (key, tolerance) in [("on_time", 0.01), ("wire_cost", 0.05)] {
-        let [stood_in, full] =
-            [&stood_in, &full].map(|report| report.figure(key).flatten().unwrap());
-        assert!((stood_in / full - 1.0).abs() <= tolerance, "{key}: {stood_in} against {full}");
-    }
 }
 
 #[test]
@@ -182,10 +163,7 @@ fn frames_made_while_the_origin_is_paused_stay_wanted() {
         let fault = format!(
             "kind = 'origin_pause', during_s = [8, 8], back_after_s = [{seconds}, {seconds}]"
         );
-        let report =
-            simulate(&format!("{SMALL_SWARM}faults = [{{ {fault} }}]"), Default::default());
-        assert_eq!(report.violations.total(), 0);
-        report
+        simulate(&format!("{SMALL_SWARM}faults = [{{ {fault} }}]"), Default::default())
     };
     let brief = paused_for(2);
     assert!(brief.delay_s.max > Some(2.0) && brief.series.0[9].served > Some(0.9));

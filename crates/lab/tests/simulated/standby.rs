@@ -1,14 +1,12 @@
 //! Small simulated swarms whose origin is lost, and whose standby takes over.
 
-use std::num::NonZeroUsize;
+use swarmcast_lab::soak;
 
-use swarmcast_lab::{sim, soak};
-
-use crate::seeds::{assert_at_most_two_miss, at_least, simulate_seed};
+use crate::gate::{Draw, Figures, judge};
 
 #[test]
 fn viewers_who_have_only_the_edge_follow_a_takeover_within_a_few_seconds() {
-    assert_at_most_two_miss(48, |seed| {
+    judge("edge_follows_takeover", |draw| {
         let text = "duration_s = 50\nstream = { bitrate_kbps = 2000 }\n\
              origin = { cap_kbps = 14_000, region = 'near', standby = true }\n\
              network = { loss = 0.02, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }\n\
@@ -19,26 +17,15 @@ fn viewers_who_have_only_the_edge_follow_a_takeover_within_a_few_seconds() {
              { name = 'desks', count = 4, join_s = [3, 6], upload_kbps = [5000, 9000], nat = 'no_udp' },\n\
              { name = 'offices', count = 4, join_s = [3, 6], upload_kbps = [5000, 9000], nat = 'no_udp', transport = 'webrtc' },\n\
              ]";
-        let report = simulate_seed(seed, text);
         // Waiting for fetches to time out froze them for 9 to 18% of the time.
-        for (group, most) in [("apps", 0.03), ("desks", 0.085), ("offices", 0.02)] {
-            let figure = |name| report.figure(&format!("groups.{group}.{name}")).unwrap().unwrap();
-            let (on_time, stalled) = (figure("on_time"), figure("stalled"));
-            if on_time <= 0.98 || stalled >= most {
-                return Err(format!("{group}: on_time is {on_time}, and stalled {stalled}"));
-            }
-        }
-        Ok(())
+        draw.figures(text)
     });
 }
 
 #[test]
 fn a_keyframe_that_was_missed_or_played_in_another_rendition_is_not_taken_from_the_other_origin() {
     for seed in [2_003_665, 2_003_939, 2_000_491, 2_102_629, 2_202_863] {
-        let options =
-            sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
-        let report = sim::run(&soak::scenario(seed).parse().unwrap(), &options).unwrap();
-        assert_eq!(report.violations.total(), 0, "seed {seed}");
+        Draw::first_of(seed).simulate(&soak::scenario(seed));
     }
 }
 
@@ -55,12 +42,12 @@ fn a_keyframe_played_just_before_a_takeover_is_not_played_again_by_distant_brows
         faults = [{ kind = 'origin_lost', during_s = [24.2, 24.2] }]
     ";
     // A repeat is a violation, which no seed is allowed.
-    assert_at_most_two_miss(24, |seed| at_least(&simulate_seed(seed, text), "on_time", 0.98));
+    judge("distant_takeover", |draw| draw.figures(text));
 }
 
 #[test]
 fn a_passive_standby_lets_in_no_more_of_a_crowd_than_the_origin_would() {
-    assert_at_most_two_miss(12, |seed| {
+    judge("passive_standby", |draw| {
         let [with, without] = [true, false].map(|standby| {
             let text = format!(
                 "duration_s = 90\nstream = {{ bitrate_kbps = 2000, swing = 0.3 }}\n\
@@ -71,9 +58,8 @@ fn a_passive_standby_lets_in_no_more_of_a_crowd_than_the_origin_would() {
                  {{ name = 'crowd', count = 30, join_s = [60, 63], upload_kbps = [400, 400] }},\n\
                  ]"
             );
-            simulate_seed(seed, &text).figure("viewers.peak_playing").flatten().unwrap()
-        });
-        if with <= without + 3.0 { Ok(()) } else { Err(format!("{with} played, for {without}")) }
+            draw.figures(&text).get("viewers.peak_playing").unwrap()});
+        Figures::default().with("more_playing", with - without)
     });
 }
 
@@ -91,10 +77,10 @@ fn viewers_who_share_a_prefix_follow_a_takeover_as_quickly_as_others() {
         ]
         faults = [{ kind = 'origin_lost', during_s = [43.7, 43.7] }]
     ";
-    for seed in 0..3 {
-        let report = simulate_seed(seed, text);
+    judge("carrier_follows_takeover", |draw| {
+        let figures = draw.figures(text);
         let [homes, carrier] = ["homes", "carrier"]
-            .map(|group| report.figure(&format!("groups.{group}.stalled")).unwrap().unwrap());
-        assert!(carrier < homes + 0.01, "seed {seed}: stalled {carrier}, against {homes}");
-    }
+            .map(|group| figures.get(&format!("groups.{group}.stalled")).unwrap());
+        figures.with("more_stalled", carrier - homes)
+    });
 }
