@@ -1180,6 +1180,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3952. A hidden Firefox once fed nobody](3952-a-hidden-firefox-fed-nobody.md)
 - [3953. The check of the promises on seed 21](3953-the-check-on-seed-21.md)
 - [3954. The audit of 0.6.0](3954-the-audit-of-0-6-0.md)
+- [4000. A gate of rates](4000-a-gate-of-rates.md)
+- [4001. What the checks of 0.6.0 left untraced](4001-what-the-last-checks-left-untraced.md)
 - [4300. One script for old engines and new](4300-one-script-for-old-engines.md)
 - [4301. One speed on televisions and in WebKit](4301-one-speed.md)
 - [4302. Two old pictures that no page can remove](4302-two-old-pictures-that-stay.md)
