@@ -1,6 +1,6 @@
 # 4001. What the checks of 0.6.0 left untraced
 
-[The audit](3954-the-audit-of-0.6.0.md) and [`make promises` on seed 20](3953-the-check-on-seed-21.md) had failures that no known issue named. Seed 20's verdicts were not saved, so we ran the two runs that could have given them again, on the release build of `201cf345`, at a load of about 45.
+[The audit](3954-the-audit-of-0-6-0.md) and [`make promises` on seed 20](3953-the-check-on-seed-21.md) had failures that no known issue named. Seed 20's verdicts were not saved, so we ran the two runs that could have given them again, on the release build of `201cf345`, at a load of about 45.
 
 | Failure | What we found | Known issue |
 |---|---|---|
