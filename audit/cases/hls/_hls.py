@@ -370,8 +370,12 @@ class Site:
         )
         return spawn(self.name + "-encoder", [*words.split(), outputs])
 
-    def report(self, machines="A"):
-        return json.loads(sh(f"{BINARY} report {' '.join(self.data(it) for it in machines)} --json"))
+    def report(self, machines="A", flags=""):
+        return json.loads(sh(f"{BINARY} report {' '.join(self.data(it) for it in machines)} --json {flags}"))
+
+    def bill(self, machines="A"):
+        """The report, with the edge's figures from nginx's log."""
+        return self.report(machines, f"--edge-log {path(self.name + '-nginx')}/swarmcast.log")
 
 
 def served(name, flags="--hls --rewind 1h", **options):

@@ -34,7 +34,7 @@ def fetch(urls):
 
 
 def shares():
-    log, bill = site.edge_log(), site.report()
+    log, bill = site.edge_log(), site.bill()
     return bill["edge_bytes"] / sum(int(it[2]) for it in log), bill["edge_requests"] / len(log)
 
 

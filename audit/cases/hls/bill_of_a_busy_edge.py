@@ -1,9 +1,9 @@
-"""The bill is over 3% from nginx's log when HLS requests are too many to report one by one (P192).
+"""The bill is over 3% from nginx's log when the edge is busy (P192).
 
 Players make about a thousand requests a second for a minute, on connections that they keep. Half way, the first origin
 is paused for good. No request for what nginx already has may wait for it.
 
-The reports are drawn at random, so one minute's bill scatters by over 1%. It runs four, and each must be within 3%.
+It runs four times, and each must be within 3%.
 """
 
 import http.client
@@ -46,7 +46,7 @@ def trial(name):
     longest = max(together(lambda: pause(site), *[lambda: play(segment)] * 16))
     time.sleep(8)
     log = site.edge_log()
-    share = site.report("AB")["edge_bytes"] / sum(int(it[2]) for it in log)
+    share = site.bill("AB")["edge_bytes"] / sum(int(it[2]) for it in log)
     print(f"{name}: of {len(log)} requests the slowest took {longest:.2f} s, and the bill has {share:.1%}")
     for machine in "AB":
         site.kill(machine)

@@ -19,7 +19,7 @@ def share_billed(name, end_after):
     url = next(iter(variants(site.edge + "/hls/master.m3u8", address, 1)[1]))
     sent = sum(len(get(it[0], address)[1]) for it in Playlist(get(url, address)[1], url).segments.values())
     time.sleep(23)
-    billed = site.report()["edge_bytes"]
+    billed = site.bill()["edge_bytes"]
     print(f"{name}: {sent} bytes were sent, and {billed:.0f} billed")
     return billed / sent
 

@@ -38,7 +38,7 @@ def trial(name, end_after):
                 break
     time.sleep(23)
     rate = sum(size for at, size in fetched if at > time.time() - 20) * 8 / 20e6
-    sent, billed = sum(size for _, size in fetched), site.report()["edge_bytes"]
+    sent, billed = sum(size for _, size in fetched), site.bill()["edge_bytes"]
     print(f"{name}: {counts} were let in, and drew {rate:.1f} Mbit/s; {sent} bytes were sent, and {billed:.0f} billed")
     return rate
 

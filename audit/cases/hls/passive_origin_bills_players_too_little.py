@@ -1,5 +1,4 @@
-"""After a takeover the first origin comes back and stands by. nginx sends it every report, and it bills no bytes for
-files that it has not served: every playlist, and each segment that it has no copy of (P192; journal 2700).
+"""After a takeover the first origin comes back and stands by, and the bill lacks some of what nginx sent (P192).
 
 Six players join later, and follow the broadcast. Control: the first origin stays away.
 """
@@ -24,7 +23,7 @@ def share_billed(name, returns):
     players = [Player(site.edge + "/hls/master.m3u8", site.address(it), seconds=45) for it in range(1, 7)]
     [it.join(60) for it in players]
     time.sleep(8)
-    share = site.report("AB")["edge_bytes"] / sum(int(it[2]) for it in site.edge_log())
+    share = site.bill("AB")["edge_bytes"] / sum(int(it[2]) for it in site.edge_log())
     print(f"{name}: the bill has {share:.1%} of nginx's bytes")
     return share
 

@@ -16,11 +16,11 @@ master = f"{site.edge}/hls/master.m3u8?ticket={ticket}"
 stream = master.replace("master", "stream")
 billed = {}
 for name, url in ("variant", variants(master)[1][0]), ("master", master), ("stream", stream):
-    before = site.report()["edge_requests"]
+    before = site.bill()["edge_requests"]
     if {get(url.replace(ticket, "spoilt"))[0] for _ in range(60)} != {403}:
         failed(f"{name} was not refused")
     time.sleep(12)
-    billed[name] = site.report()["edge_requests"] - before
+    billed[name] = site.bill()["edge_requests"] - before
 if billed["variant"] < 58:
     failed(f"{billed}")
 verdict(min(billed.values()) < 58, f"of 60 refusals each, the bill has {billed}; nginx logged {len(site.edge_log())}")

@@ -19,6 +19,6 @@ for _ in range(REFUSED):
     if status != 403 or b"ticket" not in body:
         failed(f"the player was told {status} {body}")
 wait_for(Path(site.data("A"), "bill.json").exists, 30)
-wait_for(lambda: site.report()["edge_requests"] >= REFUSED, 30)
-billed = site.report()["edge_requests"]
+wait_for(lambda: site.bill()["edge_requests"] >= REFUSED, 30)
+billed = site.bill()["edge_requests"]
 verdict(not REFUSED <= billed < 1.5 * REFUSED, f"the bill has {billed} requests, after {REFUSED} were refused")

@@ -375,8 +375,8 @@ def bill(binary, seed):
     for at, office in zip((30, 55, 85), offices, strict=False):
         s.at(at, lambda it: s.kill(it.life, signal.SIGINT), office)
 
-    def report():
-        return json.loads(sh(f"{s.binary} report {WORK}/a --json"))
+    def report(flags=""):
+        return json.loads(sh(f"{s.binary} report {WORK}/a --json {flags}"))
 
     totals, outages = [], []
     for at, how in (40, signal.SIGKILL), (70, signal.SIGTERM):
@@ -392,14 +392,15 @@ def bill(binary, seed):
     s.wait_for(lambda: origin.ended, 25)
     r = capped(s.finish(), 20000, a)
 
-    billed, log = report(), [it.split() for it in Path(WORK, "nginx/swarmcast.log").read_text().splitlines()]
+    billed = report(f"--edge-log {WORK}/nginx/swarmcast.log")
+    log = [it.split() for it in Path(WORK, "nginx/swarmcast.log").read_text().splitlines()]
     of_bytes, of_requests = billed["edge_bytes"] / sum(int(it[2]) for it in log), billed["edge_requests"] / len(log)
     calm = Counter(it[-1] for it in log if 25 <= float(it[0]) - r.began < 40)
     limited, left_out = sum(it[1] == "429" for it in log), sum(not it.runs for it in group(r, "office"))
     return r, [
         (
             "P192",
-            max(abs(of_bytes - 1), abs(of_requests - 1)) <= 0.03,
+            of_bytes == of_requests == 1,
             f"the bill had {of_bytes:.1%} of nginx's bytes, and {of_requests:.1%} of its {len(log)} requests",
         ),
         ("P192", totals == sorted(totals), f"around each restart it had {[round(it / 1e6) for it in totals]} MB"),

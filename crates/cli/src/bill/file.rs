@@ -11,7 +11,7 @@ use swarmcast_server::durable::{self, LoadError, Readers};
 use swarmcast_server::log::runs_held;
 
 use super::parts::Receipt;
-use super::{Bill, FILE, Ledger, Parts, Prices};
+use super::{Bill, FILE, Ledger, Parts, Prices, SET_ASIDE};
 
 /// A [`Receipt`] that is saved after the bill. Found alone, it shows that the operator has deleted
 /// the bill, and that the disk has not lost it.
@@ -37,7 +37,7 @@ pub fn open_for_origin(folder: &Path, side: Option<usize>) -> io::Result<Ledger>
     let earlier = durable::load(&folder.join(RECEIPT), |bytes| serde_json::from_slice(bytes).ok())
         .inspect_err(|error| tracing::warn!("Another origin may restore a deleted bill: {error}"));
     let (earlier, mut parts) = (earlier.ok().flatten().unwrap_or_default(), Parts::default());
-    if matches!(folder.join(FILE).try_exists(), Ok(false)) {
+    if matches!(folder.join(FILE).try_exists(), Ok(false)) && Bill::set_aside_in(folder).is_none() {
         parts.clear(side.unwrap_or(0), &earlier);
     }
     let mut ledger = open(folder, parts, side)?;
@@ -60,7 +60,7 @@ pub fn begin_by_log(ledger: &Ledger, folder: &Path, stream: &StreamKey) {
 fn saved_in(folder: &Path) -> Result<Option<Bill>> {
     match Bill::load(folder) {
         Err(error @ LoadError::Damaged(_)) => {
-            let aside = folder.join(FILE).with_extension("damaged");
+            let aside = folder.join(SET_ASIDE);
             let _ = fs::remove_file(folder.join(RECEIPT));
             fs::rename(folder.join(FILE), &aside)?;
             let aside = aside.display();
@@ -129,6 +129,10 @@ impl Saver {
             self.has_read = true;
         }
         self.ledger.bill(self.prices).save(&self.folder)?;
+        if self.receipt.is_none() && Bill::set_aside_in(&self.folder).is_some() {
+            // All of it has just been saved, and it must not outlast a deletion of the bill.
+            fs::remove_file(self.folder.join(SET_ASIDE))?;
+        }
         let receipt = self.ledger.receipt();
         if self.receipt.as_ref() != Some(&receipt) {
             let bytes = serde_json::to_vec(&receipt)?;
@@ -226,6 +230,43 @@ mod tests {
         assert_eq!(run(16), 31);
         fs::remove_file(&path).unwrap();
         assert_eq!([run(32), run(64)], [33, 97]);
+    }
+
+    /// Does what release 0.5 does with a bill, as it sends so many `bytes` on air.
+    fn run_release_0_5(folder: &Path, bytes: Option<u64>) {
+        let (path, read) = (folder.join(FILE), |it: &[u8]| serde_json::from_slice(it).unwrap());
+        let bill: serde_json::Value = read(&fs::read(&path).unwrap());
+        let earlier = bill["summary"]["sent_bytes"].as_u64();
+        if earlier.is_none() {
+            fs::rename(&path, folder.join(SET_ASIDE)).unwrap();
+        }
+        if let Some(sent_bytes) = bytes.map(|it| it + earlier.unwrap_or(0)) {
+            let summary =
+                serde_json::json!({"began": 9, "last_on_air": 9, "sent_bytes": sent_bytes});
+            let bill = serde_json::json!({"summary": summary, "prices": Prices::default()});
+            fs::write(path, bill.to_string()).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_bill_counts_once_after_a_spell_on_release_0_5_and_can_still_begin_again() {
+        for (bytes, has_partner) in [(Some(1), true), (Some(1), false), (None, false)] {
+            let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let (folder, standby) = (folders[0].path(), start(folders[1].path(), 1));
+            let mut first = start(folder, 0);
+            count(&mut first, 10).unwrap();
+            exchange(&first, &standby);
+            run_release_0_5(folder, bytes);
+            let total = 10 + bytes.unwrap_or(0);
+            assert_eq!(Bill::load(folder).unwrap().unwrap().summary.sent_bytes, total);
+
+            first = start(folder, 0);
+            count(&mut first, 100).unwrap();
+            let upgraded = if has_partner { exchange(&first, &standby) } else { saved(folder) };
+            assert_eq!(upgraded, 100 + total);
+            fs::remove_file(folder.join(FILE)).unwrap();
+            assert_eq!(saved(folder), 0);
+        }
     }
 
     #[test]

@@ -55,7 +55,7 @@ impl Ledger {
     pub fn share_with(&self, counted: Summary) -> Summary {
         let mut parts = self.parts();
         parts.set(self.id, counted);
-        self.side.map_or(parts.total(), |side| parts.total_of(side))
+        parts.share_of(self.side)
     }
 
     /// What all servers are known to have counted.
@@ -81,6 +81,6 @@ impl Ledger {
     }
 
     pub(super) fn bill(&self, prices: Prices) -> Bill {
-        Bill { summary: self.share_with(self.counted()), prices, parts: Some(self.parts()) }
+        Bill::of(self.parts(), self.side, prices)
     }
 }

@@ -1,7 +1,9 @@
 //! What a match has cost: the totals that an origin keeps in `DIR/bill.json`, and `swarmcast report`.
 
+mod edge_log;
 mod file;
 mod ledger;
+mod logged;
 mod parts;
 pub mod report;
 
@@ -21,6 +23,8 @@ use crate::link_file;
 use crate::origin::summary::{RewindTally, Summary};
 
 const FILE: &str = "bill.json";
+/// Where any release puts a bill that it cannot read.
+const SET_ASIDE: &str = "bill.damaged";
 
 /// What delivery is charged, in any currency.
 #[derive(Clone, Copy, Debug, Default, clap::Args, Serialize, Deserialize)]
@@ -45,14 +49,21 @@ impl Prices {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Bill {
-    /// This server's share of the parts.
+    /// This server's share of the parts. Under its old name, release 0.5 would go on from it, and count
+    /// it again. So an earlier release sets the file aside, and counts only its own part. See journal 4251.
+    #[serde(rename = "share", alias = "summary")]
     summary: Summary,
+    /// `None` if the server is not one of a pair.
+    side: Option<usize>,
     /// Those of the last run.
     prices: Prices,
     /// Release 0.5 wrote none.
     parts: Option<Parts>,
+    /// Its stream's path at the edge, under `serve`.
+    #[serde(skip)]
+    path: Option<String>,
 }
 
 impl Bill {
@@ -66,7 +77,25 @@ impl Bill {
 
     /// `None` if no origin has written one in `folder`.
     fn load(folder: &Path) -> Result<Option<Self>, LoadError> {
-        durable::load(&folder.join(FILE), |bytes| serde_json::from_slice(bytes).ok())
+        let (bill, aside) = (Self::read(&folder.join(FILE))?, Self::set_aside_in(folder));
+        let Some(Self { parts: Some(mut parts), side, prices, .. }) = aside else {
+            return Ok(bill);
+        };
+        bill.iter().for_each(|it| it.add_to(&mut parts, side));
+        Ok(Some(Self::of(parts, side, bill.map_or(prices, |it| it.prices))))
+    }
+
+    fn of(parts: Parts, side: Option<usize>, prices: Prices) -> Self {
+        Self { summary: parts.share_of(side), side, prices, parts: Some(parts), path: None }
+    }
+
+    fn read(path: &Path) -> Result<Option<Self>, LoadError> {
+        durable::load(path, |bytes| serde_json::from_slice(bytes).ok())
+    }
+
+    /// A sound bill that an earlier release has set aside.
+    fn set_aside_in(folder: &Path) -> Option<Self> {
+        Self::read(&folder.join(SET_ASIDE)).ok().flatten().filter(|it| it.parts.is_some())
     }
 
     /// That of an origin or a stream in `folder`, or else those of all its streams, by their keys.
@@ -80,8 +109,10 @@ impl Bill {
         }
         let mut bills = Vec::new();
         for folder in folders {
-            let Some(bill) = Self::load(&folder)? else { continue };
-            let key = link_file::read(&folder).map(|it| it.stream.0.to_vec());
+            let Some(mut bill) = Self::load(&folder)? else { continue };
+            let link = link_file::read(&folder);
+            bill.path = link.as_ref().ok().and_then(|it| it.name.clone());
+            let key = link.map(|it| it.stream.0.to_vec());
             bills.push((key.unwrap_or(folder.into_os_string().into_encoded_bytes()), bill));
         }
         // Of two with one key, the map keeps the later.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 
+use super::logged::{self, Logged, Match};
 use super::{Bill, FILE, Parts, Prices, parse_price};
 use crate::origin::summary::Summary;
 use crate::serve;
@@ -12,6 +13,7 @@ use crate::serve;
 pub const EXAMPLE: &str = "\
 Examples:
   swarmcast report match
+  swarmcast report match --edge-log /var/log/nginx/swarmcast.log*
   swarmcast report match standby-match --price-per-gb 0.005";
 
 #[derive(clap::Args)]
@@ -19,6 +21,8 @@ pub struct Args {
     /// The --data folder of an origin or of `serve`, or one stream's folder in that. Add a copy of the standby's, if that has broadcast too
     #[arg(value_name = "DIR", required = true)]
     folders: Vec<PathBuf>,
+    #[command(flatten)]
+    logs: logged::Args,
     /// The price of a gigabyte, in any currency [default: that of the last match]
     #[arg(long, value_name = "PRICE", value_parser = parse_price)]
     price_per_gb: Option<f64>,
@@ -31,9 +35,13 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let found = args.folders.iter().map(|it| Bill::all_in(it)).collect::<Result<Vec<_>>>()?;
+    // The shell puts all but the first file of a pattern among the folders.
+    let is_log = |it: &PathBuf| !args.logs.files.is_empty() && it.exists() && !it.is_dir();
+    let (more_logs, folders): (Vec<_>, Vec<_>) = args.folders.iter().cloned().partition(is_log);
+    ensure!(!folders.is_empty(), "name the --data folder as well as the edge's logs");
+    let found = folders.iter().map(|it| Bill::all_in(it)).collect::<Result<Vec<_>>>()?;
     let has_any = found.iter().any(|it| !it.is_empty());
-    for (folder, own) in args.folders.iter().zip(&found) {
+    for (folder, own) in folders.iter().zip(&found) {
         // One of a pair may have bills only in its list.
         ensure!(
             !own.is_empty() || (has_any && !serve::bills_in(folder)?.is_empty()),
@@ -42,10 +50,16 @@ pub fn run(args: &Args) -> Result<()> {
         );
     }
     let bills = Vec::from_iter(found.into_iter().flatten());
-    let matches = match args.folders.len() {
-        1 => bills.iter().map(|(_, it)| it.summary).collect(),
-        _ => join(&bills, &args.folders)?,
+    let mut matches = match folders.len() {
+        1 => bills
+            .iter()
+            .map(|(_, it)| Match { summary: it.summary, path: it.path.clone() })
+            .collect(),
+        _ => join(&bills, &folders)?,
     };
+    let is_whole_server = folders.iter().any(|it| it.join("streams").is_dir());
+    let logged = args.logs.apply(more_logs, &mut matches, is_whole_server)?;
+    let matches = Vec::from_iter(matches.into_iter().map(|it| it.summary));
     let last = bills.iter().map(|(_, it)| it).max_by_key(|it| it.summary.last_on_air);
     let last = last.expect("each folder has a bill").prices;
     let prices = Prices {
@@ -54,13 +68,12 @@ pub fn run(args: &Args) -> Result<()> {
             .price_per_million_requests
             .unwrap_or(last.price_per_million_requests),
     };
-    crate::print(
-        if args.json { json(&matches, prices) } else { table(&matches, prices) }.as_bytes(),
-    )
+    let write = if args.json { json } else { table };
+    crate::print(write(&matches, prices, logged).as_bytes())
 }
 
 /// The total of each match in the `bills` of several `folders`. A part counts once, however many have it.
-fn join(bills: &[(Vec<u8>, Bill)], folders: &[PathBuf]) -> Result<Vec<Summary>> {
+fn join(bills: &[(Vec<u8>, Bill)], folders: &[PathBuf]) -> Result<Vec<Match>> {
     let mut matches = BTreeMap::<_, (Parts, Vec<Summary>)>::new();
     for (key, bill) in bills {
         let (parts, undivided) = matches.entry(key.clone()).or_default();
@@ -82,7 +95,9 @@ fn join(bills: &[(Vec<u8>, Bill)], folders: &[PathBuf]) -> Result<Vec<Summary>> 
             let listed = |all: &Parts| Some(all.get(all.find_old(&it, 0)?));
             listed(&parts).or(listed(&earlier)).map_or(it, |listed| it.beyond(listed))
         };
+        let path = bills.iter().filter(|it| it.0 == key).find_map(|it| it.1.path.clone());
         [undivided.into_iter().map(unlisted).fold(parts.total(), Summary::plus), earlier.total()]
+            .map(|summary| Match { summary, path: path.clone() })
     };
     Ok(matches.into_iter().flat_map(totals).collect())
 }
@@ -104,13 +119,19 @@ fn earlier_parts<'a>(present: &Parts, copies: impl Iterator<Item = &'a Parts>) -
     kept
 }
 
-fn json(matches: &[Summary], prices: Prices) -> String {
+fn json(matches: &[Summary], prices: Prices, logged: Option<Logged>) -> String {
     let figures = Summary::figures_of_all(matches, prices)
         .map(|it| (it.name.trim_end_matches("_total").trim_start_matches("bill_"), it.value));
-    format!("{:#}\n", serde_json::Value::from_iter(figures))
+    let mut all = serde_json::Value::from_iter(figures);
+    all["edge_is_estimate"] = logged.is_none().into();
+    if let Some(Logged { damaged_lines, left_out, .. }) = logged {
+        all["edge_log_damaged_lines"] = damaged_lines.into();
+        all["edge_log_bytes_left_out"] = left_out.bytes.into();
+    }
+    format!("{all:#}\n")
 }
 
-fn table(matches: &[Summary], prices: Prices) -> String {
+fn table(matches: &[Summary], prices: Prices, logged: Option<Logged>) -> String {
     let summary = matches.iter().copied().fold(Summary::default(), Summary::plus);
     let gigabytes = |bytes: u64| format!("{:.3} GB", bytes as f64 / 1e9);
     let percent = |share: Option<f64>| share.map_or("-".into(), |it| format!("{:.1}%", 100.0 * it));
@@ -129,7 +150,15 @@ fn table(matches: &[Summary], prices: Prices) -> String {
         ("Cost", format!("{cost:.2}, at {per_gb} a GB and {per_million} a million requests")),
         ("Cost with no swarm", format!("{:.2}", summary.cost_without_swarm(prices))),
     ];
-    rows.map(|(name, value)| format!("{name:<22}{value}\n")).concat()
+    let edge = match logged {
+        Some(it) => format!("The edge's figures are those of its log, {}.", it.period()),
+        None => {
+            "The edge's figures, and so the cost, are estimates: give --edge-log for the true ones."
+                .into()
+        }
+    };
+    let rows = rows.map(|(name, value)| format!("{name:<22}{value}\n")).concat();
+    format!("{rows}\n{edge}\nViewer-hours, what was played and what relays sent are estimates.\n")
 }
 
 #[cfg(test)]
@@ -146,10 +175,9 @@ mod tests {
     }
 
     fn sent(copies: &[&Parts]) -> u64 {
-        let (summary, prices) = Default::default();
-        let bill = |&it: &&Parts| (Vec::new(), Bill { summary, prices, parts: Some(it.clone()) });
+        let bill = |&it: &&Parts| (Vec::new(), Bill::of(it.clone(), None, Prices::default()));
         let bills = Vec::from_iter(copies.iter().map(bill));
-        join(&bills, &[]).unwrap().iter().map(|it| it.sent_bytes).sum()
+        join(&bills, &[]).unwrap().iter().map(|it| it.summary.sent_bytes).sum()
     }
 
     #[test]
@@ -166,9 +194,9 @@ mod tests {
         (summary.began, summary.sent_bytes) = (Some(1), 5);
         second.add_old(summary, 0);
         let third = begun_again(&second, 100);
-        let bill = |parts| (Vec::new(), Bill { summary, prices: Prices::default(), parts });
+        let bill = |parts| (Vec::new(), Bill { summary, parts, ..Bill::default() });
         let matches = join(&[None, Some(second), Some(third)].map(bill), &[]).unwrap();
-        assert_eq!(matches.iter().map(|it| it.sent_bytes).sum::<u64>(), 105);
+        assert_eq!(matches.iter().map(|it| it.summary.sent_bytes).sum::<u64>(), 105);
     }
 
     #[test]

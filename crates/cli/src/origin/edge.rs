@@ -40,7 +40,7 @@ pub struct Args {
     /// Also serve HLS, for televisions. Its players verify nothing and forward nothing
     #[arg(long)]
     pub hls: bool,
-    /// Let the edge serve the low-latency playlist too, although its players are outside --edge-budget and the bill
+    /// Let the edge serve the low-latency playlist too, although its players are outside --edge-budget and the estimated bill
     #[arg(long)]
     pub hls_outside_budget: bool,
 }
@@ -221,7 +221,6 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("origin_name", EdgeCertificate::NAME.into()),
         ("hls_servers", hls_servers(&link.origin, link.standby.as_deref(), 32)),
         ("player_servers", hls_servers(&link.origin, link.standby.as_deref(), 256)),
-        ("bill_servers", hls_servers(&link.origin, link.standby.as_deref(), 128)),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("unless_rewind", if file.serves_rewind { "" } else { "#" }.into()),
@@ -302,13 +301,17 @@ impl EdgeMeter {
         }
         if edge.budget > Rate::ZERO {
             reading.figures.extend([
-                rate("edge_bytes_per_second", "What they say that they draw", drawn),
+                rate(
+                    "edge_bytes_per_second",
+                    "An estimate of what they draw, by their word",
+                    drawn,
+                ),
                 rate("edge_repair_bytes_per_second", "Of that, for repairs", repair),
                 rate("edge_no_path_bytes_per_second", "For viewers with no other path", no_path),
                 rate("edge_start_bytes_per_second", "For quick starts", start),
                 count(
                     "edge_bytes_total",
-                    "What they say that they have drawn",
+                    "An estimate of what they have drawn, by their word",
                     edge.drawn.iter().sum(),
                 ),
                 count(

@@ -42,6 +42,9 @@ pub struct Summary {
     /// When it was first and last on air, in Unix seconds.
     pub began: Option<u64>,
     pub last_on_air: Option<u64>,
+    /// When an origin first ran for it, and last sent anything. Releases up to 0.6 noted neither.
+    pub first_ran: Option<u64>,
+    pub last_sent: Option<u64>,
     peak_viewers: u64,
     viewer_ms: u64,
     /// Of those, the ones whose video came too late to be played.
@@ -63,6 +66,8 @@ impl Summary {
         Self {
             began: self.began.into_iter().chain(other.began).min(),
             last_on_air: self.last_on_air.max(other.last_on_air),
+            first_ran: self.first_ran.into_iter().chain(other.first_ran).min(),
+            last_sent: self.last_sent.max(other.last_sent),
             peak_viewers: self.peak_viewers.max(other.peak_viewers),
             viewer_ms: counts(self.viewer_ms, other.viewer_ms),
             missed_ms: counts(self.missed_ms, other.missed_ms),
@@ -154,7 +159,7 @@ impl Summary {
         [
             Figure::new(
                 "played_bytes_total",
-                "Video that viewers have played",
+                "Video that viewers have played, by an estimate",
                 self.played_bytes as f64,
             ),
             Figure::new(
@@ -167,22 +172,30 @@ impl Summary {
                 "What that would cost at --price-per-gb",
                 prices.of(saved_bytes, 0),
             ),
-            Figure::new("bill_viewer_hours", "Watched in this match", self.viewer_hours()),
+            Figure::new(
+                "bill_viewer_hours",
+                "Watched in this match, by an estimate",
+                self.viewer_hours(),
+            ),
             Figure::new("bill_origin_bytes", "What the origin has sent", self.sent_bytes as f64),
             Figure::new("bill_relay_bytes", "What was booked from relays", self.relay_bytes as f64),
             Figure::new(
                 "bill_edge_bytes",
-                "What was fetched from the edge",
+                "An estimate of what was fetched from the edge",
                 self.edge_bytes as f64,
             ),
-            Figure::new("bill_edge_requests", "Requests to the edge", self.edge_requests as f64),
+            Figure::new(
+                "bill_edge_requests",
+                "An estimate of the requests to the edge",
+                self.edge_requests as f64,
+            ),
             Figure::new("bill_offload_ratio", "Of the whole match", self.delivery().offload()),
             Figure::new(
                 "bill_peak_offload_ratio",
                 "Of its busiest ten seconds",
                 self.peak.offload(),
             ),
-            Figure::new("bill_cost", "What the match has cost", self.cost(prices)),
+            Figure::new("bill_cost", "An estimate of what the match has cost", self.cost(prices)),
             Figure::new(
                 "bill_cost_without_swarm",
                 "The same had the edge sent everything",
@@ -209,6 +222,7 @@ impl Summary {
             "edge_bytes": self.edge_bytes,
             "saved_bytes": self.saved_bytes(),
             "saved_money": round(self.saved_money(price_per_gb)),
+            "edge_is_estimate": true,
         })
     }
 }
@@ -269,22 +283,17 @@ impl Tally {
         while self.recent.iter().skip(1).fold(TimeDelta::ZERO, |sum, it| sum + it.0) >= PEAK_TIME {
             self.recent.pop_front();
         }
-        self.summary = self.summary.plus(Summary {
-            sent_bytes,
-            edge_bytes,
-            edge_requests,
-            ..Summary::default()
-        });
-        self.summary = self
-            .summary
-            .plus(self.rewound.step(snapshot.pipeline.rewind, snapshot.pipeline.hls_usage));
+        let step = Summary { sent_bytes, edge_bytes, edge_requests, ..Summary::default() }
+            .plus(self.rewound.step(snapshot.pipeline.rewind));
+        let now = Some(clock::wall().as_secs());
+        let last_sent = now.filter(|_| step != Summary::default());
+        self.summary = self.summary.plus(Summary { first_ran: now, last_sent, ..step });
         let Snapshot { pipeline, is_active, .. } = snapshot;
         let awaits_fragment =
             *is_active && counts[0] > 0 && pipeline.has_input && !pipeline.is_too_old;
         if published == 0 && !awaits_fragment {
             return;
         }
-        let now = Some(clock::wall().as_secs());
         // Whoever comes just after the end is counted beside those who have only just left.
         let peak_viewers = if pipeline.has_ended { 0 } else { snapshot.audience.watching as u64 };
         let mut step = Summary { began: now, last_on_air: now, peak_viewers, ..Summary::default() };
@@ -310,18 +319,17 @@ impl Tally {
 }
 
 /// Puts on the bill the old video that the origin has sent, or has leased on the edge. Viewers may fetch less.
-/// What the edge reports of HLS players goes with it, since that too outlasts a run.
 #[derive(Clone, Copy, Default)]
 pub struct RewindTally(Summary);
 
 impl RewindTally {
     /// What has been added since the last call.
-    pub fn step(&mut self, stats: Option<RewindStats>, hls: Usage) -> Summary {
+    pub fn step(&mut self, stats: Option<RewindStats>) -> Summary {
         let RewindStats { edge_bytes, edge_requests, sent_bytes, copied_bytes, .. } =
             stats.unwrap_or_default();
         let total = Summary {
-            edge_bytes: with_headers(Usage { bytes: edge_bytes, requests: edge_requests } + hls),
-            edge_requests: edge_requests + hls.requests,
+            edge_bytes: with_headers(Usage { bytes: edge_bytes, requests: edge_requests }),
+            edge_requests,
             requests_without_swarm: edge_requests,
             sent_bytes: sent_bytes + copied_bytes,
             // Where there is an edge, most of what the origin sends only fills its cache.
@@ -340,7 +348,7 @@ mod tests {
     fn old_video_that_the_origin_sends_is_billed_once_and_to_its_own_match() {
         let stats = Some(RewindStats { sent_bytes: 900, ..RewindStats::default() });
         let mut replay = RewindTally::default();
-        assert_eq!([(); 2].map(|()| replay.step(stats, Usage::default()).sent_bytes), [900, 0]);
+        assert_eq!([(); 2].map(|()| replay.step(stats).sent_bytes), [900, 0]);
 
         // The only live match is charged with all HTTP, and the replay's is paced over two readings.
         let mut live = Tally::default();

@@ -39,3 +39,4 @@ mod window;
 
 pub use export::{ExportArgs, export};
 pub use verify::{VerifyArgs, verify};
+pub use window::parse_date;

@@ -109,7 +109,7 @@ fn parse_start(text: &str) -> Result<Start, &'static str> {
 }
 
 /// In UTC, unless it ends in an offset such as `+01:00`, which humantime refuses or ignores.
-fn parse_date(text: &str) -> Option<Instant> {
+pub fn parse_date(text: &str) -> Option<Instant> {
     let (local, zone) = text.split_at_checked(text.len().checked_sub("+01:00".len())?)?;
     let offset = |zone: &str| parse_span(&format!("{zone}:00")).filter(|_| zone.contains(':'));
     let (local, start) = match zone.split_at_checked(1)? {

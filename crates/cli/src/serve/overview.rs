@@ -52,7 +52,7 @@ pub fn reading(streams: &Streams) -> Reading {
         figures.extend([
             rate("edge_budget_bytes_per_second", "The most that viewers may draw", budget),
             sum("edge_granted_bytes_per_second", "The most that their leases allow"),
-            sum("edge_bytes_per_second", "What they say that they draw"),
+            sum("edge_bytes_per_second", "An estimate of what they draw, by their word"),
         ]);
     }
     let summaries = Vec::from_iter(streams.listed().map(|(_, it)| it.summary()));

@@ -165,8 +165,7 @@ impl Stream {
         if hls.is_some_and(|it| it.take_want()) {
             self.order(Order::Run);
         }
-        let hls = hls.map(|it| it.edge_usage()).unwrap_or_default();
-        let step = self.replay_bill.tally.step(self.rewind().map(Rewind::stats), hls);
+        let step = self.replay_bill.tally.step(self.rewind().map(Rewind::stats));
         match &self.running {
             _ if step == Summary::default() => {}
             Some(running) => running.order(Order::Bill),

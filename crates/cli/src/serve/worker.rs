@@ -112,9 +112,7 @@ impl Worker {
         let (mut cause, mut idle_bill) = (Cause::default(), IdleBill::default());
         loop {
             self.take_orders(&mut cause, None);
-            let step = idle_bill
-                .tally
-                .step(self.objects.rewind().map(Rewind::stats), self.objects.hls_usage());
+            let step = idle_bill.tally.step(self.objects.rewind().map(Rewind::stats));
             let prices = self.args.server.dashboard.prices;
             idle_bill.add(step, &self.ledger, (&self.folder, prices));
             if cause.is_stopped || cause.ended.is_some() {

@@ -236,6 +236,10 @@ fn the_bill_agrees_with_the_edges_log_and_outlasts_a_restart() {
     {
         println!("{name}: {} billed, {logged} logged", bill(name));
         assert!((bill(name) / logged - 1.0).abs() < 0.03);
+        let flags = format!("--json --edge-log {}", edge.path("swarmcast.log").display());
+        let exact: serde_json::Value =
+            serde_json::from_slice(&rig.output_of(&format!("report data {flags}"))).unwrap();
+        assert_eq!(exact[name], logged);
     }
 
     let before = ["edge_bytes", "origin_bytes"].map(bill);

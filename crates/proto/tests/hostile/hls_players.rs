@@ -25,7 +25,6 @@ fn newcomer(nth: u16) -> PlayerRequest {
         session: u64::from(nth) * 0x1_0001 + 1,
         stage: PlayerStage::Joining,
         server: Server::Edge,
-        is_tallied: true,
         rendition: None,
         ticket: None,
     }

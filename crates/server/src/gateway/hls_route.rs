@@ -33,7 +33,6 @@ impl Site {
         let caller = Caller {
             address: address.to_canonical(),
             is_edge,
-            is_tallied: is_edge && is_our_nginx && headers.contains_key("swarmcast-tally"),
             is_at_tracker: hls.is_none(),
             is_after_end: self.status.is_over(),
         };
@@ -50,7 +49,7 @@ impl Site {
         let Some(hls) = hls else {
             let admission = admission.filter(|_| is_edge).ok_or(StatusCode::NOT_FOUND)?;
             return admission
-                .get(uri, caller)
+                .get(uri, caller, || true)
                 .await
                 .map(|(it, _)| finish(it))
                 .ok_or(StatusCode::NOT_FOUND);

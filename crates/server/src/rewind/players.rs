@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use swarmcast_proto::edge::{Server, Usage};
+use swarmcast_proto::edge::Server;
 use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{
     GenerationId, PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, TicketUse, TimeDelta,
@@ -87,21 +87,25 @@ impl Rewind {
         question.map(Some)
     }
 
-    /// Players have fetched this from the edge.
-    pub(crate) fn bill_edge(&self, usage: Usage) {
-        self.0.edge_bytes.fetch_add(usage.bytes, Relaxed);
-        self.0.edge_requests.fetch_add(usage.requests, Relaxed);
+    /// A player is about to fetch from the edge a segment that has this `share` of so many generations.
+    pub(crate) fn note_segment_at_edge(&self, generations: (GenerationId, u32), share: f64) {
+        self.0.edge_bytes.fetch_add(self.bytes_of(generations, share).unwrap_or(0), Relaxed);
+        self.0.edge_requests.fetch_add(1, Relaxed);
+    }
+
+    fn bytes_of(&self, (first, count): (GenerationId, u32), share: f64) -> Option<u64> {
+        let entries = self.0.archive.index().entries(first, count)?;
+        Some((share * entries.iter().map(|it| f64::from(it.len)).sum::<f64>()) as u64)
     }
 
     /// How long a segment that has this `share` of so many generations must wait for its turn.
     pub(crate) fn pace_segment(
         &self,
-        (first, count): (GenerationId, u32),
+        generations: (GenerationId, u32),
         share: f64,
     ) -> Result<TimeDelta, Refusal> {
         self.check_offered()?;
-        let entries = self.0.archive.index().entries(first, count).ok_or(Refusal::NotHere)?;
-        let bytes = (share * entries.iter().map(|it| f64::from(it.len)).sum::<f64>()) as u64;
+        let bytes = self.bytes_of(generations, share).ok_or(Refusal::NotHere)?;
         self.0.budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)
     }
 }

@@ -256,7 +256,6 @@ impl Pipeline {
             declared_rates: self.declared_rates,
             is_disk_slow: self.recorder.is_slow(),
             rewind: self.rewind().map(Rewind::stats),
-            hls_usage: self.objects.hls_usage(),
             disk_fault: self.disk.fault(),
         }
     }

@@ -81,8 +81,6 @@ pub struct PipelineSnapshot {
     pub is_disk_slow: bool,
     /// If viewers may rewind.
     pub rewind: Option<crate::rewind::RewindStats>,
-    /// See [`Hls::edge_usage`](crate::gateway::Hls::edge_usage).
-    pub hls_usage: swarmcast_proto::edge::Usage,
     /// Why the disk is not fit to record on.
     pub disk_fault: Option<String>,
 }

@@ -40,8 +40,6 @@ pub struct PlayerRequest {
     pub stage: PlayerStage,
     /// Where it fetches from.
     pub server: Server,
-    /// The edge reports what it fetches, so its lease is not billed.
-    pub is_tallied: bool,
     /// The rendition whose picture it wants, if any.
     pub rendition: Option<u8>,
     /// The one in its address.
@@ -89,7 +87,6 @@ struct Player {
     /// The port tells it from others at its address.
     lease: (SocketAddr, u32),
     server: Server,
-    is_tallied: bool,
     place: Option<Place>,
     /// That of its lease, and the one that it last asked for.
     leased: u8,
@@ -187,7 +184,7 @@ impl Players {
         let price = |id| ladder.iter().find(|it| it.id == id).map(|it| it.price);
         let dearer = request.rendition.filter(|&id| price(id) > price(player.leased));
         let outcome = dearer.map_or(Ok(()), |id| player.lease(now, id, edge));
-        (player.ticket, player.is_tallied) = (ticket, request.is_tallied);
+        player.ticket = ticket;
         if outcome.is_ok() {
             (player.seen, player.played) = (now, request.rendition.unwrap_or(player.played));
             (player.doubtful, player.unheard) = ((0, TimeDelta::ZERO), TimeDelta::ZERO);
@@ -234,7 +231,6 @@ impl Players {
                 (request.session >> 16) as u32 ^ self.arrivals,
             ),
             server,
-            is_tallied: request.is_tallied,
             place: None,
             leased,
             played: leased,
@@ -370,9 +366,7 @@ impl Player {
 
     fn refund(&self, edge: &mut EdgeServer) {
         let (bytes, time) = self.doubtful;
-        if !self.is_tallied {
-            edge.refund(self.server, Usage { bytes, requests: requests_in(time).into() });
-        }
+        edge.refund(self.server, Usage { bytes, requests: requests_in(time).into() });
     }
 
     /// Only the cache knows what it fetches. It is taken to play for as long as its last answer holds,
@@ -414,9 +408,6 @@ impl Player {
             EdgeDecision::Granted(grant) if grant.server == self.server => {
                 self.term = (now + grant.terms.duration / 2, now + grant.terms.duration);
                 (self.leased, self.place, self.is_returning) = (rendition, response.place, false);
-                if self.is_tallied {
-                    edge.stop_billing(now, self.lease, Usage::default());
-                }
                 Ok(())
             }
             // It is offered the origin's own port, where it cannot go.
@@ -477,7 +468,7 @@ mod bill_tests {
     use crate::params::EdgeParams;
 
     /// For how many seconds of video a player is billed, if it asks at these times and then leaves.
-    fn seconds_billed(questions_s: &[u32], is_tallied: bool) -> f64 {
+    fn seconds_billed(questions_s: &[u32]) -> f64 {
         let mut edge = EdgeServer::new(&EdgeParams::DEFAULT, &key(), MAX_DELAY, at(0));
         edge.budget = Some(Rate::kbps(100_000));
         let verifier = CredentialVerifier { stream: key().stream(), wall_clock: (0, at(0)) };
@@ -488,7 +479,6 @@ mod bill_tests {
             session: 1,
             stage: PlayerStage::Joining,
             server: Server::Edge,
-            is_tallied,
             rendition: Some(0),
             ticket: None,
         };
@@ -510,12 +500,7 @@ mod bill_tests {
 
     #[test]
     fn a_player_is_billed_for_its_backlog_and_for_half_of_its_last_answer() {
-        assert_eq!(seconds_billed(&[5, 15, 25, 35], false).round(), 5.0 + 30.0 + 5.0);
-    }
-
-    #[test]
-    fn a_player_whose_fetches_the_edge_reports_is_not_billed_by_its_lease_too() {
-        assert_eq!(seconds_billed(&[5, 15, 25, 35], true), 0.0);
+        assert_eq!(seconds_billed(&[5, 15, 25, 35]).round(), 5.0 + 30.0 + 5.0);
     }
 }
 
@@ -540,7 +525,6 @@ mod ticket_tests {
             session: 1,
             stage: PlayerStage::Admitted(0),
             server: Server::Origin,
-            is_tallied: false,
             rendition: Some(0),
             ticket: Some(Ticket::mint(&claims, &key().stream(), &key()).unwrap()),
         };
@@ -622,7 +606,6 @@ mod place_tests {
                 session,
                 stage,
                 server: Server::Edge,
-                is_tallied: true,
                 rendition: (stage != PlayerStage::Joining).then_some(0),
                 ticket: None,
             };

@@ -64,8 +64,6 @@ pub(in crate::gateway) struct Caller {
     /// The player's, even behind the edge.
     pub address: IpAddr,
     pub is_edge: bool,
-    /// Our nginx reports what this player fetches.
-    pub is_tallied: bool,
     /// It has called a separate tracker, and after a 404 will try the others, and then the origins.
     pub is_at_tracker: bool,
     /// It has come after the end of the broadcast.
@@ -160,10 +158,12 @@ impl HlsAdmission {
     }
 
     /// Answers what needs no video, or returns `None`. A yes to a question comes with its grant.
+    /// Only an origin can tell whether the file in question `exists`.
     pub(in crate::gateway) async fn get(
         &self,
         uri: &Uri,
         caller: Caller,
+        exists: impl FnOnce() -> bool,
     ) -> Option<(Response, Option<PlayerGrant>)> {
         let off_air = Refusal::from(PlayerRefusal::OffAir);
         if uri.path() == swarmcast_proto::edge::HLS_MASTER {
@@ -190,7 +190,7 @@ impl HlsAdmission {
             Err(refusal) if caller.is_at_tracker && refusal == full => {
                 Refusal::NOT_FOUND.into_response()
             }
-            Err(refusal) => refusal.into_verdict(),
+            Err(refusal) => refusal.unless_missing(exists).into_verdict(),
         };
         Some((refusal, None))
     }
@@ -233,7 +233,7 @@ impl HlsAdmission {
 
     async fn ask(
         &self,
-        Caller { address, is_edge, is_tallied, is_at_tracker, is_after_end }: Caller,
+        Caller { address, is_edge, is_at_tracker, is_after_end }: Caller,
         (session, stage): (u64, PlayerStage),
         rendition: Option<u8>,
         ticket: Option<&str>,
@@ -242,8 +242,7 @@ impl HlsAdmission {
         let ticket =
             ticket.map_err(|why| Refusal::new(StatusCode::FORBIDDEN, "ticket-invalid", why))?;
         let server = if is_edge { Server::Edge } else { Server::Origin };
-        let request =
-            PlayerRequest { address, session, stage, server, is_tallied, rendition, ticket };
+        let request = PlayerRequest { address, session, stage, server, rendition, ticket };
         let is_taken_down =
             self.0.lock().replay.as_ref().is_some_and(|it| it.check_offered().is_err());
         if is_taken_down && stage == PlayerStage::Joining {

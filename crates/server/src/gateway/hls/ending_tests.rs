@@ -20,7 +20,6 @@ fn an_origin_that_missed_the_last_segments_leaves_the_end_to_the_other_for_a_whi
             caller: Caller {
                 address: [192, 0, 2, 1].into(),
                 is_edge: true,
-                is_tallied: true,
                 is_at_tracker: false,
                 is_after_end: true,
             },

@@ -42,7 +42,6 @@ mod segments;
 mod signpost;
 mod state;
 mod tail;
-mod tally;
 #[cfg(test)]
 mod tests;
 
@@ -55,7 +54,6 @@ use std::time::Duration;
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use swarmcast_node::Class;
-use swarmcast_proto::edge::Usage;
 use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{Epoch, PlayerRefusal, SigningKey, StreamUrl};
 use tokio::time::timeout;
@@ -77,7 +75,6 @@ pub(super) use self::request::Request;
 use self::segments::{Recipe, Tracks};
 pub(super) use self::signpost::Signpost;
 use self::state::State;
-use self::tally::{Report, Tally};
 use super::Response;
 use super::refusal::{NEVER_KEEP, refusal};
 use super::slow_work::once;
@@ -117,7 +114,6 @@ struct Shared {
     first_looks: Mutex<FirstLooks>,
     playlists: Mutex<BTreeMap<(File, Look), (Version, Playlist)>>,
     admission: HlsAdmission,
-    tally: Arc<Tally>,
     /// A paid stream has none.
     low_latency: Option<LowLatency>,
     /// The other origin's `HOST:PORT` and path, while that is the one that broadcasts.
@@ -247,33 +243,22 @@ impl Hls {
                     self.0.state.is_copy_promised.load(Ordering::Relaxed).then_some(Class::Edge);
                 sealed.map(|it| (reply::file(SEALED, NEVER_KEEP, it.into()), class))
             }
-            (None, Err(())) => self.other((folder, name), request).await.map(|it| (it, None)),
+            (None, Err(())) => self.other(folder, request).await.map(|it| (it, None)),
         };
         answer.unwrap_or_else(|refusal| (refusal.into_response(), None))
     }
 
-    async fn other(
-        &self,
-        (folder, name): (&str, &str),
-        request: &Request<'_>,
-    ) -> Result<Response, Refusal> {
+    async fn other(&self, folder: &str, request: &Request<'_>) -> Result<Response, Refusal> {
         let (shared, &Request { uri, caller, .. }) = (&self.0, request);
-        if request.is_in_edge_folder && name == tally::NAME {
-            // Only the origin that broadcasts knows the lengths of its playlists.
-            if let Some(referral) = self.refer(request) {
-                return referral;
-            }
-            self.bill(uri.query().and_then(Report::parse).ok_or(Refusal::NOT_FOUND)?);
-            return Ok(Response::default());
-        }
         if uri.path() == Self::MASTER || folder.starts_with('p') {
             if let Some(referral) = self.refer(request) {
                 return referral;
             }
+            let exists = || request.segment().is_none_or(|it| self.recipe(it.folder, it.name).is_some());
             let (answer, grant) =
-                shared.admission.get(uri, caller).await.ok_or(Refusal::NOT_FOUND)?;
+                shared.admission.get(uri, caller, exists).await.ok_or(Refusal::NOT_FOUND)?;
             if grant.is_some_and(|it| !it.is_billed) {
-                self.bill_unreported(request);
+                self.estimate_segment(request);
             }
             return Ok(answer);
         }
@@ -376,9 +361,6 @@ impl Hls {
             _ => None,
         };
         let mut playlist = playlist.ok_or(PlayerRefusal::OffAir)?;
-        if is_shared {
-            self.0.tally.note_playlist(file, playlist.lengths());
-        }
         if let File::Master { .. } = file
             && let Some(site) = self.backup_for(request)
         {
@@ -537,9 +519,11 @@ impl Hls {
                 if let Some(referral) = self.refer(request) {
                     return Ok((referral?, false));
                 }
-                let grant = self.0.admission.admit(player, path.file(), request.caller).await?;
+                let exists = || self.recipe(path.folder, path.name).is_some();
+                let grant = self.0.admission.admit(player, path.file(), request.caller).await;
+                let grant = grant.map_err(|it| it.unless_missing(exists))?;
                 if !grant.is_billed {
-                    self.bill_unreported(request);
+                    self.estimate_segment(request);
                 }
                 if request.is_from_plain_cache {
                     let shared = format!("../../{}/{}", path.folder, path.file());
@@ -550,22 +534,12 @@ impl Hls {
         self.segment(path.folder, path.name, request).await
     }
 
-    /// What players have fetched from the edge while an origin ran. [`Rewind`] has the rest.
-    pub fn edge_usage(&self) -> Usage {
-        self.0.tally.total()
-    }
-
-    fn bill(&self, report: Report<'_>) {
-        let Shared { tally, admission, state, is_paid, .. } = &*self.0;
-        let segment = SegmentPath::parse(report.path).filter(|it| it.player.is_some() || !is_paid);
-        let recipe = segment.and_then(|it| self.recipe(it.folder, it.name));
-        tally.clone().bill(report, recipe, admission.replay(), state.clone());
-    }
-
-    /// Bills the segment that a player has been let fetch from a cache that will not report it.
-    fn bill_unreported(&self, &Request { uri, caller, .. }: &Request<'_>) {
-        if caller.is_edge && !caller.is_tallied {
-            self.bill(Report::of_segment(uri.path().trim_end_matches(admission::QUESTION)));
+    /// Adds to the edge's estimate the segment that a player with no lease has been let fetch there.
+    fn estimate_segment(&self, request: &Request<'_>) {
+        if let Some(recipe) = request.segment().and_then(|it| self.recipe(it.folder, it.name))
+            && let Some(rewind) = self.0.state.rewind.get().filter(|_| request.caller.is_edge)
+        {
+            rewind.note_segment_at_edge(recipe.generations(), recipe.share());
         }
     }
 
@@ -593,13 +567,7 @@ impl Hls {
         if uri.query() == Some("live") && rewind.is_some() && !state.segments.is_live(&recipe) {
             return Ok((refusal(StatusCode::GONE), false));
         }
-        let segment = (File::Segment { track, first: name.1, count: name.2 }, recipe.epoch.nonce);
         let made = state.segments.get(recipe, rewind).await;
-        match &made {
-            Ok((body, _)) if caller.is_edge => self.0.tally.note_segment(segment, body.len()),
-            Err(_) if caller.is_tallied => self.0.tally.note_refusal(segment),
-            _ => {}
-        }
         let (body, is_live) = made.map_err(|why| match why {
             rewind::Refusal::Busy => PlayerRefusal::Busy.into(),
             _ => Refusal::NOT_FOUND,

@@ -70,7 +70,6 @@ mod tests {
                     session: 0,
                     stage: PlayerStage::Joining,
                     server: Server::Edge,
-                    is_tallied: false,
                     rendition: None,
                     ticket: None,
                 };

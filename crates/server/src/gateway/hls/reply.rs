@@ -39,12 +39,17 @@ impl Refusal {
         Self { status, text: format!("{code}: {why}") }
     }
 
+    /// Want of room is a reason to try again, so it is not given for what does not `exist`.
+    pub fn unless_missing(self, exists: impl FnOnce() -> bool) -> Self {
+        if self.text.starts_with("full:") && !exists() { Self::NOT_FOUND } else { self }
+    }
+
     pub fn into_response(self) -> Response {
         let headers = [(header::CACHE_CONTROL, NEVER_KEEP), (header::CONTENT_TYPE, "text/plain")];
         respond(self.status, &headers, (self.text + "\n").into())
     }
 
-    /// The same with its words in a header too, since nginx drops the body of one that it reports for the bill.
+    /// The same with its words in a header too, since nginx drops the body of an error that it intercepts.
     pub fn into_reportable(self) -> Response {
         let refusal = format!("{} {}", self.status.as_u16(), self.text).parse();
         let mut response = self.into_response();
@@ -115,10 +120,6 @@ impl Playlist {
 
     pub fn tagged(self, tag: Option<String>) -> Self {
         Self { tag, ..self }
-    }
-
-    pub fn lengths(&self) -> [usize; 2] {
-        [self.plain.len(), self.gzipped.len()]
     }
 
     pub fn into_response(self, takes_gzip: bool, is_shared: bool) -> Response {

@@ -4,7 +4,9 @@ use std::net::IpAddr;
 
 use hyper::Uri;
 
-use super::admission::Caller;
+use super::Hls;
+use super::admission::{Caller, QUESTION};
+use super::names::SegmentPath;
 
 pub(in crate::gateway) struct Request<'a> {
     pub uri: &'a Uri,
@@ -26,4 +28,11 @@ pub(in crate::gateway) struct Request<'a> {
     pub cached_tag: Option<&'a str>,
     /// The edge's own address, if it comes straight from one.
     pub edge: Option<IpAddr>,
+}
+
+impl Request<'_> {
+    /// The segment that it asks for, or asks about.
+    pub(super) fn segment(&self) -> Option<SegmentPath<'_>> {
+        SegmentPath::parse(self.uri.path().strip_prefix(Hls::PREFIX)?.trim_end_matches(QUESTION))
+    }
 }

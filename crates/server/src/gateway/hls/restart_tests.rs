@@ -44,7 +44,6 @@ fn a_cache_that_waits_while_an_old_index_is_copied_is_given_no_number_again() {
         caller: Caller {
             address: [192, 0, 2, 1].into(),
             is_edge: true,
-            is_tallied: true,
             is_at_tracker: false,
             is_after_end: false,
         },

@@ -58,7 +58,7 @@ impl Tracks {
 
 impl Recipe {
     /// What it counts for of its generations. The tracks that one player takes add up to about one.
-    fn share(&self) -> f64 {
+    pub fn share(&self) -> f64 {
         match self.tracks {
             Tracks::Media(Selection::All, _) => 1.0,
             Tracks::Media(Selection::Picture, _) => 0.9,
@@ -80,7 +80,7 @@ impl Recipe {
     }
 
     /// The first, and how many.
-    fn generations(&self) -> (GenerationId, u32) {
+    pub fn generations(&self) -> (GenerationId, u32) {
         (GenerationId { epoch: self.epoch, seq: self.keyframe }, self.seqs.end - self.keyframe)
     }
 
@@ -201,17 +201,6 @@ impl Segments {
             made.await.ok().flatten().ok_or(Refusal::NotHere)
         };
         Ok((cell.get_or_try_init(make).await?.clone(), true))
-    }
-
-    /// A segment's length. Nothing is sent, so it takes no turn of old video.
-    pub async fn measure(&self, recipe: Recipe, rewind: Option<&Rewind>) -> Option<usize> {
-        if let Ok((body, _)) = self.get(recipe.clone(), None).await {
-            return Some(body.len());
-        }
-        let archive = rewind?.archive();
-        once(|| archive.is_loaded()).await.ok()?;
-        let made = tokio::task::spawn_blocking(move || recipe.read_and_make(&archive));
-        Some(made.await.ok()??.len())
     }
 
     fn cell_for(&self, recipe: &Recipe) -> Arc<OnceCell<Bytes>> {
